@@ -261,7 +261,7 @@ func (s *Store) removeReplacedPack() error {
 	if err := s.manifest.save(); err != nil {
 		return err
 	}
-	if err := s.handles.removePack(source); err != nil {
+	if err := s.removePack(source); err != nil {
 		return err
 	}
 	s.replacement = nil
@@ -280,7 +280,7 @@ func (s *Store) flushReplacement(source packName) error {
 			return err
 		}
 	}
-	if err := s.handles.removePack(source); err != nil {
+	if err := s.removePack(source); err != nil {
 		return err
 	}
 	if err := s.index.flush(); !platform.IsDiskFull(err) {

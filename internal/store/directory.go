@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/uncached"
 )
 
 // packDirectory is the directory store/.
@@ -55,16 +57,29 @@ func (d *packDirectory) getPackSize(pack packName) (int64, error) {
 	return info.Size(), nil
 }
 
-// openPack returns fs.ErrNotExist only if the rest of the store is present. The packs of an unplugged
-// drive or a moved directory may return, so their blobs must not be dropped as damaged.
-func (d *packDirectory) openPack(pack packName) (vfs.File, error) {
+func (d *packDirectory) openPack(pack packName) (packFile, error) {
 	file, err := d.fs.Open(d.getPackPath(pack))
+	return file, d.classifyOpenError(pack, err)
+}
+
+// openPackUncached opens a pack for reads past the page cache, which only the system's file system has.
+func (d *packDirectory) openPackUncached(pack packName) (packFile, error) {
+	if _, isSystem := d.fs.(systemFS); !isSystem {
+		return d.openPack(pack)
+	}
+	file, err := uncached.Open(d.getPackPath(pack))
+	return file, d.classifyOpenError(pack, err)
+}
+
+// classifyOpenError keeps fs.ErrNotExist only if the rest of the store is present. The packs of an unplugged
+// drive or a moved directory may return, so their blobs must not be dropped as damaged.
+func (d *packDirectory) classifyOpenError(pack packName, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, manifestErr := d.fs.Stat(d.joinPath(manifestFileName)); manifestErr != nil {
-			return nil, fmt.Errorf("open pack %s: the directory %s was moved or its drive is missing", pack, d.path)
+			return fmt.Errorf("open pack %s: the directory %s was moved or its drive is missing", pack, d.path)
 		}
 	}
-	return file, err
+	return err
 }
 
 func (d *packDirectory) unlinkPack(pack packName) error {

@@ -1,31 +1,36 @@
 package store
 
 import (
+	"io"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxOpenPacks bounds the cached read handles. Only handles in use can exceed it.
 const maxOpenPacks = 64
 
+// packFile is a pack that is open for reading.
+type packFile interface {
+	io.ReaderAt
+	io.Closer
+}
+
 type packHandle struct {
-	file      vfs.File
+	file      packFile
 	userCount int
 	lastUse   uint64
 }
 
 // handleCache keeps the most recently read packs open.
 type handleCache struct {
-	directory *packDirectory
-	mutex     sync.Mutex
-	released  sync.Cond
-	handles   map[packName]*packHandle
-	useCount  uint64
+	openPack func(packName) (packFile, error)
+	mutex    sync.Mutex
+	released sync.Cond
+	handles  map[packName]*packHandle
+	useCount uint64
 }
 
-func newHandleCache(directory *packDirectory) *handleCache {
-	cache := &handleCache{directory: directory, handles: map[packName]*packHandle{}}
+func newHandleCache(openPack func(packName) (packFile, error)) *handleCache {
+	cache := &handleCache{openPack: openPack, handles: map[packName]*packHandle{}}
 	cache.released.L = &cache.mutex
 	return cache
 }
@@ -51,7 +56,7 @@ func (c *handleCache) acquire(pack packName) (*packHandle, error) {
 	handle := c.handles[pack]
 	if handle == nil {
 		c.evictIdleHandles()
-		file, err := c.directory.openPack(pack)
+		file, err := c.openPack(pack)
 		if err != nil {
 			return nil, err
 		}
@@ -105,17 +110,24 @@ func (c *handleCache) closePack(pack packName) {
 	c.closeLocked(pack)
 }
 
-// removePack deletes a pack while no reader can open it again. Windows cannot delete an open file, and
-// elsewhere the handle would keep the space allocated.
-func (c *handleCache) removePack(pack packName) error {
+// runWhileClosed calls operation while pack has no handle and no reader can open one.
+func (c *handleCache) runWhileClosed(pack packName, operation func() error) error {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.closeLocked(pack)
-	err := c.directory.unlinkPack(pack)
-	c.mutex.Unlock()
+	return operation()
+}
+
+// removePack closes the handles of a pack and deletes it. Windows cannot delete an open file, and
+// elsewhere a handle would keep the space allocated.
+func (s *Store) removePack(pack packName) error {
+	err := s.mediumHandles.runWhileClosed(pack, func() error {
+		return s.handles.runWhileClosed(pack, func() error { return s.directory.unlinkPack(pack) })
+	})
 	if err != nil {
 		return err
 	}
-	return c.directory.sync()
+	return s.directory.sync()
 }
 
 func (c *handleCache) closeAll() {

@@ -95,7 +95,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 
 func (s *Store) appendPayload(buffer []byte, ref blob.Ref, stored location, hasher *blob.Hasher) ([]byte, error) {
 	extended := slices.Grow(buffer, int(stored.size))[:len(buffer)+int(stored.size)]
-	return extended, s.readPayload(extended[len(buffer):], ref, stored, hasher)
+	return extended, s.readPayload(s.handles, extended[len(buffer):], ref, stored, hasher)
 }
 
 // isDamage reports whether err shows that stored bytes are wrong or gone, rather than unreadable for now.
@@ -103,12 +103,12 @@ func isDamage(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) readPayload(payload []byte, ref blob.Ref, stored location, hasher *blob.Hasher) error {
+func (s *Store) readPayload(handles *handleCache, payload []byte, ref blob.Ref, stored location, hasher *blob.Hasher) error {
 	row, isPresent := s.locations.getPack(stored.pack)
 	if !isPresent {
 		return fs.ErrNotExist
 	}
-	if err := readFull(packReader{s.handles, row.name}, payload, stored.offset+recordHeaderSize); err != nil {
+	if err := readFull(packReader{handles, row.name}, payload, stored.offset+recordHeaderSize); err != nil {
 		return err
 	}
 	if hasher.ComputeRefs(payload)[0] != ref {
@@ -123,11 +123,15 @@ func (s *Store) openWindow(pack packName, end int64) *packWindow {
 
 // verifyStoredRecord checks the header too, without which an index rebuild would not find the blob.
 func (s *Store) verifyStoredRecord(ref blob.Ref, stored location) error {
+	return s.verifyRecordIn(s.openWindow, ref, stored)
+}
+
+func (s *Store) verifyRecordIn(openWindow func(packName, int64) *packWindow, ref blob.Ref, stored location) error {
 	row, isPresent := s.locations.getPack(stored.pack)
 	if !isPresent {
 		return fs.ErrNotExist
 	}
-	window := s.openWindow(row.name, stored.offset+recordHeaderSize+stored.size)
+	window := openWindow(row.name, stored.getEnd())
 	defer window.release()
 	return window.verifyRecord(ref, stored)
 }

@@ -20,14 +20,7 @@ func (s *Store) ReadByArrival(refs []blob.Ref, visit func(ref blob.Ref, data []b
 	if err != nil {
 		return err
 	}
-	order := make([]int, 0, len(refs))
-	for i, stored := range found {
-		if stored.isPresent() {
-			order = append(order, i)
-		}
-	}
-	slices.SortFunc(order, func(left, right int) int { return found[left].compare(found[right].position) })
-	for len(order) > 0 {
+	for order := sortByPosition(found); len(order) > 0; {
 		count := countNearbyRecords(found, order)
 		if !s.visitNearbyRecords(refs, found, order[:count], visit) {
 			break
@@ -35,6 +28,18 @@ func (s *Store) ReadByArrival(refs []blob.Ref, visit func(ref blob.Ref, data []b
 		order = order[count:]
 	}
 	return nil
+}
+
+// sortByPosition returns the indexes of the present locations in pack order.
+func sortByPosition(found []location) []int {
+	order := make([]int, 0, len(found))
+	for i, stored := range found {
+		if stored.isPresent() {
+			order = append(order, i)
+		}
+	}
+	slices.SortFunc(order, func(left, right int) int { return found[left].compare(found[right].position) })
+	return order
 }
 
 func (l location) getEnd() int64 { return l.offset + recordHeaderSize + l.size }

@@ -22,14 +22,20 @@ type packWindow struct {
 	start  int64 // the offset of buffer
 	buffer []byte
 	hasher *blob.Hasher // may be nil
+	// readAheadSize, if larger than the constant of that name, replaces it.
+	readAheadSize int64
 }
 
 // peek returns at least size bytes at offset, which are valid until the next call. offset+size must not exceed w.end.
 func (w *packWindow) peek(offset, size int64) ([]byte, error) {
 	if offset < w.start || offset+size > w.start+int64(len(w.buffer)) {
+		buffer, keptSize := pool.Get(int(min(max(size, readAheadSize, w.readAheadSize), w.end-offset))), 0
+		if offset >= w.start && offset < w.start+int64(len(w.buffer)) {
+			keptSize = copy(buffer, w.buffer[offset-w.start:])
+		}
 		w.release()
-		w.start, w.buffer = offset, pool.Get(int(min(max(size, readAheadSize), w.end-offset)))
-		if err := readFull(w.file, w.buffer, offset); err != nil {
+		w.start, w.buffer = offset, buffer
+		if err := readFull(w.file, buffer[keptSize:], offset+int64(keptSize)); err != nil {
 			w.release()
 			return nil, err
 		}

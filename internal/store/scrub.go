@@ -32,8 +32,8 @@ type ScrubReport struct {
 	Damaged []Damage
 }
 
-// Scrub verifies the packs sequentially, up to their lengths at the time of the call. It drops damaged
-// blobs and reports them like Read, and rewrites an intact blob whose record header is damaged.
+// Scrub reads the packs from the medium, past the page cache, up to their lengths at the time of the call. It
+// drops damaged blobs and reports them like Read, and rewrites an intact blob whose record header is damaged.
 func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubReport, err error) {
 	if err := s.operations.begin(); err != nil {
 		return report, err
@@ -90,8 +90,10 @@ func (p *scrubPass) savePosition(next position) error {
 
 func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) error {
 	p.store.handles.closePack(row.name) // a cached handle would hide the deletion of the file
+	p.store.mediumHandles.closePack(row.name)
+	defer p.store.mediumHandles.closePack(row.name)
 	hasGap := false
-	err := p.store.openWindow(row.name, row.cursor).scanSpans(offset, func(current *span) error {
+	err := p.store.openMediumWindow(row.name, row.cursor).scanSpans(offset, func(current *span) error {
 		if current.isGap {
 			hasGap = true
 		} else if err := p.verifySpan(row.name.id, current); err != nil {
@@ -122,7 +124,8 @@ func (p *scrubPass) verifySpan(pack packID, record *span) error {
 	if record.isIntact() {
 		return nil
 	}
-	return p.repairBlob(record.header.ref, record.getLocation(pack))
+	_, err := p.repairBlob(record.header.ref, record.getLocation(pack))
+	return err
 }
 
 func (p *scrubPass) waitForLimiter(ctx context.Context) error {
@@ -144,28 +147,29 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 		return nil // a compaction has verified and moved its blobs
 	}
 	return p.store.locations.scanLocations(ctx, func(ref blob.Ref, stored location) error {
-		if stored.pack != pack || p.store.verifyStoredRecord(ref, stored) == nil {
+		if stored.pack != pack || p.store.verifyRecordIn(p.store.openMediumWindow, ref, stored) == nil {
 			return nil
 		}
-		return p.repairBlob(ref, stored)
+		_, err := p.repairBlob(ref, stored)
+		return err
 	})
 }
 
 // repairBlob reads the payload of a record that failed verification a second time. It writes an intact
 // payload again, and drops one that is wrong or on an unreadable sector.
-func (p *scrubPass) repairBlob(ref blob.Ref, stored location) error {
+func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, err error) {
 	payload := make([]byte, stored.size)
-	err := p.store.readPayload(payload, ref, stored, nil)
+	err = p.store.readPayload(p.store.mediumHandles, payload, ref, stored, nil)
 	if err == nil {
 		row, _ := p.store.locations.getPack(stored.pack)
-		return p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{{stored.kind, ref, payload}}})
+		return true, p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{{stored.kind, ref, payload}}})
 	}
 	if !isDamage(err) && !platform.IsMediumError(err) {
-		return err
+		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)
 	if isDropped && len(p.report.Damaged) < maxReportedDamage {
 		p.report.Damaged = append(p.report.Damaged, Damage{ref, stored.kind})
 	}
-	return err
+	return false, err
 }

@@ -108,6 +108,7 @@ type Store struct {
 	index         *index
 	locations     *locationTable
 	handles       *handleCache
+	mediumHandles *handleCache // their reads bypass the page cache
 	queues        [laneCount]*commitQueue
 	writers       [laneCount]*packWriter // each is owned by the goroutine that runs its lane's queue
 	activeGroups  activeGroups
@@ -144,7 +145,7 @@ func Open(options Options) (*Store, error) {
 func (s *Store) open(options Options) (err error) {
 	fs := options.FS
 	s.directory = &packDirectory{fs: fs, path: fs.PathJoin(options.Directory, "store")}
-	s.handles = newHandleCache(s.directory)
+	s.handles, s.mediumHandles = newHandleCache(s.directory.openPack), newHandleCache(s.directory.openPackUncached)
 	if err := s.directory.create(); err != nil {
 		return err
 	}
@@ -218,6 +219,7 @@ func (s *Store) closeFiles() (err error) {
 		}
 	}
 	s.handles.closeAll()
+	s.mediumHandles.closeAll()
 	if s.index != nil {
 		err = errors.Join(err, s.index.close())
 	}

@@ -1,0 +1,78 @@
+package testutil
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// Disk is a small ext4 file system on a loop device. It needs Linux and the right to mount.
+type Disk struct {
+	// Directory is the mount point.
+	Directory string
+	imagePath string
+}
+
+// MountDisk mounts a new disk of byteCount bytes with the given mount options, until the test ends.
+func MountDisk(t testing.TB, byteCount int64, mountOptions string) *Disk {
+	t.Helper()
+	disk := &Disk{Directory: t.TempDir(), imagePath: filepath.Join(t.TempDir(), "disk.img")}
+	RunProgram(t, "mkfs.ext4", "-q", "-m", "0", "-b", "4096", disk.imagePath, fmt.Sprintf("%dk", byteCount>>10))
+	RequirePrerequisite(t, runCommand("mount", "-o", "loop,"+mountOptions, disk.imagePath, disk.Directory))
+	t.Cleanup(func() { RequireNoError(t, runCommand("umount", "--lazy", disk.Directory)) })
+	return disk
+}
+
+func runCommand(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil { //nolint:noctx // Cleanups run after the test's context has ended.
+		return fmt.Errorf("%s %q: %w: %s", name, arguments, err, output)
+	}
+	return nil
+}
+
+// ZeroOnMedium overwrites each fsynced occurrence of pattern on the medium, and leaves the page cache as it is.
+// A pattern is found only if it lies in adjacent blocks, so keep it short.
+func (d *Disk) ZeroOnMedium(t testing.TB, pattern []byte) {
+	t.Helper()
+	image, err := os.ReadFile(d.imagePath)
+	RequireNoError(t, err)
+	if !bytes.Contains(image, pattern) {
+		t.Fatalf("the disk image does not contain the pattern of %d bytes", len(pattern))
+	}
+	file, err := os.OpenFile(d.imagePath, os.O_WRONLY, 0)
+	RequireNoError(t, err)
+	defer file.Close()
+	for offset := bytes.LastIndex(image, pattern); offset >= 0; offset = bytes.LastIndex(image[:offset], pattern) {
+		_, err = file.WriteAt(make([]byte, len(pattern)), int64(offset))
+		RequireNoError(t, err)
+	}
+}
+
+// Remount changes the mount options, for example to "ro". No file may be open for writing.
+func (d *Disk) Remount(t testing.TB, mountOptions string) {
+	t.Helper()
+	RequireNoError(t, runCommand("mount", "-o", "remount,"+mountOptions, d.Directory))
+}
+
+// Fill writes files until no block is free.
+func (d *Disk) Fill(t testing.TB) {
+	t.Helper()
+	// ext4 releases reserved blocks after each fsync, so one pass does not take the last one.
+	for writtenSize := -1; writtenSize != 0; {
+		file, err := os.CreateTemp(d.Directory, "filler")
+		if err != nil {
+			return
+		}
+		writtenSize = 0
+		for _, blockSize := range []int{1 << 20, 4096} {
+			for count := blockSize; count == blockSize; writtenSize += count {
+				count, _ = file.Write(make([]byte, blockSize))
+			}
+		}
+		RequireNoError(t, file.Sync())
+		RequireNoError(t, file.Close())
+	}
+}
