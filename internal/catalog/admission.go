@@ -25,12 +25,23 @@ func (c *Catalog) BuildAdmission(admission Admission, now time.Time) (claim.Body
 	if err != nil {
 		return claim.Body{}, Credentials{}, err
 	}
-	if entry := c.devices[admission.Device]; entry != nil && len(entry.grants) > 0 && !entry.isMember() {
-		return claim.Body{}, Credentials{}, errcode.Unauthorized.Errorf("device %s is revoked", admission.Device)
+	if err := c.checkNotRevoked(admission.Device); err != nil {
+		return claim.Body{}, Credentials{}, err
 	}
 	chain, _ := authority.listChain()
-	credentials := Credentials{Mesh: c.mesh, Claims: append(c.listRecoveryClaims(), chain...)}
+	credentials := Credentials{Mesh: c.mesh, Claims: append(c.selectRecoveryClaims(chain), chain...)}
 	return c.buildBody(now.UnixNano(), encodeAdmission(authority.ref, admission)), credentials, nil
+}
+
+// checkNotRevoked refuses a revoked key. A revocation can arrive before the admission of its target, and
+// would not reach an admission for another member.
+func (c *Catalog) checkNotRevoked(id claim.DeviceID) error {
+	entry := c.devices[id]
+	isNamed := len(c.revocationsByTarget[id])+len(c.recoveriesByTarget[id]) > 0
+	if !entry.isMember() && (isNamed || (entry != nil && len(entry.grants) > 0)) {
+		return errcode.Unauthorized.Errorf("device %s is revoked", id)
+	}
+	return nil
 }
 
 func (c *Catalog) selectAdmittingGrant(memberName string, isAdministrator bool) (*grant, error) {
@@ -51,7 +62,8 @@ func (c *Catalog) selectAdmittingGrant(memberName string, isAdministrator bool) 
 func (c *Catalog) selectAuthority() (*grant, error) {
 	authority := c.selectOwnGrant()
 	if !authority.isInForce() {
-		return nil, errcode.Conflict.Errorf("this device (%q) is revoked, so it cannot admit or revoke devices", authority.DeviceName)
+		return nil, errcode.Conflict.Errorf("this device (%q) is revoked, so it cannot admit or revoke devices: "+
+			`stop it and run "pmesh join" in its directory with a new invite`, authority.DeviceName)
 	}
 	return authority, nil
 }

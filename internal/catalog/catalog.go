@@ -25,7 +25,9 @@ type Catalog struct {
 	membership
 	subscriptions
 	credentialsVersion uint64
-	changeHandlers     []func()
+	changeHandlers     []func([]Change)
+	// changes holds the changes of the running update.
+	changes []Change
 }
 
 // device holds what the catalog says about one key. It has no grants until an admission arrives.
@@ -34,6 +36,8 @@ type device struct {
 	grants []*grant
 	// keepAll is the latest keep-all operation; its mode is ModeNone if there is none.
 	keepAll subscription
+	// isReportedRevoked is the state that the change handlers were last given.
+	isReportedRevoked bool
 }
 
 // isMember reports whether any admission of the device is in force. The receiver may be nil.
@@ -75,47 +79,37 @@ func (c *Catalog) MeshID() blob.Ref { return c.meshID }
 // ProjectID returns the id of the catalog project.
 func (c *Catalog) ProjectID() claim.ProjectID { return c.projectID }
 
-// AddChangeHandler registers a function that is called after each change, with no lock of the catalog
-// held. It must not block, and may be called concurrently.
-func (c *Catalog) AddChangeHandler(handler func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.changeHandlers = append(c.changeHandlers, handler)
-}
-
 // Apply adds claims whose signatures the caller has verified. It ignores claims of other projects and
 // malformed or unknown operations, and retains no memory of its argument. An admission or subscription
 // costs O(1); a call that contains revocations or recovery statements costs O(devices) once.
 func (c *Catalog) Apply(claims []*claim.Claim) {
-	c.mutex.Lock()
-	hasChanged := false
-	for _, signed := range claims {
-		if signed.Project == c.projectID && c.applyClaim(signed) {
-			hasChanged = true
+	c.updateState(func() {
+		firstAffectedIndex := len(c.orderedGrants)
+		for _, signed := range claims {
+			if signed.Project == c.projectID {
+				c.applyClaim(signed)
+			}
 		}
-	}
-	if c.needsEvaluation {
-		c.evaluateGrants()
-	}
-	handlers := c.changeHandlers
-	c.mutex.Unlock()
-	if hasChanged {
-		for _, handler := range handlers {
-			handler()
+		if c.needsEvaluation {
+			c.evaluateGrants()
+			firstAffectedIndex = 0
 		}
-	}
+		for _, g := range c.orderedGrants[firstAffectedIndex:] {
+			c.recordMembership(c.devices[g.Device])
+		}
+	})
 }
 
-func (c *Catalog) applyClaim(signed *claim.Claim) (hasChanged bool) {
+func (c *Catalog) applyClaim(signed *claim.Claim) {
 	switch getMembershipKey(signed) {
 	case keyAdmit:
-		return c.applyAdmission(signed)
+		c.applyAdmission(signed)
 	case keyRevoke:
-		return c.applyRevocation(signed)
+		c.applyRevocation(signed)
 	case keyRecover:
-		return c.applyRecovery(signed)
+		c.applyRecovery(signed)
 	default:
-		return c.applySubscriptions(signed)
+		c.applySubscriptions(signed)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
@@ -20,6 +21,8 @@ type Device struct {
 	MemberName      string
 	IsAdministrator bool
 	IsRevoked       bool
+	// Admission is the ref of the admission that the other fields describe.
+	Admission blob.Ref
 	// Issuer and AdmissionTime, which is by the issuer's clock, are zero for the founder.
 	Issuer        claim.DeviceID
 	AdmissionTime time.Time
@@ -39,14 +42,6 @@ func (c *Catalog) IsMember(id claim.DeviceID) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.devices[id].isMember()
-}
-
-// RevocationVersion returns a counter that increases whenever a member may have been revoked or
-// reinstated. It is 0 while the catalog has no revocation or recovery statement.
-func (c *Catalog) RevocationVersion() uint64 {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.evaluationCount
 }
 
 // GetDevice describes the device id, if it was ever admitted.
@@ -74,6 +69,10 @@ func (c *Catalog) listDevicesLocked() []Device {
 			devices = append(devices, slices.MinFunc(entry.grants, compareGrants).describeDevice())
 		}
 	}
+	return sortDevices(devices)
+}
+
+func sortDevices(devices []Device) []Device {
 	slices.SortFunc(devices, func(a, b Device) int {
 		return cmp.Or(cmp.Compare(a.MemberName, b.MemberName), cmp.Compare(a.Name, b.Name), a.ID.Compare(b.ID))
 	})
@@ -110,7 +109,7 @@ func (c *Catalog) FindDevice(text string) (Device, error) {
 func (g *grant) describeDevice() Device {
 	described := Device{
 		ID: g.Device, Name: g.DeviceName, MemberName: g.MemberName,
-		IsAdministrator: g.IsAdministrator, IsRevoked: !g.isInForce(), Issuer: g.author,
+		IsAdministrator: g.IsAdministrator, IsRevoked: !g.isInForce(), Admission: g.ref, Issuer: g.author,
 	}
 	if g.parent != nil {
 		described.AdmissionTime = time.Unix(0, g.timestamp).UTC()

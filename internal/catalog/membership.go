@@ -19,7 +19,8 @@ const maxChainLength = 64
 //  1. A grant is linked if its parent is linked, belongs to its author and entitles it.
 //  2. A recovery statement voids its target's grants and, recursively, their unlisted children.
 //  3. A revocation counts if its authority is linked, entitles it, and is not voided by a statement
-//     that omits the revocation. It revokes its target and, recursively, the unlisted children.
+//     that omits the revocation. It revokes its target and, recursively, the unlisted children that
+//     its authority may revoke. Any other child stays in force, and so do that child's descendants.
 //
 // Whether a revocation counts never depends on another revocation. Otherwise two administrators who
 // revoke each other would have two consistent outcomes, and arrival order would select one.
@@ -37,7 +38,6 @@ type membership struct {
 	recoveriesByTarget  map[claim.DeviceID][]*recovery
 
 	needsEvaluation bool
-	evaluationCount uint64
 }
 
 // origin identifies an admission or revocation claim and the grant under which its author acts.
@@ -53,16 +53,27 @@ type grant struct {
 	origin
 	Admission
 	inviteID InviteID
-	// isRevoked means that a revocation names the device. isExcluded means that a revocation of an
-	// ancestor does not list the branch that leads here.
+	// isRevoked means that a revocation names the device. excludedBy is the widest scope among the
+	// revocations of ancestors that reach this grant.
 	isRevoked  bool
-	isExcluded bool
+	excludedBy scope
 	depth      uint8
 	parent     *grant
 	voidedBy   []*recovery
 	// data is the encoded claim. It is retained only for the chains of this device.
 	data []byte
 }
+
+// scope is the set of grants that a revocation can reach.
+type scope uint8
+
+const (
+	scopeNone scope = iota
+	// scopeMember is an ordinary device's scope: the grants of its own member.
+	scopeMember
+	// scopeMesh is an administrator's scope: all grants.
+	scopeMesh
+)
 
 type revocation struct {
 	origin
@@ -87,7 +98,14 @@ func newMembership() membership {
 	}
 }
 
-func (g *grant) isInForce() bool { return !g.isRevoked && !g.isExcluded && len(g.voidedBy) == 0 }
+func (g *grant) isInForce() bool {
+	return !g.isRevoked && g.excludedBy == scopeNone && len(g.voidedBy) == 0
+}
+
+// isVoidFor reports whether a recovery statement voids g and does not list the claim claimRef.
+func (g *grant) isVoidFor(claimRef blob.Ref) bool {
+	return slices.ContainsFunc(g.voidedBy, func(statement *recovery) bool { return !statement.retained.contains(claimRef) })
+}
 
 func (g *grant) canAdmit(memberName string, isAdministrator bool) bool {
 	return g.IsAdministrator || (memberName == g.MemberName && !isAdministrator)
@@ -118,13 +136,13 @@ func (c *Catalog) addRootGrants() {
 	}})
 }
 
-func (c *Catalog) applyAdmission(signed *claim.Claim) (hasChanged bool) {
+func (c *Catalog) applyAdmission(signed *claim.Claim) {
 	if c.grants[signed.Ref] != nil {
-		return false
+		return
 	}
 	admitted, isValid := decodeAdmission(signed)
 	if !isValid {
-		return false
+		return
 	}
 	parent := c.grants[admitted.authority]
 	if parent == nil {
@@ -132,17 +150,16 @@ func (c *Catalog) applyAdmission(signed *claim.Claim) (hasChanged bool) {
 			c.orphans[admitted.authority] = map[blob.Ref]*grant{}
 		}
 		c.orphans[admitted.authority][admitted.ref] = admitted
-		return false
+		return
 	}
 	if !c.linkGrant(admitted, parent) {
-		return false
+		return
 	}
 	if admitted.Device == c.self.id && admitted.author == c.mesh.RecoveryKey {
 		admitted.data = slices.Clone(signed.Data)
 		c.credentialsVersion++
 	}
 	c.insertGrant(admitted)
-	return true
 }
 
 // linkGrant sets the parent and the verdict of child if parent entitles it. It does not modify the catalog.
@@ -162,6 +179,7 @@ func (c *Catalog) insertGrant(linked *grant) {
 	c.orderedGrants = append(c.orderedGrants, linked)
 	entry := c.ensureDevice(linked.Device)
 	entry.grants = append(entry.grants, linked)
+	c.recordChange(Change{Kind: AdmissionAdded, Device: linked.Device, Claim: linked.ref, Author: linked.author})
 	c.needsEvaluation = c.needsEvaluation || c.revokingAuthorities[linked.ref]
 	for _, orphan := range c.orphans[linked.ref] {
 		if c.linkGrant(orphan, linked) {
@@ -171,32 +189,32 @@ func (c *Catalog) insertGrant(linked *grant) {
 	delete(c.orphans, linked.ref)
 }
 
-func (c *Catalog) applyRevocation(signed *claim.Claim) (hasChanged bool) {
+func (c *Catalog) applyRevocation(signed *claim.Claim) {
 	target := claim.DeviceID(signed.Operations[0].Permanode)
 	decoded, isValid := decodeRevocation(signed)
 	if !isValid || slices.ContainsFunc(c.revocationsByTarget[target], func(r *revocation) bool { return r.ref == signed.Ref }) {
-		return false
+		return
 	}
 	c.revocationsByTarget[target] = append(c.revocationsByTarget[target], decoded)
 	c.revokingAuthorities[decoded.authority] = true
+	c.recordChange(Change{Kind: RevocationAdded, Device: target, Claim: signed.Ref, Author: signed.Author})
 	c.needsEvaluation = true
-	return true
 }
 
-func (c *Catalog) applyRecovery(signed *claim.Claim) (hasChanged bool) {
+func (c *Catalog) applyRecovery(signed *claim.Claim) {
 	if signed.Author != c.mesh.RecoveryKey || c.recoveries[signed.Ref] != nil {
-		return false
+		return
 	}
 	decoded, isValid := decodeRecovery(signed)
 	if !isValid {
-		return false
+		return
 	}
 	target := claim.DeviceID(signed.Operations[0].Permanode)
 	c.recoveries[signed.Ref] = decoded
+	c.recordChange(Change{Kind: RecoveryAdded, Device: target, Claim: signed.Ref, Author: signed.Author})
 	c.recoveriesByTarget[target] = append(c.recoveriesByTarget[target], decoded)
 	c.needsEvaluation = true
 	c.credentialsVersion++
-	return true
 }
 
 func (m *membership) evaluateGrants() {
@@ -207,7 +225,6 @@ func (m *membership) evaluateGrants() {
 		m.evaluateRevocations(linked)
 	}
 	m.needsEvaluation = false
-	m.evaluationCount++
 }
 
 func (m *membership) evaluateRecoveries(g *grant) {
@@ -223,21 +240,36 @@ func (m *membership) evaluateRecoveries(g *grant) {
 }
 
 func (m *membership) evaluateRevocations(g *grant) {
-	g.isRevoked = slices.ContainsFunc(m.revocationsByTarget[g.Device], func(r *revocation) bool { return m.isEffective(r, g) })
+	g.isRevoked = slices.ContainsFunc(m.revocationsByTarget[g.Device], func(r *revocation) bool { return m.getScope(r, g) != scopeNone })
 	if g.parent == nil {
 		return
 	}
-	g.isExcluded = g.parent.isExcluded || slices.ContainsFunc(m.revocationsByTarget[g.author], func(r *revocation) bool {
-		return m.isEffective(r, g.parent) && !r.retained.contains(g.ref)
-	})
+	g.excludedBy = max(g.parent.excludedBy, m.getOmittingScope(g))
+	// A revocation with scopeMember reaches the parent only if its author is of the parent's member.
+	if g.excludedBy == scopeMember && g.MemberName != g.parent.MemberName {
+		g.excludedBy = scopeNone
+	}
 }
 
-// isEffective reports whether r revokes target, a grant of the device that r names. The recovery
-// key's root grant cannot be revoked, or a stolen administrator could disable recovery.
-func (m *membership) isEffective(r *revocation, target *grant) bool {
-	authority := m.grants[r.authority]
-	if authority == nil || authority.Device != r.author || !authority.canRevoke(target) || target.ref.IsZero() {
-		return false
+// getOmittingScope returns the widest scope among the revocations of the parent of g that do not list g.
+func (m *membership) getOmittingScope(g *grant) (widest scope) {
+	for _, r := range m.revocationsByTarget[g.author] {
+		if current := m.getScope(r, g.parent); current > widest && !r.retained.contains(g.ref) {
+			widest = current
+		}
 	}
-	return !slices.ContainsFunc(authority.voidedBy, func(statement *recovery) bool { return !statement.retained.contains(r.ref) })
+	return widest
+}
+
+// getScope returns scopeNone unless r revokes target, a grant of the device that r names. The recovery
+// key's root grant cannot be revoked, or a stolen administrator could disable recovery.
+func (m *membership) getScope(r *revocation, target *grant) scope {
+	switch authority := m.grants[r.authority]; {
+	case authority == nil || authority.Device != r.author || !authority.canRevoke(target) || target.ref.IsZero() || authority.isVoidFor(r.ref):
+		return scopeNone
+	case authority.IsAdministrator:
+		return scopeMesh
+	default:
+		return scopeMember
+	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-// The keys of catalog operations. docs/claims.md has the layout of their values. The permanode
+// The keys of catalog operations. docs/catalog.md has the layout of their values. The permanode
 // field of a membership operation holds the device that it is about. A membership operation is the
 // only operation of its claim, so the claim's ref identifies it.
 const (

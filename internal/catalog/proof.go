@@ -1,10 +1,12 @@
 package catalog
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -12,13 +14,44 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
-// GetProof returns this device's proof of admission: every known recovery statement, then the chain of
-// admissions from the founder or the recovery key to the device.
+// maxProofSize bounds the claims of a proof in bytes. It leaves 12 KiB of a hello for the other fields.
+const maxProofSize = 500 << 10
+
+// errRevoked is the cause of the refusal of a revoked device. Its text is part of the protocol.
+var errRevoked = errors.New("it is revoked")
+
+// GetProof returns this device's proof of admission: the known recovery statements that fit, then the
+// chain of admissions from the founder or the recovery key to the device.
 func (c *Catalog) GetProof() []byte {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	chain, _ := c.selectOwnGrant().listChain()
-	return appendClaims(appendClaims(nil, c.listRecoveryClaims()), chain)
+	return appendClaims(appendClaims(nil, c.selectRecoveryClaims(chain)), chain)
+}
+
+// selectRecoveryClaims returns the recovery statements that fit in maxProofSize with chain. If not all do,
+// each call selects a random subset. A verifier stores the statements even of a device that it refuses,
+// so repeated handshakes deliver each one that the device needs.
+func (c *Catalog) selectRecoveryClaims(chain [][]byte) (selected [][]byte) {
+	statements := c.listRecoveryClaims()
+	rand.Shuffle(len(statements), func(i, j int) { statements[i], statements[j] = statements[j], statements[i] })
+	size := len(appendClaims(nil, chain))
+	for _, data := range statements {
+		if extended := size + len(data) + binary.MaxVarintLen32; extended <= maxProofSize {
+			selected, size = append(selected, data), extended
+		}
+	}
+	return selected
+}
+
+// IsRefusedAsRevoked reports whether err, which a remote device may have sent as text, contains the error
+// that VerifyProof returns for the revoked device id.
+func IsRefusedAsRevoked(err error, id claim.DeviceID) bool {
+	return err != nil && strings.Contains(err.Error(), newRefusal(id, errRevoked).Error())
+}
+
+func newRefusal(id claim.DeviceID, cause error) error {
+	return errcode.Unauthorized.Errorf("device %s is not a member: %w", id, cause)
 }
 
 // VerifyProof checks that remote, which has authenticated with its key, is a member. The error has the
@@ -40,7 +73,7 @@ func (c *Catalog) VerifyProof(remote claim.DeviceID, proof []byte) (newClaims []
 		newClaims = append(newClaims, admissions...)
 	}
 	if err != nil {
-		return newClaims, errcode.Unauthorized.Errorf("device %s is not a member: %w", remote, err)
+		return newClaims, newRefusal(remote, err)
 	}
 	return newClaims, nil
 }
@@ -50,7 +83,6 @@ func (c *Catalog) listRecoveryClaims() [][]byte {
 	for _, statement := range c.recoveries {
 		claims = append(claims, statement.data)
 	}
-	slices.SortFunc(claims, bytes.Compare)
 	return claims
 }
 
@@ -121,7 +153,7 @@ func (c *Catalog) evaluateChain(remote claim.DeviceID, chain []*claim.Claim) err
 		return errors.New("its proof does not admit it")
 	}
 	if !current.isInForce() {
-		return errors.New("it is revoked")
+		return errRevoked
 	}
 	return nil
 }

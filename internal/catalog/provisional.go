@@ -24,18 +24,14 @@ func (c *Catalog) BuildProvisionalSubscriptions(names []string, mode Mode, now t
 // SetProvisionalVisibility says whether the projects of this device's provisional subscriptions are
 // listed although they do not exist. They are at first.
 func (c *Catalog) SetProvisionalVisibility(isVisible bool) {
-	c.mutex.Lock()
-	var handlers []func()
-	for _, entry := range c.projects {
-		if c.hidesProvisional == isVisible && !entry.exists {
-			handlers = c.changeHandlers
+	c.updateState(func() {
+		for id, entry := range c.projects {
+			if c.hidesProvisional == isVisible && !entry.exists {
+				c.recordChange(Change{Kind: SubscriptionChanged, Device: c.self.id, Project: id})
+			}
 		}
-	}
-	c.hidesProvisional = !isVisible
-	c.mutex.Unlock()
-	for _, handler := range handlers {
-		handler()
-	}
+		c.hidesProvisional = !isVisible
+	})
 }
 
 // AddProjectNames declares that the named projects exist, although their claims may have been lost.

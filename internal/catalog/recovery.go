@@ -9,6 +9,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
+// maxRetainedCount is the maximum number of claims that a new recovery statement lists. Such a statement
+// and the longest chain fit in maxProofSize.
+const maxRetainedCount = 10_000
+
 // RecoveryOptions select a stolen device and which of its admissions and revocations stay in force.
 // A thief can backdate claims, so Since is only a proposal, which the other fields correct.
 type RecoveryOptions struct {
@@ -33,6 +37,10 @@ func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.B
 	}
 	options.Trusted = append(slices.Clone(options.Trusted), c.self.id)
 	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options))
+	if len(retained) > maxRetainedCount {
+		return claim.Body{}, nil, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
+			"select an earlier time of the theft, and trust the later devices that must stay", len(retained), maxRetainedCount)
+	}
 	slices.SortFunc(retained, blob.Ref.Compare)
 	outcome := c.previewRecovery(options.Device, retained)
 	for _, device := range outcome {
@@ -71,13 +79,12 @@ func (c *Catalog) selectRetainedRevocations(options RecoveryOptions) (retained [
 
 // previewRecovery evaluates the catalog with one more statement, then restores it.
 func (c *Catalog) previewRecovery(target claim.DeviceID, retained refSet) []Device {
-	statements, evaluationCount := c.recoveriesByTarget[target], c.evaluationCount
+	statements := c.recoveriesByTarget[target]
 	c.recoveriesByTarget[target] = append(slices.Clip(statements), &recovery{retained: retained})
 	c.evaluateGrants()
 	outcome := c.listDevicesLocked()
 	c.recoveriesByTarget[target] = statements
 	c.evaluateGrants()
-	c.evaluationCount = evaluationCount
 	return outcome
 }
 

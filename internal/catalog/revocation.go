@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -43,6 +44,22 @@ func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (cla
 		}
 	}
 	return c.buildBody(now.UnixNano(), encodeRevocation(authority.ref, options.Device, retained)), nil
+}
+
+// PreviewRevocation returns the results that ListDevices and ListPartlyRevokedDevices would have after this
+// device has signed body, a result of BuildRevocation.
+func (c *Catalog) PreviewRevocation(body claim.Body) (devices, partlyRevoked []Device) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target := claim.DeviceID(body.Operations[0].Permanode)
+	proposed, _ := decodeRevocation(&claim.Claim{Body: body, Author: c.self.id})
+	revocations := c.revocationsByTarget[target]
+	c.revocationsByTarget[target] = append(slices.Clip(revocations), proposed)
+	c.evaluateGrants()
+	devices, partlyRevoked = c.listDevicesLocked(), c.listPartlyRevokedLocked()
+	c.revocationsByTarget[target] = revocations
+	c.evaluateGrants()
+	return devices, partlyRevoked
 }
 
 func (c *Catalog) findOtherDevice(id claim.DeviceID) (*device, error) {

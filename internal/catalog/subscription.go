@@ -67,7 +67,7 @@ func (p *project) getMode(subscriber *device) Mode {
 	return explicit.mode
 }
 
-func (c *Catalog) applySubscriptions(signed *claim.Claim) (hasChanged bool) {
+func (c *Catalog) applySubscriptions(signed *claim.Claim) {
 	author := c.ensureDevice(signed.Author)
 	var ownData []byte
 	if author == c.self {
@@ -86,9 +86,10 @@ func (c *Catalog) applySubscriptions(signed *claim.Claim) (hasChanged bool) {
 			c.latestOwnTimestamp = max(c.latestOwnTimestamp, signed.Timestamp)
 			c.credentialsVersion++
 		}
-		hasChanged = hasChanged || isCurrent || isCreated
+		if isCurrent || isCreated {
+			c.recordChange(Change{Kind: SubscriptionChanged, Device: signed.Author, Project: projectID})
+		}
 	}
-	return hasChanged
 }
 
 func (c *Catalog) setKeepAll(author *device, timestamp int64) (isCurrent bool) {

@@ -3,13 +3,14 @@ package peer
 import (
 	"context"
 
+	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
 
 // runOnCatalogChange runs task once now and again after changes of the catalog, which may be merged.
 func (p *Peer) runOnCatalogChange(task func(ctx context.Context)) {
 	ctx, changed := p.tasks.Context(), workqueue.NewSignal()
-	p.catalog.AddChangeHandler(changed.Notify)
+	p.catalog.AddChangeHandler(func([]catalog.Change) { changed.Notify() })
 	p.tasks.Go(func() {
 		for ctx.Err() == nil {
 			task(ctx)
@@ -22,18 +23,8 @@ func (p *Peer) runOnCatalogChange(task func(ctx context.Context)) {
 }
 
 func (p *Peer) startMaintenance() {
-	var revocationVersion, credentialsVersion uint64
-	revocationsChanged := workqueue.NewSignal()
-	p.runOnCatalogChange(func(context.Context) { // It must not wait for the fsyncs of the next task.
-		if current := p.catalog.RevocationVersion(); current != revocationVersion {
-			revocationVersion = current
-			p.transport.CloseUnauthorizedLinks()
-			revocationsChanged.Notify()
-			if p.Device().IsRevoked {
-				p.logger.Error("this device is revoked: other peers refuse its connections")
-			}
-		}
-	})
+	var credentialsVersion uint64
+	revocationsChanged := p.watchMembership()
 	p.runOnCatalogChange(func(ctx context.Context) {
 		p.logFailure("save credentials", p.saveCredentials())
 		p.logFailure("save "+subscriptionsFileName, p.saveSubscriptionState())

@@ -93,7 +93,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.catalog = e.projects[options.Catalog.ProjectID()]
 	options.Replica.SetPushHandler(e.pushLocalClaims)
-	options.Catalog.AddChangeHandler(e.topology.invalidateGroups)
+	options.Catalog.AddChangeHandler(func([]catalog.Change) { e.topology.invalidateGroups() })
 	return e, nil
 }
 
