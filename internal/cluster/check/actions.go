@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -15,7 +16,8 @@ type actionGroup struct {
 	*checker
 	// actions are ordered by Start.
 	actions []*history.Action
-	keepers []int
+	// keepers has every subscriber, and followers those that became followers in the setup.
+	keepers, followers []int
 	// results has the last answer of the audit for each peer that runs at the end.
 	results map[int]*history.Action
 }
@@ -34,9 +36,9 @@ func (c *checker) checkActions() {
 			groups[action.Project] = &actionGroup{checker: c, results: map[int]*history.Action{}}
 		}
 		groups[action.Project].addAction(action)
-		if action.Outcome != history.OutcomeOK && !c.isActionFailureExplained(action) {
-			c.rejectAction(Availability, action, "failed, which no fault or race explains: "+action.Message)
-		}
+	}
+	for _, group := range groups {
+		group.checkActionFailures()
 	}
 	knowledge := groups[""].checkRevocationLists()
 	delete(groups, "")
@@ -46,11 +48,16 @@ func (c *checker) checkActions() {
 		case schedule.FeatureEviction:
 			group.checkListedBytes()
 			group.checkEvictions()
+			group.checkOwnWrites()
 		case schedule.FeatureRevocation:
 			group.checkListedBytes()
 			group.checkLeaks(knowledge)
 		case schedule.FeatureFolders:
 			group.checkFolders()
+		case schedule.FeatureSaves:
+			group.checkSaves()
+		case schedule.FeatureVersions:
+			group.checkVersions()
 		}
 	}
 }
@@ -60,39 +67,13 @@ func (g *actionGroup) addAction(action *history.Action) {
 	switch action.Kind {
 	case history.ActionKeep:
 		g.keepers = append(g.keepers, action.Peer)
-	case history.ActionList, history.ActionListRevoked, history.ActionScanLocal:
+	case history.ActionFollow:
+		g.followers = append(g.followers, action.Peer)
+	case history.ActionList, history.ActionListRevoked, history.ActionListVersions, history.ActionScanLocal:
 		if action.Start >= g.auditStart {
 			g.results[action.Peer] = action
 		}
 	}
-}
-
-func (c *checker) isActionFailureExplained(action *history.Action) bool {
-	switch {
-	case action.Feature == schedule.FeatureFolders: // A file operation races with the peer's own.
-		return true
-	case action.Outcome != history.OutcomeRefused: // A fetch has a short timeout.
-		return action.Kind == history.ActionFetch || c.isScheduled(action.Peer) && c.faults.wasDown(action.Peer, action.Start, action.End)
-	case action.Code == apitype.CodeCatchingUp:
-		// A peer subscribes again after a drop that a kill interrupted.
-		return action.Kind != history.ActionPut && (c.hasLostDisk(action.Peer, 0, action.End) || c.hasDrop(action, func(drop *history.Action) bool {
-			return drop.Outcome == history.OutcomeIndeterminate && drop.End <= action.Start
-		}))
-	case action.Code == apitype.CodeNotSubscribed:
-		return c.hasDrop(action, mayHaveRun)
-	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
-		// The listing came from one disk, and a read that follows it from another.
-		return c.hasLostDisk(action.Peer, action.Start, action.End)
-	}
-	return action.Kind != history.ActionPut && action.Kind != history.ActionList &&
-		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)
-}
-
-// hasDrop reports whether a drop by the peer of action, in its project, satisfies condition.
-func (c *checker) hasDrop(action *history.Action, condition func(*history.Action) bool) bool {
-	return slices.ContainsFunc(c.history.Actions, func(drop *history.Action) bool {
-		return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && drop.Project == action.Project && condition(drop)
-	})
 }
 
 // mayHaveRun reports whether an action can have changed anything.
@@ -140,6 +121,32 @@ func (g *actionGroup) checkResultsExist() {
 			g.rejectAction(Convergence, result, "failed: "+result.Message)
 		}
 	}
+}
+
+// checkEqualResults reports whether all peers end with the same files.
+func (g *actionGroup) checkEqualResults() (areEqual bool) {
+	var first *history.Action
+	for _, peer := range slices.Sorted(maps.Keys(g.results)) {
+		result := g.results[peer]
+		if first = cmp.Or(first, result); result.Outcome != history.OutcomeOK {
+			return false
+		}
+		if !maps.Equal(first.Files, result.Files) {
+			g.rejectAction(Convergence, result, "differs from "+g.describeAction(first))
+			return false
+		}
+	}
+	return true
+}
+
+// hasFinalValue reports whether some peer ends with a file whose value in Files is value.
+func (g *actionGroup) hasFinalValue(value string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(g.results)), func(result *history.Action) bool { return containsHash(result, value) })
+}
+
+// countLostDisks returns the number of subscribers that do not end with the disk that they had at a time.
+func (g *actionGroup) countLostDisks(at history.Time) int {
+	return len(slices.DeleteFunc(slices.Clone(g.keepers), func(peer int) bool { return g.survivesFrom(peer, at) }))
 }
 
 // checkListedBytes uses that each path is written once.

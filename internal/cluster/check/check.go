@@ -29,6 +29,8 @@ const (
 	Monotonicity Promise = "P4"
 	Convergence  Promise = "P5"
 	Recovery     Promise = "P7"
+	// ConcurrentChange is broken by a change that loses to a concurrent one and is not reported.
+	ConcurrentChange Promise = "P8"
 	// Availability is broken by a request that failed although no fault or race explains it.
 	Availability Promise = "refusal"
 	// Copies, Revocation and Folders are the promises of the features.

@@ -15,7 +15,7 @@ const minCopyCount = 2
 type copyCheck struct {
 	*actionGroup
 	put *history.Action
-	// related has the project's drops and the actions on the file.
+	// related has the project's drops and subscriptions, and the actions on the file.
 	related []*history.Action
 }
 
@@ -23,7 +23,8 @@ func (g *actionGroup) checkEvictions() {
 	listings := g.listSuccessful(history.ActionList)
 	for _, put := range g.listSuccessful(history.ActionPut) {
 		c := copyCheck{g, put, slices.DeleteFunc(slices.Clone(g.actions), func(action *history.Action) bool {
-			return action.Path != put.Path && action.Kind != history.ActionDrop || !mayHaveRun(action)
+			return action.Path != put.Path && action.Kind != history.ActionDrop && action.Kind != history.ActionKeepAgain ||
+				!mayHaveRun(action) && action.Kind != history.ActionRead // The fetch of a refused read goes on.
 		})}
 		c.checkAnswers()
 		c.checkRetention(listings)
@@ -49,7 +50,7 @@ func (c copyCheck) hasGivenUp(peer int, start, end history.Time) bool {
 		return eviction.Peer == peer && isAcknowledged && eviction.End <= start && !c.hasLostDisk(peer, eviction.Start, end) &&
 			!slices.ContainsFunc(c.related, func(fetch *history.Action) bool {
 				// A paused peer can run a fetch after its timeout.
-				return fetch.Peer == peer && fetch.Kind == history.ActionFetch && fetch.Start <= end && (fetch.End >= eviction.Start || fetch.Outcome != history.OutcomeOK)
+				return fetch.Peer == peer && (fetch.Kind == history.ActionFetch || fetch.Kind == history.ActionKeepAgain) && fetch.Start <= end && (fetch.End >= eviction.Start || fetch.Outcome != history.OutcomeOK)
 			})
 	})
 }
@@ -60,6 +61,24 @@ func (c copyCheck) mayConfirm(peer int, action *history.Action) bool {
 		!c.faults.wasUnreachable(action.Peer, peer, action.Start, action.End) && !c.hasGivenUp(peer, action.Start, action.End)
 }
 
+// countConfirmations returns the number of other copies that action needed: one to free a cached copy.
+func (c copyCheck) countConfirmations(action *history.Action) int {
+	switch {
+	case isEviction(action) && !c.mayBeCached(action.Peer, action.End):
+		return minCopyCount
+	case isEviction(action), action.IsFreed && action.Outcome == history.OutcomeOK && !c.hasLostDisk(action.Peer, action.Start, action.End):
+		return 1
+	}
+	return 0
+}
+
+// mayBeCached reports whether peer had read the file by a time, after it may have given up its copy.
+func (c copyCheck) mayBeCached(peer int, at history.Time) bool {
+	return slices.ContainsFunc(c.related, func(read *history.Action) bool {
+		return read.Kind == history.ActionRead && read.Peer == peer && read.Start <= at && c.mayHaveGivenUp(peer, read.End)
+	})
+}
+
 func (c copyCheck) checkAnswers() {
 	for _, action := range c.related {
 		for _, device := range action.Devices {
@@ -67,11 +86,12 @@ func (c copyCheck) checkAnswers() {
 				c.rejectAction(Copies, action, fmt.Sprintf("counts peer %d, which was out of reach or had given up its copy", device))
 			}
 		}
-		if !isEviction(action) {
+		expected := c.countConfirmations(action)
+		if expected == 0 {
 			continue
 		}
 		others := slices.DeleteFunc(slices.Clone(c.keepers), func(peer int) bool { return peer == action.Peer || !c.mayConfirm(peer, action) })
-		if len(others) < minCopyCount {
+		if len(others) < expected {
 			c.rejectAction(Copies, action, fmt.Sprintf("succeeded, although only the peers %v can have confirmed a copy", others))
 		}
 	}
@@ -101,11 +121,6 @@ func (g *actionGroup) isReclaimRefused(listing *history.Action) bool {
 	return false
 }
 
-// countSurvivors returns how many of minCopyCount copies that existed at or after a time must be left.
-func (c copyCheck) countSurvivors(at history.Time) int {
-	return minCopyCount - len(slices.DeleteFunc(slices.Clone(c.keepers), func(peer int) bool { return c.survivesFrom(peer, at) }))
-}
-
 // checkFinalCopies uses that nobody gave up the copies that were confirmed to the last peer to leave.
 func (c copyCheck) checkFinalCopies() {
 	holderCount := 0
@@ -115,10 +130,11 @@ func (c copyCheck) checkFinalCopies() {
 		}
 	}
 	for _, action := range c.related {
-		expected := c.countSurvivors(action.Start)
+		// Each keeper that loses its disk afterwards may have had one of the confirmed copies.
+		expected := minCopyCount - c.countLostDisks(action.Start)
 		if action == c.put && c.survivesFrom(action.Peer, action.Start) {
 			expected = min(expected, 1)
-		} else if !isEviction(action) {
+		} else if c.countConfirmations(action) < minCopyCount {
 			continue
 		}
 		if holderCount < expected {
@@ -126,10 +142,10 @@ func (c copyCheck) checkFinalCopies() {
 		}
 	}
 	for peer, result := range c.results {
-		if isHolder := result.Files[c.put.Path] != ""; isHolder && c.hasGivenUp(peer, result.Start, result.End) && !c.isReclaimRefused(result) {
+		if isHolder := result.Files[c.put.Path] != ""; isHolder && c.hasGivenUp(peer, result.Start, result.End) && !c.isReclaimRefused(result) && !c.mayBeCached(peer, result.End) {
 			c.rejectAction(Convergence, result, fmt.Sprintf("has the content of %q, which the peer had given up", c.put.Path))
-		} else if !isHolder && holderCount > 0 && !c.mayHaveGivenUp(peer, result.End) {
-			c.rejectAction(Convergence, result, fmt.Sprintf("lacks the content of %q, which %d other keepers have", c.put.Path, holderCount))
+		} else if !isHolder && holderCount > 0 && !c.mayHaveGivenUp(peer, result.End) && !slices.Contains(c.followers, peer) {
+			c.rejectAction(Convergence, result, fmt.Sprintf("lacks the content of %q, which %d other peers have", c.put.Path, holderCount))
 		}
 	}
 }

@@ -34,13 +34,13 @@ func (g *actionGroup) checkFolders() {
 			}
 		}
 	}
-	finalHashes, contendedDirectories := g.checkEqualFolders(), g.findContendedDirectories()
+	finalHashes := g.checkEqualFolders()
 	for hash, creation := range creations {
 		if !finalHashes[hash] && len(removals[hash]) == 0 {
 			g.rejectAction(Folders, creation, "saved bytes that are in no folder at the end, although nobody removed them")
 		}
 		for _, removal := range removals[hash] {
-			if finalHashes[hash] && !contendedDirectories[getTopName(removal.Path)] && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) {
+			if finalHashes[hash] && !g.isContended(creation) && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) {
 				g.rejectAction(Folders, removal, "removed a file that is back at the end")
 			}
 		}
@@ -115,7 +115,7 @@ func (g *actionGroup) hasUnreplicatedFile(filePath string) bool {
 }
 
 // findRelatedPaths returns filePath and the paths that equal contents connect with it, transitively.
-// A rename records no destination, but each content is created once, so it identifies the renamed file.
+// Each content is created once, so it identifies a renamed file.
 func (g *actionGroup) findRelatedPaths(filePath string) map[string]bool {
 	paths, hashes := map[string]bool{filePath: true}, map[string]bool{}
 	addFile := func(otherPath, hash string) {
@@ -146,19 +146,15 @@ func (g *actionGroup) isAwaitedEverywhere(filePath string) bool {
 	return true
 }
 
-// findContendedDirectories returns the top-level ones with a rename or two files for one path, where a concurrent change can undo a removal.
-func (g *actionGroup) findContendedDirectories() map[string]bool {
-	isContended, isCreated := map[string]bool{}, map[string]bool{}
-	for _, rename := range g.listSuccessful(history.ActionRenameLocal) {
-		isContended[getTopName(rename.Path)] = true
-	}
-	for _, creation := range g.listSuccessful(history.ActionCreateLocal) {
-		if isCreated[creation.Path] {
-			isContended[getTopName(creation.Path)] = true
-		}
-		isCreated[creation.Path] = true
-	}
-	return isContended
+// isContended reports whether a concurrent change can undo the removal of a created file: somebody renamed it, or
+// another file was created at one of its paths, so that resolving their conflict repeats it.
+func (g *actionGroup) isContended(creation *history.Action) bool {
+	isRelated := g.findRelatedPaths(creation.Path)
+	return slices.ContainsFunc(g.listSuccessful(history.ActionRenameLocal), func(rename *history.Action) bool {
+		return containsHash(rename, creation.SHA256)
+	}) || slices.ContainsFunc(g.listSuccessful(history.ActionCreateLocal), func(other *history.Action) bool {
+		return other != creation && isRelated[other.Path]
+	})
 }
 
 // checkEqualFolders returns the SHA-256 of every file that any folder has at the end.

@@ -187,6 +187,12 @@ func TestConvergence(t *testing.T) {
 			r.putEverywhere("a")
 			r.observeState(1, apitype.Project{ClaimCount: 1, IncompleteCount: 1})
 		}},
+		{"lost content excuses only itself", Convergence, func(r *recorder) {
+			r.putEverywhere("a")
+			r.addFaults(0, schedule.WipeDisk, schedule.Restart)
+			r.putEverywhere("b")
+			r.observeState(1, apitype.Project{ClaimCount: 2, IncompleteCount: 2})
+		}},
 		{"wiped peer never catches up", Convergence, func(r *recorder) {
 			r.addFaults(1, schedule.WipeDisk, schedule.Restart)
 			r.observeState(1, apitype.Project{State: apitype.StateCatchingUp})

@@ -52,8 +52,8 @@ func (p *project) checkFinalState(state *history.Observation) {
 	lacksHolder := func(write *view) bool {
 		return write.Operation.HasContent() && !final.evidence[write.writeIndex].complete.isBy(p.auditStart)
 	}
-	if state.IncompleteCount > 0 && state.Mode == apitype.ModeKeep && len(p.imports) == 0 && !slices.ContainsFunc(p.writes, lacksHolder) {
-		p.addViolation(Convergence, state.Time, prefix+fmt.Sprintf("with %d incomplete versions, but connected peers had all content", state.IncompleteCount))
+	if lostCount := int64(len(filterViews(p.writes, lacksHolder))); state.IncompleteCount > lostCount && state.Mode == apitype.ModeKeep && len(p.imports) == 0 {
+		p.addViolation(Convergence, state.Time, prefix+fmt.Sprintf("with %d incomplete versions, but connected peers had the content of all but %d", state.IncompleteCount, lostCount))
 	}
 	if state.State == apitype.StateCatchingUp && p.canCatchUp(state.Peer) {
 		p.addViolation(Convergence, state.Time, prefix+"catching up, but a subscriber that is caught up, or every subscriber, was in reach")

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
-	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 )
@@ -17,11 +16,6 @@ const reelDirectory = "reels"
 func (e editor) runDirectoryAction(ctx context.Context, random *rand.Rand) {
 	directories, files := e.listReels()
 	directory, file := directories[random.IntN(len(directories))], files[random.IntN(len(files))]
-	renameInto := func(source string) {
-		e.recordAction(ctx, history.ActionRenameLocal, source, func(context.Context, *history.Action) error {
-			return os.Rename(filepath.Join(e.root, source), filepath.Join(e.root, directory, e.allocateName()))
-		})
-	}
 	switch percentile := random.IntN(100); {
 	case percentile < 20 || len(directories) == 1:
 		// Several peers create directories with one name.
@@ -32,9 +26,9 @@ func (e editor) runDirectoryAction(ctx context.Context, random *rand.Rand) {
 		e.recordAction(ctx, history.ActionRemoveLocal, file, e.removeFile)
 		e.recordAction(ctx, history.ActionCreateLocal, file, e.createFile)
 	case percentile < 65:
-		renameInto(file)
+		e.renameInto(ctx, file, directory)
 	default:
-		renameInto(directories[1+random.IntN(len(directories)-1)])
+		e.renameInto(ctx, directories[1+random.IntN(len(directories)-1)], directory)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package feature exercises eviction, revocation and synced folders in projects of its own while a
+// Package feature exercises the commands and synced folders that steps do not reach, in projects of its own while a
 // schedule's faults are applied. It records every action; package check judges them.
 package feature
 
@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
@@ -23,12 +25,15 @@ const (
 	tickInterval    = 200 * time.Millisecond
 	actionTimeout   = 90 * time.Second
 	finalRoundCount = 1 + 2*evictionGroupSize
+	// exitIncomplete is the exit code of a command that timed out or found its project catching up.
+	exitIncomplete = 4
 )
 
 // Driver runs the features of one schedule.
 type Driver struct {
 	cluster *launcher.Cluster
 	header  schedule.Header
+	steps   []schedule.Step
 	record  func(*history.Action)
 	random  *rand.Rand
 	actors  []*actor
@@ -42,8 +47,9 @@ type actor struct {
 	feature schedule.Feature
 	peer    *launcher.Peer
 	project string
-	// groupSeed is equal for the actors of a project.
-	groupSeed uint64
+	// groupIndex and groupSeed are equal for the actors of a project.
+	groupIndex int
+	groupSeed  uint64
 	// runTick, runFinalRound and runAudit may be nil.
 	runTick       func(ctx context.Context, tick int)
 	runFinalRound func(ctx context.Context, round int)
@@ -52,11 +58,13 @@ type actor struct {
 	nameCount int
 }
 
-// SetUp creates the projects, devices and folders of the header's features. record must be safe for concurrent use.
-func SetUp(ctx context.Context, cluster *launcher.Cluster, header schedule.Header, record func(*history.Action)) (*Driver, error) {
-	d := &Driver{cluster: cluster, header: header, record: record, random: rand.New(rand.NewPCG(header.FeatureSeed, 0)), peerIndexes: map[string]int{}}
+// SetUp creates the projects, devices and folders of the schedule's features. record must be safe for concurrent use.
+func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedule, record func(*history.Action)) (*Driver, error) {
+	header := plan.Header
+	d := &Driver{cluster: cluster, header: header, steps: plan.Steps, record: record, random: rand.New(rand.NewPCG(header.FeatureSeed, 0)), peerIndexes: map[string]int{}}
 	setups := map[schedule.Feature]func(context.Context) error{
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
+		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {
@@ -151,7 +159,7 @@ func (d *Driver) addProjects(ctx context.Context, feature schedule.Feature, grou
 	for index, keepers := range groups {
 		groupSeed := d.random.Uint64()
 		for _, peer := range keepers {
-			projects[index] = append(projects[index], &actor{Driver: d, feature: feature, peer: peer, project: fmt.Sprintf("%s-%03d", feature, index), groupSeed: groupSeed})
+			projects[index] = append(projects[index], &actor{Driver: d, feature: feature, peer: peer, project: fmt.Sprintf("%s-%03d", feature, index), groupIndex: index, groupSeed: groupSeed})
 		}
 	}
 	d.actors = append(d.actors, slices.Concat(projects...)...)
@@ -176,6 +184,27 @@ func (a *actor) newRandom(tick int) *rand.Rand {
 	return rand.New(rand.NewPCG(a.groupSeed, uint64(a.peer.Index+1)<<32+uint64(tick)))
 }
 
+// newSharedRandom returns the generator for a tick that all actors of the project have in common.
+func (a *actor) newSharedRandom(tick int) *rand.Rand {
+	return rand.New(rand.NewPCG(a.groupSeed, uint64(tick)))
+}
+
+// drawGroups divides the peers from firstIndex on into at most maxCount groups of groupSize, in random order.
+func (d *Driver) drawGroups(firstIndex, groupSize, maxCount int) [][]*launcher.Peer {
+	groups := slices.Collect(slices.Chunk(d.drawPeers(firstIndex), groupSize))
+	return groups[:min(len(groups), maxCount)]
+}
+
+// listGroup returns the actors of the project, this one included.
+func (a *actor) listGroup() []*actor {
+	return slices.DeleteFunc(slices.Clone(a.actors), func(other *actor) bool { return other.project != a.project })
+}
+
+func (a *actor) followProject(ctx context.Context, _ *history.Action) error {
+	_, err := a.peer.Client().Subscribe(ctx, apitype.SubscriptionRequest{Projects: []string{a.project}, Mode: apitype.ModeFollow})
+	return err
+}
+
 // allocateName returns a name that no other call returns in this project.
 func (a *actor) allocateName() string {
 	a.nameCount++
@@ -191,6 +220,9 @@ func (a *actor) runAction(ctx context.Context, kind history.ActionKind, path str
 	action.End = history.Now()
 	if action.Outcome, action.Code = history.ClassifyError(err); err != nil {
 		action.Message = err.Error()
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitIncomplete {
+		action.Outcome, action.Code = history.OutcomeRefused, apitype.CodeIncomplete
 	}
 	if platform.IsConnectionRefused(err) {
 		action.Outcome = history.OutcomeUnsent

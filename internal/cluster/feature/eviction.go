@@ -1,12 +1,13 @@
 package feature
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
@@ -16,6 +17,8 @@ import (
 
 const (
 	evictionGroupSize = 5
+	// followerGroupSize is the size of the project whose only keeper depends on the followers that wrote its files.
+	followerGroupSize = 16
 	// fetchTimeout ends the wait for content that no peer in reach has.
 	fetchTimeout = time.Second
 )
@@ -29,20 +32,42 @@ type evictor struct {
 func (d *Driver) setUpEviction(ctx context.Context) error {
 	peers := d.drawPeers(0)
 	groups := slices.Collect(slices.Chunk(peers, evictionGroupSize))
-	return d.addProjects(ctx, schedule.FeatureEviction, groups, func(ctx context.Context, a *actor) error {
-		e := evictor{a, groups[slices.Index(peers, a.peer)/evictionGroupSize]}
-		a.runTick, a.runFinalRound, a.runAudit = e.runRandomAction, e.runEvictionRace, e.auditCopies
+	followerGroup := d.drawGroups(1, followerGroupSize, 1)[0]
+	// A keeper that loses its disk needs every follower's copies.
+	slices.SortStableFunc(followerGroup, func(a, b *launcher.Peer) int { return cmp.Compare(d.countWipes(b), d.countWipes(a)) })
+	return d.addProjects(ctx, schedule.FeatureEviction, append(groups, followerGroup), func(ctx context.Context, a *actor) error {
+		e := evictor{actor: a}
+		if a.runAudit = e.auditCopies; a.groupIndex < len(groups) {
+			e.keepers = groups[a.groupIndex]
+			a.runTick, a.runFinalRound = e.runRandomAction, e.runEvictionRace
+		} else if a.peer != followerGroup[0] {
+			a.runTick = a.putOccasionally
+			return a.runAction(ctx, history.ActionFollow, "", a.followProject)
+		}
 		return a.runAction(ctx, history.ActionPut, a.allocateName(), a.putFile)
 	})
 }
 
+func (d *Driver) countWipes(peer *launcher.Peer) (wipeCount int) {
+	for _, step := range d.steps {
+		if step.Operation == schedule.WipeDisk && step.Peer == peer.Index {
+			wipeCount++
+		}
+	}
+	return wipeCount
+}
+
 func (e evictor) runRandomAction(ctx context.Context, tick int) {
 	// All keepers choose the same file, among those that have probably been saved by now.
-	shared := rand.New(rand.NewPCG(e.groupSeed, uint64(tick)))
+	shared := e.newSharedRandom(tick)
 	name := fmt.Sprintf("%d-%d", e.keepers[shared.IntN(len(e.keepers))].Index, 1+shared.IntN(1+tick/12))
 	switch percentile := e.newRandom(tick).IntN(100); {
 	case percentile < 10 && e.peer == e.keepers[0] && tick > e.countTicks()/2:
 		e.recordAction(ctx, history.ActionDrop, "", e.dropProject)
+	case percentile < 40 && e.peer == e.keepers[len(e.keepers)-1]:
+		e.resubscribe(ctx, tick)
+	case percentile < 20:
+		e.recordAction(ctx, history.ActionRead, name, e.readFile)
 	case percentile < 55:
 		e.recordAction(ctx, history.ActionEvict, name, e.evictFile)
 	case percentile < 70:
@@ -52,6 +77,24 @@ func (e evictor) runRandomAction(ctx context.Context, tick int) {
 	case percentile < 90:
 		e.recordAction(ctx, history.ActionCountCopies, name, e.countCopies)
 	default:
+		e.recordAction(ctx, history.ActionList, "", e.listFiles)
+	}
+}
+
+// resubscribe saves a file, drops the project, and keeps it again once the partitions may have changed.
+func (e evictor) resubscribe(ctx context.Context, tick int) {
+	e.recordAction(ctx, history.ActionPut, e.allocateName(), e.putFile)
+	if timing.Sleep(ctx, tickInterval) != nil {
+		return
+	}
+	if e.runAction(ctx, history.ActionDrop, "", e.dropProject) == nil && timing.Sleep(ctx, time.Duration(tick%10)*tickInterval) != nil {
+		return
+	}
+	e.recordAction(ctx, history.ActionKeepAgain, "", func(ctx context.Context, _ *history.Action) error {
+		_, err := e.peer.Client().Subscribe(ctx, apitype.SubscriptionRequest{Projects: []string{e.project}, Mode: apitype.ModeKeep})
+		return err
+	})
+	if timing.Sleep(ctx, tickInterval) == nil {
 		e.recordAction(ctx, history.ActionList, "", e.listFiles)
 	}
 }
@@ -86,8 +129,18 @@ func (e evictor) dropProject(ctx context.Context, _ *history.Action) error {
 }
 
 func (e evictor) evictFile(ctx context.Context, action *history.Action) error {
+	before, beforeErr := e.peer.Client().GetEntry(ctx, e.getRemotePath(action.Path), client.ListOptions{})
 	result, err := e.peer.Client().EvictPath(ctx, e.getRemotePath(action.Path))
-	action.VersionCount = result.VersionCount
+	after, afterErr := e.peer.Client().GetEntry(ctx, e.getRemotePath(action.Path), client.ListOptions{})
+	action.VersionCount, action.IsFreed = result.VersionCount, beforeErr == nil && afterErr == nil && before.Complete && !after.Complete
+	return err
+}
+
+func (e evictor) readFile(ctx context.Context, action *history.Action) error {
+	content, err := e.peer.Client().ReadFile(ctx, e.getRemotePath(action.Path), client.ReadOptions{Wait: tickInterval})
+	if err == nil {
+		action.Files = map[string]string{action.Path: hashBytes(content)}
+	}
 	return err
 }
 

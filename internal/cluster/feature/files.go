@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"path"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
@@ -36,12 +38,23 @@ func (a *actor) putFile(ctx context.Context, action *history.Action) error {
 // listFiles reads only the complete files, because a read fetches an evicted one.
 func (a *actor) listFiles(ctx context.Context, action *history.Action) error {
 	action.Files = map[string]string{}
-	for entry, err := range a.peer.Client().ListEntries(ctx, a.project, client.ListOptions{}) {
-		if err != nil {
-			return err
+	return a.walkFiles(ctx, "", func(filePath string, entry apitype.Entry) (err error) {
+		if action.Files[filePath] = ""; entry.Complete {
+			action.Files[filePath], err = a.hashRemoteFile(ctx, filePath)
 		}
-		if action.Files[entry.Name] = ""; entry.Complete {
-			action.Files[entry.Name], err = a.hashRemoteFile(ctx, entry.Name)
+		return err
+	})
+}
+
+// walkFiles visits the files below directory, which is relative to the project.
+func (a *actor) walkFiles(ctx context.Context, directory string, visit func(filePath string, entry apitype.Entry) error) error {
+	for entry, err := range a.peer.Client().ListEntries(ctx, path.Join(a.project, directory), client.ListOptions{}) {
+		switch entryPath := path.Join(directory, entry.Name); {
+		case err != nil:
+		case entry.Type == apitype.TypeDirectory:
+			err = a.walkFiles(ctx, entryPath, visit)
+		default:
+			err = visit(entryPath, entry)
 		}
 		if err != nil {
 			return err

@@ -53,7 +53,7 @@ func (d *Driver) setUpFolders(ctx context.Context) error {
 			return err
 		}
 		if _, err = a.peer.Client().AddFolder(ctx, a.project, root); err == nil && a.peer.Index%followerInterval == 0 {
-			_, err = a.peer.Client().Subscribe(ctx, apitype.SubscriptionRequest{Projects: []string{a.project}, Mode: apitype.ModeFollow})
+			err = a.runAction(ctx, history.ActionFollow, "", a.followProject)
 		}
 		return err
 	})
@@ -69,7 +69,7 @@ func (e editor) runRandomAction(ctx context.Context, tick int) {
 	case percentile < 30:
 		e.recordAction(ctx, history.ActionCreateLocal, path.Join(editDirectory, strconv.Itoa(random.IntN(6))), e.createFile)
 	case percentile < 37:
-		e.recordAction(ctx, history.ActionRenameLocal, e.drawExistingPath(random, editDirectory), e.renameFile)
+		e.renameInto(ctx, e.drawExistingPath(random, editDirectory), editDirectory)
 	case percentile < 42:
 		e.recordAction(ctx, history.ActionRemoveLocal, e.drawExistingPath(random, editDirectory), e.removeFile)
 	case percentile < 57:
@@ -125,12 +125,20 @@ func (e editor) removeFile(_ context.Context, action *history.Action) error {
 	return err
 }
 
-func (e editor) renameFile(_ context.Context, action *history.Action) error {
-	return os.Rename(filepath.Join(e.root, action.Path), filepath.Join(e.root, editDirectory, e.allocateName()))
+// renameInto gives the file or directory at source a new name in directory.
+func (e editor) renameInto(ctx context.Context, source, directory string) {
+	e.recordAction(ctx, history.ActionRenameLocal, source, func(_ context.Context, action *history.Action) error {
+		destination := path.Join(directory, e.allocateName())
+		// The peer can change either path meanwhile, so a failed scan leaves the files that it has read.
+		_ = e.scanPath(source, action)
+		err := os.Rename(filepath.Join(e.root, source), filepath.Join(e.root, destination))
+		_ = e.scanPath(destination, action)
+		return err
+	})
 }
 
 func (e editor) confirmFolder(ctx context.Context, action *history.Action) error {
-	if err := e.scanFolder(ctx, action); err != nil {
+	if err := e.scanPath(".", action); err != nil {
 		return err
 	}
 	// The short timeout keeps the edits going while the peer is paused.
@@ -148,13 +156,16 @@ func (e editor) auditFolder(ctx context.Context, action *history.Action) error {
 	for _, folder := range folders {
 		action.Problems = append(action.Problems, folder.Problems...)
 	}
-	return errors.Join(err, e.scanFolder(ctx, action))
+	return errors.Join(err, e.scanPath(".", action))
 }
 
-func (e editor) scanFolder(_ context.Context, action *history.Action) error {
-	action.Files = map[string]string{}
+// scanPath adds the files at or below root to action.
+func (e editor) scanPath(root string, action *history.Action) error {
+	if action.Files == nil {
+		action.Files = map[string]string{}
+	}
 	folder := os.DirFS(e.root)
-	return fs.WalkDir(folder, ".", func(filePath string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(folder, root, func(filePath string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || isTemporary(entry) {
 			return err
 		}

@@ -12,13 +12,18 @@ type ActionKind string
 
 // The requests.
 const (
-	ActionKeep ActionKind = "keep"
+	ActionKeep   ActionKind = "keep"
+	ActionFollow ActionKind = "follow"
+	// ActionKeepAgain subscribes again after a drop.
+	ActionKeepAgain ActionKind = "keep_again"
 	// ActionAccept ends the catching-up state.
 	ActionAccept ActionKind = "accept"
 	// ActionPut saves the bytes with SHA256 under a new Path.
 	ActionPut ActionKind = "put"
 	// ActionList lists the project's root into Files.
 	ActionList ActionKind = "list"
+	// ActionRead reads Path, which fetches it into the cache if it was evicted.
+	ActionRead ActionKind = "read"
 	// ActionEvict gives up VersionCount versions of Path.
 	ActionEvict   ActionKind = "evict"
 	ActionFetch   ActionKind = "fetch"
@@ -31,11 +36,39 @@ const (
 	ActionListRevoked ActionKind = "list_revoked"
 )
 
+// The requests on the versions of one path. Each lists the path first, which gives ReplacedRef.
+const (
+	// ActionEdit saves the version Ref.
+	ActionEdit ActionKind = "edit"
+	// ActionRemoveVersion deletes the primary version, and ActionDiscard a conflict copy. Each listed another version too.
+	ActionRemoveVersion ActionKind = "remove_version"
+	ActionDiscard       ActionKind = "discard"
+	// ActionKeepCopy makes the conflict copy Ref primary, and ActionRestore the version Ref from the history.
+	ActionKeepCopy ActionKind = "keep_copy"
+	ActionRestore  ActionKind = "restore"
+	// ActionReadRestored reads the version that the preceding ActionRestore saved.
+	ActionReadRestored ActionKind = "read_restored"
+	// ActionListVersions maps the path of every file in the project to its ref, in Files.
+	ActionListVersions ActionKind = "list_versions"
+)
+
+// The commands that confirm copies, and the requests that compete with them.
+const (
+	// ActionPutCopies and ActionOffload save Files and confirm CopyCount copies. Devices has the peers
+	// that were not seen to lack one of the files directly afterwards.
+	ActionPutCopies ActionKind = "put_copies"
+	ActionOffload   ActionKind = "offload"
+	// ActionOverwrite saves the bytes with SHA256 under an existing Path, and ActionDelete deletes Path recursively.
+	ActionOverwrite ActionKind = "overwrite"
+	ActionDelete    ActionKind = "delete"
+)
+
 // The file operations in a synced folder.
 const (
 	// ActionCreateLocal adds a file with SHA256, and ActionRemoveLocal removes the one that had SHA256.
 	ActionCreateLocal ActionKind = "create_local"
 	ActionRemoveLocal ActionKind = "remove_local"
+	// ActionRenameLocal has the files at or below Path, before or after the rename, in Files.
 	ActionRenameLocal ActionKind = "rename_local"
 	// ActionScanLocal reads the whole folder into Files.
 	ActionScanLocal ActionKind = "scan_local"
@@ -60,6 +93,14 @@ type Action struct {
 	SHA256       string            `json:"sha256,omitempty"`
 	VersionCount int               `json:"version_count,omitempty"`
 	Devices      []int             `json:"devices,omitempty"`
+	CopyCount    int               `json:"copy_count,omitempty"`
+	// IsFreed reports that Path was complete before an eviction and incomplete after it.
+	IsFreed bool `json:"freed,omitempty"`
+	// Ref is the version that the action made primary, and ReplacedRef the listed one that it was to supersede.
+	Ref         string `json:"ref,omitempty"`
+	ReplacedRef string `json:"replaced_ref,omitempty"`
+	// IsExact reports that no other claim arrived from the listing until the end of the action.
+	IsExact bool `json:"exact,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.
 	Files map[string]string `json:"files,omitempty"`
 	// Problems are the entries of a scanned folder that the peer reports as not synced.

@@ -29,7 +29,7 @@ func (r *runner) runSetup(ctx context.Context, faults *schedule.FaultState) (err
 	if err := r.updateCatalog(ctx, r.subscribePeer); err != nil {
 		return err
 	}
-	if r.features, err = feature.SetUp(ctx, r.cluster, r.schedule.Header, r.recordAction); err != nil {
+	if r.features, err = feature.SetUp(ctx, r.cluster, r.schedule, r.recordAction); err != nil {
 		return err
 	}
 	r.logger.Info("waiting for the subscribers to catch up")

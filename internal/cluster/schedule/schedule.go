@@ -35,10 +35,14 @@ const (
 	FeatureEviction   Feature = "eviction"
 	FeatureFolders    Feature = "folders"
 	FeatureRevocation Feature = "revocation"
+	FeatureSaves      Feature = "saves"
+	FeatureVersions   Feature = "versions"
 )
 
 // ListFeatures returns all features.
-func ListFeatures() []Feature { return []Feature{FeatureEviction, FeatureFolders, FeatureRevocation} }
+func ListFeatures() []Feature {
+	return []Feature{FeatureEviction, FeatureFolders, FeatureRevocation, FeatureSaves, FeatureVersions}
+}
 
 // Peer describes one peer's subscriptions and clock.
 type Peer struct {

@@ -6,8 +6,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 )
 
-// addFaultMix adds every kind of fault. With two seeds of three, the founder is killed for good.
+// addFaultMix adds every kind of fault.
 func (b *builder) addFaultMix() {
+	b.addPeerFaults()
+	b.addChangingSplits(b.drawTimeBetween(0.1, 0.5), 2+b.random.IntN(3))
+}
+
+// addPeerFaults adds the faults of single peers. With two seeds of three, the founder is killed for good.
+func (b *builder) addPeerFaults() {
 	for _, peer := range b.drawPeers(max(1, len(b.Peers)/4)) {
 		b.Peers[peer].ClockOffsetMS = float64(b.random.Int64N(20*yearMS) - 10*yearMS)
 	}
@@ -17,7 +23,6 @@ func (b *builder) addFaultMix() {
 	b.addMassRestart()
 	b.addDiskLosses()
 	b.addShortOutages()
-	b.addChangingSplits()
 }
 
 // drawTimeBetween returns a time between two fractions of the duration.
@@ -80,10 +85,9 @@ func (b *builder) addShortOutages() {
 	}
 }
 
-// addChangingSplits adds two to four partitions of two or three sides. Most replace the previous one without a heal.
-func (b *builder) addChangingSplits() {
-	startMS := b.drawTimeBetween(0.1, 0.5)
-	for count := 2 + b.random.IntN(3); count > 0 && startMS < b.DurationMS; count-- {
+// addChangingSplits adds up to maxCount partitions of two or three sides. Most replace the previous one without a heal.
+func (b *builder) addChangingSplits(startMS float64, maxCount int) {
+	for count := maxCount; count > 0 && startMS < b.DurationMS; count-- {
 		groups := make([][]int, 2+b.random.IntN(2))
 		for index, peer := range b.drawPeers(len(b.Peers)) {
 			groups[index%len(groups)] = append(groups[index%len(groups)], peer)

@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 
@@ -58,6 +59,15 @@ func buildFolderFaults(b *builder) {
 		b.addDiskLosses()
 		b.addShortOutages()
 	}
+	b.addRequestsAroundOutages(project)
+}
+
+// buildCommandFaults makes it likely that a command starts in one partition and its effect is seen in another.
+func buildCommandFaults(b *builder) {
+	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureEviction, schedule.FeatureSaves, schedule.FeatureVersions}, b.options.Seed
+	project := b.addFaultProject(1, 0)
+	b.addPeerFaults()
+	b.addChangingSplits(b.drawTimeBetween(0.05, 0.15), math.MaxInt)
 	b.addRequestsAroundOutages(project)
 }
 
