@@ -65,7 +65,7 @@ func (s *Server) listHistory(call *call) (apitype.History, error) {
 			Ref:        formatRef(version.Content.Root.Ref),
 			Author:     version.Author.String(),
 			AuthorName: s.getDeviceName(version.Author),
-			Timestamp:  convertTime(version.Timestamp),
+			Timestamp:  convertTime(version.WriteTime),
 			Size:       version.Content.Root.Size,
 			Deleted:    version.IsDeleted,
 		}

@@ -9,8 +9,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 )
 
-// MaxSize is the maximum length of an encoded claim in bytes.
-const MaxSize = 1 << 20
+const (
+	// MaxSize is the maximum length of an encoded claim in bytes.
+	MaxSize = 1 << 20
+	// MaxWork is the maximum result of Body.CountWork for a claim of format version 2. A body whose
+	// operations fit in MaxSize by EstimateSize is always below it.
+	MaxWork = 1 << 16
+)
 
 // Nonce is a random value that makes a claim or a permanode unique.
 type Nonce [16]byte
@@ -64,17 +69,54 @@ type Operation struct {
 	Supersedes []blob.Ref
 	// Rank is set if Value repeats an earlier version, which keeps its rank.
 	Rank *Rank
+	// Repeats lists the claims whose value this operation repeats. It descends only from those, and
+	// discards the other claims in Supersedes. Format version 1 has no such field; see ListRepeated.
+	Repeats []blob.Ref
+}
+
+// ListRepeated returns the claims whose value the operation repeats, in either format version. It is
+// empty for an edit, which descends from every claim in Supersedes.
+func (o *Operation) ListRepeated() []blob.Ref {
+	if len(o.Repeats) == 0 && o.Rank != nil {
+		return []blob.Ref{o.Rank.Ref}
+	}
+	return o.Repeats
 }
 
 // Body is the part of a claim that its author chooses.
 type Body struct {
 	Project ProjectID
-	// Timestamp is in nanoseconds since the Unix epoch.
+	// Timestamp ranks the claim, in nanoseconds since the Unix epoch. It is the time of writing, unless
+	// the author raised it to outrank a version from a clock that was ahead.
 	Timestamp int64
-	Nonce     Nonce
+	// TimestampOffset is the number of nanoseconds by which Timestamp was raised.
+	TimestampOffset uint64
+	Nonce           Nonce
 	// Permanodes holds the nonces of the permanodes that the claim creates.
 	Permanodes []Nonce
 	Operations []Operation
+	// IsVersion1 selects format version 1, which lacks TimestampOffset and Operation.Repeats.
+	IsVersion1 bool
+}
+
+// WriteTime returns the reading of the author's clock, in nanoseconds since the Unix epoch.
+func (b *Body) WriteTime() int64 { return b.Timestamp - int64(b.TimestampOffset) }
+
+// RaiseTimestamp makes Timestamp at least minimum, and leaves WriteTime unchanged.
+func (b *Body) RaiseTimestamp(minimum int64) {
+	if minimum > b.Timestamp {
+		b.Timestamp, b.TimestampOffset = minimum, b.TimestampOffset+uint64(minimum-b.Timestamp)
+	}
+}
+
+// CountWork returns the number of created permanodes, operations, and superseded and repeated claims.
+// Folding a claim reads and writes a bounded number of index rows for each.
+func (b *Body) CountWork() int {
+	count := len(b.Permanodes) + len(b.Operations)
+	for index := range b.Operations {
+		count += len(b.Operations[index].Supersedes) + len(b.Operations[index].Repeats)
+	}
+	return count
 }
 
 // Claim is a signed body. It is immutable, and its operation values alias Data.

@@ -54,8 +54,57 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestFormatVersion1IsPinned(t *testing.T) {
 	const expected = "79703279f7e1a1623cc3c960f93d59c913d61ecc43504c102530cc4553e178ee"
-	if actual := signBody(t, newTestBody(42), 1).Ref.String(); actual != expected {
+	body := newTestBody(42)
+	body.IsVersion1 = true
+	if actual := signBody(t, body, 1).Ref.String(); actual != expected {
 		t.Fatalf("expected ref %s, actual %s", expected, actual)
+	}
+}
+
+func TestFormatVersion2RoundTripsItsFields(t *testing.T) {
+	for _, times := range [][2]int64{{42, 42}, {42, 1e18}, {math.MinInt64, math.MaxInt64}} {
+		expected := newTestBody(times[0])
+		expected.RaiseTimestamp(times[1])
+		expected.Operations[1].Repeats = []blob.Ref{{6}, {4}}
+		actual := signBody(t, expected, 1)
+		if !reflect.DeepEqual(expected, actual.Body) || actual.WriteTime() != times[0] || actual.Timestamp != times[1] {
+			t.Fatalf("expected %+v, actual %+v", expected, actual.Body)
+		}
+	}
+	if _, err := Sign(Body{Timestamp: math.MinInt64, TimestampOffset: 1}, newTestKey(1)); !errors.Is(err, errcode.Invalid) {
+		t.Fatalf("expected invalid for a write time that underflows, actual %v", err)
+	}
+}
+
+func TestWorkLimitAppliesOnlyToFormatVersion2(t *testing.T) {
+	body := Body{Operations: []Operation{{Supersedes: make([]blob.Ref, MaxWork-1)}}}
+	if actual := signBody(t, body, 1).CountWork(); actual != MaxWork {
+		t.Fatalf("expected work %d, actual %d", MaxWork, actual)
+	}
+	body.Operations = append(body.Operations, Operation{})
+	if _, err := Sign(body, newTestKey(1)); !errors.Is(err, errcode.Invalid) {
+		t.Fatalf("expected invalid, actual %v", err)
+	}
+	body.IsVersion1 = true
+	signBody(t, body, 1)
+}
+
+func TestContentTakesLaterFields(t *testing.T) {
+	file := Content{Root: tree.Root{Ref: blob.Ref{7}, Size: 9}, ModTime: 3}
+	bundle := file
+	bundle.Bundle = BundleInfo{Manifest: tree.Root{Ref: blob.Ref{8}, Size: 40}, Size: 5}
+	for _, expected := range []Content{file, bundle} {
+		const optionalField, requiredField = "\x10\x01", "\x18\x01"
+		if actual, err := DecodeContent(append(expected.Encode(), optionalField...)); err != nil || actual != expected {
+			t.Fatalf("expected %+v, actual %+v, error %v", expected, actual, err)
+		}
+		value := append(expected.Encode(), requiredField...)
+		if actual, err := DecodeContent(value); !errors.Is(err, ErrLaterVersion) || !actual.IsUnsupported || actual.Root == expected.Root {
+			t.Fatalf("expected an unsupported value with a placeholder root, actual %+v, error %v", actual, err)
+		}
+		if version1, version2 := (Body{IsVersion1: true}), (Body{}); !version1.IgnoresContent(value) || version2.IgnoresContent(value) {
+			t.Fatal("expected only format version 1 to ignore the value")
+		}
 	}
 }
 
@@ -135,8 +184,12 @@ func FuzzDecodeValues(f *testing.F) {
 		if location, err := DecodeLocation(value); err == nil && !bytes.Equal(value, location.Encode()) {
 			t.Fatalf("location %x does not round-trip", value)
 		}
-		if content, err := DecodeContent(value); err == nil && !bytes.Equal(value, content.Encode()) {
-			t.Fatalf("content %x does not round-trip", value)
+		if content, err := DecodeContent(value); err == nil {
+			if actual, err := DecodeContent(content.Encode()); err != nil || actual != content {
+				t.Fatalf("content %x does not round-trip", value)
+			}
+		} else if !content.IsUnsupported {
+			t.Fatalf("content %x has error %v but is not marked as unsupported", value, err)
 		}
 	})
 }

@@ -3,6 +3,8 @@ package claim
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -11,14 +13,19 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
-// magic starts every claim. Its last byte is the format version. docs/claims.md has the layout.
-const magic = "PMC\x01"
-
-// The flag byte of an operation: an index into keyPrefixes, and two flags.
+// magic starts every claim, and is followed by the format version. docs/claims.md has the layout.
 const (
-	keyPrefixMask = 0x07
-	flagHasValue  = 0x08
-	flagHasRank   = 0x10
+	magic    = "PMC"
+	version1 = 1
+	version2 = 2
+)
+
+// The flag byte of an operation: an index into keyPrefixes, and three flags.
+const (
+	keyPrefixMask  = 0x07
+	flagHasValue   = 0x08
+	flagHasRank    = 0x10
+	flagHasRepeats = 0x20
 )
 
 const minOperationSize = 4
@@ -30,7 +37,7 @@ var keyPrefixes = [...]Key{"", KeyLocation, KeyContent, KeyMovedContent, KeyDire
 // nonce of its permanode if the claim creates it.
 func EstimateSize(operation Operation) int {
 	const refCost = blob.RefSize + 3
-	size := 10 + len(operation.Key) + len(operation.Value) + refCost*(1+len(operation.Supersedes))
+	size := 13 + len(operation.Key) + len(operation.Value) + refCost*(1+len(operation.Supersedes)+len(operation.Repeats))
 	if operation.Rank != nil {
 		size += 8 + refCost
 	}
@@ -67,8 +74,13 @@ func encodeBody(body Body, author DeviceID) []byte {
 		operations = table.appendOperation(operations, operation)
 	}
 	data := make([]byte, 0, 192+len(Nonce{})*len(body.Permanodes)+len(table.refs)+len(operations))
-	data = append(append(append(data, magic...), body.Project[:]...), author[:]...)
+	data = append(append(append(append(data, magic...), version2), body.Project[:]...), author[:]...)
 	data = append(binary.BigEndian.AppendUint64(data, uint64(body.Timestamp)), body.Nonce[:]...)
+	if body.IsVersion1 {
+		data[len(magic)] = version1
+	} else {
+		data = binary.AppendUvarint(data, body.TimestampOffset)
+	}
 	data = binary.AppendUvarint(data, uint64(len(body.Permanodes)))
 	for _, nonce := range body.Permanodes {
 		data = append(data, nonce[:]...)
@@ -102,6 +114,9 @@ func (t *refTableEncoder) appendOperation(buffer []byte, operation Operation) []
 	if operation.Rank != nil {
 		flags |= flagHasRank
 	}
+	if len(operation.Repeats) > 0 {
+		flags |= flagHasRepeats
+	}
 	buffer = codec.AppendBytes(t.appendIndex(append(buffer, flags), operation.Permanode), keySuffix)
 	if operation.Value != nil {
 		buffer = codec.AppendBytes(buffer, operation.Value)
@@ -109,8 +124,15 @@ func (t *refTableEncoder) appendOperation(buffer []byte, operation Operation) []
 	if operation.Rank != nil {
 		buffer = t.appendIndex(binary.BigEndian.AppendUint64(buffer, uint64(operation.Rank.Timestamp)), operation.Rank.Ref)
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Supersedes)))
-	for _, ref := range operation.Supersedes {
+	if len(operation.Repeats) > 0 {
+		buffer = t.appendIndexes(buffer, operation.Repeats)
+	}
+	return t.appendIndexes(buffer, operation.Supersedes)
+}
+
+func (t *refTableEncoder) appendIndexes(buffer []byte, refs []blob.Ref) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(refs)))
+	for _, ref := range refs {
 		buffer = t.appendIndex(buffer, ref)
 	}
 	return buffer
@@ -135,11 +157,17 @@ func DecodeWithRef(data []byte, ref blob.Ref) (*Claim, error) {
 	}
 	decoder := codec.NewDecoder(data)
 	claim := &Claim{Ref: ref, Data: data}
-	claim.Project, claim.Author, claim.Timestamp = readHeader(decoder)
+	readHeader(decoder, claim)
 	copy(claim.Nonce[:], decoder.ReadFixed(len(Nonce{})))
-	table := refTableDecoder{decoder: decoder}
+	table := refTableDecoder{decoder: decoder, maxFlags: keyPrefixMask | flagHasValue | flagHasRank, remainingWork: math.MaxInt}
+	if !claim.IsVersion1 {
+		table.maxFlags, table.remainingWork = table.maxFlags|flagHasRepeats, MaxWork
+		if claim.TimestampOffset = decoder.ReadUvarint(); claim.WriteTime() > claim.Timestamp {
+			decoder.Fail("timestamp offset is out of range")
+		}
+	}
 	claim.Permanodes = table.readTable()
-	claim.Operations = make([]Operation, decoder.ReadCount(minOperationSize))
+	claim.Operations = make([]Operation, table.readWorkCount(minOperationSize))
 	for index := range claim.Operations {
 		claim.Operations[index] = table.readOperation()
 	}
@@ -156,15 +184,18 @@ func DecodeWithRef(data []byte, ref blob.Ref) (*Claim, error) {
 // PeekRank returns the project and the rank of an encoded claim without decoding its operations.
 func PeekRank(data []byte) (ProjectID, Rank, error) {
 	decoder := codec.NewDecoder(data)
-	project, _, timestamp := readHeader(decoder)
-	return project, Rank{Timestamp: timestamp, Ref: blob.ComputeRef(data)}, decoder.Err()
+	var header Claim
+	readHeader(decoder, &header)
+	return header.Project, Rank{Timestamp: header.Timestamp, Ref: blob.ComputeRef(data)}, decoder.Err()
 }
 
-func readHeader(decoder *codec.Decoder) (project ProjectID, author DeviceID, timestamp int64) {
-	if string(decoder.ReadFixed(len(magic))) != magic {
-		decoder.Fail("not a claim of format version 1")
+// readHeader reads the fields that every format version starts with.
+func readHeader(decoder *codec.Decoder, claim *Claim) {
+	prefix, version := decoder.ReadFixed(len(magic)), decoder.ReadUint8()
+	if claim.IsVersion1 = version == version1; string(prefix) != magic || (version != version1 && version != version2) {
+		decoder.Fail("not a claim of format version 1 or 2")
 	}
-	return ProjectID(decoder.ReadRef()), DeviceID(decoder.ReadRef()), int64(decoder.ReadUint64())
+	claim.Project, claim.Author, claim.Timestamp = ProjectID(decoder.ReadRef()), DeviceID(decoder.ReadRef()), int64(decoder.ReadUint64())
 }
 
 type refTableDecoder struct {
@@ -172,10 +203,23 @@ type refTableDecoder struct {
 	refs    []blob.Ref
 	// usedCount is the length of the table prefix that has been used; it enforces first-use order.
 	usedCount int
+	// maxFlags and remainingWork depend on the format version.
+	maxFlags      int64
+	remainingWork int
+}
+
+// readWorkCount reads a count that Body.CountWork includes, and enforces MaxWork before the caller allocates.
+func (t *refTableDecoder) readWorkCount(minElementSize int) int {
+	count := t.decoder.ReadCount(minElementSize)
+	if t.remainingWork -= count; t.remainingWork < 0 {
+		t.decoder.Fail(fmt.Sprintf("permanodes, operations, and superseded and repeated claims exceed the limit of %d", MaxWork))
+		return 0
+	}
+	return count
 }
 
 func (t *refTableDecoder) readTable() (permanodes []Nonce) {
-	for encoded := range slices.Chunk(t.decoder.ReadFixed(len(Nonce{})*t.decoder.ReadCount(len(Nonce{}))), len(Nonce{})) {
+	for encoded := range slices.Chunk(t.decoder.ReadFixed(len(Nonce{})*t.readWorkCount(len(Nonce{}))), len(Nonce{})) {
 		permanodes = append(permanodes, Nonce(encoded))
 	}
 	refCount := t.decoder.ReadCount(blob.RefSize)
@@ -204,7 +248,7 @@ func (t *refTableDecoder) readRef() blob.Ref {
 }
 
 func (t *refTableDecoder) readOperation() Operation {
-	flags := uint8(t.decoder.ReadBounded(keyPrefixMask | flagHasValue | flagHasRank))
+	flags := uint8(t.decoder.ReadBounded(t.maxFlags))
 	prefixIndex := min(flags&keyPrefixMask, uint8(len(keyPrefixes)-1))
 	operation := Operation{Permanode: t.readRef(), Key: keyPrefixes[prefixIndex] + Key(t.decoder.ReadBytes())}
 	if findKeyPrefix(operation.Key) != flags&keyPrefixMask {
@@ -216,11 +260,21 @@ func (t *refTableDecoder) readOperation() Operation {
 	if flags&flagHasRank != 0 {
 		operation.Rank = &Rank{Timestamp: int64(t.decoder.ReadUint64()), Ref: t.readRef()}
 	}
-	if supersededCount := t.decoder.ReadCount(1); supersededCount > 0 {
-		operation.Supersedes = make([]blob.Ref, supersededCount)
-		for index := range operation.Supersedes {
-			operation.Supersedes[index] = t.readRef()
+	if flags&flagHasRepeats != 0 {
+		if operation.Repeats = t.readRefs(); operation.Repeats == nil {
+			t.decoder.Fail("empty list of repeated claims")
 		}
 	}
+	operation.Supersedes = t.readRefs()
 	return operation
+}
+
+func (t *refTableDecoder) readRefs() (refs []blob.Ref) {
+	if count := t.readWorkCount(1); count > 0 {
+		refs = make([]blob.Ref, count)
+		for index := range refs {
+			refs[index] = t.readRef()
+		}
+	}
+	return refs
 }

@@ -70,7 +70,7 @@ func computeRef(format string, number int) blob.Ref {
 
 // newClaim returns an unsigned claim whose timestamp is its number.
 func newClaim(number int, operations ...claim.Operation) *claim.Claim {
-	return &claim.Claim{Ref: computeRef("claim %d", number), Body: claim.Body{Timestamp: int64(number), Operations: operations}}
+	return &claim.Claim{Ref: computeRef("claim %d", number), Body: claim.Body{Timestamp: int64(number), Operations: operations, IsVersion1: true}}
 }
 
 func encodeContent(number int) []byte {

@@ -11,9 +11,10 @@ import (
 
 // Head is one operation on a register: a current value or, in a history, any operation.
 type Head struct {
-	Claim     blob.Ref
-	Author    claim.DeviceID
-	Timestamp int64
+	Claim  blob.Ref
+	Author claim.DeviceID
+	// Timestamp orders the operations of a register. WriteTime is what the author's clock said.
+	Timestamp, WriteTime int64
 	// Rank is that of the claim, unless the operation repeats an earlier version.
 	Rank claim.Rank
 	// Value is nil for a tombstone, which occurs only in a history.
@@ -33,13 +34,14 @@ func (h *Head) Content() claim.Content {
 	if h.Value == nil {
 		return claim.Content{}
 	}
-	content, _ := claim.DecodeContent(h.Value) // The fold stores only valid values.
+	content, _ := claim.DecodeContent(h.Value) // The result has IsUnsupported set after an error.
 	return content
 }
 
 const (
 	headHasRank = 1 << iota
 	headHasValue
+	headHasWriteTime
 )
 
 const minHeadSize = 1 + 2*blob.RefSize + 8
@@ -58,9 +60,13 @@ func appendHead(buffer []byte, head *Head) []byte {
 // appendHeadBody omits the claim, for a row whose key has it.
 func appendHeadBody(buffer []byte, head *Head) []byte {
 	hasRank := head.Rank != claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
-	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil))
+	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil)|
+		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp))
 	buffer = append(buffer, head.Author[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.Timestamp))
+	if head.WriteTime != head.Timestamp {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.WriteTime))
+	}
 	if hasRank {
 		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(head.Rank.Timestamp)), head.Rank.Ref[:]...)
 	}
@@ -76,7 +82,10 @@ func readHead(decoder *codec.Decoder) Head { return readHeadBody(decoder, decode
 func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 	flags := decoder.ReadUint8()
 	head := Head{Claim: claimRef, Author: claim.DeviceID(decoder.ReadRef()), Timestamp: int64(decoder.ReadUint64())}
-	head.Rank = claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
+	head.WriteTime, head.Rank = head.Timestamp, claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
+	if flags&headHasWriteTime != 0 {
+		head.WriteTime = int64(decoder.ReadUint64())
+	}
 	if flags&headHasRank != 0 {
 		head.Rank = claim.Rank{Timestamp: int64(decoder.ReadUint64()), Ref: decoder.ReadRef()}
 	}

@@ -116,7 +116,7 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	if r.findInline(c.Ref) >= 0 {
 		return
 	}
-	head := &Head{Claim: c.Ref, Author: c.Author, Timestamp: c.Timestamp, Rank: c.Rank(), Value: operation.Value}
+	head := &Head{Claim: c.Ref, Author: c.Author, Timestamp: c.Timestamp, WriteTime: c.WriteTime(), Rank: c.Rank(), Value: operation.Value}
 	if operation.Rank != nil {
 		head.Rank = *operation.Rank
 	}

@@ -88,7 +88,7 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 		t.assignRegister(id, &t.loadMetadata(id).register, c, operation)
 		return
 	}
-	if !isValidNodeOperation(operation) {
+	if !isValidNodeOperation(c, operation) {
 		return
 	}
 	n := t.modifyNode(id.permanode)
@@ -118,7 +118,7 @@ func isMetadataKey(key claim.Key) bool {
 }
 
 // isValidNodeOperation is false for an unknown key, a malformed value, and the root, which has only metadata.
-func isValidNodeOperation(operation *claim.Operation) bool {
+func isValidNodeOperation(c *claim.Claim, operation *claim.Operation) bool {
 	var err error
 	switch operation.Key {
 	case claim.KeyLocation, KeyDeletedFrom:
@@ -126,8 +126,8 @@ func isValidNodeOperation(operation *claim.Operation) bool {
 			_, err = claim.DecodeLocation(operation.Value)
 		}
 	case claim.KeyContent, claim.KeyMovedContent:
-		if operation.Value != nil {
-			_, err = claim.DecodeContent(operation.Value)
+		if operation.Value != nil && c.IgnoresContent(operation.Value) {
+			return false
 		}
 	case claim.KeyDirectory:
 	default:

@@ -34,7 +34,7 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 	if err != nil {
 		return outcome{}, err
 	}
-	value := claim.Content{Root: root, IsSymlink: options.IsSymlink, IsExecutable: options.IsExecutable, ModTime: convertTime(options.ModTime)}
+	value := claim.Content{Root: root, IsSymlink: options.IsSymlink, IsExecutable: options.IsExecutable, ModTime: convertTime(options.ModTime), Bundle: options.Bundle}
 	if current != nil && options.IsExclusive {
 		if listed := current.head.Content(); listed.Root != root || listed.IsSymlink != options.IsSymlink {
 			return outcome{}, errcode.Conflict.Errorf("path %.200q already has different content", path)

@@ -51,7 +51,10 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 			moveToFront(revisions, current.head.Claim)
 		}
 		for _, next := range revisions {
-			version := Version{Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, IsDeleted: next.Value == nil}
+			version := Version{
+				Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
+				IsDeleted: next.Value == nil,
+			}
 			if next.owner.IsFile() {
 				version.Content = next.Content()
 			}

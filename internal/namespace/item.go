@@ -53,13 +53,13 @@ func (i *item) newChild(name string, v version) *item {
 
 // contentID is the part of a content whose difference is a conflict.
 type contentID struct {
-	root      tree.Root
-	isSymlink bool
+	root                tree.Root
+	isSymlink, isBundle bool
 }
 
 func getContentID(head *fold.Head) contentID {
 	value := head.Content()
-	return contentID{root: value.Root, isSymlink: value.IsSymlink}
+	return contentID{root: value.Root, isSymlink: value.IsSymlink, isBundle: value.IsBundle()}
 }
 
 // partitionChildren may return children itself.

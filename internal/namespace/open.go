@@ -69,6 +69,9 @@ func (n *Namespace) openTree(project claim.ProjectID, entry Entry) (*File, error
 
 // fetchTree gives an incomplete tree the priority of a reader, and waits for it up to timeout.
 func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entry Entry, timeout time.Duration) error {
+	if entry.Content.IsUnsupported {
+		return errcode.Incomplete.Errorf("the content of %.200q was %w; upgrade this device", entry.Path, claim.ErrLaterVersion)
+	}
 	isEvicted, err := n.options.Content.IsEvicted(project, entry.Content.Root)
 	if err != nil {
 		return err

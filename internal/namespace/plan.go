@@ -52,7 +52,7 @@ type registerID struct {
 
 type commandOptions struct {
 	isCatchingUp bool
-	// timestamp is that of each claim, unless one of its operations needs a greater one.
+	// timestamp is the write time of each claim, and its rank unless one of its operations needs a greater one.
 	timestamp int64
 }
 
@@ -162,7 +162,7 @@ func (p *plan) addOperations(operations ...claim.Operation) {
 
 // exceedTimestamp gives the claim of the last added operation a timestamp above the given one.
 func (p *plan) exceedTimestamp(timestamp int64) {
-	p.body.Timestamp = max(p.body.Timestamp, min(timestamp, math.MaxInt64-1)+1)
+	p.body.RaiseTimestamp(min(timestamp, math.MaxInt64-1) + 1)
 }
 
 // newOperation returns an operation that supersedes heads.

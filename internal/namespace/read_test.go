@@ -9,6 +9,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -173,4 +174,19 @@ func TestFind(t *testing.T) {
 			testutil.RequireEqual(t, testCase.expected, a.findPaths(testCase.query))
 		}
 	}
+}
+
+func TestUnsupportedContentReplacesThePreviousVersion(t *testing.T) {
+	a := newPeer(t, 'a', 10)
+	previous := a.putText("x", "v0")
+	const requiredField = "\x18\x01"
+	operation := claim.Operation{
+		Permanode: previous.Permanode, Key: claim.KeyContent, Value: append(previous.Content.Encode(), requiredField...), Supersedes: []blob.Ref{previous.Claim},
+	}
+	testutil.RequireErrorIs(t, nil, getError(a.CommitLocal(a.ctx, claim.Body{Project: a.project, Operations: []claim.Operation{operation}, IsVersion1: true})))
+	testutil.RequireEqual(t, previous, a.requireEntry("x"))
+	testutil.RequireErrorIs(t, nil, getError(a.CommitLocal(a.ctx, claim.Body{Project: a.project, Operations: []claim.Operation{operation}})))
+	testutil.RequireEqual(t, false, a.requireEntry("x").IsComplete)
+	testutil.RequireErrorIs(t, claim.ErrLaterVersion, getError(a.OpenFile(a.ctx, a.project, "x", OpenOptions{})))
+	a.expectText("x", OpenOptions{AllowPrevious: true}, "v0", true)
 }

@@ -59,6 +59,8 @@ type PutOptions struct {
 	IsExecutable bool
 	// IsSymlink means that the bytes are the target of a symlink.
 	IsSymlink bool
+	// Bundle is set if the tree is that of a bundle.
+	Bundle claim.BundleInfo
 	// IsExclusive makes the put fail with errcode.Conflict if, when it commits, the path has other content.
 	IsExclusive bool
 }
@@ -121,7 +123,8 @@ type Version struct {
 	Claim     blob.Ref
 	Permanode blob.Ref
 	Author    claim.DeviceID
-	Timestamp int64
+	// Timestamp orders the versions. WriteTime is what the author's clock said.
+	Timestamp, WriteTime int64
 	// Content is zero if IsDeleted is set, and for a directory.
 	Content   claim.Content
 	IsDeleted bool
