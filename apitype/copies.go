@@ -21,6 +21,41 @@ type Copies struct {
 	// BelowMinimumCount files have fewer than Minimum copies. BelowMinimum lists the first 100.
 	BelowMinimumCount int64        `json:"below_minimum_count"`
 	BelowMinimum      []FileCopies `json:"below_minimum"`
+	// Versions is set by POST /v1/copies, and is parallel to the request's versions.
+	Versions []VersionCopies `json:"versions,omitempty"`
+}
+
+const (
+	// MaxRequestVersions is the maximum length of VersionCopiesRequest.Versions in one HTTP request.
+	MaxRequestVersions = 1000
+	// MaxListedCopies is the maximum length of Copies.BelowMinimum.
+	MaxListedCopies = 100
+)
+
+// SavedVersion names the bytes that one write saved, whatever has happened to its path since.
+type SavedVersion struct {
+	// Path is optional, and only labels the version in Copies.BelowMinimum.
+	Path  string `json:"path,omitempty"`
+	Claim string `json:"claim"`
+	Ref   string `json:"ref"`
+}
+
+// VersionCopiesRequest is the body of POST /v1/copies.
+type VersionCopiesRequest struct {
+	Project  string         `json:"project"`
+	Versions []SavedVersion `json:"versions"`
+	// Minimum, if positive, stops asking further devices about a version once it has that many copies.
+	Minimum int `json:"minimum,omitempty"`
+	// Verify makes every counted device read and hash its copy.
+	Verify bool `json:"verify,omitempty"`
+	// Devices are the ids of the devices to ask first.
+	Devices []string `json:"devices,omitempty"`
+}
+
+// VersionCopies names the devices, this one included, that confirmed one version.
+type VersionCopies struct {
+	CopyCount int      `json:"copy_count"`
+	DeviceIDs []string `json:"device_ids"`
 }
 
 // DeviceCopies is what one device confirmed.
@@ -53,7 +88,7 @@ type ProjectCopies struct {
 	KeeperCount int    `json:"keeper_count"`
 }
 
-// PathRequest is the body of POST /v1/evict and POST /v1/fetch.
+// PathRequest is the body of POST /v1/evict, /v1/fetch, /v1/pin and /v1/unpin.
 type PathRequest struct {
 	// Path is the remote path of a file or directory.
 	Path string `json:"path"`

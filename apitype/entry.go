@@ -26,7 +26,7 @@ const (
 	HeaderSymlink = "Pmesh-Symlink"
 )
 
-// Entry is a file, directory or symlink. All fields but Complete are equal on peers with equal claims.
+// Entry is a file, directory or symlink. All fields but Complete, Availability and Pinned are equal on peers with equal claims.
 type Entry struct {
 	Name       string            `json:"name"`
 	Type       EntryType         `json:"type"`
@@ -47,6 +47,10 @@ type Entry struct {
 	Conflict bool `json:"conflict"`
 	// Complete reports that all of the content is on this peer. It is true for a directory.
 	Complete bool `json:"complete"`
+	// Availability is set for a file that is not complete.
+	Availability Availability `json:"availability,omitempty"`
+	// Pinned reports that the entry is at or below a pinned path.
+	Pinned bool `json:"pinned,omitempty"`
 	// Deleted is set in a listing of deleted entries.
 	Deleted bool `json:"deleted,omitempty"`
 	// Path is the remote path. It is set in results that span directories.

@@ -26,6 +26,8 @@ const (
 type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message"`
+	// Availability is set if a read failed because the file's content is not complete on this peer.
+	Availability Availability `json:"availability,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -26,6 +26,8 @@ type PendingFile struct {
 	Current       bool  `json:"current"`
 	Size          int64 `json:"size"`
 	ReceivedBytes int64 `json:"received_bytes"`
+	// Availability is "arriving" or "unavailable".
+	Availability Availability `json:"availability,omitempty"`
 	// Devices are the sources of the running transfer, or else the version's author.
 	Devices []AwaitedDevice `json:"devices"`
 }

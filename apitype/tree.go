@@ -10,4 +10,6 @@ type ImportResult struct {
 	FileCount      int64 `json:"file_count"`
 	DirectoryCount int64 `json:"directory_count"`
 	ByteCount      int64 `json:"byte_count"`
+	// Versions lists the saved files if the request has versions=true.
+	Versions []SavedVersion `json:"versions,omitempty"`
 }

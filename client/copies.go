@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -18,6 +19,8 @@ const (
 	maxCopiesPollInterval = time.Second
 	// keeperTimeout is how long WaitForCopies waits for the subscriptions of enough keepers to arrive.
 	keeperTimeout = 5 * time.Second
+	// maxPagePathBytes keeps a request below the API's limit of 1 MiB, although JSON can take six bytes for one.
+	maxPagePathBytes = 100 << 10
 )
 
 // CopiesOptions modifies CountCopies and WaitForCopies.
@@ -40,12 +43,69 @@ func (c *Client) CountCopies(ctx context.Context, remotePath string, options Cop
 // options.Verify they are verified once all have arrived. reportProgress gets each earlier count.
 // The error has the code "incomplete" if too few devices keep the project.
 func (c *Client) WaitForCopies(ctx context.Context, remotePath string, options CopiesOptions, reportProgress func(apitype.Copies)) (apitype.Copies, error) {
+	return pollCopies(ctx, options.Verify, reportProgress, func(verifies bool) (apitype.Copies, error) {
+		return c.CountCopies(ctx, remotePath, CopiesOptions{Minimum: options.Minimum, Verify: verifies})
+	})
+}
+
+// CountVersionCopies is CountCopies for the versions that writes returned, so later changes of their
+// paths do not affect it. It sends as many requests as the versions need.
+func (c *Client) CountVersionCopies(ctx context.Context, request apitype.VersionCopiesRequest) (total apitype.Copies, err error) {
+	for remaining := request.Versions; ; {
+		pageLength := measurePage(remaining)
+		request.Versions, remaining = remaining[:pageLength], remaining[pageLength:]
+		page, err := sendJSON[apitype.Copies](ctx, c, http.MethodPost, "/v1/copies", request)
+		if total = mergeCopies(total, page); err != nil || len(remaining) == 0 {
+			return total, err
+		}
+	}
+}
+
+// WaitForVersionCopies is WaitForCopies for the versions of request.
+func (c *Client) WaitForVersionCopies(ctx context.Context, request apitype.VersionCopiesRequest, reportProgress func(apitype.Copies)) (apitype.Copies, error) {
+	return pollCopies(ctx, request.Verify, reportProgress, func(verifies bool) (apitype.Copies, error) {
+		request.Verify = verifies
+		return c.CountVersionCopies(ctx, request)
+	})
+}
+
+// measurePage returns how many of versions fit one request.
+func measurePage(versions []apitype.SavedVersion) (length int) {
+	for pathBytes := 0; length < min(len(versions), apitype.MaxRequestVersions) && pathBytes < maxPagePathBytes; length++ {
+		pathBytes += len(versions[length].Path)
+	}
+	return length
+}
+
+func mergeCopies(total, page apitype.Copies) apitype.Copies {
+	if total.FileCount == 0 {
+		return page
+	}
+	total.CopyCount, total.MaxCopyCount, total.Fingerprint = min(total.CopyCount, page.CopyCount), max(total.MaxCopyCount, page.MaxCopyCount), ""
+	total.FileCount += page.FileCount
+	total.ByteCount += page.ByteCount
+	total.BelowMinimumCount += page.BelowMinimumCount
+	total.BelowMinimum = append(total.BelowMinimum, page.BelowMinimum[:min(len(page.BelowMinimum), apitype.MaxListedCopies-len(total.BelowMinimum))]...)
+	total.Versions = append(total.Versions, page.Versions...)
+	for _, device := range page.Devices {
+		index := slices.IndexFunc(total.Devices, func(other apitype.DeviceCopies) bool { return other.DeviceID == device.DeviceID })
+		if index < 0 {
+			total.Devices = append(total.Devices, device)
+			continue
+		}
+		merged := &total.Devices[index]
+		merged.FileCount, merged.ByteCount, merged.Reason = merged.FileCount+device.FileCount, merged.ByteCount+device.ByteCount, cmp.Or(device.Reason, merged.Reason)
+	}
+	return total
+}
+
+func pollCopies(ctx context.Context, verifies bool, reportProgress func(apitype.Copies), countCopies func(verifies bool) (apitype.Copies, error)) (apitype.Copies, error) {
 	startTime := time.Now()
 	for interval := minCopiesPollInterval; ; interval = min(2*interval, maxCopiesPollInterval) {
-		copies, err := c.CountCopies(ctx, remotePath, CopiesOptions{Minimum: options.Minimum})
-		if err == nil && copies.BelowMinimumCount == 0 && options.Verify {
+		copies, err := countCopies(false)
+		if err == nil && copies.BelowMinimumCount == 0 && verifies {
 			reportProgress(copies)
-			copies, err = c.CountCopies(ctx, remotePath, options)
+			copies, err = countCopies(true)
 		}
 		switch {
 		case errors.Is(err, errcode.CatchingUp):

@@ -14,12 +14,28 @@ import (
 // PutTree saves the members of a tar stream below the directory remotePath. After an error, some whole files
 // may have been saved. Like net/http, it closes archive if that is an io.Closer.
 func (c *Client) PutTree(ctx context.Context, remotePath string, archive io.Reader) (apitype.ImportResult, error) {
-	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, nil, archive)
+	return c.ImportTree(ctx, remotePath, archive, ImportOptions{})
 }
 
 // AddTree is PutTree, except that it fails with the code "conflict" instead of replacing different content.
 func (c *Client) AddTree(ctx context.Context, remotePath string, archive io.Reader) (apitype.ImportResult, error) {
-	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, url.Values{"exclusive": {"true"}}, archive)
+	return c.ImportTree(ctx, remotePath, archive, ImportOptions{IsExclusive: true})
+}
+
+// ImportOptions modifies ImportTree.
+type ImportOptions struct {
+	// IsExclusive selects the behavior of AddTree.
+	IsExclusive bool
+	// ListsVersions makes the result list the version of each saved file.
+	ListsVersions bool
+}
+
+// ImportTree is PutTree with options.
+func (c *Client) ImportTree(ctx context.Context, remotePath string, archive io.Reader, options ImportOptions) (apitype.ImportResult, error) {
+	query := url.Values{}
+	setOption(query, "exclusive", options.IsExclusive)
+	setOption(query, "versions", options.ListsVersions)
+	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, query, archive)
 }
 
 // Tree is a tar stream of a directory's descendants in depth-first order. Read fails if the peer aborts it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,10 @@ type treeImport struct {
 	result    apitype.ImportResult
 	// isExclusive refuses to replace a file that has other content.
 	isExclusive bool
+	// versionsMutex guards result.Versions, which the open batch and the committing one extend.
+	versionsMutex sync.Mutex
+	// onSaved is nil unless the result lists the versions.
+	onSaved func(namespace.Entry)
 
 	batch       *namespace.Batch
 	batchLength int
@@ -39,11 +44,15 @@ type treeImport struct {
 func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	query := call.parseQuery()
 	isExclusive := parseOption(query, "exclusive", units.ParseBool)
+	listsVersions := parseOption(query, "versions", units.ParseBool)
 	root, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.ImportResult{}, err
 	}
 	importer := &treeImport{namespace: s.peer.Namespace(), root: root, isExclusive: isExclusive}
+	if listsVersions {
+		importer.onSaved = importer.recordVersion
+	}
 	if err = importer.addMember(call.ctx, tarstream.Member{IsDirectory: true}); err == nil {
 		err = tarstream.Read(uploadReader{call.request.Body}, func(member tarstream.Member) error { return importer.addMember(call.ctx, member) })
 	}
@@ -59,7 +68,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 
 func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (err error) {
 	if i.batch == nil {
-		if i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, namespace.BatchOptions{}); err != nil {
+		if i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, namespace.BatchOptions{OnSaved: i.onSaved}); err != nil {
 			return err
 		}
 	}
@@ -105,4 +114,15 @@ func (i *treeImport) startCommit(ctx context.Context) error {
 		return err
 	})
 	return nil
+}
+
+func (i *treeImport) recordVersion(entry namespace.Entry) {
+	if entry.Type == apitype.TypeDirectory {
+		return
+	}
+	i.versionsMutex.Lock()
+	defer i.versionsMutex.Unlock()
+	i.result.Versions = append(i.result.Versions, apitype.SavedVersion{
+		Path: slashpath.Join(i.root.project.Name, entry.Path), Claim: entry.Claim.String(), Ref: entry.Content.Root.Ref.String(),
+	})
 }

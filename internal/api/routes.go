@@ -47,6 +47,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/recover", exchangeJSON(s.recoverMesh)},
 
 		{http.MethodGet, "/v1/copies", respondJSON(s.summarizeCopies)},
+		{http.MethodPost, "/v1/copies", exchangeJSON(s.countVersionCopies)},
 		{http.MethodGet, "/v1/copies/", respondJSON(s.countCopies)},
 		{http.MethodPost, "/v1/evict", exchangeJSON(s.evictPath)},
 		{http.MethodPost, "/v1/fetch", exchangeJSON(s.fetchPath)},

@@ -96,14 +96,15 @@ func (r *copiesRequirement) addFlags(command *cobra.Command) {
 	addDurationFlag(command, &r.timeout, "timeout", "stop waiting for --copies after this long and exit with code 4 (default: no limit)")
 }
 
-func (r *copiesRequirement) waitForCopies(ctx context.Context, app *application, api *client.Client, remotePath string) error {
+func (r *copiesRequirement) waitForCopies(ctx context.Context, app *application, api *client.Client, remotePath string, versions []apitype.SavedVersion) error {
 	if r.count == 0 {
 		return nil
 	}
 	ctx, cancel := limitDuration(ctx, r.timeout)
 	defer cancel()
 	reportedCount := -1
-	_, err := api.WaitForCopies(ctx, remotePath, client.CopiesOptions{Minimum: r.count}, func(copies apitype.Copies) {
+	request := apitype.VersionCopiesRequest{Project: apitype.GetProjectName(remotePath), Versions: versions, Minimum: r.count}
+	_, err := api.WaitForVersionCopies(ctx, request, func(copies apitype.Copies) {
 		if copies.CopyCount != reportedCount {
 			reportedCount = copies.CopyCount
 			app.printNotice("%d of %s; waiting for other keepers", reportedCount, formatCopies(r.count))

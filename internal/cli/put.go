@@ -37,11 +37,11 @@ inside it if REMOTE is a directory or ends with a slash.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base}
+			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
 			if err := transfer.saveLocalPath(ctx); err != nil {
 				return err
 			}
-			return copies.waitForCopies(ctx, app, api, transfer.remotePath)
+			return copies.waitForCopies(ctx, app, api, transfer.remotePath, transfer.versions)
 		}),
 	}
 	copies.addFlags(command)
@@ -57,6 +57,9 @@ type upload struct {
 	// remotePath is the path of the saved entry once saveLocalPath has returned.
 	remotePath string
 	base       string
+	// versions holds what was saved. For a tree it needs listsVersions.
+	versions      []apitype.SavedVersion
+	listsVersions bool
 }
 
 func (u *upload) saveLocalPath(ctx context.Context) error {
@@ -144,6 +147,7 @@ func (u *upload) saveFile(ctx context.Context, member tarstream.Member) error {
 	if err != nil {
 		return err
 	}
+	u.versions = []apitype.SavedVersion{{Path: u.remotePath, Claim: entry.Claim, Ref: entry.Ref}}
 	return printResult(u.app, entry, func(rows table) { rows.addRow("Saved " + u.remotePath + ": " + formatSize(entry.Size)) })
 }
 
@@ -160,6 +164,7 @@ func (u *upload) saveTree(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	u.versions, result.Versions = result.Versions, nil
 	return printResult(u.app, result, func(rows table) {
 		rows.addRow("Saved " + u.remotePath + ": " + english.Plural(int(result.FileCount), "file", "") + ", " + formatSize(result.ByteCount))
 	})
@@ -172,6 +177,6 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 			ReportSkipped: func(path string) { u.app.printNotice("skipped %q: not a file, symlink or directory", path) },
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return u.api.PutTree(ctx, u.remotePath, archive)
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions})
 	})
 }

@@ -226,3 +226,14 @@ func TestDropNeedsClaimsElsewhereAndKeepReversesIt(t *testing.T) {
 		return err
 	})
 }
+
+func TestSecondEvictionKeepsACacheThatIsTheLastCopy(t *testing.T) {
+	f, clip := newFixture(t, 3, 2), testutil.GenerateBytes(1, 200_000)
+	f.replicateFile("clip", clip)
+	testutil.RequireNoError(t, f.evictPath(0, "clip"))
+	f.nodes[0].WaitForFile(f.project, "clip", clip)
+	f.nodes[1].WipeStore()
+	f.nodes[2].WipeStore()
+	f.expectRefusal(f.evictPath(0, "clip"), "did not answer")
+	f.nodes[0].WaitForFile(f.project, "clip", clip)
+}

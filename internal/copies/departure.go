@@ -154,9 +154,10 @@ func (d *departure) selectVersions() ([]version, error) {
 			cached = append(cached, item.version)
 		}
 	}
-	_, cachedErr := d.cachedRoots.addVersions(cached)
+	// A cached copy may have become the last one since its eviction.
+	cached, cachedErr := d.cachedRoots.addVersions(cached)
 	added, err := d.roots.addVersions(retained)
-	return append(added, claims...), errors.Join(err, cachedErr)
+	return slices.Concat(added, cached, claims), errors.Join(err, cachedErr)
 }
 
 func (d *departure) confirmBatch(ctx context.Context, q query) error {

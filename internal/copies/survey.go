@@ -3,6 +3,7 @@ package copies
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -35,14 +36,19 @@ type survey struct {
 	keepers []*holder
 	// hasMissingVerdict is set by each verdictMissing.
 	hasMissingVerdict bool
+	// recordCopy gets each confirmation, with the index of its version.
+	recordCopy func(device *holder, index int)
 }
 
-func (s *Service) newSurvey(project claim.ProjectID) *survey {
+func (s *Service) newSurvey(project claim.ProjectID, preferred ...claim.DeviceID) *survey {
 	linkCounts := map[claim.DeviceID]int{}
 	for _, link := range s.options.Transport.ListLinks() {
 		linkCounts[link.Remote()]++
 	}
-	v := &survey{service: s}
+	for _, device := range preferred {
+		linkCounts[device] = math.MaxInt
+	}
+	v := &survey{service: s, recordCopy: func(*holder, int) {}}
 	for _, subscriber := range s.options.Catalog.ListSubscribers(project) {
 		if subscriber.Mode == catalog.ModeKeep && subscriber.Device != s.options.Self {
 			v.keepers = append(v.keepers, &holder{id: subscriber.Device})
@@ -76,14 +82,14 @@ func (v *survey) addCopies(ctx context.Context, q query, counts []int, target in
 
 // runRound queries keepers in parallel about the versions whose count is below target.
 func (v *survey) runRound(ctx context.Context, keepers []*holder, q query, counts []int, target int) {
-	var pendingCounts []*int
+	var pendingIndexes []int
 	pending := q
 	pending.versions = nil
 	for index := range counts {
 		if counts[index] >= target {
 			continue
 		}
-		if pendingCounts = append(pendingCounts, &counts[index]); q.kind != queryProject {
+		if pendingIndexes = append(pendingIndexes, index); q.kind != queryProject {
 			pending.versions = append(pending.versions, q.versions[index])
 		}
 	}
@@ -103,7 +109,10 @@ func (v *survey) runRound(ctx context.Context, keepers []*holder, q query, count
 			mutex.Lock()
 			defer mutex.Unlock()
 			v.hasMissingVerdict = v.hasMissingVerdict || slices.Contains(verdicts, verdictMissing)
-			keeper.recordVerdicts(pending, verdicts, func(index int) { *pendingCounts[index]++ })
+			keeper.recordVerdicts(pending, verdicts, func(index int) {
+				counts[pendingIndexes[index]]++
+				v.recordCopy(keeper, pendingIndexes[index])
+			})
 			if slices.Min(counts) >= target {
 				cancel()
 			}
@@ -134,6 +143,9 @@ func (v *survey) countCopies(ctx context.Context, self *holder, q query, target 
 	if err != nil {
 		return counts, err
 	}
-	self.recordVerdicts(q, verdicts, func(index int) { counts[index]++ })
+	self.recordVerdicts(q, verdicts, func(index int) {
+		counts[index]++
+		v.recordCopy(self, index)
+	})
 	return counts, v.addCopies(ctx, q, counts, target)
 }

@@ -170,6 +170,9 @@ func (b *Batch) reportItem(saved batchItem) {
 	if saved.entry != nil {
 		result.Entry = *saved.entry
 	}
+	if saved.entry != nil && saved.err == nil && b.options.OnSaved != nil {
+		b.options.OnSaved(result.Entry)
+	}
 	if saved.isUnchanged {
 		b.summary.UnchangedCount++
 	} else if saved.err == nil {

@@ -135,6 +135,8 @@ type BatchOptions struct {
 	// OnResult, if set, gets the result of each item, in order, once it is saved or refused. A refused
 	// item then does not fail the batch. Without it, the first refusal is the batch's error.
 	OnResult func(ItemResult)
+	// OnSaved, if set, gets the entry of each item that produced one, once it is saved. It does not affect refusals.
+	OnSaved func(Entry)
 	// WriteUnchanged writes a new version even of a file whose bytes, type, executable bit and, if
 	// one is given, mtime equal those of the listed version.
 	WriteUnchanged bool
