@@ -26,7 +26,7 @@ const (
 // Source is the content protocol on one link, in both directions.
 type Source struct {
 	fetcher *Fetcher
-	link    *transport.Link
+	link    Link
 	// uploadQueue serves requests that reply in the bulk class; watchQueue computes offers.
 	uploadQueue, watchQueue *workqueue.Queue
 	// readSemaphore and fastReplyCount are the state of serveLongReply.
@@ -66,7 +66,7 @@ type reply struct {
 func (r reply) getContentSize() int { return len(r.body) - blobHeaderSize*len(r.blobs) }
 
 // NewSource returns the source for a new link. The caller closes it after the link.
-func (f *Fetcher) NewSource(link *transport.Link) *Source {
+func (f *Fetcher) NewSource(link Link) *Source {
 	const initialWeight = 0.02
 	return &Source{
 		fetcher: f, link: link, uploadQueue: f.group.NewQueue(), watchQueue: f.group.NewQueue(),

@@ -17,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/store"
-	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
 
@@ -26,7 +25,7 @@ type Options struct {
 	Self claim.DeviceID
 	// Directory is the peer's directory, where the list of caught-up projects is kept.
 	Directory string
-	Transport *transport.Transport
+	Transport Network
 	Catalog   *catalog.Catalog
 	Replica   *replica.Replica
 	Store     *store.Store

@@ -23,7 +23,7 @@ const (
 // session is the protocol state of one link.
 type session struct {
 	engine   *Engine
-	link     *transport.Link
+	link     Link
 	source   *fetch.Source
 	openTime time.Time
 	// queue runs the tasks that read the disk or wait for the link, in the order of their messages.
@@ -44,8 +44,8 @@ type session struct {
 	progressTime time.Time
 }
 
-// OpenSession implements transport.Handler.
-func (e *Engine) OpenSession(link *transport.Link) transport.Session {
+// AttachLink starts the protocol on a new link.
+func (e *Engine) AttachLink(link Link) transport.Session {
 	opened := &session{
 		engine: e, link: link, source: e.fetcher.NewSource(link), openTime: time.Now(), queue: e.group.NewQueue(),
 		localSelections: map[claim.ProjectID]bool{}, remoteSelections: map[claim.ProjectID]bool{},

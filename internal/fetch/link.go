@@ -1,0 +1,21 @@
+package fetch
+
+import (
+	"context"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/transport"
+)
+
+// Link is the part of transport.Link that the content protocol uses, with the same contracts.
+type Link interface {
+	Remote() claim.DeviceID
+	RoundTrip() time.Duration
+	LastReceived(class transport.Class) time.Time
+	QueuedBytes(class transport.Class) int
+	WaitForCapacity(ctx context.Context, class transport.Class) error
+	Send(class transport.Class, message []byte)
+	SendAndRelease(class transport.Class, message []byte)
+	Close(cause error)
+}

@@ -1,0 +1,141 @@
+package simtest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/event"
+	"github.com/permanode-mesh/pmesh/internal/fold"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/reconcile"
+	"github.com/permanode-mesh/pmesh/internal/replica"
+	"github.com/permanode-mesh/pmesh/internal/replication"
+	"github.com/permanode-mesh/pmesh/internal/store"
+	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+)
+
+// ReserveBytes is the free-space reserve of each node's store.
+const ReserveBytes = 1 << 20
+
+// Node is one device. Start replaces its components.
+type Node struct {
+	Name string
+	ID   claim.DeviceID
+	Key  ed25519.PrivateKey
+	// Disk holds the store and the index. Directory, on the real disk, holds the state outside them.
+	Disk      *faultfs.FS
+	Directory string
+
+	Catalog   *catalog.Catalog
+	Store     *store.Store
+	Sets      *reconcile.Sets
+	Content   *content.Manager
+	Replica   *replica.Replica
+	Engine    *replication.Engine
+	Namespace *namespace.Namespace
+
+	mesh                     *Mesh
+	credentials              catalog.Credentials
+	isRunning, isOffline     bool
+	receivedBytes, linkCount atomic.Int64
+}
+
+// AddNode admits and starts one more node. The founder must be running.
+func (m *Mesh) AddNode() *Node {
+	m.t.Helper()
+	key := ed25519.NewKeyFromSeed(testutil.GenerateBytes(len(m.Nodes), ed25519.SeedSize))
+	node := &Node{
+		Name: fmt.Sprint("node", len(m.Nodes)), ID: claim.GetDeviceID(key), Key: key, Disk: faultfs.New(), Directory: m.t.TempDir(), mesh: m,
+	}
+	if len(m.Nodes) == 0 {
+		node.credentials.Mesh = catalog.Mesh{Founder: node.ID, FounderName: node.Name, FounderMemberName: node.Name, ChunkSize: ChunkSize}
+	} else {
+		body, credentials, err := m.Nodes[0].Catalog.BuildAdmission(catalog.Admission{Device: node.ID, DeviceName: node.Name, MemberName: node.Name}, time.Now())
+		testutil.RequireNoError(m.t, err)
+		credentials.Claims = append(credentials.Claims, m.Nodes[0].CommitClaims(body)[0].Data)
+		node.credentials = credentials
+	}
+	m.connectionMutex.Lock()
+	m.Nodes = append(m.Nodes, node)
+	m.connectionMutex.Unlock()
+	m.t.Cleanup(node.Stop)
+	node.Start()
+	return node
+}
+
+// Start opens the node's components, as peer.Open does.
+func (n *Node) Start() {
+	t := n.mesh.t
+	t.Helper()
+	logger, bus := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Name), &event.Bus{}
+	var engine atomic.Pointer[replication.Engine]
+	var err error
+	n.Catalog, err = catalog.New(n.ID, n.credentials)
+	testutil.RequireNoError(t, err)
+	n.Store, err = store.Open(store.Options{FS: n.Disk, Directory: "/peer", ReserveBytes: ReserveBytes, Logger: logger, OnClaimLoss: func() error {
+		if running := engine.Load(); running != nil {
+			return running.HandleClaimLoss()
+		}
+		return replication.RecordClaimLoss(n.Directory)
+	}})
+	testutil.RequireNoError(t, err)
+	n.Sets = reconcile.NewSets(n.Store.Index())
+	registers := fold.New(n.Store.Index())
+	n.Content, err = content.New(content.Options{Store: n.Store, Sets: n.Sets, Bus: bus, ChunkSize: ChunkSize, Logger: logger})
+	testutil.RequireNoError(t, err)
+	n.Replica, _, err = replica.Open(replica.Options{
+		Store: n.Store, Sets: n.Sets, Fold: registers, Content: n.Content, Bus: bus, Key: n.Key, CatalogID: n.Catalog.ProjectID(), Logger: logger,
+	})
+	testutil.RequireNoError(t, err)
+	n.Content.Start()
+	testutil.RequireNoError(t, n.Replica.ObserveCatalog(n.Catalog.Apply))
+	ownClaims, err := n.credentials.VerifyClaims()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, n.Replica.ImportClaims(t.Context(), ownClaims))
+	tuning, err := replication.ParseTuning("")
+	testutil.RequireNoError(t, err)
+	n.Engine, err = replication.New(replication.Options{
+		Self: n.ID, Directory: n.Directory, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
+		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Tuning: tuning, Logger: logger,
+	})
+	testutil.RequireNoError(t, err)
+	engine.Store(n.Engine)
+	n.Namespace = namespace.New(namespace.Options{
+		Directory: n.Directory, Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Now: time.Now,
+	})
+	n.updateReachability(func() { n.isRunning = true })
+	n.Engine.Start()
+}
+
+// Stop closes the node if it is running.
+func (n *Node) Stop() {
+	n.mesh.t.Helper()
+	if !n.isRunning {
+		return
+	}
+	n.updateReachability(func() { n.isRunning = false })
+	n.Engine.Close()
+	n.Content.Close()
+	n.credentials = n.Catalog.GetCredentials()
+	testutil.RequireNoError(n.mesh.t, n.Store.Close())
+}
+
+// Restart stops and starts the node.
+func (n *Node) Restart() {
+	n.mesh.t.Helper()
+	n.Stop()
+	n.Start()
+}
+
+// ReceivedBytes returns the size of all messages that the node has received.
+func (n *Node) ReceivedBytes() int64 { return n.receivedBytes.Load() }
+
+// LinkCount returns the number of links that have opened from or to the node.
+func (n *Node) LinkCount() int64 { return n.linkCount.Load() }
