@@ -19,6 +19,8 @@ const (
 	evictionGroupSize = 5
 	// followerGroupSize is the size of the project whose only keeper depends on the followers that wrote its files.
 	followerGroupSize = 16
+	// In further projects, resubscriberCount of the keepers do nothing but drop the project and keep it again.
+	resubscriberGroupSize, resubscriberCount, maxResubscriberGroupCount = 6, 2, 10
 	// fetchTimeout ends the wait for content that no peer in reach has.
 	fetchTimeout = time.Second
 )
@@ -35,12 +37,16 @@ func (d *Driver) setUpEviction(ctx context.Context) error {
 	followerGroup := d.drawGroups(1, followerGroupSize, 1)[0]
 	// A keeper that loses its disk needs every follower's copies.
 	slices.SortStableFunc(followerGroup, func(a, b *launcher.Peer) int { return cmp.Compare(d.countWipes(b), d.countWipes(a)) })
-	return d.addProjects(ctx, schedule.FeatureEviction, append(groups, followerGroup), func(ctx context.Context, a *actor) error {
-		e := evictor{actor: a}
-		if a.runAudit = e.auditCopies; a.groupIndex < len(groups) {
-			e.keepers = groups[a.groupIndex]
+	allGroups := slices.Concat(groups, [][]*launcher.Peer{followerGroup}, d.drawGroups(1, resubscriberGroupSize, maxResubscriberGroupCount))
+	return d.addProjects(ctx, schedule.FeatureEviction, allGroups, func(ctx context.Context, a *actor) error {
+		e := evictor{a, allGroups[a.groupIndex]}
+		a.runAudit = e.auditCopies
+		switch keeperIndex := slices.Index(e.keepers, a.peer); {
+		case a.groupIndex < len(groups):
 			a.runTick, a.runFinalRound = e.runRandomAction, e.runEvictionRace
-		} else if a.peer != followerGroup[0] {
+		case a.groupIndex > len(groups) && keeperIndex < resubscriberCount:
+			a.runTick = e.resubscribe
+		case a.groupIndex == len(groups) && keeperIndex > 0:
 			a.runTick = a.putOccasionally
 			return a.runAction(ctx, history.ActionFollow, "", a.followProject)
 		}
