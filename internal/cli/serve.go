@@ -18,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/folder"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/platform"
+	"github.com/permanode-mesh/pmesh/internal/service"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
@@ -40,7 +41,7 @@ func newServeCommand(app *application) *cobra.Command {
 		Short: "Run the peer in the foreground until it is interrupted",
 		Args:  requireNoArguments,
 		RunE: app.runInDirectory(func(ctx context.Context, directory string, _ []string) error {
-			return runPeer(ctx, directory, slog.New(slog.NewTextHandler(app.Stderr, &slog.HandlerOptions{Level: logLevel})))
+			return runPeer(ctx, directory, slog.New(slog.NewTextHandler(service.NewLogWriter(directory, app.Stderr), &slog.HandlerOptions{Level: logLevel})))
 		}),
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")

@@ -102,7 +102,7 @@ func runScheduledTask(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	defer log.Close()
-	logger := slog.New(slog.NewTextHandler(log, nil))
+	logger := slog.New(slog.NewTextHandler(service.NewLogWriter(directory, log), nil))
 	if err = runPeer(command.Context(), directory, logger); err != nil {
 		logger.Error("the peer stopped", "error", err)
 	}
