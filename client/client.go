@@ -32,6 +32,7 @@ type Client struct {
 }
 
 // New returns a client of the API at address, which is HOST:PORT. token is the contents of api.token.
+// Unlike Open it trusts whatever answers at address, which may be a tunnel.
 func New(address, token string) *Client {
 	return &Client{
 		address: address,

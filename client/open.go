@@ -2,7 +2,8 @@ package client
 
 import "github.com/permanode-mesh/pmesh/internal/config"
 
-// Open returns a client of the peer whose directory is directory. It does not connect yet.
+// Open returns a client of the peer whose directory is directory. It does not connect yet. It sends the
+// token only to a server that proves that it has the token, and otherwise fails with ErrUnverifiedPeer.
 func Open(directory string) (*Client, error) {
 	token, err := config.ReadToken(directory)
 	if err != nil {
@@ -12,5 +13,7 @@ func Open(directory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(address, token), nil
+	opened := New(address, token)
+	opened.transport.DialContext = opened.dialVerifiedConn
+	return opened, nil
 }

@@ -21,6 +21,9 @@ func (s *Server) authorizeRequest(request *http.Request) error {
 	if isCrossOrigin(request) {
 		return errcode.Unauthorized.Errorf("requests from other web sites are not allowed")
 	}
+	if request.URL.Path == peerProofRoute {
+		return nil
+	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = ""

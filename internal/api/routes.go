@@ -56,7 +56,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/verify", exchangeJSON(s.verifyStore)},
 		{http.MethodPost, "/v1/compare", exchangeJSON(s.compareContent)},
 
-		{http.MethodPost, "/v1/web/tickets", respondJSON(s.createTicket)},
+		{http.MethodGet, peerProofRoute, respondJSON(s.getPeerProof)},
+		{http.MethodPost, ticketRoute, respondJSON(s.createTicket)},
 		{http.MethodPost, sessionRoute, respondJSON(s.createSession)},
 		{http.MethodPost, "/v1/web/links", exchangeJSON(s.signLink)},
 

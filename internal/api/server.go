@@ -27,6 +27,7 @@ type Server struct {
 	peer        *peer.Peer
 	folders     *folder.Manager
 	logger      *slog.Logger
+	token       string
 	tokenDigest [sha256.Size]byte
 	authority   *web.Authority
 	routes      []route
@@ -38,7 +39,7 @@ type Server struct {
 func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server := &Server{peer: node, folders: folders, logger: logger, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
+	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
 	server.authority = web.NewAuthority(token, time.Now)
 	server.routes = server.listRoutes()
 

@@ -12,15 +12,18 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/web"
 )
 
-const sessionRoute = "/v1/web/sessions"
+const (
+	ticketRoute  = "/v1/web/tickets"
+	sessionRoute = "/v1/web/sessions"
+)
 
 // hasWebCredential reports whether a ticket, a session or a signed link authorizes request.
 func (s *Server) hasWebCredential(request *http.Request, bearerToken string) bool {
 	switch {
 	case !web.IsTrustedHost(request.Host) || !strings.HasPrefix(request.URL.Path, "/v1/"):
 		return false
-	case request.Method == http.MethodPost && request.URL.Path == sessionRoute && s.authority.RedeemTicket(bearerToken):
-		return true
+	case request.URL.Path == ticketRoute || request.URL.Path == sessionRoute: // A session must not extend itself.
+		return request.Method == http.MethodPost && request.URL.Path == sessionRoute && s.authority.RedeemTicket(bearerToken)
 	case request.Method == http.MethodGet && s.authority.VerifyLink(request.URL):
 		return true
 	}

@@ -91,6 +91,10 @@ func (a *application) runWithClient(run func(ctx context.Context, api *client.Cl
 		}
 		defer api.Close()
 		err = run(ctx, api, arguments)
+		if errors.Is(err, client.ErrUnverifiedPeer) {
+			return fmt.Errorf("%w: either another program has the port of the peer in %s, or that peer needs a restart "+
+				"after an upgrade or a change of api.token", err, directory)
+		}
 		if networkErr, isNetwork := errors.AsType[*net.OpError](err); isNetwork && networkErr.Op == "dial" {
 			return fmt.Errorf(`the peer in %s is not running; start it with "pmesh serve" or "pmesh service install" (%w)`, directory, networkErr)
 		}

@@ -1,7 +1,10 @@
 package config
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +39,14 @@ func ReadToken(directory string) (string, error) {
 		return "", fmt.Errorf("%s is empty", filepath.Join(directory, TokenFileName))
 	}
 	return token, nil
+}
+
+// ComputePeerProof returns the answer to a client's challenge. It covers the IP:PORT of both ends of the
+// connection, so a program that forwards the challenge to the peer gets an answer that the client refuses.
+func ComputePeerProof(token, challenge, clientAddress, serverAddress string) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	fmt.Fprintf(mac, "pmesh peer proof %s %s %s", clientAddress, serverAddress, challenge)
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // RecordAPIAddress records the address that the API is bound to, which differs from the configured

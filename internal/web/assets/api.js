@@ -57,7 +57,7 @@ export async function signUrl(url) {
   return (await sendJson('POST', '/v1/web/links', { url })).url;
 }
 
-/** Exchanges a ticket, or by default the current session, for a new session. */
+/** Exchanges a ticket for a new session. */
 export async function startSession(token) {
   const response = await sendRequest('/v1/web/sessions', { method: 'POST', token });
   localStorage.setItem(sessionKey, (await response.json()).session);

@@ -57,8 +57,9 @@ function handleShortcut(event) {
 }
 
 async function signIn() {
-  const ticket = location.hash.startsWith(ticketPrefix) ? location.hash.slice(ticketPrefix.length) : undefined;
-  if (ticket !== undefined) history.replaceState(null, '', '/');
+  if (!location.hash.startsWith(ticketPrefix)) return;
+  const ticket = location.hash.slice(ticketPrefix.length);
+  history.replaceState(null, '', '/');
   // After a failure any earlier session remains, and the first poll shows whether it is valid.
   await startSession(ticket).catch(() => {});
 }
