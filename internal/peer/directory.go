@@ -42,13 +42,18 @@ type identity struct {
 	lock    *flock.Flock
 	key     ed25519.PrivateKey
 	catalog *catalog.Catalog
+	// formatVersion is the version that the directory had when it was locked.
+	formatVersion int
 }
 
 func openIdentity(directory string) (opened identity, err error) {
 	if opened.lock, err = lockDirectory(directory); err != nil {
 		return identity{}, err
 	}
-	if opened.key, err = ReadKey(filepath.Join(directory, deviceKeyFileName)); err == nil {
+	if opened.formatVersion, err = readFormatVersion(directory); err == nil {
+		opened.key, err = ReadKey(filepath.Join(directory, deviceKeyFileName))
+	}
+	if err == nil {
 		opened.catalog, err = loadCatalog(directory, claim.GetDeviceID(opened.key))
 	}
 	if err != nil {

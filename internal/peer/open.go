@@ -52,7 +52,10 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		requests: subscriptionRequests{added: workqueue.NewSignal()},
 	}
-	steps := []func() error{p.loadState, func() error { return p.openStore(options.FS) }, p.openReplica, p.startReplication}
+	steps := []func() error{
+		p.loadIdentity, func() error { return p.beginMigration(options.FS) }, p.loadState,
+		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration, p.startReplication,
+	}
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
 			isIndexCorrupt = p.store != nil && p.store.Err() != nil
@@ -72,8 +75,8 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	return p, false, nil
 }
 
-// loadState locks the directory and reads the files outside store/ and index/.
-func (p *Peer) loadState() error {
+// loadIdentity locks the directory and reads the files that are the same in all formats.
+func (p *Peer) loadIdentity() error {
 	faultClockOffset, err := readClockOffset()
 	if err != nil {
 		return err
@@ -86,6 +89,11 @@ func (p *Peer) loadState() error {
 		return err
 	}
 	p.closers = append(p.closers, p.lock.Close, p.removeAPIAddress)
+	return nil
+}
+
+// loadState reads the other files outside store/ and index/.
+func (p *Peer) loadState() (err error) {
 	p.credentials.path, p.credentials.encode = filepath.Join(p.directory, credentialsFileName), p.encodeCredentials
 	p.credentials.savedVersion = p.catalog.CredentialsVersion()
 	p.loadSubscriptionState()
@@ -102,7 +110,7 @@ func (p *Peer) removeAPIAddress() error {
 
 func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	p.store, err = store.Open(store.Options{
-		FS: fileSystem, Directory: p.directory, Logger: p.logger, OnClaimLoss: p.handleClaimLoss,
+		FS: fileSystem, Directory: p.directory, Logger: p.logger, OnClaimLoss: p.handleClaimLoss, Owners: replica.ListIndexOwners(),
 		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {

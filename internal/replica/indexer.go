@@ -94,11 +94,19 @@ func newAppliedEvent(submitted submittedClaim) event.Event {
 }
 
 func (r *Replica) indexGroup(batch *pebble.Batch, group *recordGroup) error {
-	if err := r.insertClaims(batch, slices.Concat(group.catalogClaims, group.fileClaims)); err != nil {
-		return err
+	owners := r.selectOwners()
+	if owners.hasClaimSets {
+		if err := r.insertClaims(batch, slices.Concat(group.catalogClaims, group.fileClaims)); err != nil {
+			return err
+		}
 	}
-	if err := r.foldClaims(batch, group); err != nil {
-		return err
+	if owners.hasFold {
+		if err := r.foldClaims(batch, group); err != nil {
+			return err
+		}
+	}
+	if !owners.hasContent {
+		return nil
 	}
 	// Applied events precede the Readable events that the content finisher publishes.
 	group.finishers = append(group.finishers, func(commitErr error) {

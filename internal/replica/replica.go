@@ -35,8 +35,9 @@ type Options struct {
 
 // Replica is the local copy of the claims of all projects. It is safe for concurrent use.
 type Replica struct {
-	options     Options
-	pushHandler atomic.Pointer[func([]*claim.Claim)]
+	options      Options
+	selectOwners func() ownerSelection
+	pushHandler  atomic.Pointer[func([]*claim.Claim)]
 
 	// catalogMutex serializes the calls of catalogObserver.
 	catalogMutex    sync.Mutex
@@ -54,7 +55,7 @@ type submittedClaim struct {
 
 // Open recovers the store and returns its replica.
 func Open(options Options) (*Replica, store.RecoveryReport, error) {
-	replica := &Replica{options: options, submitted: map[blob.Ref]submittedClaim{}}
+	replica := &Replica{options: options, selectOwners: newOwnerSelector(options.Store), submitted: map[blob.Ref]submittedClaim{}}
 	report, err := options.Store.Recover(replica.indexRecords)
 	if err != nil {
 		return nil, report, fmt.Errorf("recover the store: %w", err)

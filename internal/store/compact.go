@@ -39,7 +39,7 @@ func (s *Store) ScanContent(ctx context.Context, visit func(ref blob.Ref, size i
 		if stored.kind != KindContent {
 			return nil
 		}
-		return visit(ref, int(stored.size))
+		return visit(ref, stored.getPlainSize())
 	})
 }
 
@@ -96,7 +96,7 @@ func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
 	}
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
 		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
-		return unusedBytes <= row.getLiveBytes()/maxCopiedPerFreedByte && !s.manifest.getEntry(row.name).isClosed
+		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopiedPerFreedByte && !s.manifest.getEntry(row.name).isClosed)
 	})
 	slices.SortStableFunc(rows, func(left, right packRow) int {
 		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
@@ -163,7 +163,7 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end 
 			return nil
 		}
 		record := Record{current.header.kind, current.header.ref, bytes.Clone(current.payload)}
-		entries = append(entries, entry{Record: record, location: current.getLocation(replacement.source.id), needsReadBack: true})
+		entries = append(entries, entry{Record: record, location: current.getLocation(replacement.source.id), needsReadBack: current.header.encoding == encodingPlain})
 		if byteCount += current.header.size; byteCount < maxCopyBatchBytes && len(entries) < maxCopyBatchCount {
 			return ctx.Err()
 		}
@@ -177,12 +177,16 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end 
 	return s.copyBatch(replacement, entries)
 }
 
-// copyBatch appends the marks among entries, and the blobs that the index refers to, to the new pack.
+// copyBatch appends the marks and opaque records among entries, and the blobs that the index refers to, to the new pack.
 func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 	if err := findPreviousLocations(s.locations, entries); err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.Kind != KindMark && e.previous != e.location })
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.isBlob() && e.previous.position != e.location.position })
+	isIndexed := make([]bool, len(entries))
+	for i := range entries {
+		isIndexed[i] = entries[i].previous.position == entries[i].location.position
+	}
 	if len(entries) == 0 {
 		return nil
 	}
@@ -199,8 +203,8 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 	if err := replacement.writer.appendDurably(entries); err != nil {
 		return err
 	}
-	for _, copied := range entries {
-		if copied.Kind == KindMark {
+	for i, copied := range entries {
+		if !isIndexed[i] {
 			replacement.markBytes += getEncodedSize(copied.Record)
 			continue
 		}
@@ -230,7 +234,9 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 	}
 	for i, current := range found {
 		if current.pack == c.source.id { // otherwise it was dropped or rewritten during the copy
-			update.setLocation(c.refs[i], current, location{position{c.writer.pack.id, c.offsets[i]}, current.size, current.kind})
+			moved := current
+			moved.position = position{c.writer.pack.id, c.offsets[i]}
+			update.setLocation(c.refs[i], current, moved)
 		}
 	}
 	if c.writer != nil {

@@ -21,6 +21,14 @@ type packDirectory struct {
 	lastSequence atomic.Uint32
 }
 
+// newPackDirectory returns store/ in parentPath. A nil fileSystem selects the operating system's.
+func newPackDirectory(fileSystem vfs.FS, parentPath string) *packDirectory {
+	if fileSystem == nil {
+		fileSystem = systemFS{vfs.Default}
+	}
+	return &packDirectory{fs: fileSystem, path: fileSystem.PathJoin(parentPath, "store")}
+}
+
 func (d *packDirectory) joinPath(fileName string) string { return d.fs.PathJoin(d.path, fileName) }
 
 func (d *packDirectory) getPackPath(pack packName) string { return d.joinPath(pack.String()) }

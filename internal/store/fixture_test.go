@@ -34,6 +34,7 @@ type fixture struct {
 	report         RecoveryReport
 	claimLossCount atomic.Int64
 	logLength      uint64
+	otherOwnerRefs []blob.Ref // what the Indexer has received only for other owners than the log
 	// indexerHook, if set, runs at the start of the Indexer.
 	indexerHook func() error
 
@@ -52,6 +53,9 @@ func tryOpenFixture(original Options) (_ *fixture, err error) {
 			f.claimLossCount.Add(1)
 			return nil
 		}
+	}
+	if options.Owners == nil {
+		options.Owners = []IndexOwner{{Name: "log", Version: 1, Tables: []byte{tableIndexerLog}}}
 	}
 	if f.Store, err = Open(options); err != nil {
 		return nil, err
@@ -92,6 +96,10 @@ func (f *fixture) appendToIndexerLog(batch *pebble.Batch, records []Record) (fun
 		if err := f.indexerHook(); err != nil {
 			return nil, err
 		}
+	}
+	if !f.IsIndexing(IndexOwner{Name: "log"}) {
+		f.otherOwnerRefs = append(f.otherOwnerRefs, listRefs(records)...)
+		return nil, nil
 	}
 	for i, record := range records {
 		ref := blob.ComputeRef(record.Data)

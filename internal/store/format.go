@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	formatVersion = 1
-	checksumSize  = 8
+	formatVersion = 2
+	// oldestFormatVersion is readable as it is: format 2 only gives a meaning to bits that were zero.
+	oldestFormatVersion = 1
+	checksumSize        = 8
 
 	packMagic      = "PMESHPK"
 	packHeaderSize = int64(len(packMagic) + 1 + checksumSize)
@@ -110,21 +112,38 @@ func decodeEnvelope(magic string, data []byte) ([]byte, error) {
 	if end <= len(magic) || string(data[:len(magic)]) != magic || binary.BigEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
 		return nil, fmt.Errorf("%w: wrong magic or checksum", codec.ErrMalformed)
 	}
-	if version := data[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("%w: version is %d and this program reads version %d", errUnsupportedVersion, version, formatVersion)
+	if version := data[len(magic)]; version < oldestFormatVersion || version > formatVersion {
+		return nil, fmt.Errorf("%w: version is %d and this program reads versions %d to %d", errUnsupportedVersion, version, oldestFormatVersion, formatVersion)
 	}
 	return data[len(magic)+1 : end], nil
 }
 
-// recordHeader precedes each payload. The ref is the checksum of the payload.
+// encoding says how the payload of a record represents the bytes that its ref is the hash of. The payload
+// of any but encodingPlain starts with their size, as 4 bytes.
+type encoding uint8
+
+const (
+	encodingPlain encoding = 0
+	maxEncoding   encoding = 1<<(32-sizeBitCount) - 1
+
+	// sizeBitCount divides one 32-bit field of the record header: the encoding is above the payload size.
+	sizeBitCount = 28
+)
+
+// recordHeader precedes each payload. The ref is the checksum of the decoded payload.
 type recordHeader struct {
-	kind Kind
-	size int64
+	kind     Kind
+	encoding encoding
+	size     int64 // of the payload as it is stored
 	// durableLength is the fsynced length of the pack when the record was written. It proves that
 	// damage below that offset is not a torn write.
 	durableLength int64
 	ref           blob.Ref
 }
+
+// isOpaque reports whether a later release wrote the record with a kind or an encoding that this one does
+// not know. Such a record is not damage. It is not indexed, and compaction copies it as it is.
+func (h recordHeader) isOpaque() bool { return h.kind > KindMark || h.encoding != encodingPlain }
 
 // computeHeaderChecksum binds a header to its pack and offset. Pack data inside a payload, even a copy
 // of the same pack, therefore never passes for a record.
@@ -139,7 +158,7 @@ func computeHeaderChecksum(fields []byte, salt uint64, offset int64) uint64 {
 func appendRecordHeader(buffer []byte, header recordHeader, salt uint64, offset int64) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, recordMagic...), byte(header.kind))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.size))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.encoding)<<sizeBitCount|uint32(header.size))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.durableLength))
 	buffer = append(buffer, header.ref[:]...)
 	return binary.BigEndian.AppendUint64(buffer, computeHeaderChecksum(buffer[start:], salt, offset))
@@ -150,11 +169,13 @@ func decodeRecordHeader(data []byte, salt uint64, offset int64) (header recordHe
 		binary.BigEndian.Uint64(data[recordFieldsSize:]) != computeHeaderChecksum(data[:recordFieldsSize], salt, offset) {
 		return header, false
 	}
+	sizeField := binary.BigEndian.Uint32(data[4:])
 	header = recordHeader{
+		encoding:      encoding(sizeField >> sizeBitCount),
 		kind:          Kind(data[3]),
-		size:          int64(binary.BigEndian.Uint32(data[4:])),
+		size:          int64(sizeField & (1<<sizeBitCount - 1)),
 		durableLength: int64(binary.BigEndian.Uint32(data[8:])),
 		ref:           blob.Ref(data[12:recordFieldsSize]),
 	}
-	return header, header.kind <= KindMark && header.size <= blob.MaxSize && header.durableLength <= offset
+	return header, header.size <= blob.MaxSize && header.durableLength <= offset
 }

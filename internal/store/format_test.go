@@ -14,14 +14,22 @@ func appendTestRecord(pack []byte, record Record, salt uint64) []byte {
 	return append(appendRecordHeader(pack, header, salt, int64(len(pack))), record.Data...)
 }
 
-func TestVersion1Encoding(t *testing.T) {
+func TestEncodingOfVersions1And2(t *testing.T) {
 	name := packName{id: packID{sequence: 300, generation: 2}, lane: LaneSmall, salt: 0x0123456789abcdef}
 	requireEqual(t, "name", "00000300-2-small-0123456789abcdef.pack", name.String())
+	const record = "b10be5010000000300000010ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ade3d8874c527a0d3e616263"
 	pack := appendTestRecord(encodeEnvelope(packMagic, nil), wrapData(KindClaim, []byte("abc")), name.salt)
-	requireEqual(t, "pack", "504d455348504b013446e0dcc0d77431b10be5010000000300000010"+
-		"ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ade3d8874c527a0d3e616263", hex.EncodeToString(pack))
-	listing := encodeManifest(map[packName]manifestEntry{name: {intactLength: 16, isClosed: true, closedLength: 71}})
-	requireEqual(t, "manifest", "504d4553484d4601ac0202000123456789abcdef100147a66d6cc53ec81965", hex.EncodeToString(listing))
+	requireEqual(t, "pack", "504d455348504b0286036107fa09c040"+record, hex.EncodeToString(pack))
+	entries := map[packName]manifestEntry{name: {intactLength: 16, isClosed: true, closedLength: 71}}
+	requireEqual(t, "manifest", "504d4553484d4602ac0202000123456789abcdef100147a2e2b90b757932a7", hex.EncodeToString(encodeManifest(entries)))
+
+	version1Header, _ := hex.DecodeString("504d455348504b013446e0dcc0d77431")
+	_, err := decodeEnvelope(packMagic, version1Header)
+	testutil.RequireNoError(t, err)
+	version1Manifest, _ := hex.DecodeString("504d4553484d4601ac0202000123456789abcdef100147a66d6cc53ec81965")
+	actual, err := decodeManifest(version1Manifest)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "entries of version 1", entries, actual)
 }
 
 // Arbitrary bytes between two records must hide neither of them.
@@ -67,7 +75,8 @@ func FuzzDecodeManifest(f *testing.F) {
 func FuzzDecodeRows(f *testing.F) {
 	name := packName{id: packID{1, 2}, lane: LaneBulk, salt: 3}
 	f.Add(appendPackName(nil, name), appendPackRow(nil, packRow{cursor: 1000, blobCount: 2}))
-	f.Add([]byte(name.String()), appendLocation(nil, location{position{name.id, 16}, 100, KindClaim}))
+	f.Add([]byte(name.String()), appendLocation(nil, location{position: position{name.id, 16}, size: 100, kind: KindClaim}))
+	f.Add([]byte{}, appendLocation(nil, location{position: position{name.id, 16}, size: 100, encoding: 1, plainSize: 900}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if decoded, err := decodeLocation(value); err == nil {
 			requireEqual(t, "location", value, appendLocation(nil, decoded))

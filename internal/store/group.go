@@ -20,8 +20,15 @@ type entry struct {
 	bypassesCache bool
 }
 
+func (e *entry) isOpaque() bool {
+	return recordHeader{kind: e.Kind, encoding: e.location.encoding}.isOpaque()
+}
+
+// isBlob reports whether the record gets a location. Compaction keeps all others.
+func (e *entry) isBlob() bool { return e.Kind != KindMark && !e.isOpaque() }
+
 func (e *entry) isForIndexer() bool {
-	return e.Kind == KindMark || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim))
+	return !e.isOpaque() && (e.Kind == KindMark || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
 }
 
 // groupBlob is the state of one distinct ref of a group.

@@ -9,7 +9,7 @@ type LocatedBlob struct{ stored location }
 func (b LocatedBlob) IsPresent() bool { return b.stored.isPresent() }
 
 // Size returns the length of a present blob in bytes.
-func (b LocatedBlob) Size() int { return int(b.stored.size) }
+func (b LocatedBlob) Size() int { return b.stored.getPlainSize() }
 
 // LocateBlobs is Stat for many refs, which share the cost of opening the index's tables. The results
 // are in the order of refs.

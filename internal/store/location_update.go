@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -115,4 +116,42 @@ func (u *locationUpdate) setLocation(ref blob.Ref, previous, next location) {
 	row.blobCount++
 	row.blobBytes += next.size
 	u.err = errors.Join(u.err, u.batch.Set(key, appendLocation(key[len(key):], next), nil))
+}
+
+// maxRemovalBatchSize bounds the batches of removePacks.
+const maxRemovalBatchSize = 16384
+
+// removePacks removes all locations in packs, and then their rows. No other update may run meanwhile.
+func (t *locationTable) removePacks(packs map[packID]bool) error {
+	var removals []entry
+	commit := func(isLast bool) error {
+		if err := t.index.waitForCapacity(); err != nil {
+			return err
+		}
+		return t.commitUpdate(nil, func(update *locationUpdate) error {
+			for _, removal := range removals {
+				update.setLocation(removal.Ref, removal.location, location{})
+				update.hasClaimLoss = update.hasClaimLoss || removal.location.kind == KindClaim
+			}
+			if removals = removals[:0]; isLast {
+				for id := range packs {
+					update.editRow(id).isDeleted = true
+				}
+			}
+			return nil
+		})
+	}
+	err := t.scanLocations(context.Background(), func(ref blob.Ref, stored location) error {
+		if packs[stored.pack] {
+			removals = append(removals, entry{Record: Record{Ref: ref}, location: stored})
+		}
+		if len(removals) < maxRemovalBatchSize {
+			return nil
+		}
+		return commit(false)
+	})
+	if err != nil {
+		return err
+	}
+	return commit(true)
 }

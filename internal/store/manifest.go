@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 const (
@@ -38,22 +39,28 @@ type manifest struct {
 
 func readManifest(directory *packDirectory) (*manifest, error) {
 	lost := &manifest{directory: directory, entries: map[packName]manifestEntry{}, wasLost: true, isDirty: true}
-	file, err := directory.fs.Open(directory.joinPath(manifestFileName))
-	if errors.Is(err, fs.ErrNotExist) {
+	var data []byte
+	err := retryAfterMediumError(func() error {
+		file, err := directory.fs.Open(directory.joinPath(manifestFileName))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		data, err = io.ReadAll(file)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || platform.IsMediumError(err) {
 		return lost, nil
 	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
 		return nil, err
 	}
 	entries, err := decodeManifest(data)
 	if errors.Is(err, codec.ErrMalformed) {
 		return lost, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return &manifest{directory: directory, entries: entries}, err
+	return &manifest{directory: directory, entries: entries, isDirty: data[len(manifestMagic)] != formatVersion}, nil
 }
 
 func decodeManifest(data []byte) (map[packName]manifestEntry, error) {

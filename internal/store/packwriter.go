@@ -150,8 +150,8 @@ func (w *packWriter) appendEntries(entries []entry) error {
 
 // appendHeader appends the header of entry as the record at offset, and sets its location.
 func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []byte {
-	entry.location = location{position{w.pack.id, offset}, int64(len(entry.Data)), entry.Kind}
-	header := recordHeader{kind: entry.Kind, size: entry.location.size, durableLength: w.durableLength, ref: entry.Ref}
+	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), durableLength: w.durableLength, ref: entry.Ref}
+	entry.location = header.getLocation(position{w.pack.id, offset})
 	return appendRecordHeader(buffer, header, w.pack.salt, offset)
 }
 

@@ -86,7 +86,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 		if !isValid {
 			break
 		}
-		if previous = (location{position{previous.pack, offset}, header.size, header.kind}); header.ref == ref {
+		if previous = header.getLocation(position{previous.pack, offset}); header.ref == ref {
 			return previous
 		}
 	}
@@ -107,6 +107,9 @@ func (s *Store) readPayload(handles *handleCache, payload []byte, ref blob.Ref, 
 	row, isPresent := s.locations.getPack(stored.pack)
 	if !isPresent {
 		return fs.ErrNotExist
+	}
+	if stored.encoding != encodingPlain {
+		return fmt.Errorf("%w: the blob has encoding %d, which needs a later release", errUnsupportedVersion, stored.encoding)
 	}
 	if err := readFull(packReader{handles, row.name}, payload, stored.offset+recordHeaderSize); err != nil {
 		return err
@@ -158,14 +161,18 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 		return false, err
 	}
 	s.logger.Warn("dropped a damaged blob", "ref", ref, "pack", damaged.pack.sequence, "offset", damaged.offset)
-	if handler := s.damageHandler.Load(); handler != nil && *handler != nil {
-		(*handler)(ref, damaged.kind)
-	}
+	s.notifyDamageHandler(ref, damaged.kind)
 	return true, nil
 }
 
-// SetDamageHandler sets the function that is called after a damaged blob has been dropped. It runs in
-// the goroutine that found the damage.
+func (s *Store) notifyDamageHandler(ref blob.Ref, kind Kind) {
+	if handler := s.damageHandler.Load(); handler != nil && *handler != nil {
+		(*handler)(ref, kind)
+	}
+}
+
+// SetDamageHandler sets the function that is called after a damaged blob has been dropped, and when Scrub
+// finds a damaged mark. It runs in the goroutine that found the damage.
 func (s *Store) SetDamageHandler(handler func(ref blob.Ref, kind Kind)) {
 	s.damageHandler.Store(&handler)
 }
@@ -177,5 +184,5 @@ func (s *Store) Stat(ref blob.Ref) (size int, isPresent bool, err error) {
 	}
 	defer s.operations.end()
 	stored, err := s.locations.findLocation(ref)
-	return int(stored.size), err == nil && stored.isPresent(), err
+	return stored.getPlainSize(), err == nil && stored.isPresent(), err
 }

@@ -32,10 +32,18 @@ type RecoveryReport struct {
 	Damaged []Damage
 	// ReplayedBytes is the length of the pack data that the index did not cover.
 	ReplayedBytes int64
+	// RebuiltOwners names the owners that received the indexed claims and marks again.
+	RebuiltOwners []string
 }
 
-// Recover indexes the records that the index does not cover, all content before any claim or mark, and
-// installs indexer, which may be nil. Call it once, before the first write.
+func (r *RecoveryReport) addDamage(damage Damage) {
+	if len(r.Damaged) < maxReportedDamage {
+		r.Damaged = append(r.Damaged, damage)
+	}
+}
+
+// Recover indexes the records that the index does not cover, all content before any claim or mark, rebuilds
+// the tables that Open has cleared, and installs indexer, which may be nil. Call it once, before the first write.
 func (s *Store) Recover(indexer Indexer) (RecoveryReport, error) {
 	if err := s.writes.begin(); err != nil {
 		return RecoveryReport{}, err
@@ -60,19 +68,34 @@ func (s *Store) replayPacks() error {
 	ends := make([]int64, len(rows))
 	for i, row := range rows {
 		var err error
-		if ends[i], err = s.replayContent(row); err != nil {
+		if ends[i], err = s.replayContent(row); isUnreadable(err) {
+			ends[i], err = 0, s.skipUnreadablePack(row.name, err)
+		}
+		if err != nil {
 			return fmt.Errorf("pack %s: %w", row.name, err)
+		}
+	}
+	if !s.recovery.report.IsRebuilt && s.Stats().BlobCount > 0 {
+		for _, owner := range s.recovery.staleOwners {
+			s.logger.Info("rebuilding index tables from the claims", "owner", owner.Name, "version", owner.Version)
+			s.recovery.report.RebuiltOwners = append(s.recovery.report.RebuiltOwners, owner.Name)
 		}
 	}
 	var lastRows [laneCount]*packRow
 	for i := range rows {
 		row := &rows[i]
 		if row.name.lane == LaneSmall {
-			if err := s.replayClaims(*row, ends[i]); err != nil {
+			if err := s.replaySmallPack(*row, ends[i]); err != nil {
 				return fmt.Errorf("pack %s: %w", row.name, err)
 			}
 		}
 		row.cursor, lastRows[row.name.lane] = ends[i], row
+	}
+	if err := s.recordOwnerVersions(s.recovery.staleOwners, !s.recovery.isIncomplete); err != nil {
+		return err
+	}
+	if len(s.recovery.report.RebuiltOwners) > 0 {
+		s.index.startFlush() // so that a crash does not repeat the rebuild
 	}
 	if s.recovery.report.IsEmpty = s.Stats().BlobCount == 0; s.recovery.report.IsEmpty {
 		if err := s.reportClaimLoss(); err != nil {
@@ -82,6 +105,23 @@ func (s *Store) replayPacks() error {
 	return s.resumeWriting(lastRows)
 }
 
+// replaySmallPack passes the claims and marks of a pack, up to end, to the owners that lack them.
+func (s *Store) replaySmallPack(row packRow, end int64) error {
+	if len(s.recovery.staleOwners) > 0 {
+		if err := s.rebuildOwners(row); err != nil {
+			return err
+		}
+	}
+	if s.unreadablePacks[row.name] {
+		return nil
+	}
+	err := s.replayClaims(row, end)
+	if isUnreadable(err) {
+		return s.skipUnreadablePack(row.name, err)
+	}
+	return err
+}
+
 // resumeWriting reopens the last pack of each lane, unless it is closed.
 func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 	// After a process crash, the directory entry of a pack or of the manifest may not be durable yet.
@@ -89,11 +129,13 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 		return err
 	}
 	for lane, row := range lastRows {
-		if row == nil || s.manifest.getEntry(row.name).isClosed {
+		if row == nil || s.unreadablePacks[row.name] || s.manifest.getEntry(row.name).isClosed {
 			continue
 		}
-		file, err := s.directory.fs.OpenReadWrite(s.directory.getPackPath(row.name), vfs.WriteCategoryUnspecified)
-		if err != nil {
+		file, err := s.openForAppending(row.name)
+		if isUnreadable(err) {
+			continue // The lane starts a new pack.
+		} else if err != nil {
 			return err
 		}
 		s.writers[lane] = &packWriter{pack: row.name, file: file, length: row.cursor, durableLength: row.cursor}
@@ -106,11 +148,31 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 		return err
 	}
 	for _, pack := range s.recovery.superseded {
+		if s.isSequenceUnreadable(pack.id.sequence) {
+			continue // This generation may have the only readable copies.
+		}
 		if err := s.directory.removePack(pack); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) isSequenceUnreadable(sequence uint32) bool {
+	for pack := range s.unreadablePacks {
+		if pack.id.sequence == sequence {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) openForAppending(pack packName) (file vfs.File, err error) {
+	err = retryAfterMediumError(func() (err error) {
+		file, err = s.directory.fs.OpenReadWrite(s.directory.getPackPath(pack), vfs.WriteCategoryUnspecified)
+		return err
+	})
+	return file, classifyPackError(err)
 }
 
 // replayContent verifies and fsyncs the records beyond the cursor of a pack, indexes the content among
@@ -119,7 +181,7 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 func (s *Store) replayContent(row packRow) (end int64, err error) {
 	size, isKnown := s.recovery.sizes[row.name]
 	if !isKnown {
-		return row.cursor, nil
+		return row.cursor, s.recovery.statErrors[row.name]
 	}
 	listed := s.manifest.getEntry(row.name)
 	if listed.isClosed {
@@ -133,8 +195,8 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 	}
 	tail := newTailAnalysis(start, listed.intactLength)
 	batch := replayBatch{store: s, cursor: position{row.name.id, row.cursor}, maxCount: maxReplayContentCount}
-	err = s.openWindow(row.name, size).scanSpans(start, func(current *span) error {
-		if !tail.addSpan(current) || current.header.kind != KindContent {
+	err = s.openReplayWindow(row.name, size).scanSpans(start, func(current *span) error {
+		if !tail.addSpan(current) || !isReplayedAsContent(current.header, row.name.lane) {
 			return nil
 		}
 		if row.name.lane == LaneBulk && !tail.hasDamage() {
@@ -144,6 +206,14 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 	})
 	if err != nil {
 		return 0, err
+	}
+	reader := s.getSalvageReader(row.name)
+	if err := reader.checkReadable(); err != nil {
+		return 0, err
+	}
+	for offset := range reader.badSectors {
+		// A crash leaves no unreadable sector, so this is damage wherever it lies.
+		tail.durableLength = max(tail.durableLength, min(offset+sectorSize, size))
 	}
 	s.recovery.report.ReplayedBytes += tail.end - start
 	if err := s.recordTail(row, tail, size); err != nil {
@@ -156,16 +226,25 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 	return end, batch.commit()
 }
 
+// isReplayedAsContent selects the pass that replays a record. An opaque record is counted by the pass that
+// moves the cursor of its lane.
+func isReplayedAsContent(header recordHeader, lane Lane) bool {
+	if header.isOpaque() {
+		return lane == LaneBulk
+	}
+	return header.kind == KindContent
+}
+
 // prepareReplay checks the format version of a pack and fsyncs it: after a process crash its last
 // records may be only in the page cache.
 func (s *Store) prepareReplay(pack packName) error {
-	file, err := s.directory.fs.OpenReadWrite(s.directory.getPackPath(pack), vfs.WriteCategoryUnspecified)
+	file, err := s.openForAppending(pack)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	header := make([]byte, packHeaderSize)
-	if err := readFull(file, header, 0); err != nil && !isDamage(err) {
+	if err := readFull(s.getSalvageReader(pack), header, 0); err != nil && !isDamage(err) {
 		return err
 	}
 	// The records do not depend on the pack header, so a damaged one is ignored.
@@ -180,9 +259,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 	report := &s.recovery.report
 	for _, damage := range tail.listDurableDamage() {
 		s.logger.Warn("skipped a damaged record", "pack", row.name, "ref", damage.Ref)
-		if len(report.Damaged) < maxReportedDamage {
-			report.Damaged = append(report.Damaged, damage)
-		}
+		report.addDamage(damage)
 	}
 	if row.name.lane == LaneSmall && tail.mayLackClaims() {
 		s.logger.Warn("pack has a damaged claim or record header", "pack", row.name)
@@ -213,8 +290,8 @@ func (s *Store) replayClaims(row packRow, end int64) error {
 		return nil
 	}
 	batch := replayBatch{store: s, cursor: position{row.name.id, start}, maxCount: maxReplayClaimCount}
-	err := s.openWindow(row.name, end).scanSpans(start, func(current *span) error {
-		if current.header.kind == KindContent || !current.isIntact() {
+	err := s.openReplayWindow(row.name, end).scanSpans(start, func(current *span) error {
+		if isReplayedAsContent(current.header, LaneSmall) || !current.isIntact() {
 			return nil
 		}
 		batch.cursor.offset = current.start

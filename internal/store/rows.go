@@ -38,8 +38,23 @@ func readPosition(decoder *codec.Decoder) position {
 // location is the index row of a blob. The zero value means that the blob is absent.
 type location struct {
 	position
-	size int64
+	size int64 // of the payload as it is stored
 	kind Kind
+	// encoding and plainSize are optional fields of the row. plainSize is 0 for encodingPlain.
+	encoding  encoding
+	plainSize uint32
+}
+
+func (h recordHeader) getLocation(start position) location {
+	return location{position: start, size: h.size, kind: h.kind, encoding: h.encoding}
+}
+
+// getPlainSize returns the size of the bytes that the ref is the hash of.
+func (l location) getPlainSize() int {
+	if l.encoding == encodingPlain {
+		return int(l.size)
+	}
+	return int(l.plainSize)
 }
 
 func (l location) isPresent() bool { return l.offset != 0 }
@@ -55,12 +70,22 @@ func appendLocationKey(buffer []byte, ref blob.Ref) []byte {
 }
 
 func appendLocation(buffer []byte, l location) []byte {
-	return appendIntegers(appendPosition(buffer, l.position), l.size, int64(l.kind))
+	buffer = appendIntegers(appendPosition(buffer, l.position), l.size, int64(l.kind))
+	if l.encoding != encodingPlain {
+		buffer = appendIntegers(buffer, int64(l.encoding), int64(l.plainSize))
+	}
+	return buffer
 }
 
 func decodeLocation(value []byte) (location, error) {
 	decoder := codec.NewDecoder(value)
 	decoded := location{position: readPosition(decoder), size: decoder.ReadBounded(blob.MaxSize), kind: Kind(decoder.ReadBounded(int64(KindClaim)))}
+	if decoder.Len() > 0 {
+		decoded.encoding, decoded.plainSize = encoding(decoder.ReadBounded(int64(maxEncoding))), uint32(decoder.ReadBounded(blob.MaxSize))
+		if decoded.encoding == encodingPlain {
+			decoder.Fail("location has a plain size but no encoding")
+		}
+	}
 	return decoded, decoder.Finish()
 }
 
@@ -71,7 +96,7 @@ type packRow struct {
 	cursor int64
 	// blobCount and blobBytes count the blobs whose location is in this pack.
 	blobCount, blobBytes int64
-	// markBytes is the length of the marks with their headers.
+	// markBytes is the length of the marks and the opaque records, with their headers.
 	markBytes int64
 	// isDeleted makes an update delete the row.
 	isDeleted bool

@@ -99,10 +99,13 @@ type span struct {
 	payload    []byte // not verified; valid until the next span is read
 }
 
-func (s *span) isIntact() bool { return !s.isGap && blob.ComputeRef(s.payload) == s.header.ref }
+// isIntact trusts a payload in an unknown encoding, which cannot be verified.
+func (s *span) isIntact() bool {
+	return !s.isGap && (s.header.encoding != encodingPlain || blob.ComputeRef(s.payload) == s.header.ref)
+}
 
 func (s *span) getLocation(pack packID) location {
-	return location{position{pack, s.start}, s.header.size, s.header.kind}
+	return s.header.getLocation(position{pack, s.start})
 }
 
 // scanSpans visits the spans from offset, which is the start of one, to w.end.

@@ -28,7 +28,7 @@ type ScrubOptions struct {
 type ScrubReport struct {
 	// BlobCount and ByteCount count the records that were read and their payloads.
 	BlobCount, ByteCount int64
-	// Damaged lists the blobs that were dropped.
+	// Damaged lists the blobs that were dropped, and the damaged marks.
 	Damaged []Damage
 }
 
@@ -116,7 +116,13 @@ func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) er
 }
 
 func (p *scrubPass) verifySpan(pack packID, record *span) error {
+	if record.header.isOpaque() {
+		return nil
+	}
 	if record.header.kind == KindMark {
+		if !record.isIntact() {
+			p.reportDamagedMark(record.header.ref)
+		}
 		return nil
 	}
 	p.report.BlobCount++
@@ -126,6 +132,14 @@ func (p *scrubPass) verifySpan(pack packID, record *span) error {
 	}
 	_, err := p.repairBlob(record.header.ref, record.getLocation(pack))
 	return err
+}
+
+// reportDamagedMark can drop nothing: the mark stays in its pack, and is reported by each pass, until a compaction.
+func (p *scrubPass) reportDamagedMark(ref blob.Ref) {
+	if len(p.report.Damaged) < maxReportedDamage {
+		p.report.Damaged = append(p.report.Damaged, Damage{ref, KindMark})
+	}
+	p.store.notifyDamageHandler(ref, KindMark)
 }
 
 func (p *scrubPass) waitForLimiter(ctx context.Context) error {
@@ -147,7 +161,7 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 		return nil // a compaction has verified and moved its blobs
 	}
 	return p.store.locations.scanLocations(ctx, func(ref blob.Ref, stored location) error {
-		if stored.pack != pack || p.store.verifyRecordIn(p.store.openMediumWindow, ref, stored) == nil {
+		if stored.pack != pack || stored.encoding != encodingPlain || p.store.verifyRecordIn(p.store.openMediumWindow, ref, stored) == nil {
 			return nil
 		}
 		_, err := p.repairBlob(ref, stored)

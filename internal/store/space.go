@@ -59,6 +59,12 @@ func (p spacePolicy) getFloor(request *WriteRequest, kind Kind) int64 {
 	}
 }
 
+// FreeBytes returns the free space of the disk, including the reserve.
+func (s *Store) FreeBytes() int64 { return s.space.getFreeBytes() }
+
+// ReserveBytes returns the free space below which received content is refused.
+func (s *Store) ReserveBytes() int64 { return s.space.reserve }
+
 // HasSpace reports whether byteCount more bytes fit above the free-space reserve.
 func (s *Store) HasSpace(byteCount int64) bool {
 	return s.space.getFreeBytes()-byteCount >= s.space.reserve

@@ -66,8 +66,8 @@ type WriteRequest struct {
 }
 
 // Indexer receives each group of newly durable claims and marks, serially and in pack order, with the
-// unindexed batch that commits their locations. It never receives a claim that is already indexed. A
-// non-nil finish is called after the commit or the failure. Neither function may call Write or DropBlobs.
+// unindexed batch that commits their locations. It receives a claim that is already indexed only for
+// the owners of IsIndexing. A non-nil finish is called after the commit or the failure. Neither function may call Write or DropBlobs.
 type Indexer func(batch *pebble.Batch, records []Record) (finish func(commitErr error), err error)
 
 // Options configures Open.
@@ -76,6 +76,8 @@ type Options struct {
 	FS vfs.FS
 	// Directory contains store/ and index/.
 	Directory string
+	// Owners lists the components whose tables the Indexer writes.
+	Owners []IndexOwner
 	// ReserveBytes is the free space below which received content is refused; 0 selects a default.
 	ReserveBytes int64
 	Logger       *slog.Logger
@@ -117,6 +119,10 @@ type Store struct {
 
 	recovery    recoveryPlan
 	isRecovered atomic.Bool
+	owners      []IndexOwner
+	// Only Recover changes these two.
+	indexedOwners   []IndexOwner // see IsIndexing
+	unreadablePacks map[packName]bool
 
 	indexerMutex       sync.Mutex         // held from the call of indexer until its finish returns
 	committingSizes    map[blob.Ref]int64 // guarded by indexerMutex; see IsCommitting
@@ -126,16 +132,16 @@ type Store struct {
 	replacement        *packCopy // guarded by compactionMutex: indexed, but its source is not removed yet
 }
 
-// Open locks the store and opens its index, which it resets if it is corrupt or disagrees with the
-// packs. Call Recover before the first write.
+// Open locks the store and opens its index. It resets a corrupt index, removes the blobs of missing packs, and
+// clears the tables of owners whose version has changed. Call Recover before the first write.
 func Open(options Options) (*Store, error) {
-	if options.FS == nil {
-		options.FS = systemFS{vfs.Default}
+	if err := validateOwners(options.Owners); err != nil {
+		return nil, err
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss}
+	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, owners: options.Owners, unreadablePacks: map[packName]bool{}}
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}
@@ -143,8 +149,8 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) open(options Options) (err error) {
-	fs := options.FS
-	s.directory = &packDirectory{fs: fs, path: fs.PathJoin(options.Directory, "store")}
+	s.directory = newPackDirectory(options.FS, options.Directory)
+	fs := s.directory.fs
 	s.handles, s.mediumHandles = newHandleCache(s.directory.openPack), newHandleCache(s.directory.openPackUncached)
 	if err := s.directory.create(); err != nil {
 		return err

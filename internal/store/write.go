@@ -182,29 +182,7 @@ func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func(
 			replayCost += indexerReplayCost
 		}
 	}
-	var batch *pebble.Batch
-	if len(records) > 0 && s.indexer != nil {
-		contentSizes := map[blob.Ref]int64{}
-		for i := range entries {
-			if entries[i].Kind == KindContent {
-				contentSizes[entries[i].Ref] = entries[i].location.size
-			}
-		}
-		batch = s.index.db.NewBatchWithSize(len(records)*claimRowBytes+len(contentSizes)*contentRowBytes, pebble.WithMaxRetainedSizeBytes(memTableSize/2))
-		defer batch.Close()
-		s.indexerMutex.Lock()
-		defer s.indexerMutex.Unlock()
-		s.committingSizes = contentSizes
-		defer func() { s.committingSizes = nil }()
-		var finish func(error)
-		if finish, err = s.indexer(batch, records); finish != nil {
-			defer func() { finish(err) }()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	err = s.locations.commitUpdate(batch, func(update *locationUpdate) error {
+	err = s.commitIndexed(records, entries, func(update *locationUpdate) error {
 		update.editRow(cursor.pack).cursor = cursor.offset
 		return addEntries(update, entries, needsLookup())
 	})
@@ -212,6 +190,34 @@ func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func(
 		s.index.addReplayCost(replayCost)
 	}
 	return err
+}
+
+// commitIndexed commits one batch with the rows that the Indexer derives from records and the changes of
+// apply, which makes the content among entries present.
+func (s *Store) commitIndexed(records []Record, entries []entry, apply func(*locationUpdate) error) (err error) {
+	if len(records) == 0 || s.indexer == nil {
+		return s.locations.commitUpdate(nil, apply)
+	}
+	contentSizes := map[blob.Ref]int64{}
+	for i := range entries {
+		if entries[i].Kind == KindContent && entries[i].isBlob() {
+			contentSizes[entries[i].Ref] = int64(entries[i].location.getPlainSize())
+		}
+	}
+	batch := s.index.db.NewBatchWithSize(len(records)*claimRowBytes+len(contentSizes)*contentRowBytes, pebble.WithMaxRetainedSizeBytes(memTableSize/2))
+	defer batch.Close()
+	s.indexerMutex.Lock()
+	defer s.indexerMutex.Unlock()
+	s.committingSizes = contentSizes
+	defer func() { s.committingSizes = nil }()
+	finish, err := s.indexer(batch, records)
+	if finish != nil {
+		defer func() { finish(err) }()
+	}
+	if err != nil {
+		return err
+	}
+	return s.locations.commitUpdate(batch, apply)
 }
 
 // addEntries adds entries, whose blobs have distinct refs, to update.
@@ -230,7 +236,7 @@ func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error
 	update.changes = slices.Grow(update.changes, len(entries))
 	for _, entry := range sorted {
 		switch {
-		case entry.Kind == KindMark:
+		case !entry.isBlob():
 			update.editRow(entry.location.pack).markBytes += recordHeaderSize + entry.location.size
 		case entry.Kind == KindClaim || entry.previous.kind != KindClaim:
 			update.setLocation(entry.Ref, entry.previous, entry.location)

@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/store"
+)
+
+const (
+	// formatFileName holds the format version of the peer directory. Without it the version is 1.
+	formatFileName = "format"
+	formatVersion  = 2
+)
+
+// migrationStep converts one part of a peer directory from format 1 to format 2.
+//
+// The format file is written after the last step, so after a crash or an error all steps run again. A step must
+// therefore be idempotent and durable when it returns, and must write the new state before it removes the old.
+// It also runs on a new directory, in which its input is absent. It must not read bulk packs.
+type migrationStep struct {
+	name string
+	run  func(p *Peer) error
+}
+
+// readFormatVersion refuses the directory of a later release. It takes a damaged file for a missing one,
+// which only repeats the migration.
+func readFormatVersion(directory string) (int, error) {
+	data, err := os.ReadFile(filepath.Join(directory, formatFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	version, _ := strconv.Atoi(strings.TrimSpace(string(data)))
+	if version > formatVersion {
+		return 0, errcode.Invalid.Errorf("peer directory %s has format %d and this program reads formats up to %d: upgrade pmesh", directory, version, formatVersion)
+	}
+	return max(version, 1), nil
+}
+
+// beginMigration first makes the previous release refuse the directory, so that it never runs on converted files.
+func (p *Peer) beginMigration(fileSystem vfs.FS) error {
+	if p.formatVersion == formatVersion {
+		return nil
+	}
+	if err := store.UpgradeFormat(fileSystem, p.directory); err != nil {
+		return fmt.Errorf("migrate %s to format %d: upgrade the store: %w", p.directory, formatVersion, err)
+	}
+	return p.runMigrationSteps(listFileMigrationSteps())
+}
+
+func (p *Peer) finishMigration() error {
+	if p.formatVersion == formatVersion {
+		return nil
+	}
+	return p.runMigrationSteps(append(listStoreMigrationSteps(), migrationStep{"record the format", (*Peer).writeFormatFile}))
+}
+
+func (p *Peer) writeFormatFile() error {
+	return atomicfile.Write(filepath.Join(p.directory, formatFileName), fmt.Appendln(nil, formatVersion))
+}
+
+func (p *Peer) runMigrationSteps(steps []migrationStep) error {
+	for _, step := range steps {
+		if err := step.run(p); err != nil {
+			return fmt.Errorf("migrate %s to format %d: %s: %w", p.directory, formatVersion, step.name, err)
+		}
+	}
+	return nil
+}
