@@ -112,8 +112,7 @@ func pollCopies(ctx context.Context, verifies bool, reportProgress func(apitype.
 		case err != nil || copies.BelowMinimumCount == 0:
 			return copies, err
 		case copies.MaxCopyCount < copies.Minimum && time.Since(startTime) > keeperTimeout:
-			return copies, errcode.Incomplete.Errorf(`%d copies need more keepers: at most %d can exist until other devices run "pmesh project keep"`,
-				copies.Minimum, copies.MaxCopyCount)
+			return copies, newTooFewKeepersError(copies)
 		default:
 			reportProgress(copies)
 		}

@@ -19,15 +19,20 @@ import (
 const maxJSONSize = 1 << 20
 
 // readJSON decodes the request body. It refuses unknown fields, so that a misspelled one is not taken for success.
-func readJSON[Request any](call *call) (request Request, err error) {
+func readJSON[Request any](call *call) (Request, error) {
+	return readLargeJSON[Request](call, maxJSONSize)
+}
+
+// readLargeJSON is readJSON for a body of up to maxSize bytes, which is a multiple of 1 MiB.
+func readLargeJSON[Request any](call *call, maxSize int64) (request Request, err error) {
 	var body []byte
-	if call.request.ContentLength <= maxJSONSize {
-		if body, err = io.ReadAll(io.LimitReader(uploadReader{call.request.Body}, maxJSONSize+1)); err != nil {
+	if call.request.ContentLength <= maxSize {
+		if body, err = io.ReadAll(io.LimitReader(uploadReader{call.request.Body}, maxSize+1)); err != nil {
 			return request, err
 		}
 	}
-	if max(call.request.ContentLength, int64(len(body))) > maxJSONSize {
-		return request, errcode.TooLarge.Errorf("the JSON request exceeds the limit of %d bytes (1 MiB)", maxJSONSize)
+	if max(call.request.ContentLength, int64(len(body))) > maxSize {
+		return request, errcode.TooLarge.Errorf("the JSON request exceeds the limit of %d bytes (%d MiB)", maxSize, maxSize>>20)
 	}
 	if !utf8.Valid(body) {
 		return request, errcode.Invalid.Errorf("the JSON request is not valid UTF-8")

@@ -30,6 +30,12 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree)},
 		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries)},
 
+		{http.MethodPost, "/v1/uploads", respondJSON(s.declareUpload)},
+		{http.MethodPut, "/v1/uploads/", respondJSON(s.saveUpload)},
+		{http.MethodGet, "/v1/uploads/", respondJSON(s.getVerdict)},
+		{http.MethodDelete, "/v1/uploads/", respondJSON(s.forgetUpload)},
+		{http.MethodGet, "/v1/verdicts/", respondJSON(s.listVerdicts)},
+
 		{http.MethodGet, "/v1/history/", respondJSON(s.listHistory)},
 		{http.MethodPost, "/v1/restore", exchangeJSON(s.restoreEntry)},
 		{http.MethodPost, "/v1/revert", exchangeJSON(s.revertDevice)},

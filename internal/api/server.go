@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder"
 	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/upload"
 	"github.com/permanode-mesh/pmesh/internal/web"
 )
 
@@ -31,6 +32,7 @@ type Server struct {
 	tokenDigest [sha256.Size]byte
 	authority   *web.Authority
 	routes      []route
+	uploads     *upload.Registry
 	// stopping is closed when the shutdown starts, which ends the event streams.
 	stopping <-chan struct{}
 }
@@ -42,6 +44,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
 	server.authority = web.NewAuthority(token, time.Now)
 	server.routes = server.listRoutes()
+	server.uploads = openUploads(node, logger)
 
 	requestContext, cancelRequests := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
