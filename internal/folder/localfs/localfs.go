@@ -14,12 +14,14 @@ var ErrChanged = errors.New("another program is changing it")
 // Kind is the type of a directory entry.
 type Kind uint8
 
-// The kinds. KindSpecial covers sockets, pipes and devices.
+// The kinds. KindSpecial covers sockets, pipes and devices. KindUnit is a directory that a
+// leaf.Handler presents as one entry; this package never returns it.
 const (
 	KindFile Kind = iota
 	KindDirectory
 	KindSymlink
 	KindSpecial
+	KindUnit
 )
 
 // Stamp is the metadata by which a change to an entry is detected. Times are in nanoseconds since the
@@ -28,7 +30,10 @@ type Stamp struct {
 	Kind                      Kind
 	IsExecutable              bool
 	Size, ModTime, ChangeTime int64
-	Inode                     uint64
+	// Inode is zero on a file system whose inode numbers change with a mount or a rename.
+	Inode uint64
+	// Signature covers the other entries that belong to the same leaf. It is zero if there are none.
+	Signature uint64
 }
 
 // IsDirectory reports whether the entry is a directory.
@@ -40,10 +45,15 @@ func (s Stamp) EqualsAfterRename(other Stamp) bool {
 	return s == other
 }
 
-// Info describes an entry. Device is not part of the stamp, because it can change at each mount.
+// Info describes an entry. Device and FileID are not part of the stamp, because they can change at each mount.
 type Info struct {
 	Stamp
-	Device uint64
+	Device, FileID uint64
+	// BirthTime is zero if the file system does not report it.
+	BirthTime    int64
+	HasHardLinks bool
+	// IsMountRoot is set where the system reports it, which includes a bind mount of the parent's device.
+	IsMountRoot bool
 }
 
 // Directory is an open directory. It is safe for concurrent use.
@@ -63,8 +73,9 @@ type Directory interface {
 	CreateDirectory(name string) error
 	CreateSymlink(name, target string) error
 	SetModTime(name string, modTime time.Time) error
-	// CopyPermissions gives name the read and write permissions of source.
-	CopyPermissions(name, source string) error
+	SetExecutable(name string, isExecutable bool) error
+	// CopyMetadata gives name the read and write permissions, the group and the extended attributes of source.
+	CopyMetadata(name, source string) error
 	// Rename fails with fs.ErrExist if newName exists in destination.
 	Rename(name string, destination Directory, newName string) error
 	// Exchange swaps two entries atomically, or fails with errors.ErrUnsupported.

@@ -22,9 +22,21 @@ type osDirectory struct {
 	self *os.File
 	// createMutex keeps concurrent creates from spinning on the kernel's lock of the directory.
 	createMutex sync.Mutex
+	// hasStableInodes is a property of the file system.
+	hasStableInodes bool
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	hasStableInodes bool
+}
+
+// setFileID also sets Inode if the file system keeps that number for the life of the entry.
+func (i *Info) setFileID(fileID uint64, isStable bool) {
+	if i.FileID = fileID; isStable {
+		i.Inode = fileID
+	}
+}
 
 // Open opens a directory of the operating system. path itself may contain symlinks.
 func Open(path string) (Directory, error) {
@@ -40,7 +52,7 @@ func wrapRoot(root *os.Root) (Directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &osDirectory{root: root, self: self}, nil
+	return &osDirectory{root: root, self: self, hasStableInodes: hasStableInodes(self)}, nil
 }
 
 func (d *osDirectory) Close() error { return errors.Join(d.self.Close(), d.root.Close()) }
@@ -67,7 +79,7 @@ func (d *osDirectory) OpenDirectory(name string) (Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if actual, err := child.Stat("."); err != nil || actual.Inode != expected.Inode {
+	if actual, err := child.Stat("."); err != nil || actual.FileID != expected.FileID {
 		return nil, errors.Join(cmp.Or(err, ErrChanged), child.Close())
 	}
 	return child, nil
@@ -78,7 +90,7 @@ func (d *osDirectory) OpenFile(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := osFile{opened}
+	file := osFile{opened, d.hasStableInodes}
 	if info, err := file.Stat(); err != nil || info.Kind != KindFile {
 		return nil, errors.Join(cmp.Or(err, ErrChanged), file.Close())
 	}
@@ -93,23 +105,35 @@ func (d *osDirectory) CreateFile(name string, isExecutable bool) (File, error) {
 	d.createMutex.Lock()
 	defer d.createMutex.Unlock()
 	file, err := d.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	return osFile{file}, err
+	return osFile{file, d.hasStableInodes}, err
 }
 
-func (d *osDirectory) CopyPermissions(name, source string) error {
+func (d *osDirectory) CopyMetadata(name, source string) error {
 	current, currentErr := d.root.Lstat(name)
 	template, err := d.root.Lstat(source)
 	if err = cmp.Or(currentErr, err); err != nil || !current.Mode().IsRegular() || !template.Mode().IsRegular() {
 		return err
 	}
-	mode := template.Mode() & 0o666
-	if current.Mode()&0o100 != 0 {
-		mode |= mode & 0o444 >> 2 // Whoever can read it can execute it.
+	// The attributes come first, because setting them needs write permission.
+	err = d.copyGroupAndAttributes(name, source)
+	return errors.Join(err, d.root.Chmod(name, selectMode(template.Mode(), current.Mode()&0o100 != 0)))
+}
+
+func (d *osDirectory) SetExecutable(name string, isExecutable bool) error {
+	current, err := d.root.Lstat(name)
+	if err != nil || !current.Mode().IsRegular() {
+		return cmp.Or(err, ErrChanged)
 	}
-	if mode == current.Mode() {
-		return nil
+	return d.root.Chmod(name, selectMode(current.Mode(), isExecutable))
+}
+
+// selectMode keeps the read and write permissions of template. Whoever can read an executable can execute it.
+func selectMode(template fs.FileMode, isExecutable bool) fs.FileMode {
+	mode := template & 0o666
+	if isExecutable {
+		mode |= mode & 0o444 >> 2
 	}
-	return d.root.Chmod(name, mode)
+	return mode
 }
 
 func (d *osDirectory) Sync() error { return platform.SyncDirectory(d.self) }

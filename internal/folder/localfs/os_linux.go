@@ -2,6 +2,7 @@ package localfs
 
 import (
 	"errors"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,6 +11,42 @@ const (
 	renameNoReplace = unix.RENAME_NOREPLACE
 	renameExchange  = unix.RENAME_EXCHANGE
 )
+
+// hasStableInodes is false for the file systems that derive inode numbers from the order of
+// lookups, or may do so.
+func hasStableInodes(directory *os.File) bool {
+	var volume unix.Statfs_t
+	if unix.Fstatfs(int(directory.Fd()), &volume) != nil {
+		return false
+	}
+	switch uint32(volume.Type) {
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		return false
+	}
+	return true
+}
+
+func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(directory, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat)
+	if errors.Is(err, unix.ENOSYS) { // Linux before 4.11, which many NAS boxes run.
+		var basic unix.Stat_t
+		err = unix.Fstatat(directory, name, &basic, unix.AT_SYMLINK_NOFOLLOW)
+		return convertStat(&basic, hasStableInodes), err
+	}
+	info := Info{
+		Stamp:  Stamp{Size: int64(stat.Size), ModTime: convertTime(stat.Mtime), ChangeTime: convertTime(stat.Ctime)},
+		Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), HasHardLinks: stat.Nlink > 1, IsMountRoot: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+	}
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		info.BirthTime = convertTime(stat.Btime)
+	}
+	info.setMode(uint32(stat.Mode))
+	info.setFileID(stat.Ino, hasStableInodes)
+	return info, err
+}
+
+func convertTime(value unix.StatxTimestamp) int64 { return value.Sec*1e9 + int64(value.Nsec) }
 
 func renameWithFlags(from int, name string, to int, newName string, flags uint) error {
 	return unix.Renameat2(from, name, to, newName, flags)

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +19,9 @@ const (
 	maxAttributeSize = 256
 	statBlockSize    = 512
 )
+
+// contentAttributes are the extended attributes that apply only to the bytes that a file had when they were set.
+var contentAttributes = []string{"security.capability", "security.ima", "security.evm", "com.apple.decmpfs", "com.apple.ResourceFork"}
 
 // retryInterrupted repeats call after EINTR, which network and FUSE file systems return.
 func retryInterrupted(call func() error) error {
@@ -31,25 +36,77 @@ func isUnsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EINVAL)
 }
 
-func convertStat(stat *unix.Stat_t) Info {
-	stamp := Stamp{Kind: KindSpecial, Size: stat.Size, ModTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano(), Inode: stat.Ino}
-	switch stat.Mode & unix.S_IFMT {
+func (s *Stamp) setMode(mode uint32) {
+	switch s.Kind = KindSpecial; mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		stamp.Kind, stamp.IsExecutable = KindFile, stat.Mode&unix.S_IXUSR != 0
+		s.Kind, s.IsExecutable = KindFile, mode&unix.S_IXUSR != 0
 	case unix.S_IFDIR:
-		stamp.Kind = KindDirectory
+		s.Kind = KindDirectory
 	case unix.S_IFLNK:
-		stamp.Kind = KindSymlink
+		s.Kind = KindSymlink
 	}
-	return Info{Stamp: stamp, Device: uint64(stat.Dev)} //nolint:unconvert // Dev is an int32 on macOS.
+}
+
+//nolint:unconvert // The sizes of the fields differ between systems.
+func convertStat(stat *unix.Stat_t, hasStableInodes bool) Info {
+	info := Info{Stamp: Stamp{Size: stat.Size, ModTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
+	info.setMode(uint32(stat.Mode))
+	info.setFileID(stat.Ino, hasStableInodes)
+	return info
 }
 
 func (d *osDirectory) getDescriptor() int { return int(d.self.Fd()) }
 
-func (d *osDirectory) Stat(name string) (Info, error) {
+func (d *osDirectory) Stat(name string) (info Info, err error) {
+	err = retryInterrupted(func() error {
+		info, err = statEntry(d.getDescriptor(), name, d.hasStableInodes)
+		return err
+	})
+	return info, wrapError("stat", name, err)
+}
+
+// copyGroupAndAttributes copies what it can, and returns the errors of the rest.
+func (d *osDirectory) copyGroupAndAttributes(name, source string) error {
+	template, err := d.openForReading(source)
+	if err != nil {
+		return err
+	}
+	defer template.Close()
+	file, err := d.openForReading(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	var stat unix.Stat_t
-	err := retryInterrupted(func() error { return unix.Fstatat(d.getDescriptor(), name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-	return convertStat(&stat), wrapError("stat", name, err)
+	from, to := int(template.Fd()), int(file.Fd())
+	if err = unix.Fstat(from, &stat); err == nil {
+		err = unix.Fchown(to, -1, int(stat.Gid))
+	}
+	names, listErr := readSized(func(buffer []byte) (int, error) { return unix.Flistxattr(from, buffer) })
+	for attribute := range strings.FieldsFuncSeq(string(names), func(character rune) bool { return character == 0 }) {
+		if slices.Contains(contentAttributes, attribute) {
+			continue
+		}
+		value, copyErr := readSized(func(buffer []byte) (int, error) { return unix.Fgetxattr(from, attribute, buffer) })
+		if copyErr == nil {
+			copyErr = unix.Fsetxattr(to, attribute, value, 0)
+		}
+		err = errors.Join(err, copyErr)
+	}
+	return errors.Join(err, listErr)
+}
+
+// readSized calls a system call that returns the size of its result if the buffer is empty.
+func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
+	size, err := read(nil)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	buffer := make([]byte, size)
+	if size, err = read(buffer); err != nil {
+		return nil, err
+	}
+	return buffer[:size], nil
 }
 
 // openForReading does not block if name has become a pipe.
@@ -109,7 +166,7 @@ func (d *osDirectory) SetAttribute(name, value string) error {
 func (f osFile) Stat() (Info, error) {
 	var stat unix.Stat_t
 	err := retryInterrupted(func() error { return unix.Fstat(int(f.Fd()), &stat) })
-	return convertStat(&stat), wrapError("stat", f.Name(), err)
+	return convertStat(&stat, f.hasStableInodes), wrapError("stat", f.Name(), err)
 }
 
 func (f osFile) HasHoles() bool {

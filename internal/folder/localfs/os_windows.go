@@ -40,7 +40,7 @@ func (d *osDirectory) Stat(name string) (Info, error) {
 		return Info{}, err
 	}
 	defer file.Close()
-	return osFile{file}.Stat()
+	return osFile{file, d.hasStableInodes}.Stat()
 }
 
 func (f osFile) Stat() (Info, error) {
@@ -53,14 +53,25 @@ func (f osFile) Stat() (Info, error) {
 		windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&basic)), uint32(unsafe.Sizeof(basic))))
 	changeTime := cmp.Or(basic.changeTime, info.LastWriteTime) // FAT has no change time.
 	stamp := Stamp{
-		Size: int64(info.FileSizeHigh)<<32 | int64(info.FileSizeLow), Inode: uint64(info.FileIndexHigh)<<32 | uint64(info.FileIndexLow),
+		Size:    int64(info.FileSizeHigh)<<32 | int64(info.FileSizeLow),
 		ModTime: info.LastWriteTime.Nanoseconds(), ChangeTime: changeTime.Nanoseconds(),
 	}
 	if info.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY != 0 {
 		stamp.Kind = KindDirectory
 	}
-	return Info{Stamp: stamp, Device: uint64(info.VolumeSerialNumber)}, wrapError("stat", f.Name(), err)
+	result := Info{Stamp: stamp, Device: uint64(info.VolumeSerialNumber), BirthTime: info.CreationTime.Nanoseconds(), HasHardLinks: info.NumberOfLinks > 1}
+	result.setFileID(uint64(info.FileIndexHigh)<<32|uint64(info.FileIndexLow), f.hasStableInodes)
+	return result, wrapError("stat", f.Name(), err)
 }
+
+// hasStableInodes is false for FAT and exFAT, where the file id is the position of the directory entry.
+func hasStableInodes(directory *os.File) bool {
+	var flags uint32
+	err := windows.GetVolumeInformationByHandle(windows.Handle(directory.Fd()), nil, 0, nil, nil, &flags, nil, 0)
+	return err == nil && flags&windows.FILE_SUPPORTS_OPEN_BY_FILE_ID != 0
+}
+
+func (*osDirectory) copyGroupAndAttributes(string, string) error { return nil }
 
 func (d *osDirectory) openForReading(name string) (*os.File, error) {
 	if info, err := d.root.Lstat(name); err != nil || !info.Mode().IsRegular() {

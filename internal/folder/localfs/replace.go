@@ -19,6 +19,7 @@ const (
 	temporaryPrefix = ReservedPrefix + "new-"
 	displacedPrefix = ReservedPrefix + "old-"
 	recoveredPrefix = "recovered-"
+	spareSuffix     = "2"
 )
 
 // ErrInUse means that a file was left alone because later writes to it would be lost.
@@ -56,14 +57,17 @@ func checkUnchanged(directory Directory, name string, kind Kind, isExpected func
 	return nil
 }
 
-func (s Stamp) equals(other Stamp) bool { return s == other }
+// CheckUnchanged returns nil if name has the expected stamp and no writer.
+func CheckUnchanged(directory Directory, name string, expected Stamp) error {
+	return checkUnchanged(directory, name, expected.Kind, func(actual Stamp) bool { return actual == expected })
+}
 
 // Replace renames temporaryName, whose stamp is incoming, over name, unless that differs from expected.
 func Replace(directory Directory, temporaryName string, incoming Stamp, name string, expected Stamp) error {
-	if err := checkUnchanged(directory, name, expected.Kind, expected.equals); err != nil {
+	if err := CheckUnchanged(directory, name, expected); err != nil {
 		return err
 	}
-	_ = directory.CopyPermissions(temporaryName, name) // Not every file system has permissions.
+	_ = directory.CopyMetadata(temporaryName, name) // Not every file system or user can set all of it.
 	displacedName := newDisplacedName(incoming, expected)
 	if err := directory.Rename(temporaryName, directory, displacedName); err != nil {
 		return err
@@ -74,7 +78,7 @@ func Replace(directory Directory, temporaryName string, incoming Stamp, name str
 			err = errors.Join(err, swapEntries(directory, displacedName, name))
 		}
 	}
-	return errors.Join(err, CleanUp(directory, displacedName))
+	return errors.Join(err, CleanUp(directory, displacedName), CleanUp(directory, displacedName+spareSuffix))
 }
 
 // swapEntries falls back to three renames, between which name is briefly absent.
@@ -82,7 +86,7 @@ func swapEntries(directory Directory, displacedName, name string) error {
 	if err := directory.Exchange(displacedName, name); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	spareName := displacedName + "2"
+	spareName := displacedName + spareSuffix
 	if err := directory.Rename(name, directory, spareName); err != nil {
 		return err
 	}
@@ -94,7 +98,7 @@ func swapEntries(directory Directory, displacedName, name string) error {
 
 // RemoveUnchanged removes the file or symlink called name, unless it differs from expected.
 func RemoveUnchanged(directory Directory, name string, expected Stamp) error {
-	if err := checkUnchanged(directory, name, expected.Kind, expected.equals); err != nil {
+	if err := CheckUnchanged(directory, name, expected); err != nil {
 		return err
 	}
 	displacedName := newDisplacedName(expected)

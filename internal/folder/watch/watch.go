@@ -119,7 +119,7 @@ func (w *Watcher) Add(path, label string, info localfs.Info) {
 	if w.source == nil {
 		return
 	}
-	added := watchedDirectory{label: label, identity: identity{info.Device, info.Inode}, watchCount: 1}
+	added := watchedDirectory{label: label, identity: identity{info.Device, info.FileID}, watchCount: 1}
 	if previousPath := w.paths[added.identity]; previousPath != path {
 		w.removeWatch(previousPath)
 		w.removeWatch(path)
