@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
@@ -15,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/localtree"
 	"github.com/permanode-mesh/pmesh/internal/offload/mhl"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/uncached"
 )
 
 // cardFile is a file or symlink of the card.
@@ -26,8 +30,11 @@ type cardFile struct {
 	size      int64
 	modTime   time.Time
 
-	// records are the statements of earlier manifests about the file.
-	records []mhl.Record
+	// hashedFile has the bytes that manifests describe under this name: the file itself, or the file of the card
+	// that a symlink leads to. It is nil for any other symlink.
+	hashedFile *cardFile
+	// records are the statements of earlier manifests about the file, and linkRecords those about symlinks to it.
+	records, linkRecords []mhl.Record
 	// digests and storedEntry are set once the stored file has been compared with the card.
 	digests     mhl.Digests
 	storedEntry apitype.Entry
@@ -36,9 +43,11 @@ type cardFile struct {
 
 // card is the result of one scan.
 type card struct {
-	files          []*cardFile
-	filesByName    map[string]*cardFile
+	files       []*cardFile
+	filesByName map[string]*cardFile
+	// directoryNames has parents first.
 	directoryNames []string
+	directoryTimes map[string]time.Time
 	skippedNames   []string
 }
 
@@ -46,7 +55,7 @@ func scanCard(ctx context.Context, directory string) (*card, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil, errcode.NotFound.Errorf("card directory %q does not exist", directory)
 	}
-	scanned := &card{filesByName: map[string]*cardFile{}}
+	scanned := &card{filesByName: map[string]*cardFile{}, directoryTimes: map[string]time.Time{}}
 	err := localtree.WalkDirectory(directory, "", func(localPath, name string, entry fs.DirEntry) error {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -56,7 +65,24 @@ func scanCard(ctx context.Context, directory string) (*card, error) {
 	if err == nil && len(scanned.files) == 0 {
 		err = fmt.Errorf("card directory %q has no files; is the card mounted?", directory)
 	}
-	return scanned, err
+	if err != nil {
+		return nil, err
+	}
+	return scanned, scanned.resolveSymlinks(directory)
+}
+
+func (c *card) resolveSymlinks(directory string) error {
+	root, err := filepath.EvalSymlinks(directory)
+	for _, file := range c.files {
+		if !file.isSymlink {
+			file.hashedFile = file
+		} else if target, err := filepath.EvalSymlinks(file.localPath); err == nil {
+			if name, err := filepath.Rel(root, target); err == nil {
+				file.hashedFile = c.filesByName[norm.NFC.String(filepath.ToSlash(name))]
+			}
+		}
+	}
+	return err
 }
 
 func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
@@ -66,15 +92,19 @@ func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
 		return fs.SkipDir
 	case !mhl.IsEncodablePath(name):
 		return fmt.Errorf("name %+q has invalid UTF-8 or a control character, which a manifest cannot hold", name)
-	case entry.IsDir():
-		c.directoryNames = append(c.directoryNames, name)
-		return nil
-	case entry.Type()&^fs.ModeSymlink != 0:
+	case entry.Type()&^(fs.ModeSymlink|fs.ModeDir) != 0:
 		return fmt.Errorf("%q is not a file, symlink or directory, so it cannot be saved", localPath)
 	}
 	info, err := entry.Info()
 	if err != nil {
 		return err
+	}
+	if _, isDirectory := c.directoryTimes[name]; isDirectory || c.filesByName[name] != nil {
+		return fmt.Errorf("%q has two entries whose names differ only in their Unicode form; rename one", filepath.Dir(localPath))
+	}
+	if entry.IsDir() {
+		c.directoryNames, c.directoryTimes[name] = append(c.directoryNames, name), info.ModTime()
+		return nil
 	}
 	file := &cardFile{name: name, localPath: localPath, isSymlink: entry.Type() == fs.ModeSymlink, size: info.Size(), modTime: info.ModTime()}
 	c.files, c.filesByName[name] = append(c.files, file), file
@@ -94,6 +124,12 @@ func isSkippedDirectory(localPath, name string) bool {
 	return false
 }
 
+// isSkipped reports whether name is at or below a skipped system directory.
+func (c *card) isSkipped(name string) bool {
+	topName, _, _ := strings.Cut(name, "/")
+	return slices.Contains(c.skippedNames, topName)
+}
+
 // findChangedFile returns the name of a file of later that c lacks or has in another state, or "".
 func (c *card) findChangedFile(later *card) string {
 	for _, file := range later.files {
@@ -109,6 +145,22 @@ func (f *cardFile) openMember() (tarstream.Member, error) {
 		return localtree.OpenSymlink(f.localPath, f.name)
 	}
 	return localtree.OpenFile(f.localPath, f.name)
+}
+
+// openOnMedium is openMember past the page cache, which may still have the bytes of the import.
+func (f *cardFile) openOnMedium() (tarstream.Member, error) {
+	if f.isSymlink {
+		return f.openMember()
+	}
+	file, err := uncached.Open(f.localPath)
+	if err != nil {
+		return tarstream.Member{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return tarstream.Member{}, errors.Join(err, file.Close())
+	}
+	return tarstream.Member{Name: f.name, Size: info.Size(), Content: file}, nil
 }
 
 func sumSizes(files []*cardFile) (byteCount int64) {

@@ -16,6 +16,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/offload/mhl"
 )
 
+var errNotOnCard = errors.New("it is in a manifest but not on the card")
+
 // scope is a directory that has an ASC MHL history or, if it is the root, gets one.
 type scope struct {
 	// prefix is the directory's relative path with a final slash, or "" for the root.
@@ -60,7 +62,10 @@ func (j *job) loadManifests(ctx context.Context) error {
 		}
 	}
 	slices.SortFunc(j.scopes, func(left, right *scope) int { return cmp.Compare(left.prefix, right.prefix) })
-	isChained := map[string]bool{}
+	isChained, isHashFormat := map[string]bool{}, map[mhl.Format]bool{mhl.XXH64: true}
+	for _, current := range j.scopes {
+		current.history = mhl.NewHistory()
+	}
 	for _, current := range j.scopes {
 		if err := j.loadHistory(ctx, current); err != nil {
 			return err
@@ -68,7 +73,9 @@ func (j *job) loadManifests(ctx context.Context) error {
 		for _, generation := range current.history.Chain {
 			isChained[current.getManifestName(generation.Path)] = true
 		}
+		maps.Copy(isHashFormat, current.history.DirectoryFormats)
 	}
+	j.hashFormats = slices.Collect(maps.Keys(isHashFormat))
 	for _, file := range j.card.files {
 		// macOS stores extended attributes in files with the prefix "._".
 		if strings.EqualFold(path.Ext(file.name), ".mhl") && !strings.HasPrefix(path.Base(file.name), "._") && !isChained[file.name] {
@@ -77,6 +84,7 @@ func (j *job) loadManifests(ctx context.Context) error {
 			}
 		}
 	}
+	j.addIgnorePatterns()
 	return nil
 }
 
@@ -85,7 +93,6 @@ func (s *scope) getManifestName(fileName string) string {
 }
 
 func (j *job) loadHistory(ctx context.Context, current *scope) error {
-	current.history = mhl.NewHistory()
 	data, err := j.readCardManifest(current.prefix + mhl.ChainPath)
 	if err != nil {
 		return err
@@ -104,11 +111,37 @@ func (j *job) loadHistory(ctx context.Context, current *scope) error {
 		}
 	}
 	for _, filePath := range slices.Sorted(maps.Keys(current.history.Records)) {
-		if !current.history.IsIgnored(filePath) {
+		if !current.history.IsIgnored(filePath, false) {
 			j.assignRecords(current.prefix+filePath, current.history.Records[filePath]...)
 		}
 	}
+	for _, directoryPath := range slices.Sorted(maps.Keys(current.history.Directories)) {
+		name := current.prefix + directoryPath
+		if _, isOnCard := j.card.directoryTimes[name]; !isOnCard && !current.history.IsIgnored(directoryPath, true) && !j.card.isSkipped(name) {
+			j.addMismatch(name, errNotOnCard)
+		}
+	}
+	for _, manifestPath := range slices.Sorted(maps.Keys(current.history.References)) {
+		if !current.history.IsIgnored(path.Dir(path.Dir(manifestPath)), true) {
+			if err := j.checkReference(current.prefix+manifestPath, current.history.References[manifestPath]); err != nil {
+				return err
+			}
+		}
+	}
 	return j.loadStoredGenerations(ctx, current)
+}
+
+// checkReference requires the manifest of a nested history. It alone tells which files that directory must have.
+func (j *job) checkReference(name, expectedC4 string) error {
+	switch data, err := j.readCardManifest(name); {
+	case err != nil:
+		return err
+	case data == nil:
+		j.addMismatch(name, errors.New("another manifest references it, but it is not on the card"))
+	case mhl.ComputeC4(data) != expectedC4:
+		j.addMismatch(name, fmt.Errorf("its C4 id is %s, but the manifest that references it has %.128s", mhl.ComputeC4(data), expectedC4))
+	}
+	return nil
 }
 
 // loadStoredGenerations continues the card's history with the generations of earlier runs. It fails
@@ -154,7 +187,14 @@ func (j *job) loadStandaloneManifest(name string) error {
 	}
 	directory := path.Dir(name)
 	if path.Base(directory) == mhl.DirectoryName {
-		directory = path.Dir(directory)
+		if directory = path.Dir(directory); j.card.filesByName[path.Join(directory, mhl.ChainPath)] == nil {
+			j.addMismatch(name, errors.New("the chain file of its history is not on the card"))
+		}
+	}
+	for _, reference := range manifest.References {
+		if err := j.checkReference(path.Join(directory, reference.Path), reference.C4); err != nil {
+			return err
+		}
 	}
 	for _, record := range manifest.Records {
 		if record.Action != mhl.ActionFailed {
@@ -165,10 +205,16 @@ func (j *job) loadStandaloneManifest(name string) error {
 }
 
 func (j *job) assignRecords(name string, records ...mhl.Record) {
-	if file := j.card.filesByName[name]; file != nil {
-		file.records = append(file.records, records...)
-	} else {
-		j.addMismatch(name, errors.New("it is in a manifest but not on the card"))
+	switch file := j.card.filesByName[name]; {
+	case file == nil && j.card.isSkipped(name):
+	case file == nil:
+		j.addMismatch(name, errNotOnCard)
+	case file.hashedFile == nil:
+		j.addMismatch(name, errors.New("it is a symlink that leads to no file of the card, so the bytes in the manifest are not saved"))
+	default:
+		if file.records = append(file.records, records...); file.isSymlink {
+			file.hashedFile.linkRecords = append(file.hashedFile.linkRecords, records...)
+		}
 	}
 }
 

@@ -17,13 +17,10 @@ import (
 // writeManifests checks the card against its manifests and records the result in a new generation
 // of each history. A nested history comes first, because its parent's manifest has its hash.
 func (j *job) writeManifests(ctx context.Context) error {
-	for _, file := range j.card.files {
-		j.verifyRecords(file)
-		j.findScope(file.name).addRecord(file)
-	}
+	j.addRecords()
 	for _, current := range slices.Backward(j.scopes) {
-		if len(current.manifest.Records) == 0 && len(current.manifest.References) == 0 {
-			continue // ASC MHL does not allow an empty manifest.
+		if current.manifest.IsEmpty() {
+			continue
 		}
 		if err := j.writeGeneration(ctx, current); err != nil {
 			return fmt.Errorf("write the manifest: %w", err)
@@ -38,12 +35,40 @@ func (j *job) writeManifests(ctx context.Context) error {
 	return nil
 }
 
+// addRecords gives each file and directory a record in the innermost history that contains it. The directory of a
+// nested history has one in its parent, and is the root of its own.
+func (j *job) addRecords() {
+	hashers := map[string]*mhl.DirectoryHasher{}
+	for _, name := range append([]string{"."}, j.card.directoryNames...) {
+		hashers[name] = mhl.NewDirectoryHasher(j.hashFormats)
+	}
+	for _, file := range j.card.files {
+		if j.verifyRecords(file); file.hashedFile != nil && !j.isIgnored(file.name, false) {
+			j.findScope(file.name).addRecord(file)
+			hashers[path.Dir(file.name)].AddChild(path.Base(file.name), file.hashedFile.digests, file.hashedFile.digests)
+		}
+	}
+	for _, name := range slices.Backward(j.card.directoryNames) {
+		if j.isIgnored(name, true) {
+			continue
+		}
+		parent := j.findScope(name)
+		record := mhl.DirectoryRecord{Path: name[len(parent.prefix):], ModTime: j.card.directoryTimes[name]}
+		record.Content, record.Structure = hashers[name].ComputeDigests()
+		parent.manifest.Directories = append(parent.manifest.Directories, record)
+		hashers[path.Dir(name)].AddChild(path.Base(name), record.Content, record.Structure)
+	}
+	for _, current := range j.scopes {
+		current.manifest.Root.Content, current.manifest.Root.Structure = hashers[path.Clean(current.prefix)].ComputeDigests()
+	}
+}
+
 func (j *job) verifyRecords(file *cardFile) {
 	if len(file.records) > 0 {
 		j.result.CheckedCount++
 	}
 	for _, record := range file.records {
-		if err := record.VerifyFile(file.size, file.digests); err != nil {
+		if err := record.VerifyFile(file.hashedFile.size, file.hashedFile.digests); err != nil {
 			file.hasMismatch = true
 			j.addMismatch(file.name, err)
 			return
@@ -52,10 +77,8 @@ func (j *job) verifyRecords(file *cardFile) {
 }
 
 func (s *scope) addRecord(file *cardFile) {
-	record := mhl.Record{Path: file.name[len(s.prefix):], Size: &file.size, ModTime: file.modTime, Digests: file.digests}
+	record := mhl.Record{Path: file.name[len(s.prefix):], Size: &file.hashedFile.size, ModTime: file.hashedFile.modTime, Digests: file.hashedFile.digests}
 	switch {
-	case file.isSymlink || s.history.IsIgnored(record.Path):
-		return
 	case file.hasMismatch:
 		record.Action = mhl.ActionFailed
 	case len(s.history.Records[record.Path]) > 0:

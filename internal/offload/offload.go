@@ -70,6 +70,8 @@ type job struct {
 	stored listing
 	// scopes has the root and each nested history, parents first.
 	scopes []*scope
+	// hashFormats are computed for every file and directory: XXH64, and those of earlier directory hashes.
+	hashFormats []mhl.Format
 	// requiredRefs holds, by relative path, the content that must have its copies.
 	requiredRefs map[string]string
 	result       Result

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	comparisonBufferSize  = 1 << 20
+	comparisonBufferSize  = 2 << 20
 	comparisonConcurrency = 4
 )
 
@@ -117,10 +118,7 @@ func (j *job) compareFile(ctx context.Context, file *cardFile, addBytes func(int
 	if entry.Ref == "" {
 		return j.newConcurrentChangeError(file.name)
 	}
-	if !file.isSymlink {
-		dropCachedPages(file.localPath)
-	}
-	member, err := file.openMember()
+	member, err := file.openOnMedium()
 	if err != nil {
 		return err
 	}
@@ -133,7 +131,7 @@ func (j *job) compareFile(ctx context.Context, file *cardFile, addBytes func(int
 		return newReadBackError(file.name, err)
 	}
 	defer stored.Close()
-	hasher := mhl.NewHasher(file.records)
+	hasher := mhl.NewHasher(slices.Concat(file.records, file.linkRecords), j.hashFormats...)
 	if err := compareContent(member, io.TeeReader(stored, hasher), addBytes); err != nil {
 		return err
 	}

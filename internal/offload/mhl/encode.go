@@ -23,6 +23,7 @@ type encodedDocument struct {
 	Hostname       string             `xml:"creatorinfo>hostname"`
 	Tool           toolElement        `xml:"creatorinfo>tool"`
 	Process        string             `xml:"processinfo>process"`
+	Root           *directoryElement  `xml:"processinfo>roothash"`
 	IgnorePatterns []string           `xml:"processinfo>ignore>pattern"`
 	Hashes         *hashesElement     `xml:"hashes"`
 	References     *referencesElement `xml:"references"`
@@ -34,7 +35,8 @@ type toolElement struct {
 }
 
 type hashesElement struct {
-	Files []hashElement `xml:"hash"`
+	Files       []hashElement      `xml:"hash"`
+	Directories []directoryElement `xml:"directoryhash"`
 }
 
 type referencesElement struct {
@@ -60,8 +62,14 @@ func (m Manifest) encode(creator Creator) ([]byte, error) {
 		Version: "2.0", CreationDate: formatDate(creator.StartTime), Hostname: creator.Hostname,
 		Tool: toolElement{Name: creator.ToolName, Version: creator.ToolVersion}, Process: "transfer", IgnorePatterns: m.IgnorePatterns,
 	}
-	if len(m.Records) > 0 {
+	if len(m.Root.Content) > 0 {
+		document.Root = new(m.Root.buildElement())
+	}
+	if len(m.Records)+len(m.Directories) > 0 {
 		document.Hashes = &hashesElement{}
+	}
+	for _, record := range m.Directories {
+		document.Hashes.Directories = append(document.Hashes.Directories, record.buildElement())
 	}
 	for _, record := range m.Records {
 		document.Hashes.Files = append(document.Hashes.Files, record.buildElement())
@@ -73,11 +81,26 @@ func (m Manifest) encode(creator Creator) ([]byte, error) {
 }
 
 func (r Record) buildElement() hashElement {
-	element := hashElement{Path: pathElement{Text: r.Path, Size: r.Size, ModTime: formatDate(r.ModTime)}}
-	for _, format := range slices.Sorted(maps.Keys(r.Digests)) { // The schema's order is alphabetical.
-		if format != XXH32 {
-			element.Digests = append(element.Digests, digestElement{XMLName: xml.Name{Local: string(format)}, Action: r.Action, Text: r.Digests[format]})
-		}
+	return hashElement{
+		Path: pathElement{Text: r.Path, Size: r.Size, ModTime: formatDate(r.ModTime)}, Digests: r.Digests.buildElements(r.Action), PreviousPath: r.previousPath,
+	}
+}
+
+func (r DirectoryRecord) buildElement() directoryElement {
+	element := directoryElement{
+		Content: digestListElement{r.Content.buildElements("")}, Structure: digestListElement{r.Structure.buildElements("")}, PreviousPath: r.previousPath,
+	}
+	if r.Path != "" {
+		element.Path = &pathElement{Text: r.Path, ModTime: formatDate(r.ModTime)}
 	}
 	return element
+}
+
+func (d Digests) buildElements(action Action) (elements []digestElement) {
+	for _, format := range slices.Sorted(maps.Keys(d)) { // The schema's order is alphabetical.
+		if format != XXH32 {
+			elements = append(elements, digestElement{XMLName: xml.Name{Local: string(format)}, Action: action, Text: d[format]})
+		}
+	}
+	return elements
 }

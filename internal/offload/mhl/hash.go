@@ -8,6 +8,8 @@ import (
 	"crypto/sha512"
 	"encoding/hex"
 	"hash"
+	"maps"
+	"slices"
 	"strings"
 
 	xxhash32 "github.com/OneOfOne/xxhash"
@@ -60,13 +62,14 @@ func newHash(format Format) hash.Hash {
 // Hasher computes several formats in one pass.
 type Hasher map[Format]hash.Hash
 
-// NewHasher returns a hasher of XXH64 and of every format that occurs in records.
-func NewHasher(records []Record) Hasher {
-	hasher := Hasher{XXH64: newHash(XXH64)}
+// NewHasher returns a hasher of formats and of every format that occurs in records.
+func NewHasher(records []Record, formats ...Format) Hasher {
+	hasher := Hasher{}
 	for _, record := range records {
-		for format := range record.Digests {
-			hasher[format] = newHash(format)
-		}
+		formats = slices.AppendSeq(slices.Clip(formats), maps.Keys(record.Digests))
+	}
+	for _, format := range formats {
+		hasher[format] = newHash(format)
 	}
 	return hasher
 }
@@ -83,13 +86,16 @@ func (h Hasher) Write(data []byte) (int, error) {
 func (h Hasher) ComputeDigests() Digests {
 	digests := make(Digests, len(h))
 	for format, state := range h {
-		if format == C4 {
-			digests[format] = encodeC4(state.Sum(nil))
-		} else {
-			digests[format] = hex.EncodeToString(state.Sum(nil))
-		}
+		digests[format] = encodeDigest(format, state.Sum(nil))
 	}
 	return digests
+}
+
+func encodeDigest(format Format, digest []byte) string {
+	if format == C4 {
+		return encodeC4(digest)
+	}
+	return hex.EncodeToString(digest)
 }
 
 func encodeC4(digest []byte) string {
@@ -97,7 +103,8 @@ func encodeC4(digest []byte) string {
 	return "c4" + strings.Repeat("1", c4DigitCount-len(digits)) + digits
 }
 
-func computeC4(data []byte) string {
+// ComputeC4 returns the C4 id of a manifest file.
+func ComputeC4(data []byte) string {
 	digest := sha512.Sum512(data)
 	return encodeC4(digest[:])
 }

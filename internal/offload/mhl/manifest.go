@@ -29,6 +29,8 @@ type Record struct {
 	Action  Action
 	// mayBeReversed is set for the legacy element xxhash64, whose byte order differs between programs.
 	mayBeReversed bool
+	// spelling is Path as the manifest has it, and previousPath is written unless it is empty.
+	spelling, previousPath string
 }
 
 // rename records the previous path of a file or directory.
@@ -43,9 +45,12 @@ type Reference struct {
 	C4   string `xml:"c4"`
 }
 
-// Manifest is the content of one .mhl file. Directory hashes are omitted, because the file hashes imply them.
+// Manifest is the content of one .mhl file.
 type Manifest struct {
-	Records        []Record
+	Records     []Record
+	Directories []DirectoryRecord
+	// Root has no digests if the manifest has no directory hashes.
+	Root           DirectoryRecord
 	IgnorePatterns []string
 	// References name the manifests of nested histories.
 	References []Reference
@@ -73,9 +78,12 @@ func reverseHexBytes(digest string) string {
 	return string(slices.Concat(pairs...))
 }
 
+// IsEmpty reports a manifest that the schema does not allow.
+func (m Manifest) IsEmpty() bool { return len(m.Records)+len(m.Directories)+len(m.References) == 0 }
+
 // hasEqualHashes reports whether two manifests list the same files, hashes and nested manifests.
 func (m Manifest) hasEqualHashes(other Manifest) bool {
-	return slices.Equal(m.References, other.References) && slices.EqualFunc(m.Records, other.Records, func(left, right Record) bool {
+	return m.Root.Structure[XXH64] == other.Root.Structure[XXH64] && slices.Equal(m.References, other.References) && slices.EqualFunc(m.Records, other.Records, func(left, right Record) bool {
 		return left.Path == right.Path && left.Digests[XXH64] == right.Digests[XXH64]
 	})
 }

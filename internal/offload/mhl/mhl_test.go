@@ -79,7 +79,7 @@ func TestHistoryFollowsRenamesAndOmitsFailedRecords(t *testing.T) {
 		`<directoryhash><path>B</path><content/><structure/><previousPath>A</previousPath></directoryhash>`,
 	} {
 		data := []byte(buildManifest(hashes))
-		if err := history.LoadGeneration(Generation{Reference: Reference{C4: computeC4(data)}}, data); err != nil {
+		if err := history.LoadGeneration(Generation{Reference: Reference{C4: ComputeC4(data)}}, data); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -95,9 +95,9 @@ func FuzzParseManifest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		history := NewHistory()
-		_ = history.LoadGeneration(Generation{Reference: Reference{C4: computeC4(data)}}, data)
+		_ = history.LoadGeneration(Generation{Reference: Reference{C4: ComputeC4(data)}}, data)
 		for filePath, records := range history.Records {
-			if record := records[0]; !history.IsIgnored(filePath) && len(record.Digests) > 0 && verifyContent(record, "abc") == nil && verifyContent(record, "abd") == nil {
+			if record := records[0]; !history.IsIgnored(filePath, false) && len(record.Digests) > 0 && verifyContent(record, "abc") == nil && verifyContent(record, "abd") == nil {
 				t.Fatalf("record %+v matches two contents", record)
 			}
 		}

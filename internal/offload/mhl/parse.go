@@ -5,12 +5,15 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"maps"
 	"path"
 	"strconv"
 	"strings"
 
 	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -25,7 +28,7 @@ type pathElement struct {
 
 type digestElement struct {
 	XMLName xml.Name
-	Action  Action `xml:"action,attr"`
+	Action  Action `xml:"action,attr,omitempty"`
 	Text    string `xml:",chardata"`
 }
 
@@ -33,6 +36,18 @@ type hashElement struct {
 	Path         pathElement     `xml:"path"`
 	Digests      []digestElement `xml:",any"`
 	PreviousPath string          `xml:"previousPath,omitempty"`
+}
+
+type digestListElement struct {
+	Digests []digestElement `xml:",any"`
+}
+
+// directoryElement has no path for the root.
+type directoryElement struct {
+	Path         *pathElement      `xml:"path"`
+	Content      digestListElement `xml:"content"`
+	Structure    digestListElement `xml:"structure"`
+	PreviousPath string            `xml:"previousPath,omitempty"`
 }
 
 type legacyHashElement struct {
@@ -52,14 +67,20 @@ type parsedDocument struct {
 	Version        string              `xml:"version,attr"`
 	IgnorePatterns []string            `xml:"processinfo>ignore>pattern"`
 	Files          []hashElement       `xml:"hashes>hash"`
-	Directories    []hashElement       `xml:"hashes>directoryhash"`
+	Root           directoryElement    `xml:"processinfo>roothash"`
+	Directories    []directoryElement  `xml:"hashes>directoryhash"`
 	References     []Reference         `xml:"references>hashlistreference"`
 	LegacyFiles    []legacyHashElement `xml:"hash"`
 }
 
 func decodeXML[Document any](data []byte) (document Document, err error) {
-	decoder := xml.NewDecoder(bytes.NewReader(data))
-	decoder.CharsetReader = charset.NewReaderLabel
+	decoder := xml.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop)))
+	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		if strings.HasPrefix(strings.ToLower(label), "utf-16") { // The declaration was readable, so the input is decoded.
+			return input, nil
+		}
+		return charset.NewReaderLabel(label, input)
+	}
 	err = decoder.Decode(&document)
 	return document, err
 }
@@ -73,16 +94,21 @@ func ParseManifest(data []byte) (Manifest, error) {
 	if major, _, _ := strings.Cut(document.Version, "."); major != "1" && major != "2" {
 		return Manifest{}, fmt.Errorf("MHL version %.20q is not 1.x or 2.x", document.Version)
 	}
-	manifest := Manifest{IgnorePatterns: document.IgnorePatterns, References: document.References}
+	manifest := Manifest{IgnorePatterns: document.IgnorePatterns, Root: document.Root.parseRecord()}
+	for _, reference := range document.References {
+		manifest.References = append(manifest.References, Reference{normalizePath(reference.Path), strings.TrimSpace(reference.C4)})
+	}
 	for _, element := range document.Files {
 		record, err := element.parseRecord()
 		if err != nil {
 			return Manifest{}, err
 		}
-		manifest.Records, manifest.renames = append(manifest.Records, record), element.appendRename(manifest.renames, false)
+		manifest.Records, manifest.renames = append(manifest.Records, record), appendRename(manifest.renames, element.PreviousPath, record.Path, false)
 	}
 	for _, element := range document.Directories {
-		manifest.renames = element.appendRename(manifest.renames, true)
+		if record := element.parseRecord(); record.Path != "" && record.Path != "." {
+			manifest.Directories, manifest.renames = append(manifest.Directories, record), appendRename(manifest.renames, element.PreviousPath, record.Path, true)
+		}
 	}
 	for _, element := range document.LegacyFiles {
 		record, err := element.parseRecord()
@@ -107,21 +133,36 @@ func newMissingDigestError(filePath string) error {
 	return fmt.Errorf("the record of %.200q has no hash of a known type", filePath)
 }
 
-func (e hashElement) appendRename(renames []rename, isDirectory bool) []rename {
-	if e.PreviousPath == "" {
+func appendRename(renames []rename, previousPath, currentPath string, isDirectory bool) []rename {
+	if previousPath == "" {
 		return renames
 	}
-	return append(renames, rename{previousPath: normalizePath(e.PreviousPath), path: normalizePath(e.Path.Text), isDirectory: isDirectory})
+	return append(renames, rename{normalizePath(previousPath), currentPath, isDirectory})
+}
+
+func (e digestListElement) parseDigests() Digests {
+	digests := Digests{}
+	for _, digest := range e.Digests {
+		if format := Format(digest.XMLName.Local); newHash(format) != nil {
+			digests[format] = normalizeDigest(format, digest.Text)
+		}
+	}
+	return digests
+}
+
+func (e directoryElement) parseRecord() DirectoryRecord {
+	record := DirectoryRecord{Content: e.Content.parseDigests(), Structure: e.Structure.parseDigests()}
+	if e.Path != nil {
+		record.Path, record.spelling = normalizePath(e.Path.Text), path.Clean(e.Path.Text)
+	}
+	return record
 }
 
 func (e hashElement) parseRecord() (Record, error) {
-	record := Record{Path: normalizePath(e.Path.Text), Size: e.Path.Size, Digests: Digests{}}
+	record := Record{Path: normalizePath(e.Path.Text), spelling: path.Clean(e.Path.Text), Size: e.Path.Size, Digests: digestListElement{e.Digests}.parseDigests()}
 	for _, digest := range e.Digests {
-		if format := Format(digest.XMLName.Local); newHash(format) != nil {
-			record.Digests[format] = normalizeDigest(format, digest.Text)
-			if record.Action != ActionFailed {
-				record.Action = digest.Action
-			}
+		if record.Digests[Format(digest.XMLName.Local)] != "" && record.Action != ActionFailed {
+			record.Action = digest.Action
 		}
 	}
 	if len(record.Digests) == 0 {
