@@ -54,6 +54,9 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 		return err
 	}
 	defer s.operations.end()
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
 	batch := s.index.db.NewBatch()
 	defer batch.Close()
 	s.indexerMutex.Lock()
@@ -78,8 +81,8 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 }
 
 // Compact frees the space of the records that the index does not refer to. It handles one pack at a
-// time, those with the least to copy first, so it needs free space for at most one pack. Among
-// equals the largest is first, because it must make room for the flush of the index.
+// time, those with the least to copy first. Among equals the largest is first, because it must make room
+// for the flush of the index. If a copy may not fit, makeRoomForCopies first frees space in place.
 //
 // For each pack it (1) copies the live records, in order, to the next generation of the pack, (2) moves
 // their locations in one batch and flushes the index, (3) updates the manifest and (4) removes the old
@@ -89,11 +92,12 @@ func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
 		return report, err
 	}
 	defer s.operations.end()
+	if err := s.checkWritable(); err != nil {
+		return report, err
+	}
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
-	if err := s.removeReplacedPack(); err != nil {
-		return report, classifyError(err)
-	}
+	defer s.space.ballast.restore()
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
 		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
 		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopiedPerFreedByte && !s.manifest.getEntry(row.name).isClosed)
@@ -101,13 +105,24 @@ func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
 	slices.SortStableFunc(rows, func(left, right packRow) int {
 		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
 	})
+	if report.FreedBytes, err = s.makeRoomForCopies(ctx, rows); err == nil {
+		err = s.removeReplacedPack()
+	}
+	if err != nil {
+		return report, classifyError(err)
+	}
 	for _, row := range rows {
+		punched, isPunched := s.punchedPacks[row.name]
+		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > s.directory.getFreeBytes()-s.space.editFloor-metadataBytes {
+			continue // Its holes have freed the space, and a later call copies it.
+		}
 		freedBytes, err := s.compactPack(ctx, row.name)
 		if err != nil {
 			return report, fmt.Errorf("compact pack %s: %w", row.name, classifyError(err))
 		}
 		report.PackCount++
-		report.FreedBytes += freedBytes
+		report.FreedBytes += freedBytes - punched.holeBytes
+		delete(s.punchedPacks, row.name)
 	}
 	return report, nil
 }
@@ -126,7 +141,7 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 		return 0, err
 	}
 	row, _ := s.locations.getPack(pack.id)
-	if freeBytes := s.space.getFreeBytes(); row.getLiveBytes() > freeBytes {
+	if freeBytes := s.directory.getFreeBytes(); row.getLiveBytes() > freeBytes {
 		return 0, errcode.DiskFull.Errorf("disk is full: the copy needs %d bytes and %d are free", row.getLiveBytes(), freeBytes)
 	}
 	if freedBytes, err = s.directory.getPackSize(pack); err != nil && !isDamage(err) {
@@ -279,9 +294,12 @@ func (s *Store) removeReplacedPack() error {
 // which finds the copy.
 func (s *Store) flushReplacement(source packName) error {
 	if source.lane != LaneBulk {
-		return s.index.flush()
+		if err := s.index.flush(); !platform.IsDiskFull(err) {
+			return err
+		}
+		return s.index.flush() // The failed attempt may have begun before space was freed.
 	}
-	if s.space.getFreeBytes() >= s.space.editFloor {
+	if s.directory.getFreeBytes() >= s.space.editFloor {
 		if err := s.index.flush(); !platform.IsDiskFull(err) {
 			return err
 		}

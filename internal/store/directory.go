@@ -16,8 +16,10 @@ import (
 
 // packDirectory is the directory store/.
 type packDirectory struct {
-	fs           vfs.FS
-	path         string
+	fs   vfs.FS
+	path string
+	// isReadOnly makes sync and the saving of the manifest do nothing.
+	isReadOnly   bool
 	lastSequence atomic.Uint32
 }
 
@@ -42,7 +44,12 @@ func (d *packDirectory) create() error {
 	return createDirectory(d.fs, d.path)
 }
 
-func (d *packDirectory) sync() error { return syncDirectory(d.fs, d.path) }
+func (d *packDirectory) sync() error {
+	if d.isReadOnly {
+		return nil
+	}
+	return syncDirectory(d.fs, d.path)
+}
 
 // listPacks returns the packs in order and ignores other files.
 func (d *packDirectory) listPacks() ([]packName, error) {

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 const (
@@ -144,6 +146,10 @@ func (x *index) markCorrupt(cause error) {
 }
 
 func (x *index) handleBackgroundError(err error) {
+	if platform.IsReadOnlyDisk(err) {
+		x.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
+		return
+	}
 	if x.fs.backgroundErr.Swap(&err) == nil && !x.fs.isClosing.Load() {
 		x.logger.Warn("index flush or compaction failed and will be retried", "error", err)
 	}

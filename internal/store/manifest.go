@@ -131,7 +131,7 @@ func (m *manifest) removeEntry(pack packName) {
 func (m *manifest) save() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isDirty {
+	if !m.isDirty || m.directory.isReadOnly {
 		return nil
 	}
 	err := replaceFile(m.directory.fs, m.directory.joinPath(manifestFileName), encodeManifest(m.entries))

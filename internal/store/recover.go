@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -124,6 +125,10 @@ func (s *Store) replaySmallPack(row packRow, end int64) error {
 
 // resumeWriting reopens the last pack of each lane, unless it is closed.
 func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
+	if s.IsReadOnly() {
+		return nil
+	}
+	defer s.space.ballast.restore()
 	// After a process crash, the directory entry of a pack or of the manifest may not be durable yet.
 	if err := s.directory.sync(); err != nil {
 		return err
@@ -238,11 +243,6 @@ func isReplayedAsContent(header recordHeader, lane Lane) bool {
 // prepareReplay checks the format version of a pack and fsyncs it: after a process crash its last
 // records may be only in the page cache.
 func (s *Store) prepareReplay(pack packName) error {
-	file, err := s.openForAppending(pack)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
 	header := make([]byte, packHeaderSize)
 	if err := readFull(s.getSalvageReader(pack), header, 0); err != nil && !isDamage(err) {
 		return err
@@ -251,7 +251,17 @@ func (s *Store) prepareReplay(pack packName) error {
 	if _, err := decodeEnvelope(packMagic, header); errors.Is(err, errUnsupportedVersion) {
 		return err
 	}
-	return file.SyncData()
+	if s.IsReadOnly() {
+		return nil
+	}
+	file, err := s.openForAppending(pack)
+	if errors.Is(err, fs.ErrPermission) { // Unix can fsync a file that another user owns.
+		file, err = s.directory.fs.Open(s.directory.getPackPath(pack))
+	}
+	if err != nil {
+		return classifyPackError(err)
+	}
+	return errors.Join(file.SyncData(), file.Close())
 }
 
 // recordTail reports the damage in a replayed pack of the given size, and closes the pack if it has any.

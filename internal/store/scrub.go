@@ -174,7 +174,9 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, err error) {
 	payload := make([]byte, stored.size)
 	err = p.store.readPayload(p.store.mediumHandles, payload, ref, stored, nil)
-	if err == nil {
+	if err == nil && p.store.IsReadOnly() {
+		return true, nil
+	} else if err == nil {
 		row, _ := p.store.locations.getPack(stored.pack)
 		return true, p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{{stored.kind, ref, payload}}})
 	}

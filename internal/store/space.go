@@ -17,6 +17,7 @@ const (
 // which leaves room to flush the index. Marks are never refused, because freeing space needs them.
 type spacePolicy struct {
 	directory                     *packDirectory
+	ballast                       *ballast
 	reserve, bulkFloor, editFloor int64
 	// packSize is the length after which a lane starts a new pack.
 	packSize int64
@@ -33,16 +34,24 @@ func newSpacePolicy(directory *packDirectory, reserve int64) spacePolicy {
 	scale := min(reserve, defaultReserve)
 	// Half of bulkFloor, but a tiny reserve on a large disk must not produce tiny packs.
 	packSize := max(scale/4, defaultReserve/32, minPackSize)
-	return spacePolicy{directory: directory, reserve: reserve, bulkFloor: scale / 2, editFloor: scale / 128, packSize: packSize}
+	return spacePolicy{directory: directory, ballast: &ballast{directory: directory}, reserve: reserve, bulkFloor: scale / 2, editFloor: scale / 128, packSize: packSize}
 }
 
 // getFreeBytes costs one statfs call. A file system that reports no usage counts as unlimited.
-func (p spacePolicy) getFreeBytes() int64 {
-	usage, err := p.directory.fs.GetDiskUsage(p.directory.path)
+func (d *packDirectory) getFreeBytes() int64 {
+	if d.isReadOnly {
+		return 0
+	}
+	usage, err := d.fs.GetDiskUsage(d.path)
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
 	return int64(min(usage.AvailBytes, math.MaxInt64))
+}
+
+// getFreeBytes excludes the space of released ballast.
+func (p spacePolicy) getFreeBytes() int64 {
+	return max(p.directory.getFreeBytes()-p.ballast.missingBytes.Load(), 0)
 }
 
 // getFloor returns the free space that must remain after request has stored a record of this kind.
@@ -70,9 +79,19 @@ func (s *Store) HasSpace(byteCount int64) bool {
 	return s.space.getFreeBytes()-byteCount >= s.space.reserve
 }
 
-// classifyError gives the class errcode.DiskFull to the errors of a full disk.
+// IsReadOnly reports whether the store was opened with Options.ScratchDirectory.
+func (s *Store) IsReadOnly() bool { return s.directory.isReadOnly }
+
+func (s *Store) checkWritable() error {
+	if s.IsReadOnly() {
+		return errcode.DiskFull.Errorf("the store in %s is read-only", s.directory.path)
+	}
+	return nil
+}
+
+// classifyError gives the class errcode.DiskFull to the errors of a disk that takes no more data.
 func classifyError(err error) error {
-	if platform.IsDiskFull(err) {
+	if platform.IsDiskFull(err) || platform.IsReadOnlyDisk(err) {
 		return errcode.DiskFull.Errorf("%w", err)
 	}
 	return err

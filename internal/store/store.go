@@ -76,6 +76,11 @@ type Options struct {
 	FS vfs.FS
 	// Directory contains store/ and index/.
 	Directory string
+	// ScratchDirectory, if set, makes the store read-only: nothing in Directory is locked or changed, and writes
+	// fail with errcode.DiskFull. The index is ScratchDirectory/index, which the caller may fill with the original's files.
+	ScratchDirectory string
+	// KeepsBallast reserves 2 MiB of the disk, with which the store can start and free space when the disk is full.
+	KeepsBallast bool
 	// Owners lists the components whose tables the Indexer writes.
 	Owners []IndexOwner
 	// ReserveBytes is the free space below which received content is refused; 0 selects a default.
@@ -129,7 +134,8 @@ type Store struct {
 	indexer            Indexer
 	deduplicationMutex sync.RWMutex // shared by deduplication lookups, exclusive in DropBlobs
 	compactionMutex    sync.Mutex
-	replacement        *packCopy // guarded by compactionMutex: indexed, but its source is not removed yet
+	punchedPacks       map[packName]punchedPack // guarded by compactionMutex
+	replacement        *packCopy                // guarded by compactionMutex: indexed, but its source is not removed yet
 }
 
 // Open locks the store and opens its index. It resets a corrupt index, removes the blobs of missing packs, and
@@ -141,7 +147,7 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, owners: options.Owners, unreadablePacks: map[packName]bool{}}
+	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}
@@ -152,13 +158,19 @@ func (s *Store) open(options Options) (err error) {
 	s.directory = newPackDirectory(options.FS, options.Directory)
 	fs := s.directory.fs
 	s.handles, s.mediumHandles = newHandleCache(s.directory.openPack), newHandleCache(s.directory.openPackUncached)
-	if err := s.directory.create(); err != nil {
-		return err
-	}
-	if s.directoryLock, err = fs.Lock(s.directory.joinPath("lock")); err != nil {
-		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	if s.directory.isReadOnly = options.ScratchDirectory != ""; !s.IsReadOnly() {
+		if err := s.directory.create(); err != nil {
+			return err
+		}
+		if s.directoryLock, err = fs.Lock(s.directory.joinPath("lock")); err != nil {
+			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		}
 	}
 	s.space = newSpacePolicy(s.directory, options.ReserveBytes)
+	if options.KeepsBallast && !s.IsReadOnly() {
+		s.space.ballast.enable()
+		s.space.ballast.release(metadataBytes)
+	}
 	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
 	for lane := range laneCount {
 		s.queues[lane] = &commitQueue{
@@ -169,15 +181,15 @@ func (s *Store) open(options Options) (err error) {
 	if s.manifest, err = readManifest(s.directory); err != nil {
 		return err
 	}
-	return s.planRecovery(fs.PathJoin(options.Directory, "index"))
+	return s.planRecovery(fs.PathJoin(cmp.Or(options.ScratchDirectory, options.Directory), "index"))
 }
 
 // Index returns the shared database. Keys that start with 0x01 to 0x0f belong to the store. Commit
 // with pebble.NoSync.
 func (s *Store) Index() *pebble.DB { return s.index.db }
 
-// Failed is closed when the index is found corrupt or can no longer be written. The owner must then
-// close the store and open it again, which repairs the index from the packs.
+// Failed is closed when the index is found corrupt or can no longer be written, as when the disk turns
+// read-only. The owner must then close the store and open it again, which repairs the index from the packs.
 func (s *Store) Failed() <-chan struct{} { return s.index.failure.Done() }
 
 // Err returns the reason why Failed is closed, or nil.

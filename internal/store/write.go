@@ -11,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 // maxRequestBytes keeps every pack offset within the 32 bits of recordHeader.durableLength.
@@ -67,6 +68,9 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if !s.isRecovered.Load() {
 		return nil, errors.New("store is written before Recover has succeeded")
 	}
+	if err := s.checkWritable(); err != nil {
+		return nil, err
+	}
 	if request.Lane >= laneCount {
 		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.Lane)
 	}
@@ -103,6 +107,9 @@ func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 	if err == nil && len(group.entries) > 0 {
 		err = s.appendGroup(lane, group)
 	}
+	if platform.IsReadOnlyDisk(err) {
+		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
+	}
 	for _, write := range writes {
 		if writer := s.writers[lane]; writer != nil && writer.pack.id == write.packToClose {
 			write.err = s.closeWriter(lane)
@@ -114,6 +121,12 @@ func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 }
 
 func (s *Store) appendGroup(lane Lane, group *group) error {
+	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindMark }) {
+		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
+	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
+		s.space.ballast.restore()
+		s.compactionMutex.Unlock()
+	}
 	writer, err := s.getWriter(lane)
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
