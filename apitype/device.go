@@ -29,6 +29,8 @@ type RevokeRequest struct {
 	Since string `json:"since,omitempty"`
 	// Recursive also revokes all devices that Device admitted.
 	Recursive bool `json:"recursive,omitempty"`
+	// DryRun returns the effect and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // RecoverRequest is the body of POST /v1/recover.
@@ -51,10 +53,30 @@ type RecoverRequest struct {
 // MembershipChange is the response of POST /v1/revoke and POST /v1/recover.
 type MembershipChange struct {
 	Mutation
+	// Target is the id of the named device.
+	Target     string   `json:"target,omitempty"`
 	Revoked    []Device `json:"revoked"`
 	Reinstated []Device `json:"reinstated"`
 	// Retained lists the devices that the named device admitted and that remain members.
 	Retained []Device `json:"retained"`
 	// StillRevoked lists the devices that were and remain revoked.
 	StillRevoked []Device `json:"still_revoked"`
+	// Warnings name each revoked administrator whose admissions of other members stay in force.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// OpenInvite describes an invite without its secret. It is the response of DELETE /v1/invites/ID.
+type OpenInvite struct {
+	ID     string `json:"id"`
+	Member string `json:"member"`
+	Admin  bool   `json:"admin"`
+	// Uses is the number of devices that can join, and Used the number that have.
+	Uses      int       `json:"uses"`
+	Used      int       `json:"used"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// InviteList is the response of GET /v1/invites.
+type InviteList struct {
+	Invites []OpenInvite `json:"invites"`
 }

@@ -9,7 +9,9 @@ type Status struct {
 	StoredBytes int64  `json:"stored_bytes"`
 	// DiskFull reports that fetching has stopped at the free-space reserve.
 	DiskFull bool `json:"disk_full"`
-	// Warnings describe a pause, cloned identities and wrong clocks.
+	// Revoked reports that this device knows that it is revoked, so its changes are not sent.
+	Revoked bool `json:"revoked"`
+	// Warnings describe revocations, a pause, cloned identities and wrong clocks.
 	Warnings []string `json:"warnings"`
 	// Catalog describes the built-in project of members, devices, projects and subscriptions.
 	Catalog Project `json:"catalog"`

@@ -27,3 +27,14 @@ func (c *Client) RecoverMesh(ctx context.Context, request apitype.RecoverRequest
 func (c *Client) CreateInvite(ctx context.Context, request apitype.InviteRequest) (apitype.Invite, error) {
 	return sendJSON[apitype.Invite](ctx, c, http.MethodPost, "/v1/invites", request)
 }
+
+// ListInvites returns the peer's invites that are neither expired nor used up, in order of expiry.
+func (c *Client) ListInvites(ctx context.Context) ([]apitype.OpenInvite, error) {
+	list, err := getJSON[apitype.InviteList](ctx, c, "/v1/invites", nil)
+	return list.Invites, err
+}
+
+// CancelInvite ends an invite that the peer issued. The devices that it admitted stay members.
+func (c *Client) CancelInvite(ctx context.Context, id string) (apitype.OpenInvite, error) {
+	return callRoute[apitype.OpenInvite](ctx, c, http.MethodDelete, "/v1/invites/"+id, nil, nil)
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -23,7 +24,27 @@ func (s *Server) revokeDevice(call *call, request apitype.RevokeRequest) (apityp
 	if err != nil {
 		return apitype.MembershipChange{}, err
 	}
-	return s.describeMembershipChange(s.peer.RevokeDevice(call.ctx, catalog.RevocationOptions{Device: device.ID, Since: since, IsRecursive: request.Recursive}))
+	options := catalog.RevocationOptions{Device: device.ID, Since: since, IsRecursive: request.Recursive}
+	if request.DryRun {
+		return s.describeMembershipChange(s.peer.PreviewRevocation(call.ctx, options))
+	}
+	return s.describeMembershipChange(s.peer.RevokeDevice(call.ctx, options))
+}
+
+func (s *Server) listMembershipWarnings() []string {
+	warnings := []string{}
+	if s.peer.IsRevoked() {
+		warnings = append(warnings, "this device is revoked, so it neither sends nor receives changes: "+peer.RevokedAdvice)
+	}
+	return append(warnings, formatPartlyRevoked(s.peer.Catalog().ListPartlyRevokedDevices())...)
+}
+
+func formatPartlyRevoked(devices []catalog.Device) (warnings []string) {
+	for _, device := range devices {
+		warnings = append(warnings, fmt.Sprintf(`the administrator device %s is revoked only by an ordinary device, so its admissions of other members, `+
+			`future ones included, stay in force until an administrator runs "pmesh device revoke %.12s"`, device.Name, device.ID.String()))
+	}
+	return warnings
 }
 
 func (s *Server) recoverMesh(call *call, request apitype.RecoverRequest) (apitype.MembershipChange, error) {
@@ -77,10 +98,15 @@ func (s *Server) findDeviceIDs(namesOrIDs []string) (ids []claim.DeviceID, err e
 
 func (s *Server) describeMembershipChange(change peer.MembershipChange, err error) (apitype.MembershipChange, error) {
 	mutation, err := describeMutation(change.Claim, err)
-	return apitype.MembershipChange{
+	described := apitype.MembershipChange{
 		Mutation: mutation, Revoked: s.describeDevices(change.Revoked), Reinstated: s.describeDevices(change.Reinstated),
 		Retained: s.describeDevices(change.Retained), StillRevoked: s.describeDevices(change.StillRevoked),
-	}, err
+		Warnings: formatPartlyRevoked(change.PartlyRevoked),
+	}
+	if change.Target != (claim.DeviceID{}) {
+		described.Target = change.Target.String()
+	}
+	return described, err
 }
 
 func (s *Server) describeDevices(devices []catalog.Device) []apitype.Device {

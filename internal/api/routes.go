@@ -48,6 +48,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/subscriptions", exchangeJSON(s.subscribeProjects)},
 		{http.MethodPost, "/v1/accept/", respondJSON(s.acceptProject)},
 		{http.MethodPost, "/v1/invites", exchangeJSON(s.createInvite)},
+		{http.MethodGet, "/v1/invites", respondJSON(s.listInvites)},
+		{http.MethodDelete, "/v1/invites/", respondJSON(s.cancelInvite)},
 		{http.MethodGet, "/v1/devices", respondJSON(s.listDevices)},
 		{http.MethodPost, "/v1/revoke", exchangeJSON(s.revokeDevice)},
 		{http.MethodPost, "/v1/recover", exchangeJSON(s.recoverMesh)},

@@ -25,7 +25,8 @@ func (s *Server) getStatus(*call) (apitype.Status, error) {
 		ReceivedContentBytes: fetchStats.ReceivedBytes,
 		SentContentBytes:     fetchStats.SentBytes,
 	}
-	status.Warnings = s.listNetworkWarnings()
+	status.Revoked = s.peer.IsRevoked()
+	status.Warnings = append(s.listMembershipWarnings(), s.listNetworkWarnings()...)
 	status.SentBytes, status.ReceivedBytes = s.peer.Transport().Stats()
 	return status, err
 }

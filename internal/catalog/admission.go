@@ -25,7 +25,7 @@ func (c *Catalog) BuildAdmission(admission Admission, now time.Time) (claim.Body
 	if err != nil {
 		return claim.Body{}, Credentials{}, err
 	}
-	if err := c.checkNotRevoked(admission.Device); err != nil {
+	if err := c.checkNotRevokedLocked(admission.Device); err != nil {
 		return claim.Body{}, Credentials{}, err
 	}
 	chain, _ := authority.listChain()
@@ -33,9 +33,16 @@ func (c *Catalog) BuildAdmission(admission Admission, now time.Time) (claim.Body
 	return c.buildBody(now.UnixNano(), encodeAdmission(authority.ref, admission)), credentials, nil
 }
 
-// checkNotRevoked refuses a revoked key. A revocation can arrive before the admission of its target, and
-// would not reach an admission for another member.
-func (c *Catalog) checkNotRevoked(id claim.DeviceID) error {
+// CheckNotRevoked refuses a key that BuildAdmission would refuse as revoked.
+func (c *Catalog) CheckNotRevoked(id claim.DeviceID) error {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.checkNotRevokedLocked(id)
+}
+
+// checkNotRevokedLocked also covers a revocation that arrived before the admission of its target: an
+// ordinary device's would not reach a new admission for another member.
+func (c *Catalog) checkNotRevokedLocked(id claim.DeviceID) error {
 	entry := c.devices[id]
 	isNamed := len(c.revocationsByTarget[id])+len(c.recoveriesByTarget[id]) > 0
 	if !entry.isMember() && (isNamed || (entry != nil && len(entry.grants) > 0)) {
@@ -62,8 +69,7 @@ func (c *Catalog) selectAdmittingGrant(memberName string, isAdministrator bool) 
 func (c *Catalog) selectAuthority() (*grant, error) {
 	authority := c.selectOwnGrant()
 	if !authority.isInForce() {
-		return nil, errcode.Conflict.Errorf("this device (%q) is revoked, so it cannot admit or revoke devices: "+
-			`stop it and run "pmesh join" in its directory with a new invite`, authority.DeviceName)
+		return nil, errcode.Conflict.Errorf("this device (%q) is revoked, so it cannot admit or revoke devices", authority.DeviceName)
 	}
 	return authority, nil
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -16,6 +17,9 @@ func ComputeInviteID(secret claim.Nonce) InviteID {
 	hash := blob.ComputeRef(secret[:])
 	return InviteID(hash[:])
 }
+
+// String returns the id in hexadecimal.
+func (id InviteID) String() string { return hex.EncodeToString(id[:]) }
 
 // NewNonce returns a nonce for an admission that uses the invite.
 func (id InviteID) NewNonce() claim.Nonce {

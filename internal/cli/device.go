@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +14,9 @@ import (
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 )
+
+// errUnconfirmed ends a command that has printed a preview.
+var errUnconfirmed = errors.New("nothing was changed: check the list, then repeat the command with --yes")
 
 func newDeviceListCommand(app *application) *cobra.Command {
 	return &cobra.Command{
@@ -36,16 +42,23 @@ func newDeviceListCommand(app *application) *cobra.Command {
 func newDeviceRevokeCommand(app *application) *cobra.Command {
 	var request apitype.RevokeRequest
 	var since time.Time
+	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "revoke DEVICE",
 		Short: "Permanently end the membership of a device, selected by name or id",
 		Long: `Permanently end the membership of a device, selected by name or id.
 
 The devices that it admitted stay members, except for those that --since or --recursive selects.
+If it would revoke other devices too, the command only lists them, unless --yes is given.
 Its changes to files stay: see "pmesh device revert". For a stolen administrator use "pmesh recover".`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), requireUTF8),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			request.Device, request.Since = arguments[0], encodeTime(since)
+			if !isConfirmed {
+				if err := previewRevocation(ctx, app, api, request); err != nil {
+					return err
+				}
+			}
 			change, err := api.RevokeDevice(ctx, request)
 			if err != nil {
 				return err
@@ -55,8 +68,19 @@ Its changes to files stay: see "pmesh device revert". For a stolen administrator
 	}
 	addTimeFlag(command, &since, "since", "also revoke the devices that it admitted from this time on")
 	command.Flags().BoolVarP(&request.Recursive, "recursive", "r", false, "also revoke all devices that it admitted")
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "proceed although other devices are revoked too")
 	command.MarkFlagsMutuallyExclusive("since", "recursive")
 	return command
+}
+
+// previewRevocation prints the effect of request and fails if it would revoke more than the named device.
+func previewRevocation(ctx context.Context, app *application, api *client.Client, request apitype.RevokeRequest) error {
+	request.DryRun = true
+	change, err := api.RevokeDevice(ctx, request)
+	if err != nil || !slices.ContainsFunc(change.Revoked, func(device apitype.Device) bool { return device.ID != change.Target }) {
+		return err
+	}
+	return cmp.Or(app.printMembershipChange(change), errUnconfirmed)
 }
 
 type renewResult struct {
@@ -85,6 +109,9 @@ func newDeviceRenewCommand(app *application) *cobra.Command {
 }
 
 func (a *application) printMembershipChange(change apitype.MembershipChange) error {
+	for _, warning := range change.Warnings {
+		a.printNotice("%s", warning)
+	}
 	return printResult(a, change, func(rows table) {
 		addDeviceHeader(rows, "RESULT")
 		addDeviceRows(rows, "revoked", change.Revoked...)
@@ -100,15 +127,19 @@ func addDeviceHeader(rows table, lastTitle string) {
 
 func addDeviceRows(rows table, lastCell string, devices ...apitype.Device) {
 	for _, device := range devices {
-		role, admissionTime := "member", "founder"
-		if device.Admin {
-			role = "admin"
-		}
+		admissionTime := "founder"
 		if !device.AdmittedAt.IsZero() {
 			admissionTime = formatTime(device.AdmittedAt)
 		}
-		rows.addRow(device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, role, admissionTime, lastCell)
+		rows.addRow(device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, formatRole(device.Admin), admissionTime, lastCell)
 	}
+}
+
+func formatRole(isAdministrator bool) string {
+	if isAdministrator {
+		return "admin"
+	}
+	return "member"
 }
 
 func formatDeviceState(device apitype.Device) string {

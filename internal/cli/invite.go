@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,11 +14,20 @@ import (
 func newInviteCommand(app *application) *cobra.Command {
 	var request apitype.InviteRequest
 	lifetime := 24 * time.Hour
-	command := &cobra.Command{
+	var isList bool
+	var canceledID string
+	var command *cobra.Command
+	command = &cobra.Command{
 		Use:   "invite",
-		Short: "Print a secret with which another device joins the mesh",
+		Short: "Print a secret with which another device joins the mesh, or list or cancel the open invites",
 		Args:  requireNoArguments,
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			if isList {
+				return runInviteList(ctx, app, api)
+			}
+			if command.Flags().Changed("cancel") {
+				return runInviteCancel(ctx, app, api, canceledID)
+			}
 			if request.Uses < 1 || lifetime == 0 {
 				return newUsageError("--uses (%d) and --expires (%s) must be positive", request.Uses, lifetime)
 			}
@@ -33,5 +43,33 @@ func newInviteCommand(app *application) *cobra.Command {
 	command.Flags().BoolVar(&request.Admin, "admin", false, "make the new device an administrator")
 	command.Flags().IntVar(&request.Uses, "uses", 1, "the number of devices that can join")
 	addDurationFlag(command, &lifetime, "expires", "how long the invite is valid (default 24h)")
+	command.Flags().BoolVar(&isList, "list", false, "list the open invites of this device")
+	command.Flags().StringVar(&canceledID, "cancel", "", "cancel the invite with this `id`, which --list shows")
+	for _, name := range []string{"member", "admin", "uses", "expires"} {
+		command.MarkFlagsMutuallyExclusive("list", "cancel", name)
+	}
 	return command
+}
+
+func runInviteList(ctx context.Context, app *application, api *client.Client) error {
+	invites, err := api.ListInvites(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(app, apitype.InviteList{Invites: invites}, func(rows table) {
+		rows.addRow("ID", "MEMBER", "ROLE", "USED", "EXPIRES")
+		for _, invite := range invites {
+			rows.addRow(invite.ID, invite.Member, formatRole(invite.Admin), fmt.Sprintf("%d of %d", invite.Used, invite.Uses), formatTime(invite.ExpiresAt))
+		}
+	})
+}
+
+func runInviteCancel(ctx context.Context, app *application, api *client.Client, id string) error {
+	invite, err := api.CancelInvite(ctx, id)
+	if err != nil {
+		return err
+	}
+	return printResult(app, invite, func(rows table) {
+		rows.addRow(fmt.Sprintf("Canceled the invite for %s after %d of %d uses. Devices that have joined stay members.", invite.Member, invite.Used, invite.Uses))
+	})
 }

@@ -69,7 +69,7 @@ func runRecover(ctx context.Context, app *application, api *client.Client, optio
 	if err := app.printMembershipChange(change); err != nil || options.isConfirmed {
 		return err
 	}
-	return errors.New("nothing was changed: check the list, then repeat the command with --yes")
+	return errUnconfirmed
 }
 
 func readRecoveryKey(app *application, path string) (string, error) {

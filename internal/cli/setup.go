@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -71,26 +70,6 @@ func newInitCommand(app *application) *cobra.Command {
 		return printResult(app, result, func(rows table) {
 			rows.addRow("Created a mesh in " + directory + ". " + startInstruction)
 			rows.addRow("Move " + created.RecoveryKeyPath + " to offline storage: it recovers the mesh if an administrator's device is stolen.")
-		})
-	})
-	return command
-}
-
-func newJoinCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "join INVITE --name DEVICE",
-		Short: "Join a mesh; the device that issued the invite must be running",
-		Args:  cobra.MinimumNArgs(1), // The shell splits an invite that was pasted with spaces.
-	}
-	device := addDeviceFlags(command)
-	command.RunE = app.runInDirectory(func(ctx context.Context, directory string, arguments []string) error {
-		joined, err := peer.Join(ctx, peer.JoinOptions{Directory: directory, Invite: strings.Join(arguments, ""), DeviceName: device.name, Config: device.config})
-		if err != nil {
-			return err
-		}
-		result := setupResult{Directory: directory, MeshID: joined.MeshID.String(), DeviceID: joined.DeviceID.String()}
-		return printResult(app, result, func(rows table) {
-			rows.addRow("Joined as a device of " + joined.MemberName + " in " + directory + ". " + startInstruction)
 		})
 	})
 	return command

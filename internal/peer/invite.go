@@ -1,9 +1,13 @@
 package peer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
@@ -39,6 +43,9 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if err := p.checkNotRevoked(); err != nil {
+		return "", err
+	}
 	if err := p.catalog.CheckAdmission(memberName, options.IsAdministrator); err != nil {
 		return "", err
 	}
@@ -53,10 +60,37 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	return token.encodeText(), nil
 }
 
-// RedeemInvite admits remote and returns its encoded credentials. The use is durable before the
-// admission exists, so a crash between the two cannot admit more devices than the invite allows.
+// Invite describes an invite that this device issued, without its secret.
+type Invite struct {
+	ID              catalog.InviteID
+	MemberName      string
+	IsAdministrator bool
+	// UseCount is the number of devices that can join, and UsedCount the number that have.
+	UseCount, UsedCount int
+	ExpiryTime          time.Time
+}
+
+// ListOpenInvites returns this device's invites that are neither expired nor used up, in order of expiry.
+func (p *Peer) ListOpenInvites() []Invite {
+	invites := p.invites.listOpenInvites(p.catalog.ListInvitedDevices, p.Now())
+	slices.SortFunc(invites, func(a, b Invite) int {
+		return cmp.Or(a.ExpiryTime.Compare(b.ExpiryTime), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	return invites
+}
+
+// CancelInvite durably ends the invite with the given hexadecimal id. The devices that it admitted stay members.
+func (p *Peer) CancelInvite(idText string) (Invite, error) {
+	return p.invites.removeInvite(strings.ToLower(strings.TrimSpace(idText)))
+}
+
+// RedeemInvite answers a rejoinQuery, or admits remote and returns its encoded credentials. The use is durable
+// before the admission exists, so a crash between the two cannot admit more devices than the invite allows.
 func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 	p := a.peer
+	if isRejoinQuery(request) {
+		return p.answerRejoinQuery(remote, request)
+	}
 	secret, deviceName, err := decodeJoinRequest(request)
 	if err != nil {
 		return nil, err
@@ -65,8 +99,10 @@ func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, 
 	if err := p.replication.WaitUntilReady(ctx, p.catalog.ProjectID()); err != nil && !errors.Is(err, errcode.CatchingUp) {
 		return nil, err
 	}
-	inviteID := catalog.ComputeInviteID(secret)
-	record, err := p.invites.takeUse(secret, remote, p.catalog.ListInvitedDevices(inviteID), p.Now())
+	if err := p.catalog.CheckNotRevoked(remote); err != nil {
+		return nil, fmt.Errorf("the invite's issuer refuses: %w", err)
+	}
+	record, err := p.invites.takeUse(secret, remote, p.catalog.ListInvitedDevices, p.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +112,7 @@ func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, 
 	if err != nil {
 		return nil, errcode.Unauthorized.Errorf("the invite's issuer refuses: %w", err)
 	}
-	body.Nonce = inviteID.NewNonce()
+	body.Nonce = catalog.ComputeInviteID(secret).NewNonce()
 	committed, err := p.replica.CommitLocal(ctx, body)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
@@ -94,26 +95,74 @@ func (t *inviteTable) addInvite(secret claim.Nonce, record inviteRecord, now tim
 	})
 }
 
+// admissionLister returns the uses of an invite that the catalog shows, which a table from a backup can lack.
+type admissionLister func(catalog.InviteID) []claim.DeviceID
+
+// findUsableRecord returns the record of an invite that device can use. The caller holds the mutex.
+func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceID, listAdmitted admissionLister, now time.Time) (inviteRecord, error) {
+	record, isKnown := t.records[secretHash]
+	if !isKnown {
+		return record, errcode.Unauthorized.Errorf("invite is unknown to its issuer, or was canceled: ask for a new one")
+	}
+	switch record.addDevices(listAdmitted(catalog.InviteID(secretHash[:]))); {
+	case now.After(record.ExpiryTime):
+		return record, errcode.Unauthorized.Errorf("invite expired at %s: ask for a new one", record.ExpiryTime.Format(time.RFC3339))
+	case len(record.Devices) >= record.UseCount && !slices.Contains(record.Devices, device):
+		return record, errcode.Unauthorized.Errorf("invite is already used (%d of %d uses): ask for a new one", len(record.Devices), record.UseCount)
+	}
+	return record, nil
+}
+
+// checkUse returns the error that takeUse would.
+func (t *inviteTable) checkUse(secret claim.Nonce, device claim.DeviceID, listAdmitted admissionLister, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, err := t.findUsableRecord(blob.ComputeRef(secret[:]), device, listAdmitted, now)
+	return err
+}
+
 // takeUse durably assigns one use of an invite to device. A device that has a use takes no second one.
-// admitted has the uses that the catalog shows, which a table from a backup can lack.
-func (t *inviteTable) takeUse(secret claim.Nonce, device claim.DeviceID, admitted []claim.DeviceID, now time.Time) (record inviteRecord, err error) {
+func (t *inviteTable) takeUse(secret claim.Nonce, device claim.DeviceID, listAdmitted admissionLister, now time.Time) (record inviteRecord, err error) {
 	secretHash := blob.ComputeRef(secret[:])
-	err = t.updateRecords(func() error {
-		var isKnown bool
-		record, isKnown = t.records[secretHash]
-		switch record.addDevices(admitted); {
-		case !isKnown:
-			return errcode.Unauthorized.Errorf("invite is unknown to its issuer: ask for a new one")
-		case now.After(record.ExpiryTime):
-			return errcode.Unauthorized.Errorf("invite expired at %s: ask for a new one", record.ExpiryTime.Format(time.RFC3339))
-		case slices.Contains(record.Devices, device):
-			return nil
-		case len(record.Devices) >= record.UseCount:
-			return errcode.Unauthorized.Errorf("invite is already used (%d of %d uses): ask for a new one", len(record.Devices), record.UseCount)
+	err = t.updateRecords(func() (err error) {
+		if record, err = t.findUsableRecord(secretHash, device, listAdmitted, now); err == nil {
+			record.addDevices([]claim.DeviceID{device})
+			t.records[secretHash] = record
 		}
-		record.Devices = append(record.Devices, device)
-		t.records[secretHash] = record
-		return nil
+		return err
 	})
 	return record, err
+}
+
+// listOpenInvites returns the invites that a new device can use, in no particular order.
+func (t *inviteTable) listOpenInvites(listAdmitted admissionLister, now time.Time) (invites []Invite) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for secretHash := range t.records {
+		if record, err := t.findUsableRecord(secretHash, claim.DeviceID{}, listAdmitted, now); err == nil {
+			invites = append(invites, record.describeInvite(secretHash))
+		}
+	}
+	return invites
+}
+
+// removeInvite durably removes the invite whose id is idText in lowercase hexadecimal.
+func (t *inviteTable) removeInvite(idText string) (removed Invite, err error) {
+	err = t.updateRecords(func() error {
+		for secretHash, record := range t.records {
+			if removed = record.describeInvite(secretHash); removed.ID.String() == idText {
+				delete(t.records, secretHash)
+				return nil
+			}
+		}
+		return errcode.NotFound.Errorf(`this device has no invite with the id %.16q: see "pmesh invite --list" on the device that issued it`, idText)
+	})
+	return removed, err
+}
+
+func (r *inviteRecord) describeInvite(secretHash blob.Ref) Invite {
+	return Invite{
+		ID: catalog.InviteID(secretHash[:]), MemberName: r.MemberName, IsAdministrator: r.IsAdministrator,
+		UseCount: r.UseCount, UsedCount: len(r.Devices), ExpiryTime: r.ExpiryTime,
+	}
 }

@@ -29,9 +29,13 @@ func (p *Peer) probeWhileIsolated(ctx context.Context, revocationsChanged workqu
 		case <-time.After(interval):
 			var dials sync.WaitGroup
 			for _, device := range p.selectProbeTargets() {
-				dials.Go(func() { _, _ = p.transport.Connect(ctx, device) })
+				dials.Go(func() {
+					_, err := p.transport.Connect(ctx, device)
+					p.recordRefusal(device, err)
+				})
 			}
 			dials.Wait()
+			p.clearRefusalIfLinked()
 			interval = min(2*interval, maxProbeInterval)
 		case <-revocationsChanged:
 			interval = minProbeInterval

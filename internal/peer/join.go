@@ -2,8 +2,11 @@ package peer
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
@@ -18,7 +21,10 @@ type JoinOptions struct {
 	Directory  string
 	Invite     string
 	DeviceName string
-	Config     config.Config
+	// Config is not used for a directory that holds a revoked device.
+	Config config.Config
+	// IsConfirmed readmits a revoked device although it has unsent changes.
+	IsConfirmed bool
 }
 
 // JoinResult describes the new device.
@@ -26,11 +32,15 @@ type JoinResult struct {
 	MeshID     blob.Ref
 	DeviceID   claim.DeviceID
 	MemberName string
+	// IsReadmitted means that the directory held a revoked device.
+	IsReadmitted bool
+	// UnsentPaths lists the remote paths that the revoked device changed in claims that the issuer lacks.
+	UnsentPaths []string
 }
 
-// Join redeems an invite with its issuer, which must be running, and creates a peer directory. It
-// refuses a directory that holds a peer. After a failure at most the pending key remains, and
-// repeating the call takes no further use of the invite.
+// Join redeems an invite with its issuer, which must be running, and creates a peer directory. It refuses
+// a directory that holds a peer, unless that is a stopped, revoked device of the mesh, which gets a new key.
+// After a failure at most the pending key remains, and repeating the call takes no further use of the invite.
 func Join(ctx context.Context, options JoinOptions) (JoinResult, error) {
 	token, err := parseInviteToken(options.Invite)
 	if err != nil {
@@ -42,41 +52,71 @@ func Join(ctx context.Context, options JoinOptions) (JoinResult, error) {
 	if err := options.Config.Validate(); err != nil {
 		return JoinResult{}, err
 	}
+	if _, err := os.Lstat(filepath.Join(options.Directory, deviceKeyFileName)); err == nil {
+		return rejoinMesh(ctx, token, options)
+	}
 	pending, err := beginSetup(options.Directory)
 	if err != nil {
 		return JoinResult{}, err
 	}
-	result, err := requestAdmission(ctx, pending, token, options)
+	admitted, err := issuerClient{token: token, key: pending.key, directory: options.Directory}.requestAdmission(ctx, options.DeviceName)
+	if err == nil {
+		err = pending.commit(admitted.catalog.GetCredentials(), options.Config)
+	}
 	if err != nil {
 		pending.abort(!errors.Is(err, errcode.Unauthorized))
 		return JoinResult{}, err
 	}
-	return result, nil
+	return admitted.describeJoin(), nil
 }
 
-func requestAdmission(ctx context.Context, pending *setup, token inviteToken, options JoinOptions) (JoinResult, error) {
+func (i identity) describeJoin() JoinResult {
+	device := i.describeDevice()
+	return JoinResult{MeshID: i.catalog.MeshID(), DeviceID: device.ID, MemberName: device.MemberName}
+}
+
+// issuerClient calls the issuer of an invite with the new device's key.
+type issuerClient struct {
+	token inviteToken
+	key   ed25519.PrivateKey
+	// directory gets the issuer's address book.
+	directory string
+}
+
+func (c issuerClient) sendRequest(ctx context.Context, payload []byte) ([]byte, error) {
 	response, err := transport.RedeemInvite(ctx, transport.InviteRequest{
-		Key: pending.key, MeshID: token.meshID, Issuer: token.issuer, Addresses: token.addresses,
-		Directory: options.Directory, Payload: encodeJoinRequest(token.secret, options.DeviceName),
+		Key: c.key, MeshID: c.token.meshID, Issuer: c.token.issuer, Addresses: c.token.addresses, Directory: c.directory, Payload: payload,
 	})
 	if err != nil && errcode.Classify(err) == errcode.Internal {
 		err = fmt.Errorf("%w; the issuer must be running, and be on this LAN or accept connections from the internet", err)
 	}
 	if err != nil {
-		return JoinResult{}, fmt.Errorf("redeem invite: %w", err)
+		return nil, fmt.Errorf("redeem invite: %w", err)
+	}
+	return response, nil
+}
+
+func (c issuerClient) sendQuery(ctx context.Context, query rejoinQuery) (rejoinAnswer, error) {
+	query.secret = c.token.secret
+	response, err := c.sendRequest(ctx, query.encode())
+	if err != nil {
+		return rejoinAnswer{}, err
+	}
+	return decodeRejoinAnswer(response, len(query.ranks))
+}
+
+func (c issuerClient) requestAdmission(ctx context.Context, deviceName string) (identity, error) {
+	response, err := c.sendRequest(ctx, encodeJoinRequest(c.token.secret, deviceName))
+	if err != nil {
+		return identity{}, err
 	}
 	credentials, err := catalog.DecodeCredentials(response)
 	if err != nil {
-		return JoinResult{}, err
+		return identity{}, err
 	}
-	if meshID := credentials.Mesh.ID(); meshID != token.meshID {
-		return JoinResult{}, errcode.Invalid.Errorf("issuer sent credentials of mesh %s for an invite to mesh %s", meshID, token.meshID)
+	if meshID := credentials.Mesh.ID(); meshID != c.token.meshID {
+		return identity{}, errcode.Invalid.Errorf("issuer sent credentials of mesh %s for an invite to mesh %s", meshID, c.token.meshID)
 	}
-	deviceID := claim.GetDeviceID(pending.key)
-	admitted, err := catalog.New(deviceID, credentials)
-	if err != nil {
-		return JoinResult{}, err
-	}
-	device, _ := admitted.GetDevice(deviceID)
-	return JoinResult{MeshID: token.meshID, DeviceID: deviceID, MemberName: device.MemberName}, pending.commit(admitted.GetCredentials(), options.Config)
+	admitted, err := catalog.New(claim.GetDeviceID(c.key), credentials)
+	return identity{key: c.key, catalog: admitted}, err
 }

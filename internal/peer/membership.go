@@ -13,7 +13,6 @@ func (p *Peer) watchMembership() workqueue.Signal {
 	ctx, changed, linksClosed := p.tasks.Context(), workqueue.NewSignal(), workqueue.NewSignal()
 	p.catalog.AddChangeHandler(func(changes []catalog.Change) {
 		for _, change := range changes {
-			p.logMembershipChange(change)
 			if change.Kind == catalog.DeviceRevoked || change.Kind == catalog.DeviceReinstated {
 				changed.Notify()
 			}
@@ -33,6 +32,21 @@ func (p *Peer) watchMembership() workqueue.Signal {
 		}
 	})
 	return linksClosed
+}
+
+// logReinstatedByUpgrade is a migration step.
+func (p *Peer) logReinstatedByUpgrade() error {
+	for _, device := range p.catalog.ListReinstatedByUpgrade() {
+		p.logger.Warn("device is a member again after the upgrade, because only an ordinary device of another member had revoked it",
+			"name", device.Name, "member", device.MemberName, "device", device.ID)
+	}
+	return nil
+}
+
+func (p *Peer) logMembershipChanges(changes []catalog.Change) {
+	for _, change := range changes {
+		p.logMembershipChange(change)
+	}
 }
 
 func (p *Peer) logMembershipChange(change catalog.Change) {

@@ -9,5 +9,7 @@ func listFileMigrationSteps() []migrationStep {
 // listStoreMigrationSteps returns the steps that run after the recovery of the store, and before the peer
 // connects to others. A change of an index table needs no step: raise the version of its store.IndexOwner.
 func listStoreMigrationSteps() []migrationStep {
-	return []migrationStep{}
+	return []migrationStep{
+		{"list the reinstated devices", (*Peer).logReinstatedByUpgrade},
+	}
 }

@@ -34,6 +34,8 @@ type Options struct {
 	FS vfs.FS
 	// ClockOffset is added to the peer's clock. It is 0 except in tests.
 	ClockOffset time.Duration
+	// isStopped opens only the store and the catalog, and starts neither links nor background tasks.
+	isStopped bool
 }
 
 // Open locks a peer directory, recovers its store and starts syncing. A directory that is in use is
@@ -54,13 +56,19 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	}
 	steps := []func() error{
 		p.loadIdentity, func() error { return p.beginMigration(options.FS) }, p.loadState,
-		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration, p.startReplication,
+		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration,
+	}
+	if !options.isStopped {
+		steps = append(steps, p.startReplication)
 	}
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {
 			isIndexCorrupt = p.store != nil && p.store.Err() != nil
 			return nil, isIndexCorrupt, errors.Join(err, p.Close())
 		}
+	}
+	if options.isStopped {
+		return p, false, nil
 	}
 	p.namespace = namespace.New(namespace.Options{
 		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: p.replication, Now: p.Now,
@@ -97,6 +105,7 @@ func (p *Peer) loadState() (err error) {
 	p.credentials.path, p.credentials.encode = filepath.Join(p.directory, credentialsFileName), p.encodeCredentials
 	p.credentials.savedVersion = p.catalog.CredentialsVersion()
 	p.loadSubscriptionState()
+	p.loadRefusal()
 	p.addCloser(func() { _ = p.saveSubscriptionState() }) // A peer must stop on a full disk.
 	if p.invites, err = loadInviteTable(p.directory); err != nil {
 		return err
@@ -140,6 +149,7 @@ func (p *Peer) openReplica() (err error) {
 	if err := p.replica.ObserveCatalog(p.catalog.Apply); err != nil {
 		return err
 	}
+	p.catalog.AddChangeHandler(p.logMembershipChanges)
 	// A peer must start on a full disk, and the next start repeats the import.
 	p.logFailure("import credentials into the store", p.importCredentials())
 	return nil

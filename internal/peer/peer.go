@@ -55,6 +55,7 @@ type Peer struct {
 	requests    subscriptionRequests
 	network     networkSettings
 	tasks       *workqueue.Group
+	isRefused   atomic.Bool
 	// claimLossHandler publishes replication to the store's goroutines, which start before it exists.
 	claimLossHandler atomic.Pointer[replication.Engine]
 

@@ -1,51 +1,41 @@
 package peer
 
 import (
-	"os"
+	"errors"
 	"path/filepath"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/config"
 )
 
 // RenewIdentity gives the stopped peer in directory a new device key and name, for a directory that was
 // cloned from another device. The old key admits the new one with the same member and role, so no
 // network is needed. The store and the subscriptions are kept; the open invites stay with the original.
-//
-// The credentials are first replaced by ones that hold both identities, so replacing the key is the
-// commit point.
-func RenewIdentity(directory, deviceName string) (catalog.Device, error) {
-	deviceName, err := catalog.NormalizeName("device name", deviceName)
+// A device that knows that it is revoked is refused, because its admissions are void.
+func RenewIdentity(directory, deviceName string) (device catalog.Device, err error) {
+	if deviceName, err = catalog.NormalizeName("device name", deviceName); err != nil {
+		return device, err
+	}
+	p, err := openStopped(directory)
 	if err != nil {
-		return catalog.Device{}, err
+		return device, err
 	}
-	if _, err := config.Load(directory); err != nil {
-		return catalog.Device{}, err
+	defer func() { err = errors.Join(err, p.Close()) }()
+	if err := p.checkNotRevoked(); err != nil {
+		return device, err
 	}
-	original, err := openIdentity(directory)
+	successor, err := p.admitSuccessor(deviceName)
 	if err != nil {
-		return catalog.Device{}, err
+		return device, err
 	}
-	defer original.lock.Close()
-	renewed, err := original.admitSuccessor(deviceName)
-	if err != nil {
-		return catalog.Device{}, err
+	if err := writeKey(filepath.Join(directory, pendingKeyFileName), successor.key); err != nil {
+		return device, err
 	}
-	credentials := renewed.catalog.GetCredentials()
-	credentials.Claims = append(credentials.Claims, original.catalog.GetCredentials().Claims...)
-	if err := os.RemoveAll(filepath.Join(directory, invitesFileName)); err != nil {
-		return catalog.Device{}, err
-	}
-	if err := atomicfile.Write(filepath.Join(directory, credentialsFileName), credentials.Encode()); err != nil {
-		return catalog.Device{}, err
-	}
-	return renewed.describeDevice(), writeKey(filepath.Join(directory, deviceKeyFileName), renewed.key)
+	return successor.describeDevice(), p.replaceIdentity(successor)
 }
 
-// admitSuccessor returns a new identity with the member, role and subscriptions of i.
+// admitSuccessor returns a new identity with the member and role of i.
 func (i identity) admitSuccessor(deviceName string) (identity, error) {
 	successor, device := identity{key: generateKey()}, i.describeDevice()
 	admission := catalog.Admission{
@@ -60,10 +50,8 @@ func (i identity) admitSuccessor(deviceName string) (identity, error) {
 		return identity{}, err
 	}
 	credentials.Claims = append(credentials.Claims, signed[0].Data)
-	if successor.catalog, err = catalog.New(admission.Device, credentials); err != nil {
-		return identity{}, err
-	}
-	return successor, successor.copySubscriptions(i.catalog)
+	successor.catalog, err = catalog.New(admission.Device, credentials)
+	return successor, err
 }
 
 func (i identity) copySubscriptions(source *catalog.Catalog) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
@@ -14,33 +15,52 @@ import (
 // MembershipChange is the effect of revoking a device or of recovering from its theft.
 type MembershipChange struct {
 	// Claim is the ref of the revocation or recovery statement. It is zero for a dry run.
-	Claim      blob.Ref
+	Claim blob.Ref
+	// Target is the named device. It is zero for a promotion.
+	Target     claim.DeviceID
 	Revoked    []catalog.Device
 	Reinstated []catalog.Device
 	// Retained holds the devices that the target admitted and that remain members.
 	Retained []catalog.Device
 	// StillRevoked holds the devices that were and remain revoked.
 	StillRevoked []catalog.Device
+	// PartlyRevoked holds the administrators, among the target and Revoked, that only ordinary devices have revoked.
+	PartlyRevoked []catalog.Device
 }
 
 // RevokeDevice revokes a device. It is refused while the catalog is catching up, because the admissions
 // by that device that are unknown here would be revoked with it.
 func (p *Peer) RevokeDevice(ctx context.Context, options catalog.RevocationOptions) (MembershipChange, error) {
+	body, change, err := p.planRevocation(ctx, options)
+	if err == nil {
+		change.Claim, err = p.commitOwnClaims(ctx, body)
+	}
+	return change, err
+}
+
+// PreviewRevocation returns the effect of RevokeDevice and changes nothing.
+func (p *Peer) PreviewRevocation(ctx context.Context, options catalog.RevocationOptions) (MembershipChange, error) {
+	_, change, err := p.planRevocation(ctx, options)
+	return change, err
+}
+
+func (p *Peer) planRevocation(ctx context.Context, options catalog.RevocationOptions) (body claim.Body, change MembershipChange, err error) {
+	if err := p.checkNotRevoked(); err != nil {
+		return body, change, err
+	}
 	if err := p.syncCatalog(ctx); err != nil {
-		return MembershipChange{}, err
+		return body, change, err
+	}
+	if body, err = p.catalog.BuildRevocation(options, p.Now()); err != nil {
+		return body, change, err
 	}
 	before := p.catalog.ListDevices()
-	body, err := p.catalog.BuildRevocation(options, p.Now())
-	if err != nil {
-		return MembershipChange{}, err
-	}
-	ref, err := p.commitOwnClaims(ctx, body)
-	if err != nil {
-		return MembershipChange{}, err
-	}
-	change := compareDevices(options.Device, before, p.catalog.ListDevices())
-	change.Claim = ref
-	return change, nil
+	after, partlyRevoked := p.catalog.PreviewRevocation(body)
+	change = compareDevices(options.Device, before, after)
+	change.PartlyRevoked = slices.DeleteFunc(partlyRevoked, func(device catalog.Device) bool {
+		return device.ID != options.Device && !p.catalog.IsMember(device.ID)
+	})
+	return body, change, nil
 }
 
 // RecoverMesh publishes a recovery statement against a stolen device and makes this device an
@@ -115,6 +135,7 @@ func (p *Peer) syncCatalog(ctx context.Context) error {
 }
 
 func compareDevices(target claim.DeviceID, before, after []catalog.Device) (change MembershipChange) {
+	change.Target = target
 	wasRevoked := make(map[claim.DeviceID]bool, len(before))
 	for _, device := range before {
 		wasRevoked[device.ID] = device.IsRevoked

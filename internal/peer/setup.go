@@ -77,13 +77,18 @@ func (s *setup) checkNoPeer() error {
 	for _, name := range names {
 		_, err := os.Lstat(s.joinPath(name))
 		if err == nil {
-			return errcode.Conflict.Errorf("directory %s already holds a peer (found %s): select another with --dir or, if that peer was created by mistake, stop it and move the directory away", s.directory, name)
+			return newHoldsPeerError(s.directory, name)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
+}
+
+func newHoldsPeerError(directory, evidence string) error {
+	return errcode.Conflict.Errorf("directory %s already holds a peer (found %s): select another with --dir or, "+
+		"if that peer was created by mistake, stop it and move the directory away", directory, evidence)
 }
 
 // commit writes the remaining files and releases the directory. After an error the caller calls abort.
