@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/offload"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 // copiesReportInterval is the minimum time between two progress lines with the same copy count.
@@ -39,6 +40,7 @@ once enough devices have each verified every file. After an interruption, run it
 			}
 			ctx, cancel := limitDuration(ctx, timeout)
 			defer cancel()
+			defer platform.PreventSleep("offloading a card")()
 			result, err := offload.Run(ctx, api, options)
 			if err != nil {
 				return fmt.Errorf("do not erase the card: %w", err)

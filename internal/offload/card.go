@@ -39,6 +39,8 @@ type cardFile struct {
 	digests     mhl.Digests
 	storedEntry apitype.Entry
 	hasMismatch bool
+	// isImported is set if this run saved the file.
+	isImported bool
 }
 
 // card is the result of one scan.

@@ -165,7 +165,8 @@ func (j *job) loadStoredGenerations(ctx context.Context, current *scope) error {
 		if err != nil {
 			return fmt.Errorf("manifest %q: %w", j.getRemotePath(name), err)
 		}
-		current.isExtended, current.chainEntry = true, j.stored.entries[chainName]
+		j.requireFile(name, j.storedEntries[name], false)
+		current.isExtended, current.chainEntry = true, j.storedEntries[chainName]
 	}
 	for filePath := range history.Records {
 		if name := current.prefix + filePath; cardRecords[filePath] == nil && j.card.filesByName[name] == nil {
@@ -232,7 +233,7 @@ func (j *job) readCardManifest(name string) ([]byte, error) {
 
 // readStoredManifest is readCardManifest for the remote directory.
 func (j *job) readStoredManifest(ctx context.Context, name string) ([]byte, error) {
-	entry := j.stored.entries[name]
+	entry := j.storedEntries[name]
 	if entry.Type != apitype.TypeFile {
 		return nil, nil
 	}

@@ -93,7 +93,7 @@ func (s *scope) addRecord(file *cardFile) {
 func (j *job) writeGeneration(ctx context.Context, current *scope) error {
 	chainName := current.prefix + mhl.ChainPath
 	if current.isExtended && current.history.IsLatest(current.manifest) {
-		j.requiredRefs[chainName] = current.chainEntry.Ref
+		j.requireFile(chainName, current.chainEntry, false)
 		return nil
 	}
 	if err := j.saveManifest(ctx, current); err != nil {
@@ -114,14 +114,14 @@ func (j *job) writeGeneration(ctx context.Context, current *scope) error {
 // saveManifest extends the chain in memory. It reuses the manifest of a run that ended before it saved the chain.
 func (j *job) saveManifest(ctx context.Context, current *scope) error {
 	directory := current.getManifestName("")
-	for name, entry := range j.stored.entries {
+	for name, entry := range j.storedEntries {
 		if fileName, isChild := strings.CutPrefix(name, directory); isChild && current.history.IsNextName(fileName) {
 			data, err := j.readStoredManifest(ctx, name)
 			if err != nil {
 				return err
 			}
 			if current.history.AdoptManifest(current.manifest, fileName, data) {
-				j.requiredRefs[name] = entry.Ref
+				j.requireFile(name, entry, false)
 				return nil
 			}
 		}
@@ -141,13 +141,13 @@ func (j *job) addFile(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	entry, err := j.api.GetEntry(ctx, j.getRemotePath(name), client.ListOptions{})
-	j.requiredRefs[name] = entry.Ref
+	j.requireFile(name, entry, true)
 	return err
 }
 
 // replaceFile supersedes only the version baseClaim, which stays in the file's history.
 func (j *job) replaceFile(ctx context.Context, name string, data []byte, baseClaim string) error {
 	entry, err := j.api.PutFile(ctx, j.getRemotePath(name), bytes.NewReader(data), client.PutOptions{Base: baseClaim})
-	j.requiredRefs[name] = entry.Ref
+	j.requireFile(name, entry, true)
 	return err
 }

@@ -1,6 +1,6 @@
 // Package offload copies a camera card into a project and determines whether the card can be erased.
 //
-// It keeps no state of its own. A run that follows an interrupted one compares the files that are
+// The peer decides the verdict, and this package keeps no state of its own. A run that follows an interrupted one compares the files that are
 // already stored with the card and imports the others. It opens the card only for reading.
 package offload
 
@@ -19,7 +19,10 @@ import (
 )
 
 // DefaultCopyCount is the usual Options.CopyCount.
-const DefaultCopyCount = 3
+const DefaultCopyCount = apitype.DefaultUploadCopyCount
+
+// maxFileCount leaves room for the manifests in one upload declaration.
+const maxFileCount = 240_000
 
 // Observer receives the progress of Run.
 type Observer interface {
@@ -66,15 +69,15 @@ type job struct {
 	options Options
 	creator mhl.Creator
 	card    *card
-	// stored lists RemotePath as of the last refreshListing.
-	stored listing
+	// storedEntries lists the descendants of RemotePath, by relative path, as of the last refreshListing.
+	storedEntries map[string]apitype.Entry
 	// scopes has the root and each nested history, parents first.
 	scopes []*scope
 	// hashFormats are computed for every file and directory: XXH64, and those of earlier directory hashes.
 	hashFormats []mhl.Format
-	// requiredRefs holds, by relative path, the content that must have its copies.
-	requiredRefs map[string]string
-	result       Result
+	// requiredFiles holds, by relative path, the content that must have its copies.
+	requiredFiles map[string]apitype.DeclaredFile
+	result        Result
 }
 
 // Run offloads a card. It returns no error only if the card is safe to erase.
@@ -83,16 +86,15 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 		return Result{}, errcode.Invalid.Errorf("copy count %d is not positive", options.CopyCount)
 	}
 	options.RemotePath = norm.NFC.String(strings.TrimRight(options.RemotePath, "/"))
-	j := &job{api: api, options: options, requiredRefs: map[string]string{}}
+	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
 		j.readCreator, j.loadCard, j.refreshListing, j.loadManifests, j.transferFiles, j.writeManifests,
-		j.checkMismatches, j.waitForCopies, j.checkCardUnchanged,
+		j.checkMismatches, j.checkCardUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {
 			return Result{}, err
 		}
 	}
-	j.result.SafeToErase = true
 	return j.result, nil
 }
 
@@ -105,6 +107,9 @@ func (j *job) readCreator(ctx context.Context) error {
 func (j *job) loadCard(ctx context.Context) (err error) {
 	if j.card, err = scanCard(ctx, j.options.CardDirectory); err != nil {
 		return err
+	}
+	if fileCount := len(j.card.files); fileCount > maxFileCount {
+		return errcode.TooLarge.Errorf("the card has %d files; the limit is %d, so offload its directories one by one", fileCount, maxFileCount)
 	}
 	for _, name := range j.card.skippedNames {
 		j.options.Observer.ReportWarning(fmt.Sprintf("skipped the system directory %q", name))

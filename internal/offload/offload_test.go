@@ -93,13 +93,51 @@ func TestInterruptedOffloadResumes(t *testing.T) {
 	options.ToolVersion = "later"
 	testutil.RequireEqual(t, result.Copies.Fingerprint, requireSafe(t, server, options).Copies.Fingerprint)
 
-	expectedClaimCount := countClaims(t, server)
+	expectedClaimCount := countClaims(t, server) + 1 // One claim protects all files from a delete that has yet to arrive.
 	testutil.RequireEqual(t, result.Manifest, requireSafe(t, server, options).Manifest)
 	testutil.RequireEqual(t, expectedClaimCount, countClaims(t, server))
 
 	writeFiles(t, options.CardDirectory, fileMap{"C003.mov": "third"})
 	manifest := server.ReadFile(requireSafe(t, server, options).Manifest)
 	testutil.RequireEqual(t, []string{"verified", "verified", "original"}, findSubmatches(`action="(\w+)"`, manifest))
+}
+
+func TestRepeatedOffloadSurvivesADeleteThatItDidNotSee(t *testing.T) {
+	t.Parallel()
+	servers := apitest.StartMesh(t, 2)
+	options := createCard(t, fileMap{"C001.mov": "clip"})
+	options.CopyCount = 2
+	manifest := requireSafe(t, servers[0], options).Manifest
+	servers[0].Stop()
+	_, err := servers[1].Delete(t.Context(), remoteDirectory, client.DeleteOptions{Recursive: true})
+	testutil.RequireNoError(t, err)
+	servers[1].Stop()
+
+	first := servers[0].Restart()
+	options.CopyCount = 1
+	requireSafe(t, first, options)
+	expectedClaimCount := countClaims(t, first) + 1
+	servers[1].Restart()
+	testutil.WaitUntil(t, func() error {
+		if actual := countClaims(t, first); actual != expectedClaimCount {
+			return fmt.Errorf("expected %d claims, actual %d", expectedClaimCount, actual)
+		}
+		return nil
+	})
+	testutil.RequireEqual(t, "clip", first.ReadFile(remoteDirectory+"/C001.mov"))
+	testutil.RequireContains(t, first.ReadFile(manifest), "C001.mov")
+}
+
+func TestPeerGivesNoSafeVerdictForARefusedCard(t *testing.T) {
+	server := startPeer(t)
+	options := createCard(t, fileMap{"C001.mov": "abd"}.addHistory("", clipHashes))
+	for _, expected := range []bool{false, true} {
+		options.AcceptsMismatches = expected
+		result, _ := offload.Run(t.Context(), server.Client, options)
+		verdicts, err := server.ListVerdicts(t.Context(), remoteDirectory)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, []bool{expected, expected}, []bool{result.SafeToErase, verdicts.SafeToErase})
+	}
 }
 
 func TestDifferentCardIsRefusedBeforeAnyWrite(t *testing.T) {

@@ -9,22 +9,12 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
 )
 
 // peerTimeout bounds the waits for a project that is catching up and for a fetch that receives nothing.
 const peerTimeout = 30 * time.Second
-
-// listing holds the descendants of a remote directory.
-type listing struct {
-	// entries is keyed by relative path.
-	entries map[string]apitype.Entry
-	// fingerprint equals apitype.Copies.Fingerprint for a count of the same files.
-	fingerprint blob.Ref
-}
 
 // getRemotePath does not clean the path, so that the peer refuses "." and "..".
 func (j *job) getRemotePath(name string) string {
@@ -39,7 +29,7 @@ func (j *job) newCollisionError(name string) error {
 }
 
 func (j *job) refreshListing(ctx context.Context) error {
-	j.stored = listing{entries: map[string]apitype.Entry{}}
+	j.storedEntries = map[string]apitype.Entry{}
 	root, err := j.api.GetEntry(ctx, j.options.RemotePath, client.ListOptions{Limit: 1, Wait: peerTimeout})
 	switch {
 	case errors.Is(err, errcode.NotFound):
@@ -59,15 +49,10 @@ func (j *job) listDirectory(ctx context.Context, directory string) error {
 			return err
 		}
 		name := path.Join(directory, entry.Name)
-		if j.stored.entries[name] = entry; entry.Type == apitype.TypeDirectory {
-			err = j.listDirectory(ctx, name)
-		} else {
-			var ref blob.Ref
-			ref, err = blob.ParseRef(entry.Ref)
-			j.stored.fingerprint = copies.ExtendFingerprint(j.stored.fingerprint, ref)
-		}
-		if err != nil {
-			return err
+		if j.storedEntries[name] = entry; entry.Type == apitype.TypeDirectory {
+			if err := j.listDirectory(ctx, name); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -90,28 +75,6 @@ func (j *job) addMembers(ctx context.Context, openers []tarstream.Opener, addByt
 		return j.api.AddTree(ctx, j.options.RemotePath, archive)
 	})
 	return err
-}
-
-// waitForCopies returns once a verified count has covered exactly the files of a listing that has all
-// required content. The count alone would also succeed after somebody has deleted or replaced a clip.
-func (j *job) waitForCopies(ctx context.Context) (err error) {
-	options := client.CopiesOptions{Minimum: j.options.CopyCount, Verify: true}
-	for {
-		if j.result.Copies, err = j.api.WaitForCopies(ctx, j.options.RemotePath, options, j.options.Observer.ReportCopies); err != nil {
-			return err
-		}
-		if err := j.refreshListing(ctx); err != nil {
-			return err
-		}
-		for name, ref := range j.requiredRefs {
-			if j.stored.entries[name].Ref != ref {
-				return j.newConcurrentChangeError(name)
-			}
-		}
-		if j.result.Copies.Fingerprint == j.stored.fingerprint.String() {
-			return nil
-		}
-	}
 }
 
 func (j *job) newConcurrentChangeError(name string) error {

@@ -38,6 +38,9 @@ func (j *job) transferFiles(ctx context.Context) error {
 	if err := j.refreshListing(ctx); err != nil {
 		return err
 	}
+	for _, file := range missing {
+		file.isImported = true
+	}
 	return j.compareFiles(ctx, "reading back", missing, func(name string) error {
 		return fmt.Errorf("%q differs from a second read of the card; check the card and its reader, and offload to a new directory", j.getRemotePath(name))
 	})
@@ -46,12 +49,12 @@ func (j *job) transferFiles(ctx context.Context) error {
 // partitionFiles counts an incomplete file as missing, because importing equal bytes completes it.
 func (j *job) partitionFiles() (existing, missing []*cardFile, err error) {
 	for _, name := range j.card.directoryNames {
-		if entry, isListed := j.stored.entries[name]; isListed && entry.Type != apitype.TypeDirectory {
+		if entry, isListed := j.storedEntries[name]; isListed && entry.Type != apitype.TypeDirectory {
 			return nil, nil, j.newCollisionError(name)
 		}
 	}
 	for _, file := range j.card.files {
-		switch entry, isListed := j.stored.entries[file.name]; {
+		switch entry, isListed := j.storedEntries[file.name]; {
 		case j.isExtendedChain(file.name):
 		case isListed && (entry.Type == apitype.TypeDirectory || (!file.isSymlink && entry.Size != file.size)):
 			return nil, nil, j.newCollisionError(file.name)
@@ -67,7 +70,7 @@ func (j *job) partitionFiles() (existing, missing []*cardFile, err error) {
 func (j *job) importFiles(ctx context.Context, files []*cardFile) error {
 	var openers []tarstream.Opener
 	for _, name := range j.card.directoryNames {
-		if _, isListed := j.stored.entries[name]; !isListed {
+		if _, isListed := j.storedEntries[name]; !isListed {
 			openers = append(openers, func() (tarstream.Member, error) { return tarstream.Member{Name: name, IsDirectory: true}, nil })
 		}
 	}
@@ -82,7 +85,7 @@ func (j *job) importFiles(ctx context.Context, files []*cardFile) error {
 	return j.addMembers(ctx, openers, addBytes)
 }
 
-// compareFiles adds files to requiredRefs, or returns newDifferenceError for one whose stored bytes differ.
+// compareFiles returns newDifferenceError for a file whose stored bytes differ.
 func (j *job) compareFiles(ctx context.Context, description string, files []*cardFile, newDifferenceError func(name string) error) error {
 	if len(files) == 0 {
 		return nil
@@ -103,18 +106,12 @@ func (j *job) compareFiles(ctx context.Context, description string, files []*car
 			return err
 		})
 	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	for _, file := range files {
-		j.requiredRefs[file.name] = file.storedEntry.Ref
-	}
-	return nil
+	return workers.Wait()
 }
 
 // compareFile hashes a file in the pass that compares it, so its digests hold for the card and the store.
 func (j *job) compareFile(ctx context.Context, file *cardFile, addBytes func(int64)) error {
-	entry := j.stored.entries[file.name]
+	entry := j.storedEntries[file.name]
 	if entry.Ref == "" {
 		return j.newConcurrentChangeError(file.name)
 	}
