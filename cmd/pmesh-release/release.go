@@ -14,7 +14,7 @@ import (
 
 const (
 	modulePath         = "github.com/permanode-mesh/pmesh"
-	supportedPlatforms = "linux/amd64,linux/arm64,darwin/amd64,darwin/arm64,windows/amd64,windows/arm64"
+	supportedPlatforms = "linux/amd64,linux/arm64,linux/arm,darwin/amd64,darwin/arm64,windows/amd64,windows/arm64"
 )
 
 type releaseOptions struct {
@@ -26,8 +26,15 @@ type releaseOptions struct {
 	output io.Writer
 }
 
-// platform is a GOOS and a GOARCH. Debian has the same names for the supported architectures.
+// platform is a GOOS and a GOARCH.
 type platform struct{ system, architecture string }
+
+func (p platform) getDebianArchitecture() string {
+	if p.architecture == "arm" {
+		return "armhf"
+	}
+	return p.architecture
+}
 
 func parsePlatforms(names []string) (platforms []platform, err error) {
 	for _, name := range names {
@@ -95,7 +102,7 @@ func buildArtifacts(ctx context.Context, source sourceTree, target platform, bui
 	if err != nil || target.system != "linux" {
 		return []file{archive}, err
 	}
-	debianPackage, err := buildDebianPackage(ctx, source, target.architecture, binary)
+	debianPackage, err := buildDebianPackage(ctx, source, target.getDebianArchitecture(), binary)
 	return []file{archive, debianPackage}, err
 }
 
@@ -112,7 +119,7 @@ func buildBinary(ctx context.Context, version string, target platform, buildFlag
 	path := filepath.Join(directory, binary.path)
 	linkerFlags := "-ldflags=-s -w -X " + modulePath + "/internal/cli.releaseVersion=v" + version
 	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"build"}, buildFlags, []string{linkerFlags, "-o", path, modulePath + "/cmd/pmesh"})...)
-	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+target.system, "GOARCH="+target.architecture)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+target.system, "GOARCH="+target.architecture, "GOARM=7")
 	if output, err := command.CombinedOutput(); err != nil {
 		return file{}, fmt.Errorf("go build: %w\n%s", err, output)
 	}

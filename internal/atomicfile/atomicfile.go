@@ -19,7 +19,7 @@ func Write(path string, data []byte) error {
 		return err
 	}
 	if _, err = file.Write(data); err == nil {
-		err = file.Sync()
+		err = platform.SyncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = Rename(temporaryPath, path)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,9 @@ func (s serviceStatus) addRows(rows table) {
 	if s.Installed {
 		rows.addRow("Definition", s.Definition)
 		rows.addRow("Log", s.Log)
+	}
+	if s.Installed && runtime.GOOS == "darwin" {
+		rows.addRow("Permissions", "in System Settings, Privacy & Security, allow pmesh Local Network and, for synced folders, Full Disk Access")
 	}
 }
 

@@ -22,7 +22,7 @@ func IsConnectionRefused(err error) bool { return errors.Is(err, syscall.ECONNRE
 
 // SyncDirectory makes the entries of directory durable, unless its file system has no such call.
 func SyncDirectory(directory File) error {
-	if err := directory.Sync(); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
+	if err := SyncFile(directory); !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) {
 		return err
 	}
 	return nil

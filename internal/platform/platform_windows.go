@@ -63,3 +63,6 @@ func SyncDirectory(directory File) error {
 
 // stopListening does nothing, because child processes inherit no sockets.
 func stopListening(uintptr) {}
+
+// SyncFile makes file durable.
+func SyncFile(file File) error { return file.Sync() }
