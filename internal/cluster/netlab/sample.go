@@ -13,6 +13,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
@@ -87,7 +88,7 @@ func fetchPeerLists(ctx context.Context, directory string) (lists map[string]api
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, entry := range entries {
-		api, err := client.Open(filepath.Join(directory, entry.Name()))
+		api, err := openForwardedClient(filepath.Join(directory, entry.Name()))
 		// A directory with an extension is a snapshot, whose peer must not count twice.
 		if err != nil || filepath.Ext(entry.Name()) != "" {
 			continue
@@ -106,4 +107,14 @@ func fetchPeerLists(ctx context.Context, directory string) (lists map[string]api
 	}
 	requests.Wait()
 	return lists, stopped
+}
+
+// openForwardedClient returns a client of the peer in directory. client.Open would refuse the forwarded port.
+func openForwardedClient(directory string) (*client.Client, error) {
+	token, err := config.ReadToken(directory)
+	if err != nil {
+		return nil, err
+	}
+	address, err := config.ReadAPIAddress(directory)
+	return client.New(address, token), err
 }
