@@ -42,3 +42,28 @@ the reference repository, two of them with nested histories. The results were re
 `PMESH_ASCMHL_SCHEMA_DIRECTORY=PATH/TO/mhl/xsd go test ./internal/offload` repeats the schema validation.
 Legacy manifests were tested only with documents written for the tests, not with the output of a camera or another program.
 No physical card was used.
+
+## References, directory hashes and one verdict
+
+A member's trial showed that the validation above had missed two things. A volume whose root manifest references a card's history
+passed with that card deleted (O1), because references were written but never read. And the reference tool's `verify -dh` needs
+directory hashes, which we had omitted as "implied by the file hashes" (O2).
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Formats of the directory hashes | XXH64 only; also those of earlier generations | Also the earlier ones. The reference tool looks up every earlier format in one table and stops with an exception if a nested history has one that the root lacks. |
+| System files | List them; always ignore them; ignore them unless an earlier generation lists one | The last. Ignoring a listed file changes the directory hash, so the earlier generation would stop verifying. |
+| Symlinks | Hash the link's text (the false mismatch); follow every link; follow links that end on the card | The last. Bytes outside the card are not saved, so a record of them must be a mismatch. |
+| Decomposed names | Keep the form in the store; record a rename | A rename with `previousPath`. The store has only NFC. |
+| When to declare the upload to the peer | Before the import, as the page does; after the card's own checks | After them. Otherwise the page would call a card safe whose offload was killed before its MHL check. |
+
+44 cards were given to the reference tool's `create` and to `offload`: its eight example volumes intact, with a changed clip and with
+a deleted clip; seven damaged or changed nested volumes; and 13 of our own with symlinks, system files, decomposed names and the
+formats MD5, C4 and XXH128. The two agreed on 43. The reference tool stops with an exception on the other, which has a dangling symlink.
+
+The 23 accepted cards were read back with `get`. `create` passed on all, `verify` on 22 and `verify -dh` on 20. The exceptions:
+
+- Two had a file added or renamed since an earlier generation, whose directory hashes `verify -dh` also compares.
+- One had a decomposed name in a *nested* history. `verify` follows `previousPath` only in the root history.
+
+The new tests in `manifest_test.go` cover O1 and O2. `TestRepeatedOffloadSurvivesADeleteThatItDidNotSee` covers K6.
