@@ -53,6 +53,10 @@ type Entry struct {
 	Pinned bool `json:"pinned,omitempty"`
 	// Deleted is set in a listing of deleted entries.
 	Deleted bool `json:"deleted,omitempty"`
+	// Bundle marks a directory that is saved as one version. It has Ref, Size, ModTime, Claim and Author, like a file.
+	Bundle bool `json:"bundle,omitempty"`
+	// BundlePath is the path, within the project, of the bundle that contains the entry. Claim is then that bundle's.
+	BundlePath string `json:"bundle_path,omitempty"`
 	// Path is the remote path. It is set in results that span directories.
 	Path string `json:"path,omitempty"`
 
@@ -92,6 +96,7 @@ type Version struct {
 	Timestamp  time.Time `json:"timestamp"`
 	Size       int64     `json:"size"`
 	Deleted    bool      `json:"deleted,omitempty"`
+	Bundle     bool      `json:"bundle,omitempty"`
 }
 
 // History is the response of GET /v1/history.

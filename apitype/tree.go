@@ -3,6 +3,9 @@ package apitype
 // HeaderTreeSize is the total size of the files in a response of GET /v1/trees when it started.
 const HeaderTreeSize = "Pmesh-Tree-Size"
 
+// HeaderBundle is "true" in a response of GET /v1/trees that holds all members of one bundle.
+const HeaderBundle = "Pmesh-Bundle"
+
 // ImportResult is the response of PUT /v1/trees.
 type ImportResult struct {
 	Mutation
@@ -10,6 +13,9 @@ type ImportResult struct {
 	FileCount      int64 `json:"file_count"`
 	DirectoryCount int64 `json:"directory_count"`
 	ByteCount      int64 `json:"byte_count"`
+	// PlainBundles has the remote paths of the directories that have a bundle's name, but were saved file by
+	// file because entries in them have tags or attributes.
+	PlainBundles []string `json:"plain_bundles,omitempty"`
 	// Versions lists the saved files if the request has versions=true.
 	Versions []SavedVersion `json:"versions,omitempty"`
 }

@@ -28,12 +28,15 @@ type ImportOptions struct {
 	IsExclusive bool
 	// ListsVersions makes the result list the version of each saved file.
 	ListsVersions bool
+	// IsBundle means that the tree is a whole bundle. It then replaces all members of a bundle at remotePath.
+	IsBundle bool
 }
 
 // ImportTree is PutTree with options.
 func (c *Client) ImportTree(ctx context.Context, remotePath string, archive io.Reader, options ImportOptions) (apitype.ImportResult, error) {
 	query := url.Values{}
 	setOption(query, "exclusive", options.IsExclusive)
+	setOption(query, "bundle", options.IsBundle)
 	setOption(query, "versions", options.ListsVersions)
 	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, query, archive)
 }
@@ -43,9 +46,12 @@ type Tree struct {
 	io.ReadCloser
 	// Size is the total size of the files when the stream started.
 	Size int64
+	// IsBundle reports that the directory is a bundle.
+	IsBundle bool
 }
 
-// OpenTree starts to read the directory remotePath, with options.Wait and options.Previous. The caller closes the result.
+// OpenTree starts to read the directory remotePath, with options.Wait, options.Previous and, in a bundle, options.Version.
+// The caller closes the result.
 func (c *Client) OpenTree(ctx context.Context, remotePath string, options ReadOptions) (*Tree, error) {
 	request, err := c.newRequest(ctx, http.MethodGet, "/v1/trees/"+remotePath, options.encodeQuery(), nil)
 	if err != nil {
@@ -60,5 +66,5 @@ func (c *Client) OpenTree(ctx context.Context, remotePath string, options ReadOp
 		response.Body.Close()
 		return nil, fmt.Errorf("response header %s: %w", apitype.HeaderTreeSize, err)
 	}
-	return &Tree{ReadCloser: response.Body, Size: size}, nil
+	return &Tree{ReadCloser: response.Body, Size: size, IsBundle: response.Header.Get(apitype.HeaderBundle) == "true"}, nil
 }

@@ -88,8 +88,8 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 	if err != nil && !errors.Is(err, errcode.NotFound) {
 		return err
 	}
-	if err != nil || source.Project != request.Project ||
-		!slices.ContainsFunc(source.ListReferences(), func(reference claim.Reference) bool { return reference.Root == request.Root }) {
+	hasRoot := func(reference claim.Reference) bool { return reference.Root == request.Root }
+	if err != nil || source.Project != request.Project || (!slices.ContainsFunc(source.ListReferences(), hasRoot) && !s.bundles.HasMember(source, request.Root)) {
 		return errcode.NotFound.Errorf("the project has no claim %s that references the tree %s with depth %d and size %d",
 			request.claim, request.Root.Ref, request.Root.Depth, request.Root.Size)
 	}

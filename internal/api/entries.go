@@ -2,10 +2,12 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
@@ -43,6 +45,9 @@ func describeEntry(entry namespace.Entry) apitype.Entry {
 		described.ModTime, described.Executable = convertTime(entry.Content.ModTime), entry.Content.IsExecutable
 		described.Claim, described.Author = entry.Claim.String(), entry.Author.String()
 	}
+	if described.Bundle, described.BundlePath = entry.Content.IsBundle(), entry.BundlePath; described.Bundle {
+		described.Type, described.Size = apitype.TypeDirectory, entry.Content.Bundle.Size
+	}
 	return described
 }
 
@@ -59,10 +64,10 @@ func (s *Server) getEntry(call *call) (apitype.Entry, error) {
 		return apitype.Entry{}, query.err
 	}
 	page, err := readWhenCaughtUp(s, call, deadline, func(target location) (namespace.Page, error) {
-		return s.peer.Namespace().ListEntries(call.ctx, target.project.ID, target.path, options)
+		return s.bundles.ListEntries(call.ctx, target.project.ID, target.path, options)
 	})
 	described := describeEntry(page.Entry)
-	if page.Entry.Type == apitype.TypeDirectory {
+	if described.Type == apitype.TypeDirectory {
 		described.NextCursor, described.Entries = page.NextCursor, make([]apitype.Entry, len(page.Entries))
 		for index, child := range page.Entries {
 			described.Entries[index] = describeEntry(child)
@@ -76,7 +81,7 @@ func (s *Server) createDirectory(call *call) (apitype.Mutation, error) {
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.peer.Namespace().CreateDirectory(call.ctx, target.project.ID, target.path))
+	return describeMutation(s.bundles.CreateDirectory(call.ctx, target.project.ID, target.path))
 }
 
 func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
@@ -89,7 +94,7 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.peer.Namespace().Delete(call.ctx, target.project.ID, target.path, options))
+	return describeMutation(s.bundles.Delete(call.ctx, target.project.ID, target.path, options))
 }
 
 func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apitype.Mutation, error) {
@@ -97,7 +102,15 @@ func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apit
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.peer.Namespace().UpdateMetadata(call.ctx, target.project.ID, target.path, namespace.MetadataUpdate(update)))
+	for name, value := range update.Attributes {
+		if value != nil && strings.Trim(target.path, "/") == "" {
+			if err := bundle.ValidateAttribute(name, *value); err != nil {
+				return apitype.Mutation{}, err
+			}
+		}
+	}
+	claimRef, err := s.peer.Namespace().UpdateMetadata(call.ctx, target.project.ID, target.path, namespace.MetadataUpdate(update))
+	return describeMutation(claimRef, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
 }
 
 func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mutation, error) {
@@ -109,5 +122,5 @@ func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mut
 	if err != nil {
 		return apitype.Mutation{}, fmt.Errorf("destination: %w", err)
 	}
-	return describeMutation(s.peer.Namespace().Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path))
+	return describeMutation(s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path))
 }

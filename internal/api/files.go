@@ -40,7 +40,7 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 	if err != nil {
 		return apitype.Entry{}, err
 	}
-	entry, err := s.peer.Namespace().PutFile(call.ctx, target.project.ID, target.path, content, options)
+	entry, err := s.bundles.PutFile(call.ctx, target.project.ID, target.path, content, options)
 	return describeEntry(entry), err
 }
 
@@ -94,7 +94,7 @@ func (s *Server) getFile(call *call) error {
 		return err
 	}
 	file, err := readWhenCaughtUp(s, call, options.deadline, func(target location) (*namespace.File, error) {
-		return s.peer.Namespace().OpenFile(call.ctx, target.project.ID, target.path, options.buildOpenOptions())
+		return s.bundles.OpenFile(call.ctx, target.project.ID, target.path, options.buildOpenOptions())
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
@@ -27,6 +28,8 @@ type treeImport struct {
 	namespace *namespace.Namespace
 	root      location
 	result    apitype.ImportResult
+	// bundles takes the members of bundles. It is nil if isExclusive is set, because a bundle is replaced as a whole.
+	bundles *bundleview.Import
 	// isExclusive refuses to replace a file that has other content.
 	isExclusive bool
 	// versionsMutex guards result.Versions, which the open batch and the committing one extend.
@@ -45,6 +48,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	query := call.parseQuery()
 	isExclusive := parseOption(query, "exclusive", units.ParseBool)
 	listsVersions := parseOption(query, "versions", units.ParseBool)
+	isBundle := parseOption(query, "bundle", units.ParseBool)
 	root, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.ImportResult{}, err
@@ -52,6 +56,13 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	importer := &treeImport{namespace: s.peer.Namespace(), root: root, isExclusive: isExclusive}
 	if listsVersions {
 		importer.onSaved = importer.recordVersion
+	}
+	if !isExclusive {
+		importer.bundles, err = s.bundles.StartImport(call.ctx, root.project.ID, bundleview.ImportOptions{Root: root.path, IsWhole: isBundle})
+		if err != nil {
+			return apitype.ImportResult{}, err
+		}
+		defer importer.bundles.Close()
 	}
 	if err = importer.addMember(call.ctx, tarstream.Member{IsDirectory: true}); err == nil {
 		err = tarstream.Read(uploadReader{call.request.Body}, func(member tarstream.Member) error { return importer.addMember(call.ctx, member) })
@@ -62,8 +73,30 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	if importer.batch != nil {
 		importer.batch.Close()
 	}
-	err = cmp.Or(importer.commits.Wait(), err)
+	if err = cmp.Or(importer.commits.Wait(), err); err == nil && importer.bundles != nil {
+		err = importer.commitBundles(call.ctx)
+	}
 	return importer.result, err
+}
+
+func (i *treeImport) commitBundles(ctx context.Context) error {
+	for _, path := range i.bundles.TaggedDirectories {
+		i.result.PlainBundles = append(i.result.PlainBundles, slashpath.Join(i.root.project.Name, path))
+	}
+	return i.bundles.Commit(ctx, func(entry namespace.Entry) {
+		if i.result.Claim = formatRef(entry.Claim); i.onSaved != nil {
+			i.onSaved(entry)
+		}
+	})
+}
+
+func (i *treeImport) addDirectory(ctx context.Context, path string) error {
+	if i.bundles != nil {
+		if isAdded, err := i.bundles.AddDirectory(ctx, path); isAdded || err != nil {
+			return err
+		}
+	}
+	return i.batch.AddDirectory(ctx, path)
 }
 
 func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (err error) {
@@ -74,7 +107,7 @@ func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (er
 	}
 	if path := slashpath.Join(strings.TrimSuffix(i.root.path, "/"), member.Name); member.IsDirectory {
 		i.result.DirectoryCount++
-		err = i.batch.AddDirectory(ctx, path)
+		err = i.addDirectory(ctx, path)
 	} else {
 		i.result.FileCount++
 		err = i.addFile(ctx, path, member)
@@ -95,9 +128,13 @@ func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.
 	if err != nil {
 		return err
 	}
-	return i.batch.AddFile(ctx, path, content, namespace.PutOptions{
-		ModTime: member.ModTime, IsExecutable: member.IsExecutable, IsSymlink: member.IsSymlink, IsExclusive: i.isExclusive,
-	})
+	options := namespace.PutOptions{ModTime: member.ModTime, IsExecutable: member.IsExecutable, IsSymlink: member.IsSymlink, IsExclusive: i.isExclusive}
+	if i.bundles != nil {
+		if isAdded, err := i.bundles.AddFile(ctx, path, content, options); isAdded || err != nil {
+			return err
+		}
+	}
+	return i.batch.AddFile(ctx, path, content, options)
 }
 
 // startCommit waits for the previous commit and, if that succeeded, starts that of the open batch.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder"
 	"github.com/permanode-mesh/pmesh/internal/peer"
@@ -25,8 +26,10 @@ const (
 
 // Server answers the API requests of one peer.
 type Server struct {
-	peer        *peer.Peer
-	folders     *folder.Manager
+	peer    *peer.Peer
+	folders *folder.Manager
+	// bundles is the namespace as users see it, with the members of bundles.
+	bundles     *bundleview.View
 	logger      *slog.Logger
 	token       string
 	tokenDigest [sha256.Size]byte
@@ -43,6 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 	defer cancel()
 	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
 	server.authority = web.NewAuthority(token, time.Now)
+	server.bundles = bundleview.New(node.Namespace(), node.Content())
 	server.routes = server.listRoutes()
 	server.uploads = openUploads(node, logger)
 

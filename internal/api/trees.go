@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
@@ -20,8 +21,11 @@ const maxParallelFetches = 128
 // treeExport is one read of a directory tree.
 type treeExport struct {
 	namespace *namespace.Namespace
+	bundles   *bundleview.View
 	root      location
 	options   readOptions
+	// isBundle is set by a walk whose root is a bundle.
+	isBundle bool
 }
 
 func (s *Server) getTree(call *call) error {
@@ -29,10 +33,7 @@ func (s *Server) getTree(call *call) error {
 	if err != nil {
 		return err
 	}
-	if !options.version.IsZero() {
-		return errcode.Invalid.Errorf("parameter version applies to a file, not to a tree")
-	}
-	export := treeExport{namespace: s.peer.Namespace(), options: options}
+	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
 		export.root = root
 		return export.prepareFiles(call.ctx)
@@ -42,19 +43,40 @@ func (s *Server) getTree(call *call) error {
 	}
 	call.writer.Header().Set("Content-Type", "application/x-tar")
 	call.writer.Header().Set(apitype.HeaderTreeSize, strconv.FormatInt(byteCount, 10))
+	if export.isBundle {
+		call.writer.Header().Set(apitype.HeaderBundle, "true")
+	}
 	return tarstream.Write(call.ctx, call, func(int64) {}, func(submit func(tarstream.Opener) error) error {
 		return export.walkDescendants(call.ctx, func(name string, entry namespace.Entry) error {
+			if entry.Content.IsBundle() {
+				return export.submitBundle(call.ctx, name, entry, submit)
+			}
 			return submit(func() (tarstream.Member, error) { return export.openMember(call.ctx, name, entry) })
 		})
 	})
 }
 
+// submitBundle submits a bundle as a directory, and then the members of one complete version of it.
+func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit func(tarstream.Opener) error) error {
+	members, _, err := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
+	if err == nil {
+		err = submit(func() (tarstream.Member, error) {
+			return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true}, nil
+		})
+	}
+	for index := 0; index < len(members) && err == nil; index++ {
+		member := members[index]
+		err = submit(func() (tarstream.Member, error) { return e.openMember(ctx, name+member.Path[len(entry.Path):], member) })
+	}
+	return err
+}
+
 // prepareFiles returns the total size once every file is readable, so an incomplete tree fails before its first byte.
-func (e treeExport) prepareFiles(ctx context.Context) (byteCount int64, err error) {
+func (e *treeExport) prepareFiles(ctx context.Context) (byteCount int64, err error) {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxParallelFetches)
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
-		if byteCount += entry.Content.Root.Size; entry.IsComplete {
+		if byteCount += entry.Content.GetSize(); entry.IsComplete {
 			return nil
 		}
 		fetches.Go(func() error {
@@ -70,20 +92,20 @@ func (e treeExport) prepareFiles(ctx context.Context) (byteCount int64, err erro
 }
 
 // walkDescendants visits the entries below the root. name is the path relative to the root.
-func (e treeExport) walkDescendants(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
+func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
 	isRoot, rootPath := true, ""
-	return e.namespace.Walk(ctx, e.root.project.ID, e.root.path, func(entry namespace.Entry) error {
+	return e.bundles.Walk(ctx, e.root.project.ID, e.root.path, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
 		if !isRoot {
 			return visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry)
 		}
-		if isRoot, rootPath = false, entry.Path; entry.Type != apitype.TypeDirectory {
+		if isRoot, rootPath, e.isBundle = false, entry.Path, entry.Content.IsBundle(); !bundleview.IsDirectory(entry) {
 			return errcode.Invalid.Errorf("%q is not a directory", entry.Path)
 		}
 		return nil
 	})
 }
 
-func (e treeExport) openMember(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
+func (e *treeExport) openMember(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
 	if entry.Type == apitype.TypeDirectory {
 		return tarstream.Member{Name: name, IsDirectory: true}, nil
 	}

@@ -25,7 +25,7 @@ func (s *Server) restoreEntry(call *call, request apitype.RestoreRequest) (apity
 	}
 	summary, err := s.peer.Namespace().Restore(call.ctx, target.project.ID, target.path,
 		namespace.RestoreOptions{Version: version, At: at, DeleteNewer: request.DeleteNewer})
-	return apitype.ChangeSummary{Claim: formatRef(summary.Claim), ChangedCount: summary.ChangedCount}, err
+	return apitype.ChangeSummary{Claim: formatRef(summary.Claim), ChangedCount: summary.ChangedCount}, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total apitype.ChangeSummary, err error) {
@@ -66,9 +66,10 @@ func (s *Server) listHistory(call *call) (apitype.History, error) {
 			Author:     version.Author.String(),
 			AuthorName: s.getDeviceName(version.Author),
 			Timestamp:  convertTime(version.WriteTime),
-			Size:       version.Content.Root.Size,
+			Size:       version.Content.GetSize(),
+			Bundle:     version.Content.IsBundle(),
 			Deleted:    version.IsDeleted,
 		}
 	}
-	return history, err
+	return history, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }

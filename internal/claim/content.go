@@ -43,6 +43,14 @@ type BundleInfo struct {
 	Size int64
 }
 
+// GetSize returns the size that users see: that of the file, or of the bundle's members together.
+func (c Content) GetSize() int64 {
+	if c.IsBundle() {
+		return c.Bundle.Size
+	}
+	return c.Root.Size
+}
+
 // IsBundle reports whether the version is a bundle.
 func (c Content) IsBundle() bool { return c.Bundle.Manifest.Size > 0 }
 

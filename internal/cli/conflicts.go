@@ -44,6 +44,9 @@ func formatConflict(conflict apitype.Conflict) string {
 	switch conflict.Kind {
 	case apitype.ConflictCopy:
 		cause = fmt.Sprintf("concurrent version by %s, %s, %s", conflict.AuthorName, formatTime(conflict.ModTime), formatSize(conflict.Size))
+		if conflict.Type == apitype.TypeDirectory && !conflict.Bundle {
+			cause = "files that were saved one by one, concurrently with the bundle of this name"
+		}
 	case apitype.ConflictCycle:
 		cause = "concurrent moves formed a cycle; move it where it belongs"
 	case apitype.ConflictOrphan:

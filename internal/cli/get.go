@@ -38,7 +38,7 @@ func newDownload(app *application, command *cobra.Command) *download {
 	transfer := &download{app: app}
 	addDurationFlag(command, &transfer.options.Wait, "wait", "wait this long for content that has not arrived")
 	command.Flags().BoolVar(&transfer.options.Previous, "previous", false, "read the last complete version if the current one is incomplete")
-	addClaimFlag(command, &transfer.options.Version, "version", `read this version of a file (see "pmesh history")`)
+	addClaimFlag(command, &transfer.options.Version, "version", `read this version of a file or bundle (see "pmesh history")`)
 	command.PreRun = func(*cobra.Command, []string) {
 		if command.Flags().Changed("wait") {
 			transfer.options.Wait = max(transfer.options.Wait, time.Nanosecond) // Zero would select a follower's default.
@@ -68,7 +68,8 @@ func newGetCommand(app *application) *cobra.Command {
 		Long: `Copy a file or a directory tree to the local file system. Each file appears only once it is whole.
 
 A directory's contents are merged into the directory LOCAL. A file is written as LOCAL, or
-inside it if LOCAL is a directory or ends with a slash. Files of the same names are replaced.`,
+inside it if LOCAL is a directory or ends with a slash. Files of the same names are replaced.
+A bundle replaces its directory as a whole.`,
 		Example:           "  pmesh get documentary/footage/day1 ./day1 --wait 10m",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(app.completeRemotePath, completeLocalPath),
@@ -91,7 +92,11 @@ func (d *download) getEntry(ctx context.Context, api *client.Client, remotePath,
 		return d.copyFile(ctx, api, remotePath, io.Discard)
 	}
 	if d.options.Version != "" {
-		return d.getFile(ctx, api, remotePath, localPath)
+		if err := d.getFile(ctx, api, remotePath, localPath); !errors.Is(err, apitype.CodeConflict) {
+			return err
+		}
+		// The version is that of a bundle.
+		return d.getTree(ctx, api, remotePath, localPath)
 	}
 	entry, err := api.GetEntry(ctx, remotePath, client.ListOptions{Limit: 1, Wait: d.options.Wait})
 	if err != nil {
@@ -100,12 +105,19 @@ func (d *download) getEntry(ctx context.Context, api *client.Client, remotePath,
 	if entry.Type != apitype.TypeDirectory {
 		return d.getFile(ctx, api, remotePath, localPath)
 	}
+	return d.getTree(ctx, api, remotePath, localPath)
+}
+
+func (d *download) getTree(ctx context.Context, api *client.Client, remotePath, localPath string) error {
 	archive, err := openOnDemand(ctx, api, remotePath, d.options, api.OpenTree)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
 	return d.writeWithProgress(ctx, localPath, archive.Size, func(options localtree.WriteOptions) error {
+		if archive.IsBundle && isBundleDestination(ctx, api, remotePath, localPath) {
+			return localtree.ExtractBundle(ctx, archive, localPath, options)
+		}
 		return localtree.ExtractArchive(ctx, archive, localPath, options)
 	})
 }
@@ -143,7 +155,9 @@ func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
 
 func (d *download) writeWithProgress(ctx context.Context, localPath string, totalBytes int64, write func(localtree.WriteOptions) error) error {
 	bar := d.app.startSizedProgress(ctx, totalBytes)
-	err := write(localtree.WriteOptions{AddProgress: bar.addBytes, Sync: d.sync})
+	err := write(localtree.WriteOptions{AddProgress: bar.addBytes, Sync: d.sync, ReportReplaced: func(path string) {
+		d.app.printNotice("kept the previous directory as %q, because it has files that the bundle lacks", path)
+	}})
 	bar.stop()
 	if err != nil {
 		return err

@@ -48,10 +48,13 @@ func (f *entryFormat) formatLine(entry apitype.Entry) string {
 	if !f.isLong {
 		return name
 	}
-	if entry.Type != apitype.TypeDirectory {
+	if entry.Type != apitype.TypeDirectory || entry.Bundle {
 		size, modTime = formatSize(entry.Size), formatTime(entry.ModTime)
 	}
 	line := fmt.Sprintf("%-9s  %8s  %-19s  %s", entry.Type, size, modTime, name)
+	if entry.Bundle {
+		line += "  (bundle)"
+	}
 	if entry.Conflict {
 		line += "  (conflict)"
 	}
@@ -91,7 +94,12 @@ func addEntryRows(rows table, entry apitype.Entry) {
 	rows.addRow("name", entry.Name)
 	rows.addRow("type", string(entry.Type))
 	rows.addRow("permanode", entry.Permanode)
-	if entry.Type != apitype.TypeDirectory {
+	if entry.Bundle {
+		rows.addRow("bundle", "true")
+	} else if entry.BundlePath != "" {
+		rows.addRow("in bundle", entry.BundlePath)
+	}
+	if entry.Type != apitype.TypeDirectory || entry.Bundle {
 		rows.addRow("size", fmt.Sprintf("%d (%s)", entry.Size, formatSize(entry.Size)))
 		rows.addRow("mtime", formatTime(entry.ModTime))
 		rows.addRow("executable", strconv.FormatBool(entry.Executable))

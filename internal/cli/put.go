@@ -32,13 +32,17 @@ func newPutCommand(app *application) *cobra.Command {
 		Long: `Save a file, a directory tree or stdin (-), and return once it is durable on this device.
 
 A directory's contents are merged into the directory REMOTE. A file is saved as REMOTE, or
-inside it if REMOTE is a directory or ends with a slash.`,
+inside it if REMOTE is a directory or ends with a slash. A bundle, such as .git or
+NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.`,
 		Example:           "  pmesh put ./day1 documentary/footage/day1\n  pmesh put cut.xml documentary/edits/",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
 			if err := transfer.saveLocalPath(ctx); err != nil {
+				return err
+			}
+			if err := transfer.databases.deleteSidecars(ctx, api); err != nil {
 				return err
 			}
 			return copies.waitForCopies(ctx, app, api, transfer.remotePath, transfer.versions)
@@ -60,6 +64,7 @@ type upload struct {
 	// versions holds what was saved. For a tree it needs listsVersions.
 	versions      []apitype.SavedVersion
 	listsVersions bool
+	databases     databaseSet
 }
 
 func (u *upload) saveLocalPath(ctx context.Context) error {
@@ -72,12 +77,15 @@ func (u *upload) saveLocalPath(ctx context.Context) error {
 	if isLocalDirectory(u.localPath) {
 		return u.saveTree(ctx)
 	}
-	member, err := openLocalFile(u.localPath)
+	member, isDatabase, err := openLocalFile(u.localPath)
 	if err != nil {
 		return err
 	}
 	defer member.Content.Close()
 	u.remotePath = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath))
+	if isDatabase {
+		u.databases.addPath(u.remotePath)
+	}
 	return u.saveFile(ctx, member)
 }
 
@@ -87,7 +95,7 @@ func isLocalDirectory(path string) bool {
 }
 
 // openLocalFile opens a file, or a pipe or device, whose size is unknown. It follows a symlink unless that dangles.
-func openLocalFile(path string) (tarstream.Member, error) {
+func openLocalFile(path string) (member tarstream.Member, isDatabase bool, err error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -95,12 +103,12 @@ func openLocalFile(path string) (tarstream.Member, error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = errcode.NotFound.Errorf("local path %q does not exist", path)
 		}
-		return member, err
+		return member, false, err
 	case err == nil && info.Mode().IsRegular():
-		return localtree.OpenFile(path, path)
+		return localtree.OpenUnit(path, path)
 	}
 	file, err := os.Open(path)
-	return tarstream.Member{Content: file}, err
+	return tarstream.Member{Content: file}, false, err
 }
 
 // isDirectorySpelling reports whether remotePath is a project's root or ends with a slash.
@@ -164,6 +172,9 @@ func (u *upload) saveTree(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, path := range result.PlainBundles {
+		u.app.printNotice("%q was saved file by file instead of as a bundle, because entries in it have tags or attributes", path)
+	}
 	u.versions, result.Versions = result.Versions, nil
 	return printResult(u.app, result, func(rows table) {
 		rows.addRow("Saved " + u.remotePath + ": " + english.Plural(int(result.FileCount), "file", "") + ", " + formatSize(result.ByteCount))
@@ -171,12 +182,21 @@ func (u *upload) saveTree(ctx context.Context) error {
 }
 
 func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.ImportResult, error) {
+	directory, err := filepath.Abs(u.localPath)
+	if err != nil {
+		return apitype.ImportResult{}, err
+	}
+	patterns := getBundlePatterns(ctx, u.api, u.remotePath)
+	isBundle := patterns.MatchName(filepath.Base(directory))
 	return tarstream.Pipe(func(output io.Writer) error {
-		return localtree.WriteArchive(ctx, output, u.localPath, localtree.ArchiveOptions{
-			AddProgress:   bar.addBytes,
-			ReportSkipped: func(path string) { u.app.printNotice("skipped %q: not a file, symlink or directory", path) },
+		return localtree.WriteArchive(ctx, output, directory, localtree.ArchiveOptions{
+			Patterns:       patterns,
+			IsBundle:       isBundle,
+			ReportDatabase: func(name string) { u.databases.addPath(u.remotePath + "/" + name) },
+			AddProgress:    bar.addBytes,
+			ReportSkipped:  func(path string) { u.app.printNotice("skipped %q: not a file, symlink or directory", path) },
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions})
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle})
 	})
 }

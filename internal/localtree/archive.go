@@ -2,6 +2,7 @@
 package localtree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,33 +14,65 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
 )
 
-// ArchiveOptions are the callbacks of WriteArchive. Both are required.
+// ArchiveOptions are the options of WriteArchive. AddProgress and ReportSkipped are required.
 type ArchiveOptions struct {
 	// AddProgress receives the number of content bytes written since its last call.
 	AddProgress func(byteCount int64)
 	// ReportSkipped receives the path of each socket, device or named pipe, which cannot be stored.
 	ReportSkipped func(path string)
+	// ReportDatabase receives the name of each SQLite database, possibly twice and from several goroutines.
+	ReportDatabase func(name string)
+	// Patterns selects the subdirectories that must not change while they are read. IsBundle selects the directory itself.
+	Patterns bundle.Patterns
+	IsBundle bool
 }
 
 // WriteArchive writes the descendants of directory to output as a tar stream. It follows no symlink below directory.
 func WriteArchive(ctx context.Context, output io.Writer, directory string, options ArchiveOptions) error {
 	return tarstream.Write(ctx, output, options.AddProgress, func(submit func(tarstream.Opener) error) error {
+		a := archiver{options: options, submit: submit}
+		if options.IsBundle {
+			return a.submitBundle(directory, "")
+		}
 		return WalkDirectory(directory, "", func(path, name string, entry fs.DirEntry) error {
-			switch entry.Type() {
-			case fs.ModeDir:
-				return submit(func() (tarstream.Member, error) { return tarstream.Member{Name: name, IsDirectory: true}, nil })
-			case fs.ModeSymlink:
-				return submit(func() (tarstream.Member, error) { return OpenSymlink(path, name) })
-			case 0:
-				return submit(func() (tarstream.Member, error) { return OpenFile(path, name) })
+			err := a.submitEntry(path, name, entry)
+			if err == nil && entry.IsDir() && options.Patterns.MatchName(entry.Name()) {
+				err = cmp.Or(a.submitBundle(path, name), fs.SkipDir)
 			}
-			options.ReportSkipped(path)
-			return nil
+			return err
 		})
 	})
+}
+
+type archiver struct {
+	options ArchiveOptions
+	submit  func(tarstream.Opener) error
+}
+
+func (a archiver) submitEntry(path, name string, entry fs.DirEntry) error {
+	switch entry.Type() {
+	case fs.ModeDir:
+		return a.submit(func() (tarstream.Member, error) { return tarstream.Member{Name: name, IsDirectory: true}, nil })
+	case fs.ModeSymlink:
+		return a.submit(func() (tarstream.Member, error) { return OpenSymlink(path, name) })
+	case 0:
+		if isSidecar, err := isSidecar(path); isSidecar || err != nil {
+			return err
+		}
+		return a.submit(func() (tarstream.Member, error) {
+			member, isDatabase, err := OpenUnit(path, name)
+			if isDatabase && a.options.ReportDatabase != nil {
+				a.options.ReportDatabase(name)
+			}
+			return member, err
+		})
+	}
+	a.options.ReportSkipped(path)
+	return nil
 }
 
 // MeasureDirectory returns the total size of the regular files below directory.

@@ -26,7 +26,8 @@ const (
 )
 
 // ExtractArchive writes the members of a tar stream below destination, which it creates if needed. It replaces
-// files of the same names and leaves all others. The stream must be in depth-first order, parents first.
+// files of the same names and leaves all others. A bundle replaces its directory as a whole, once the stream has ended.
+// The stream must be in depth-first order, parents first.
 func ExtractArchive(ctx context.Context, input io.Reader, destination string, options WriteOptions) error {
 	if err := os.MkdirAll(destination, 0o777); err != nil {
 		return err
@@ -61,6 +62,7 @@ type extractor struct {
 	workers     *errgroup.Group
 	ancestors   []openDirectory
 	batch       []tarstream.Member
+	bundles     []stagedBundle
 }
 
 type openDirectory struct {
@@ -87,7 +89,11 @@ func (e *extractor) extractStream(ctx context.Context, input io.Reader, root *os
 	for _, directory := range e.ancestors[1:] {
 		directory.handle.Close()
 	}
-	return cmp.Or(e.workers.Wait(), err)
+	err = cmp.Or(e.workers.Wait(), err)
+	for _, staged := range e.bundles {
+		err = staged.finish(root, err, e.options)
+	}
+	return err
 }
 
 func (e *extractor) getParent() openDirectory { return e.ancestors[len(e.ancestors)-1] }
@@ -101,7 +107,11 @@ func (e *extractor) extractMember(member tarstream.Member) error {
 		return fmt.Errorf("write %q: %w", member.Name, err)
 	}
 	if member.IsDirectory {
-		return e.enterDirectory(name)
+		return e.enterDirectory(name, member.IsBundle)
+	}
+	// This precedes the writes of all later members, among which may be the sidecar files that were stored with it.
+	if err := detachSidecars(e.getParent().handle, name, member); err != nil {
+		return err
 	}
 	if member.Size > tarstream.SmallFileSize {
 		return replaceChild(e.getParent().handle, name, member, e.options)
@@ -141,12 +151,17 @@ func (e *extractor) reserveName(name string) error {
 	return nil
 }
 
-func (e *extractor) enterDirectory(name string) error {
+func (e *extractor) enterDirectory(name string, isBundle bool) error {
 	if err := e.submitBatch(); err != nil {
 		return err
 	}
 	parent := e.getParent()
-	handle, err := createDirectory(parent.handle, name)
+	localName := name
+	if isBundle {
+		staged := newStagedBundle(parent.prefix, name)
+		e.bundles, localName = append(e.bundles, staged), path.Base(staged.temporaryPath)
+	}
+	handle, err := createDirectory(parent.handle, localName)
 	if err != nil {
 		return fmt.Errorf("create directory %q: %w", parent.prefix+name, err)
 	}

@@ -26,6 +26,8 @@ type WriteOptions struct {
 	// name. It is off by default because it slows the command down and the peer still has the content. Turn it
 	// on for a drive that may be unplugged. See journal/bulk-transfer.md.
 	Sync bool
+	// ReportReplaced receives the path under which a directory was kept after a bundle took its name.
+	ReportReplaced func(path string)
 }
 
 // ReplaceFile writes member, a file or a symlink, to a temporary name and then renames it to path.
@@ -36,6 +38,9 @@ func ReplaceFile(path string, member tarstream.Member, options WriteOptions) err
 		return err
 	}
 	defer directory.Close()
+	if err := detachSidecars(directory, name, member); err != nil {
+		return err
+	}
 	return replaceChild(directory, name, member, options)
 }
 

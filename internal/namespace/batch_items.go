@@ -16,6 +16,9 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 	return b.addItem(ctx, false, []string{path}, func(g *batchGroup, paths []string) (planStep, error) {
 		if hasBase := options.Base != (Base{}); !hasBase || b.refusesEarly {
 			current, err := g.start.findPutTarget(paths[0])
+			if current != nil && current.head.Content().IsBundle() {
+				return nil, newIsDirectoryError(paths[0])
+			}
 			if indexErr := g.start.view.Err(); indexErr != nil || (err != nil && b.refusesEarly) {
 				return nil, cmp.Or(indexErr, err)
 			}

@@ -158,7 +158,7 @@ func (n *Namespace) ResolveConflict(ctx context.Context, project claim.ProjectID
 		case found == nil || !found.isConflict:
 			return n.resolveDelete(p, path, found, resolution)
 		case resolution == apitype.ResolutionDiscard:
-			return p.deletePath(path, DeleteOptions{})
+			return p.deletePath(path, DeleteOptions{IsRecursive: true})
 		}
 		_, err := p.movePath(path, slashpath.Join(slashpath.GetParent(path), found.realName))
 		return err

@@ -76,7 +76,7 @@ func moveToFront(revisions []revision, claimRef blob.Ref) {
 // findFileOwners returns the files whose histories form the history of path.
 func (r *resolver) findFileOwners(path string) []fold.Child {
 	_, files := partitionChildren(r.findAllChildren(path))
-	if found := r.findItem(path); found != nil && found.isConflict {
+	if found := r.findItem(path); found != nil && found.isConflict && !found.isDirectory() {
 		files = append(files, found.members...)
 	}
 	return files

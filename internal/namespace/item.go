@@ -138,7 +138,7 @@ func (v *version) addMember(member fold.Child) {
 func (r *resolver) getRealItem(parent *item, group []fold.Child) *item {
 	directories, files := partitionChildren(group)
 	switch {
-	case len(directories) > 0:
+	case len(directories) > 0 && !hasBundle(files):
 		return parent.newChild(group[0].Name, version{members: directories})
 	case len(files) == 1:
 		return parent.newChild(group[0].Name, version{head: files[0].Primary, members: files})
@@ -186,13 +186,15 @@ func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimi
 	copies := conflictCopies{parent: parent}
 	copies.versions, copies.isTruncated = r.mergeVersions(files, headLimit)
 	copies.primaryTimestamp = copies.versions[0].head.Rank.Timestamp
-	if len(directories) == 0 {
-		copies.versions = copies.versions[1:]
+	if len(directories) == 0 || hasBundle(files) {
+		if copies.versions = copies.versions[1:]; len(directories) > 0 && !copies.isTruncated {
+			copies.versions = append(copies.versions, version{members: directories})
+		}
 	}
 	copies.mayClash = len(copies.versions) > 0 && r.view.HasChildWithPrefix(parent.listParents(), fold.FormatConflictPrefix(group[0].Name))
 	counts := make(map[[fold.ConflictRefSize]byte]int, len(copies.versions))
 	for index := range copies.versions {
-		ref := copies.versions[index].head.Content().Root.Ref
+		ref := copies.versions[index].getNameRef()
 		prefix := [fold.ConflictRefSize]byte(ref[:])
 		copies.ordinals = append(copies.ordinals, counts[prefix])
 		counts[prefix]++
@@ -204,7 +206,7 @@ func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimi
 // is a real name or belongs to an earlier copy.
 func (r *resolver) getConflictItem(copies conflictCopies, index int) *item {
 	v := copies.versions[index]
-	name, ref := v.members[0].Name, v.head.Content().Root.Ref
+	name, ref := v.members[0].Name, v.getNameRef()
 	for freeCount := 0; freeCount <= copies.ordinals[index]; {
 		if name = fold.FormatConflictName(name, ref); !copies.mayClash || len(r.view.LookUpChildren(copies.parent.listParents(), fold.Listed, name)) == 0 {
 			freeCount++

@@ -75,7 +75,7 @@ func (r *resolver) findConflictCopy(parent *item, path string) *item {
 	for _, source := range listSourceNames(name) {
 		copies := r.listConflictCopies(parent, r.view.LookUpChildren(parent.listParents(), fold.Listed, source), math.MaxInt)
 		for index := range copies.versions {
-			if marker := fold.FormatConflictName("", copies.versions[index].head.Content().Root.Ref); !strings.Contains(name, marker) {
+			if marker := fold.FormatConflictName("", copies.versions[index].getNameRef()); !strings.Contains(name, marker) {
 				continue
 			}
 			if candidate := r.getConflictItem(copies, index); candidate.path == path {

@@ -36,6 +36,8 @@ type Entry struct {
 	// IsProvisional reports that the entry is listed at Path only because the claim that gives it,
 	// or one of its ancestors, a location has not arrived.
 	IsProvisional bool
+	// BundlePath is the path of the bundle that contains the entry. Only package bundleview lists such entries.
+	BundlePath string
 }
 
 // Base names the version that a change was made from. The zero value selects the version that is

@@ -45,7 +45,7 @@ func decodeHeader(header *tar.Header, content io.Reader) (Member, error) {
 		if member.Name == "." {
 			return Member{}, nil
 		}
-		member.IsDirectory = true
+		member.IsDirectory, member.IsBundle = true, header.PAXRecords["comment"] == bundleComment
 	case tar.TypeSymlink:
 		member.IsSymlink = true
 		member.Content, member.Size = io.NopCloser(strings.NewReader(header.Linkname)), int64(len(header.Linkname))

@@ -25,13 +25,17 @@ const (
 	// A writer that fails between two members reports the cause in a global header with these records.
 	errorCodeRecord    = "PMESH.error_code"
 	errorMessageRecord = "PMESH.error_message"
+	// bundleComment is the comment record of a bundle's directory. Other programs ignore comments without a warning.
+	bundleComment = "pmesh bundle"
 )
 
 // Member is a file, symlink or directory in a stream.
 type Member struct {
 	// Name is a slash-separated relative path.
-	Name         string
-	IsDirectory  bool
+	Name        string
+	IsDirectory bool
+	// IsBundle marks a directory whose descendants are valid only together.
+	IsBundle     bool
 	IsSymlink    bool
 	IsExecutable bool
 	ModTime      time.Time
@@ -118,7 +122,11 @@ func (w memberWriter) writeMember(open Opener) error {
 		return err
 	}
 	if member.IsDirectory {
-		return w.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: member.Name + "/", Mode: 0o755, ModTime: time.Now()})
+		header := &tar.Header{Typeflag: tar.TypeDir, Name: member.Name + "/", Mode: 0o755, ModTime: time.Now()}
+		if member.IsBundle {
+			header.PAXRecords = map[string]string{"comment": bundleComment}
+		}
+		return w.archive.WriteHeader(header)
 	}
 	defer member.Content.Close()
 	// Only the PAX format keeps the nanoseconds of an mtime.

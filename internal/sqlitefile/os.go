@@ -1,0 +1,41 @@
+package sqlitefile
+
+import (
+	"io/fs"
+	"os"
+)
+
+// RootDirectory is the Directory of the operating system that Root names.
+type RootDirectory struct{ *os.Root }
+
+type osFile struct{ *os.File }
+
+func (f osFile) GetState() (State, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return State{}, err
+	}
+	return State{Size: info.Size(), ModTime: info.ModTime().UnixNano()}, nil
+}
+
+func (d RootDirectory) openRegularFile(name string, flags int) (WritableFile, error) {
+	info, err := d.Lstat(name)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+	}
+	file, err := d.Root.OpenFile(name, flags, 0)
+	return osFile{file}, err
+}
+
+// OpenFile implements Directory.
+func (d RootDirectory) OpenFile(name string) (File, error) {
+	return d.openRegularFile(name, os.O_RDONLY)
+}
+
+// OpenWritable implements Directory.
+func (d RootDirectory) OpenWritable(name string) (WritableFile, error) {
+	return d.openRegularFile(name, os.O_RDWR)
+}
