@@ -9,6 +9,8 @@ type Status struct {
 	StoredBytes int64  `json:"stored_bytes"`
 	// DiskFull reports that fetching has stopped at the free-space reserve.
 	DiskFull bool `json:"disk_full"`
+	// ReadOnly reports that the peer cannot write to its disk, and only serves what it holds.
+	ReadOnly bool `json:"read_only,omitempty"`
 	// Revoked reports that this device knows that it is revoked, so its changes are not sent.
 	Revoked bool `json:"revoked"`
 	// Warnings describe revocations, a pause, cloned identities and wrong clocks.

@@ -27,6 +27,9 @@ func (s *Server) getStatus(*call) (apitype.Status, error) {
 	}
 	status.Revoked = s.peer.IsRevoked()
 	status.Warnings = append(s.listMembershipWarnings(), s.listNetworkWarnings()...)
+	if warning := s.peer.ReadOnlyWarning(); warning != "" {
+		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
+	}
 	status.SentBytes, status.ReceivedBytes = s.peer.Transport().Stats()
 	return status, err
 }

@@ -55,9 +55,28 @@ func RecordAPIAddress(directory, address string) error {
 	return atomicfile.Write(filepath.Join(directory, APIAddressFileName), []byte(address))
 }
 
+// GetScratchDirectory returns the path, in the user's cache, at which the peer in directory keeps its state
+// files while its disk is read-only.
+func GetScratchDirectory(directory string) (string, error) {
+	cachePath, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	if directory, err = filepath.Abs(directory); err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
+	}
+	digest := sha256.Sum256([]byte(directory))
+	return filepath.Join(cachePath, "pmesh", fmt.Sprintf("read-only-%x", digest[:8])), err
+}
+
 // ReadAPIAddress returns the HOST:PORT at which a local client reaches the peer in directory: the
 // recorded address if there is one, otherwise the configured one.
 func ReadAPIAddress(directory string) (string, error) {
+	if scratchPath, err := GetScratchDirectory(directory); err == nil {
+		if data, err := os.ReadFile(filepath.Join(scratchPath, APIAddressFileName)); err == nil {
+			return ReplaceUnspecifiedHost(string(data))
+		}
+	}
 	data, err := os.ReadFile(filepath.Join(directory, APIAddressFileName))
 	config := Config{API: strings.TrimSpace(string(data))}
 	if errors.Is(err, fs.ErrNotExist) {

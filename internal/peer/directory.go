@@ -47,6 +47,9 @@ type identity struct {
 }
 
 func openIdentity(directory string) (opened identity, err error) {
+	if err := checkOwner(directory); err != nil {
+		return identity{}, err
+	}
 	if opened.lock, err = lockDirectory(directory); err != nil {
 		return identity{}, err
 	}

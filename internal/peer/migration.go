@@ -51,10 +51,11 @@ func (p *Peer) beginMigration(fileSystem vfs.FS) error {
 	if p.formatVersion == formatVersion {
 		return nil
 	}
-	if err := store.UpgradeFormat(fileSystem, p.directory); err != nil {
-		return fmt.Errorf("migrate %s to format %d: upgrade the store: %w", p.directory, formatVersion, err)
+	var steps []migrationStep
+	if p.readOnly.cause == nil { // Otherwise only the scratch directory is converted.
+		steps = append(steps, migrationStep{"upgrade the store", func(p *Peer) error { return store.UpgradeFormat(fileSystem, p.directory) }})
 	}
-	return p.runMigrationSteps(listFileMigrationSteps())
+	return p.runMigrationSteps(append(steps, listFileMigrationSteps()...))
 }
 
 func (p *Peer) finishMigration() error {

@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
@@ -36,11 +37,25 @@ type Options struct {
 	ClockOffset time.Duration
 	// isStopped opens only the store and the catalog, and starts neither links nor background tasks.
 	isStopped bool
+	// readOnlyCause, if set, is why the directory cannot be written.
+	readOnlyCause error
 }
 
 // Open locks a peer directory, recovers its store and starts syncing. A directory that is in use is
-// refused with errcode.Conflict.
+// refused with errcode.Conflict. On a disk that is read-only, or too full for a start, the peer is read-only.
 func Open(options Options) (*Peer, error) {
+	if options.FS == nil && !options.isStopped {
+		options.readOnlyCause = probeReadOnlyDisk(options.Directory)
+	}
+	p, err := openWithRepair(options)
+	if platform.IsDiskFull(err) && options.FS == nil && !options.isStopped && options.readOnlyCause == nil {
+		options.readOnlyCause = err
+		p, err = openWithRepair(options)
+	}
+	return p, explainPermissionError(options.Directory, err)
+}
+
+func openWithRepair(options Options) (*Peer, error) {
 	p, isIndexCorrupt, err := openOnce(options)
 	if isIndexCorrupt {
 		p, _, err = openOnce(options) // The store has marked its index, and now rebuilds it from the packs.
@@ -55,7 +70,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		requests: subscriptionRequests{added: workqueue.NewSignal()},
 	}
 	steps := []func() error{
-		p.loadIdentity, func() error { return p.beginMigration(options.FS) }, p.loadState,
+		func() error { return p.loadIdentity(options) }, func() error { return p.beginMigration(options.FS) }, p.loadState,
 		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration,
 	}
 	if !options.isStopped {
@@ -84,7 +99,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 }
 
 // loadIdentity locks the directory and reads the files that are the same in all formats.
-func (p *Peer) loadIdentity() error {
+func (p *Peer) loadIdentity(options Options) error {
 	faultClockOffset, err := readClockOffset()
 	if err != nil {
 		return err
@@ -96,7 +111,12 @@ func (p *Peer) loadIdentity() error {
 	if p.identity, err = openIdentity(p.directory); err != nil {
 		return err
 	}
-	p.closers = append(p.closers, p.lock.Close, p.removeAPIAddress)
+	p.closers = append(p.closers, p.lock.Close)
+	if err := p.selectStateDirectory(options.readOnlyCause); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.removeAPIAddress)
+	store.ReleaseSpaceForStart(options.FS, p.directory)
 	return nil
 }
 
@@ -119,11 +139,12 @@ func (p *Peer) removeAPIAddress() error {
 
 func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	p.store, err = store.Open(store.Options{
-		FS: fileSystem, Directory: p.directory, Logger: p.logger, OnClaimLoss: p.handleClaimLoss, Owners: replica.ListIndexOwners(),
+		FS: fileSystem, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
+		Logger: p.logger, OnClaimLoss: p.handleClaimLoss, Owners: replica.ListIndexOwners(),
 		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {
-		return fmt.Errorf("open store in %s: %w", p.directory, err)
+		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.sets, p.fold = reconcile.NewSets(p.store.Index()), fold.New(p.store.Index())
@@ -143,7 +164,7 @@ func (p *Peer) openReplica() (err error) {
 		Key: p.key, CatalogID: p.catalog.ProjectID(), Logger: p.logger,
 	})
 	if err != nil {
-		return fmt.Errorf("recover store in %s: %w", p.directory, err)
+		return fmt.Errorf("recover store in %s: %w", p.readOnly.originalDirectory, err)
 	}
 	p.content.Start()
 	if err := p.replica.ObserveCatalog(p.catalog.Apply); err != nil {

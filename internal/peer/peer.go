@@ -31,6 +31,7 @@ import (
 type Peer struct {
 	identity
 	directory   string
+	readOnly    readOnlyState
 	config      config.Config
 	logger      *slog.Logger
 	clockOffset time.Duration
@@ -77,7 +78,7 @@ func (p *Peer) Close() error {
 	return p.closeErr
 }
 
-// Directory returns the peer directory.
+// Directory returns the peer directory, or the scratch directory that stands for a read-only one.
 func (p *Peer) Directory() string { return p.directory }
 
 // Config returns the settings that the peer started with.

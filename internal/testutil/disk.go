@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -75,4 +76,12 @@ func (d *Disk) Fill(t testing.TB) {
 		RequireNoError(t, file.Sync())
 		RequireNoError(t, file.Close())
 	}
+}
+
+// TriggerError makes the file system record an error, as after a failed write. With the mount option
+// errors=remount-ro it then refuses all changes, also through open files.
+func (d *Disk) TriggerError(t testing.TB) {
+	t.Helper()
+	deviceName := filepath.Base(strings.TrimSpace(RunProgram(t, "findmnt", "--noheadings", "--output", "SOURCE", "--mountpoint", d.Directory)))
+	RequirePrerequisite(t, os.WriteFile(filepath.Join("/sys/fs/ext4", deviceName, "trigger_fs_error"), []byte("test"), 0))
 }
