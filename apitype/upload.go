@@ -48,7 +48,8 @@ type DeclarationResult struct {
 	UnfinishedID string `json:"unfinished_id,omitempty"`
 }
 
-// UploadCollision is a declared file whose path is in use, or is awaited by another upload.
+// UploadCollision is a declared file whose path is in use or is awaited by another upload, or one of its
+// directories whose path a file or a bundle has.
 type UploadCollision struct {
 	// Path is relative to the upload's destination.
 	Path string `json:"path"`

@@ -23,6 +23,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry)},
 		{http.MethodGet, "/v1/content/", s.getContent},
 		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry)},
+		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing)},
 		{http.MethodPatch, "/v1/entries/", exchangeJSON(s.updateMetadata)},
 		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory)},
 		{http.MethodPost, "/v1/move", exchangeJSON(s.moveEntry)},

@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"strconv"
 	"strings"
 
@@ -24,6 +26,8 @@ type treeExport struct {
 	bundles   *bundleview.View
 	root      location
 	options   readOptions
+	// includes, if not empty, limits the export to the entries at and below these paths, which are relative to root.
+	includes []string
 	// isBundle is set by a walk whose root is a bundle.
 	isBundle bool
 }
@@ -33,7 +37,7 @@ func (s *Server) getTree(call *call) error {
 	if err != nil {
 		return err
 	}
-	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options}
+	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options, includes: call.parseQuery().values["include"]}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
 		export.root = root
 		return export.prepareFiles(call.ctx)
@@ -93,6 +97,9 @@ func (e *treeExport) prepareFiles(ctx context.Context) (byteCount int64, err err
 
 // walkDescendants visits the entries below the root. name is the path relative to the root.
 func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
+	if len(e.includes) > 0 {
+		return e.walkIncludes(ctx, visit)
+	}
 	isRoot, rootPath := true, ""
 	return e.bundles.Walk(ctx, e.root.project.ID, e.root.path, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
 		if !isRoot {
@@ -103,6 +110,31 @@ func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string
 		}
 		return nil
 	})
+}
+
+func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
+	rootPath, err := namespace.NormalizePath(e.root.path)
+	if err != nil {
+		return err
+	}
+	for _, include := range e.includes {
+		if strings.Trim(include, "/") == "" {
+			return errcode.Invalid.Errorf("parameter include is empty")
+		}
+		isRoot := true
+		err := e.bundles.Walk(ctx, e.root.project.ID, rootPath+"/"+include, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
+			isFirst := isRoot
+			isRoot = false
+			if err := visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry); err != nil || !isFirst || !entry.Content.IsBundle() {
+				return err
+			}
+			return fs.SkipAll // The walk would enter a bundle that is its root, whose members visit has covered.
+		})
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *treeExport) openMember(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {

@@ -129,6 +129,15 @@ func (d *draft) findCollisions(locator namespace.Locator, unfinished []*record, 
 			result.UnfinishedID = other.ID
 		}
 	}
+	isBlocked := map[string]bool{}
+	for directory := range d.Directories {
+		for ancestor := directory; ancestor != ""; ancestor = slashpath.GetParent(ancestor) {
+			if entry, isListed := locator.FindEntry(slashpath.Join(d.destination, ancestor)); isListed && entry.Type != apitype.TypeDirectory && !isBlocked[ancestor] {
+				isBlocked[ancestor] = true
+				result.Collisions = append(result.Collisions, apitype.UploadCollision{Path: ancestor, Type: entry.Type})
+			}
+		}
+	}
 	for index := range d.Files {
 		file := &d.Files[index]
 		entry, isListed := locator.FindEntry(slashpath.Join(d.destination, file.Path))
