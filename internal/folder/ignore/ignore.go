@@ -5,8 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
 
 const (
@@ -16,78 +17,92 @@ const (
 	MaxFileSize = 1 << 20
 
 	// systemFilePatterns match what operating systems create and can create again. They are deleted with their directory.
-	systemFilePatterns = ".DS_Store ._* .localized Thumbs.db ehthumbs.db [Dd]esktop.ini .directory"
-	// volumePatterns match the system directories in the root of a drive.
-	volumePatterns = ".Spotlight-V100 .fseventsd .Trashes .TemporaryItems .DocumentRevisions-V100 .Trash-* lost+found $RECYCLE.BIN System?Volume?Information"
+	systemFilePatterns = ".DS_Store ._* .localized Icon[\r] Thumbs.db ehthumbs.db [Dd]esktop.ini .directory"
+	// systemDirectoryPatterns match the directories that operating systems and NAS servers keep on a drive.
+	systemDirectoryPatterns = ".Spotlight-V100 .fseventsd .Trashes .TemporaryItems .DocumentRevisions-V100 .Trash-* lost+found $RECYCLE.BIN " +
+		"System?Volume?Information .AppleDouble @eaDir [#]recycle @Recycle .@__thumb"
 	// temporaryPatterns match the temporary and lock files of applications.
 	temporaryPatterns = "*.tmp *.TMP *~ .*.sw[a-px] .#* ~$* .~lock.*# *.prlock *.lck *.crdownload *.part .fuse_hidden* .nfs[0-9a-f][0-9a-f]*"
 )
 
-// Rules is the default patterns and those of one rule file, which take precedence.
-type Rules struct {
-	systemFiles, defaults nameMatcher
-	custom                []gitignore.Pattern
+// ListSystemPatterns returns the default patterns for the files and directories of operating systems, in gitignore syntax.
+func ListSystemPatterns() []string {
+	return strings.Split(systemFilePatterns+" "+systemDirectoryPatterns, " ")
 }
 
-// Parse returns the rules for the text of a rule file.
+// Rules is the default patterns and those of one rule file, which take precedence.
+type Rules struct{ all, systemFiles []rule }
+
+// Parse returns the rules for the text of a rule file. They have the meaning that git gives them in
+// the .gitignore of a repository's root, after the defaults.
 func Parse(text string) *Rules {
-	rules := &Rules{systemFiles: newMatcher(systemFilePatterns), defaults: newMatcher(systemFilePatterns, volumePatterns, temporaryPatterns)}
-	for line := range strings.Lines(normalizeText(text)) {
-		if line = strings.TrimSuffix(line, "\n"); strings.TrimSpace(line) != "" && !strings.HasPrefix(line, "#") {
-			rules.custom = append(rules.custom, gitignore.ParsePattern(adaptPattern(line), nil))
+	lines := slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(text))
+	return &Rules{all: parseRules(lines), systemFiles: parseRules(strings.Split(systemFilePatterns, " "))}
+}
+
+// splitLines removes a byte order mark and converts to the Unicode form of paths. A line ends with LF or
+// CRLF, or with CR in a text that has no LF.
+func splitLines(text string) []string {
+	text = norm.NFC.String(strings.TrimPrefix(text, "\ufeff"))
+	if !strings.Contains(text, "\n") {
+		return strings.Split(text, "\r")
+	}
+	return strings.Split(strings.ReplaceAll(text+"\n", "\r\n", "\n"), "\n")
+}
+
+// IsIgnored reports whether the entry at entryPath, whose ancestors are not ignored, is.
+func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
+	return isExcluded(r.all, entryPath, isDirectory)
+}
+
+// IsSystemFile reports whether an ignored file called name may be deleted with its directory.
+func (r *Rules) IsSystemFile(name string) bool { return isExcluded(r.systemFiles, name, false) }
+
+// rule is one line of a rule file.
+type rule struct {
+	glob
+	isNegated, isForDirectories bool
+	// isForPaths is set if glob applies to the whole path, and not only to the last name.
+	isForPaths bool
+}
+
+func parseRules(lines []string) (rules []rule) {
+	for _, line := range lines {
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		var parsed rule
+		line, parsed.isNegated = strings.CutPrefix(trimTrailingSpaces(line), "!")
+		line, parsed.isForDirectories = strings.CutSuffix(line, "/")
+		parsed.isForPaths = strings.Contains(line, "/")
+		var isValid bool
+		if parsed.glob, isValid = compileGlob(strings.TrimPrefix(line, "/"), parsed.isForPaths); isValid && line != "" {
+			rules = append(rules, parsed)
 		}
 	}
 	return rules
 }
 
-// normalizeText removes a byte order mark, as git does, ends a line at each CR, and converts to the Unicode form of paths.
-func normalizeText(text string) string {
-	return norm.NFC.String(strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r", "\n"))
-}
-
-// adaptPattern rewrites the two forms that the library reads differently from git: it negates a
-// character class only with "^", and its "directory/**" also matches the directory itself.
-func adaptPattern(pattern string) string {
-	if strings.HasSuffix(pattern, "/**") {
-		pattern += "/*"
+// trimTrailingSpaces keeps a space that a backslash escapes.
+func trimTrailingSpaces(line string) string {
+	trimmed := strings.TrimRight(line, " ")
+	if backslashCount := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashCount%2 == 1 && trimmed != line {
+		return trimmed + " "
 	}
-	return strings.NewReplacer(`\[`, `\[`, "[!", "[^").Replace(pattern)
+	return trimmed
 }
 
-// namePattern is a default pattern. Its literal prefix and suffix rule out nearly every name at a
-// fraction of the cost of a match, which a scan would pay for each entry.
-type namePattern struct {
-	prefix, suffix string
-	pattern        gitignore.Pattern
-}
-
-type nameMatcher []namePattern
-
-func newMatcher(lists ...string) (matcher nameMatcher) {
-	const wildcards = "*?[]"
-	for text := range strings.FieldsSeq(strings.Join(lists, " ")) {
-		prefix, suffix := text[:strings.IndexAny(text+"*", wildcards)], text[strings.LastIndexAny(text, wildcards)+1:]
-		matcher = append(matcher, namePattern{prefix: prefix, suffix: suffix, pattern: gitignore.ParsePattern(text, nil)})
-	}
-	return matcher
-}
-
-func (m nameMatcher) matchName(name string) bool {
-	return slices.ContainsFunc(m, func(p namePattern) bool {
-		return strings.HasPrefix(name, p.prefix) && strings.HasSuffix(name, p.suffix) && p.pattern.Match([]string{name}, false) == gitignore.Exclude
-	})
-}
-
-// IsIgnored reports whether the entry at entryPath, whose ancestors are not ignored, is.
-func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
-	names := strings.Split(entryPath, "/")
-	for _, pattern := range slices.Backward(r.custom) {
-		if result := pattern.Match(names, isDirectory); result != gitignore.NoMatch {
-			return result == gitignore.Exclude
+// isExcluded applies the last of rules that matches.
+func isExcluded(rules []rule, entryPath string, isDirectory bool) bool {
+	_, name := slashpath.Split(entryPath)
+	for index := len(rules) - 1; index >= 0; index-- {
+		next, text := &rules[index], name
+		if next.isForPaths {
+			text = entryPath
+		}
+		if (isDirectory || !next.isForDirectories) && next.matchText(text) {
+			return !next.isNegated
 		}
 	}
-	return r.defaults.matchName(names[len(names)-1])
+	return false
 }
-
-// IsSystemFile reports whether an ignored file called name may be deleted with its directory.
-func (r *Rules) IsSystemFile(name string) bool { return r.systemFiles.matchName(name) }

@@ -1,6 +1,7 @@
 package ignore
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -28,4 +29,30 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("expected the last rule to override %q", text)
 		}
 	})
+}
+
+func TestDefaultsCoverTheFilesOfNASServersAndCustomIcons(t *testing.T) {
+	rules := Parse("!/Edit/\n")
+	for _, name := range []string{"@eaDir", "#recycle", "@Recycle", ".@__thumb", ".AppleDouble", "Icon\r", ".DS_Store"} {
+		if !rules.IsIgnored("Edit/"+name, true) || rules.IsIgnored("Edit/Icons", true) {
+			t.Errorf("expected %q, and not Icons, to be ignored", name)
+		}
+	}
+}
+
+// BenchmarkIsIgnored tests 100,000 paths against 300 rules.
+func BenchmarkIsIgnored(b *testing.B) {
+	var text strings.Builder
+	for index := range 50 {
+		fmt.Fprintf(&text, "*.ext%d\n/renders/%[1]d/\n**/cache%[1]d/**\n!day*/take[0-9]%[1]d*.mov\n*[Pp]roxy%[1]d*\n**/a*/**/*%[1]d?[xy]\n", index)
+	}
+	rules, paths := Parse(text.String()), make([]string, 100_000)
+	for index := range paths {
+		paths[index] = fmt.Sprintf("day%d/camera A/card %d/A%06dC003.mov", index/5000, index/100, index)
+	}
+	for b.Loop() {
+		for _, path := range paths {
+			rules.IsIgnored(path, false)
+		}
+	}
 }
