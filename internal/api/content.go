@@ -98,7 +98,17 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 	if required.Length = min(required.Length, streamPartSize); !request.isStreaming {
 		required.Offset, required.Length = 0, request.Root.Size
 	}
-	return s.peer.Replication().FetchRange(ctx, required)
+	return s.fetchRange(ctx, required)
+}
+
+// fetchRange names a full disk as the cause if content does not arrive.
+func (s *Server) fetchRange(ctx context.Context, request fetch.RangeRequest) error {
+	err := s.peer.Replication().FetchRange(ctx, request)
+	if errors.Is(err, errcode.Incomplete) && s.isDiskFull() {
+		return errcode.DiskFull.Errorf("the peer's disk has no space above reserve_bytes for the %d bytes of content %s; free some, for example with \"pmesh evict\"",
+			request.Root.Size, request.Root.Ref)
+	}
+	return err
 }
 
 // streamRange sends each part of a range as soon as it is stored, while the later parts are being fetched.
@@ -110,7 +120,7 @@ func (s *Server) streamRange(call *call, reader io.Reader, request fetch.RangeRe
 	prefetch.Go(func() { _ = s.peer.Replication().FetchRange(ctx, request) }) // The part that lacks content reports the error.
 	for part, end := request, request.Offset+request.Length; part.Offset < end; part.Offset += part.Length {
 		part.Length = min(streamPartSize, end-part.Offset)
-		if err := s.peer.Replication().FetchRange(ctx, part); err != nil {
+		if err := s.fetchRange(ctx, part); err != nil {
 			return err
 		}
 		if _, err := io.CopyN(call, reader, part.Length); err != nil {

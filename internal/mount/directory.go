@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -21,6 +22,7 @@ import (
 type directoryNode struct{ node }
 
 var _ interface {
+	fs.NodeGetattrer
 	fs.NodeLookuper
 	fs.NodeOpendirHandler
 } = (*directoryNode)(nil)
@@ -57,19 +59,23 @@ func (d *directoryNode) findChild(request context.Context, name string) (apitype
 
 func (d *directoryNode) readPage(request context.Context, cursor string) (page apitype.Entry, errno syscall.Errno) {
 	errno = d.system.runRequest(request, d.remotePath, func(ctx context.Context, api *client.Client) (err error) {
-		if !d.IsRoot() {
-			page, err = api.GetEntry(ctx, d.remotePath, client.ListOptions{Cursor: cursor})
-			return err
-		}
-		projects, err := api.ListProjects(ctx)
-		for _, project := range projects {
-			if project.Mode != apitype.ModeNone {
-				page.Entries = append(page.Entries, apitype.Entry{Name: project.Name, Type: apitype.TypeDirectory})
-			}
-		}
+		page, err = d.requestPage(ctx, api, cursor)
 		return err
 	})
 	return page, errno
+}
+
+func (d *directoryNode) requestPage(ctx context.Context, api *client.Client, cursor string) (page apitype.Entry, err error) {
+	if !d.IsRoot() {
+		return api.GetEntry(ctx, d.remotePath, client.ListOptions{Cursor: cursor})
+	}
+	projects, err := api.ListProjects(ctx)
+	for _, project := range projects {
+		if project.Mode != apitype.ModeNone {
+			page.Entries = append(page.Entries, apitype.Entry{Name: project.Name, Type: apitype.TypeDirectory})
+		}
+	}
+	return page, err
 }
 
 // newChild returns the inode of an entry that was requested from the peer at requestTime. The entry
@@ -79,8 +85,13 @@ func (d *directoryNode) newChild(request context.Context, entry apitype.Entry, r
 	var child fs.InodeEmbedder = &fileNode{node{system: d.system, remotePath: remotePath, entry: entry}}
 	if entry.Type == apitype.TypeDirectory {
 		child = &directoryNode{node{system: d.system, remotePath: remotePath, entry: entry}}
+		// The current mtime needs a listing. The attributes expire at once, so that only a stat of the directory pays for it.
+		last, _ := d.system.directoryTimes.observations.Peek(remotePath)
+		entry.ModTime = cmp.Or(last.modTime, d.system.startTime)
+	} else {
+		out.SetAttrTimeout(attributeTimeout)
 	}
-	d.system.fillAttributes(&out.Attr, entry)
+	fillAttributes(&out.Attr, entry)
 	out.SetEntryTimeout(max(0, entryTimeout-time.Since(requestTime)))
 	return d.NewInode(request, child, computeIdentity(remotePath, entry))
 }

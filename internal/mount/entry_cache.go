@@ -44,10 +44,14 @@ func newEntryCache() (*entryCache, error) {
 
 func (c *entryCache) findEntry(remotePath string) (entry apitype.Entry, isCurrent bool) {
 	listed, isCached := c.entries.Get(remotePath)
+	return listed.entry, isCached && c.isCurrent(remotePath, listed.requestTime)
+}
+
+// isCurrent reports whether the project of remotePath is known to have had no claim since requestTime.
+func (c *entryCache) isCurrent(remotePath string, requestTime time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return listed.entry, isCached && c.isSubscribed &&
-		listed.requestTime.After(c.changeTimes[allProjects]) && listed.requestTime.After(c.changeTimes[apitype.GetProjectName(remotePath)])
+	return c.isSubscribed && requestTime.After(c.changeTimes[allProjects]) && requestTime.After(c.changeTimes[apitype.GetProjectName(remotePath)])
 }
 
 func (c *entryCache) invalidateProject(project string, isSubscribed bool) {

@@ -1,9 +1,9 @@
 // Package mount serves the subscribed projects of a peer as a read-only FUSE file system. It is a
 // client of the peer's HTTP API and keeps no state there, so the peer can restart under open files.
 //
-// Every kernel inode is immutable: it is one version of a file, or one path of a directory. An edit
+// A kernel inode is one immutable version of a file, or one path of a directory. An edit
 // makes the name resolve to another kernel inode with the same inode number. The kernel caches pages
-// and attributes for each kernel inode, so they are never invalidated and never mix two versions.
+// and attributes for each file's kernel inode, so they are never invalidated and never mix two versions.
 package mount
 
 import (
@@ -24,6 +24,6 @@ type Options struct {
 	IsStreaming bool
 	// Timeout is how long the peer may be unavailable, or a fetch receive nothing, before an operation fails.
 	Timeout time.Duration
-	// Logger gets the cause of every EIO.
+	// Logger gets the cause of every EIO and ENOSPC.
 	Logger *slog.Logger
 }

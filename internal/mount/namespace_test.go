@@ -5,6 +5,7 @@ package mount_test
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -185,4 +186,45 @@ func TestUnmountSucceedsWithOpenFile(t *testing.T) {
 	testutil.RequireEqual(t, nil, listNames(t, filepath.Dir(film)))
 	_, err := io.ReadAll(file)
 	testutil.RequireErrorIs(t, syscall.EIO, err)
+}
+
+func TestDirectoryModTimeAdvancesOnlyWhenItsListingChanges(t *testing.T) {
+	server, film := startKeeper(t, mount.Options{Timeout: longTimeout})
+	server.WriteFile("film/day1/clip", "1")
+	server.WriteFile("film/day2/clip", "1")
+	unchanged := statPath(t, film+"/day2").ModTime()
+	for _, change := range []func(){
+		func() { server.WriteFile("film/day1/added", "1") },
+		func() { _, _ = server.Move(t.Context(), "film/day1/added", "film/day1/renamed") },
+		func() { _, _ = server.Delete(t.Context(), "film/day1/renamed", client.DeleteOptions{}) },
+	} {
+		previous := statPath(t, film+"/day1").ModTime()
+		change()
+		testutil.WaitUntil(t, func() error {
+			if actual := statPath(t, film+"/day1").ModTime(); actual.Unix() <= previous.Unix() {
+				return fmt.Errorf("expected an mtime after %v, actual %v", previous, actual)
+			}
+			return nil
+		})
+	}
+	listNames(t, film)
+	testutil.RequireEqual(t, unchanged, statPath(t, film+"/day2").ModTime())
+}
+
+func TestBundleIsADirectoryWhoseMembersAreFetchedWhenOpened(t *testing.T) {
+	keeper, follower := startFollower(t, "content")
+	var archive bytes.Buffer
+	writer, clip := tar.NewWriter(&archive), apitest.GenerateContent(1, 1<<20)
+	testutil.RequireNoError(t, errors.Join(writer.AddFS(fstest.MapFS{"event/clip": {Data: []byte(clip)}, "settings": {Data: []byte("1")}}), writer.Close()))
+	_, err := keeper.PutTree(t.Context(), "film/Cut.fcpbundle", &archive)
+	testutil.RequireNoError(t, err)
+	follower.SyncProjects()
+	film, _ := startMount(t, follower, mount.Options{Timeout: longTimeout})
+	requireContent(t, clip, openFile(t, film+"/Cut.fcpbundle/event/clip"))
+	testutil.RequireNoError(t, fstest.TestFS(os.DirFS(film), "Cut.fcpbundle/event/clip", "Cut.fcpbundle/settings"))
+	opened := openFile(t, film+"/Cut.fcpbundle/settings")
+	keeper.WriteFile("film/Cut.fcpbundle/settings", "2")
+	follower.SyncProjects()
+	requireContent(t, "2", openFile(t, film+"/Cut.fcpbundle/settings"))
+	requireContent(t, "1", opened)
 }

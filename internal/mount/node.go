@@ -20,7 +20,7 @@ import (
 const (
 	// entryTimeout is how long the kernel may resolve a name without asking the peer.
 	entryTimeout = 500 * time.Millisecond
-	// attributeTimeout is long because the attributes of a node never change.
+	// attributeTimeout is long because the attributes of a file's node never change.
 	attributeTimeout = 24 * time.Hour
 	// sectorSize is the unit of st_blocks.
 	sectorSize = 512
@@ -54,6 +54,9 @@ func computeIdentity(remotePath string, entry apitype.Entry) fs.StableAttr {
 	}
 	// The range 2^62 to 2^63 excludes the reserved numbers, and those that are negative as an int64.
 	inodeNumber := hashFields(fields...)>>2 | 1<<62
+	if entry.Bundle {
+		entry.Claim, entry.Ref = "", "" // Like every directory, it is one kernel inode through all versions.
+	}
 	return fs.StableAttr{Mode: computeMode(entry) & syscall.S_IFMT, Ino: inodeNumber, Gen: hashFields(remotePath, entry.Claim, entry.Ref)}
 }
 
@@ -70,19 +73,16 @@ func computeMode(entry apitype.Entry) uint32 {
 	return syscall.S_IFREG | 0o644
 }
 
-func (s *fileSystem) fillAttributes(attributes *fuse.Attr, entry apitype.Entry) {
-	modTime := entry.ModTime
-	if entry.Type == apitype.TypeDirectory {
-		modTime = s.startTime
-	}
-	attributes.SetTimes(&modTime, &modTime, &modTime)
+func fillAttributes(attributes *fuse.Attr, entry apitype.Entry) {
+	attributes.SetTimes(&entry.ModTime, &entry.ModTime, &entry.ModTime)
 	attributes.Mode, attributes.Nlink = computeMode(entry), 1
 	attributes.Size, attributes.Blocks, attributes.Blksize = uint64(entry.Size), uint64(entry.Size+sectorSize-1)/sectorSize, 128<<10
 }
 
 // Getattr implements fs.NodeGetattrer.
 func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	n.system.fillAttributes(&out.Attr, n.entry)
+	fillAttributes(&out.Attr, n.entry)
+	out.SetTimeout(attributeTimeout)
 	return 0
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/mount"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -207,4 +208,18 @@ func TestFFmpegSeeksAndDecodes(t *testing.T) {
 		film, _ := startMount(t, server, mount.Options{Timeout: longTimeout, IsStreaming: server == follower})
 		testutil.RequireEqual(t, expected, hashFrames(film+"/clip"))
 	}
+}
+
+func TestContentThatDoesNotFitReportsAFullDisk(t *testing.T) {
+	_, follower := startFollower(t, apitest.GenerateContent(1, 4<<20))
+	follower.Stop()
+	testutil.RequireNoError(t, config.Update(follower.Node.Options.Directory, func(settings *config.Config) { settings.ReserveBytes = 1 << 50 }))
+	follower = follower.Restart()
+	film, _ := startMount(t, follower, mount.Options{Timeout: shortTimeout})
+	testutil.WaitUntil(t, func() error {
+		if _, err := os.Open(film + "/clip"); !errors.Is(err, syscall.ENOSPC) {
+			return fmt.Errorf("expected ENOSPC, actual %w", err)
+		}
+		return nil
+	})
 }

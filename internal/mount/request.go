@@ -101,10 +101,14 @@ func (s *fileSystem) runRequest(request context.Context, remotePath string, send
 	return s.reportFailure(remotePath, err)
 }
 
-// reportFailure logs err, whose text the kernel cannot pass on, and returns EIO.
+// reportFailure logs err, whose text the kernel cannot pass on, and returns EIO, or ENOSPC if the peer
+// has no room for the content.
 func (s *fileSystem) reportFailure(remotePath string, err error) syscall.Errno {
 	if s.tasks.Context().Err() == nil {
 		s.options.Logger.Error("cannot read", "path", remotePath, "error", err)
+	}
+	if errors.Is(err, errcode.DiskFull) {
+		return syscall.ENOSPC
 	}
 	return syscall.EIO
 }

@@ -25,8 +25,9 @@ import (
 // fileSystem is the state of one mount.
 type fileSystem struct {
 	options Options
-	// startTime is the mtime of every directory.
-	startTime time.Time
+	// startTime is the mtime of a directory that has never been listed.
+	startTime      time.Time
+	directoryTimes directoryTimes
 	// tasks owns the transfers. Closing it also ends every request to the peer.
 	tasks   *workqueue.Group
 	blocks  *lru.Cache[blockKey, *block]
@@ -49,11 +50,13 @@ func Serve(ctx context.Context, mountPoint string, options Options, onMounted fu
 	}
 	blocks, blocksErr := lru.New[blockKey, *block](maxCachedBlockCount)
 	listed, listedErr := newEntryCache()
+	observations, observationsErr := lru.New[string, observation](maxDirectoryTimeCount)
 	staleOpens, err := lru.New[openKey, struct{}](maxStaleOpenCount)
-	if err := errors.Join(blocksErr, listedErr, err); err != nil {
+	if err := errors.Join(blocksErr, listedErr, observationsErr, err); err != nil {
 		return err
 	}
 	system := &fileSystem{options: options, startTime: time.Now(), tasks: workqueue.NewGroup(), blocks: blocks, listed: listed, staleOpens: staleOpens}
+	system.directoryTimes.observations = observations
 	defer system.disconnectClient()
 	system.tasks.Go(system.watchChanges)
 	root := &directoryNode{node{system: system, entry: apitype.Entry{Type: apitype.TypeDirectory}}}
@@ -86,7 +89,6 @@ func (s *fileSystem) waitForUnmount(ctx context.Context, server *fuse.Server, mo
 func buildFUSEOptions(logger *slog.Logger) *fs.Options {
 	return &fs.Options{
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
-		AttrTimeout:    new(attributeTimeout),
 		RootStableAttr: &fs.StableAttr{Ino: fuse.FUSE_ROOT_ID},
 		MountOptions: fuse.MountOptions{
 			FsName: "pmesh", Name: "pmesh", Options: []string{"ro"},
