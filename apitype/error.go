@@ -10,16 +10,17 @@ type ErrorCode = errcode.Code
 
 // The error classes.
 const (
-	CodeInvalid       = errcode.Invalid
-	CodeUnauthorized  = errcode.Unauthorized
-	CodeNotFound      = errcode.NotFound
-	CodeConflict      = errcode.Conflict
-	CodeNotSubscribed = errcode.NotSubscribed
-	CodeTooLarge      = errcode.TooLarge
-	CodeIncomplete    = errcode.Incomplete
-	CodeCatchingUp    = errcode.CatchingUp
-	CodeDiskFull      = errcode.DiskFull
-	CodeInternal      = errcode.Internal
+	CodeInvalid         = errcode.Invalid
+	CodeUnauthorized    = errcode.Unauthorized
+	CodeNotFound        = errcode.NotFound
+	CodeConflict        = errcode.Conflict
+	CodeNotSubscribed   = errcode.NotSubscribed
+	CodeTooLarge        = errcode.TooLarge
+	CodeIncomplete      = errcode.Incomplete
+	CodeCatchingUp      = errcode.CatchingUp
+	CodeUpgradeRequired = errcode.UpgradeRequired
+	CodeDiskFull        = errcode.DiskFull
+	CodeInternal        = errcode.Internal
 )
 
 // Error is the body of every failed request.

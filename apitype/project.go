@@ -19,9 +19,11 @@ type State string
 // The replication states. A project without other subscribers is never offline.
 const (
 	StateCatchingUp State = "catching_up"
-	StateOffline    State = "offline"
-	StateSyncing    State = "syncing"
-	StateSynced     State = "synced"
+	// StateUpgradeRequired means that the project needs a feature that this release lacks.
+	StateUpgradeRequired State = "upgrade_required"
+	StateOffline         State = "offline"
+	StateSyncing         State = "syncing"
+	StateSynced          State = "synced"
 )
 
 // Project is the response of GET /v1/projects/PROJECT.
@@ -36,6 +38,11 @@ type Project struct {
 	ContentFingerprint string `json:"content_fingerprint"`
 	// IncompleteCount is the number of referenced trees that are not complete on this peer.
 	IncompleteCount int64 `json:"incomplete_count"`
+	// MissingClaimCount counts claims that this peer is known to have had and lacks. Unless State is
+	// StateCatchingUp, a positive count is a gap: the peer answers, but possibly with older files than before.
+	MissingClaimCount int `json:"missing_claim_count,omitempty"`
+	// UnsupportedFeature names a feature that the project needs and this release lacks, if there is one.
+	UnsupportedFeature string `json:"unsupported_feature,omitempty"`
 	// KeeperCount and FollowerCount count the subscribers in this peer's catalog, including itself.
 	KeeperCount   int `json:"keeper_count"`
 	FollowerCount int `json:"follower_count"`

@@ -40,6 +40,8 @@ func selectStatus(code errcode.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case errcode.Incomplete, errcode.CatchingUp:
 		return http.StatusServiceUnavailable
+	case errcode.UpgradeRequired:
+		return http.StatusNotImplemented
 	case errcode.DiskFull:
 		return http.StatusInsufficientStorage
 	}

@@ -47,6 +47,10 @@ func (s *Server) describePending(project catalog.Project) (pending apitype.Pendi
 	}
 	missingVersions := english.Plural(int(missingCount), "file version", "")
 	switch {
+	case pending.State == apitype.StateUpgradeRequired:
+		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
+	case s.peer.IsRevoked():
+		pending.Reason = "not syncing, because this device is revoked"
 	case pending.State == apitype.StateCatchingUp:
 		pending.Reason, pending.Devices = "catching up, waiting for claims", s.listOtherSubscribers(project)
 	case pending.State == apitype.StateOffline:

@@ -27,7 +27,10 @@ func (s *Server) describeProject(project catalog.Project) (apitype.Project, erro
 	claims, claimsErr := s.peer.Sets().GetClaimSet(project.ID).Summarize()
 	described.IncompleteCount = s.peer.Content().CountMissing(project.ID)
 	contents, contentsErr := s.peer.Sets().GetContentSet(project.ID).Summarize()
-	described.State = s.getState(project)
+	described.State, described.MissingClaimCount = s.getState(project), s.peer.Replication().CountMissingClaims(project.ID)
+	if features := s.peer.Replication().ListUnsupportedFeatures(project.ID); len(features) > 0 {
+		described.UnsupportedFeature = features[0]
+	}
 	described.ClaimCount, described.ClaimFingerprint = claims.Count, claims.Fingerprint.String()
 	described.ContentCount, described.ContentFingerprint = contents.Count, contents.Fingerprint.String()
 	return described, errors.Join(claimsErr, contentsErr)

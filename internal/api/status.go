@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 )
@@ -26,7 +28,7 @@ func (s *Server) getStatus(*call) (apitype.Status, error) {
 		SentContentBytes:     fetchStats.SentBytes,
 	}
 	status.Revoked = s.peer.IsRevoked()
-	status.Warnings = append(s.listMembershipWarnings(), s.listNetworkWarnings()...)
+	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings())...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {
 		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
 	}

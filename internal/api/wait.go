@@ -48,9 +48,10 @@ func (s *Server) waitForProject(ctx context.Context, project catalog.Project) er
 	isSynced := func() bool { return s.getState(project) == apitype.StateSynced }
 	// The state does not know of claims that are still in flight, so a reconciliation confirms it.
 	if pollUntil(ctx, func() bool {
-		return isSynced() && s.peer.Replication().SyncProject(ctx, project.ID) == nil && isSynced()
+		return s.getState(project) == apitype.StateUpgradeRequired ||
+			(isSynced() && s.peer.Replication().SyncProject(ctx, project.ID) == nil && isSynced())
 	}) == nil {
-		return nil
+		return s.peer.Replication().WaitUntilReady(ctx, project.ID)
 	}
 	pending, err := s.describePending(project)
 	if err != nil {

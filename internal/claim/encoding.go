@@ -181,21 +181,28 @@ func DecodeWithRef(data []byte, ref blob.Ref) (*Claim, error) {
 	return claim, nil
 }
 
-// PeekRank returns the project and the rank of an encoded claim without decoding its operations.
+// PeekRank returns the project and the rank of an encoded claim of any format version.
 func PeekRank(data []byte) (ProjectID, Rank, error) {
 	decoder := codec.NewDecoder(data)
 	var header Claim
-	readHeader(decoder, &header)
+	readEnvelope(decoder, &header)
 	return header.Project, Rank{Timestamp: header.Timestamp, Ref: blob.ComputeRef(data)}, decoder.Err()
 }
 
-// readHeader reads the fields that every format version starts with.
 func readHeader(decoder *codec.Decoder, claim *Claim) {
-	prefix, version := decoder.ReadFixed(len(magic)), decoder.ReadUint8()
-	if claim.IsVersion1 = version == version1; string(prefix) != magic || (version != version1 && version != version2) {
+	if version := readEnvelope(decoder, claim); version > version2 {
 		decoder.Fail("not a claim of format version 1 or 2")
 	}
+}
+
+// readEnvelope reads the fields that every format version starts with.
+func readEnvelope(decoder *codec.Decoder, claim *Claim) (version uint8) {
+	prefix, version := decoder.ReadFixed(len(magic)), decoder.ReadUint8()
+	if claim.IsVersion1 = version == version1; string(prefix) != magic || version < version1 {
+		decoder.Fail("not a claim")
+	}
 	claim.Project, claim.Author, claim.Timestamp = ProjectID(decoder.ReadRef()), DeviceID(decoder.ReadRef()), int64(decoder.ReadUint64())
+	return version
 }
 
 type refTableDecoder struct {

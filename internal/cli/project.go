@@ -56,10 +56,11 @@ func newProjectFollowCommand(app *application) *cobra.Command {
 func newProjectAcceptCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "accept NAME",
-		Short: "Stop catching up, and answer from the claims on this device",
-		Long: `Stop catching up, and answer from the claims on this device.
+		Short: "Stop catching up or close a gap, and answer from the claims on this device",
+		Long: `Stop catching up or close a gap, and answer from the claims on this device.
 
-Use this only when the project's other subscribers are gone for good. It deletes nothing.`,
+Use this only when the devices that have the missing changes are gone for good or shelved.
+It deletes nothing, and the changes still arrive if such a device returns.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(app.completeProject),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, names []string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
-	"github.com/permanode-mesh/pmesh/internal/replication"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -157,7 +157,7 @@ func TestCatchingUpPeerConfirmsNothing(t *testing.T) {
 	f.nodes[2].Stop()
 	for _, node := range f.nodes[:2] {
 		node.Stop()
-		testutil.RequireNoError(t, replication.RecordClaimLoss(node.Options.Directory))
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.Options.Directory, "catch-up")))
 	}
 	f.nodes[0].Start()
 	f.nodes[1].Start()

@@ -11,16 +11,17 @@ type Code string
 
 // The error classes. Each value is the "code" field of an API error.
 const (
-	Invalid       Code = "invalid"
-	Unauthorized  Code = "unauthorized"
-	NotFound      Code = "not_found"
-	Conflict      Code = "conflict"
-	NotSubscribed Code = "not_subscribed"
-	TooLarge      Code = "too_large"
-	Incomplete    Code = "incomplete"
-	CatchingUp    Code = "catching_up"
-	DiskFull      Code = "disk_full"
-	Internal      Code = "internal"
+	Invalid         Code = "invalid"
+	Unauthorized    Code = "unauthorized"
+	NotFound        Code = "not_found"
+	Conflict        Code = "conflict"
+	NotSubscribed   Code = "not_subscribed"
+	TooLarge        Code = "too_large"
+	Incomplete      Code = "incomplete"
+	CatchingUp      Code = "catching_up"
+	UpgradeRequired Code = "upgrade_required"
+	DiskFull        Code = "disk_full"
+	Internal        Code = "internal"
 )
 
 func (c Code) Error() string { return string(c) }

@@ -28,8 +28,8 @@ const maxLiveReferenceCount = 8
 
 // Topology adds sources beyond the ring neighbors. It is called without any lock of the fetcher.
 type Topology interface {
-	// FindHolders links to authors for project, and to a few further subscribers if isBroad.
-	FindHolders(project claim.ProjectID, authors []claim.DeviceID, isBroad bool)
+	// FindHolders links to authors for project, and to further subscribers as scope says.
+	FindHolders(project claim.ProjectID, authors []claim.DeviceID, scope SearchScope)
 	// LinkKeepers links to all keepers of project for about ten seconds, if it has only a few.
 	LinkKeepers(project claim.ProjectID)
 	// RetainHolder keeps a link of FindHolders open because device has delivered content.

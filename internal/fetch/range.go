@@ -132,7 +132,11 @@ func (f *Fetcher) transferNode(ctx context.Context, download *download) error {
 		select {
 		case <-download.changed:
 		case <-time.After(delay):
-			f.options.Topology.FindHolders(download.key.project, []claim.DeviceID{download.author}, delay > minRetryDelay)
+			f.mutex.Lock()
+			search := holderSearch{}.addDownload(download)
+			download.retryCount++
+			f.mutex.Unlock()
+			f.options.Topology.FindHolders(download.key.project, search.authors, search.scope)
 			delay = min(2*delay, maxRetryDelay)
 		case <-ctx.Done():
 			return ctx.Err()

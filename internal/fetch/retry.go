@@ -47,10 +47,36 @@ func (f *Fetcher) scheduleRetryLocked(deadline time.Time) {
 	}
 }
 
+// SearchScope says which devices are asked for content that no neighbor has offered.
+type SearchScope uint8
+
+const (
+	// SearchAuthors asks only the authors.
+	SearchAuthors SearchScope = iota
+	// SearchKnownContent also asks the subscribers that have not been asked yet, while IsSeekingHolders is true.
+	SearchKnownContent
+	// SearchNewContent asks all subscribers again.
+	SearchNewContent
+)
+
+// IsSeekingHolders reports whether a download of project has found no source although it was retried.
+func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
+		for key, download := range downloads {
+			if key.project == project && download.retryCount > 0 && !download.isDiskFull {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // holderSearch is the argument list of one Topology.FindHolders call.
 type holderSearch struct {
 	authors []claim.DeviceID
-	isBroad bool
+	scope   SearchScope
 }
 
 // retryStalledDownloads runs the due downloads again and widens the search for their holders: first
@@ -78,12 +104,16 @@ func (f *Fetcher) retryStalledDownloads() {
 	}
 	f.mutex.Unlock()
 	for project, search := range searches {
-		f.options.Topology.FindHolders(project, search.authors, search.isBroad)
+		f.options.Topology.FindHolders(project, search.authors, search.scope)
 	}
 }
 
 func (s holderSearch) addDownload(download *download) holderSearch {
-	s.isBroad = s.isBroad || download.retryCount > 0
+	if download.retryCount == 1 {
+		s.scope = SearchNewContent
+	} else if download.retryCount > 1 {
+		s.scope = max(s.scope, SearchKnownContent)
+	}
 	if download.author != (claim.DeviceID{}) && len(s.authors) < maxAuthorsPerRetry && !slices.Contains(s.authors, download.author) {
 		s.authors = append(s.authors, download.author)
 	}

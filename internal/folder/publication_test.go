@@ -37,6 +37,8 @@ func TestRestoredFolderWaitsForACaughtUpNeighbor(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
+	// Without this record the peer cannot tell that its store is old, as after the rollback of a disk snapshot.
+	a.requireNoError(os.Remove(a.getPeerPath("catch-up/last-claims")))
 	a.WriteFile("added", "v4")
 	a.startSync()
 	a.waitForStatus(apitype.FolderSyncing, "added this device was restored", "edited this device was restored")

@@ -44,6 +44,7 @@ type testPeer struct {
 
 	clock        int64
 	readyErr     error
+	lossCount    byte
 	isFollower   bool
 	fetchSource  *testPeer
 	beforeCommit func()
@@ -64,7 +65,6 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	packs, err := store.Open(storeOptions)
 	testutil.RequireErrorIs(t, nil, err)
 	options := Options{Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
-	options.Directory = t.TempDir()
 	options.Now = func() time.Time { return time.Unix(0, p.clock) }
 	options.IsFollower = func(claim.ProjectID) bool { return p.isFollower }
 	options.Content, err = content.New(content.Options{Store: packs, Sets: options.Sets, Bus: &event.Bus{}, ChunkSize: 2 << 20})
@@ -101,6 +101,8 @@ func (p *testPeer) recordClaims(claims []*claim.Claim) {
 }
 
 func (p *testPeer) WaitUntilReady(context.Context, claim.ProjectID) error { return p.readyErr }
+
+func (p *testPeer) GetWriteToken(claim.ProjectID) []byte { return []byte{p.lossCount} }
 
 func (p *testPeer) FetchTree(ctx context.Context, _ claim.ProjectID, root tree.Root) error {
 	if p.fetchSource == nil || ctx.Err() != nil {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -29,16 +28,16 @@ type Committer interface {
 
 // Syncer is the part of replication that requests depend on.
 type Syncer interface {
-	// WaitUntilReady returns nil, errcode.CatchingUp or errcode.NotSubscribed.
+	// WaitUntilReady returns nil, errcode.CatchingUp, errcode.UpgradeRequired or errcode.NotSubscribed.
 	WaitUntilReady(ctx context.Context, project claim.ProjectID) error
+	// GetWriteToken returns a value that changes whenever claims of the project may have been lost or dropped.
+	GetWriteToken(project claim.ProjectID) []byte
 	// FetchTree returns when the tree is complete or ctx ends. The fetch continues afterwards.
 	FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error
 }
 
 // Options holds the dependencies of a Namespace.
 type Options struct {
-	// Directory is the peer's directory.
-	Directory string
 	Fold      *fold.Fold
 	Content   *content.Manager
 	Store     *store.Store
@@ -54,9 +53,6 @@ type Options struct {
 type Namespace struct {
 	options Options
 	locks   lockTable
-
-	// earlyTokenMutex makes concurrent early writes create one token.
-	earlyTokenMutex sync.Mutex
 }
 
 // New returns a namespace.

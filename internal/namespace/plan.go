@@ -98,9 +98,7 @@ func (n *Namespace) runPlan(ctx context.Context, r *resolver, options commandOpt
 	p.body = claim.Body{Project: r.project, Timestamp: options.timestamp}
 	p.commitBody = func(body claim.Body) (*claim.Claim, error) {
 		if options.isCatchingUp {
-			if err := n.markEarlyWrite(&body); err != nil {
-				return nil, err
-			}
+			n.markEarlyWrite(&body)
 		}
 		claims, err := n.options.Committer.CommitLocal(ctx, body)
 		if err != nil {

@@ -122,7 +122,7 @@ func TestCatchingUpServesOnlyOwnNewWrites(t *testing.T) {
 	} {
 		testutil.RequireErrorIs(t, errcode.CatchingUp, actual)
 	}
-	testutil.RequireErrorIs(t, nil, ForgetEarlyWrites(a.options.Directory))
+	a.lossCount++
 	a.putText("after-loss", "v2")
 	a.expectText("after-loss", OpenOptions{}, "v2", false)
 	testutil.RequireErrorIs(t, errcode.CatchingUp, getError(a.GetEntry(a.ctx, a.project, "day/new")))

@@ -15,13 +15,12 @@ import (
 
 // The files of a peer directory that this package owns. docs/configuration.md lists all of them.
 const (
-	deviceKeyFileName     = "device.key"
-	pendingKeyFileName    = "pending.key"
-	RecoveryKeyFileName   = "recovery.key"
-	credentialsFileName   = "credentials"
-	invitesFileName       = "invites.json"
-	subscriptionsFileName = "subscriptions.json"
-	lockFileName          = "peer.lock"
+	deviceKeyFileName   = "device.key"
+	pendingKeyFileName  = "pending.key"
+	RecoveryKeyFileName = "recovery.key"
+	credentialsFileName = "credentials"
+	invitesFileName     = "invites.json"
+	lockFileName        = "peer.lock"
 )
 
 // lockDirectory takes the exclusive lock of a peer directory. The system releases it if the process dies.

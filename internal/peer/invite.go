@@ -117,7 +117,7 @@ func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, 
 	if err != nil {
 		return nil, err
 	}
-	p.logFailure("save "+subscriptionsFileName, p.saveSubscriptionState())
+	p.logFailure("save the subscription state", p.saveSubscriptionState())
 	p.logger.Info("admitted device", "name", deviceName, "member", record.MemberName, "device", remote)
 	credentials.Claims = append(credentials.Claims, committed[0].Data)
 	return credentials.Encode(), nil

@@ -27,7 +27,7 @@ func (p *Peer) startMaintenance() {
 	revocationsChanged := p.watchMembership()
 	p.runOnCatalogChange(func(ctx context.Context) {
 		p.logFailure("save credentials", p.saveCredentials())
-		p.logFailure("save "+subscriptionsFileName, p.saveSubscriptionState())
+		p.logFailure("save the subscription state", p.saveSubscriptionState())
 		if current := p.catalog.CredentialsVersion(); current != credentialsVersion {
 			credentialsVersion = current
 			p.logFailure("repeat overridden subscriptions", p.repeatOverriddenSubscriptions(ctx))

@@ -87,7 +87,6 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	}
 	p.namespace = namespace.New(namespace.Options{
 		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: p.replication, Now: p.Now,
-		Directory: p.directory,
 		IsFollower: func(project claim.ProjectID) bool {
 			return p.catalog.GetMode(p.DeviceID(), project) == catalog.ModeFollow
 		},
@@ -124,9 +123,10 @@ func (p *Peer) loadIdentity(options Options) error {
 func (p *Peer) loadState() (err error) {
 	p.credentials.path, p.credentials.encode = filepath.Join(p.directory, credentialsFileName), p.encodeCredentials
 	p.credentials.savedVersion = p.catalog.CredentialsVersion()
-	p.loadSubscriptionState()
+	if err := p.openCatchUp(); err != nil {
+		return err
+	}
 	p.loadRefusal()
-	p.addCloser(func() { _ = p.saveSubscriptionState() }) // A peer must stop on a full disk.
 	if p.invites, err = loadInviteTable(p.directory); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (p *Peer) removeAPIAddress() error {
 func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	p.store, err = store.Open(store.Options{
 		FS: fileSystem, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
-		Logger: p.logger, OnClaimLoss: p.handleClaimLoss, Owners: replica.ListIndexOwners(),
+		Logger: p.logger, OnClaimLoss: p.catchUp.RecordLoss, OnClaimDropped: p.restartCatchUp, Owners: replica.ListIndexOwners(),
 		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {
@@ -225,20 +225,11 @@ func (p *Peer) createEngine() (err error) {
 		return fmt.Errorf("PMESH_TUNING: %w", err)
 	}
 	p.replication, err = replication.New(replication.Options{
-		Self: p.DeviceID(), Directory: p.directory, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
+		Self: p.DeviceID(), CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
 		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Tuning: tuning, Logger: p.logger,
-		RememberedDevices: p.requests.otherDevices,
 	})
 	p.claimLossHandler.Store(p.replication)
 	return err
-}
-
-func (p *Peer) handleClaimLoss() error {
-	forgetErr := namespace.ForgetEarlyWrites(p.directory)
-	if engine := p.claimLossHandler.Load(); engine != nil {
-		return errors.Join(forgetErr, engine.HandleClaimLoss())
-	}
-	return errors.Join(forgetErr, replication.RecordClaimLoss(p.directory))
 }
 
 func (p *Peer) addCloser(closeComponent func()) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/content"
@@ -37,6 +38,7 @@ type Peer struct {
 	clockOffset time.Duration
 
 	bus         event.Bus
+	catchUp     *catchup.Tracker
 	store       *store.Store
 	sets        *reconcile.Sets
 	fold        *fold.Fold

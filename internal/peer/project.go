@@ -27,7 +27,16 @@ func (p *Peer) CreateProjects(ctx context.Context, names []string) (blob.Ref, er
 		return blob.Ref{}, err
 	}
 	p.waitForCatalog(ctx, nil)
-	return p.commitRequest(ctx, names, catalog.ModeKeep, p.catalog.BuildSubscriptions)
+	ids := make([]claim.ProjectID, len(names))
+	for index, name := range names {
+		ids[index] = p.computeProjectID(name)
+	}
+	var ref blob.Ref
+	err = p.replication.CreateProjects(ids, func() (err error) {
+		ref, err = p.commitRequest(ctx, names, catalog.ModeKeep, p.catalog.BuildSubscriptions)
+		return err
+	})
+	return ref, err
 }
 
 // Subscribe sets this device's subscription to the named projects and returns the ref of the last claim.

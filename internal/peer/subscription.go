@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
@@ -26,40 +27,12 @@ type subscriptionRequests struct {
 	// mutex also serializes the commits, which gives them increasing timestamps.
 	mutex sync.Mutex
 	// current holds the requests of this process.
-	current requestedModes
+	current catchup.RequestedModes
 	// unsynced holds the requests since the catalog was last synced, and survives a restart. It may come
 	// from a backup itself, so it prevails only over a subscription that is dated in the future.
-	unsynced requestedModes
-	// otherDevices is the field of subscriptionState, and savedState the content of its file.
-	otherDevices []claim.DeviceID
-	savedState   []byte
-	repeatCount  int
-	added        workqueue.Signal
-}
-
-// requestedModes is the outcome of a sequence of requests. Modes holds those after the last keep-all.
-type requestedModes struct {
-	Modes     map[string]catalog.Mode `json:"modes,omitempty"`
-	IsKeepAll bool                    `json:"keep_all,omitempty"`
-}
-
-func (r *requestedModes) isEmpty() bool { return len(r.Modes) == 0 && !r.IsKeepAll }
-
-// addRequest records a request for names, or for all projects if there are none.
-func (r *requestedModes) addRequest(names []string, mode catalog.Mode) {
-	if r.Modes == nil || len(names) == 0 {
-		r.Modes, r.IsKeepAll = map[string]catalog.Mode{}, r.IsKeepAll || len(names) == 0
-	}
-	for _, name := range names {
-		r.Modes[name] = mode
-	}
-}
-
-func (r *requestedModes) getMode(name string) (mode catalog.Mode, isRequested bool) {
-	if mode, isRequested = r.Modes[name]; isRequested {
-		return mode, true
-	}
-	return catalog.ModeKeep, r.IsKeepAll
+	unsynced    catchup.RequestedModes
+	repeatCount int
+	added       workqueue.Signal
 }
 
 // KeepAllProjects keeps every project, present or future, and returns the ref of the claim.
@@ -82,11 +55,11 @@ func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.M
 	if ref.IsZero() {
 		return ref, err
 	}
-	p.requests.current.addRequest(names, mode)
+	p.requests.current.AddRequest(names, mode)
 	p.requests.repeatCount = 0
-	if state := p.replication.GetState(p.catalog.ProjectID()); state != apitype.StateSynced || !p.requests.unsynced.isEmpty() {
+	if state := p.replication.GetState(p.catalog.ProjectID()); state != apitype.StateSynced || !p.requests.unsynced.IsEmpty() {
 		p.catalog.SetProvisionalVisibility(state == apitype.StateCatchingUp)
-		p.requests.unsynced.addRequest(names, mode)
+		p.requests.unsynced.AddRequest(names, mode)
 		p.requests.added.Notify()
 	}
 	return ref, errors.Join(err, p.saveSubscriptionStateLocked())
@@ -114,9 +87,9 @@ func (p *Peer) repeatOverriddenSubscriptions(ctx context.Context) error {
 func (p *Peer) repeatOverriddenSubscriptionsLocked(ctx context.Context) error {
 	overriddenNames := map[catalog.Mode][]string{}
 	for _, project := range p.catalog.ListProjects() {
-		mode, isRequested := p.requests.current.getMode(project.Name)
+		mode, isRequested := p.requests.current.GetMode(project.Name)
 		if !isRequested && p.catalog.IsSubscriptionAfter(project.ID, p.Now()) {
-			mode, isRequested = p.requests.unsynced.getMode(project.Name)
+			mode, isRequested = p.requests.unsynced.GetMode(project.Name)
 		}
 		if isRequested && mode != project.Mode {
 			overriddenNames[mode] = append(overriddenNames[mode], project.Name)

@@ -1,20 +1,13 @@
 package peer
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
@@ -27,43 +20,28 @@ const (
 // maxRememberedCount keeps the file from being rewritten for every device of a large mesh.
 const maxRememberedCount = 8
 
-// subscriptionState is what a device knows about its subscriptions beyond their claims.
-type subscriptionState struct {
-	// KeptNames lists the kept projects of a device that keeps all. Its own claims do not name them.
-	KeptNames []string `json:"kept_names,omitempty"`
-	// OtherDevices lists a few other subscribers of the catalog, so a wiped device knows that it is not alone.
-	OtherDevices []claim.DeviceID `json:"other_devices,omitempty"`
-	// Unsynced holds the requests made since the catalog was last synced.
-	Unsynced requestedModes `json:"unsynced,omitzero"`
+// CatchUp returns the store's incarnation and what the device knows about the completeness of its claims.
+func (p *Peer) CatchUp() *catchup.Tracker { return p.catchUp }
+
+// openCatchUp precedes the opening of the store, which may report a loss of claims. A read-only peer does not
+// use its scratch directory for this state, because a mirror of it would look like a restored copy.
+func (p *Peer) openCatchUp() (err error) {
+	if p.catchUp, err = catchup.Open(p.readOnly.originalDirectory, p.logger); err != nil {
+		return err
+	}
+	p.addCloser(p.catchUp.Close)
+	saved := p.catchUp.GetSubscriptions()
+	p.catalog.AddProjectNames(saved.KeptNames)
+	p.requests.unsynced = saved.Unsynced
+	p.addCloser(func() { _ = p.saveSubscriptionState() }) // A peer must stop on a full disk.
+	return nil
 }
 
-func decodeSubscriptionState(data []byte) (state subscriptionState, err error) {
-	if err := json.Unmarshal(data, &state); err != nil {
-		return subscriptionState{}, err
+// restartCatchUp makes a running engine catch up after the store has dropped a damaged claim.
+func (p *Peer) restartCatchUp() {
+	if engine := p.claimLossHandler.Load(); engine != nil {
+		engine.HandleClaimLoss()
 	}
-	for _, name := range state.KeptNames {
-		if _, err := catalog.NormalizeName("project name", name); err != nil {
-			return subscriptionState{}, err
-		}
-	}
-	for name, mode := range state.Unsynced.Modes {
-		if mode > catalog.ModeKeep {
-			return subscriptionState{}, fmt.Errorf("project %.80q has the unknown mode %d", name, mode)
-		}
-	}
-	return state, nil
-}
-
-// loadSubscriptionState continues without a damaged file, because a sync of the catalog replaces it.
-func (p *Peer) loadSubscriptionState() {
-	data, err := os.ReadFile(filepath.Join(p.directory, subscriptionsFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		data, err = []byte("{}"), nil
-	}
-	state, decodeErr := decodeSubscriptionState(data)
-	p.logFailure("read "+subscriptionsFileName, errors.Join(err, decodeErr))
-	p.catalog.AddProjectNames(state.KeptNames)
-	p.requests.unsynced, p.requests.otherDevices, p.requests.savedState = state.Unsynced, state.OtherDevices, data
 }
 
 // refreshOtherDevices replaces the revoked devices of remembered, and fills it up.
@@ -81,8 +59,7 @@ func (p *Peer) refreshOtherDevices(remembered []claim.DeviceID) []claim.DeviceID
 }
 
 func (p *Peer) saveSubscriptionStateLocked() error {
-	p.requests.otherDevices = p.refreshOtherDevices(p.requests.otherDevices)
-	state := subscriptionState{OtherDevices: p.requests.otherDevices, Unsynced: p.requests.unsynced}
+	state := catchup.Subscriptions{OtherDevices: p.refreshOtherDevices(p.catchUp.GetSubscriptions().OtherDevices), Unsynced: p.requests.unsynced}
 	if p.catalog.IsKeepingAll() {
 		for _, project := range p.catalog.ListProjects() {
 			if project.Mode == catalog.ModeKeep && !project.IsProvisional {
@@ -90,15 +67,7 @@ func (p *Peer) saveSubscriptionStateLocked() error {
 			}
 		}
 	}
-	data, err := json.Marshal(state)
-	if err != nil || bytes.Equal(data, p.requests.savedState) {
-		return err
-	}
-	if err := atomicfile.Write(filepath.Join(p.directory, subscriptionsFileName), data); err != nil {
-		return err
-	}
-	p.requests.savedState = data
-	return nil
+	return p.catchUp.SetSubscriptions(state)
 }
 
 func (p *Peer) saveSubscriptionState() error {
@@ -129,13 +98,13 @@ func (p *Peer) trySettleSubscriptions(ctx context.Context) (isSettled bool) {
 	defer p.requests.mutex.Unlock()
 	state := p.replication.GetState(p.catalog.ProjectID())
 	p.catalog.SetProvisionalVisibility(state == apitype.StateCatchingUp)
-	if p.requests.unsynced.isEmpty() {
+	if p.requests.unsynced.IsEmpty() {
 		return state != apitype.StateCatchingUp
 	}
 	if state != apitype.StateSynced || p.repeatOverriddenSubscriptionsLocked(ctx) != nil {
 		return false
 	}
-	p.requests.unsynced = requestedModes{}
-	p.logFailure("save "+subscriptionsFileName, p.saveSubscriptionStateLocked())
+	p.requests.unsynced = catchup.RequestedModes{}
+	p.logFailure("save the subscription state", p.saveSubscriptionStateLocked())
 	return true
 }

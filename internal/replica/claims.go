@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,20 +67,55 @@ func (r *Replica) ObserveCatalog(apply func([]*claim.Claim)) error {
 	return nil
 }
 
-// PruneLostClaims removes the claims whose blobs the store has lost from the claim set of project,
-// so that reconciliation fetches them again. The fold retains their effects.
-func (r *Replica) PruneLostClaims(project claim.ProjectID) error {
-	return r.scanClaimSet(project, func(rank claim.Rank) error {
-		if _, isPresent, err := r.options.Store.Stat(rank.Ref); isPresent || err != nil {
-			return err
+// tablePrunedLossCount maps a project to the store's ClaimLossCount when its claim set was last pruned.
+const tablePrunedLossCount = 0x60
+
+// PruneLostClaims removes the claims whose blobs the store has lost from the claim set of project, so that
+// reconciliation fetches them again. It first passes them to report. The fold retains their effects. It
+// scans the set only once after each loss.
+func (r *Replica) PruneLostClaims(project claim.ProjectID, report func(lost []claim.Rank) error) error {
+	lossCount := r.options.Store.ClaimLossCount()
+	if lossCount == 0 {
+		return nil
+	}
+	index, key, encodedCount := r.options.Store.Index(), append([]byte{tablePrunedLossCount}, project[:]...), binary.AppendUvarint(nil, lossCount)
+	if value, closer, err := index.Get(key); err == nil {
+		if isPruned := bytes.Equal(value, encodedCount); closer.Close() == nil && isPruned {
+			return nil
 		}
-		batch := r.options.Store.Index().NewBatch()
-		defer batch.Close()
-		if err := r.options.Sets.GetClaimSet(project).Remove(batch, claim.AppendRank(nil, rank)); err != nil {
-			return err
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	var lost []claim.Rank
+	err := r.scanClaimSet(project, func(rank claim.Rank) error {
+		_, isPresent, err := r.options.Store.Stat(rank.Ref)
+		if !isPresent {
+			lost = append(lost, rank)
 		}
-		return batch.Commit(pebble.NoSync)
+		return err
 	})
+	if err == nil && len(lost) > 0 {
+		err = report(lost)
+	}
+	for ; len(lost) > 0 && err == nil; lost = lost[1:] {
+		err = r.removeIfLost(project, lost[0])
+	}
+	if err != nil {
+		return err
+	}
+	return index.Set(key, encodedCount, pebble.NoSync)
+}
+
+func (r *Replica) removeIfLost(project claim.ProjectID, rank claim.Rank) error {
+	if _, isPresent, err := r.options.Store.Stat(rank.Ref); isPresent || err != nil {
+		return err
+	}
+	batch := r.options.Store.Index().NewBatch()
+	defer batch.Close()
+	if err := r.options.Sets.GetClaimSet(project).Remove(batch, claim.AppendRank(nil, rank)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
 }
 
 func (r *Replica) scanClaimSet(project claim.ProjectID, visit func(claim.Rank) error) error {

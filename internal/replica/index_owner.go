@@ -8,7 +8,7 @@ import (
 
 // getClaimSetOwner describes the claim sets. Raise the version with any change of their keys or values.
 func getClaimSetOwner() store.IndexOwner {
-	return store.IndexOwner{Name: "claim sets", Version: 1, Tables: store.ListTables(0x10, 0x13)}
+	return store.IndexOwner{Name: "claim sets", Version: 1, Tables: append(store.ListTables(0x10, 0x13), tablePrunedLossCount)}
 }
 
 // ListIndexOwners returns the owners of the tables that a replica writes, for store.Options.

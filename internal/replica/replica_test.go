@@ -199,7 +199,14 @@ func TestOnlyTheDamagedClaimIsPrunedAndCanBeStoredAgain(t *testing.T) {
 	}
 	_, err = f.ReadClaim(claims[0].Ref)
 	testutil.RequireEqual(t, true, errors.Is(err, errcode.NotFound))
-	testutil.RequireNoError(t, f.PruneLostClaims(f.project))
+	var reported []claim.Rank
+	for range 2 {
+		testutil.RequireNoError(t, f.PruneLostClaims(f.project, func(lost []claim.Rank) error {
+			reported = append(reported, lost...)
+			return nil
+		}))
+	}
+	testutil.RequireEqual(t, []claim.Rank{claims[0].Rank()}, reported)
 	f.requireStored(false, claims[0])
 	f.requireStored(true, claims[1])
 	testutil.RequireNoError(t, f.ImportClaims(t.Context(), claims[:1]))

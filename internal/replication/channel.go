@@ -37,6 +37,9 @@ func (s *session) handleSelect(decoder *codec.Decoder) error {
 	if setSelection(s.remoteSelections, id, isSelected); len(s.remoteSelections) > maxProjectsPerLink {
 		return fmt.Errorf("the remote selected more than %d projects", maxProjectsPerLink)
 	}
+	if isSelected {
+		s.engine.topology.setDeclined(id, s.link.Remote(), false)
+	}
 	s.updateChannelLocked(id, false)
 	return nil
 }
@@ -65,6 +68,10 @@ func setSelection(selections map[claim.ProjectID]bool, id claim.ProjectID, isSel
 func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	subscribed, current := s.engine.projects[id], s.channels[id]
 	isNeeded := subscribed != nil && !s.isClosed && (s.localSelections[id] || s.remoteSelections[id])
+	if isNeeded && subscribed.isSuspended {
+		s.sendMessage(append([]byte{typeDecline}, id[:]...))
+		isNeeded = false
+	}
 	if current != nil && !isNeeded {
 		current.closeLocked()
 	}
@@ -101,11 +108,11 @@ func (c *channel) closeLocked() {
 	}
 }
 
-// getInboundChannelLocked returns the channel for claims of a project, or nil without a subscription.
+// getInboundChannelLocked returns the channel for claims of a project, or nil if it is not replicated here.
 // Neighbors change quickly after a partition, so claims that were requested or pushed before their
 // channel closed get a closed one instead of being dropped.
 func (s *session) getInboundChannelLocked(id claim.ProjectID) *channel {
-	if subscribed := s.engine.projects[id]; subscribed != nil && s.channels[id] == nil {
+	if subscribed := s.engine.projects[id]; subscribed != nil && !subscribed.isSuspended && s.channels[id] == nil {
 		return &channel{session: s, project: subscribed, isClosed: true}
 	}
 	return s.channels[id]

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
@@ -22,9 +23,8 @@ import (
 
 // Options holds the dependencies of an Engine.
 type Options struct {
-	Self claim.DeviceID
-	// Directory is the peer's directory, where the list of caught-up projects is kept.
-	Directory string
+	Self      claim.DeviceID
+	CatchUp   *catchup.Tracker
 	Transport Network
 	Catalog   *catalog.Catalog
 	Replica   *replica.Replica
@@ -34,8 +34,8 @@ type Options struct {
 	Fold      *fold.Fold
 	Tuning    Tuning
 	Logger    *slog.Logger
-	// RememberedDevices lists some members that this device knew before it started.
-	RememberedDevices []claim.DeviceID
+	// Features lists the features that this release implements, of those that a claim can require.
+	Features []string
 }
 
 // Engine replicates the subscribed projects. It is safe for concurrent use.
@@ -46,14 +46,18 @@ type Engine struct {
 	fetcher        *fetch.Fetcher
 	topology       *topology
 	reconcileBytes atomic.Int64
+	// rememberedDevices lists some members that this device knew before it started.
+	rememberedDevices []claim.DeviceID
 	// readyModes has the modes of the ready projects, so that requests need not wait for mutex.
 	readyModes atomic.Pointer[map[claim.ProjectID]catalog.Mode]
 
 	// subscriptionMutex serializes the changes of subscriptions and readiness, which write a file.
-	// It is acquired before mutex.
+	// It is acquired before mutex. Both are held to change projects or a project's readiness, so either
+	// suffices to read them. The state of a catchup.Wait needs mutex.
 	subscriptionMutex sync.Mutex
-	caughtUp          *caughtUpList
-	readinessChanged  workqueue.Signal
+	// creating holds the projects that are recorded as caught up ahead of their subscription.
+	creating         map[claim.ProjectID]bool
+	readinessChanged workqueue.Signal
 
 	// mutex guards the fields below and the mutable fields of every project, session, channel and
 	// exchange. It is never held during disk access, and is acquired before the fetcher's.
@@ -71,14 +75,14 @@ type Engine struct {
 
 // New returns an engine. Pass it to Transport.Start, then call Start.
 func New(options Options) (*Engine, error) {
-	caughtUp, err := loadCaughtUpList(options.Directory)
-	if err != nil {
-		return nil, err
-	}
 	e := &Engine{
 		options: options, group: workqueue.NewGroup(), verifier: claim.NewVerifier(),
-		caughtUp: caughtUp, readinessChanged: workqueue.NewSignal(),
-		projects: map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
+		creating: map[claim.ProjectID]bool{}, rememberedDevices: options.CatchUp.GetSubscriptions().OtherDevices,
+		readinessChanged: workqueue.NewSignal(),
+		projects:         map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
+	}
+	if err := e.detectOldStore(); err != nil {
+		return nil, err
 	}
 	e.inboundReleased = sync.NewCond(&e.mutex)
 	e.topology = newTopology(e)
@@ -87,8 +91,8 @@ func New(options Options) (*Engine, error) {
 	options.Content.SetNewMissingTreeHandler(e.fetcher.FetchMissingTrees)
 	options.Content.SetMissingHandler(e.fetcher.ScanProject)
 	if err := e.applySubscriptions(); err != nil {
-		e.Close()
-		return nil, err
+		// The projects that were dropped are forgotten again at each start, until that has been saved.
+		options.Logger.Warn("recording the subscriptions failed", "error", err)
 	}
 	e.catalog = e.projects[options.Catalog.ProjectID()]
 	options.Replica.SetPushHandler(e.pushLocalClaims)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
@@ -34,7 +35,9 @@ type exchange struct {
 	startTime time.Time
 	// wasReady is whether this side was ready when the exchange began.
 	wasReady bool
-	timer    *time.Timer
+	// wait is the project's wait when the exchange began, or nil.
+	wait  *catchup.Wait
+	timer *time.Timer
 	// ended is closed when the exchange has ended. Its fields are then final.
 	ended chan struct{}
 	// reconciler is used only by the session's tasks.
@@ -64,7 +67,7 @@ func (c *channel) requestExchangeLocked(delay time.Duration) {
 }
 
 func (c *channel) startNeededExchangeLocked() {
-	if c.isExchangeNeeded && !c.isClosed && len(c.exchanges) == 0 {
+	if c.isExchangeNeeded && !c.isClosed && len(c.exchanges) == 0 && c.project.storeFailure == nil {
 		c.session.startExchangeLocked(c.project, c, reconcile.Options{})
 	}
 }
@@ -74,7 +77,7 @@ func (c *channel) startNeededExchangeLocked() {
 func (s *session) addExchangeLocked(id exchangeID, subscribed *project, channel *channel) *exchange {
 	x := &exchange{
 		session: s, project: subscribed, id: id, channel: channel,
-		startTime: time.Now(), wasReady: subscribed.isReady, ended: make(chan struct{}),
+		startTime: time.Now(), wasReady: subscribed.isReadyForOthers(), wait: subscribed.wait, ended: make(chan struct{}),
 	}
 	x.timer = s.engine.group.RunAfter(exchangeTimeout, x.checkProgress)
 	s.exchanges[id] = x
@@ -147,7 +150,7 @@ func (s *session) handleExchangeStart(decoder *codec.Decoder) error {
 		return fmt.Errorf("exchange id %d is invalid, or %d exchanges are too many", id, len(s.exchanges))
 	}
 	subscribed, channel := s.engine.projects[projectID], s.channels[projectID]
-	if subscribed == nil || (channel == nil && !isContent) {
+	if subscribed == nil || subscribed.isSuspended || (channel == nil && !isContent) {
 		s.submitTaskLocked(nil, messageSize, func() error {
 			s.sendMessage(id.startMessage(typeExchangeRefuse))
 			return nil

@@ -75,6 +75,7 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 	startTime := time.Now()
 
 	verified, unknown, forged := e.verifyBatch(batch)
+	verified = e.refuseUnsupported(subscribed, verified)
 	claims, syncDelay := make([]*claim.Claim, len(verified)), time.Duration(0)
 	var content []store.Record
 	hasSpace := sync.OnceValue(func() bool { return e.options.Store.HasSpace(maxInboundBytes) })
@@ -100,7 +101,7 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 	if len(verified) > 0 {
 		e.options.Replica.SubmitReceived(claims, content, syncDelay, func(err error) {
 			e.fetcher.OfferStoredTrees(claims)
-			e.finishCommit(subscribed, verified, isPaced, time.Since(startTime), err)
+			e.finishCommit(subscribed, verified, claims, isPaced, time.Since(startTime), err)
 		})
 	}
 
@@ -135,12 +136,15 @@ func (e *Engine) verifyBatch(batch []*inboundClaim) (verified, unknown, forged [
 	return verified, unknown, forged
 }
 
-func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, isPaced bool, duration time.Duration, err error) {
-	if err != nil && e.group.Context().Err() == nil {
-		e.options.Logger.Warn("storing received claims failed", "claim_count", len(entries), "error", err)
+func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, claims []*claim.Claim, isPaced bool, duration time.Duration, err error) {
+	if err == nil {
+		e.recordStoredClaims(claims, false)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if err != nil {
+		e.recordStoreFailureLocked(subscribed, claims, err)
+	}
 	if isPaced {
 		subscribed.pacer.recordBatch(len(entries), duration)
 	}

@@ -20,6 +20,9 @@ const (
 	typeContentRefs    byte = 0x08
 	typeDigest         byte = 0x09
 	typeSetLazy        byte = 0x0a
+	typeDecline        byte = 0x0b
+	// The types from minFeatureType on belong to optional features. A device ignores those that it does not know.
+	minFeatureType byte = 0x20
 )
 
 // maxListLength is the most claims, ranks or refs in one message.

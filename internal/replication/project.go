@@ -17,6 +17,10 @@ type project struct {
 	mode     catalog.Mode
 	channels []*channel
 	readiness
+	// isSuspended is set while the project needs a feature that this device lacks. It is guarded like readiness.
+	isSuspended bool
+	// storeFailure is nil unless received claims wait to be stored again.
+	storeFailure *storeFailure
 	// keeperLinkExpiry is until when a follower also links to keepers.
 	keeperLinkExpiry time.Time
 
@@ -47,7 +51,7 @@ func (e *Engine) getProject(id claim.ProjectID) (*project, error) {
 		return subscribed, nil
 	}
 	if err := e.applySubscriptions(); err != nil {
-		return nil, err
+		e.options.Logger.Warn("recording the subscriptions failed", "error", err)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -75,6 +79,8 @@ func (e *Engine) applySubscriptions() error {
 			for _, channel := range slices.Clone(subscribed.channels) {
 				channel.closeLocked()
 			}
+		} else {
+			e.updateSuspensionLocked(subscribed)
 		}
 	}
 	for id, mode := range modes {
@@ -92,7 +98,7 @@ func (e *Engine) applySubscriptions() error {
 		e.fetcher.SetKept(id, modes[id] == catalog.ModeKeep)
 	}
 	e.readinessChanged.Notify()
-	return e.caughtUp.retainProjects(func(id claim.ProjectID) bool { return modes[id] != catalog.ModeNone })
+	return e.forgetUnsubscribed()
 }
 
 func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
@@ -100,7 +106,11 @@ func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
 		id: id, mode: mode, keeperLinkExpiry: time.Now().Add(keeperLinkDuration),
 		inbound: map[blob.Ref]*inboundClaim{},
 	}
-	added.resetReadiness(!e.caughtUp.contains(id))
+	if e.catalog != nil { // Otherwise the engine is starting.
+		e.options.CatchUp.MarkSubscribed(id)
+	}
+	e.resetReadinessLocked(added)
+	e.updateSuspensionLocked(added)
 	e.projects[id] = added
 	e.recent = recentClaims{} // A drop may have removed some of them.
 	for session := range e.iterateSessionsLocked {

@@ -23,6 +23,7 @@ func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
 		batches[local.Project] = append(batches[local.Project], &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local)})
 	}
 	e.fetcher.OfferStoredTrees(claims)
+	e.recordStoredClaims(claims, true)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for id, batch := range batches {

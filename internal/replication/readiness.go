@@ -3,166 +3,193 @@ package replication
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
 const (
-	// offlineDelay is how long requests wait for a neighbor after a start or a new subscription.
-	offlineDelay = 2 * time.Second
-	// progressTimeout is how long a silent exchange extends that wait.
+	// progressTimeout is the silence after which an exchange no longer counts as progressing.
 	progressTimeout = 3 * time.Second
-	// The readiness of a waiting project is checked at a tenth of its waiting time, within these bounds.
-	minReadinessInterval = 250 * time.Millisecond
-	maxReadinessInterval = 15 * time.Second
+	// readyPollInterval is how often a waiting request checks whether it has to be refused.
+	readyPollInterval = 250 * time.Millisecond
+	// A project that is catching up links to further subscribers at catchUpSearchInterval, and to enough of
+	// them to try all within about catchUpSearchRoundCount rounds if it has missing claims.
+	catchUpSearchInterval   = time.Second
+	catchUpSearchRoundCount = 20
+	// lossSearchWidth is the number of subscribers that a project links to at once after a loss of claims.
+	lossSearchWidth = 8
 )
 
-// readiness is whether a project may answer requests.
-//
-// A project becomes ready after a clean exchange with a peer that was ready, or with every other
-// subscriber. A project that has its claims also becomes ready, as an offline peer, if no exchange
-// is under way after offlineDelay. One that is catching up never does, and needs the catalog first.
+// readiness is whether a project may answer requests. The tracker has the durable part of it, and
+// catchup.Wait the rule.
 type readiness struct {
 	isReady bool
-	// isCatchingUp is set while the project is known to lack claims. It is recorded durably.
-	isCatchingUp bool
-	waitStart    time.Time
 	// becameReady is closed when isReady is set.
 	becameReady chan struct{}
-	// reconciledDevices holds the remotes of the clean exchanges since waitStart.
-	reconciledDevices map[claim.DeviceID]bool
-	hasReadyNeighbor  bool
-	nextSearchTime    time.Time
-
-	// mayHaveLostClaims is set if the project was catching up at any time since the start.
-	mayHaveLostClaims atomic.Bool
-	// prunedLossCount is the store's ClaimLossCount at the last PruneLostClaims.
-	prunedLossCount atomic.Uint64
+	// isCatchingUp and isAuthoritative are the tracker's status in incarnation.
+	isCatchingUp, isAuthoritative bool
+	incarnation                   catchup.Incarnation
+	// wait is nil once the project is ready and authoritative.
+	wait *catchup.Wait
+	// areClaimsChecked is set once the record of last claims was compared with the store during wait.
+	areClaimsChecked bool
+	nextSearchTime   time.Time
+	// minSearchWidth applies to the next round of the search for subscribers.
+	minSearchWidth int
 }
 
-func (r *readiness) resetReadiness(isCatchingUp bool) {
-	if r.isReady || r.becameReady == nil {
-		r.becameReady = make(chan struct{})
+// resetReadinessLocked makes a project wait for its neighbors.
+func (e *Engine) resetReadinessLocked(subscribed *project) {
+	previous, now := subscribed.readiness, time.Now()
+	// In this order, a concurrent loss leaves an outdated incarnation, which the tracker ignores.
+	incarnation, status := e.options.CatchUp.Incarnation(), e.options.CatchUp.GetStatus(subscribed.id)
+	subscribed.readiness = readiness{
+		becameReady: previous.becameReady, isCatchingUp: status.IsCatchingUp, isAuthoritative: status.IsAuthoritative, incarnation: incarnation,
+		wait: catchup.NewWait(now), nextSearchTime: now.Add(catchup.OfflineDelay), minSearchWidth: searchWidth,
 	}
-	r.isReady, r.isCatchingUp, r.waitStart = false, isCatchingUp, time.Now()
-	r.reconciledDevices, r.hasReadyNeighbor = map[claim.DeviceID]bool{}, false
-	r.nextSearchTime = r.waitStart.Add(offlineDelay)
-	r.mayHaveLostClaims.Store(isCatchingUp)
+	if previous.isReady || previous.becameReady == nil {
+		subscribed.becameReady = make(chan struct{})
+	}
+	if status.IsCatchingUp && status.WasReconciled {
+		subscribed.nextSearchTime, subscribed.minSearchWidth = now, lossSearchWidth
+	}
 }
 
-// openClaimSet returns the claim set of a project, without the claims that the store has lost.
-func (e *Engine) openClaimSet(subscribed *project) (*reconcile.Set, error) {
-	if lossCount := e.options.Store.ClaimLossCount(); subscribed.mayHaveLostClaims.Load() && subscribed.prunedLossCount.Load() != lossCount {
-		if err := e.options.Replica.PruneLostClaims(subscribed.id); err != nil {
-			return nil, err
-		}
-		subscribed.prunedLossCount.Store(lossCount)
-	}
-	return e.options.Sets.GetClaimSet(subscribed.id), nil
-}
+// isReadyForOthers reports whether a neighbor may end its catching up with this device.
+func (r *readiness) isReadyForOthers() bool { return r.isReady && r.isAuthoritative }
 
 func (e *Engine) recordCleanExchangeLocked(x *exchange) {
-	if subscribed := x.project; !subscribed.isReady && !x.startTime.Before(subscribed.waitStart) {
-		subscribed.reconciledDevices[x.session.link.Remote()] = true
-		subscribed.hasReadyNeighbor = subscribed.hasReadyNeighbor || x.wasRemoteReady
+	if wait := x.project.wait; wait != nil && x.wait == wait {
+		wait.RecordExchange(x.session.link.Remote(), x.wasRemoteReady, time.Now())
 		e.readinessChanged.Notify()
 	}
 }
 
-func (p *project) isReconcilingLocked() bool {
-	return slices.ContainsFunc(p.channels, func(c *channel) bool {
-		return len(c.exchanges) > 0 && min(time.Since(c.exchanges[0].startTime), time.Since(c.session.progressTime)) < progressTimeout
-	})
+func (c *channel) isProgressingLocked() bool {
+	return len(c.exchanges) > 0 && min(time.Since(c.exchanges[0].startTime), time.Since(c.session.progressTime)) < progressTimeout
 }
 
 // updateReadiness makes the projects ready that qualify, and returns when to check again.
 func (e *Engine) updateReadiness() (nextCheck time.Time) {
 	e.subscriptionMutex.Lock()
 	defer e.subscriptionMutex.Unlock()
-	var waiting, qualified []*project
+	var waiting, reconciled, ready []*project
 	e.mutex.Lock()
 	for _, subscribed := range e.projects {
-		if !subscribed.isReady {
-			interval := min(max(time.Since(subscribed.waitStart)/10, minReadinessInterval), maxReadinessInterval)
-			waiting, nextCheck = append(waiting, subscribed), timing.SelectEarliest(nextCheck, time.Now().Add(interval))
+		if subscribed.wait != nil && !subscribed.isSuspended {
+			waiting = append(waiting, subscribed)
 		}
 	}
 	e.mutex.Unlock()
 	for _, subscribed := range waiting {
-		if e.checkReadiness(subscribed) {
-			qualified = append(qualified, subscribed)
+		outcome, checkTime := e.checkReadiness(subscribed)
+		if outcome == catchup.OutcomeReconciled {
+			reconciled = append(reconciled, subscribed)
 		}
+		if outcome != catchup.OutcomePending {
+			ready = append(ready, subscribed)
+		}
+		nextCheck = timing.SelectEarliest(nextCheck, checkTime)
 	}
-	if err := e.markReady(qualified); err != nil {
-		e.options.Logger.Warn("recording caught-up projects failed; they catch up again after a restart", "error", err)
-	}
+	e.recordReconciled(reconciled)
+	e.markReady(ready)
 	return nextCheck
 }
 
-// checkReadiness reports whether a project qualifies. If it keeps catching up, it links to further
-// subscribers.
-func (e *Engine) checkReadiness(subscribed *project) bool {
-	remaining := e.listOtherSubscribers(subscribed.id)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	remaining = slices.DeleteFunc(remaining, func(device claim.DeviceID) bool { return subscribed.reconciledDevices[device] })
-	hasCatalog, now := subscribed == e.catalog || e.catalog.isReady, time.Now()
-	switch {
-	case hasCatalog && (subscribed.hasReadyNeighbor || len(remaining) == 0):
-		return true
-	case !subscribed.isCatchingUp:
-		return subscribed.hasReadyNeighbor || e.isOfflineLocked(subscribed, now)
-	case hasCatalog && now.After(subscribed.nextSearchTime) && !subscribed.isReconcilingLocked():
-		subscribed.nextSearchTime = now.Add(time.Second)
-		e.topology.leaseRandomLinks(subscribed.id, remaining)
+// recordReconciled needs subscriptionMutex.
+func (e *Engine) recordReconciled(projects []*project) {
+	idsByIncarnation := map[catchup.Incarnation][]claim.ProjectID{}
+	for _, subscribed := range projects {
+		idsByIncarnation[subscribed.incarnation] = append(idsByIncarnation[subscribed.incarnation], subscribed.id)
 	}
-	return false
+	for incarnation, ids := range idsByIncarnation {
+		if err := e.options.CatchUp.MarkReconciled(incarnation, ids...); err != nil {
+			e.options.Logger.Warn("recording caught-up projects failed; they catch up again after a restart", "error", err)
+		}
+	}
 }
 
-// isOfflineLocked reports whether a project has waited long enough for a neighbor. A catalog that has
-// just been reconciled may name new subscribers, so it extends the wait.
-func (e *Engine) isOfflineLocked(subscribed *project, now time.Time) bool {
-	isCatalogPending := !e.catalog.isReady && (e.catalog.isReconcilingLocked() || e.catalog.hasReadyNeighbor)
-	return now.Sub(subscribed.waitStart) >= offlineDelay && now.Sub(e.catalogSyncTime) >= offlineDelay/2 &&
-		!subscribed.isReconcilingLocked() && !isCatalogPending
+// checkReadiness needs subscriptionMutex. If the project keeps catching up, it links to further subscribers.
+func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTime time.Time) {
+	if !subscribed.areClaimsChecked {
+		if err := e.checkStoredClaims(subscribed); err != nil {
+			e.options.Logger.Error("checking the stored claims failed", "project", subscribed.id, "error", err)
+			return catchup.OutcomePending, time.Now().Add(exchangeRetryDelay)
+		}
+		subscribed.areClaimsChecked = true
+	}
+	now, remaining := time.Now(), e.listOtherSubscribers(subscribed.id)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	remaining = slices.DeleteFunc(remaining, subscribed.wait.HasExchanged)
+	observed := e.observeLocked(subscribed, len(remaining))
+	if subscribed.isCatchingUp && observed.IsCatalogReady && !now.Before(subscribed.nextSearchTime) &&
+		(!observed.IsProgressing || subscribed.minSearchWidth > searchWidth) {
+		width := subscribed.minSearchWidth
+		if observed.HasMissingClaims {
+			width = max(width, len(remaining)/catchUpSearchRoundCount)
+		}
+		subscribed.nextSearchTime, subscribed.minSearchWidth = now.Add(catchUpSearchInterval), searchWidth
+		e.topology.leaseRandomLinks(subscribed.id, remaining, width)
+		observed = e.observeLocked(subscribed, len(remaining))
+	}
+	return subscribed.wait.Check(now, observed), subscribed.wait.CheckTime()
+}
+
+func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.Observation {
+	observed := catchup.Observation{
+		IsCatchingUp: subscribed.isCatchingUp, HasMissingClaims: e.options.CatchUp.GetStatus(subscribed.id).MissingCount > 0,
+		IsCatalogReady: subscribed == e.catalog || e.catalog.isReady, CatalogSyncTime: e.catalogSyncTime,
+		RemainingCount: remainingCount, IsDialing: e.topology.isAwaitingNeighbor(subscribed.id, subscribed.wait.HasExchanged),
+	}
+	if !e.catalog.isReady {
+		observed.IsCatalogPending = e.catalog.wait.HasReadyExchange() || slices.ContainsFunc(e.catalog.channels, (*channel).isProgressingLocked)
+	}
+	for _, channel := range subscribed.channels {
+		if !subscribed.wait.HasExchanged(channel.session.link.Remote()) {
+			observed.IsExchanging = observed.IsExchanging || len(channel.exchanges) > 0 || channel.isExchangeNeeded
+			observed.IsProgressing = observed.IsProgressing || channel.isProgressingLocked()
+		}
+	}
+	return observed
 }
 
 // markReady needs subscriptionMutex. The new exchanges tell the neighbors that wait for a ready peer.
-func (e *Engine) markReady(projects []*project) error {
-	if len(projects) == 0 {
-		return nil
-	}
-	ids := make([]claim.ProjectID, len(projects))
-	for index, subscribed := range projects {
-		ids[index] = subscribed.id
-	}
-	err := e.caughtUp.addProjects(ids)
+func (e *Engine) markReady(projects []*project) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	hasChanged := false
 	for _, subscribed := range projects {
-		if subscribed.isReady {
+		status := e.options.CatchUp.GetStatus(subscribed.id)
+		if subscribed.wait == nil || subscribed.isSuspended || status.IsCatchingUp {
 			continue
 		}
-		if subscribed == e.catalog && subscribed.hasReadyNeighbor {
-			e.catalogSyncTime = time.Now()
+		if !subscribed.isReady {
+			if subscribed == e.catalog && subscribed.wait.HasReadyExchange() {
+				e.catalogSyncTime = time.Now()
+			}
+			subscribed.isReady, subscribed.isCatchingUp, hasChanged = true, false, true
+			close(subscribed.becameReady)
 		}
-		subscribed.isReady, subscribed.isCatchingUp, subscribed.reconciledDevices = true, false, nil
-		close(subscribed.becameReady)
+		if subscribed.isAuthoritative = status.IsAuthoritative; !status.IsAuthoritative {
+			continue
+		}
+		subscribed.wait = nil
 		for _, channel := range subscribed.channels {
 			if !channel.wasRemoteReady {
 				channel.requestExchangeLocked(0)
 			}
 		}
 	}
-	e.publishReadinessLocked()
-	e.readinessChanged.Notify()
-	return err
+	if hasChanged {
+		e.publishReadinessLocked()
+		e.readinessChanged.Notify()
+	}
 }
 
 // publishReadinessLocked follows each change of a project's mode or of its isReady.
@@ -176,8 +203,9 @@ func (e *Engine) publishReadinessLocked() {
 	e.readyModes.Store(&modes)
 }
 
-// WaitUntilReady returns nil once a project may answer requests. For a project that is catching up
-// it returns errcode.CatchingUp, after waiting only during the first moments of that state.
+// WaitUntilReady returns nil once a project may answer requests. For a project that is catching up it
+// returns errcode.CatchingUp, after waiting only during the first moments of that state. For one that needs
+// a feature that this device lacks it returns errcode.UpgradeRequired.
 func (e *Engine) WaitUntilReady(ctx context.Context, id claim.ProjectID) error {
 	if modes := e.readyModes.Load(); modes != nil {
 		if mode, isReady := (*modes)[id]; isReady && mode == e.options.Catalog.GetMode(e.options.Self, id) {
@@ -190,56 +218,24 @@ func (e *Engine) WaitUntilReady(ctx context.Context, id claim.ProjectID) error {
 			return err
 		}
 		e.mutex.Lock()
-		isReady, becameReady := subscribed.isReady, subscribed.becameReady
-		isRefused := subscribed.isCatchingUp && time.Since(subscribed.waitStart) >= offlineDelay
+		isReady, isSuspended, becameReady := subscribed.isReady, subscribed.isSuspended, subscribed.becameReady
+		isRefused := subscribed.isCatchingUp && time.Since(subscribed.wait.StartTime()) >= catchup.OfflineDelay
 		e.mutex.Unlock()
-		if isReady {
+		switch {
+		case isReady:
 			return nil
-		}
-		if isRefused {
+		case isSuspended:
+			return e.newUpgradeError(id)
+		case isRefused:
 			return errcode.CatchingUp.Errorf("this device is still catching up with the project's other subscribers")
 		}
 		select {
 		case <-becameReady:
-		case <-time.After(minReadinessInterval):
+		case <-time.After(readyPollInterval):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-e.group.Context().Done():
 			return errcode.CatchingUp.Errorf("the peer stopped before the project was reconciled")
 		}
 	}
-}
-
-// AcceptProject ends the catching-up state of a project, and of the catalog, with the local claims.
-func (e *Engine) AcceptProject(id claim.ProjectID) error {
-	subscribed, err := e.getProject(id)
-	if err != nil {
-		return err
-	}
-	e.subscriptionMutex.Lock()
-	defer e.subscriptionMutex.Unlock()
-	return e.markReady([]*project{e.catalog, subscribed})
-}
-
-// HandleClaimLoss makes every project catch up, because the store has lost an unknown claim.
-func (e *Engine) HandleClaimLoss() error {
-	// The store drops the claim only after this call has returned.
-	const dropDelay = 100 * time.Millisecond
-	e.subscriptionMutex.Lock()
-	defer e.subscriptionMutex.Unlock()
-	if err := e.caughtUp.clearProjects(); err != nil {
-		return err
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.recent = recentClaims{}
-	for _, subscribed := range e.projects {
-		subscribed.resetReadiness(true)
-		for _, channel := range subscribed.channels {
-			channel.requestExchangeLocked(dropDelay)
-		}
-	}
-	e.publishReadinessLocked()
-	e.readinessChanged.Notify()
-	return nil
 }

@@ -55,7 +55,7 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 	}
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	if s.requestedCount >= maxRequestedCount {
+	if s.requestedCount >= maxRequestedCount || channel.project.storeFailure != nil {
 		for _, exchange := range channel.exchanges {
 			exchange.hasMissedClaims = true
 		}
@@ -94,8 +94,12 @@ func (s *session) handleClaims(decoder *codec.Decoder) error {
 	}
 	claims := make([]*claim.Claim, len(mentions))
 	for index, mentioned := range mentions {
+		decode := claim.DecodeWithRef
+		if claim.IsLaterVersion(mentioned.data) {
+			decode = claim.DecodeEnvelope
+		}
 		// The copy lets the message go while one of its claims waits.
-		if claims[index], err = claim.DecodeWithRef(slices.Clone(mentioned.data), mentioned.rank.Ref); err != nil {
+		if claims[index], err = decode(slices.Clone(mentioned.data), mentioned.rank.Ref); err != nil {
 			return err
 		}
 	}

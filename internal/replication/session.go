@@ -103,6 +103,9 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 	if err := s.link.CheckControlBacklog(); err != nil {
 		return err
 	}
+	if len(message) > 0 && message[0] >= minFeatureType {
+		return nil
+	}
 	// Bulk bytes count as progress of the open content requests.
 	if class == transport.ClassBulk && !fetch.IsReply(message) {
 		return errors.New("a bulk message is not a content reply")
@@ -128,6 +131,8 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return s.handleDigest(decoder)
 	case typeSetLazy:
 		return s.handleSetLazy(decoder)
+	case typeDecline:
+		return s.handleDecline(decoder)
 	default:
 		return fmt.Errorf("unknown message type %#x", messageType)
 	}

@@ -15,13 +15,16 @@ func (e *Engine) GetState(id claim.ProjectID) apitype.State {
 	}
 	e.mutex.Lock()
 	isCatchingUp, isReady, isKept := subscribed.isCatchingUp, subscribed.isReady, subscribed.mode == catalog.ModeKeep
-	isLinked, isBusy := false, len(subscribed.inbound) > 0
+	isLinked, isBusy := false, len(subscribed.inbound) > 0 || subscribed.storeFailure != nil
+	isSuspended := subscribed.isSuspended
 	for _, channel := range subscribed.channels {
 		isLinked = isLinked || !channel.cleanExchangeTime.IsZero()
 		isBusy = isBusy || len(channel.exchanges) > 0 || channel.isExchangeNeeded
 	}
 	e.mutex.Unlock()
 	switch {
+	case isSuspended:
+		return apitype.StateUpgradeRequired
 	case isCatchingUp:
 		return apitype.StateCatchingUp
 	case !isReady || isBusy:

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -30,6 +31,11 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 				return ctx.Err()
 			}
 		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if subscribed.storeFailure != nil {
+		return fmt.Errorf("store received claims: %w", subscribed.storeFailure.err)
 	}
 	return nil
 }

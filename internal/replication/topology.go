@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/overlay"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
@@ -24,6 +26,8 @@ const (
 	maxLinkedKeeperCount = 10
 	// keeperLinkDuration is how long a follower links to keepers after it read or wrote content.
 	keeperLinkDuration = 5 * time.Minute
+	// declineDuration is how long a subscriber is not selected for a project that it has declined.
+	declineDuration = 10 * time.Minute
 	// regroupCostPerDevice spaces the rebuilds of the rings while the catalog changes quickly.
 	regroupCostPerDevice = 250 * time.Microsecond
 	// dialTimeout bounds one Transport.Connect, which has its own shorter timeout for each path.
@@ -35,16 +39,22 @@ type topology struct {
 	engine         *Engine
 	changed        workqueue.Signal
 	areGroupsStale atomic.Bool
+	// isRegrouping is set from before areGroupsStale is cleared until the selector has the new groups.
+	isRegrouping atomic.Bool
+	holders      holderSearches
 	// nextRegroupTime and groupExpiry belong to the goroutine of maintainLinks.
 	nextRegroupTime, groupExpiry time.Time
 
-	// mutex guards selector. No other lock is acquired while it is held.
+	// mutex guards the fields below. No other lock is acquired while it is held.
 	mutex    sync.Mutex
 	selector *overlay.Selector
+	// declined holds until when each subscriber that has suspended a project is left out of its rings.
+	declined map[overlay.Neighbor]time.Time
 }
 
 func newTopology(e *Engine) *topology {
 	t := &topology{engine: e, changed: workqueue.NewSignal(), selector: overlay.NewSelector(e.options.Self)}
+	t.declined, t.holders = map[overlay.Neighbor]time.Time{}, holderSearches{engine: e, searches: map[claim.ProjectID]*holderSearch{}}
 	t.areGroupsStale.Store(true)
 	e.options.Transport.SetReachabilityHandler(func(device claim.DeviceID) {
 		t.updateSelector(func() { t.selector.HintReachable(device) })
@@ -81,26 +91,54 @@ func (t *topology) leaseLinks(project claim.ProjectID, devices ...claim.DeviceID
 	})
 }
 
-// leaseRandomLinks links to up to searchWidth of devices, which it reorders.
-func (t *topology) leaseRandomLinks(project claim.ProjectID, devices []claim.DeviceID) {
+// leaseRandomLinks links to up to width of devices, which it reorders.
+func (t *topology) leaseRandomLinks(project claim.ProjectID, devices []claim.DeviceID, width int) {
 	rand.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
-	t.leaseLinks(project, devices[:min(len(devices), searchWidth)]...)
+	t.leaseLinks(project, devices[:min(len(devices), width)]...)
+}
+
+// isAwaitingNeighbor reports whether project has, or may soon have, a neighbor for which isDone returns false.
+func (t *topology) isAwaitingNeighbor(project claim.ProjectID, isDone func(claim.DeviceID) bool) bool {
+	if t.areGroupsStale.Load() || t.isRegrouping.Load() {
+		return true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.selector.HasPendingNeighbor(project, isDone)
+}
+
+func (t *topology) setDeclined(project claim.ProjectID, device claim.DeviceID, isDeclined bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	neighbor := overlay.Neighbor{Project: project, Device: device}
+	_, wasDeclined := t.declined[neighbor]
+	if delete(t.declined, neighbor); isDeclined {
+		t.declined[neighbor] = time.Now().Add(declineDuration)
+	}
+	if isDeclined != wasDeclined {
+		t.invalidateGroups()
+	}
+}
+
+// excludeDeclined removes the devices that have declined project, and lowers groupExpiry accordingly.
+func (t *topology) excludeDeclined(project claim.ProjectID, devices []claim.DeviceID, now time.Time) []claim.DeviceID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.declined, func(_ overlay.Neighbor, expiry time.Time) bool { return !now.Before(expiry) })
+	return slices.DeleteFunc(devices, func(device claim.DeviceID) bool {
+		expiry, isDeclined := t.declined[overlay.Neighbor{Project: project, Device: device}]
+		t.groupExpiry = timing.SelectEarliest(t.groupExpiry, expiry)
+		return isDeclined
+	})
 }
 
 // FindHolders implements fetch.Topology.
-func (t *topology) FindHolders(id claim.ProjectID, authors []claim.DeviceID, isBroad bool) {
+func (t *topology) FindHolders(id claim.ProjectID, authors []claim.DeviceID, scope fetch.SearchScope) {
 	e := t.engine
 	t.leaseLinks(id, slices.DeleteFunc(authors, func(author claim.DeviceID) bool { return !e.options.Catalog.IsMember(author) })...)
-	if !isBroad {
-		return
+	if scope != fetch.SearchAuthors {
+		t.holders.extendSearch(id, scope)
 	}
-	others := e.listOtherSubscribers(id)
-	e.mutex.Lock()
-	others = slices.DeleteFunc(others, func(device claim.DeviceID) bool {
-		return slices.ContainsFunc(e.sessions[device], func(s *session) bool { return s.channels[id] != nil })
-	})
-	e.mutex.Unlock()
-	t.leaseRandomLinks(id, others)
 }
 
 // LinkKeepers implements fetch.Topology.
@@ -143,6 +181,7 @@ func (t *topology) refreshGroups() time.Time {
 	if now.Before(t.nextRegroupTime) {
 		return t.nextRegroupTime
 	}
+	t.isRegrouping.Store(true)
 	t.areGroupsStale.Store(false)
 	if err := e.applySubscriptions(); err != nil {
 		e.options.Logger.Error("recording the subscriptions failed", "error", err)
@@ -150,7 +189,7 @@ func (t *topology) refreshGroups() time.Time {
 	var groups []overlay.Group
 	t.nextRegroupTime = now
 	for id, needsKeepers := range t.listKeeperNeeds(now) {
-		subscribers := e.listOtherSubscribers(id)
+		subscribers := t.excludeDeclined(id, e.listOtherSubscribers(id), now)
 		groups = append(groups, overlay.Group{Project: id, Devices: subscribers})
 		keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 			return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow
@@ -163,6 +202,7 @@ func (t *topology) refreshGroups() time.Time {
 	t.mutex.Lock()
 	t.selector.SetGroups(groups)
 	t.mutex.Unlock()
+	t.isRegrouping.Store(false)
 	e.readinessChanged.Notify()
 	return t.groupExpiry
 }
@@ -174,6 +214,9 @@ func (t *topology) listKeeperNeeds(now time.Time) map[claim.ProjectID]bool {
 	needs := make(map[claim.ProjectID]bool, len(t.engine.projects))
 	t.groupExpiry = time.Time{}
 	for id, subscribed := range t.engine.projects {
+		if subscribed.isSuspended {
+			continue
+		}
 		needs[id] = subscribed.mode == catalog.ModeKeep || now.Before(subscribed.keeperLinkExpiry)
 		if needs[id] && subscribed.mode == catalog.ModeFollow {
 			t.groupExpiry = timing.SelectEarliest(t.groupExpiry, subscribed.keeperLinkExpiry)
@@ -200,7 +243,7 @@ func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
 	e.mutex.Unlock()
 	var devices []claim.DeviceID
 	if isBootstrapping {
-		known := append(e.options.Transport.ListKnownDevices(), e.options.RememberedDevices...)
+		known := append(e.options.Transport.ListKnownDevices(), e.rememberedDevices...)
 		slices.SortFunc(known, claim.DeviceID.Compare)
 		devices = slices.DeleteFunc(slices.Compact(known), e.options.Catalog.WasAdmitted)
 	}
@@ -218,6 +261,7 @@ func (t *topology) dialDevice(device claim.DeviceID) {
 	_, err := t.engine.options.Transport.Connect(ctx, device)
 	t.engine.options.Logger.Debug("dial ended", "device", device, "duration", time.Since(startTime), "error", err)
 	t.updateSelector(func() { t.selector.FinishDial(device, time.Now()) })
+	t.engine.readinessChanged.Notify()
 }
 
 func (t *topology) applyNeighbors(neighbors map[overlay.Neighbor]bool) {

@@ -148,6 +148,9 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 		if err := s.reportClaimLoss(); err != nil {
 			return false, err
 		}
+		if s.onClaimDropped != nil {
+			defer s.onClaimDropped()
+		}
 	}
 	err = s.locations.commitUpdate(nil, func(update *locationUpdate) error {
 		current, err := s.locations.findLocation(ref)

@@ -89,6 +89,8 @@ type Options struct {
 	// OnClaimLoss is called when the store is empty or may have lost a durable claim, before the
 	// evidence is overwritten. If it fails, so does the operation that found the loss.
 	OnClaimLoss func() error
+	// OnClaimDropped follows each OnClaimLoss for an indexed claim, once the store has tried to drop that claim.
+	OnClaimDropped func()
 
 	packSize int64 // overrides spacePolicy.packSize in tests
 }
@@ -104,9 +106,10 @@ var ErrClosed = errors.New("store is closed")
 
 // Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, locationTable.mutex.
 type Store struct {
-	logger        *slog.Logger
-	onClaimLoss   func() error
-	damageHandler atomic.Pointer[func(blob.Ref, Kind)]
+	logger         *slog.Logger
+	onClaimLoss    func() error
+	onClaimDropped func()
+	damageHandler  atomic.Pointer[func(blob.Ref, Kind)]
 
 	directoryLock io.Closer
 	directory     *packDirectory
@@ -147,7 +150,7 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
+	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}

@@ -29,7 +29,7 @@ func TestMalformedMessagesCloseOnlyTheirLink(t *testing.T) {
 	messages := map[string][]byte{
 		"empty":                    {},
 		"unknown claim message":    {0x0f},
-		"unknown content message":  {0xff, 0},
+		"unknown content message":  {0x1f, 0},
 		"bad signature":            wiretest.EncodePush(forged),
 		"truncated claim":          wiretest.EncodePush(valid[:len(valid)-1]),
 		"oversized claim":          wiretest.EncodePush(slices.Concat(valid, make([]byte, claim.MaxSize))),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/event"
@@ -32,8 +33,11 @@ type Node struct {
 	// Disk holds the store and the index. Directory, on the real disk, holds the state outside them.
 	Disk      *faultfs.FS
 	Directory string
+	// Features are the features that the node has from its next Start.
+	Features []string
 
 	Catalog   *catalog.Catalog
+	CatchUp   *catchup.Tracker
 	Store     *store.Store
 	Sets      *reconcile.Sets
 	Content   *content.Manager
@@ -79,12 +83,16 @@ func (n *Node) Start() {
 	var err error
 	n.Catalog, err = catalog.New(n.ID, n.credentials)
 	testutil.RequireNoError(t, err)
-	n.Store, err = store.Open(store.Options{FS: n.Disk, Directory: "/peer", ReserveBytes: ReserveBytes, Logger: logger, OnClaimLoss: func() error {
-		if running := engine.Load(); running != nil {
-			return running.HandleClaimLoss()
-		}
-		return replication.RecordClaimLoss(n.Directory)
-	}})
+	n.CatchUp, err = catchup.Open(n.Directory, logger)
+	testutil.RequireNoError(t, err)
+	n.Store, err = store.Open(store.Options{
+		FS: n.Disk, Directory: "/peer", ReserveBytes: ReserveBytes, Logger: logger, OnClaimLoss: n.CatchUp.RecordLoss,
+		OnClaimDropped: func() {
+			if running := engine.Load(); running != nil {
+				running.HandleClaimLoss()
+			}
+		},
+	})
 	testutil.RequireNoError(t, err)
 	n.Sets = reconcile.NewSets(n.Store.Index())
 	registers := fold.New(n.Store.Index())
@@ -102,13 +110,13 @@ func (n *Node) Start() {
 	tuning, err := replication.ParseTuning("")
 	testutil.RequireNoError(t, err)
 	n.Engine, err = replication.New(replication.Options{
-		Self: n.ID, Directory: n.Directory, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
+		Self: n.ID, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
 		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Tuning: tuning, Logger: logger,
 	})
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)
 	n.Namespace = namespace.New(namespace.Options{
-		Directory: n.Directory, Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Now: time.Now,
+		Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Now: time.Now,
 	})
 	n.updateReachability(func() { n.isRunning = true })
 	n.Engine.Start()
@@ -125,6 +133,7 @@ func (n *Node) Stop() {
 	n.Content.Close()
 	n.credentials = n.Catalog.GetCredentials()
 	testutil.RequireNoError(n.mesh.t, n.Store.Close())
+	n.CatchUp.Close()
 }
 
 // Restart stops and starts the node.

@@ -1,0 +1,85 @@
+package catchup
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+)
+
+const witnessPrefix = "witness-"
+
+// witness names an empty file and its change time, which no program can set. So a copy of the state file
+// never matches the copy of its witness. The inode number is not compared, because FAT and some network
+// file systems assign new ones at each mount.
+//
+// Each start and stop replaces the witness. Otherwise a restore that skips unchanged files, as rsync
+// does, would leave the original in place.
+type witness struct {
+	Name       string `json:"name"`
+	ChangeTime int64  `json:"change_time"`
+}
+
+func (w witness) isOriginal(directory string) (bool, error) {
+	if !strings.HasPrefix(w.Name, witnessPrefix) {
+		return false, nil
+	}
+	changeTime, err := readChangeTime(filepath.Join(directory, filepath.Base(w.Name)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return changeTime == w.ChangeTime, err
+}
+
+func createWitness(directory string) (created witness, err error) {
+	created.Name = witnessPrefix + rand.Text()
+	path := filepath.Join(directory, created.Name)
+	if err := atomicfile.Write(path, nil); err != nil {
+		return witness{}, err
+	}
+	created.ChangeTime, err = readChangeTime(path)
+	return created, err
+}
+
+func (t *Tracker) replaceWitness() error {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	return t.replaceWitnessLocked()
+}
+
+// replaceWitnessLocked needs fileMutex. It saves the state with a new witness before it removes the old one,
+// so a crash leaves a matching pair.
+func (t *Tracker) replaceWitnessLocked() error {
+	if err := t.createDirectory(); err != nil {
+		return err
+	}
+	created, err := createWitness(t.directory)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	t.state.Witness = created
+	t.mutex.Unlock()
+	if err := t.saveStateLocked(); err != nil {
+		return err
+	}
+	return t.removeWitnessesLocked(created.Name)
+}
+
+// removeWitnessesLocked durably removes every witness except the one called retainedName.
+func (t *Tracker) removeWitnessesLocked(retainedName string) error {
+	entries, err := os.ReadDir(t.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), witnessPrefix) && entry.Name() != retainedName {
+			err = errors.Join(err, atomicfile.Remove(filepath.Join(t.directory, entry.Name())))
+		}
+	}
+	return err
+}
