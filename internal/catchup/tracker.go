@@ -207,9 +207,16 @@ func (t *Tracker) AddRequirements(id claim.ProjectID, added Requirements, mustCa
 		merged := Requirements{}
 		maps.Copy(merged, project.Requirements)
 		maps.Copy(merged, added)
-		if project.Requirements = merged; mustCatchUp {
-			project.Reconciled, project.Subscribed = Incarnation{}, t.state.Incarnation
+		if project.Requirements = merged; !mustCatchUp {
+			return
 		}
+		// Unless it has lost claims too, the project is now like a new subscription.
+		if len(project.Missing) > 0 {
+			project.Subscribed = Incarnation{}
+		} else if project.Reconciled == t.state.Incarnation {
+			project.Subscribed = t.state.Incarnation
+		}
+		project.Reconciled = Incarnation{}
 	})
 	return t.saveState()
 }

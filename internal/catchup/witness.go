@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 const witnessPrefix = "witness-"
@@ -38,7 +39,12 @@ func (w witness) isOriginal(directory string) (bool, error) {
 func createWitness(directory string) (created witness, err error) {
 	created.Name = witnessPrefix + rand.Text()
 	path := filepath.Join(directory, created.Name)
-	if err := atomicfile.Write(path, nil); err != nil {
+	// It is not renamed into place: FAT stores no ctime, and reports the mtime for it after the next mount.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return witness{}, err
+	}
+	if err := errors.Join(platform.SyncFile(file), file.Close(), atomicfile.SyncDirectory(directory)); err != nil {
 		return witness{}, err
 	}
 	created.ChangeTime, err = readChangeTime(path)

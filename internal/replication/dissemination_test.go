@@ -46,7 +46,7 @@ func TestDigestRepairsALostPush(t *testing.T) {
 }
 
 func TestWithheldClaimIsRequestedFromAnotherHolder(t *testing.T) {
-	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+	simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
 		withholder, holder, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.CreateProject("film")
 		receiver.Stop()
 		holder.PutFile(project, "note", []byte("text"))
@@ -84,7 +84,7 @@ func TestRestartedNodeAnswersAsOfflineAfterTwoSeconds(t *testing.T) {
 }
 
 func TestEditsMadeApartConvergeAfterALongPartition(t *testing.T) {
-	simtest.Run(t, 8, func(t *testing.T, mesh *simtest.Mesh) {
+	simtest.Run(t, 8, func(_ *testing.T, mesh *simtest.Mesh) {
 		project := mesh.CreateProject("film")
 		for index, node := range mesh.Nodes {
 			node.SetOffline(true)
