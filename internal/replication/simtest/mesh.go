@@ -9,6 +9,7 @@ package simtest
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -45,7 +46,10 @@ type Mesh struct {
 }
 
 // Run calls test with nodeCount running nodes whose catalogs are synced, and then stops them.
+// The calling test must not be parallel.
 func Run(t *testing.T, nodeCount int, test func(t *testing.T, mesh *Mesh)) {
+	// The race detector crashes if two threads fire timers of one bubble at once (go.dev/issue/78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		mesh := &Mesh{t: t, conditions: map[[2]*Node]Conditions{}}
 		for range nodeCount {
