@@ -61,7 +61,7 @@ directory hashes, which we had omitted as "implied by the file hashes" (O2).
 a deleted clip; seven damaged or changed nested volumes; and 13 of our own with symlinks, system files, decomposed names and the
 formats MD5, C4 and XXH128. The two agreed on 43. The reference tool stops with an exception on the other, which has a dangling symlink.
 
-The 23 accepted cards were read back with `get`. `create` passed on all, `verify` on 22 and `verify -dh` on 20. The exceptions:
+The 21 accepted cards were read back with `get`. `create` passed on all, `verify` on 20 and `verify -dh` on 18. The exceptions:
 
 - Two had a file added or renamed since an earlier generation, whose directory hashes `verify -dh` also compares.
 - One had a decomposed name in a *nested* history. `verify` follows `previousPath` only in the root history.
