@@ -50,12 +50,10 @@ func (g *actionGroup) listClaimGaps(peer int, creation *history.Action) []*claim
 		switch {
 		case fault.Operation == schedule.SnapshotDisk:
 			isInSnapshot = gaps[len(gaps)-1].end <= fault.Start
-		case fault.Operation == schedule.WipeDisk:
-			gaps = append(gaps, newGap(fault.Operation, fault.End, history.Never))
 		case fault.Operation == schedule.RestoreDisk && isInSnapshot:
 			gaps = append(gaps, &claimGap{peer: peer})
-		case fault.Operation == schedule.RestoreDisk:
-			gaps = append(gaps, newGap(fault.Operation, fault.End, fault.End.Add(offlineTimeout)))
+		case fault.Operation == schedule.WipeDisk, fault.Operation == schedule.RestoreDisk:
+			gaps = append(gaps, newGap(fault.Operation, fault.End, history.Never))
 		}
 	}
 	return gaps

@@ -28,9 +28,9 @@ func TestRemovedFileMayReturnOnlyThroughAReadyKeeperWithoutItsClaim(t *testing.T
 			r.addFaults(1, schedule.SnapshotDisk, schedule.RestoreDisk, schedule.Restart)
 		}},
 		{name: "only neighbor is catching up", expected: Folders, record: restoreBesideWipedPeer},
-		{name: "only neighbor catches up with the offline peer", record: func(r *actionRecorder) {
+		{name: "only neighbor is still catching up a minute later", expected: Folders, record: func(r *actionRecorder) {
 			restoreBesideWipedPeer(r)
-			r.now = r.now.Add(offlineTimeout)
+			r.now = r.now.Add(gapTimeout)
 		}},
 	}
 	for index, scenario := range scenarios {

@@ -2,18 +2,12 @@ package check
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 )
-
-// offlineTimeout is how long a peer that starts with a store looks for a neighbor before it answers offline.
-const offlineTimeout = 2 * time.Second
 
 // recordRecoveries gives each restored disk the evidence of its snapshot, and each wiped or restored
 // disk the writes that it gets whichever subscriber it catches up with (P7).
@@ -51,45 +45,27 @@ func (p *project) findCaughtUpAnswers() {
 		case v.Operation.HasContent():
 			ownPaths[d] = append(ownPaths[d], v.path)
 		case v.Outcome != history.OutcomeOK && v.Code != apitype.CodeNotFound:
-		case d.origin == schedule.RestoreDisk:
-			if !d.mayStartEmpty() && p.excludesOfflineAnswer(v) {
-				d.caughtUp = v
-			}
-		case !slices.Contains(ownPaths[d], v.path): // A peer that is catching up serves its own new writes.
+		case !d.hasOwnPath(ownPaths, v.path): // A peer that is catching up serves its own new writes.
 			d.caughtUp = v
 		}
 	}
 }
 
-// mayStartEmpty reports a wiped disk, or a copy of one that had not been seen to catch up.
-func (d *disk) mayStartEmpty() bool {
-	if d.source != nil {
-		return d.source.mayBeCatchingUp(d.snapshotTime)
-	}
-	return d.origin == schedule.WipeDisk
+// hasOwnPath includes the writes to the disks that d is a copy of, which may have been catching up too.
+func (d *disk) hasOwnPath(ownPaths map[*disk][]string, path string) bool {
+	return slices.Contains(ownPaths[d], path) || d.source != nil && d.source.mayBeCatchingUp(d.snapshotTime) && d.source.hasOwnPath(ownPaths, path)
 }
 
+// mayBeCatchingUp reports a wiped or restored disk that had not been seen to catch up.
 func (d *disk) mayBeCatchingUp(at history.Time) bool {
-	return d.mayStartEmpty() && (d.caughtUp == nil || at < d.caughtUp.End)
-}
-
-// excludesOfflineAnswer reports whether the peer called itself synced, or answered before
-// offlineTimeout although a subscriber was in reach.
-func (p *project) excludesOfflineAnswer(v *view) bool {
-	if v.StateBefore != nil && v.StateBefore.State == apitype.StateSynced {
-		return true
-	}
-	start := p.faults.findProcessStart(v.Peer, v.Start)
-	return v.End < start.Add(offlineTimeout) && slices.ContainsFunc(p.subscribers, func(other int) bool {
-		return other != v.Peer && p.faults.wasReachable(v.Peer, other, start, v.End)
-	})
+	return d.origin != "" && (d.caughtUp == nil || at < d.caughtUp.End)
 }
 
 // isHeldByAllSources reports whether every disk that target can have caught up with had a write.
 //
-// A wiped target may use another wiped disk only after that has caught up, so the disks that the other
-// one can have used count instead. It may also use all other subscribers together, so one of them must
-// have had the write all the time. A restored target may use any neighbor.
+// It may use another wiped or restored disk only after that has caught up, so the disks that the other one can
+// have used count instead. It may also use all other subscribers together, so one of them must have had the write
+// all the time.
 func (p *project) isHeldByAllSources(target *disk, writeIndex int) bool {
 	end := target.caughtUp.End.Add(p.faults.skew)
 	for start := target.start; ; {
@@ -101,7 +77,7 @@ func (p *project) isHeldByAllSources(target *disk, writeIndex int) bool {
 				case d == target || d.end <= from || d.start > end:
 				case d.evidence[writeIndex].held.isBy(max(from, d.start, p.loadStart)):
 					hasHolder = hasHolder || d.start <= start && d.end > end
-				case d.origin == schedule.WipeDisk && target.origin == schedule.WipeDisk:
+				case d.origin != "":
 					earliest = min(earliest, d.start)
 				default:
 					return false
@@ -115,18 +91,10 @@ func (p *project) isHeldByAllSources(target *disk, writeIndex int) bool {
 	}
 }
 
-// checkIsolatedAnswer judges an answer of a restored peer that cannot have met a subscriber since its
-// start. It must have looked for one for offlineTimeout, and must say that it is offline.
+// checkIsolatedAnswer rejects an answer of a wiped or restored peer that cannot have met another subscriber since.
 func (p *project) checkIsolatedAnswer(v *view) {
-	start := p.faults.findProcessStart(v.Peer, v.Start)
-	if v.disk.origin != schedule.RestoreDisk || v.disk.mayStartEmpty() || v.Operation != schedule.Read || v.Entry == nil && !v.isNotFound() ||
-		len(p.subscribers) < 2 || v.End >= p.findIsolationEnd(v.Peer, start) {
-		return
-	}
-	if v.End < start.Add(offlineTimeout) {
-		p.rejectRequest(Recovery, v.Request, fmt.Sprintf("was answered from an old disk %s after the start, without waiting for a neighbor", v.End.Sub(start)))
-	} else if v.StateAfter != nil && v.StateAfter.State != apitype.StateOffline {
-		p.rejectRequest(Recovery, v.Request, fmt.Sprintf("was answered from an old disk in the state %q, with no subscriber in reach", v.StateAfter.State))
+	if v.disk.caughtUp == v && len(p.subscribers) > 1 && v.End < p.findIsolationEnd(v.Peer, v.disk.start) {
+		p.rejectRequest(Recovery, v.Request, "was answered from an old or empty disk, with no subscriber in reach")
 	}
 }
 

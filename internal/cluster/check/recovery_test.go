@@ -47,9 +47,13 @@ func TestRecovery(t *testing.T) {
 			r.addFaults(1, schedule.Restart)
 			r.readEntry(1, "a", put.Entry)
 		}},
-		{"restored peer answers offline", "", func(r *recorder) { recordIsolatedAnswer(r, apitype.StateOffline, offlineTimeout) }},
-		{"restored peer does not look for a neighbor", Recovery, func(r *recorder) { recordIsolatedAnswer(r, apitype.StateOffline, 0) }},
-		{"restored peer hides that it is offline", Recovery, func(r *recorder) { recordIsolatedAnswer(r, apitype.StateSyncing, offlineTimeout) }},
+		{"restored peer answers offline", Recovery, func(r *recorder) { recordIsolatedAnswer(r, apitype.StateOffline) }},
+		{"restored peer hides that it is offline", Recovery, func(r *recorder) { recordIsolatedAnswer(r, apitype.StateSyncing) }},
+		{"restored peer says that it is catching up", "", func(r *recorder) {
+			recordRestore(r)
+			r.addFaults(1, schedule.Restart)
+			r.refuseRead(1, "a", apitype.CodeCatchingUp)
+		}},
 		{"restored peer brings a deleted file back elsewhere", Durability, func(r *recorder) {
 			put := recordRestore(r)
 			r.addFaults(1, schedule.Restart)
@@ -83,11 +87,11 @@ func recordRestore(r *recorder) *history.Request {
 	return put
 }
 
-func recordIsolatedAnswer(r *recorder, state apitype.State, delay time.Duration) {
+func recordIsolatedAnswer(r *recorder, state apitype.State) {
 	put := recordRestore(r)
 	r.isolatePeer(1)
 	r.addFaults(1, schedule.Restart)
 	r.isolatePeer(1)
-	r.now = r.now.Add(delay)
+	r.now = r.now.Add(time.Minute)
 	setClaimState(r.readEntry(1, "a", put.Entry), state, 1, "old")
 }
