@@ -75,14 +75,16 @@ func (n *node) computeRowState() (state rowState) {
 	switch {
 	case n.isListed():
 		state.table = tableChildren
-		state.isCandidate = n.isSecondary || n.isBreaker || !n.location.hasHeads() || n.content.countHeads() > 1
+		state.isCandidate = n.isSecondary || n.isBreaker || !n.location.hasHeads() || n.content.countHeads() > 1 ||
+			n.location.countHeads() > 1 || n.contestedAttributeCount > 0 || (n.parent.IsZero() && n.height == MaxDepth)
 	case n.location.hasHeads():
 		state.table = tableDeletedChildren
 		isFile = n.content.hasRecords || n.movedContent.hasRecords
 	default:
+		state.isCandidate = n.ref.IsZero() && n.contestedAttributeCount > 0
 		return state
 	}
-	state.isCandidate = state.isCandidate || n.isDeletedDuringMove()
+	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer()
 	state.location, state.tags = n.getListedLocation(), n.tags
 	if primary != nil {
 		state.primaryClaim, state.isMovedContent = primary.Claim, !n.content.hasHeads()
@@ -153,7 +155,9 @@ func (t *transaction) writeChild(n *node, state *rowState) {
 	}
 	value := codec.AppendBytes(append(append(t.valueBuffer[:0], state.flags), n.ref[:]...), n.tags)
 	if primary := n.getPrimaryVersion(); primary != nil {
-		value = appendHead(value, primary)
+		listed := *primary
+		listed.ancestry = nil
+		value = appendHead(value, &listed)
 	}
 	t.queueReadableRow(t.buildChildKey(n, state), value)
 }

@@ -108,7 +108,7 @@ func (f *Fold) searchVersions(project claim.ProjectID, permanode blob.Ref, root 
 }
 
 // GetPath returns the path of permanode under its real name. A deleted permanode has its last path,
-// and an unknown one the empty path.
+// and one that is unknown or below MaxDepth the empty path.
 func (f *Fold) GetPath(project claim.ProjectID, permanode blob.Ref) (path string, isListed bool, err error) {
 	err = f.Read(project, func(view *View) error {
 		path, isListed = view.GetPath(permanode)

@@ -19,6 +19,8 @@ type Head struct {
 	Rank claim.Rank
 	// Value is nil for a tombstone, which occurs only in a history.
 	Value []byte
+	// ancestry is nil if the operation names no claim, and empty if tableAncestry has it. Child rows omit it.
+	ancestry []byte
 }
 
 // Compare orders heads by rank, then by claim. The greatest head of a register is its primary.
@@ -42,6 +44,7 @@ const (
 	headHasRank = 1 << iota
 	headHasValue
 	headHasWriteTime
+	headHasAncestry
 )
 
 const minHeadSize = 1 + 2*blob.RefSize + 8
@@ -61,7 +64,7 @@ func appendHead(buffer []byte, head *Head) []byte {
 func appendHeadBody(buffer []byte, head *Head) []byte {
 	hasRank := head.Rank != claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
 	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil)|
-		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp))
+		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil))
 	buffer = append(buffer, head.Author[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.Timestamp))
 	if head.WriteTime != head.Timestamp {
@@ -72,6 +75,9 @@ func appendHeadBody(buffer []byte, head *Head) []byte {
 	}
 	if head.Value != nil {
 		buffer = codec.AppendBytes(buffer, head.Value)
+	}
+	if head.ancestry != nil {
+		buffer = codec.AppendBytes(buffer, head.ancestry)
 	}
 	return buffer
 }
@@ -92,6 +98,9 @@ func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 	if flags&headHasValue != 0 {
 		head.Value = decoder.ReadBytes()
 	}
+	if flags&headHasAncestry != 0 {
+		head.ancestry = decoder.ReadBytes()
+	}
 	return head
 }
 
@@ -99,7 +108,7 @@ func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 func (r *reader) decodeHeadBody(claimRef blob.Ref, encoded []byte) Head {
 	decoder := codec.NewDecoder(encoded)
 	head := readHeadBody(decoder, claimRef)
-	head.Value = bytes.Clone(head.Value)
+	head.Value, head.ancestry = bytes.Clone(head.Value), bytes.Clone(head.ancestry)
 	r.recordError(decoder.Finish())
 	return head
 }

@@ -7,6 +7,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 )
 
+// MaxDepth is the maximum number of names in a path. Concurrent moves can nest entries more deeply, and
+// those have no path until one of their ancestors is moved up.
+const MaxDepth = 256
+
 // relocateNode runs assign, which changes the location register of n, and repairs the hierarchy.
 // It returns the breakers of the cycles that this dissolves and creates.
 //
@@ -92,6 +96,13 @@ func (t *transaction) linkNode(n *node, parent blob.Ref) {
 		t.countListedChild(parent, true)
 	}
 	n.parent = parent
+	for !n.parent.IsZero() {
+		height := min(n.height+1, MaxDepth)
+		if n = t.loadNode(n.parent); n.height >= height {
+			break
+		}
+		t.markDirty(n).height = height
+	}
 }
 
 // countListedChild adds or removes one listed child of parent, and continues upwards for as long as

@@ -25,6 +25,8 @@ const (
 	tableSearchRefs                            // block number: permanodes of those rows
 	tableSearchTail                            // first row's offset in the open block: rows, permanodes
 	tableSearchSummaries                       // block number: summary of its rows
+	tableAncestry                              // permanode, key, claim: a long ancestry
+	tableAuthors                               // author, write time, claim: (empty)
 )
 
 // startKey returns the project's prefix in table. It reuses one buffer, so the key that is built on
@@ -51,6 +53,14 @@ func (r *reader) buildRegisterPrefix(table byte, id registerID) []byte {
 
 func (r *reader) buildRecordKey(id registerID, claimRef blob.Ref) []byte {
 	return append(r.buildRegisterPrefix(tableRecords, id), claimRef[:]...)
+}
+
+func (r *reader) buildAncestryKey(id registerID, claimRef blob.Ref) []byte {
+	return append(r.buildRegisterPrefix(tableAncestry, id), claimRef[:]...)
+}
+
+func (r *reader) buildAuthorPrefix(author claim.DeviceID) []byte {
+	return append(r.startKey(tableAuthors), author[:authorKeySize]...)
 }
 
 // buildMetadataIndexPrefix returns the prefix of the permanodes whose register key has the given

@@ -14,7 +14,7 @@ import (
 type node struct {
 	ref blob.Ref
 
-	location, content, movedContent, directory, deletedFrom register
+	location, content, movedContent, directory, deletedFrom, movedTo register
 
 	// nonce is nil until the claim that creates the permanode arrives.
 	nonce []byte
@@ -22,7 +22,13 @@ type node struct {
 	listedChildCount int64
 	// metadataCount counts the tag and attribute registers that have a head.
 	metadataCount int64
-	tags          tagList
+	// metadataDigest is the XOR of HashMetadata over those registers.
+	metadataDigest uint64
+	// contestedAttributeCount counts the attribute registers that have several heads.
+	contestedAttributeCount int64
+	// height is at least the number of levels below the node, up to MaxDepth. It never decreases.
+	height int64
+	tags   tagList
 	// searchRow is one more than the number of the node's valid search row, or 0 if it has none.
 	searchRow uint64
 	// isBreaker marks the member of a cycle of locations that was moved last.
@@ -47,8 +53,8 @@ const (
 	nodeIsSecondary
 )
 
-func (n *node) listRegisters() [5]*register {
-	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom}
+func (n *node) listRegisters() [6]*register {
+	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom, &n.movedTo}
 }
 
 // findRegister returns nil for a tag or an attribute.
@@ -64,6 +70,8 @@ func (n *node) findRegister(key claim.Key) *register {
 		return &n.directory
 	case KeyDeletedFrom:
 		return &n.deletedFrom
+	case KeyMovedTo:
+		return &n.movedTo
 	}
 	return nil
 }
@@ -101,7 +109,7 @@ func (n *node) getListedLocation() claim.Location {
 	if !n.location.hasHeads() {
 		return claim.Location{Name: FormatOrphanName(n.ref)}
 	}
-	name := string(n.location.getPrimaryValue()[blob.RefSize:])
+	name := formatListedName(n.location.getPrimaryValue()[blob.RefSize:], n.ref)
 	if n.isBreaker {
 		name = FormatConflictName(name, n.ref)
 	}
@@ -113,7 +121,8 @@ func appendNode(buffer []byte, n *node) []byte {
 		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary))
 	buffer = binary.AppendUvarint(append(buffer, n.nonce...), uint64(n.listedChildCount))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(n.metadataCount)), n.searchRow)
-	buffer = codec.AppendBytes(buffer, n.tags)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, n.metadataDigest), uint64(n.contestedAttributeCount))
+	buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(n.height)), n.tags)
 	for _, r := range n.listRegisters() {
 		buffer = appendRegister(buffer, r)
 	}
@@ -129,7 +138,8 @@ func decodeNode(n *node, encoded []byte) error {
 		n.nonce = decoder.ReadFixed(len(claim.Nonce{}))
 	}
 	n.listedChildCount, n.metadataCount = decoder.ReadBounded(math.MaxInt64), decoder.ReadBounded(math.MaxInt64)
-	n.searchRow, n.tags = decoder.ReadUvarint(), tagList(decoder.ReadBytes())
+	n.searchRow, n.metadataDigest, n.contestedAttributeCount = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBounded(math.MaxInt64)
+	n.height, n.tags = decoder.ReadBounded(MaxDepth), tagList(decoder.ReadBytes())
 	for _, r := range n.listRegisters() {
 		*r = readRegister(decoder)
 	}

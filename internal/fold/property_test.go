@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,7 +23,7 @@ func listTestKeys() []claim.Key {
 // generateClaims returns arbitrary valid operations, not only those that commands write: cycles, files
 // as parents, equal timestamps and registers with dozens of heads.
 func generateClaims(random *rand.Rand, permanodes []blob.Ref, claimCount int) (claims []*claim.Claim) {
-	writers := map[registerID][]blob.Ref{}
+	writers, padding := map[registerID][]blob.Ref{}, make([]blob.Ref, claim.MaxWork)
 	for number := range claimCount {
 		c := newClaim(number)
 		c.Timestamp = random.Int64N(8) - 4
@@ -37,7 +38,14 @@ func generateClaims(random *rand.Rand, permanodes []blob.Ref, claimCount int) (c
 			if number > 0 && random.IntN(8) == 0 {
 				operation.Rank = new(claims[random.IntN(number)].Rank())
 			}
+			if number > 0 && random.IntN(8) == 0 {
+				operation.Repeats = []blob.Ref{claims[random.IntN(number)].Ref}
+			}
 			writers[id], c.Operations = append(writers[id], c.Ref), append(c.Operations, operation)
+		}
+		if random.IntN(10) == 0 {
+			// An operation with an unknown key raises the claim above the work limit.
+			c.Operations = append(c.Operations, claim.Operation{Repeats: padding})
 		}
 		claims = append(claims, c)
 	}
@@ -118,10 +126,12 @@ func generatePermanodes(count int) (permanodes []blob.Ref) {
 
 func compareWithReference(t *testing.T, view *View, permanodes []blob.Ref, claims map[blob.Ref]*claim.Claim) {
 	state, histories := foldtest.FoldClaims(claims), map[registerID][]blob.Ref{}
+	operations := map[registerID][]Operation{}
 	for _, c := range claims {
 		for _, operation := range c.Operations {
 			id := registerID{operation.Permanode, operation.Key}
 			histories[id] = append(histories[id], c.Ref)
+			operations[id] = append(operations[id], Operation{Head: Head{Claim: c.Ref}, Repeats: operation.ListRepeated(), Supersedes: operation.Supersedes})
 		}
 	}
 	var tagged []blob.Ref
@@ -129,6 +139,7 @@ func compareWithReference(t *testing.T, view *View, permanodes []blob.Ref, claim
 		for _, key := range listTestKeys() {
 			id := registerID{permanode, key}
 			compareRegister(t, view, id, state[permanode][key], histories[id])
+			compareAncestries(t, operations[id], view.ListOperations(permanode, key))
 		}
 		if len(state[permanode][testTag]) > 0 {
 			tagged = append(tagged, permanode)
@@ -136,6 +147,11 @@ func compareWithReference(t *testing.T, view *View, permanodes []blob.Ref, claim
 	}
 	expectRefs(t, "tagged permanodes", slices.Values(tagged), view.SearchMetadata(testTag, nil))
 	expectRefs(t, "search index", maps.Keys(state.ResolveLocations()), view.Search(SearchBounds{}, func(*SearchRow) bool { return true }))
+	expectRefs(t, "claims of the author", maps.Keys(claims), func(yield func(blob.Ref) bool) {
+		for _, ref := range view.ScanAuthorClaims(claim.DeviceID{}, math.MinInt64) {
+			yield(ref)
+		}
+	})
 	compareChildren(t, view, append([]blob.Ref{{}}, permanodes...), state)
 }
 
@@ -156,6 +172,16 @@ func compareRegister(t *testing.T, view *View, id registerID, heads []foldtest.H
 		actualHistory = append(actualHistory, head.Claim)
 	}
 	expectRefs(t, "history of "+string(id.key), slices.Values(history), slices.Values(actualHistory))
+}
+
+func compareAncestries(t *testing.T, expected, actual []Operation) {
+	for _, operations := range [][]Operation{expected, actual} {
+		slices.SortFunc(operations, func(a, b Operation) int { return a.Claim.Compare(b.Claim) })
+	}
+	for index := range expected {
+		expectSlice(t, "repeated claims", expected[index].Repeats, actual[index].Repeats)
+		expectRefs(t, "superseded claims", slices.Values(expected[index].Supersedes), slices.Values(actual[index].Supersedes))
+	}
 }
 
 type childSummary struct {

@@ -29,6 +29,7 @@ type registerID struct {
 //   - Every applied operation is inline or has a record in tableRecords. That makes a second delivery
 //     detectable, and the history is their union. A value that never leaves inline costs no record.
 //   - An operation that is superseded before it arrives has an empty record, and never becomes a head.
+//     If lacksRecords is set, an ancestry row may stand in for that record.
 //
 // A non-empty record is one byte, which is 1 if the operation is an overflow head, and the operation
 // without its claim.
@@ -37,7 +38,14 @@ type register struct {
 	overflowCount int
 	// hasRecords is false while a lookup in tableRecords can be skipped.
 	hasRecords bool
+	// lacksRecords is set once a claim above claim.MaxWork has superseded operations of the register.
+	lacksRecords bool
 }
+
+const (
+	registerHasRecords = 1 << iota
+	registerLacksRecords
+)
 
 func (r *register) hasHeads() bool { return len(r.inline) > 0 }
 
@@ -61,7 +69,8 @@ func (r *register) findInline(claimRef blob.Ref) int {
 }
 
 func appendRegister(buffer []byte, r *register) []byte {
-	buffer = binary.AppendUvarint(codec.AppendBool(buffer, r.hasRecords), uint64(r.overflowCount))
+	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords))
+	buffer = binary.AppendUvarint(buffer, uint64(r.overflowCount))
 	buffer = append(buffer, byte(len(r.inline)))
 	for index := range r.inline {
 		buffer = appendHead(buffer, &r.inline[index])
@@ -71,7 +80,8 @@ func appendRegister(buffer []byte, r *register) []byte {
 
 // readRegisterHeader returns a register without its inline heads, and their number.
 func readRegisterHeader(decoder *codec.Decoder) (register, int) {
-	r := register{hasRecords: decoder.ReadBool(), overflowCount: int(decoder.ReadBounded(math.MaxInt32))}
+	flags := decoder.ReadUint8()
+	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, overflowCount: int(decoder.ReadBounded(math.MaxInt32))}
 	return r, decoder.ReadCount(minHeadSize)
 }
 
@@ -80,7 +90,7 @@ func (r *reader) decodePrimary(encoded []byte) (primary Head, hasHeads bool) {
 	decoder := codec.NewDecoder(encoded)
 	if _, headCount := readRegisterHeader(decoder); headCount > 0 {
 		primary, hasHeads = readHead(decoder), true
-		primary.Value = slices.Clone(primary.Value)
+		primary.Value, primary.ancestry = slices.Clone(primary.Value), nil
 	}
 	r.recordError(decoder.Err())
 	return primary, hasHeads
@@ -123,12 +133,14 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	if r.overflowCount > 0 {
 		t.modifyOverflow(id, r)
 	}
-	switch record := t.readRecord(id, r, head.Claim); {
-	case len(record) > 0:
+	record := t.readRecord(id, r, head.Claim)
+	if len(record) > 0 {
 		return
-	case record != nil || head.Value == nil:
+	}
+	isCurrent := record == nil && head.Value != nil && !t.isSupersededWithoutRecord(id, r, head.Claim)
+	if t.writeAncestry(id, r, head, operation); !isCurrent {
 		t.writeRecord(id, r, head, false)
-	default:
+	} else {
 		t.insertHead(id, r, head)
 	}
 	for _, claimRef := range operation.Supersedes {
@@ -158,7 +170,10 @@ func (t *transaction) supersedeHead(id registerID, r *register, claimRef blob.Re
 		r.inline = slices.Delete(r.inline, index, index+1)
 		return
 	}
-	if record := t.readRecord(id, r, claimRef); record == nil {
+	if t.isAboveWorkLimit && r.overflowCount == 0 {
+		return
+	}
+	if record := t.readRecord(id, r, claimRef); record == nil && !t.isAboveWorkLimit {
 		r.hasRecords = true
 		t.queueReadableRow(t.buildRecordKey(id, claimRef), []byte{})
 	} else if isOverflowRecord(record) {

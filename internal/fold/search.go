@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
@@ -17,7 +16,7 @@ import (
 // block is a chain of segments, one for each transaction, whose keys the next block reuses.
 const (
 	searchBlockRowCount = 256
-	// maxSearchNameSize bounds a block. Received names have no length limit.
+	// maxSearchNameSize bounds a block.
 	maxSearchNameSize = 2048
 	// AuthorPrefixSize is the number of bytes of a device id that a search row holds.
 	AuthorPrefixSize = 4
@@ -32,7 +31,7 @@ const (
 
 // SearchRow summarizes a listed permanode. Its slices are valid only during the call that receives it.
 type SearchRow struct {
-	// LowerName is the name in lower case.
+	// LowerName is the result of NormalizeSearchText for the name.
 	LowerName         []byte
 	IsFile, IsSymlink bool
 	// Size, ModTime and AuthorPrefix are set for a file.
@@ -47,10 +46,10 @@ func appendSearchRow(buffer []byte, n *node, name string) []byte {
 	}
 	primary := n.getPrimaryVersion()
 	if primary == nil {
-		return codec.AppendBytes(append(buffer, 0), strings.ToLower(name))
+		return codec.AppendBytes(append(buffer, 0), NormalizeSearchText(name))
 	}
 	content := primary.Content()
-	buffer = codec.AppendBytes(append(buffer, searchIsFile|selectFlag(searchIsSymlink, content.IsSymlink)), strings.ToLower(name))
+	buffer = codec.AppendBytes(append(buffer, searchIsFile|selectFlag(searchIsSymlink, content.IsSymlink)), NormalizeSearchText(name))
 	buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(content.Root.Size)), uint64(content.ModTime))
 	return append(buffer, primary.Author[:AuthorPrefixSize]...)
 }

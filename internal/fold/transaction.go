@@ -42,31 +42,40 @@ type transaction struct {
 	// prefetched holds stored rows, and nil for absent ones.
 	prefetched  map[fingerprint][]byte
 	valueBuffer []byte
+	refBuffer   []blob.Ref
+	// isAboveWorkLimit is set while a version 1 claim above claim.MaxWork is applied. addedAncestries has
+	// the ancestry rows of such claims.
+	isAboveWorkLimit bool
+	addedAncestries  map[registerID][][]byte
 }
 
 // metadataRegister is a tag or attribute register and the primary value that the index has for it.
 type metadataRegister struct {
 	register
-	storedValue []byte
+	storedValue     []byte
+	hadSeveralHeads bool
 }
 
 func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) error {
 	t := &transaction{
-		movedBreakers: movedBreakers,
-		cache:         f.cache,
-		valueBuffer:   f.valueBuffer[:0],
-		reader:        reader{source: f.db, project: project},
-		hasher:        f.filter.hasher,
-		overflows:     map[registerID]*overflowChanges{},
-		nodes:         map[blob.Ref]*node{},
-		metadata:      map[registerID]*metadataRegister{},
-		rowBuffers:    f.acquireBuffers(len(claims)),
+		movedBreakers:   movedBreakers,
+		cache:           f.cache,
+		valueBuffer:     f.valueBuffer[:0],
+		reader:          reader{source: f.db, project: project},
+		hasher:          f.filter.hasher,
+		overflows:       map[registerID]*overflowChanges{},
+		nodes:           map[blob.Ref]*node{},
+		metadata:        map[registerID]*metadataRegister{},
+		addedAncestries: map[registerID][][]byte{},
+		rowBuffers:      f.acquireBuffers(len(claims)),
 	}
 	t.filter, t.coverage = &f.filter, f.filter.prepareProject(&t.reader)
 	if len(claims) >= minPrefetchCount && !t.coverage.isCached {
 		t.prefetchRows(claims)
 	}
 	for _, c := range claims {
+		t.isAboveWorkLimit = c.CountWork() > claim.MaxWork
+		t.setRow(claim.AppendRank(t.buildAuthorPrefix(c.Author), claim.Rank{Timestamp: c.WriteTime(), Ref: c.Ref}), nil)
 		for index, nonce := range c.Permanodes {
 			t.modifyNode(claim.ComputePermanodeRef(nonce)).nonce = c.Permanodes[index][:]
 		}
@@ -129,6 +138,13 @@ func isValidNodeOperation(c *claim.Claim, operation *claim.Operation) bool {
 		if operation.Value != nil && c.IgnoresContent(operation.Value) {
 			return false
 		}
+	case KeyMovedTo:
+		if c.IsVersion1 {
+			return false
+		}
+		if operation.Value != nil {
+			_, err = decodeTransfer(operation.Value)
+		}
 	case claim.KeyDirectory:
 	default:
 		return false
@@ -160,7 +176,7 @@ func (t *transaction) loadMetadata(id registerID) *metadataRegister {
 	r := t.metadata[id]
 	if r == nil {
 		r = &metadataRegister{register: t.decodeRegister(t.readStoredRow(t.buildMetadataKey(id)))}
-		r.storedValue = r.getPrimaryValue()
+		r.storedValue, r.hadSeveralHeads = r.getPrimaryValue(), r.countHeads() > 1
 		t.metadata[id] = r
 	}
 	return r
@@ -171,6 +187,13 @@ func (t *transaction) loadMetadata(id registerID) *metadataRegister {
 func (t *transaction) writeMetadata() {
 	for id, r := range t.metadata {
 		t.queueRow(t.buildMetadataKey(id), appendRegister(t.valueBuffer[:0], &r.register))
+		if hasSeveralHeads := r.countHeads() > 1; hasSeveralHeads != r.hadSeveralHeads && strings.HasPrefix(string(id.key), string(claim.KeyPrefixAttribute)) {
+			if n := t.modifyNode(id.permanode); hasSeveralHeads {
+				n.contestedAttributeCount++
+			} else {
+				n.contestedAttributeCount--
+			}
+		}
 		oldValue, newValue := r.storedValue, r.getPrimaryValue()
 		switch {
 		case oldValue == nil && newValue != nil:
@@ -180,6 +203,7 @@ func (t *transaction) writeMetadata() {
 		case bytes.Equal(oldValue, newValue):
 			continue
 		}
+		t.modifyNode(id.permanode).metadataDigest ^= HashMetadata(id.key, oldValue) ^ HashMetadata(id.key, newValue)
 		if oldValue != nil {
 			t.deleteRow(append(t.buildMetadataIndexPrefix(id.key, oldValue), id.permanode[:]...))
 		}

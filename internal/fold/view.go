@@ -10,10 +10,20 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-// maxCachedNodes bounds the memory of a view that visits a whole project.
-const maxCachedNodes = 1024
+// These limits bound the memory of a view that visits a whole project.
+const (
+	maxCachedNodes = 1024
+	maxCachedLinks = 16384
+)
+
+// parentLink is the part of a node that the paths of its descendants need.
+type parentLink struct {
+	claim.Location
+	isFile bool
+}
 
 // View is a snapshot of one project, for one goroutine. The zero permanode is the root directory.
 // Returned slices are read-only.
@@ -23,6 +33,7 @@ const maxCachedNodes = 1024
 type View struct {
 	reader
 	nodes map[blob.Ref]*node
+	links map[blob.Ref]parentLink
 }
 
 // Err returns the first index error.
@@ -153,9 +164,31 @@ func (v *View) SearchMetadata(key claim.Key, value []byte) iter.Seq[blob.Ref] {
 	return v.scanPermanodes(v.buildMetadataIndexPrefix(key, value))
 }
 
-// ScanConflictCandidates yields every orphan, breaker, file with several versions and directory that
-// was deleted during a move, and at least one of the listed permanodes that share a parent and a
-// name. It may yield others, which depend on the arrival order.
+// ScanMetadataKeys yields the key of each tag and attribute that some permanode has, at one seek each.
+func (v *View) ScanMetadataKeys() iter.Seq[claim.Key] {
+	return func(yield func(claim.Key) bool) {
+		for from := []byte{}; from != nil; {
+			rows := v.scanRows(v.startKey(tableMetadataIndex), from)
+			from = nil
+			for suffix := range rows {
+				key := claim.Key(codec.NewDecoder(suffix).ReadBytes())
+				if from = codec.ComputeUpperBound(codec.AppendBytes(nil, key)); !yield(key) {
+					return
+				}
+				break
+			}
+		}
+	}
+}
+
+// GetHeightBound returns at least the number of levels below permanode, up to MaxDepth. The excess depends
+// on the arrival order.
+func (v *View) GetHeightBound(permanode blob.Ref) int { return int(v.loadNode(permanode).height) }
+
+// ScanConflictCandidates yields every orphan and breaker, every listed permanode with several versions,
+// locations or values of an attribute, every permanode that was deleted during a move or changed during
+// a transfer, every child of the root with a descendant below MaxDepth, and at least one of the listed
+// permanodes that share a parent and a name. It may yield others, which depend on the arrival order.
 func (v *View) ScanConflictCandidates() iter.Seq[blob.Ref] {
 	return v.scanPermanodes(v.startKey(tableConflictCandidates))
 }
@@ -198,11 +231,26 @@ func (v *View) GetPath(permanode blob.Ref) (path string, isListed bool) {
 		return "", false
 	}
 	names := []string{n.getListedLocation().Name}
-	for !n.parent.IsZero() {
-		n = v.loadNode(n.parent)
-		names = append(names, n.getListedLocation().Name)
-		isListed = isListed && n.getPrimaryVersion() == nil
+	for parent := n.parent; !parent.IsZero(); {
+		if len(names) == MaxDepth {
+			return "", false
+		}
+		link := v.loadLink(parent)
+		names, parent, isListed = append(names, link.Name), link.Parent, isListed && !link.isFile
 	}
 	slices.Reverse(names)
 	return strings.Join(names, "/"), isListed
+}
+
+func (v *View) loadLink(permanode blob.Ref) parentLink {
+	link, isCached := v.links[permanode]
+	if !isCached {
+		if v.links == nil || len(v.links) == maxCachedLinks {
+			v.links = map[blob.Ref]parentLink{}
+		}
+		n := v.loadNode(permanode)
+		link = parentLink{Location: n.getListedLocation(), isFile: n.getPrimaryVersion() != nil}
+		v.links[permanode] = link
+	}
+	return link
 }

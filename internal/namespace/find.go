@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -74,7 +72,7 @@ func newMatcher(query Query) (m *matcher, err error) {
 	if !slices.Contains([]apitype.EntryType{"", apitype.TypeFile, apitype.TypeDirectory, apitype.TypeSymlink}, query.Type) {
 		return nil, errcode.Invalid.Errorf("type %.80q is not file, directory or symlink", query.Type)
 	}
-	name := strings.ToLower(norm.NFC.String(query.Name))
+	name := fold.NormalizeSearchText(query.Name)
 	if len(name) > MaxNameSize {
 		return nil, errcode.TooLarge.Errorf("name pattern of %d bytes exceeds the limit of %d bytes", len(name), MaxNameSize)
 	}
@@ -205,7 +203,7 @@ func (r *resolver) visitPermanodes(ctx context.Context, permanodes iter.Seq[blob
 func (m *matcher) matchItem(candidate *item) bool {
 	value := candidate.head.Content()
 	row := fold.SearchRow{
-		LowerName: []byte(strings.ToLower(candidate.realName)), IsFile: !candidate.isDirectory(), IsSymlink: value.IsSymlink,
+		LowerName: []byte(fold.NormalizeSearchText(candidate.realName)), IsFile: !candidate.isDirectory(), IsSymlink: value.IsSymlink,
 		Size: value.Root.Size, ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
 	}
 	return m.matchRow(&row)

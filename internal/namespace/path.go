@@ -15,9 +15,9 @@ const (
 	// MaxNameSize is the maximum length in bytes of a new name. A derived name may be longer.
 	MaxNameSize = 1024
 	// MaxPathComponents is the maximum number of names in a path.
-	MaxPathComponents = 256
+	MaxPathComponents = fold.MaxDepth
 	// maxDerivedNameSize bounds the time spent on finding the real name behind a requested name.
-	maxDerivedNameSize = 4 * MaxNameSize
+	maxDerivedNameSize = fold.MaxListedNameSize + MaxNameSize
 )
 
 // NormalizePath returns path in Unicode form NFC without leading, trailing or repeated slashes. It
