@@ -33,6 +33,8 @@ type Entry struct {
 	Permanode  string            `json:"permanode"`
 	Tags       []string          `json:"tags"`
 	Attributes map[string]string `json:"attributes"`
+	// AttributeConflicts has, for each attribute that was set concurrently, the values that lost.
+	AttributeConflicts map[string][]AttributeValue `json:"attribute_conflicts,omitempty"`
 
 	// Ref, ModTime, Claim and Author are absent for a directory.
 	Ref        string    `json:"ref,omitempty"`
@@ -70,6 +72,31 @@ type Entry struct {
 type Mutation struct {
 	// Claim is the last claim written. It is empty if there was nothing to change.
 	Claim string `json:"claim"`
+	// Entry is what the target of a delete, move, resolution or metadata update lists afterwards, with its
+	// Path. After a delete it is set only if something stays, such as a version that is newer than the base.
+	Entry *Entry `json:"entry,omitempty"`
+}
+
+// Precondition names what the caller saw at the path of a request. If something else is listed there, the
+// request fails with the code conflict and changes nothing. An empty field accepts everything.
+type Precondition struct {
+	// Base is the Claim of a file.
+	Base      string `json:"base,omitempty"`
+	Permanode string `json:"permanode,omitempty"`
+}
+
+// AttributeValue is one assignment of an attribute.
+type AttributeValue struct {
+	Name string `json:"name"`
+	// Value is nil if the attribute was unset.
+	Value  *string `json:"value"`
+	Claim  string  `json:"claim"`
+	Author string  `json:"author"`
+	// AuthorName is set in a History and in Conflict.OtherValues.
+	AuthorName string    `json:"author_name,omitempty"`
+	Timestamp  time.Time `json:"timestamp"`
+	// Conflict marks a value that lost to a concurrent one, until the attribute is set again.
+	Conflict bool `json:"conflict,omitempty"`
 }
 
 // MetadataUpdate is the body of PATCH /v1/entries.
@@ -78,16 +105,23 @@ type MetadataUpdate struct {
 	RemoveTags []string `json:"remove_tags,omitempty"`
 	// Attributes maps a name to its new value. A nil value unsets the attribute.
 	Attributes map[string]*string `json:"attributes,omitempty"`
+	Precondition
 }
 
-// MoveRequest is the body of POST /v1/move. Both fields are remote paths.
+// MoveRequest is the body of POST /v1/move. Source and Destination are remote paths.
 type MoveRequest struct {
 	Source      string `json:"source"`
 	Destination string `json:"destination"`
+	// Exclusive refuses to replace a file at Destination.
+	Exclusive bool `json:"exclusive,omitempty"`
+	// Precondition applies to Source.
+	Precondition
 }
 
 // Version is one saved state of a file.
 type Version struct {
+	// Claim selects the version in a read or a restore. If one claim wrote several files that have since had
+	// this path, all but one of those versions have a value that is derived from the claim.
 	Claim string `json:"claim"`
 	// Ref is empty if Deleted is set.
 	Ref        string    `json:"ref"`
@@ -103,4 +137,6 @@ type Version struct {
 type History struct {
 	// Versions is ordered newest first.
 	Versions []Version `json:"versions"`
+	// Attributes has the assignments of the listed entry's attributes, newest first.
+	Attributes []AttributeValue `json:"attributes,omitempty"`
 }

@@ -11,6 +11,12 @@ type RestoreRequest struct {
 	At string `json:"at,omitempty"`
 	// DeleteNewer also deletes the descendants of a directory that did not exist in the restored state.
 	DeleteNewer bool `json:"delete_newer,omitempty"`
+	// Deleted selects the entry that was deleted last, and refuses to change one that has its name since.
+	Deleted bool `json:"deleted,omitempty"`
+	// Wait is the maximum duration of the fetch of the restored content. The default is 30 seconds.
+	Wait string `json:"wait,omitempty"`
+	// Precondition may also have just the Permanode of a deleted entry, which selects that one like Deleted.
+	Precondition
 }
 
 // ChangeSummary is the response to a command that may change many entries.
@@ -18,6 +24,8 @@ type ChangeSummary struct {
 	// Claim is the last claim written. It is empty if there was nothing to change.
 	Claim        string `json:"claim"`
 	ChangedCount int    `json:"changed_count"`
+	// Entry is the restored entry, with its Path.
+	Entry *Entry `json:"entry,omitempty"`
 }
 
 // ConflictKind is the cause of a Conflict.
@@ -33,6 +41,16 @@ const (
 	ConflictOrphan ConflictKind = "orphan"
 	// ConflictDeleted is a directory that was deleted concurrently with its move, or a file in it.
 	ConflictDeleted ConflictKind = "deleted"
+	// ConflictAttribute is an attribute that was given different values concurrently.
+	ConflictAttribute ConflictKind = "attribute"
+	// ConflictLocation is an entry that was moved to different paths concurrently.
+	ConflictLocation ConflictKind = "location"
+	// ConflictMoved is an edit, an add, a tag or an attribute that a move to another project did not see.
+	ConflictMoved ConflictKind = "moved"
+	// ConflictReverted is a change by a reverted device that arrived after the revert.
+	ConflictReverted ConflictKind = "reverted"
+	// ConflictDepth is a directory whose children concurrent moves have put below the limit on path components.
+	ConflictDepth ConflictKind = "depth"
 )
 
 // Conflict is one item of GET /v1/conflicts.
@@ -40,8 +58,23 @@ type Conflict struct {
 	Entry
 	Kind ConflictKind `json:"kind"`
 	// RealPath is the remote path of the file that a conflict copy is a version of.
-	RealPath   string `json:"real_path"`
+	RealPath string `json:"real_path"`
+	// AuthorName is the device whose change lost, if that is known.
 	AuthorName string `json:"author_name,omitempty"`
+	// Resolutions has those that apply. It is empty if only a move resolves the conflict.
+	Resolutions []Resolution `json:"resolutions"`
+	// Attribute and OtherValues are the name and the losing values of a ConflictAttribute.
+	Attribute   string           `json:"attribute,omitempty"`
+	OtherValues []AttributeValue `json:"other_values,omitempty"`
+	// OtherPath is the remote path at which ResolutionKeep applies a ConflictLocation or a ConflictMoved. It is
+	// only the project's name if this device does not subscribe to that.
+	OtherPath string `json:"other_path,omitempty"`
+}
+
+// SkippedProject is a project that a search of all projects could not read.
+type SkippedProject struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
 }
 
 // Resolution is a decision on a Conflict.
@@ -49,9 +82,9 @@ type Resolution string
 
 // The resolutions.
 const (
-	// ResolutionKeep moves a conflict copy over its real name, or restores a deleted entry.
+	// ResolutionKeep applies the change that lost. It gives a conflict copy its real name, or restores a deleted entry.
 	ResolutionKeep Resolution = "keep"
-	// ResolutionDiscard deletes a conflict copy, or accepts a delete.
+	// ResolutionDiscard drops the change that lost. It deletes a conflict copy, or accepts a delete.
 	ResolutionDiscard Resolution = "discard"
 )
 
@@ -60,14 +93,24 @@ type ResolveRequest struct {
 	// Path is the Path of a Conflict.
 	Path       string     `json:"path"`
 	Resolution Resolution `json:"resolution"`
+	// Kind is required if Path has conflicts of several kinds and is no conflict copy.
+	Kind ConflictKind `json:"kind,omitempty"`
+	// Attribute selects one attribute of a ConflictAttribute. The default is all.
+	Attribute string `json:"attribute,omitempty"`
+	// PrimaryBase is the Claim that the caller saw under the real name of a conflict copy.
+	PrimaryBase string `json:"primary_base,omitempty"`
+	// Wait is as in RestoreRequest.
+	Wait string `json:"wait,omitempty"`
+	Precondition
 }
 
 // RevertRequest is the body of POST /v1/revert.
 type RevertRequest struct {
 	// Device is a device's name or id.
 	Device string `json:"device"`
-	// Since is the time of the first change to revert.
+	// Since is the time of the first change to revert. A time before 1970 selects all changes.
 	Since string `json:"since"`
-	// Projects defaults to every subscribed project.
+	// Projects defaults to every project. The request then fails, after it has reverted the others, if this
+	// device does not subscribe to one.
 	Projects []string `json:"projects,omitempty"`
 }

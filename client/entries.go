@@ -69,11 +69,21 @@ func (c *Client) UpdateMetadata(ctx context.Context, remotePath string, update a
 
 // Move renames the entry at the remote path source to destination, which may be in another project.
 func (c *Client) Move(ctx context.Context, source, destination string) (apitype.Mutation, error) {
-	return sendJSON[apitype.Mutation](ctx, c, http.MethodPost, "/v1/move", apitype.MoveRequest{Source: source, Destination: destination})
+	return c.MoveEntry(ctx, apitype.MoveRequest{Source: source, Destination: destination})
+}
+
+// MoveEntry is Move with the options of a request.
+func (c *Client) MoveEntry(ctx context.Context, request apitype.MoveRequest) (apitype.Mutation, error) {
+	return sendJSON[apitype.Mutation](ctx, c, http.MethodPost, "/v1/move", request)
+}
+
+// GetHistory returns the versions that remotePath has had, and the values that its attributes have had.
+func (c *Client) GetHistory(ctx context.Context, remotePath string) (apitype.History, error) {
+	return getJSON[apitype.History](ctx, c, "/v1/history/"+remotePath, nil)
 }
 
 // ListHistory returns the versions that remotePath has had, newest first.
 func (c *Client) ListHistory(ctx context.Context, remotePath string) ([]apitype.Version, error) {
-	history, err := getJSON[apitype.History](ctx, c, "/v1/history/"+remotePath, nil)
+	history, err := c.GetHistory(ctx, remotePath)
 	return history.Versions, err
 }

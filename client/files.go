@@ -125,12 +125,15 @@ type DeleteOptions struct {
 	Recursive bool
 	// Base is the claim of the only version to delete.
 	Base string
+	// Permanode makes the delete fail if remotePath lists another entry.
+	Permanode string
 }
 
 // Delete deletes the entry at remotePath. Its versions stay in the history.
 func (c *Client) Delete(ctx context.Context, remotePath string, options DeleteOptions) (apitype.Mutation, error) {
 	query := url.Values{}
 	setOption(query, "recursive", options.Recursive)
+	setOption(query, "permanode", options.Permanode)
 	setOption(query, "base", options.Base)
 	return callRoute[apitype.Mutation](ctx, c, http.MethodDelete, "/v1/files/"+remotePath, query, nil)
 }

@@ -20,7 +20,7 @@ func FuzzDecodeStreams(f *testing.F) {
 		err := decodeList(json.NewDecoder(strings.NewReader(text)), func(apitype.Entry, error) bool {
 			itemCount++
 			return itemCount <= len(text)
-		})
+		}, new([]apitype.SkippedProject))
 		if err == nil && !strings.ContainsAny(text, "]}") {
 			t.Fatalf("the unterminated list %q was accepted", text)
 		}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -14,8 +15,10 @@ import (
 
 // Query selects the entries that satisfy every field that is not zero.
 type Query struct {
-	// Name is a substring of the name or, if it has one of *?[, a pattern. Letter case is ignored.
+	// Name is a substring of the name or, if it has one of *?[, a pattern. Letter case and accents are ignored.
 	Name string
+	// Text is words, each of which is a part of the name or of a tag.
+	Text string
 	Tags []string
 	// Attributes are of the form KEY or KEY=VALUE.
 	Attributes []string
@@ -36,6 +39,7 @@ type Query struct {
 func (c *Client) FindEntries(ctx context.Context, scope string, query Query) iter.Seq2[apitype.Entry, error] {
 	values := url.Values{"tag": query.Tags, "attribute": query.Attributes}
 	setOption(values, "name", query.Name)
+	setOption(values, "text", query.Text)
 	setOption(values, "type", query.Type)
 	setOption(values, "min_size", query.MinSize)
 	if query.MaxSize != nil {
@@ -48,6 +52,17 @@ func (c *Client) FindEntries(ctx context.Context, scope string, query Query) ite
 	return streamList[apitype.Entry](ctx, c, "/v1/find/"+scope, values)
 }
 
+// SkippedProjectsError ends an iteration over all projects that has yielded every item of the other projects.
+type SkippedProjectsError struct{ Projects []apitype.SkippedProject }
+
+func (e *SkippedProjectsError) Error() string {
+	reasons := make([]string, len(e.Projects))
+	for index, project := range e.Projects {
+		reasons[index] = fmt.Sprintf("skipped project %q: %s", project.Name, project.Reason)
+	}
+	return strings.Join(reasons, "; ")
+}
+
 // streamList iterates over the items of a response of the form {"field": [items]} while it arrives.
 func streamList[Item any](ctx context.Context, c *Client, route string, query url.Values) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
@@ -58,13 +73,16 @@ func streamList[Item any](ctx context.Context, c *Client, route string, query ur
 			return
 		}
 		defer body.Close()
-		if err := decodeList(json.NewDecoder(body), yield); err != nil {
+		var skipped SkippedProjectsError
+		if err := decodeList(json.NewDecoder(body), yield, &skipped.Projects); err != nil {
 			yield(zero, fmt.Errorf("read the peer's response: %w", err))
+		} else if len(skipped.Projects) > 0 {
+			yield(zero, &skipped)
 		}
 	}
 }
 
-func decodeList[Item any](decoder *json.Decoder, yield func(Item, error) bool) error {
+func decodeList[Item any](decoder *json.Decoder, yield func(Item, error) bool, skipped *[]apitype.SkippedProject) error {
 	const prefixTokenCount = 3 // The brace, the field name and the bracket.
 	for range prefixTokenCount {
 		if _, err := decoder.Token(); err != nil {
@@ -77,6 +95,12 @@ func decodeList[Item any](decoder *json.Decoder, yield func(Item, error) bool) e
 			return err
 		}
 	}
-	_, err := decoder.Token() // More also returns false if the response was aborted.
-	return err
+	// More also returns false if the response was aborted.
+	if _, err := decoder.Token(); err != nil || !decoder.More() {
+		return err
+	}
+	if field, err := decoder.Token(); err != nil || field != "skipped_projects" {
+		return err
+	}
+	return decoder.Decode(skipped)
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+
+	"github.com/permanode-mesh/pmesh/apitype"
 )
 
 const listBufferSize = 32 << 10
@@ -25,6 +27,8 @@ type call struct {
 	// status is sent by the first Write, so that an error before the first byte can still be reported.
 	status     int
 	hasStarted bool
+	// skippedProjects follows the items of streamJSON.
+	skippedProjects []apitype.SkippedProject
 }
 
 // Write writes to the response body.
@@ -88,7 +92,13 @@ func streamJSON[Item any](field string, handle func(call *call, emit func(Item) 
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(output, "]}")
+		if fmt.Fprint(output, "]"); len(call.skippedProjects) > 0 {
+			fmt.Fprint(output, `,"skipped_projects":`)
+			if err := encoder.Encode(call.skippedProjects); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintln(output, "}")
 		return output.Flush()
 	}
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
-	"strings"
+	"cmp"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
@@ -17,15 +19,21 @@ func (s *Server) listConflicts(call *call, emit func(apitype.Conflict) error) er
 		}
 		return s.peer.Namespace().ListConflicts(call.ctx, scope.project.ID, func(conflict namespace.Conflict) error {
 			entry := conflict.Entry
-			realPath := strings.TrimSuffix(entry.Path, entry.Name) + entry.RealName
+			realPath := getRealPath(entry)
 			if realPath != directory && !slashpath.Contains(directory, entry.Path) {
 				return nil
 			}
 			described := apitype.Conflict{
-				Entry: describeEntryWithPath(scope.project, entry), Kind: conflict.Kind, RealPath: slashpath.Join(scope.project.Name, realPath),
+				Entry: describeEntryWithPath(scope.project, entry), Kind: conflict.Kind, RealPath: formatRemotePath(scope.project, realPath),
+				Resolutions: append([]apitype.Resolution{}, conflict.Resolutions...), Attribute: conflict.Attribute,
+				OtherValues: describeAttributeValues(entry.AttributeConflicts[conflict.Attribute], s.getDeviceName),
 			}
-			if entry.Type != apitype.TypeDirectory {
-				described.AuthorName = s.getDeviceName(entry.Author)
+			if conflict.Author != (claim.DeviceID{}) {
+				described.AuthorName = s.getDeviceName(conflict.Author)
+			}
+			if conflict.OtherProject != (claim.ProjectID{}) {
+				other, _ := s.peer.Catalog().GetProject(conflict.OtherProject)
+				described.OtherPath = formatRemotePath(other, conflict.OtherPath)
 			}
 			return emit(described)
 		})
@@ -36,9 +44,26 @@ func (s *Server) resolveConflict(call *call, request apitype.ResolveRequest) (ap
 	if request.Resolution != apitype.ResolutionKeep && request.Resolution != apitype.ResolutionDiscard {
 		return apitype.Mutation{}, errcode.Invalid.Errorf(`field resolution is %.80q, not "keep" or "discard"`, request.Resolution)
 	}
-	target, err := s.resolvePath(call.ctx, request.Path)
-	if err != nil {
+	primaryBase, primaryErr := parseField("primary_base", request.PrimaryBase, blob.ParseRef)
+	wait, waitErr := parseField("wait", request.Wait, parseWait)
+	target, expected, err := s.resolveExpected(call.ctx, request.Path, request.Precondition)
+	if err := cmp.Or(primaryErr, waitErr, err); err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.peer.Namespace().ResolveConflict(call.ctx, target.project.ID, target.path, request.Resolution))
+	realTarget := s.findRealLocation(call.ctx, target)
+	claimRef, err := s.peer.Namespace().ResolveConflict(call.ctx, target.project.ID, target.path, namespace.ResolveOptions{
+		Resolution: request.Resolution, Kind: request.Kind, Attribute: request.Attribute,
+		Expected: expected, ExpectedPrimary: namespace.Precondition{Claim: primaryBase}, Wait: wait,
+	})
+	return s.describeOutcome(call.ctx, realTarget, claimRef, err)
+}
+
+func describeAttributeValues(values []namespace.AttributeValue, getDeviceName func(claim.DeviceID) string) (described []apitype.AttributeValue) {
+	for _, value := range values {
+		described = append(described, apitype.AttributeValue{
+			Name: value.Name, Value: value.Value, Claim: value.Claim.String(), Author: value.Author.String(), AuthorName: getDeviceName(value.Author),
+			Timestamp: convertTime(value.WriteTime), Conflict: value.IsConflict,
+		})
+	}
+	return described
 }

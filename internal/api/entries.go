@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
@@ -36,6 +37,12 @@ func describeEntry(entry namespace.Entry) apitype.Entry {
 		Conflict:   entry.IsConflict,
 		Complete:   entry.IsComplete,
 		Deleted:    entry.IsDeleted,
+	}
+	for name, values := range entry.AttributeConflicts {
+		if described.AttributeConflicts == nil {
+			described.AttributeConflicts = map[string][]apitype.AttributeValue{}
+		}
+		described.AttributeConflicts[name] = describeAttributeValues(values, func(claim.DeviceID) string { return "" })
 	}
 	if described.Attributes == nil {
 		described.Attributes = map[string]string{}
@@ -89,16 +96,18 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	options := namespace.DeleteOptions{
 		Base:        namespace.Base{Claim: parseOption(query, "base", blob.ParseRef)},
 		IsRecursive: parseOption(query, "recursive", units.ParseBool),
+		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef)},
 	}
 	target, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.bundles.Delete(call.ctx, target.project.ID, target.path, options))
+	claimRef, err := s.bundles.Delete(call.ctx, target.project.ID, target.path, options)
+	return s.describeOutcome(call.ctx, target, claimRef, err)
 }
 
 func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apitype.Mutation, error) {
-	target, err := s.resolvePath(call.ctx, call.operand)
+	target, expected, err := s.resolveExpected(call.ctx, call.operand, update.Precondition)
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
@@ -109,12 +118,14 @@ func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apit
 			}
 		}
 	}
-	claimRef, err := s.peer.Namespace().UpdateMetadata(call.ctx, target.project.ID, target.path, namespace.MetadataUpdate(update))
-	return describeMutation(claimRef, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
+	claimRef, err := s.peer.Namespace().UpdateMetadata(call.ctx, target.project.ID, target.path, namespace.MetadataUpdate{
+		AddTags: update.AddTags, RemoveTags: update.RemoveTags, Attributes: update.Attributes, Expected: expected,
+	})
+	return s.describeOutcome(call.ctx, target, claimRef, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
 }
 
 func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mutation, error) {
-	source, err := s.resolvePath(call.ctx, request.Source)
+	source, expected, err := s.resolveExpected(call.ctx, request.Source, request.Precondition)
 	if err != nil {
 		return apitype.Mutation{}, fmt.Errorf("source: %w", err)
 	}
@@ -122,5 +133,7 @@ func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mut
 	if err != nil {
 		return apitype.Mutation{}, fmt.Errorf("destination: %w", err)
 	}
-	return describeMutation(s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path))
+	options := namespace.MoveOptions{Expected: expected, IsExclusive: request.Exclusive}
+	claimRef, err := s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path, options)
+	return s.describeOutcome(call.ctx, destination, claimRef, err)
 }

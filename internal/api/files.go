@@ -131,6 +131,11 @@ func sendContent(call *call, file *namespace.File) error {
 	}
 	result := &headerRecorder{header: call.writer.Header()}
 	http.ServeContent(result, probe, "", time.Time{}, file)
+	if result.status == http.StatusPartialContent && result.header.Get("Content-Length") == "0" {
+		// ServeContent accepts a suffix range of length zero, which RFC 9110 defines as unsatisfiable.
+		result.status = http.StatusRequestedRangeNotSatisfiable
+		result.header.Set("Content-Range", "bytes */"+strconv.FormatInt(file.Size(), 10))
+	}
 	if result.status >= http.StatusBadRequest {
 		return statusError{status: result.status, contentRange: result.header.Get("Content-Range"), error: errcode.Invalid.Errorf(
 			"%s: the file has %d bytes and the ref %s", http.StatusText(result.status), file.Size(), file.Entry.Content.Root.Ref)}

@@ -101,7 +101,7 @@ func (i *treeImport) addDirectory(ctx context.Context, path string) error {
 
 func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (err error) {
 	if i.batch == nil {
-		if i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, namespace.BatchOptions{OnSaved: i.onSaved}); err != nil {
+		if i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, namespace.BatchOptions{OnSaved: i.onSaved, ConfirmUnchanged: true}); err != nil {
 			return err
 		}
 	}

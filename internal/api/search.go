@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/units"
@@ -21,17 +23,26 @@ func (s *Server) visitScope(call *call, visit func(location) error) error {
 		}
 		return visit(target)
 	}
-	for _, project := range s.peer.Catalog().ListSubscribedProjects() {
-		if err := visit(location{project: project}); err != nil {
+	projects := s.peer.Catalog().ListSubscribedProjects()
+	for _, project := range projects {
+		err := visit(location{project: project})
+		// A project that cannot answer blocks only itself, unless no project answers.
+		if errors.Is(err, errcode.CatchingUp) && len(call.skippedProjects) < len(projects)-1 {
+			call.skippedProjects = append(call.skippedProjects, apitype.SkippedProject{Name: project.Name, Reason: err.Error()})
+		} else if err != nil {
 			return fmt.Errorf("project %q: %w", project.Name, err)
 		}
 	}
 	return nil
 }
 
+func formatRemotePath(project catalog.Project, path string) string {
+	return strings.TrimSuffix(slashpath.Join(project.Name, path), "/")
+}
+
 func describeEntryWithPath(project catalog.Project, entry namespace.Entry) apitype.Entry {
 	described := describeEntry(entry)
-	described.Path = slashpath.Join(project.Name, entry.Path)
+	described.Path = formatRemotePath(project, entry.Path)
 	return described
 }
 
@@ -41,6 +52,9 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	query, err := s.parseSearchQuery(options)
 	if err != nil {
 		return err
+	}
+	if call.operand == "" && len(s.peer.Catalog().ListSubscribedProjects()) == 0 {
+		return errcode.NotSubscribed.Errorf(`this device subscribes to no project, so there is nothing to search; see "pmesh project follow"`)
 	}
 	matchCount := 0
 	return s.visitScope(call, func(scope location) error {
@@ -57,6 +71,7 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 func (s *Server) parseSearchQuery(options *parameters) (namespace.Query, error) {
 	query := namespace.Query{
 		Name:           options.values.Get("name"),
+		Text:           options.values.Get("text"),
 		Tags:           options.values["tag"],
 		Attributes:     map[string]*string{},
 		Type:           parseOption(options, "type", parseEntryType),

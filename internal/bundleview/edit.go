@@ -188,7 +188,7 @@ func (v *View) Delete(ctx context.Context, project claim.ProjectID, path string,
 
 // Move is Namespace.Move. A member moves only within its bundle, and a bundle neither replaces nor is replaced,
 // except by its own conflict copy.
-func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) (blob.Ref, error) {
+func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string, options namespace.MoveOptions) (blob.Ref, error) {
 	from, fromErr := v.findBundle(ctx, sourceProject, source, blob.Ref{})
 	to, toErr := v.findBundle(ctx, destinationProject, destination, blob.Ref{})
 	if err := cmp.Or(fromErr, toErr); err != nil {
@@ -198,17 +198,23 @@ func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source s
 	switch {
 	case isFromMember && isToMember && sourceProject == destinationProject && from.bundle.Path == to.bundle.Path:
 		return v.changeMembers(ctx, edit{location: from, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
+			if err := (namespace.Precondition{Claim: options.Expected.Claim}).CheckEntry(from.bundle); err != nil {
+				return err
+			}
+			if _, exists := draft[to.memberPath]; exists && options.IsExclusive {
+				return errcode.Conflict.Errorf("destination %.200q already exists", destination)
+			}
 			return moveMembers(manifest, draft, from, to)
 		}})
 	case isFromMember || isToMember:
 		return blob.Ref{}, errcode.Invalid.Errorf("source %.200q and destination %.200q are not in the same bundle; copy the entry with get and put instead", source, destination)
-	case from != nil && to != nil && from.bundle.IsConflict && from.bundle.RealName == to.bundle.Name:
+	case from != nil && to != nil && from.bundle.IsConflict && (from.bundle.RealName == to.bundle.Name || from.bundle.Path == to.bundle.Path):
 	case from != nil || to != nil:
 		if _, err := v.namespace.GetEntry(ctx, destinationProject, destination); err == nil {
 			return blob.Ref{}, errcode.Conflict.Errorf("destination %.200q already exists", destination)
 		}
 	}
-	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination)
+	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination, options)
 }
 
 func moveMembers(manifest bundle.Manifest, draft bundle.Draft, from, to *location) error {

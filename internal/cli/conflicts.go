@@ -12,6 +12,7 @@ import (
 
 func newConflictsCommand(app *application) *cobra.Command {
 	var keptPath, discardedPath string
+	var request apitype.ResolveRequest
 	command := &cobra.Command{
 		Use:               "conflicts [REMOTE | --keep REMOTE | --discard REMOTE]",
 		Short:             "List the results of concurrent changes that need a decision, or resolve one",
@@ -19,9 +20,9 @@ func newConflictsCommand(app *application) *cobra.Command {
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
 	}
 	command.RunE = app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-		request := apitype.ResolveRequest{Path: keptPath, Resolution: apitype.ResolutionKeep}
+		request.Path, request.Resolution = keptPath, apitype.ResolutionKeep
 		if command.Flags().Changed("discard") {
-			request = apitype.ResolveRequest{Path: discardedPath, Resolution: apitype.ResolutionDiscard}
+			request.Path, request.Resolution = discardedPath, apitype.ResolutionDiscard
 		} else if !command.Flags().Changed("keep") {
 			return printList(app, "conflicts", api.ListConflicts(ctx, getOptionalArgument(arguments)), formatConflict)
 		}
@@ -30,8 +31,11 @@ func newConflictsCommand(app *application) *cobra.Command {
 		}
 		return app.printMutation(api.ResolveConflict(ctx, request))
 	})
-	command.Flags().StringVar(&keptPath, "keep", "", "make the conflict copy at `REMOTE` the current version, or restore a deleted entry")
-	command.Flags().StringVar(&discardedPath, "discard", "", "delete the conflict copy at `REMOTE`, or accept a delete")
+	command.Flags().StringVar(&keptPath, "keep", "", "apply the change that lost at `REMOTE`, for example make a conflict copy the current version")
+	command.Flags().StringVar(&discardedPath, "discard", "", "drop the change that lost at `REMOTE`, for example delete a conflict copy")
+	command.Flags().StringVar((*string)(&request.Kind), "kind", "", "the `kind` to resolve if the path has several: deleted, attribute, location, moved or reverted")
+	command.Flags().StringVar(&request.Attribute, "attr", "", "the `attribute` to resolve; the default is all")
+	addWaitFlag(command, &request.Wait)
 	command.MarkFlagsMutuallyExclusive("keep", "discard")
 	for _, name := range []string{"keep", "discard"} {
 		_ = command.RegisterFlagCompletionFunc(name, app.completeRemotePath) // It fails only for an undefined flag.
@@ -53,6 +57,19 @@ func formatConflict(conflict apitype.Conflict) string {
 		cause = "its parent directory has not arrived"
 	case apitype.ConflictDeleted:
 		cause = "deleted while another device moved it"
+	case apitype.ConflictAttribute:
+		cause = fmt.Sprintf("attribute %s is %.80q", conflict.Attribute, conflict.Attributes[conflict.Attribute])
+		for _, other := range conflict.OtherValues {
+			cause += fmt.Sprintf("; %s concurrently set it to %.80q", other.AuthorName, *other.Value)
+		}
+	case apitype.ConflictLocation:
+		cause = fmt.Sprintf("%s concurrently moved it to %s", conflict.AuthorName, conflict.OtherPath)
+	case apitype.ConflictMoved:
+		cause = fmt.Sprintf("changed while another device moved it to %s; --keep applies the change there", conflict.OtherPath)
+	case apitype.ConflictReverted:
+		cause = fmt.Sprintf("changed by %s, and received after that device was reverted; --discard reverts it", conflict.AuthorName)
+	case apitype.ConflictDepth:
+		cause = "concurrent moves nested its entries too deeply; move it up"
 	}
 	return conflict.Path + "  (" + cause + ")"
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,11 @@ func newRemoveCommand(app *application) *cobra.Command {
 		ValidArgsFunction: app.completeRemotePath,
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			return app.printMutation(mutateEach(arguments, func(remotePath string) (apitype.Mutation, error) {
-				return api.Delete(ctx, remotePath, options)
+				mutation, err := api.Delete(ctx, remotePath, options)
+				if mutation.Entry != nil {
+					app.printNotice("%q is still listed, with a version that this command did not delete", remotePath)
+				}
+				return mutation, err
 			}))
 		}),
 	}
@@ -101,7 +106,23 @@ func newMetadataCommand(app *application, usage, description string, checkCount 
 		Args:              cobra.MatchAll(checkCount, requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			return app.printMutation(api.UpdateMetadata(ctx, arguments[0], buildUpdate(arguments[1:])))
+			update := buildUpdate(arguments[1:])
+			if err := refusePathsAsTags(ctx, api, update.AddTags); err != nil {
+				return err
+			}
+			return app.printMutation(api.UpdateMetadata(ctx, arguments[0], update))
 		}),
 	}
+}
+
+// refusePathsAsTags catches "tag add" with several paths, of which only the first would be tagged.
+func refusePathsAsTags(ctx context.Context, api *client.Client, tags []string) error {
+	for _, tag := range tags {
+		if strings.Contains(tag, "/") {
+			if _, err := statEntry(ctx, api, tag); err == nil {
+				return newUsageError("tag %.200q is the path of an entry; this command takes one REMOTE and then its tags", tag)
+			}
+		}
+	}
+	return nil
 }

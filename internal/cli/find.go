@@ -26,7 +26,8 @@ func newFindCommand(app *application) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar(&query.Name, "name", "", "a part of the name, or a `pattern` with * ? or [; letter case is ignored")
+	flags.StringVar(&query.Name, "name", "", "a part of the name, or a `pattern` with * ? or [; letter case and accents are ignored")
+	flags.StringVar(&query.Text, "text", "", "`words` that each occur in the name or in a tag")
 	flags.StringArrayVar(&query.Tags, "tag", nil, "a `tag`; may be repeated")
 	flags.StringArrayVar(&query.Attributes, "attr", nil, "an attribute, as KEY or `KEY=VALUE`; may be repeated")
 	flags.StringVar((*string)(&query.Type), "type", "", "the `type`: file, directory or symlink")

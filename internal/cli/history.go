@@ -18,17 +18,35 @@ func newHistoryCommand(app *application) *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			versions, err := api.ListHistory(ctx, arguments[0])
+			history, err := api.GetHistory(ctx, arguments[0])
 			if err != nil {
 				return err
 			}
-			return printResult(app, apitype.History{Versions: versions}, func(rows table) {
+			return printResult(app, history, func(rows table) {
 				rows.addRow("TIME", "AUTHOR", "SIZE", "CLAIM")
-				for _, version := range versions {
+				for _, version := range history.Versions {
 					rows.addRow(formatTime(version.Timestamp), version.AuthorName, formatVersionSize(version), version.Claim)
 				}
+				addAttributeHistory(rows, history.Attributes)
 			})
 		}),
+	}
+}
+
+func addAttributeHistory(rows table, values []apitype.AttributeValue) {
+	if len(values) > 0 {
+		rows.addRow()
+		rows.addRow("TIME", "AUTHOR", "ATTRIBUTE")
+	}
+	for _, value := range values {
+		assignment := value.Name + " unset"
+		if value.Value != nil {
+			assignment = value.Name + "=" + *value.Value
+		}
+		if value.Conflict {
+			assignment += "  (conflict)"
+		}
+		rows.addRow(formatTime(value.Timestamp), value.AuthorName, assignment)
 	}
 }
 
@@ -50,7 +68,8 @@ func newRestoreCommand(app *application) *cobra.Command {
 		Short: "Bring back a deleted entry, or an earlier state of a file or directory",
 		Long: `Bring back a deleted entry, or an earlier state of a file or directory, as a new version.
 
-Without --version or --at, undo the delete of an entry, or else the last change of a file.`,
+Without --version or --at, undo the delete of an entry, or else the last change of a file.
+If a deleted entry's name is in use again, move the listed entry away first.`,
 		Example:           `  pmesh restore documentary/edits --at "2027-01-31 14:30"`,
 		Args:              cobra.MatchAll(cobra.ExactArgs(1), requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
@@ -62,22 +81,27 @@ Without --version or --at, undo the delete of an entry, or else the last change 
 	addClaimFlag(command, &request.Version, "version", `the version to restore (see "pmesh history")`)
 	addTimeFlag(command, &at, "at", "restore the state at this time")
 	command.Flags().BoolVar(&request.DeleteNewer, "delete-newer", false, "also delete what was added to the directory since")
+	addWaitFlag(command, &request.Wait)
 	command.MarkFlagsMutuallyExclusive("version", "at")
 	return command
+}
+
+func addWaitFlag(command *cobra.Command, target *string) {
+	command.Flags().StringVar(target, "wait", "", "the maximum `duration` of the fetch of a version that is not on this device (default 30s)")
 }
 
 func newDeviceRevertCommand(app *application) *cobra.Command {
 	var since time.Time
 	command := &cobra.Command{
 		Use:     "revert DEVICE [PROJECT...] --since TIME",
-		Short:   "Undo what a device has changed since a time; the default is all subscribed projects",
+		Short:   "Undo what a device has changed since a time; the default is all projects",
 		Example: `  pmesh device revert stolen-laptop --since yesterday`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			return app.printChangeSummary(api.RevertDevice(ctx, apitype.RevertRequest{Device: arguments[0], Since: encodeTime(since), Projects: arguments[1:]}))
 		}),
 	}
-	addTimeFlag(command, &since, "since", "the time of the first change to undo, by that device's clock (required)")
+	addTimeFlag(command, &since, "since", "the time of the first change to undo, by that device's clock; a time before 1970 selects all (required)")
 	_ = command.MarkFlagRequired("since") // It fails only for an undefined flag.
 	return command
 }

@@ -114,5 +114,8 @@ func addEntryRows(rows table, entry apitype.Entry) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(entry.Attributes)) {
 		rows.addRow("attribute", name+"="+entry.Attributes[name])
+		for _, other := range entry.AttributeConflicts[name] {
+			rows.addRow("attribute", name+"="+*other.Value+"  (conflict: set concurrently, and lost)")
+		}
 	}
 }

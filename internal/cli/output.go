@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
 )
 
 // isUnsafeRune reports whether a terminal could interpret r, or reorder or break a line because of it.
@@ -88,7 +89,12 @@ func printList[Item any](a *application, field string, items iter.Seq2[Item, err
 	if a.isJSON {
 		fmt.Fprintf(output, "{%q:[", field)
 	}
+	var skipped *client.SkippedProjectsError
 	for item, err := range items {
+		if errors.As(err, &skipped) {
+			a.printNotice("%v", skipped)
+			break
+		}
 		switch {
 		case err != nil:
 		case a.isJSON:
@@ -99,6 +105,9 @@ func printList[Item any](a *application, field string, items iter.Seq2[Item, err
 		if err != nil {
 			return err
 		}
+	}
+	if a.isJSON && skipped != nil {
+		return errors.Join(writeJSON(output, `],"skipped_projects":`, skipped.Projects, "}\n"), output.Flush())
 	}
 	if a.isJSON {
 		fmt.Fprintln(output, "]}")

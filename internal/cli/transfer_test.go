@@ -10,11 +10,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/cli"
@@ -69,7 +70,12 @@ func TestTreeComesOutOfAnotherPeerUnchanged(t *testing.T) {
 	testutil.RequireNoError(t, syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600))
 	_, stdout, stderr := runners[0].runCommand("put", source, "film/card")
 	testutil.RequireContains(t, stdout+stderr, "205 files", "skipped", "pipe")
-	testutil.RequireEqual(t, "", decodeResult[apitype.ImportResult](runners[0], "put", source, "film/card/").Claim)
+	listEntries := func() []string {
+		return slices.Sorted(strings.Lines(runners[0].requireSuccess("find", "film", "--json")))
+	}
+	before := listEntries()
+	runners[0].requireSuccess("put", source, "film/card/")
+	testutil.RequireEqual(t, before, listEntries())
 	for _, runner := range runners[1:] {
 		destination := filepath.Join(t.TempDir(), "new", "copy")
 		runner.requireSuccess("wait")

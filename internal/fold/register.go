@@ -86,10 +86,10 @@ func readRegisterHeader(decoder *codec.Decoder) (register, int) {
 }
 
 // decodePrimary returns a copy of the primary head of an encoded register, without decoding the others.
-func (r *reader) decodePrimary(encoded []byte) (primary Head, hasHeads bool) {
+func (r *reader) decodePrimary(encoded []byte) (primary Primary, hasHeads bool) {
 	decoder := codec.NewDecoder(encoded)
-	if _, headCount := readRegisterHeader(decoder); headCount > 0 {
-		primary, hasHeads = readHead(decoder), true
+	if header, headCount := readRegisterHeader(decoder); headCount > 0 {
+		primary, hasHeads = Primary{Head: readHead(decoder), HasOtherHeads: headCount+header.overflowCount > 1}, true
 		primary.Value, primary.ancestry = slices.Clone(primary.Value), nil
 	}
 	r.recordError(decoder.Err())

@@ -71,10 +71,12 @@ func (v *View) loadRegister(id registerID) register {
 
 // ListHeads returns the heads of a register, primary first.
 func (v *View) ListHeads(permanode blob.Ref, key claim.Key) []Head {
-	return v.listGreatestHeads(registerID{permanode: permanode, key: key}, math.MaxInt)
+	return v.ListGreatestHeads(permanode, key, math.MaxInt)
 }
 
-func (v *View) listGreatestHeads(id registerID, limit int) []Head {
+// ListGreatestHeads returns the first limit results of ListHeads.
+func (v *View) ListGreatestHeads(permanode blob.Ref, key claim.Key, limit int) []Head {
+	id := registerID{permanode: permanode, key: key}
 	r := v.loadRegister(id)
 	count := min(limit, r.countHeads())
 	if count <= len(r.inline) {
@@ -94,7 +96,7 @@ func (v *View) ListGreatestVersions(permanode blob.Ref, limit int) []Head {
 	if n := v.loadNode(permanode); !n.content.hasHeads() && n.movedContent.hasHeads() {
 		return n.movedContent.inline[:1:1]
 	}
-	return v.listGreatestHeads(registerID{permanode: permanode, key: claim.KeyContent}, limit)
+	return v.ListGreatestHeads(permanode, claim.KeyContent, limit)
 }
 
 // GetOperation returns the operation of a claim on a register, whether or not it is a head.
@@ -147,9 +149,23 @@ func (v *View) ListUnappliedPredecessors(permanode blob.Ref, key claim.Key) (cla
 	return claims
 }
 
+// Primary is the primary head of a register.
+type Primary struct {
+	Head
+	HasOtherHeads bool
+}
+
+// ListMetadataKeys returns the keys of the tags and attributes that permanode has ever had.
+func (v *View) ListMetadataKeys(permanode blob.Ref) (keys []claim.Key) {
+	for key := range v.scanRows(v.buildNodeKey(tableMetadata, permanode), nil) {
+		keys = append(keys, claim.Key(key))
+	}
+	return keys
+}
+
 // ScanMetadata yields the key and the primary head of each tag and attribute, ordered by key.
-func (v *View) ScanMetadata(permanode blob.Ref) iter.Seq2[claim.Key, Head] {
-	return func(yield func(claim.Key, Head) bool) {
+func (v *View) ScanMetadata(permanode blob.Ref) iter.Seq2[claim.Key, Primary] {
+	return func(yield func(claim.Key, Primary) bool) {
 		for key, value := range v.scanRows(v.buildNodeKey(tableMetadata, permanode), nil) {
 			if primary, ok := v.decodePrimary(value); ok && !yield(claim.Key(key), primary) {
 				return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 )
 
 func TestFileStaysUntilItsVersionIsWrittenAsAnotherPermanode(t *testing.T) {
@@ -34,7 +35,7 @@ func TestFileStaysUntilItsVersionIsWrittenAsAnotherPermanode(t *testing.T) {
 
 			a.setClaimTimeout(time.Hour)
 			a.failOperation("WriteFile", "final/", syscall.ENOSPC)
-			_, err := b.node.Namespace().Move(t.Context(), b.project, move.source, b.project, move.destination)
+			_, err := b.node.Namespace().Move(t.Context(), b.project, move.source, b.project, move.destination, namespace.MoveOptions{})
 			b.requireNoError(err)
 			a.waitForStatus(apitype.FolderBlocked, move.source+" kept until its version is written")
 			a.waitForFiles(beforeMove)

@@ -182,7 +182,7 @@ func TestCommandsOnVersionsReachFolders(t *testing.T) {
 	a.requireNoError(err)
 	testutil.RequireEqual(t, "day1", deleted.Entries[0].Name)
 	_, restoreErr := commands.Restore(t.Context(), a.project, "day1", namespace.RestoreOptions{})
-	_, err = commands.ResolveConflict(t.Context(), a.project, copyName, apitype.ResolutionKeep)
+	_, err = commands.ResolveConflict(t.Context(), a.project, copyName, namespace.ResolveOptions{Resolution: apitype.ResolutionKeep})
 	a.requireNoError(errors.Join(restoreErr, err))
 	expectFiles(snapshot{"cut.txt": "from b", "day1/clip": "clip"}, a, b)
 }

@@ -147,7 +147,7 @@ func (b *Batch) saveGroup(ctx context.Context, g *batchGroup) (err error) {
 	if err := g.writer.Flush(ctx); err != nil {
 		return err
 	}
-	options := commandOptions{timestamp: g.timestamp}
+	options := commandOptions{timestamp: g.timestamp, confirmsUnchanged: b.options.ConfirmUnchanged}
 	if options.isCatchingUp, err = b.namespace.admitEarly(ctx, b.project); err != nil {
 		return err
 	}

@@ -49,6 +49,9 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 		if options.ModTime.IsZero() {
 			value.ModTime = listed.ModTime
 		}
+		if value == listed && p.confirmsUnchanged {
+			return outcome{entry: p.confirmItem(current), isUnchanged: true}, nil
+		}
 		if value == listed {
 			return outcome{entry: new(p.describeItem(current)), isUnchanged: true}, nil
 		}
@@ -62,11 +65,11 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 
 // AddDirectory adds a CreateDirectory.
 func (b *Batch) AddDirectory(ctx context.Context, path string) error {
-	return b.addCopy(ctx, path, Entry{Type: apitype.TypeDirectory})
+	return b.addCopy(ctx, path, Entry{Type: apitype.TypeDirectory}, Base{})
 }
 
 // addCopy adds a file or an empty directory with the stored content and the metadata of template.
-func (b *Batch) addCopy(ctx context.Context, path string, template Entry) error {
+func (b *Batch) addCopy(ctx context.Context, path string, template Entry, base Base) error {
 	isDirectory := template.Type == apitype.TypeDirectory
 	return b.addItem(ctx, isDirectory, []string{path}, func(g *batchGroup, paths []string) (planStep, error) {
 		if isDirectory {
@@ -75,7 +78,7 @@ func (b *Batch) addCopy(ctx context.Context, path string, template Entry) error 
 		return func(p *plan) (result outcome, err error) {
 			current, err := p.findPutTarget(paths[0])
 			if err == nil {
-				result.entry, err = p.putFile(paths[0], current, template.Content.Encode(), Base{}, template)
+				result.entry, err = p.putFile(paths[0], current, template.Content.Encode(), base, template)
 			}
 			return result, err
 		}, g.writer.AdoptTree(ctx, template.Content.Root)

@@ -117,7 +117,7 @@ func TestTwoBatchItemsWithOneBaseBothSurvive(t *testing.T) {
 func (b *Batch) addMove(ctx context.Context, source, destination string) error {
 	return b.addItem(ctx, false, []string{source, destination}, func(_ *batchGroup, paths []string) (planStep, error) {
 		return requireCaughtUp(paths[0], func(p *plan) (outcome, error) {
-			entry, err := p.movePath(paths[0], paths[1])
+			entry, err := p.movePath(paths[0], paths[1], MoveOptions{})
 			return outcome{entry: entry}, err
 		}), nil
 	})

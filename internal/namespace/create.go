@@ -33,13 +33,11 @@ func (p *plan) makeDirectory(path string, template Entry) (outcome, error) {
 	if !existing.isDirectory() {
 		return outcome{}, errcode.Conflict.Errorf("path %.200q exists and is not a directory", path)
 	}
-	entry := p.describeItem(existing)
-	// A claim that has not arrived yet may have deleted the directory.
-	isUnchanged := !p.isCatchingUp || path == ""
-	if !isUnchanged {
-		p.addOperations(p.replaceHeads(entry.Permanode, claim.KeyDirectory, []byte{}))
+	// While catching up, a claim that has not arrived yet may have deleted the directory.
+	if p.isCatchingUp || p.confirmsUnchanged {
+		return outcome{entry: p.confirmItem(existing), isUnchanged: !p.isCatchingUp || path == ""}, nil
 	}
-	return outcome{entry: &entry, isUnchanged: isUnchanged}, nil
+	return outcome{entry: new(p.describeItem(existing)), isUnchanged: true}, nil
 }
 
 // createLocation creates the missing parents of path and returns its encoded location.

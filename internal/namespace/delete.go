@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -24,6 +23,9 @@ func (n *Namespace) Delete(ctx context.Context, project claim.ProjectID, path st
 
 func (p *plan) deletePath(path string, options DeleteOptions) error {
 	current := p.findItem(path)
+	if err := options.Expected.checkItem(path, current); err != nil {
+		return err
+	}
 	if current != nil && current.isDirectory() {
 		if options.Base.Claim.IsZero() {
 			return p.deleteDirectory(current, options.IsRecursive)
@@ -46,46 +48,12 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 		}
 	}
 	p.removeVersions(removed)
-	p.exceedTimestamp(removed.head.Timestamp)
 	return nil
-}
-
-// removeVersions removes versions, which may share permanodes, with one operation for each register.
-func (p *plan) removeVersions(versions ...*version) {
-	versionsByPermanode := map[blob.Ref][]*version{}
-	for _, v := range versions {
-		for _, member := range v.members {
-			versionsByPermanode[member.Permanode] = append(versionsByPermanode[member.Permanode], v)
-		}
-	}
-	for _, permanode := range slices.SortedFunc(maps.Keys(versionsByPermanode), blob.Ref.Compare) {
-		p.removeFromPermanode(permanode, versionsByPermanode[permanode]...)
-	}
-}
-
-func (p *plan) removeFromPermanode(permanode blob.Ref, versions ...*version) {
-	switch included, others := partitionHeads(p.view.ListVersions(permanode), versions...); {
-	case len(included) == 0:
-		// A stale base. This is the claim that the author would have written before it was superseded.
-		p.addOperations(newOperation(permanode, claim.KeyContent, nil, []fold.Head{versions[0].head}))
-	case len(others) == 0:
-		p.removeFile(permanode)
-	default:
-		// Repeating the survivor keeps two opposite resolutions from removing both versions.
-		survivors, _ := partitionHeads(others, &version{head: others[0]})
-		p.addOperations(repeatHead(permanode, claim.KeyContent, others[0], append(included, survivors...)))
-	}
-}
-
-// repeatHead returns an operation with the value and the rank of head.
-func repeatHead(permanode blob.Ref, key claim.Key, head fold.Head, superseded []fold.Head) claim.Operation {
-	operation := newOperation(permanode, key, head.Value, superseded)
-	operation.Rank = &head.Rank
-	return operation
 }
 
 func (p *plan) removeFile(permanode blob.Ref) {
 	p.clearRegisters(permanode, claim.KeyContent, claim.KeyMovedContent, claim.KeyDirectory)
+	p.exceedHeads(p.view.ListVersions(permanode)...)
 }
 
 func (p *plan) deleteDirectory(directory *item, isRecursive bool) error {
@@ -94,6 +62,9 @@ func (p *plan) deleteDirectory(directory *item, isRecursive bool) error {
 	}
 	if !isRecursive && len(directory.listParents()) > 0 {
 		return errcode.Conflict.Errorf("directory %.200q is not empty; deleting it needs the option recursive", directory.path)
+	}
+	if survivor := p.findSurvivor(directory.siblings); survivor != nil {
+		p.repeatSurvivor(survivor)
 	}
 	p.removeSubtrees(directory.members)
 	return nil
@@ -105,6 +76,7 @@ func (p *plan) removeSubtrees(children []fold.Child) {
 		if child.HasOneHead() {
 			// The child row suffices, which saves a random read for each file.
 			p.addOperations(newOperation(child.Permanode, claim.KeyContent, nil, []fold.Head{child.Primary}))
+			p.exceedHeads(child.Primary)
 			continue
 		}
 		if child.IsFile() {

@@ -33,6 +33,9 @@ type matcher struct {
 	// pattern is empty for a substring search. literal is a substring of every matching name.
 	pattern string
 	literal []byte
+	// name is the normalized Name, and words the normalized Text.
+	name  []byte
+	words []string
 	// metadata has the required registers. A nil value accepts every value.
 	metadata map[claim.Key][]byte
 	// needsFile is set if the query has a size, time or author field.
@@ -52,16 +55,19 @@ func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Que
 			return err
 		}
 		visitCandidate := func(candidate *item) error {
-			if (candidate.path == topPath && top.isDirectory()) || !slashpath.Contains(topPath, candidate.path) || !m.matchItem(candidate) {
+			if (candidate.path == topPath && top.isDirectory() && !m.mayMatchRoot(candidate)) || !slashpath.Contains(topPath, candidate.path) || !m.matchItem(candidate) {
 				return nil
 			}
 			entry, err := r.buildEntry(candidate)
-			if err != nil || !m.matchMetadata(&entry) {
+			if err != nil || !m.matchMetadata(&entry) || !m.matchWords(&entry) {
 				return err
 			}
 			return visit(entry)
 		}
 		if candidates := m.selectCandidates(ctx, r, top); candidates != nil {
+			if err := visitCandidate(r.root); err != nil {
+				return err
+			}
 			return r.visitPermanodes(ctx, candidates, visitCandidate)
 		}
 		return r.walkItems(ctx, top, visitCandidate)
@@ -73,14 +79,12 @@ func newMatcher(query Query) (m *matcher, err error) {
 		return nil, errcode.Invalid.Errorf("type %.80q is not file, directory or symlink", query.Type)
 	}
 	name := fold.NormalizeSearchText(query.Name)
-	if len(name) > MaxNameSize {
-		return nil, errcode.TooLarge.Errorf("name pattern of %d bytes exceeds the limit of %d bytes", len(name), MaxNameSize)
+	if size := max(len(name), len(query.Text)); size > MaxNameSize {
+		return nil, errcode.TooLarge.Errorf("name pattern or text of %d bytes exceeds the limit of %d bytes", size, MaxNameSize)
 	}
-	m = &matcher{Query: query, literal: []byte(name)}
-	if strings.ContainsAny(name, "*?[") {
-		if _, err := path.Match(name, ""); err != nil {
-			return nil, errcode.Invalid.Errorf("name %.80q: %w", query.Name, err)
-		}
+	m = &matcher{Query: query, name: []byte(name), literal: []byte(name), words: strings.Fields(fold.NormalizeSearchText(query.Text))}
+	// A malformed pattern is a plain substring.
+	if _, err := path.Match(name, ""); err == nil && strings.ContainsAny(name, "*?[") {
 		m.pattern, m.literal = name, []byte(findLiteral(name))
 	}
 	m.needsFile = query.MinSize != nil || query.MaxSize != nil || !query.ModifiedAfter.IsZero() || !query.ModifiedBefore.IsZero() ||
@@ -104,7 +108,7 @@ func findLiteral(pattern string) (longest string) {
 
 // selectCandidates returns the result of searchIndex, or nil if a walk of top is likely to cost less.
 func (m *matcher) selectCandidates(ctx context.Context, r *resolver, top *item) iter.Seq[blob.Ref] {
-	isSelective := m.Name != "" || len(m.metadata) > 0 || m.needsFile || m.Type == apitype.TypeDirectory || m.Type == apitype.TypeSymlink
+	isSelective := m.Name != "" || len(m.words) > 0 || len(m.metadata) > 0 || m.needsFile || m.Type == apitype.TypeDirectory || m.Type == apitype.TypeSymlink
 	switch {
 	case !isSelective || r.isSmallSubtree(ctx, top):
 		return nil
@@ -134,6 +138,9 @@ func (r *resolver) isSmallSubtree(ctx context.Context, top *item) bool {
 // uses the rarest, as far as a bounded count can tell.
 func (m *matcher) searchIndex(view *fold.View) iter.Seq[blob.Ref] {
 	candidates, lowestCount := view.Search(m.computeBounds(), m.matchRow), math.MaxInt
+	if len(m.words) > 0 && m.Name == "" {
+		candidates = searchWord(view, slices.MaxFunc(m.words, func(a, b string) int { return len(a) - len(b) }))
+	}
 	for _, key := range slices.Sorted(maps.Keys(m.metadata)) {
 		permanodes, count := view.SearchMetadata(key, m.metadata[key]), 0
 		for range permanodes {
@@ -146,6 +153,29 @@ func (m *matcher) searchIndex(view *fold.View) iter.Seq[blob.Ref] {
 		}
 	}
 	return candidates
+}
+
+// searchWord yields, once each, the permanodes that have word in their name or in a tag.
+func searchWord(view *fold.View, word string) iter.Seq[blob.Ref] {
+	return func(yield func(blob.Ref) bool) {
+		isTagged := map[blob.Ref]bool{}
+		for key := range view.ScanMetadataKeys() {
+			if tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag)); isTag && strings.Contains(fold.NormalizeSearchText(tag), word) {
+				for permanode := range view.SearchMetadata(key, nil) {
+					if !isTagged[permanode] && !yield(permanode) {
+						return
+					}
+					isTagged[permanode] = true
+				}
+			}
+		}
+		part := []byte(word)
+		for permanode := range view.Search(fold.SearchBounds{NamePart: part}, func(row *fold.SearchRow) bool { return bytes.Contains(row.LowerName, part) }) {
+			if !isTagged[permanode] && !yield(permanode) {
+				return
+			}
+		}
+	}
 }
 
 // computeBounds returns conditions that every row that matchRow accepts meets.
@@ -182,7 +212,7 @@ func (r *resolver) visitPermanodes(ctx context.Context, permanodes iter.Seq[blob
 			return err
 		}
 		realPath, isListed := r.view.GetPath(permanode)
-		if !isListed || isVisited[permanode] {
+		if !isListed || permanode.IsZero() || isVisited[permanode] {
 			continue
 		}
 		parent, group := r.findGroup(realPath)
@@ -216,7 +246,7 @@ func (m *matcher) matchRow(row *fold.SearchRow) bool {
 	if m.Type != "" && ((m.Type == apitype.TypeDirectory) == row.IsFile || (m.Type == apitype.TypeSymlink) != row.IsSymlink) {
 		return false
 	}
-	if m.pattern == "" {
+	if m.pattern == "" || bytes.Contains(row.LowerName, m.name) {
 		return true
 	}
 	isMatch, _ := path.Match(m.pattern, string(row.LowerName)) // newMatcher has checked the pattern.
@@ -228,6 +258,19 @@ func (m *matcher) matchVersion(row *fold.SearchRow) bool {
 		(m.ModifiedAfter.IsZero() || !time.Unix(0, row.ModTime).Before(m.ModifiedAfter)) &&
 		(m.ModifiedBefore.IsZero() || time.Unix(0, row.ModTime).Before(m.ModifiedBefore)) &&
 		(m.Author == claim.DeviceID{} || bytes.HasPrefix(m.Author[:], row.AuthorPrefix))
+}
+
+// mayMatchRoot reports whether candidate is the root, and the query can select it by a tag or an attribute.
+func (m *matcher) mayMatchRoot(candidate *item) bool {
+	return candidate.path == "" && len(m.metadata)+len(m.words) > 0
+}
+
+func (m *matcher) matchWords(entry *Entry) bool {
+	if len(m.words) == 0 {
+		return true
+	}
+	text := fold.NormalizeSearchText(entry.RealName + " " + strings.Join(entry.Tags, " "))
+	return !slices.ContainsFunc(m.words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
 func (m *matcher) matchMetadata(entry *Entry) bool {

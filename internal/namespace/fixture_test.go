@@ -45,6 +45,7 @@ type testPeer struct {
 	clock        int64
 	readyErr     error
 	lossCount    byte
+	revoked      []claim.DeviceID
 	isFollower   bool
 	fetchSource  *testPeer
 	beforeCommit func()
@@ -67,6 +68,7 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	options := Options{Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
 	options.Now = func() time.Time { return time.Unix(0, p.clock) }
 	options.IsFollower = func(claim.ProjectID) bool { return p.isFollower }
+	options.IsRevoked = func(device claim.DeviceID) bool { return slices.Contains(p.revoked, device) }
 	options.Content, err = content.New(content.Options{Store: packs, Sets: options.Sets, Bus: &event.Bus{}, ChunkSize: 2 << 20})
 	testutil.RequireErrorIs(t, nil, err)
 	p.replica, _, err = replica.Open(replica.Options{
@@ -175,7 +177,7 @@ func (p *testPeer) deleteTree(path string) {
 }
 
 func (p *testPeer) tryMove(source, destination string) error {
-	return getError(p.Move(p.ctx, p.project, source, p.project, destination))
+	return getError(p.Move(p.ctx, p.project, source, p.project, destination, MoveOptions{}))
 }
 
 func (p *testPeer) movePath(source, destination string) {
@@ -247,6 +249,9 @@ func (p *testPeer) expectReferenceListing() {
 	}
 	testutil.RequireEqual(p.t, foldtest.FoldClaims(p.claims).ListEntries(), actual)
 	actualCopies := p.collectConflicts()
+	for path, kinds := range actualCopies {
+		actualCopies[path] = apitype.ConflictKind(strings.TrimSuffix(string(kinds), "location"))
+	}
 	maps.DeleteFunc(actualCopies, func(_ string, kind apitype.ConflictKind) bool { return kind != apitype.ConflictCopy })
 	testutil.RequireEqual(p.t, expectedCopies, actualCopies)
 }

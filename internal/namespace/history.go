@@ -50,9 +50,10 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 		if current := r.findItem(path); current != nil {
 			moveToFront(revisions, current.head.Claim)
 		}
-		for _, next := range revisions {
+		ids := r.listVersionIDs(owners, revisions)
+		for index, next := range revisions {
 			version := Version{
-				Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
+				ID: ids[index], Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
 				IsDeleted: next.Value == nil,
 			}
 			if next.owner.IsFile() {
@@ -65,6 +66,39 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 	return versions, err
 }
 
+// listVersionIDs returns the Version.ID of each revision.
+func (r *resolver) listVersionIDs(owners []fold.Child, revisions []revision) []blob.Ref {
+	ids, useCounts := make([]blob.Ref, len(revisions)), map[blob.Ref]int{}
+	for _, next := range revisions {
+		useCounts[next.Claim]++
+	}
+	for index, next := range revisions {
+		if ids[index] = next.Claim; useCounts[next.Claim] > 1 {
+			if named := r.findRevision(owners, next.Claim); named != nil && getContentID(&named.Head) != getContentID(&next.Head) {
+				ids[index] = next.deriveID()
+			}
+		}
+	}
+	return ids
+}
+
+func (v *revision) deriveID() blob.Ref {
+	return blob.ComputeRef(append(v.Claim[:], v.owner.Permanode[:]...))
+}
+
+// findVersion returns the version of the owners that has a Version.ID, or nil.
+func (r *resolver) findVersion(owners []fold.Child, id blob.Ref) *revision {
+	if found := r.findRevision(owners, id); found != nil || len(owners) < 2 || id.IsZero() {
+		return found
+	}
+	for _, next := range r.listRevisions(owners) {
+		if next.Value != nil && next.deriveID() == id {
+			return &next
+		}
+	}
+	return nil
+}
+
 func moveToFront(revisions []revision, claimRef blob.Ref) {
 	if index := slices.IndexFunc(revisions, func(next revision) bool { return next.Claim == claimRef }); index > 0 {
 		moved := revisions[index]
@@ -73,11 +107,14 @@ func moveToFront(revisions []revision, claimRef blob.Ref) {
 	}
 }
 
-// findFileOwners returns the files whose histories form the history of path.
+// findFileOwners returns the files whose histories form the history of path. Those of the listed version come first.
 func (r *resolver) findFileOwners(path string) []fold.Child {
 	_, files := partitionChildren(r.findAllChildren(path))
-	if found := r.findItem(path); found != nil && found.isConflict && !found.isDirectory() {
-		files = append(files, found.members...)
+	if found := r.findItem(path); found != nil && !found.isDirectory() {
+		files = slices.Concat(found.members, slices.DeleteFunc(files, func(file fold.Child) bool {
+			_, isMember := found.findMember(file.Permanode)
+			return isMember
+		}))
 	}
 	return files
 }
@@ -97,7 +134,10 @@ func (r *resolver) listRevisions(owners []fold.Child) []revision {
 	slices.SortFunc(revisions, func(a, b revision) int {
 		return cmp.Or(compareTimes(&b.Head, &a.Head), a.owner.Permanode.Compare(b.owner.Permanode))
 	})
-	return slices.CompactFunc(revisions, func(a, b revision) bool { return compareTimes(&a.Head, &b.Head) == 0 })
+	// A resolution repeats one owner's version and deletes another's, which is no delete of the path.
+	return slices.CompactFunc(revisions, func(a, b revision) bool {
+		return a.Claim == b.Claim && (a.Value == nil || b.Value == nil || bytes.Equal(a.Value, b.Value))
+	})
 }
 
 // findRevision returns the content that a claim assigned to one of the owners, or nil.
@@ -113,7 +153,7 @@ func (r *resolver) findRevision(owners []fold.Child, claimRef blob.Ref) *revisio
 }
 
 func (r *resolver) requireRevision(path string, claimRef blob.Ref) (*revision, error) {
-	if found := r.findRevision(r.findFileOwners(path), claimRef); found != nil {
+	if found := r.findVersion(r.findFileOwners(path), claimRef); found != nil {
 		return found, nil
 	}
 	return nil, errcode.NotFound.Errorf("version %s is not in the history of %.200q", claimRef, path)
@@ -153,15 +193,15 @@ func (r *resolver) listDeletedItems(parentPath string, group []fold.Child) (item
 // listDeleted returns a page of the deleted children of the listed and deleted directories at path.
 func (r *resolver) listDeleted(path string, start position, limit int) (Page, error) {
 	children := r.findAllChildren(path)
+	directories, _ := partitionChildren(children)
 	top := r.findItem(path)
-	if top == nil {
+	if top == nil || (!top.isDirectory() && len(directories) > 0) {
 		items := r.listDeletedItems(slashpath.GetParent(path), children)
 		if len(items) == 0 {
 			return Page{}, newNotFoundError(path)
 		}
 		top = items[0]
 	}
-	directories, _ := partitionChildren(children)
 	return r.buildPage(top, func(yield func(int, *item) bool) {
 		for group := range r.view.ScanChildren(listPermanodes(directories), fold.Deleted, start.realName) {
 			if !strings.HasPrefix(group[0].Name, start.prefix) {

@@ -19,6 +19,8 @@ type version struct {
 	head fold.Head
 	// members is ordered by permanode.
 	members []fold.Child
+	// siblings has all listed files of the real name, if it has several permanodes.
+	siblings []fold.Child
 }
 
 // item is one listed name: every directory, or every file with one content, at a path.
@@ -31,6 +33,9 @@ type item struct {
 }
 
 func (i *item) isDirectory() bool { return i.head.Value == nil }
+
+// getRealPath returns the path of the item under its real name.
+func (i *item) getRealPath() string { return slashpath.Join(slashpath.GetParent(i.path), i.realName) }
 
 // listParents returns the members of a directory that have listed children.
 func (i *item) listParents() []blob.Ref {
@@ -118,6 +123,9 @@ func (r *resolver) mergeVersions(files []fold.Child, headLimit int) (_ []version
 		if index, ok := indexes[id]; ok {
 			merged[index].addMember(next.members[0])
 		} else {
+			if len(files) > 1 {
+				next.siblings = files
+			}
 			indexes[id], merged = len(merged), append(merged, next)
 		}
 	}
@@ -139,7 +147,7 @@ func (r *resolver) getRealItem(parent *item, group []fold.Child) *item {
 	directories, files := partitionChildren(group)
 	switch {
 	case len(directories) > 0 && !hasBundle(files):
-		return parent.newChild(group[0].Name, version{members: directories})
+		return parent.newChild(group[0].Name, version{members: directories, siblings: files})
 	case len(files) == 1:
 		return parent.newChild(group[0].Name, version{head: files[0].Primary, members: files})
 	}
@@ -148,7 +156,7 @@ func (r *resolver) getRealItem(parent *item, group []fold.Child) *item {
 
 // findPrimaryVersion returns the first result of mergeVersions without sorting or grouping the others.
 func (r *resolver) findPrimaryVersion(files []fold.Child) version {
-	primary := version{head: files[0].Primary}
+	primary := version{head: files[0].Primary, siblings: files}
 	for index := range files {
 		if files[index].Primary.Compare(&primary.head) >= 0 {
 			primary.head = files[index].Primary
@@ -172,11 +180,21 @@ type conflictCopies struct {
 	isTruncated bool
 	// mayClash reports that a real name starts like the derived names, so each needs a lookup.
 	mayClash bool
-	// ordinals counts, for each version, the earlier ones with an equal ref prefix: a file and a
-	// symlink with equal bytes, for example.
-	ordinals         []int
+	// markers is parallel to versions.
+	markers          []conflictMarker
 	primaryTimestamp int64
 }
+
+// conflictMarker determines the derived name of a version.
+type conflictMarker struct {
+	ref blob.Ref
+	// ordinal counts the earlier versions with an equal ref prefix: a file and a symlink with equal bytes.
+	ordinal int
+}
+
+// maxMarkerUseCount bounds the ordinals, and so the length of derived names. Only forged content values
+// exceed it, and those get markers from a hash of the whole value.
+const maxMarkerUseCount = 2
 
 func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimit int) conflictCopies {
 	directories, files := partitionChildren(group)
@@ -195,8 +213,11 @@ func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimi
 	counts := make(map[[fold.ConflictRefSize]byte]int, len(copies.versions))
 	for index := range copies.versions {
 		ref := copies.versions[index].getNameRef()
+		for counts[[fold.ConflictRefSize]byte(ref[:])] == maxMarkerUseCount {
+			ref = blob.ComputeRef(append(ref[:], copies.versions[index].head.Value...))
+		}
 		prefix := [fold.ConflictRefSize]byte(ref[:])
-		copies.ordinals = append(copies.ordinals, counts[prefix])
+		copies.markers = append(copies.markers, conflictMarker{ref: ref, ordinal: counts[prefix]})
 		counts[prefix]++
 	}
 	return copies
@@ -206,8 +227,8 @@ func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimi
 // is a real name or belongs to an earlier copy.
 func (r *resolver) getConflictItem(copies conflictCopies, index int) *item {
 	v := copies.versions[index]
-	name, ref := v.members[0].Name, v.getNameRef()
-	for freeCount := 0; freeCount <= copies.ordinals[index]; {
+	name, ref := v.members[0].Name, copies.markers[index].ref
+	for freeCount := 0; freeCount <= copies.markers[index].ordinal; {
 		if name = fold.FormatConflictName(name, ref); !copies.mayClash || len(r.view.LookUpChildren(copies.parent.listParents(), fold.Listed, name)) == 0 {
 			freeCount++
 		}

@@ -171,8 +171,17 @@ func ignoreError(err, ignored error) error {
 	return err
 }
 
+// walkEntries visits every entry that has a path, and then fails if it had to omit one that has none.
 func (r *resolver) walkEntries(ctx context.Context, top *item, visit func(Entry) error) error {
-	return r.walkItems(ctx, top, func(next *item) error { return r.visitEntry(next, visit) })
+	var depthErr error
+	err := r.walkItems(ctx, top, func(next *item) error {
+		err := r.visitEntry(next, visit)
+		if err == nil && next.hasHiddenChildren() {
+			depthErr = newTooDeepError(next.path)
+		}
+		return err
+	})
+	return cmp.Or(err, depthErr)
 }
 
 func (r *resolver) visitEntry(source *item, visit func(Entry) error) error {
@@ -187,7 +196,7 @@ func (r *resolver) walkItems(ctx context.Context, top *item, visit func(*item) e
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := visit(top); err != nil || !top.isDirectory() {
+	if err := visit(top); err != nil || !top.isDirectory() || top.hasHiddenChildren() {
 		return ignoreError(err, fs.SkipDir)
 	}
 	for _, child := range r.scanDirectory(top, position{}) {

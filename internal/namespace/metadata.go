@@ -31,7 +31,7 @@ func (n *Namespace) UpdateMetadata(ctx context.Context, project claim.ProjectID,
 		return blob.Ref{}, err
 	}
 	summary, err := n.runCommand(ctx, project, []string{slashpath.Join(path, metadataLockName)}, func(p *plan) error {
-		target, err := p.requireItem(path)
+		target, err := p.requireExpected(path, update.Expected)
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,27 @@ func (p *plan) assignMetadata(target *item, key claim.Key, value []byte) {
 			p.addOperations(p.replaceHeads(member.Permanode, key, value))
 		case member.HasMetadata() && (value == nil || !isTag):
 			p.clearRegisters(member.Permanode, key)
+		default:
+			continue
 		}
+		if !isTag {
+			p.exceedHeads(p.view.ListGreatestHeads(member.Permanode, key, 1)...)
+		}
+	}
+}
+
+// addValue adds the assignment of a register. A nil value is a removal.
+func (u *MetadataUpdate) addValue(key claim.Key, value []byte) {
+	tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag))
+	switch {
+	case isTag && value != nil:
+		u.AddTags = append(u.AddTags, tag)
+	case isTag:
+		u.RemoveTags = append(u.RemoveTags, tag)
+	case value != nil:
+		u.Attributes[string(key[len(claim.KeyPrefixAttribute):])] = new(string(value))
+	default:
+		u.Attributes[string(key[len(claim.KeyPrefixAttribute):])] = nil
 	}
 }
 

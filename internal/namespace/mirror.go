@@ -93,7 +93,7 @@ func (b *Batch) AddRename(ctx context.Context, source string, permanode blob.Ref
 			if _, isMember := moved.findMember(permanode); !isMember || p.findItem(destination) != nil {
 				return outcome{}, errcode.Conflict.Errorf("source %.200q was replaced or destination %.200q exists", source, destination)
 			}
-			entry, err := p.movePath(source, destination)
+			entry, err := p.movePath(source, destination, MoveOptions{})
 			return outcome{entry: entry}, err
 		})(p)
 	}, source)

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"context"
 	"strings"
 
@@ -15,7 +14,7 @@ import (
 // Move renames a file or directory and creates the missing parents of destination. A file replaces a
 // file, which keeps its history and tags. Across projects, Move copies and then deletes, and needs all
 // of the content on this peer. It returns the last claim.
-func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) (blob.Ref, error) {
+func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string, options MoveOptions) (blob.Ref, error) {
 	source, err := n.admitRequest(ctx, sourceProject, source)
 	if err != nil {
 		return blob.Ref{}, err
@@ -26,43 +25,49 @@ func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, sou
 	var summary Summary
 	if sourceProject == destinationProject {
 		summary, err = n.runCommand(ctx, sourceProject, []string{source, destination}, func(p *plan) error {
-			_, err := p.movePath(source, destination)
+			_, err := p.movePath(source, destination, options)
 			return err
 		})
 	} else {
 		err = n.readSnapshot(sourceProject, func(r *resolver) error {
-			summary, err = n.moveAcrossProjects(ctx, r, source, destinationProject, destination)
+			summary, err = n.transferEntry(ctx, r, source, destinationProject, destination, options)
 			return err
 		})
 	}
 	return summary.Claim, err
 }
 
-func (r *resolver) requireMoveSource(path string) (*item, error) {
+func (r *resolver) requireMoveSource(path string, expected Precondition) (*item, error) {
 	if path == "" {
 		return nil, errcode.Invalid.Errorf("the root directory of a project cannot be moved")
 	}
-	return r.requireItem(path)
+	return r.requireExpected(path, expected)
 }
 
 // findMoveTarget returns the file that a move to destination replaces, or nil, or the move's refusal.
-func (r *resolver) findMoveTarget(source *item, destination string) (*item, error) {
-	if source.isDirectory() && r.findItem(destination) != nil {
+func (r *resolver) findMoveTarget(source *item, destination string, isExclusive bool) (*item, error) {
+	if (isExclusive || source.isDirectory()) && r.findItem(destination) != nil {
 		return nil, errcode.Conflict.Errorf("destination %.200q already exists", destination)
 	}
 	return r.findPutTarget(destination)
 }
 
-func (p *plan) movePath(sourcePath, destination string) (*Entry, error) {
-	source, err := p.requireMoveSource(sourcePath)
+func (p *plan) movePath(sourcePath, destination string, options MoveOptions) (*Entry, error) {
+	source, err := p.requireMoveSource(sourcePath, options.Expected)
 	if err != nil {
 		return nil, err
 	}
-	if slashpath.Contains(sourcePath, destination) {
-		return nil, errcode.Invalid.Errorf("destination %.200q is the source %.200q or inside it", destination, sourcePath)
+	// Moving a conflict copy to its own path makes that name a real name.
+	var target *item
+	if !source.isConflict || destination != sourcePath {
+		if slashpath.Contains(sourcePath, destination) {
+			return nil, errcode.Invalid.Errorf("destination %.200q is the source %.200q or inside it", destination, sourcePath)
+		}
+		if target, err = p.findMoveTarget(source, destination, options.IsExclusive); err != nil {
+			return nil, err
+		}
 	}
-	target, err := p.findMoveTarget(source, destination)
-	if err != nil {
+	if err := p.checkMoveDepth(source, destination); err != nil {
 		return nil, err
 	}
 	moved, err := p.buildEntry(source)
@@ -76,9 +81,8 @@ func (p *plan) movePath(sourcePath, destination string) (*Entry, error) {
 		p.moveDirectory(source, destination)
 	case target == nil:
 		result = p.moveFile(source, moved)
-	case !target.isConflict && slashpath.Join(slashpath.GetParent(sourcePath), source.realName) == destination:
-		// The conflict copy now equals the primary, so the two are listed as one entry.
-		result = p.overwriteItem(target, source.head.Value)
+	case !target.isConflict && source.getRealPath() == destination:
+		result = p.keepCopy(source, target)
 	default:
 		result = p.overwriteItem(target, source.head.Value, &source.version)
 	}
@@ -88,18 +92,16 @@ func (p *plan) movePath(sourcePath, destination string) (*Entry, error) {
 
 // moveFile moves source to the absent path of moved, and returns the resulting entry.
 func (p *plan) moveFile(source *item, moved Entry) *Entry {
-	result, splitOff := &moved, version{head: source.head}
+	result, splitOff := &moved, version{head: source.head, siblings: source.siblings}
 	for _, member := range source.members {
 		included, others := partitionHeads(p.view.ListVersions(member.Permanode), &source.version)
 		if len(others) > 0 || len(included) == 0 {
 			splitOff.members = append(splitOff.members, member)
 			continue
 		}
-		p.addOperations(
-			p.replaceHeads(member.Permanode, claim.KeyLocation, p.createLocation(moved.Path)),
-			repeatHead(member.Permanode, claim.KeyMovedContent, included[0], p.view.ListHeads(member.Permanode, claim.KeyMovedContent)),
-		)
-		if included[0].Claim == source.head.Claim && len(p.view.ListHeads(member.Permanode, claim.KeyContent)) == 0 {
+		p.detachTransfer(member.Permanode)
+		p.addOperations(p.replaceHeads(member.Permanode, claim.KeyLocation, p.createLocation(moved.Path)), p.recordSeenVersion(member.Permanode, included))
+		if p.isListedByMove(source, member) {
 			result = p.trackVersion(moved, source.head.Value)
 		}
 	}
@@ -130,52 +132,10 @@ func (p *plan) moveDirectory(source *item, destination string) {
 }
 
 func (p *plan) relocateDirectory(permanode blob.Ref, location []byte) {
+	p.detachTransfer(permanode)
 	p.addOperations(p.replaceHeads(permanode, claim.KeyLocation, location))
 	// A directory that is listed despite a delete is moved after that delete, not concurrently with it.
 	if !p.view.IsDeletedDuringMove(permanode) {
 		p.clearRegisters(permanode, fold.KeyDeletedFrom)
 	}
-}
-
-// moveAcrossProjects deletes exactly what it copied, because both steps read one snapshot. It does not
-// lock the source: a change to it meanwhile survives like a concurrent change on another peer.
-func (n *Namespace) moveAcrossProjects(ctx context.Context, r *resolver, sourcePath string, project claim.ProjectID, destination string) (Summary, error) {
-	source, err := r.requireMoveSource(sourcePath)
-	if err != nil {
-		return Summary{}, err
-	}
-	err = n.readSnapshot(project, func(destinationResolver *resolver) error {
-		_, err := destinationResolver.findMoveTarget(source, destination)
-		return err
-	})
-	if err == nil {
-		err = n.copySubtree(ctx, r, source, project, destination)
-	}
-	if err != nil {
-		return Summary{}, err
-	}
-	return n.runPlan(ctx, r, commandOptions{timestamp: n.options.Now().UnixNano()}, func(p *plan) error {
-		return p.deletePath(sourcePath, DeleteOptions{IsRecursive: true})
-	})
-}
-
-// copySubtree first checks every path and tree, so that a refused copy writes nothing.
-func (n *Namespace) copySubtree(ctx context.Context, r *resolver, source *item, project claim.ProjectID, destination string) error {
-	err := r.walkEntries(ctx, source, func(entry Entry) error {
-		suffix := entry.Path[len(source.path):]
-		_, err := NormalizePath(destination + suffix)
-		if err = cmp.Or(err, checkNewNames(suffix)); err != nil || entry.IsComplete {
-			return err
-		}
-		return n.fetchTree(ctx, r.project, entry, 0)
-	})
-	if err != nil {
-		return err
-	}
-	_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error {
-		return r.walkEntries(ctx, source, func(entry Entry) error {
-			return batch.addCopy(ctx, destination+entry.Path[len(source.path):], entry)
-		})
-	})
-	return err
 }

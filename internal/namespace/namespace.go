@@ -47,6 +47,8 @@ type Options struct {
 	Now       func() time.Time
 	// IsFollower, if set, reports whether this device fetches a project's content only on demand.
 	IsFollower func(claim.ProjectID) bool
+	// IsRevoked, if set, reports whether a device is no longer a member.
+	IsRevoked func(claim.DeviceID) bool
 }
 
 // Namespace has the file commands and queries of all projects. It is safe for concurrent use.

@@ -40,6 +40,9 @@ type plan struct {
 	// newDirectories maps the paths of the directories that the plan creates to their permanodes.
 	newDirectories map[string]blob.Ref
 
+	// greatestTimestamp is that of the claims committed so far.
+	greatestTimestamp int64
+
 	summary Summary
 	// err is the first commit error. No claim follows it.
 	err error
@@ -52,6 +55,8 @@ type registerID struct {
 
 type commandOptions struct {
 	isCatchingUp bool
+	// confirmsUnchanged is BatchOptions.ConfirmUnchanged.
+	confirmsUnchanged bool
 	// timestamp is the write time of each claim, and its rank unless one of its operations needs a greater one.
 	timestamp int64
 }
@@ -94,7 +99,7 @@ func (n *Namespace) runLocked(ctx context.Context, project claim.ProjectID, path
 }
 
 func (n *Namespace) runPlan(ctx context.Context, r *resolver, options commandOptions, build func(*plan) error) (Summary, error) {
-	p := &plan{resolver: r, commandOptions: options, isAssigned: map[registerID]bool{}, newDirectories: map[string]blob.Ref{}}
+	p := &plan{resolver: r, commandOptions: options, isAssigned: map[registerID]bool{}, newDirectories: map[string]blob.Ref{}, greatestTimestamp: math.MinInt64}
 	p.body = claim.Body{Project: r.project, Timestamp: options.timestamp}
 	p.commitBody = func(body claim.Body) (*claim.Claim, error) {
 		if options.isCatchingUp {
@@ -124,7 +129,7 @@ func (p *plan) commitClaim() {
 	if p.err = err; err != nil {
 		return
 	}
-	p.summary.Claim = signed.Ref
+	p.summary.Claim, p.greatestTimestamp = signed.Ref, max(p.greatestTimestamp, signed.Timestamp)
 	for _, entry := range entries {
 		entry.Claim, entry.Author, entry.Timestamp = signed.Ref, signed.Author, signed.Timestamp
 	}
@@ -163,13 +168,23 @@ func (p *plan) exceedTimestamp(timestamp int64) {
 	p.body.RaiseTimestamp(min(timestamp, math.MaxInt64-1) + 1)
 }
 
+// exceedHeads orders the claim of the last added operation after heads, in histories and by rank.
+func (p *plan) exceedHeads(heads ...fold.Head) {
+	for index := range heads {
+		p.exceedTimestamp(max(heads[index].Timestamp, heads[index].Rank.Timestamp))
+	}
+}
+
 // newOperation returns an operation that supersedes heads.
 func newOperation(permanode blob.Ref, key claim.Key, value []byte, heads []fold.Head) claim.Operation {
-	operation := claim.Operation{Permanode: permanode, Key: key, Value: value}
+	return claim.Operation{Permanode: permanode, Key: key, Value: value, Supersedes: listClaims(heads)}
+}
+
+func listClaims(heads []fold.Head) (claims []blob.Ref) {
 	for index := range heads {
-		operation.Supersedes = append(operation.Supersedes, heads[index].Claim)
+		claims = append(claims, heads[index].Claim)
 	}
-	return operation
+	return claims
 }
 
 // replaceHeads returns an operation that supersedes all heads of a register.

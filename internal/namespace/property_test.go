@@ -11,7 +11,10 @@ import (
 	"strings"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -23,6 +26,9 @@ type randomHistory struct {
 	random               *rand.Rand
 	peers                []*testPeer
 	isWritten, isRemoved map[string]bool
+	// restored has the contents that the last command may have brought back. It is nil unless that was a
+	// restore or a revert, which may write any number of claims.
+	restored []string
 }
 
 // TestRandomHistories runs 100 seeds, or PMESH_HISTORY_COUNT of them.
@@ -98,13 +104,15 @@ func (h *randomHistory) runStep(peer *testPeer, data string) {
 		testutil.RequireEqual(h.t, claimCount, len(peer.claims))
 		return
 	}
-	testutil.RequireEqual(h.t, claimCount+1, len(peer.claims))
+	if h.restored == nil {
+		testutil.RequireEqual(h.t, claimCount+1, len(peer.claims))
+	}
 	for _, removed := range replaced {
 		h.isRemoved[removed] = true
 	}
 	after := peer.listFiles()
 	h.expectSubset(before, slices.AppendSeq(slices.Collect(maps.Values(after)), maps.Values(replaced)))
-	h.expectSubset(after, slices.AppendSeq([]string{data}, maps.Values(before)))
+	h.expectSubset(after, slices.AppendSeq(append(h.restored, data), maps.Values(before)))
 }
 
 func (h *randomHistory) expectSubset(subset fileMap, superset []string) {
@@ -116,9 +124,85 @@ func (h *randomHistory) expectSubset(subset fileMap, superset []string) {
 	}
 }
 
+// resolveCopy checks that a resolution leaves exactly the chosen side.
+func (h *randomHistory) resolveCopy(peer *testPeer, before fileMap) (replaced fileMap, err error) {
+	copies := slices.DeleteFunc(peer.collectEntries(), func(entry Entry) bool { return !entry.IsConflict })
+	if len(copies) == 0 {
+		return nil, errcode.NotFound
+	}
+	chosen, resolution := chooseItem(h.random, copies...), chooseItem(h.random, apitype.ResolutionKeep, apitype.ResolutionDiscard)
+	realPath := slashpath.Join(slashpath.GetParent(chosen.Path), chosen.RealName)
+	kept, removed := realPath, chosen.Path
+	if resolution == apitype.ResolutionKeep {
+		kept, removed = removed, kept
+	}
+	if err = peer.tryResolve(chosen.Path, resolution); err == nil {
+		after := peer.listFiles()
+		testutil.RequireEqual(h.t, before[kept], after[realPath])
+		testutil.RequireEqual(h.t, len(before)-1, len(after))
+	}
+	return fileMap{removed: before[removed]}, err
+}
+
+// TestRevertOfRandomHistories reverts two devices in either order, after they have run random commands.
+func TestRevertOfRandomHistories(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, seed)
+			h := randomHistory{t: t, random: rand.New(rand.NewPCG(seed, 1)), isWritten: map[string]bool{}, isRemoved: map[string]bool{}}
+			honest, stolen := []*testPeer{newPeer(t, 'a', 0), newPeer(t, 'b', 0)}, []*testPeer{newPeer(t, 'c', 0), newPeer(t, 'd', 0)}
+			h.peers = honest
+			for step := range 30 {
+				h.runStep(chooseItem(h.random, honest...), fmt.Sprint("v", step))
+			}
+			mergePeers(slices.Concat(honest, stolen)...)
+			administrator := honest[0]
+			expected, expectedTags := administrator.listFiles(), administrator.listTags()
+			h.peers, administrator.revoked = stolen, []claim.DeviceID{stolen[0].device, stolen[1].device}
+			for step := range 30 {
+				h.runStep(chooseItem(h.random, stolen...), fmt.Sprint("bad", step))
+			}
+			// The first two reverts see only a part of the claims.
+			for _, fraction := range []float64{0.7, 1} {
+				for _, device := range stolen {
+					administrator.receiveSubset(device, func() bool { return h.random.Float64() < fraction })
+				}
+				if fraction == 1 && !maps.Equal(expected, administrator.listFiles()) {
+					testutil.RequireContains(t, fmt.Sprint(administrator.collectConflicts()), string(apitype.ConflictReverted))
+				}
+				for _, index := range h.random.Perm(2) {
+					administrator.revertDevice(stolen[index])
+				}
+			}
+			administrator.expectFiles(expected)
+			administrator.expectReferenceListing()
+			testutil.RequireEqual(t, expectedTags, administrator.listTags())
+			testutil.RequireEqual(t, false, strings.Contains(fmt.Sprint(administrator.collectConflicts()), string(apitype.ConflictReverted)))
+		})
+	}
+}
+
+func (p *testPeer) listTags() map[string][]string {
+	tags := map[string][]string{}
+	for _, entry := range p.collectEntries() {
+		tags[entry.Path] = entry.Tags
+	}
+	return tags
+}
+
 func (h *randomHistory) runCommand(peer *testPeer, before fileMap, data string) (replaced fileMap, err error) {
 	listed, target := h.chooseListedPath(peer), h.choosePath(peer)
-	switch chooseItem(h.random, "put", "put", "delete", "move", "move", "tag") {
+	h.restored = nil
+	switch chooseItem(h.random, "put", "put", "put", "delete", "move", "move", "tag", "resolve", "restore") {
+	case "resolve":
+		return h.resolveCopy(peer, before)
+	case "restore":
+		options := chooseItem(h.random, RestoreOptions{}, RestoreOptions{At: time.Unix(0, h.random.Int64N(5))})
+		h.restored = slices.AppendSeq([]string{}, maps.Keys(h.isWritten))
+		_, err = peer.Restore(peer.ctx, peer.project, target, options)
+		if options.At.IsZero() && before[target] == "" {
+			return nil, err
+		}
 	case "put":
 		var entry Entry
 		if entry, err = peer.tryPut(target, data, Base{}); err == nil {

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -75,7 +74,7 @@ func (r *resolver) findConflictCopy(parent *item, path string) *item {
 	for _, source := range listSourceNames(name) {
 		copies := r.listConflictCopies(parent, r.view.LookUpChildren(parent.listParents(), fold.Listed, source), math.MaxInt)
 		for index := range copies.versions {
-			if marker := fold.FormatConflictName("", copies.versions[index].getNameRef()); !strings.Contains(name, marker) {
+			if marker := fold.FormatConflictName("", copies.markers[index].ref); !strings.Contains(name, marker) {
 				continue
 			}
 			if candidate := r.getConflictItem(copies, index); candidate.path == path {
@@ -139,7 +138,7 @@ func (r *resolver) describeItem(source *item) Entry {
 		IsConflict: source.isConflict, IsComplete: true, IsDeleted: source.members[0].IsDeleted(), IsProvisional: source.isProvisional,
 	}
 	_, entry.Name = slashpath.Split(source.path)
-	entry.Tags, entry.Attributes = r.mergeMetadata(source.members)
+	r.mergeMetadata(&entry, source.members)
 	if !source.isDirectory() {
 		entry.setVersion(&source.head)
 	}
@@ -151,41 +150,4 @@ func (e *Entry) setVersion(head *fold.Head) {
 	if e.Content.IsSymlink {
 		e.Type = apitype.TypeSymlink
 	}
-}
-
-// mergeMetadata returns the union of the members' tags, and the greatest head of each attribute.
-func (r *resolver) mergeMetadata(members []fold.Child) (tags []string, attributes map[string]string) {
-	var greatest map[string]fold.Head
-	for index := range members {
-		var isComplete bool
-		if tags, isComplete = members[index].AppendTags(tags); isComplete {
-			continue
-		}
-		for key, head := range r.view.ScanMetadata(members[index].Permanode) {
-			if tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag)); isTag {
-				tags = append(tags, tag)
-				continue
-			}
-			if attributes == nil {
-				attributes, greatest = map[string]string{}, map[string]fold.Head{}
-			}
-			name := string(key[len(claim.KeyPrefixAttribute):])
-			if other, ok := greatest[name]; !ok || head.Compare(&other) > 0 {
-				attributes[name], greatest[name] = string(head.Value), head
-			}
-		}
-	}
-	if len(members) > 1 {
-		tags = sortDistinct(tags)
-	}
-	return tags, attributes
-}
-
-// sortDistinct removes duplicates first, because the members of a merged directory share most tags.
-func sortDistinct(values []string) []string {
-	distinct := map[string]struct{}{}
-	for _, value := range values {
-		distinct[value] = struct{}{}
-	}
-	return slices.Sorted(maps.Keys(distinct))
 }

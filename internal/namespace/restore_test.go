@@ -87,8 +87,8 @@ func TestRestoreDirectory(t *testing.T) {
 func TestResolveConflictCopy(t *testing.T) {
 	for resolution, expected := range map[apitype.Resolution]string{apitype.ResolutionKeep: "va", apitype.ResolutionDiscard: "vb"} {
 		a, b, copyName := newConflictPair(t)
-		testutil.RequireErrorIs(t, errcode.NotFound, getError(a.ResolveConflict(a.ctx, a.project, "cut.mov", resolution)))
-		testutil.RequireErrorIs(t, nil, getError(a.ResolveConflict(a.ctx, a.project, copyName, resolution)))
+		testutil.RequireErrorIs(t, errcode.NotFound, getError(a.ResolveConflict(a.ctx, a.project, "cut.mov", ResolveOptions{Resolution: resolution})))
+		testutil.RequireErrorIs(t, nil, getError(a.ResolveConflict(a.ctx, a.project, copyName, ResolveOptions{Resolution: resolution})))
 		expectMerged(a, b, fileMap{"cut.mov": expected})
 	}
 }
@@ -103,7 +103,7 @@ func TestDeleteOfAncestorDuringMoveIsReportedAndResolved(t *testing.T) {
 		b.movePath("top/audio", "sound")
 		expectMerged(a, b, fileMap{})
 		testutil.RequireEqual(t, map[string]apitype.ConflictKind{"sound": apitype.ConflictDeleted, "sound/day/a.wav": apitype.ConflictDeleted}, b.collectConflicts())
-		testutil.RequireErrorIs(t, nil, getError(b.ResolveConflict(b.ctx, b.project, "sound", resolution)))
+		testutil.RequireErrorIs(t, nil, getError(b.ResolveConflict(b.ctx, b.project, "sound", ResolveOptions{Resolution: resolution})))
 		expectMerged(a, b, expected)
 		testutil.RequireEqual(t, map[string]apitype.ConflictKind{}, a.collectConflicts())
 	}

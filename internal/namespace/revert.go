@@ -12,33 +12,42 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/fold"
 )
 
-// reversion undoes the operations of one device from one timestamp on.
+// reversion gives registers the heads that they would have without the reverted operations. An operation
+// is reverted if a window covers it, or if it only repeats reverted operations. The windows include those of
+// earlier reverts, so the order in which devices are reverted does not matter.
 type reversion struct {
-	*plan
-	device claim.DeviceID
-	since  int64
-	// isDone has the finished registers that occur in further claims of the device.
-	isDone map[registerID]bool
+	*resolver
+	windows []revertWindow
 }
 
 // RevertDevice writes claims that undo the edits, adds, deletes, moves and metadata changes whose
-// author is device and whose timestamp is since or later. It keeps what other devices wrote, also on
-// top of those changes. ChangedCount counts the undone changes, one for each permanode of a claim.
+// author is device and whose write time is since or later. A since before 1970 covers every write time.
+// It keeps what other devices wrote, also on top of those changes. ChangedCount counts the undone
+// changes, one for each permanode of a claim.
 func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, device claim.DeviceID, since time.Time) (Summary, error) {
 	if err := n.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return Summary{}, err
 	}
-	return n.runCommand(ctx, project, []string{""}, func(p *plan) (err error) {
-		r := reversion{plan: p, device: device, since: convertTime(since), isDone: map[registerID]bool{}}
-		scanErr := n.options.Sets.GetClaimSet(project).Scan(claim.AppendRank(nil, claim.Rank{Timestamp: r.since}), func(key []byte) bool {
-			var next *claim.Claim
-			if next, err = n.readClaim(claim.DecodeRank([claim.RankSize]byte(key)).Ref); err == nil && next.Author == device {
-				r.revertClaim(next)
+	requested := revertWindow{device: device, since: convertTime(since), until: math.MaxInt64}
+	if requested.since < 0 {
+		requested.since = math.MinInt64
+	}
+	return n.runCommand(ctx, project, []string{""}, func(p *plan) error {
+		records := slices.DeleteFunc(n.listRevertRecords(p.resolver), func(record revertRecord) bool { return requested.coversHead(&record.head) })
+		r := reversion{resolver: p.resolver, windows: append(listWindows(records), requested)}
+		err := n.visitRevertedRegisters(ctx, &r, requested, func(changes []registerChange) error {
+			isCounted := map[blob.Ref]bool{}
+			for _, change := range changes {
+				p.applyChange(change)
+				isCounted[change.permanode] = true
 			}
-			err = cmp.Or(err, p.err, ctx.Err())
-			return err == nil
+			p.summary.ChangedCount += len(isCounted)
+			return p.err
 		})
-		return cmp.Or(err, scanErr)
+		if err == nil {
+			p.recordRevert(requested, n.isRevoked(device), records)
+		}
+		return err
 	})
 }
 
@@ -50,55 +59,124 @@ func (n *Namespace) readClaim(ref blob.Ref) (*claim.Claim, error) {
 	return claim.DecodeWithRef(data, ref)
 }
 
-func (r *reversion) revertClaim(reverted *claim.Claim) {
-	isChanged := map[blob.Ref]bool{}
-	for _, operation := range reverted.Operations {
-		id := registerID{permanode: operation.Permanode, key: operation.Key}
-		// The snapshot lacks the operation if it is invalid or has arrived since.
-		if _, isApplied := r.view.GetOperation(id.permanode, id.key, reverted.Ref); isApplied && !r.isDone[id] && r.revertRegister(id) {
-			isChanged[id.permanode] = true
+// visitRevertedRegisters calls visit, for each claim in window, with the changes that its registers still need.
+func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, window revertWindow, visit func([]registerChange) error) error {
+	isVisited := map[registerID]bool{}
+	for _, claimRef := range window.scanClaims(r.view) {
+		reverted, err := n.readClaim(claimRef)
+		if err != nil {
+			return err
+		}
+		var changes []registerChange
+		for _, operation := range reverted.Operations {
+			keys := []claim.Key{operation.Key}
+			if operation.Key == claim.KeyContent {
+				keys = append(keys, claim.KeyMovedContent) // Another device's move may repeat the version.
+			}
+			for _, key := range keys {
+				if id := (registerID{permanode: operation.Permanode, key: key}); !isVisited[id] && id.permanode != getRecordsPermanode() {
+					isVisited[id] = true
+					if change := r.computeChange(id); len(change.repeated)+len(change.superseded) > 0 {
+						changes = append(changes, change)
+					}
+				}
+			}
+		}
+		if err := cmp.Or(visit(changes), ctx.Err()); err != nil {
+			return err
 		}
 	}
-	r.summary.ChangedCount += len(isChanged)
+	return nil
 }
 
-func (r *reversion) isReverted(head fold.Head) bool {
-	return head.Author == r.device && head.Timestamp >= r.since
+// registerChange is what a revert writes to one register.
+type registerChange struct {
+	registerID
+	// repeated has the values that only reverted operations superseded, primary first. If there are none
+	// and superseded is not empty, it has the greatest head that stays.
+	repeated []fold.Head
+	// superseded has the reverted heads.
+	superseded []fold.Head
 }
 
-// revertRegister supersedes the reverted heads. If no other head remains, it repeats the newest
-// operation that is not reverted.
-func (r *reversion) revertRegister(id registerID) (isChanged bool) {
-	kept, revertedCount := r.findNewestKept(id)
-	if revertedCount > 1 {
-		r.isDone[id] = true
+func (r *reversion) computeChange(id registerID) registerChange {
+	operations := r.view.ListOperations(id.permanode, id.key)
+	sources := operations
+	if id.key == claim.KeyMovedContent && len(operations) > 0 {
+		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
 	}
-	heads := r.view.ListHeads(id.permanode, id.key)
-	survivors := slices.DeleteFunc(slices.Clone(heads), r.isReverted)
-	superseded := slices.DeleteFunc(slices.Clone(heads), func(head fold.Head) bool { return !r.isReverted(head) })
-	switch {
-	case len(superseded) == 0 && (len(survivors) > 0 || kept.Value == nil):
-		return false
-	case len(survivors) > 0:
-		r.addOperations(repeatHead(id.permanode, id.key, survivors[0], append(superseded, survivors[0])))
-	case kept.Value == nil && id.key == claim.KeyLocation:
-		// The device created the permanode. It keeps a location for its history and for others' additions.
-		return false
-	default:
-		r.addOperations(newOperation(id.permanode, id.key, kept.Value, superseded))
-	}
-	return true
-}
-
-// findNewestKept returns a tombstone if every operation on the register is reverted.
-func (r *reversion) findNewestKept(id registerID) (kept fold.Head, revertedCount int) {
-	kept.Timestamp = math.MinInt64
-	for head := range r.view.ScanHistory(id.permanode, id.key) {
-		if r.isReverted(head) {
-			revertedCount++
-		} else if compareTimes(&head, &kept) > 0 {
-			kept = head
+	isReverted := r.findRevertedClaims(sources)
+	for index := range operations {
+		// A repeat does not descend from what it discards, so it does not replace what that superseded.
+		if operation := &operations[index]; len(operation.Repeats) > 0 {
+			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
 		}
 	}
-	return kept, revertedCount
+	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
+	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
+	for _, head := range r.view.ListHeads(id.permanode, id.key) {
+		if isHead[head.Claim] = true; isReverted[head.Claim] {
+			change.superseded = append(change.superseded, head)
+		}
+	}
+	for _, head := range expected {
+		if !isHead[head.Claim] {
+			change.repeated = append(change.repeated, head)
+		}
+	}
+	if index := slices.IndexFunc(expected, func(head fold.Head) bool { return isHead[head.Claim] }); index >= 0 && len(change.repeated) == 0 && len(change.superseded) > 0 {
+		change.repeated = expected[index : index+1]
+	}
+	if id.key == claim.KeyLocation && len(change.repeated) == 0 {
+		// A reverted device created the permanode. It keeps a location for its history and for others' additions.
+		change.superseded = nil
+	}
+	return change
+}
+
+func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref]bool {
+	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
+	var pending []blob.Ref
+	for _, operation := range operations {
+		if slices.ContainsFunc(r.windows, func(window revertWindow) bool { return window.coversHead(&operation.Head) }) {
+			pending = append(pending, operation.Claim)
+		}
+		for _, source := range operation.Repeats {
+			repeaters[source] = append(repeaters[source], operation.Claim)
+			unrevertedCounts[operation.Claim]++
+		}
+	}
+	for index := 0; index < len(pending); index++ {
+		if source := pending[index]; !isReverted[source] {
+			isReverted[source] = true
+			for _, repeater := range repeaters[source] {
+				if unrevertedCounts[repeater]--; unrevertedCounts[repeater] == 0 {
+					pending = append(pending, repeater)
+				}
+			}
+		}
+	}
+	return isReverted
+}
+
+// applyChange supersedes the reverted heads last, so that an interrupted revert can be run again. A repeat
+// keeps its rank, so it does not displace what another device has saved since.
+func (p *plan) applyChange(change registerChange) {
+	if len(change.repeated) == 0 {
+		// Naming a head as repeated makes the tombstone count as reverted, unlike a member's delete. A later
+		// revert can then bring back a version that the heads superseded and that had not arrived yet.
+		tombstone := newOperation(change.permanode, change.key, nil, change.superseded)
+		tombstone.Repeats = listClaims(change.superseded[:1])
+		p.addOperations(tombstone)
+		p.exceedHeads(change.superseded...)
+	}
+	for index := range slices.Backward(change.repeated) {
+		kept := change.repeated[index : index+1]
+		superseded := kept
+		if index == 0 {
+			superseded = slices.Concat(kept, change.superseded)
+		}
+		p.addOperations(repeatHeads(change.permanode, change.key, kept, superseded))
+		p.exceedHeads(superseded...)
+	}
 }

@@ -21,6 +21,8 @@ type Entry struct {
 	// Tags is sorted. Tags and Attributes are nil if empty.
 	Tags       []string
 	Attributes map[string]string
+	// AttributeConflicts has, for each attribute with concurrent values, those that lost, greatest first.
+	AttributeConflicts map[string][]AttributeValue
 
 	// Content, Claim, Author and Timestamp describe the version. They are zero for a directory.
 	Content   claim.Content
@@ -72,6 +74,15 @@ type DeleteOptions struct {
 	Base Base
 	// IsRecursive allows deleting a directory that has children.
 	IsRecursive bool
+	Expected    Precondition
+}
+
+// MoveOptions modifies Move.
+type MoveOptions struct {
+	// Expected applies to the source.
+	Expected Precondition
+	// IsExclusive refuses to replace a file at the destination.
+	IsExclusive bool
 }
 
 // OpenOptions selects the version that OpenFile reads.
@@ -80,7 +91,7 @@ type OpenOptions struct {
 	Wait time.Duration
 	// AllowPrevious returns the newest complete version if the current one is incomplete.
 	AllowPrevious bool
-	// Version, if not zero, is a claim in the history of the path.
+	// Version, if not zero, is a Version.ID in the history of the path.
 	Version blob.Ref
 }
 
@@ -118,10 +129,14 @@ type MetadataUpdate struct {
 	AddTags, RemoveTags []string
 	// Attributes maps a name to its new value. A nil value unsets the attribute.
 	Attributes map[string]*string
+	Expected   Precondition
 }
 
 // Version is one item of a path's history.
 type Version struct {
+	// ID selects the version in OpenOptions and RestoreOptions. It is Claim, unless that claim wrote several
+	// files that have since had this path, and selects another of them.
+	ID        blob.Ref
 	Claim     blob.Ref
 	Permanode blob.Ref
 	Author    claim.DeviceID
@@ -142,6 +157,9 @@ type BatchOptions struct {
 	// WriteUnchanged writes a new version even of a file whose bytes, type, executable bit and, if
 	// one is given, mtime equal those of the listed version.
 	WriteUnchanged bool
+	// ConfirmUnchanged makes an unchanged file or an existing directory survive a concurrent delete. It gets
+	// no new version, and still counts as unchanged.
+	ConfirmUnchanged bool
 }
 
 // ItemResult is the outcome of one item of a Batch.
@@ -165,11 +183,13 @@ type Summary struct {
 
 // Query selects entries. An entry matches if it satisfies every field that is not zero.
 type Query struct {
-	// Path restricts the search to the descendants of a directory.
+	// Path restricts the search to the descendants of a directory. The root itself matches by its tags and attributes.
 	Path string
 	// Name is a substring of the real name or, if it has one of *?[, a pattern for the whole name.
-	// Letter case is ignored.
+	// A name that contains the pattern itself also matches. Letter case and accents are ignored.
 	Name string
+	// Text is words, each of which is a substring of the real name or of a tag, apart from letter case and accents.
+	Text string
 	Tags []string
 	// Attributes maps a name to the required value. A nil value accepts every value.
 	Attributes map[string]*string
@@ -182,16 +202,46 @@ type Query struct {
 }
 
 // RestoreOptions selects the state to restore. With neither Version nor At, a deleted entry is
-// restored to its state before the delete, and a listed file to its previous version.
+// restored to its state before the delete, and a listed file to its previous version. If a path has
+// both, Expected or IsDeleted must select one.
 type RestoreOptions struct {
 	Version blob.Ref
 	At      time.Time
 	// DeleteNewer also deletes a directory's descendants that did not exist in the selected state.
 	DeleteNewer bool
+	// IsDeleted selects the entry that was deleted last, and refuses to change one that has its name since.
+	IsDeleted bool
+	// Expected may also have just the Permanode of a deleted entry, which selects that one like IsDeleted.
+	Expected Precondition
+	// Wait is how long to wait for content. Zero selects 30 seconds.
+	Wait time.Duration
 }
 
 // Conflict is an outcome of concurrent changes that a user may need to review.
 type Conflict struct {
 	Kind  apitype.ConflictKind
 	Entry Entry
+	// Resolutions is empty if only a move resolves the conflict.
+	Resolutions []apitype.Resolution
+	// Author wrote the losing change. It is zero if that is not known.
+	Author claim.DeviceID
+	// Attribute is set for apitype.ConflictAttribute.
+	Attribute string
+	// OtherProject and OtherPath are the destination for apitype.ConflictLocation and ConflictMoved.
+	// OtherPath is empty if this peer does not have the claims of that project.
+	OtherProject claim.ProjectID
+	OtherPath    string
+}
+
+// ResolveOptions selects a conflict at a path, and its resolution.
+type ResolveOptions struct {
+	Resolution apitype.Resolution
+	// Kind may be empty for a conflict copy, and if the path has conflicts of one kind.
+	Kind apitype.ConflictKind
+	// Attribute selects one contested attribute. The default is all.
+	Attribute string
+	// Expected applies to the entry at the path, and ExpectedPrimary to the real name of a conflict copy.
+	Expected, ExpectedPrimary Precondition
+	// Wait is RestoreOptions.Wait.
+	Wait time.Duration
 }

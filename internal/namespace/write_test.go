@@ -71,7 +71,7 @@ func TestRefusedRequestsWriteNothing(t *testing.T) {
 		errcode.Invalid: {
 			put("a/../b"), put("./a"), put("a\x00"), put("\xff"), remove("/"), a.tryMove("day", "day/inner"), a.tryMove("", "x"),
 			update(MetadataUpdate{AddTags: []string{" "}}), update(MetadataUpdate{AddTags: []string{"a"}, RemoveTags: []string{"a"}}),
-			list(ListOptions{Cursor: "?"}), list(ListOptions{Limit: -1}), a.Find(a.ctx, a.project, Query{Name: "[a"}, nil),
+			list(ListOptions{Cursor: "?"}), list(ListOptions{Limit: -1}), a.Find(a.ctx, a.project, Query{Type: "socket"}, nil),
 		},
 		errcode.TooLarge: {
 			put(longName), put(longName + "/x"), put(strings.Repeat("d/", MaxPathComponents+1)), a.tryMove("day", longName),
@@ -162,7 +162,7 @@ func TestMoveAcrossProjects(t *testing.T) {
 	a.receiveClaims(b.claims[b.putText("day/z", "v2").Claim])
 	destination := claim.ProjectID{2}
 	claimCount := len(a.claims)
-	testutil.RequireErrorIs(t, errcode.Incomplete, getError(a.Move(a.ctx, a.project, "day", destination, "archive/day")))
+	testutil.RequireErrorIs(t, errcode.Incomplete, getError(a.Move(a.ctx, a.project, "day", destination, "archive/day", MoveOptions{})))
 	testutil.RequireEqual(t, claimCount, len(a.claims))
 
 	a.isFollower, a.fetchSource = true, b
@@ -170,7 +170,7 @@ func TestMoveAcrossProjects(t *testing.T) {
 		a.beforeCommit = nil
 		a.putText("day/inner/y", "edited meanwhile")
 	}
-	testutil.RequireErrorIs(t, nil, getError(a.Move(a.ctx, a.project, "day", destination, "archive/day")))
+	testutil.RequireErrorIs(t, nil, getError(a.Move(a.ctx, a.project, "day", destination, "archive/day", MoveOptions{})))
 	a.expectFiles(fileMap{"day/inner/y": "edited meanwhile"})
 	a.project = destination
 	a.expectFiles(fileMap{"archive/day/x": "v0", "archive/day/inner/y": "v1", "archive/day/z": "v2"})

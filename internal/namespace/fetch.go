@@ -1,0 +1,71 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/fold"
+)
+
+// missingContentError makes runFetchingCommand fetch the versions and plan again.
+type missingContentError struct{ entries []Entry }
+
+func (e *missingContentError) Error() string {
+	return fmt.Sprintf("the content of %.200q is incomplete on this peer", e.entries[0].Path)
+}
+
+func (e *missingContentError) Unwrap() error { return errcode.Incomplete }
+
+// contentCheck collects the versions that a command is about to make current and that this peer lacks.
+type contentCheck struct {
+	*resolver
+	missing []Entry
+	err     error
+}
+
+func (c *contentCheck) addVersion(path string, head *fold.Head) {
+	entry := Entry{Path: path}
+	entry.setVersion(head)
+	isComplete, err := c.content.IsComplete(c.project, entry.Content.Root)
+	if c.err = cmp.Or(c.err, err); !isComplete {
+		c.missing = append(c.missing, entry)
+	}
+}
+
+func (c *contentCheck) getError() error {
+	if c.err == nil && len(c.missing) > 0 {
+		return &missingContentError{entries: c.missing}
+	}
+	return c.err
+}
+
+// runFetchingCommand is runCommand for a build that may return a missingContentError before its first
+// operation. It holds no lock while it fetches. A zero timeout selects onDemandTimeout.
+func (n *Namespace) runFetchingCommand(ctx context.Context, project claim.ProjectID, paths []string, timeout time.Duration, build func(*plan) error) (Summary, error) {
+	for deadline := time.Now().Add(cmp.Or(timeout, onDemandTimeout)); ; {
+		summary, err := n.runCommand(ctx, project, paths, build)
+		missing, isMissing := errors.AsType[*missingContentError](err)
+		if !isMissing {
+			return summary, err
+		}
+		if time.Now().Before(deadline) {
+			err = n.fetchEntries(ctx, project, missing.entries, deadline)
+		}
+		if err != nil {
+			return Summary{}, fmt.Errorf("nothing was changed, because the selected version could not be fetched in time; try again when a device that has it is online: %w", err)
+		}
+	}
+}
+
+// fetchEntries requests each entry also after the deadline, so that the fetches continue in the background.
+func (n *Namespace) fetchEntries(ctx context.Context, project claim.ProjectID, entries []Entry, deadline time.Time) (err error) {
+	for _, entry := range entries {
+		err = cmp.Or(err, n.fetchTree(ctx, project, entry, max(time.Nanosecond, time.Until(deadline))))
+	}
+	return err
+}
