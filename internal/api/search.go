@@ -27,7 +27,7 @@ func (s *Server) visitScope(call *call, visit func(location) error) error {
 	for _, project := range projects {
 		err := visit(location{project: project})
 		// A project that cannot answer blocks only itself, unless no project answers.
-		if errors.Is(err, errcode.CatchingUp) && len(call.skippedProjects) < len(projects)-1 {
+		if (errors.Is(err, errcode.CatchingUp) || errors.Is(err, errcode.UpgradeRequired)) && len(call.skippedProjects) < len(projects)-1 {
 			call.skippedProjects = append(call.skippedProjects, apitype.SkippedProject{Name: project.Name, Reason: err.Error()})
 		} else if err != nil {
 			return fmt.Errorf("project %q: %w", project.Name, err)
