@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/permanode-mesh/pmesh/internal/crashpoint"
 	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
@@ -32,6 +33,8 @@ func Write(path string, data []byte) error {
 
 // Rename durably renames a file within one directory.
 func Rename(oldPath, newPath string) error {
+	crashpoint.Reach()
+	defer crashpoint.Reach()
 	if err := platform.RetryWhileInUse(func() error { return os.Rename(oldPath, newPath) }); err != nil {
 		return err
 	}
@@ -40,6 +43,7 @@ func Rename(oldPath, newPath string) error {
 
 // Remove durably removes the file at path, if it exists.
 func Remove(path string) error {
+	defer crashpoint.Reach()
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -26,6 +26,7 @@ type recorder struct {
 	*clustertest.Cluster
 	t        *testing.T
 	commands []expectation
+	peer     int // whose answers are recorded
 }
 
 func createFixture(t *testing.T, outputDirectory string) {
@@ -120,7 +121,7 @@ func (r *recorder) recordDirectory(path string) {
 		r.recordResult("history " + child)
 		read := expectation{Command: "cat --wait 1ms " + child, ExitCode: 4}
 		if entry.Complete {
-			read = expectation{Command: "cat " + child, SHA256: computeDigest(r.ReadFile(1, child))}
+			read = expectation{Command: "cat " + child, SHA256: computeDigest(r.ReadFile(r.peer, child))}
 		}
 		r.commands = append(r.commands, read)
 	}
@@ -129,7 +130,7 @@ func (r *recorder) recordDirectory(path string) {
 // recordResult expects the command's current result, or only its fields with the given names, and returns it.
 func (r *recorder) recordResult(command string, fieldNames ...string) string {
 	command += " --json"
-	output := r.runCommand(0, command)
+	output := r.runCommand(r.peer, command)
 	fields := decodeJSON[map[string]json.RawMessage](r.t, output)
 	if len(fieldNames) > 0 {
 		maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(fieldNames, name) })

@@ -48,14 +48,14 @@ func TestPeerDirectoriesOfAllFormatsAreReadable(t *testing.T) {
 	if *newFixturePath != "" {
 		createFixture(t, *newFixturePath)
 	}
-	fixtures, err := os.ReadDir("testdata")
+	fixtures, err := filepath.Glob("testdata/format*")
 	testutil.RequireNoError(t, err)
 	for _, fixture := range fixtures {
 		for name, keepsIndex := range map[string]bool{"WithIndex": true, "WithoutIndex": false} {
-			t.Run(fixture.Name()+name, func(t *testing.T) {
+			t.Run(filepath.Base(fixture)+name, func(t *testing.T) {
 				t.Parallel()
 				directory := t.TempDir()
-				testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", fixture.Name()))))
+				testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(fixture)))
 				if !keepsIndex {
 					testutil.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "peer", "index")))
 				}

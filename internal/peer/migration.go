@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/crashpoint"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
@@ -74,6 +75,7 @@ func (p *Peer) runMigrationSteps(steps []migrationStep) error {
 		if err := step.run(p); err != nil {
 			return fmt.Errorf("migrate %s to format %d: %s: %w", p.directory, formatVersion, step.name, err)
 		}
+		crashpoint.Reach()
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/platform"
+	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
 )
 
 // readOnlyState describes a peer whose directory cannot be written. Its store refuses all writes. Its other
@@ -121,7 +122,8 @@ func mirrorFiles(sourcePath, targetPath string) error {
 	}
 	for _, entry := range entries {
 		source, target := filepath.Join(sourcePath, entry.Name()), filepath.Join(targetPath, entry.Name())
-		if isMirrored(entry) && os.Symlink(source, target) != nil {
+		isAppendedTo := entry.Name() == addressbook.CacheFileName
+		if isMirrored(entry) && (isAppendedTo || os.Symlink(source, target) != nil) {
 			if err := copyFile(source, target); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/crashpoint"
 )
 
 // ownerRebuild passes the claims and marks that the index covers in one pack of the small lane to the
@@ -106,6 +107,7 @@ func (r *ownerRebuild) commit() error {
 		}
 	}
 	r.entries, r.byteCount = r.entries[:0], 0
+	crashpoint.Reach()
 	s.indexedOwners = s.recovery.staleOwners
 	defer func() { s.indexedOwners = nil }()
 	return s.commitIndexed(records, nil, func(*locationUpdate) error { return nil })

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/permanode-mesh/pmesh/internal/crashpoint"
 	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
@@ -11,6 +12,8 @@ import (
 type systemFS struct{ vfs.FS }
 
 func (f systemFS) Rename(oldPath, newPath string) error {
+	crashpoint.Reach()
+	defer crashpoint.Reach()
 	return platform.RetryWhileInUse(func() error { return f.FS.Rename(oldPath, newPath) })
 }
 
