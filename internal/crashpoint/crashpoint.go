@@ -1,7 +1,5 @@
 //go:build !faults
 
-// Package crashpoint lets a test kill the process between two durable changes. It does nothing unless the
-// binary has the build tag "faults" and PMESH_CRASH_POINT is the number of the call of Reach that must kill it.
 package crashpoint
 
 // Reach marks a point at which a crash leaves another state on the disk than at the previous one.

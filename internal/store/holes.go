@@ -42,12 +42,13 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 			continue
 		}
 		holeBytes, err := s.punchUnusedPayloads(ctx, row)
-		if errors.Is(err, errNoHoles) {
+		switch {
+		case errors.Is(err, errNoHoles):
 			s.logger.Debug("compaction needs free space", "pack", row.name, "error", err)
-			break
-		} else if isDamage(err) || platform.IsMediumError(err) {
+			return freedBytes, nil
+		case isDamage(err) || platform.IsMediumError(err):
 			continue // The copy drops what is lost.
-		} else if err != nil {
+		case err != nil:
 			return freedBytes, fmt.Errorf("free the unused records of pack %s: %w", row.name, err)
 		}
 		freedBytes += holeBytes - previous.holeBytes
