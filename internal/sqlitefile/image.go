@@ -97,7 +97,7 @@ func (i *Image) checkJournaled() error {
 		return nil
 	}
 	for _, suffix := range []string{SuffixJournal, SuffixWAL} {
-		if _, err := readHeader(i.directory, i.name+suffix); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := ReadHeader(i.directory, i.name+suffix); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -186,11 +186,11 @@ func (i *Image) compareWithSecondRead() error {
 // if it does. Files that only have such a name stay.
 func DetachSidecars(directory Directory, name string) error {
 	for _, suffix := range ListSuffixes() {
-		if _, err := readHeader(directory, name+suffix); err != nil {
+		if _, err := ReadHeader(directory, name+suffix); err != nil {
 			continue // SQLite cannot read it either.
 		}
 		isSidecar, err := IsSidecar(directory, name+suffix)
-		if header, _ := readHeader(directory, name); isSidecar && err == nil && IsDatabase(directory, name, header) {
+		if isSidecar && err == nil && IsDatabase(directory, name) {
 			return MergeSidecars(directory, name)
 		} else if isSidecar && err == nil {
 			err = directory.Remove(name + suffix)

@@ -126,9 +126,7 @@ func TestTransactionWithoutAJournalIsNotRead(t *testing.T) {
 func TestFirstTransactionGivesAnEmptyImage(t *testing.T) {
 	directory, path := createDirectory(t)
 	sqlitetest.Open(t, path).Execute("PRAGMA cache_size=4; BEGIN;" + sqlitetest.Schema + strings.Repeat(sqlitetest.Insert("a"), 50))
-	header, err := readHeader(directory, databaseName)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, true, IsDatabase(directory, databaseName, header))
+	testutil.RequireEqual(t, true, IsDatabase(directory, databaseName))
 	testutil.RequireEqual(t, 0, len(requireImage(t, directory)))
 }
 

@@ -87,8 +87,8 @@ func HasSidecarHeader(data []byte) bool {
 		binary.BigEndian.Uint32(data)&^1 == walMagic || binary.NativeEndian.Uint32(data) == walFormatVersion)
 }
 
-// readHeader returns up to HeaderSize leading bytes of the file called name.
-func readHeader(directory Directory, name string) ([]byte, error) {
+// ReadHeader returns up to HeaderSize leading bytes of the file called name.
+func ReadHeader(directory Directory, name string) ([]byte, error) {
 	file, err := directory.OpenFile(name)
 	if err != nil {
 		return nil, err
@@ -106,13 +106,14 @@ func readAtMost(file io.ReaderAt, offset int64, length int) ([]byte, error) {
 	return data[:count], err
 }
 
-// IsDatabase reports whether the file called name, which starts with header, is a database. During its
-// first transaction a database has no header yet, and only its journal identifies it.
-func IsDatabase(directory Directory, name string, header []byte) bool {
+// IsDatabase reports whether the file called name is a readable database. During its first transaction a
+// database has no header yet, and only its journal identifies it.
+func IsDatabase(directory Directory, name string) bool {
+	header, _ := ReadHeader(directory, name)
 	if HasHeader(header) || len(bytes.TrimLeft(header, "\x00")) > 0 || len(header) == 0 {
 		return HasHeader(header)
 	}
-	journalHeader, _ := readHeader(directory, name+SuffixJournal) // Without a readable journal it is an ordinary file.
+	journalHeader, _ := ReadHeader(directory, name+SuffixJournal) // Without a readable journal it is an ordinary file.
 	return HasSidecarHeader(journalHeader)
 }
 
@@ -123,11 +124,11 @@ func IsSidecar(directory Directory, name string) (bool, error) {
 	if !hasSuffix {
 		return false, nil
 	}
-	databaseHeader, databaseErr := readHeader(directory, databaseName)
-	if databaseErr == nil && IsDatabase(directory, databaseName, databaseHeader) {
+	databaseHeader, databaseErr := ReadHeader(directory, databaseName)
+	if IsDatabase(directory, databaseName) {
 		return true, nil
 	}
-	header, err := readHeader(directory, name)
+	header, err := ReadHeader(directory, name)
 	isUnwritten := databaseErr == nil && len(databaseHeader) == 0 && len(bytes.TrimLeft(header[:min(len(header), len(journalMagic))], "\x00")) == 0
 	return isUnwritten || HasSidecarHeader(header), errors.Join(ignoreAbsence(databaseErr), ignoreAbsence(err))
 }

@@ -31,13 +31,15 @@ func ListSystemPatterns() []string {
 }
 
 // Rules is the default patterns and those of one rule file, which take precedence.
-type Rules struct{ all, systemFiles []rule }
+type Rules struct{ all, systemFiles, systemDirectories []rule }
 
 // Parse returns the rules for the text of a rule file. They have the meaning that git gives them in
 // the .gitignore of a repository's root, after the defaults.
 func Parse(text string) *Rules {
 	lines := slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(text))
-	return &Rules{all: parseRules(lines), systemFiles: parseRules(strings.Split(systemFilePatterns, " "))}
+	return &Rules{
+		all: parseRules(lines), systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " ")),
+	}
 }
 
 // splitLines removes a byte order mark and converts to the Unicode form of paths. A line ends with LF or
@@ -57,6 +59,11 @@ func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
 
 // IsSystemFile reports whether an ignored file called name may be deleted with its directory.
 func (r *Rules) IsSystemFile(name string) bool { return isExcluded(r.systemFiles, name, false) }
+
+// IsSystemDirectory reports whether an operating system or a NAS server keeps directories called name.
+func (r *Rules) IsSystemDirectory(name string) bool {
+	return isExcluded(r.systemDirectories, name, true)
+}
 
 // rule is one line of a rule file.
 type rule struct {

@@ -22,6 +22,10 @@ type Location struct {
 	Path string
 	// Known is the value that was last synced at this name, or else the project's. It is zero if there is none.
 	Known claim.Content
+	// Remote is the project's value at this name. It is zero if there is none.
+	Remote claim.Content
+	// IsDirectory reports that the record at this name, or else the project, has a plain directory.
+	IsDirectory bool
 }
 
 // Writer stores content. It is a *content.Writer outside of simulations.

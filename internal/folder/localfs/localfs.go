@@ -59,6 +59,7 @@ type Info struct {
 // Directory is an open directory. It is safe for concurrent use.
 type Directory interface {
 	io.Closer
+	UnitDirectory
 	// ListNames returns the names of the entries as the disk spells them.
 	ListNames() ([]string, error)
 	// Stat describes the entry called name, or the directory itself for ".".
@@ -97,6 +98,7 @@ type Directory interface {
 type File interface {
 	io.ReadCloser
 	io.WriterAt
+	UnitFile
 	Stat() (Info, error)
 	Truncate(size int64) error
 	Sync() error

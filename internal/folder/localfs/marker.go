@@ -48,7 +48,7 @@ func WriteMarker(root Directory, marker string) error {
 	_, err = file.WriteAt([]byte(marker), 0)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		if err = root.Rename(temporaryName, root, markerFileName); errors.Is(err, fs.ErrExist) {
-			err = swapEntries(root, temporaryName, markerFileName)
+			err = SwapEntries(root, temporaryName, markerFileName)
 		}
 	}
 	_ = CleanUp(root, temporaryName) // The next listing tries again.

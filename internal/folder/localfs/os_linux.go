@@ -54,8 +54,13 @@ func renameWithFlags(from int, name string, to int, newName string, flags uint) 
 
 // HasWriter asks for a read lease, which fails with EAGAIN while the file is open for writing. NFS and
 // SMB also give EAGAIN whenever the server has not delegated the file, so it means nothing there.
-func (f osFile) HasWriter() bool {
-	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+func (f osFile) HasWriter() bool { return f.isLeaseRefused(unix.F_RDLCK) }
+
+// IsOpenElsewhere asks for a write lease, which any other open descriptor or mapping prevents.
+func (f osFile) IsOpenElsewhere() bool { return f.isLeaseRefused(unix.F_WRLCK) || f.hasLock() }
+
+func (f osFile) isLeaseRefused(leaseType int) bool {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, leaseType)
 	if err == nil {
 		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Close also releases it.
 	}

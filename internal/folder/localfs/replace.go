@@ -28,6 +28,9 @@ var ErrInUse = errors.New("another program has it open for writing")
 // NewTemporaryName returns an unused name for an incoming file.
 func NewTemporaryName() string { return temporaryPrefix + rand.Text() }
 
+// IsTemporaryName reports whether name is from NewTemporaryName.
+func IsTemporaryName(name string) bool { return strings.HasPrefix(name, temporaryPrefix) }
+
 func formatFingerprint(stamp Stamp) string { return fmt.Sprintf("(%x,%x)", stamp.Size, stamp.ModTime) }
 
 func newDisplacedName(disposable ...Stamp) string {
@@ -72,17 +75,17 @@ func Replace(directory Directory, temporaryName string, incoming Stamp, name str
 	if err := directory.Rename(temporaryName, directory, displacedName); err != nil {
 		return err
 	}
-	err := swapEntries(directory, displacedName, name)
+	err := SwapEntries(directory, displacedName, name)
 	if err == nil {
 		if err = checkUnchanged(directory, displacedName, expected.Kind, expected.EqualsAfterRename); err != nil {
-			err = errors.Join(err, swapEntries(directory, displacedName, name))
+			err = errors.Join(err, SwapEntries(directory, displacedName, name))
 		}
 	}
 	return errors.Join(err, CleanUp(directory, displacedName), CleanUp(directory, displacedName+spareSuffix))
 }
 
-// swapEntries falls back to three renames, between which name is briefly absent.
-func swapEntries(directory Directory, displacedName, name string) error {
+// SwapEntries exchanges two entries. It falls back to three renames, between which name is briefly absent.
+func SwapEntries(directory Directory, displacedName, name string) error {
 	if err := directory.Exchange(displacedName, name); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
@@ -115,7 +118,7 @@ func RemoveUnchanged(directory Directory, name string, expected Stamp) error {
 // a visible name instead. Other names are left alone.
 func CleanUp(directory Directory, name string) error {
 	isDisplaced := strings.HasPrefix(name, displacedPrefix)
-	if !isDisplaced && !strings.HasPrefix(name, temporaryPrefix) {
+	if !isDisplaced && !IsTemporaryName(name) {
 		return nil
 	}
 	switch info, err := directory.Stat(name); {

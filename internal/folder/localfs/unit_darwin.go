@@ -1,0 +1,3 @@
+package localfs
+
+func (f osFile) IsOpenElsewhere() bool { return f.hasLock() }

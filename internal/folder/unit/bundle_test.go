@@ -1,0 +1,268 @@
+//go:build linux
+
+package unit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+const libraryName = "Cut.fcpbundle"
+
+type fileMap = map[string]string
+
+// hookedDirectory calls a hook before each step of a swap, and fails the step with its error.
+type hookedDirectory struct {
+	localfs.Directory
+	hook func(operation string) error
+}
+
+func (d *hookedDirectory) runStep(operation string, run func() error) error {
+	if d.hook != nil {
+		if err := d.hook(operation); err != nil {
+			return err
+		}
+	}
+	return run()
+}
+
+func (d *hookedDirectory) Link(path, newPath string) error {
+	return d.runStep("Link", func() error { return d.Directory.Link(path, newPath) })
+}
+
+func (d *hookedDirectory) MoveDescendant(path, newPath string) error {
+	return d.runStep("Move", func() error { return d.Directory.MoveDescendant(path, newPath) })
+}
+
+func (d *hookedDirectory) Exchange(name, otherName string) error {
+	return d.runStep("Exchange", func() error { return d.Directory.Exchange(name, otherName) })
+}
+
+func (d *hookedDirectory) Rename(name string, _ localfs.Directory, newName string) error {
+	return d.runStep("Rename", func() error { return d.Directory.Rename(name, d.Directory, newName) })
+}
+
+type countingWriter struct {
+	*content.Writer
+	byteCount atomic.Int64
+}
+
+func (w *countingWriter) WriteFile(ctx context.Context, source io.Reader) (tree.Root, error) {
+	root, err := w.Writer.WriteFile(ctx, source)
+	w.byteCount.Add(root.Size)
+	return root, err
+}
+
+// fixture is one directory with a bundle, and a handler for it.
+type fixture struct {
+	*Handler
+	t      *testing.T
+	path   string
+	parent *hookedDirectory
+	writer *countingWriter
+	known  claim.Content
+	// writtenBytes counts the content that Stage has opened.
+	writtenBytes atomic.Int64
+}
+
+// createFixtures returns two directories on one store. The second ignores "Render Files".
+func createFixtures(t *testing.T) (first, second *fixture) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 1)
+	project, trees := mesh.CreateProject("film"), mesh.Nodes[0].Content()
+	create := func(rules *ignore.Rules) *fixture {
+		f := &fixture{t: t, path: t.TempDir(), writer: &countingWriter{Writer: trees.NewWriter(project)}}
+		directory, err := localfs.Open(f.path)
+		testutil.RequireNoError(t, err)
+		f.parent, f.Handler = &hookedDirectory{Directory: directory}, NewHandler(Options{
+			Project: project, Store: trees, CacheDirectory: t.TempDir(),
+			GetPatterns: func() bundle.Patterns { return bundle.NewPatterns(nil) }, GetRules: func() *ignore.Rules { return rules },
+		})
+		t.Cleanup(func() { directory.Close(); f.writer.Close() })
+		return f
+	}
+	return create(ignore.Parse("")), create(ignore.Parse("Render Files/"))
+}
+
+func (f *fixture) getLocation() leaf.Location {
+	return leaf.Location{Parent: f.parent, Name: libraryName, Path: libraryName, Known: f.known}
+}
+
+func (f *fixture) getPath(member string) string { return filepath.Join(f.path, libraryName, member) }
+
+func (f *fixture) writeFiles(files fileMap) {
+	for member, data := range files {
+		testutil.RequireNoError(f.t, errors.Join(os.MkdirAll(filepath.Dir(f.getPath(member)), 0o755), os.WriteFile(f.getPath(member), []byte(data), 0o644)))
+	}
+}
+
+func readTree(t *testing.T, directory string) fileMap {
+	files := fileMap{}
+	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			data, _ := os.ReadFile(filepath.Join(directory, path))
+			files[strings.TrimPrefix(path, libraryName+"/")] = string(data)
+		}
+		return err
+	}))
+	return files
+}
+
+// readVersion reads the bundle, and makes the result the known version.
+func (f *fixture) readVersion() claim.Content {
+	testutil.WaitUntil(f.t, func() error {
+		info, err := f.Stat(f.getLocation(), nil)
+		testutil.RequireNoError(f.t, err)
+		value, err := f.Read(f.t.Context(), f.getLocation(), leaf.ReadOptions{Expected: info.Stamp}, f.writer)
+		if !errors.Is(err, localfs.ErrChanged) {
+			testutil.RequireNoError(f.t, err)
+			f.known = value
+		}
+		return err
+	})
+	return f.known
+}
+
+func (f *fixture) installVersion(value claim.Content) error {
+	var replaced *localfs.Stamp
+	if info, err := f.Stat(f.getLocation(), nil); err == nil {
+		replaced = &info.Stamp
+	}
+	temporaryName := localfs.NewTemporaryName()
+	staged, err := f.Stage(f.t.Context(), f.getLocation(), temporaryName, value, func(root tree.Root) (leaf.Reader, error) {
+		f.writtenBytes.Add(root.Size)
+		return f.options.Store.OpenPartialTree(root), nil
+	})
+	testutil.RequireNoError(f.t, err)
+	if err = f.Install(f.getLocation(), temporaryName, staged, replaced); err == nil {
+		f.known = value
+	}
+	return errors.Join(err, f.CleanUp(f.parent, temporaryName))
+}
+
+// prepareUpdate gives both directories one version, and returns a second one that only first has.
+func prepareUpdate(first, second *fixture) claim.Content {
+	first.writeFiles(fileMap{"event/data": "old", "media/clip": strings.Repeat("x", 9000), "media/moved": "moved clip", "removed/file": "gone"})
+	testutil.RequireNoError(first.t, second.installVersion(first.readVersion()))
+	second.writeFiles(fileMap{"removed/Render Files/frame": "local"})
+	first.writeFiles(fileMap{"event/data": "new"})
+	testutil.RequireNoError(first.t, errors.Join(os.RemoveAll(first.getPath("removed")), os.Rename(first.getPath("media/moved"), first.getPath("event/moved"))))
+	return first.readVersion()
+}
+
+func refuseLinks(operation string) error {
+	if operation == "Link" {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+func TestSwapWritesOnlyChangedMembersAndKeepsIgnoredOnes(t *testing.T) {
+	for name, hook := range map[string]func(string) error{"links": nil, "moves": refuseLinks} {
+		t.Run(name, func(t *testing.T) {
+			first, second := createFixtures(t)
+			value := prepareUpdate(first, second)
+			testutil.RequireNoError(t, errors.Join(os.Chmod(second.getPath("event"), 0o700), os.Chmod(second.getPath("event/data"), 0o600)))
+			second.readVersion()
+			second.parent.hook = hook
+			second.writtenBytes.Store(0)
+			second.writer.byteCount.Store(0)
+			testutil.RequireNoError(t, second.installVersion(value))
+			expected := readTree(t, first.path)
+			expected["removed/Render Files/frame"] = "local"
+			testutil.RequireEqual(t, expected, readTree(t, second.path))
+			testutil.RequireEqual(t, value, second.readVersion())
+			testutil.RequireEqual(t, []int64{3, 0}, []int64{second.writtenBytes.Load(), second.writer.byteCount.Load()})
+			directory, _ := os.Stat(second.getPath("event"))
+			file, _ := os.Stat(second.getPath("event/data"))
+			testutil.RequireEqual(t, []fs.FileMode{0o700, 0o600}, []fs.FileMode{directory.Mode().Perm(), file.Mode().Perm()})
+		})
+	}
+}
+
+func TestMembersThatOneFolderIgnoresStayInItsVersions(t *testing.T) {
+	first, second := createFixtures(t)
+	first.writeFiles(fileMap{"event": "1", "Render Files/frame": "rendered", ".DS_Store": "", ".lock": ""})
+	testutil.RequireNoError(t, second.installVersion(first.readVersion()))
+	testutil.RequireEqual(t, fileMap{"event": "1"}, readTree(t, second.path))
+	second.writeFiles(fileMap{"event": "22"})
+	testutil.RequireNoError(t, first.installVersion(second.readVersion()))
+	testutil.RequireEqual(t, fileMap{"event": "22", "Render Files/frame": "rendered", ".DS_Store": "", ".lock": ""}, readTree(t, first.path))
+}
+
+func TestBundleIsNotReplacedWhileAProgramUsesOrChangesIt(t *testing.T) {
+	first, second := createFixtures(t)
+	value := prepareUpdate(first, second)
+	expected := readTree(t, second.path)
+	reader, err := os.Open(second.getPath("media/clip"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireErrorIs(t, localfs.ErrInUse, second.installVersion(value))
+	testutil.RequireNoError(t, reader.Close())
+
+	expected["event/data"] = "saved during the swap"
+	second.parent.hook = func(operation string) error {
+		if operation == "Exchange" {
+			second.parent.hook = nil
+			second.writeFiles(fileMap{"event/data": expected["event/data"]})
+		}
+		return nil
+	}
+	testutil.RequireErrorIs(t, localfs.ErrChanged, second.installVersion(value))
+	testutil.RequireEqual(t, expected, readTree(t, second.path))
+}
+
+func TestCrashAtEachStepOfASwapLeavesAWholeVersion(t *testing.T) {
+	first, second := createFixtures(t)
+	value := prepareUpdate(first, second)
+	before, after := readTree(t, second.path), readTree(t, first.path)
+	after["removed/Render Files/frame"] = "local"
+	var snapshots []string
+	second.parent.hook = func(string) error {
+		snapshots = append(snapshots, filepath.Join(t.TempDir(), "copy"))
+		testutil.RunProgram(t, "cp", "-a", second.path, snapshots[len(snapshots)-1])
+		return nil
+	}
+	testutil.RequireNoError(t, second.installVersion(value))
+	outcomes := map[string]bool{}
+	for _, snapshot := range snapshots {
+		directory, err := localfs.Open(snapshot)
+		testutil.RequireNoError(t, err)
+		names, _ := directory.ListNames()
+		for _, name := range names {
+			testutil.RequireNoError(t, second.CleanUp(directory, name))
+		}
+		outcomes[fmt.Sprint(readTree(t, snapshot))] = true
+		testutil.RequireNoError(t, directory.Close())
+	}
+	testutil.RequireEqual(t, map[string]bool{fmt.Sprint(before): true, fmt.Sprint(after): true}, outcomes)
+}
+
+func TestIgnoredMemberKeepsABundleFromBeingRemoved(t *testing.T) {
+	_, f := createFixtures(t)
+	f.writeFiles(fileMap{"event": "1", "Render Files/frame": "local", ".DS_Store": ""})
+	info, err := f.Stat(f.getLocation(), nil)
+	testutil.RequireNoError(t, err)
+	testutil.RequireErrorText(t, "Render Files/frame", f.Remove(f.getLocation(), info.Stamp))
+	testutil.RequireNoError(t, os.Remove(f.getPath("Render Files/frame")))
+	testutil.RequireNoError(t, f.Remove(f.getLocation(), info.Stamp))
+	testutil.RequireEqual(t, fileMap{}, readTree(t, f.path))
+}

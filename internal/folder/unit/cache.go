@@ -1,0 +1,116 @@
+package unit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+)
+
+const (
+	cacheMagic   = "PMU\x01"
+	checksumSize = 8
+	// maxCacheAge is the time after its last change at which the cache of a bundle is removed, in case the bundle is gone.
+	maxCacheAge = 365 * 24 * time.Hour
+)
+
+// cachedMember says that a file has content for as long as it has stamp.
+type cachedMember struct {
+	stamp   localfs.Stamp
+	content claim.Content
+}
+
+// cache maps the paths of a bundle's files to what they were when they were last read or written.
+// A cache that is lost, damaged or outdated costs only the time to read them again.
+type cache map[string]cachedMember
+
+// getCachePath follows the bundle through renames where the disk has inode numbers.
+func (h *Handler) getCachePath(bundlePath string, inode uint64) string {
+	if inode != 0 {
+		return filepath.Join(h.options.CacheDirectory, fmt.Sprintf("%x", inode))
+	}
+	return filepath.Join(h.options.CacheDirectory, fmt.Sprintf("%x", sha256.Sum256([]byte(bundlePath))))
+}
+
+func readCache(path string) cache {
+	data, _ := os.ReadFile(path)
+	end := len(data) - checksumSize
+	if end < len(cacheMagic) || string(data[:len(cacheMagic)]) != cacheMagic || xxhash.Sum64(data[:end]) != binary.BigEndian.Uint64(data[end:]) {
+		return nil
+	}
+	members := cache{}
+	for decoder := codec.NewDecoder(data[len(cacheMagic):end]); decoder.Len() > 0; {
+		memberPath := string(decoder.ReadBytes())
+		stamp := localfs.Stamp{
+			Kind: localfs.Kind(decoder.ReadUint8()), IsExecutable: decoder.ReadBool(), Size: int64(decoder.ReadUint64()), ModTime: int64(decoder.ReadUint64()),
+			ChangeTime: int64(decoder.ReadUint64()), Inode: decoder.ReadUint64(), Signature: decoder.ReadUint64(),
+		}
+		value, err := claim.DecodeContent(decoder.ReadBytes())
+		if err != nil || decoder.Err() != nil {
+			return nil
+		}
+		members[memberPath] = cachedMember{stamp: stamp, content: value}
+	}
+	return members
+}
+
+// writeCache does not fsync, because the checksum detects a partial file.
+func writeCache(path string, members cache) {
+	data := []byte(cacheMagic)
+	for memberPath, member := range members {
+		stamp := member.stamp
+		data = codec.AppendBool(append(codec.AppendBytes(data, memberPath), byte(stamp.Kind)), stamp.IsExecutable)
+		data = codec.AppendBytes(appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature)), member.content.Encode())
+	}
+	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = os.WriteFile(path, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)), 0o600)
+	}
+}
+
+func pruneCaches(directory string) {
+	files, _ := os.ReadDir(directory)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > maxCacheAge {
+			_ = os.Remove(filepath.Join(directory, file.Name()))
+		}
+	}
+}
+
+// selectCurrent returns the cached members whose files are unchanged in s. Without inode numbers, files of
+// equal size and mtime may have taken each other's names, so only their bytes can tell.
+func (c cache) selectCurrent(s *scan) cache {
+	type sizeAndTime [2]int64
+	counts := map[sizeAndTime]int{}
+	for _, member := range c {
+		if member.stamp.Inode == 0 {
+			counts[sizeAndTime{member.stamp.Size, member.stamp.ModTime}]++
+		}
+	}
+	current := make(cache, len(c))
+	for _, next := range s.entries {
+		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && counts[sizeAndTime{next.stamp.Size, next.stamp.ModTime}] < 2 {
+			current[next.path] = member
+		}
+	}
+	return current
+}
+
+// followLinks returns those members whose files differ in s at most in their ctime, with the stamps of s.
+// Adding and removing a hard link changes the ctime.
+func (c cache) followLinks(s *scan) cache {
+	current := make(cache, len(c))
+	for _, next := range s.entries {
+		if member, isCached := c[next.path]; isCached && member.stamp.EqualsAfterRename(next.stamp) {
+			current[next.path] = cachedMember{stamp: next.stamp, content: member.content}
+		}
+	}
+	return current
+}

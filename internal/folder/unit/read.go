@@ -1,0 +1,225 @@
+package unit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// removalDebounceInterval lets a recursive delete finish, so that no half of a bundle is published.
+const removalDebounceInterval = 250 * time.Millisecond
+
+// bundleRead is one read of a bundle on the disk.
+type bundleRead struct {
+	*Handler
+	*scan
+	at      leaf.Location
+	writer  leaf.Writer
+	members cache
+}
+
+// readBundle reads only the members that are not cached. The result is a state that the bundle had, because
+// two scans with equal stamps enclose the read.
+func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf.ReadOptions, writer leaf.Writer) (claim.Content, error) {
+	scanned, err := h.scanBundle(at, scanOptions{})
+	if err != nil || scanned.getInfo().Stamp != options.Expected {
+		return claim.Content{}, cmp.Or(err, localfs.ErrChanged)
+	}
+	cachePath := h.getCachePath(at.Path, scanned.root.Inode)
+	cached := readCache(cachePath)
+	if scanned.isBeingEmptied(cached) {
+		return claim.Content{}, localfs.ErrChanged
+	}
+	r := &bundleRead{Handler: h, scan: scanned, at: at, writer: writer, members: cached.selectCurrent(scanned)}
+	err = r.readMembers(ctx, options.AllowsWriter)
+	// What was read counts even if the bundle has changed, so that a long copy into it is not read again and again.
+	if writeCache(cachePath, r.members); err != nil {
+		return claim.Content{}, errors.Join(convertAbsence(err), writer.(bundle.Writer).Flush(ctx))
+	}
+	if again, err := h.scanBundle(at, scanOptions{}); err != nil || again.getInfo().Stamp != options.Expected {
+		return claim.Content{}, cmp.Or(err, writer.(bundle.Writer).Flush(ctx), localfs.ErrChanged)
+	}
+	return r.selectVersion(ctx)
+}
+
+// isBeingEmptied reports whether files are gone and a directory has only just changed. The engine waits
+// for the newest file to settle, but nothing in the stamp dates a removal.
+func (s *scan) isBeingEmptied(cached cache) bool {
+	remainingCount, changeTime := 0, s.root.ChangeTime
+	for _, next := range s.entries {
+		if _, isCached := cached[next.path]; isCached {
+			remainingCount++
+		} else if next.role == roleMember && next.stamp.IsDirectory() {
+			changeTime = max(changeTime, next.stamp.ChangeTime)
+		}
+	}
+	return remainingCount < len(cached) && time.Since(time.Unix(0, changeTime)).Abs() < removalDebounceInterval
+}
+
+// readMembers stores the files that r.members lacks, or whose trees the store lacks, and adds them.
+func (r *bundleRead) readMembers(ctx context.Context, allowsWriter bool) error {
+	files := slices.DeleteFunc(slices.Clone(r.entries), func(next entry) bool { return next.role != roleMember || next.stamp.IsDirectory() })
+	roots := make([]tree.Root, len(files))
+	for index, file := range files {
+		roots[index] = cmp.Or(r.members[file.path].content.Root, tree.GetEmptyRoot())
+	}
+	areStored, err := r.options.Store.AreComplete(r.options.Project, roots)
+	if err != nil {
+		return err
+	}
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	values := make([]*claim.Content, len(files))
+	for index, file := range files {
+		cached, isCached := r.members[file.path]
+		if (isCached && areStored[index]) || workerContext.Err() != nil {
+			continue
+		}
+		workers.Go(func() error {
+			return useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) error {
+				value, err := r.readFile(ctx, leaf.Location{Parent: directory, Name: name}, leaf.ReadOptions{Expected: file.stamp, AllowsWriter: allowsWriter}, r.writer)
+				if err != nil {
+					return fmt.Errorf("member %q: %w", file.path, err)
+				}
+				if value.Root == cached.content.Root {
+					value = cached.content
+				}
+				values[index] = &value
+				return nil
+			})
+		})
+	}
+	err = cmp.Or(workers.Wait(), ctx.Err())
+	for index, value := range values {
+		if value != nil {
+			r.members[files[index].path] = cachedMember{stamp: files[index].stamp, content: *value}
+		}
+	}
+	return err
+}
+
+// selectVersion returns the known or the remote version if the disk differs from it only in what a reader
+// or a copy changes: mtimes, and the caches in a Git index. Otherwise it stores a new version.
+func (r *bundleRead) selectVersion(ctx context.Context) (claim.Content, error) {
+	var changed bundle.Manifest
+	for _, candidate := range []claim.Content{r.at.Known, r.at.Remote} {
+		if !candidate.IsBundle() {
+			continue
+		}
+		previous, err := bundle.ReadManifest(r.options.Store.OpenPartialTree, candidate.Bundle)
+		if errors.Is(err, errcode.Incomplete) {
+			continue
+		}
+		if err != nil {
+			return claim.Content{}, err
+		}
+		manifest, err := r.buildManifest(previous)
+		if err != nil {
+			return claim.Content{}, err
+		}
+		if slices.Equal(manifest, previous) {
+			// The members that were just read complete the candidate, unless it has ignored ones that are absent.
+			if _, err := r.storeManifest(ctx, manifest, candidate); !errors.Is(err, errcode.Incomplete) {
+				return candidate, err
+			}
+			return candidate, nil
+		}
+		if changed == nil {
+			changed = manifest
+		}
+	}
+	if changed == nil {
+		var err error
+		if changed, err = r.buildManifest(nil); err != nil {
+			return claim.Content{}, err
+		}
+	}
+	return r.storeManifest(ctx, changed, claim.Content{})
+}
+
+// storeManifest returns existing, without writing, if that is complete.
+func (r *bundleRead) storeManifest(ctx context.Context, manifest bundle.Manifest, existing claim.Content) (claim.Content, error) {
+	if existing.IsBundle() {
+		if isComplete, err := r.options.Store.AreComplete(r.options.Project, []tree.Root{existing.Root}); err != nil || isComplete[0] {
+			return existing, err
+		}
+	}
+	return bundle.WriteBundle(ctx, r.writer.(bundle.Writer), manifest)
+}
+
+// buildManifest returns the members on the disk as a change of previous, whose ignored members it keeps.
+func (r *bundleRead) buildManifest(previous bundle.Manifest) (bundle.Manifest, error) {
+	draft, holdsIgnored := make(bundle.Draft, len(r.entries)), map[string]bool{}
+	for _, next := range r.entries {
+		for path := slashpath.GetParent(next.path); next.role == roleIgnored && previous != nil && path != ""; path = slashpath.GetParent(path) {
+			holdsIgnored[path] = true
+		}
+	}
+	for _, next := range r.entries {
+		known, isKnown := previous.FindMember(next.path)
+		// A directory that a swap has kept only for its ignored entries is no change. Any member in it adds it.
+		if next.role != roleMember || (holdsIgnored[next.path] && !isKnown) {
+			continue
+		}
+		if _, isTaken := draft[next.path]; isTaken {
+			return nil, errcode.Invalid.Errorf("two members have the name %+q in Unicode form NFC; rename one", next.path)
+		}
+		member := bundle.Member{Path: next.path, IsDirectory: next.stamp.IsDirectory()}
+		if !member.IsDirectory {
+			member.Content = r.mergeContent(next, known.Content)
+		}
+		if err := draft.PutMember(member); err != nil {
+			return nil, err
+		}
+	}
+	_, ignored := r.splitManifest(previous)
+	for _, member := range ignored {
+		// A member goes with the directory that was deleted above it.
+		if parent := slashpath.GetParent(member.Path); parent == "" || draft[parent].IsDirectory {
+			draft[member.Path] = member
+		}
+	}
+	return draft.BuildManifest(), nil
+}
+
+// mergeContent returns the value of a file whose member was known before.
+func (r *bundleRead) mergeContent(file entry, known claim.Content) claim.Content {
+	value := r.members[file.path].content
+	// These disks store no executable bit.
+	if runtime.GOOS == "windows" || file.stamp.Inode == 0 {
+		value.IsExecutable = known.IsExecutable
+	}
+	if value.IsSymlink == known.IsSymlink && value.IsExecutable == known.IsExecutable && (value.Root == known.Root || r.isRefreshedGitIndex(file, known.Root)) {
+		return known
+	}
+	return value
+}
+
+func (r *bundleRead) isRefreshedGitIndex(file entry, known tree.Root) bool {
+	if r.bundleName != bundle.GitDirectoryName || !bundle.MayBeGitIndex(file.path) || known.Size == 0 || max(known.Size, file.stamp.Size) > bundle.MaxGitIndexSize {
+		return false
+	}
+	reader := r.options.Store.OpenPartialTree(known)
+	defer reader.Close()
+	previous, err := io.ReadAll(reader)
+	var current string
+	return err == nil && useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) (err error) {
+		current, err = localfs.ReadOptionalFile(directory, name, bundle.MaxGitIndexSize)
+		return cmp.Or(err, checkStamp(directory, name, file.stamp))
+	}) == nil && bundle.AreGitIndexesEquivalent(previous, []byte(current))
+}

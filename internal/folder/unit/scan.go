@@ -1,0 +1,269 @@
+package unit
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/sqlitefile"
+)
+
+// role is what happens to an entry inside a bundle.
+type role uint8
+
+const (
+	// roleMember is synced.
+	roleMember role = iota
+	// roleSidecar is covered by the member that is its database.
+	roleSidecar
+	// roleDisposable stays on this disk, and is deleted with the bundle.
+	roleDisposable
+	// roleIgnored stays on this disk, and keeps the bundle from being deleted.
+	roleIgnored
+)
+
+// entry is a descendant of a bundle on the disk.
+type entry struct {
+	// path is in Unicode form NFC, and localPath is spelled as on the disk. Both are relative to the bundle.
+	path, localPath string
+	stamp           localfs.Stamp
+	role            role
+}
+
+// filter decides which paths of one bundle are synced.
+type filter struct {
+	// path is that of the bundle, relative to the folder.
+	path, bundleName string
+	rules            *ignore.Rules
+}
+
+func (h *Handler) newFilter(at leaf.Location) filter {
+	return filter{path: at.Path, bundleName: getBundleName(at.Path), rules: h.options.GetRules()}
+}
+
+// classifyPath returns the role of a path whose parent is a member. As in git itself, no rule applies inside a
+// repository, where any name can be a branch.
+func (f filter) classifyPath(path string, isDirectory bool) role {
+	_, name := slashpath.Split(path)
+	isRepository := f.bundleName == bundle.GitDirectoryName
+	switch {
+	case f.rules == nil:
+		return roleIgnored
+	case bundle.IsTransient(f.bundleName, path):
+		return roleDisposable
+	case strings.HasPrefix(name, localfs.ReservedPrefix):
+		return roleIgnored
+	case !isDirectory && f.rules.IsSystemFile(name) && f.rules.IsIgnored(slashpath.Join(f.path, path), false):
+		return roleDisposable
+	case isRepository && !(isDirectory && f.rules.IsSystemDirectory(name)), !f.rules.IsIgnored(slashpath.Join(f.path, path), isDirectory):
+		return roleMember
+	}
+	return roleIgnored
+}
+
+// splitManifest separates the members that this folder neither sends nor receives from the others.
+func (f filter) splitManifest(manifest bundle.Manifest) (synced, ignored bundle.Manifest) {
+	for len(manifest) > 0 {
+		count := 1
+		if member := manifest[0]; f.classifyPath(member.Path, member.IsDirectory) == roleMember {
+			synced = append(synced, member)
+		} else {
+			count += len(manifest.ListDescendants(member.Path))
+			ignored = append(ignored, manifest[:count]...)
+		}
+		manifest = manifest[count:]
+	}
+	return synced, ignored
+}
+
+type scanOptions struct {
+	watch leaf.WatchDirectory
+	// entersIgnored also lists the descendants of the directories that are not members.
+	entersIgnored bool
+}
+
+// scan is the state of a bundle on the disk.
+type scan struct {
+	filter
+	scanOptions
+	localName string
+	root      localfs.Info
+	// entries has parents before their children.
+	entries []entry
+}
+
+func (h *Handler) scanBundle(at leaf.Location, options scanOptions) (*scan, error) {
+	return scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
+}
+
+// scanRaw lists all descendants of the directory called name.
+func scanRaw(parent localfs.Directory, name string) (*scan, error) {
+	return scanDirectory(parent, name, filter{}, scanOptions{entersIgnored: true})
+}
+
+func scanDirectory(parent localfs.Directory, name string, f filter, options scanOptions) (s *scan, err error) {
+	s = &scan{filter: f, scanOptions: options, localName: name}
+	if s.root, err = parent.Stat(name); err != nil {
+		return nil, err
+	}
+	return s, s.addChildren(parent, name, entry{}, s.root)
+}
+
+func isMountPoint(info, parent localfs.Info) bool {
+	return info.IsMountRoot || info.Device != parent.Device
+}
+
+// addChildren adds the descendants of self, which is the directory called name in parent.
+func (s *scan) addChildren(parent localfs.Directory, name string, self entry, info localfs.Info) error {
+	if isMountPoint(info, s.root) && self.path != "" {
+		return fmt.Errorf("another volume is mounted on %q, inside the bundle", self.localPath)
+	}
+	if strings.Count(self.path, "/") >= bundle.MaxPathDepth || len(s.entries) > 2*bundle.MaxMemberCount {
+		return errcode.TooLarge.Errorf("the bundle exceeds the limit of %d members or %d levels at %.200q", bundle.MaxMemberCount, bundle.MaxPathDepth, self.path)
+	}
+	if s.watch != nil {
+		s.watch(slashpath.Join(s.localName, self.localPath), info)
+	}
+	directory, err := parent.OpenDirectory(name)
+	if err != nil {
+		return convertAbsence(err)
+	}
+	defer directory.Close()
+	names, err := directory.ListNames()
+	slices.Sort(names)
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = s.addEntry(directory, names[index], self)
+	}
+	return convertAbsence(err)
+}
+
+// convertAbsence keeps the engine from taking a member that has vanished for the bundle.
+func convertAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return localfs.ErrChanged
+	}
+	return err
+}
+
+func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) error {
+	info, err := directory.Stat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), stamp: info.Stamp, role: parent.role}
+	if added.role == roleMember {
+		added.role = s.classifyPath(added.path, info.IsDirectory())
+	}
+	switch {
+	case added.role != roleMember || info.IsDirectory():
+	case info.Kind == localfs.KindSpecial:
+		added.role = roleDisposable
+	default:
+		isSidecar, err := sqlitefile.IsSidecar(databaseDirectory{directory}, name)
+		if err != nil {
+			return err
+		}
+		if added.stamp = addSidecars(directory, name, info).Stamp; isSidecar {
+			added.role = roleSidecar
+		}
+	}
+	if s.entries = append(s.entries, added); info.IsDirectory() && (added.role == roleMember || s.entersIgnored) {
+		return s.addChildren(directory, name, added, info)
+	}
+	return nil
+}
+
+func appendNumbers(data []byte, numbers ...int64) []byte {
+	for _, number := range numbers {
+		data = binary.BigEndian.AppendUint64(data, uint64(number))
+	}
+	return data
+}
+
+// getInfo returns the stamp of the whole bundle. It leaves out the times of directories, which the files
+// that are not members change too.
+func (s *scan) getInfo() localfs.Info {
+	info, digest := s.root, xxhash.New()
+	info.Stamp = localfs.Stamp{Kind: localfs.KindUnit, Inode: s.root.Inode}
+	var data []byte
+	for _, next := range s.entries {
+		if next.role != roleMember {
+			continue
+		}
+		data = append(append(data[:0], next.localPath...), 0, byte(next.stamp.Kind))
+		if stamp := next.stamp; !stamp.IsDirectory() {
+			data = appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature))
+			info.Size, info.ModTime, info.ChangeTime = info.Size+stamp.Size, max(info.ModTime, stamp.ModTime), max(info.ChangeTime, stamp.ChangeTime)
+		}
+		_, _ = digest.Write(data) // It cannot fail.
+	}
+	info.Signature = digest.Sum64() | 1
+	return info
+}
+
+// computeFingerprint covers the entries that a loss would matter for, and does not change when they are linked or moved.
+// It gives the same result for scanRaw and for a scan that enters ignored directories.
+func (s *scan) computeFingerprint() string {
+	digest := xxhash.New()
+	var data []byte
+	for _, next := range s.entries {
+		if data = append(append(data[:0], next.localPath...), 0); !next.stamp.IsDirectory() {
+			data = appendNumbers(data, next.stamp.Size, next.stamp.ModTime)
+		}
+		_, _ = digest.Write(data) // It cannot fail.
+	}
+	return fmt.Sprintf("(%x)", digest.Sum64())
+}
+
+// useParent calls use with the open directory that contains the descendant of parent at path, and with its name.
+func useParent(parent localfs.Directory, path string, use func(directory localfs.Directory, name string) error) error {
+	name, rest, isNested := strings.Cut(path, "/")
+	if !isNested {
+		return use(parent, name)
+	}
+	directory, err := parent.OpenDirectory(name)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(useParent(directory, rest, use), directory.Close())
+}
+
+// removeTree removes the directory called name and all its descendants, but nothing on another volume.
+func removeTree(parent localfs.Directory, name string) error {
+	directory, err := parent.OpenDirectory(name)
+	if err != nil {
+		return err
+	}
+	self, statErr := directory.Stat(".")
+	names, err := directory.ListNames()
+	for index := 0; index < len(names) && cmp.Or(err, statErr) == nil; index++ {
+		var info localfs.Info
+		switch info, err = directory.Stat(names[index]); {
+		case err != nil:
+		case !info.IsDirectory():
+			err = directory.Remove(names[index])
+		case !isMountPoint(info, self):
+			err = removeTree(directory, names[index])
+		}
+	}
+	if err := errors.Join(statErr, err, directory.Close()); err != nil {
+		return err
+	}
+	return parent.RemoveDirectory(name)
+}

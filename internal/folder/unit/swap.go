@@ -1,0 +1,342 @@
+package unit
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+)
+
+// A bundle is replaced or removed as package localfs does it for a file. It first gets a displaced name, where no
+// program finds it, is checked there, and gets its name back if it has changed. A displaced name contains the
+// fingerprints that may be deleted under it, so CleanUp can finish the check after a crash.
+const (
+	displacedPrefix = localfs.ReservedPrefix + "bundle-"
+	// lockTimeout is the age from which a lock file counts as left behind by a killed program.
+	lockTimeout = 10 * time.Second
+)
+
+func newDisplacedName(bundlePath string, fingerprints ...string) string {
+	const maxExtensionSize = 32
+	extension := path.Ext(getBundleName(bundlePath))
+	if len(extension) > maxExtensionSize {
+		extension = ""
+	}
+	return displacedPrefix + rand.Text() + strings.Join(fingerprints, "") + extension
+}
+
+// cleanUpDisplaced removes a displaced bundle, or gives it a visible name if it has a local change.
+func cleanUpDisplaced(parent localfs.Directory, name string) error {
+	scanned, err := scanRaw(parent, name)
+	if err != nil {
+		return err
+	}
+	if !strings.Contains(name, scanned.computeFingerprint()) {
+		return parent.Rename(name, parent, "recovered-"+rand.Text()+path.Ext(name[len(displacedPrefix):]))
+	}
+	return discardTree(parent, name)
+}
+
+// discardTree first renames the directory, so that no part of it is taken for a changed bundle after a crash.
+func discardTree(parent localfs.Directory, name string) error {
+	temporaryName := localfs.NewTemporaryName()
+	if err := parent.Rename(name, parent, temporaryName); err != nil {
+		return err
+	}
+	if err := parent.Sync(); err != nil {
+		return err
+	}
+	return removeTree(parent, temporaryName)
+}
+
+// scanIdleBundle returns all descendants of a bundle that no program uses, and whose databases have no sidecar files.
+// It checks the stamp unless expected is nil.
+func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*scan, error) {
+	scanned, err := h.scanBundle(at, scanOptions{entersIgnored: true})
+	if err != nil || (expected != nil && scanned.getInfo().Stamp != *expected) {
+		return nil, cmp.Or(err, localfs.ErrChanged)
+	}
+	if err := scanned.checkUnused(at.Parent, at.Name, nil); err != nil {
+		return nil, err
+	}
+	hasSidecars := false
+	for _, next := range scanned.entries {
+		hasSidecars = hasSidecars || next.role == roleSidecar
+	}
+	if !hasSidecars {
+		return scanned, nil
+	}
+	for _, next := range scanned.entries {
+		if next.role == roleMember && next.stamp.Kind == localfs.KindFile {
+			err = errors.Join(err, useParent(at.Parent, slashpath.Join(at.Name, next.localPath), func(directory localfs.Directory, name string) error {
+				return releaseDatabase(directory, name, next.stamp)
+			}))
+		}
+	}
+	if err != nil {
+		return nil, convertAbsence(err)
+	}
+	again, err := h.scanBundle(at, scanOptions{entersIgnored: true})
+	if err != nil || again.getInfo().Stamp != scanned.getInfo().Stamp {
+		return nil, cmp.Or(err, localfs.ErrChanged)
+	}
+	return again, nil
+}
+
+// checkUnused returns localfs.ErrInUse if a program has locked the bundle, now called name, or has a file of it open.
+// It skips the local paths in skipped.
+func (s *scan) checkUnused(parent localfs.Directory, name string, skipped map[string]string) error {
+	files := map[string][]string{}
+	for _, next := range s.entries {
+		if _, isSkipped := skipped[next.localPath]; next.stamp.Kind != localfs.KindFile || isSkipped {
+			continue
+		}
+		if bundle.IsLockFile(s.bundleName, next.path) && time.Since(time.Unix(0, next.stamp.ModTime)).Abs() < lockTimeout {
+			return inUseError(fmt.Sprintf("a program holds the lock file %q", next.path))
+		}
+		directoryPath, fileName := slashpath.Split(next.localPath)
+		files[directoryPath] = append(files[directoryPath], fileName)
+	}
+	for directoryPath, names := range files {
+		if err := useParent(parent, slashpath.Join(name, directoryPath)+"/", func(directory localfs.Directory, _ string) error {
+			for _, fileName := range names {
+				if isOpenElsewhere(directory, fileName) {
+					return inUseError(fmt.Sprintf("a program has its member %q open", slashpath.Join(directoryPath, fileName)))
+				}
+			}
+			return nil
+		}); err != nil {
+			return convertAbsence(err)
+		}
+	}
+	return nil
+}
+
+// checkUnchanged returns nil if the bundle, now called name, has the fingerprint of s, and passes checkUnused.
+// In this order, a program that closes a file between the two checks is noticed by the second.
+func (s *scan) checkUnchanged(parent localfs.Directory, name string, skipped map[string]string) error {
+	if err := s.checkUnused(parent, name, skipped); err != nil {
+		return err
+	}
+	if current, err := scanRaw(parent, name); err != nil || current.computeFingerprint() != s.computeFingerprint() {
+		return cmp.Or(err, localfs.ErrChanged)
+	}
+	return nil
+}
+
+// addBundle gives a free name to a staged bundle.
+func (h *Handler) addBundle(at leaf.Location, temporaryName string, plan *staging) error {
+	if len(plan.reused) > 0 {
+		return localfs.ErrChanged
+	}
+	if err := plan.syncDirectories(at.Parent, temporaryName); err != nil {
+		return err
+	}
+	if err := at.Parent.Rename(temporaryName, at.Parent, at.Name); err != nil {
+		return err
+	}
+	h.updateCache(at, plan.members)
+	return nil
+}
+
+// updateCache saves those of members that the bundle still has.
+func (h *Handler) updateCache(at leaf.Location, members cache) {
+	if scanned, err := h.scanBundle(at, scanOptions{}); err == nil {
+		writeCache(h.getCachePath(at.Path, scanned.root.Inode), members.followLinks(scanned))
+	}
+}
+
+// replacement is one swap of a staged bundle for the local one.
+type replacement struct {
+	*staging
+	at            leaf.Location
+	temporaryName string
+	local         *scan
+	// carried maps the local path of each file that the new bundle takes over to its path there.
+	carried map[string]string
+}
+
+func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *staging, expected localfs.Stamp) error {
+	local, err := h.scanIdleBundle(at, &expected)
+	if err != nil || plan.base != expected {
+		return cmp.Or(err, localfs.ErrChanged)
+	}
+	r := &replacement{staging: plan, at: at, temporaryName: temporaryName, local: local, carried: plan.reused}
+	if err := r.prepareDirectories(); err != nil {
+		return err
+	}
+	cachePath := h.getCachePath(at.Path, local.root.Inode)
+	previous := readCache(cachePath).selectCurrent(local)
+	if err = r.linkFiles(); errors.Is(err, errors.ErrUnsupported) {
+		err = r.swapByMoves()
+	} else if err == nil {
+		err = r.swapLinked()
+	}
+	if err != nil {
+		_ = h.CleanUp(at.Parent, temporaryName) // Removing the links changes the ctimes once more, so it comes first.
+		h.updateCache(at, previous)
+		return err
+	}
+	_ = os.Remove(cachePath) // pruneCaches removes it otherwise.
+	h.updateCache(at, plan.members)
+	return nil
+}
+
+// prepareDirectories adds the entries that are not members to r.carried, and copies the permissions and extended
+// attributes of what is replaced.
+func (r *replacement) prepareDirectories() error {
+	parent := r.at.Parent
+	// Not every file system or user can set all metadata.
+	_ = parent.CopyDescendantMetadata(r.temporaryName, r.at.Name)
+	for _, next := range r.local.entries {
+		source, target := slashpath.Join(r.at.Name, next.localPath), slashpath.Join(r.temporaryName, next.path)
+		_, isFile := r.members[next.path]
+		// What a program can create again goes with its directory.
+		isCarried := next.role == roleIgnored || (next.role == roleDisposable && r.directories[slashpath.GetParent(next.path)])
+		if isCarried {
+			if err := r.createDirectory(slashpath.GetParent(next.path)); err != nil {
+				return err
+			}
+		}
+		if isCarried && next.stamp.IsDirectory() {
+			if err := r.createDirectory(next.path); err != nil {
+				return err
+			}
+		} else if isCarried {
+			r.carried[next.localPath] = next.path
+		}
+		if _, isCarried := r.carried[next.localPath]; (next.stamp.IsDirectory() && r.directories[next.path]) || (next.stamp.Kind == localfs.KindFile && isFile && !isCarried) {
+			_ = parent.CopyDescendantMetadata(target, source)
+		}
+	}
+	return nil
+}
+
+// createDirectory adds a directory and its missing parents to the staged bundle.
+func (r *replacement) createDirectory(path string) error {
+	if r.directories[path] {
+		return nil
+	}
+	if err := r.createDirectory(slashpath.GetParent(path)); err != nil {
+		return err
+	}
+	r.directories[path] = true
+	return describeMemberError(path, useParent(r.at.Parent, slashpath.Join(r.temporaryName, path), localfs.Directory.CreateDirectory))
+}
+
+// linkFiles fails with errors.ErrUnsupported if the disk refuses the first link.
+func (r *replacement) linkFiles() error {
+	isFirst := true
+	for localPath, path := range r.carried {
+		err := r.at.Parent.Link(slashpath.Join(r.at.Name, localPath), slashpath.Join(r.temporaryName, path))
+		if err != nil && isFirst && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			return errors.ErrUnsupported
+		}
+		if isFirst = false; err != nil {
+			return describeMemberError(path, convertAbsence(err))
+		}
+	}
+	return nil
+}
+
+// swapLinked exchanges the complete staged bundle for the local one.
+func (r *replacement) swapLinked() error {
+	parent := r.at.Parent
+	staged, err := scanRaw(parent, r.temporaryName)
+	if err = cmp.Or(err, r.syncDirectories(parent, r.temporaryName)); err != nil {
+		return err
+	}
+	// Checking before the exchange makes it rare that a program sees the new bundle and then the old one again.
+	if err := r.local.checkUnchanged(parent, r.at.Name, r.carried); err != nil {
+		return err
+	}
+	displacedName := newDisplacedName(r.at.Path, staged.computeFingerprint(), r.local.computeFingerprint())
+	if err := parent.Rename(r.temporaryName, parent, displacedName); err != nil {
+		return err
+	}
+	if err := localfs.SwapEntries(parent, displacedName, r.at.Name); err != nil {
+		return errors.Join(err, cleanUpDisplaced(parent, displacedName))
+	}
+	changeErr := r.local.checkUnchanged(parent, displacedName, r.carried)
+	switch {
+	case changeErr == nil:
+		if err := parent.Sync(); err != nil {
+			return err
+		}
+		return discardTree(parent, displacedName)
+	case staged.checkUnchanged(parent, r.at.Name, nil) == nil:
+		return errors.Join(changeErr, localfs.SwapEntries(parent, displacedName, r.at.Name), cleanUpDisplaced(parent, displacedName))
+	}
+	// A program already uses the new bundle, so that stays. The old one is kept if it has changed.
+	return cmp.Or(parent.Sync(), cleanUpDisplaced(parent, displacedName))
+}
+
+// swapByMoves is for a disk without hard links. The name is absent while the carried files move, and after a
+// crash in that time both halves get visible names.
+func (r *replacement) swapByMoves() error {
+	parent := r.at.Parent
+	displacedName, err := r.local.displaceBundle(r.at)
+	if err != nil {
+		return err
+	}
+	stagedName := newDisplacedName(r.at.Path)
+	err = parent.Rename(r.temporaryName, parent, stagedName)
+	for localPath, path := range r.carried {
+		if err == nil {
+			err = parent.MoveDescendant(slashpath.Join(displacedName, localPath), slashpath.Join(stagedName, path))
+		}
+	}
+	if err == nil {
+		err = r.syncDirectories(parent, stagedName)
+	}
+	if err == nil {
+		err = parent.Rename(stagedName, parent, r.at.Name)
+	}
+	if err != nil {
+		return fmt.Errorf("move the members of the bundle: %s", err.Error()) // It has had an effect, so it must not be of a class that is retried.
+	}
+	if err := parent.Sync(); err != nil {
+		return err
+	}
+	return discardTree(parent, displacedName)
+}
+
+// displaceBundle renames the scanned bundle, unless it has changed or is in use.
+func (s *scan) displaceBundle(at leaf.Location) (displacedName string, err error) {
+	displacedName = newDisplacedName(at.Path, s.computeFingerprint())
+	if err := at.Parent.Rename(at.Name, at.Parent, displacedName); err != nil {
+		return "", err
+	}
+	if err := s.checkUnchanged(at.Parent, displacedName, nil); err != nil {
+		return "", errors.Join(err, at.Parent.Rename(displacedName, at.Parent, at.Name))
+	}
+	return displacedName, nil
+}
+
+func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
+	local, err := h.scanIdleBundle(at, &expected)
+	if err != nil {
+		return err
+	}
+	for _, next := range local.entries {
+		if next.role == roleIgnored && !next.stamp.IsDirectory() {
+			return fmt.Errorf("deleted in the project, but kept here for the ignored member %q", next.path)
+		}
+	}
+	displacedName, err := local.displaceBundle(at)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(h.getCachePath(at.Path, local.root.Inode)) // pruneCaches removes it otherwise.
+	return discardTree(at.Parent, displacedName)
+}
