@@ -8,7 +8,8 @@ type Copies struct {
 	CopyCount int `json:"copy_count"`
 	// Minimum is the request's minimum, or else the peer's min_copies.
 	Minimum int `json:"minimum"`
-	// MaxCopyCount is the number of devices that can hold a copy: this one and the other keepers.
+	// MaxCopyCount is the number of devices that can hold a copy: this one, the other keepers, and the
+	// followers that confirmed one.
 	MaxCopyCount int `json:"max_copy_count"`
 	// Verified reports that every counted copy was read and hashed for this request.
 	Verified  bool  `json:"verified"`
@@ -16,7 +17,7 @@ type Copies struct {
 	ByteCount int64 `json:"byte_count"`
 	// Fingerprint changes whenever the content of the counted files does. It is empty if there are no files.
 	Fingerprint string `json:"fingerprint"`
-	// Devices are this device, first, and the keepers that answered or failed to.
+	// Devices are this device, first, the keepers that answered or failed to, and the followers that hold a file.
 	Devices []DeviceCopies `json:"devices"`
 	// BelowMinimumCount files have fewer than Minimum copies. BelowMinimum lists the first 100.
 	BelowMinimumCount int64        `json:"below_minimum_count"`
@@ -66,7 +67,25 @@ type DeviceCopies struct {
 	ByteCount int64  `json:"byte_count"`
 	// Reason says why the device did not confirm a file. It is empty if it confirmed all that it was asked about.
 	Reason string `json:"reason,omitempty"`
+	// Cause is the class of Reason.
+	Cause CopyCause `json:"cause,omitempty"`
 }
+
+// CopyCause says why a device did not confirm a copy.
+type CopyCause string
+
+// The causes.
+const (
+	CauseMissing CopyCause = "missing"
+	// CauseEvicted includes an eviction that is under way.
+	CauseEvicted CopyCause = "evicted"
+	// CauseNotHeld means that a follower has neither pinned nor written the version.
+	CauseNotHeld       CopyCause = "not_held"
+	CauseDiskFull      CopyCause = "disk_full"
+	CauseCatchingUp    CopyCause = "catching_up"
+	CauseNotSubscribed CopyCause = "not_subscribed"
+	CauseUnreachable   CopyCause = "unreachable"
+)
 
 // FileCopies is the number of devices that hold the file at the remote path Path.
 type FileCopies struct {
@@ -77,15 +96,20 @@ type FileCopies struct {
 // CopiesSummary is the response of GET /v1/copies.
 type CopiesSummary struct {
 	MinCopies int `json:"min_copies"`
-	// BelowMinCopies lists the subscribed projects of which fewer than MinCopies keepers confirm a full copy.
+	// BelowMinCopies lists the projects that no device keeps, and the subscribed ones that are catching up
+	// or have a listed file of which fewer than MinCopies devices confirm a copy.
 	BelowMinCopies []ProjectCopies `json:"below_min_copies"`
+	// Unchecked names the projects with too few full copies whose files could not all be counted in time.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
-// ProjectCopies counts a project's keepers, and those of them that hold all of it.
+// ProjectCopies counts a project's keepers, and the copies of its least copied file.
 type ProjectCopies struct {
 	Project     string `json:"project"`
 	CopyCount   int    `json:"copy_count"`
 	KeeperCount int    `json:"keeper_count"`
+	// IsCatchingUp reports that this device lacks the claims for a count. CopyCount is then 0.
+	IsCatchingUp bool `json:"catching_up,omitempty"`
 }
 
 // PathRequest is the body of POST /v1/evict, /v1/fetch, /v1/pin and /v1/unpin.
@@ -101,6 +125,8 @@ type Eviction struct {
 	FreedBytes   int64 `json:"freed_bytes"`
 	// ReclaimError is set if the versions were given up but their space could not be freed yet.
 	ReclaimError string `json:"reclaim_error,omitempty"`
+	// Notices say what reclaim has kept, and why.
+	Notices []string `json:"notices,omitempty"`
 }
 
 // FetchResult is the response of POST /v1/fetch. It counts all files at or below the path.

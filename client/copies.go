@@ -95,6 +95,7 @@ func mergeCopies(total, page apitype.Copies) apitype.Copies {
 		}
 		merged := &total.Devices[index]
 		merged.FileCount, merged.ByteCount, merged.Reason = merged.FileCount+device.FileCount, merged.ByteCount+device.ByteCount, cmp.Or(device.Reason, merged.Reason)
+		merged.Cause = cmp.Or(device.Cause, merged.Cause)
 	}
 	return total
 }
@@ -138,12 +139,27 @@ func (c *Client) FetchPath(ctx context.Context, remotePath string) (apitype.Fetc
 	return sendJSON[apitype.FetchResult](ctx, c, http.MethodPost, "/v1/fetch", apitype.PathRequest{Path: remotePath})
 }
 
+// PinPath makes the peer hold the current files at or below remotePath, later ones included. They arrive in the background.
+func (c *Client) PinPath(ctx context.Context, remotePath string) (apitype.PinResult, error) {
+	return sendJSON[apitype.PinResult](ctx, c, http.MethodPost, "/v1/pin", apitype.PathRequest{Path: remotePath})
+}
+
+// UnpinPath ends the pins at or below remotePath, and returns the remaining ones. It frees nothing by itself.
+func (c *Client) UnpinPath(ctx context.Context, remotePath string) (apitype.PinList, error) {
+	return sendJSON[apitype.PinList](ctx, c, http.MethodPost, "/v1/unpin", apitype.PathRequest{Path: remotePath})
+}
+
+// ListPins returns the peer's pins.
+func (c *Client) ListPins(ctx context.Context) (apitype.PinList, error) {
+	return getJSON[apitype.PinList](ctx, c, "/v1/pins", nil)
+}
+
 // DropProject ends the peer's subscription to a project and frees its content, on EvictPath's condition.
 func (c *Client) DropProject(ctx context.Context, name string) (apitype.Eviction, error) {
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/drop/"+name, nil, nil)
 }
 
-// ReclaimSpace frees the space of evicted content and aborted writes.
+// ReclaimSpace frees the space of aborted writes, and of cached content that another device confirms.
 func (c *Client) ReclaimSpace(ctx context.Context) (apitype.Eviction, error) {
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/reclaim", nil, nil)
 }

@@ -60,6 +60,7 @@ func (s *Server) getContent(call *call) error {
 	if err != nil {
 		return err
 	}
+	defer s.peer.Retention().BeginRead(request.Project, request.Root)()
 	isComplete, err := s.peer.Content().IsComplete(request.Project, request.Root)
 	if !isComplete && err == nil {
 		err = s.startFetch(call.ctx, &request)
@@ -98,7 +99,10 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 	if required.Length = min(required.Length, streamPartSize); !request.isStreaming {
 		required.Offset, required.Length = 0, request.Root.Size
 	}
-	return s.fetchRange(ctx, required)
+	if err = s.fetchRange(ctx, required); errors.Is(err, errcode.Incomplete) {
+		return s.peer.Retention().NewIncompleteError(request.Project, request.claim, request.Root, "content "+request.Root.Ref.String())
+	}
+	return err
 }
 
 // fetchRange names a full disk as the cause if content does not arrive.

@@ -54,32 +54,3 @@ func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesReq
 func (s *Server) summarizeCopies(call *call) (apitype.CopiesSummary, error) {
 	return s.peer.Copies().SummarizeProjects(call.ctx)
 }
-
-func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Eviction, error) {
-	target, err := s.resolvePath(call.ctx, request.Path)
-	if err != nil {
-		return apitype.Eviction{}, err
-	}
-	return s.peer.Copies().EvictPath(call.ctx, target.project.ID, target.path)
-}
-
-func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.FetchResult, error) {
-	target, err := s.resolvePath(call.ctx, request.Path)
-	if err != nil {
-		return apitype.FetchResult{}, err
-	}
-	return s.peer.Copies().FetchPath(call.ctx, target.project.ID, target.path)
-}
-
-// dropProject accepts a project without a subscription, whose drop may have been interrupted.
-func (s *Server) dropProject(call *call) (apitype.Eviction, error) {
-	project, err := s.peer.ResolveProject(call.ctx, call.operand)
-	if err != nil {
-		return apitype.Eviction{}, err
-	}
-	return s.peer.Copies().DropProject(call.ctx, project)
-}
-
-func (s *Server) reclaimSpace(call *call) (apitype.Eviction, error) {
-	return s.peer.Copies().ReclaimSpace(call.ctx)
-}

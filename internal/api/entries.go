@@ -70,14 +70,16 @@ func (s *Server) getEntry(call *call) (apitype.Entry, error) {
 	if query.err != nil {
 		return apitype.Entry{}, query.err
 	}
+	describe := describeEntry
 	page, err := readWhenCaughtUp(s, call, deadline, func(target location) (namespace.Page, error) {
+		describe = s.newLocalDescriber(target.project.ID)
 		return s.bundles.ListEntries(call.ctx, target.project.ID, target.path, options)
 	})
-	described := describeEntry(page.Entry)
+	described := describe(page.Entry)
 	if described.Type == apitype.TypeDirectory {
 		described.NextCursor, described.Entries = page.NextCursor, make([]apitype.Entry, len(page.Entries))
 		for index, child := range page.Entries {
-			described.Entries[index] = describeEntry(child)
+			described.Entries[index] = describe(child)
 		}
 	}
 	return described, err

@@ -65,7 +65,11 @@ func (c *call) writeError(err error) {
 		header.Set("Connection", "close")
 		defer c.drainRequest()
 	}
-	_ = writeJSON(c, apitype.Error{Code: code, Message: err.Error()}) // It fails only if the client is gone.
+	body := apitype.Error{Code: code, Message: err.Error()}
+	if detailed, isDetailed := errors.AsType[*apitype.Error](err); isDetailed {
+		body.Availability = detailed.Availability
+	}
+	_ = writeJSON(c, body) // It fails only if the client is gone.
 }
 
 // drainRequest sends the response and then discards the request body for a limited time. A client that reads

@@ -36,6 +36,7 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 	if err != nil {
 		return apitype.Entry{}, err
 	}
+	s.peer.Retention().MakeRoom(call.ctx, call.request.ContentLength)
 	content, err := prepareUpload(call.operand, call.request.Body, options.IsSymlink)
 	if err != nil {
 		return apitype.Entry{}, err

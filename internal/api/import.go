@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/units"
@@ -26,6 +27,7 @@ const (
 // because the two steps take about the same time. See journal/bulk-transfer.md.
 type treeImport struct {
 	namespace *namespace.Namespace
+	retention *retention.Service
 	root      location
 	result    apitype.ImportResult
 	// bundles takes the members of bundles. It is nil if isExclusive is set, because a bundle is replaced as a whole.
@@ -53,7 +55,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	if err != nil {
 		return apitype.ImportResult{}, err
 	}
-	importer := &treeImport{namespace: s.peer.Namespace(), root: root, isExclusive: isExclusive}
+	importer := &treeImport{namespace: s.peer.Namespace(), retention: s.peer.Retention(), root: root, isExclusive: isExclusive}
 	if listsVersions {
 		importer.onSaved = importer.recordVersion
 	}
@@ -124,6 +126,7 @@ func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.
 	if err := checkFileSize(path, member.Size); err != nil {
 		return err
 	}
+	i.retention.MakeRoom(ctx, member.Size)
 	content, err := prepareUpload(path, member.Content, member.IsSymlink)
 	if err != nil {
 		return err

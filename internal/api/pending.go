@@ -7,10 +7,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/transport"
@@ -42,7 +41,7 @@ func (s *Server) listPending(*call) (apitype.PendingList, error) {
 func (s *Server) describePending(project catalog.Project) (pending apitype.PendingProject, err error) {
 	pending = apitype.PendingProject{Project: project.Name, State: s.getState(project)}
 	missingCount := s.peer.Content().CountMissing(project.ID)
-	if project.Mode == catalog.ModeKeep && missingCount > 0 {
+	if missingCount > 0 {
 		pending.Files, err = s.listPendingFiles(project)
 	}
 	missingVersions := english.Plural(int(missingCount), "file version", "")
@@ -93,8 +92,8 @@ func (s *Server) describeAwaitedDevices(ids []claim.DeviceID) []apitype.AwaitedD
 }
 
 func (s *Server) listPendingFiles(project catalog.Project) ([]apitype.PendingFile, error) {
-	var missingTrees []content.MissingTree
-	err := s.peer.Content().ScanMissing(project.ID, blob.Ref{}, func(missing content.MissingTree) bool {
+	var missingTrees []completeness.MissingTree
+	err := s.peer.Retention().ScanAwaited(project.ID, func(missing completeness.MissingTree) bool {
 		missingTrees = append(missingTrees, missing)
 		return len(missingTrees) < maxPendingFiles
 	})
@@ -114,7 +113,7 @@ func (s *Server) listPendingFiles(project catalog.Project) ([]apitype.PendingFil
 }
 
 // findTransfer returns the download of missing. If no device is sending it, its source is the author.
-func findTransfer(transfers []fetch.Transfer, project claim.ProjectID, missing content.MissingTree) (found fetch.Transfer) {
+func findTransfer(transfers []fetch.Transfer, project claim.ProjectID, missing completeness.MissingTree) (found fetch.Transfer) {
 	for _, transfer := range transfers {
 		if transfer.Project == project && transfer.Root == missing.Root {
 			found = transfer

@@ -60,6 +60,8 @@ func addCommands(root *cobra.Command, app *application) {
 		newVerifyCommand(app),
 		newCompareCommand(app),
 		newCopiesCommand(app),
+		newPinCommand(app),
+		newUnpinCommand(app),
 		newEvictCommand(app),
 		newFetchCommand(app),
 		newReclaimCommand(app),

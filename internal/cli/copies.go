@@ -19,8 +19,8 @@ func newCopiesCommand(app *application) *cobra.Command {
 	var options client.CopiesOptions
 	command := &cobra.Command{
 		Use:   "copies REMOTE",
-		Short: "Ask the project's keepers which of them hold a file or directory",
-		Long: `Ask the project's keepers, now, whether they hold a file, or every file in a directory, complete and
+		Short: "Ask the project's devices which of them hold a file or directory",
+		Long: `Ask the project's keepers and followers, now, whether they hold a file, or every file in a directory, complete and
 durable. The count includes this device. A directory has as many copies as its least copied file.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
@@ -81,8 +81,22 @@ func addCopiesSummaryRows(rows table, summary apitype.CopiesSummary) {
 		rows.addRow(fmt.Sprintf("Projects below min_copies (%d):", summary.MinCopies))
 	}
 	for _, project := range summary.BelowMinCopies {
-		rows.addRow("  "+project.Project, fmt.Sprintf("%d of %s confirmed a full copy", project.CopyCount, english.Plural(project.KeeperCount, "keeper", "")))
+		rows.addRow("  "+project.Project, describeProjectCopies(project))
 	}
+	if len(summary.Unchecked) > 0 {
+		rows.addRow()
+		rows.addRow(`Too large to count here; run "pmesh copies PROJECT": ` + strings.Join(summary.Unchecked, ", "))
+	}
+}
+
+func describeProjectCopies(project apitype.ProjectCopies) string {
+	switch {
+	case project.KeeperCount == 0:
+		return "no device keeps it"
+	case project.IsCatchingUp:
+		return "no copies can be counted while this device is catching up"
+	}
+	return fmt.Sprintf("%s confirmed of its least copied file; %s", formatCopies(project.CopyCount), english.Plural(project.KeeperCount, "keeper", ""))
 }
 
 // copiesRequirement is the --copies option of put.

@@ -17,7 +17,7 @@ func newEvictCommand(app *application) *cobra.Command {
 		Use:   "evict REMOTE",
 		Short: "Free this device's copy of a file or directory that other devices hold",
 		Long: `Free this device's copy of a file or directory, including earlier versions. It is refused unless
-min_copies other devices verify their copies now. The files stay listed; "pmesh fetch" brings them back.`,
+min_copies other devices verify their copies now, or one for a cached copy. The files stay listed; "pmesh fetch" brings them back.`,
 		Args:              cobra.MatchAll(cobra.ExactArgs(1), requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, paths []string) error {
@@ -43,7 +43,7 @@ other devices verify, now, that they hold every claim and every file version tha
 func newReclaimCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "reclaim",
-		Short: "Free the space of aborted writes and of evicted files that were read again",
+		Short: "Free the space of aborted writes, and of cached files that another device confirms",
 		Args:  requireNoArguments,
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, _ []string) error {
 			return app.printEviction(api.ReclaimSpace(ctx))
@@ -61,6 +61,9 @@ func (a *application) printEviction(eviction apitype.Eviction, err error) error 
 		}
 		rows.addRow("Freed " + formatSize(eviction.FreedBytes))
 	})
+	for _, notice := range eviction.Notices {
+		a.printNotice("%s", notice)
+	}
 	if err == nil && eviction.ReclaimError != "" {
 		return fmt.Errorf(`not all space was freed; run "pmesh reclaim" later: %s`, eviction.ReclaimError)
 	}

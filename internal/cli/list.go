@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ func (f *entryFormat) formatLine(entry apitype.Entry) string {
 		line += "  (conflict)"
 	}
 	if !entry.Complete {
-		line += "  (incomplete)"
+		line = strings.TrimRight(line+"  (incomplete)  "+string(entry.Availability), " ")
 	}
 	for _, tag := range entry.Tags {
 		line += "  #" + tag
@@ -108,6 +109,9 @@ func addEntryRows(rows table, entry apitype.Entry) {
 		rows.addRow("author", entry.Author)
 		rows.addRow("conflict", strconv.FormatBool(entry.Conflict))
 		rows.addRow("complete", strconv.FormatBool(entry.Complete))
+		if entry.Availability != "" {
+			rows.addRow("availability", string(entry.Availability))
+		}
 	}
 	for _, tag := range entry.Tags {
 		rows.addRow("tag", tag)

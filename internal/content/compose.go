@@ -51,15 +51,15 @@ func (w *Writer) ComposeTree(ctx context.Context, parts []tree.Root) (root tree.
 	file.startBuilder(ctx)
 	var pending []tree.Root
 	addBlob := func(subtree tree.Root) (err error) {
-		w.manager.liveSet.Load().addBlobBeforeRead(subtree.Ref)
+		w.manager.Observer().AddBlobBeforeRead(subtree.Ref)
 		if pending = append(pending, subtree); len(pending) == composeLookupCount {
 			err, pending = file.addStoredLeaves(pending), pending[:0]
 		}
 		return err
 	}
-	walk := treeWalk{visitBlob: addBlob, visitUnreadable: func(_ tree.Root, cause error) error { return cause }}
+	walk := TreeWalk{VisitBlob: addBlob, VisitUnreadable: func(_ tree.Root, cause error) error { return cause }}
 	for _, part := range parts {
-		if err := w.manager.walkTree(ctx, part, walk); err != nil {
+		if err := w.manager.WalkTree(ctx, part, walk); err != nil {
 			return tree.Root{}, file.finish(root, err)
 		}
 	}

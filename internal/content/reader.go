@@ -1,12 +1,10 @@
 package content
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"sync"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -20,6 +18,8 @@ type Reader struct {
 	manager *Manager
 	root    tree.Root
 	offset  int64
+	// onClose may be called more than once.
+	onClose func()
 
 	mutex sync.Mutex
 	// path[d-1] is the node of depth d that was used last.
@@ -38,21 +38,12 @@ type cachedChunk struct {
 	load func() ([]byte, error)
 }
 
-// OpenTree returns a reader of root, or errcode.Incomplete.
-func (m *Manager) OpenTree(project claim.ProjectID, root tree.Root) (*Reader, error) {
-	isComplete, err := m.IsComplete(project, root)
-	if err != nil {
-		return nil, err
-	}
-	if !isComplete {
-		return nil, errcode.Incomplete.Errorf("content %s is incomplete on this device", root.Ref)
-	}
-	return m.OpenPartialTree(root), nil
-}
-
 // OpenPartialTree returns a reader of the stored ranges of root, which need not be complete.
-func (m *Manager) OpenPartialTree(root tree.Root) *Reader {
-	return &Reader{manager: m, root: root, path: make([]decodedNode, root.Depth)}
+func (m *Manager) OpenPartialTree(root tree.Root) *Reader { return m.OpenReader(root, func() {}) }
+
+// OpenReader is OpenPartialTree with a function that each call of Close calls.
+func (m *Manager) OpenReader(root tree.Root, onClose func()) *Reader {
+	return &Reader{manager: m, root: root, onClose: onClose, path: make([]decodedNode, root.Depth)}
 }
 
 // Size returns the length of the file in bytes.
@@ -60,10 +51,15 @@ func (r *Reader) Size() int64 { return r.root.Size }
 
 // Close releases the cached chunks.
 func (r *Reader) Close() error {
+	r.discardChunks()
+	r.onClose()
+	return nil
+}
+
+func (r *Reader) discardChunks() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.chunks = nil
-	return nil
 }
 
 // Seek implements io.Seeker.
@@ -106,7 +102,8 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (length int, err error) {
 		}
 		data, err := r.getCachedChunk(chunk).load()
 		if err != nil {
-			return length, errors.Join(err, r.Close()) // The next read retries, possibly after a repair.
+			r.discardChunks() // The next read retries, possibly after a repair.
+			return length, err
 		}
 		length += copy(buffer[length:], data[offsetInChunk:])
 	}
@@ -154,7 +151,7 @@ func (r *Reader) findChunk(offset int64) (chunk tree.Root, offsetInChunk int64, 
 	for subtree.Depth > 0 {
 		node := &r.path[subtree.Depth-1]
 		if node.root != subtree {
-			children, err := r.manager.readChildren(subtree)
+			children, err := r.manager.ReadChildren(subtree)
 			if err != nil {
 				return tree.Root{}, 0, err
 			}

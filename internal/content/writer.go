@@ -3,11 +3,9 @@ package content
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -24,12 +22,13 @@ const (
 // Writer stores the files of one command, which share store requests and therefore fsyncs.
 // WriteFile and AdoptTree may run concurrently.
 //
-// Until Close the writer pins its blobs against Reclaim, without listing them all: pinning a durable
+// Until Close the writer pins its blobs against the garbage collector, without listing them all: pinning a durable
 // node pins its subtree. The pins are the finished roots, each unfinished file's subtrees that have
 // no parent yet, and the children of the nodes that are not durable yet.
 type Writer struct {
 	manager *Manager
-	project claim.ProjectID
+	// beforeClose gets the finished roots while they are still pinned.
+	beforeClose func([]tree.Root)
 
 	mutex sync.Mutex
 	roots []tree.Root
@@ -51,12 +50,12 @@ type writeRequest struct {
 	done     chan struct{}
 }
 
-// NewWriter returns a writer for one command. The caller writes files, calls Flush, commits the
-// claims that reference them, and calls Close.
-func (m *Manager) NewWriter(project claim.ProjectID) *Writer {
+// OpenWriter returns a writer for one command. The caller writes files, calls Flush, commits the
+// claims that reference them, and calls Close, which passes the roots of the files to beforeClose.
+func (m *Manager) OpenWriter(beforeClose func([]tree.Root)) *Writer {
 	writer := &Writer{
 		manager:      m,
-		project:      project,
+		beforeClose:  beforeClose,
 		files:        map[*fileWriter]struct{}{},
 		openRequests: map[store.Lane]*writeRequest{},
 		requests:     map[*writeRequest]struct{}{},
@@ -77,7 +76,7 @@ func (w *Writer) AdoptTree(ctx context.Context, root tree.Root) error {
 // Flush returns once every file that was finished before the call is durable and verified.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mutex.Lock()
-	open, roots := w.openRequests, w.roots
+	open := w.openRequests
 	w.openRequests = map[store.Lane]*writeRequest{}
 	pending := make([]chan struct{}, 0, len(w.requests))
 	for request := range w.requests {
@@ -95,40 +94,19 @@ func (w *Writer) Flush(ctx context.Context) error {
 		}
 	}
 	w.mutex.Lock()
-	err := w.err
-	w.mutex.Unlock()
-	if err == nil {
-		err = w.manager.RetainTrees(ctx, w.project, roots)
-	}
-	return err
+	defer w.mutex.Unlock()
+	return w.err
 }
 
-// Close releases the pins. First it resolves the trees that a claim now references, so that a
-// command's files are in the content set when it returns, and those of an aborted command never are.
+// Close releases the pins.
 func (w *Writer) Close() {
-	m := w.manager
 	w.mutex.Lock()
 	roots := w.roots
 	w.mutex.Unlock()
-	for _, root := range roots {
-		if err := m.resolveIfMissing(w.project, root); err != nil && !errors.Is(err, context.Canceled) {
-			m.logger.Warn("cannot resolve a written tree", "root", root.Ref, "error", err)
-		}
-	}
-	m.writersMutex.Lock()
-	defer m.writersMutex.Unlock()
-	delete(m.writers, w)
-}
-
-func (m *Manager) resolveIfMissing(project claim.ProjectID, root tree.Root) error {
-	if root.Depth == 0 || m.CountMissing(project) == 0 {
-		return nil
-	}
-	isMissing, err := hasRows(m.index, encodeTreeKey(tableMissing, project, root))
-	if isMissing {
-		_, err = m.Resolve(project, root)
-	}
-	return err
+	w.beforeClose(roots)
+	w.manager.writersMutex.Lock()
+	defer w.manager.writersMutex.Unlock()
+	delete(w.manager.writers, w)
 }
 
 func (w *Writer) listPins() []tree.Root {
@@ -159,7 +137,7 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	}
 	request.pins = append(request.pins, file.pins[firstChild:]...)
 	file.pins = append(file.pins[:firstChild], root)
-	w.manager.liveSet.Load().addBlob(root.Ref)
+	w.manager.Observer().AddBlob(root.Ref)
 	request.addRecord(store.Record{Kind: store.KindContent, Ref: root.Ref, Data: data}, owner)
 	isFull, err := request.size >= max(minRequestSize, w.manager.chunker.MaxChunkSize()), w.err
 	if isFull {

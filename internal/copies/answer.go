@@ -3,10 +3,11 @@ package copies
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -23,7 +24,7 @@ func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, request []by
 	if err != nil {
 		return nil, errcode.Invalid.Errorf("copies query: %w", err)
 	}
-	if s.getMode(decoded.project) != catalog.ModeKeep {
+	if !s.isSubscribed(decoded.project) {
 		return nil, errcode.NotSubscribed
 	}
 	readyCtx, cancel := context.WithTimeout(ctx, readinessTimeout)
@@ -37,36 +38,54 @@ func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, request []by
 		}
 		defer s.verifications.Release(1)
 	}
-	verdicts, err := s.answerQuery(ctx, decoded)
-	// A drop that has finished during the query leaves no mark on its claims, and is removing them.
-	if s.getMode(decoded.project) != catalog.ModeKeep {
+	statuses, err := s.answerQuery(ctx, decoded)
+	// A drop that has finished during the query has no intent any more, and is removing the claims.
+	if !s.isSubscribed(decoded.project) {
 		return nil, errcode.NotSubscribed
 	}
-	return encodeVerdicts(verdicts), err
+	return encodeStatuses(statuses), err
 }
 
-func (s *Service) answerQuery(ctx context.Context, q query) ([]verdict, error) {
+func (s *Service) answerQuery(ctx context.Context, q query) ([]Status, error) {
 	if q.kind == queryProject {
-		projectVerdict, err := s.checkProject(q)
-		return []verdict{projectVerdict}, err
+		status, err := s.checkProject(q)
+		return []Status{status}, err
 	}
-	// One claim can reference thousands of the versions, so each claim is read once.
+	statuses, err := s.lookUpVersions(ctx, q)
+	if q.kind != queryVerified || err != nil {
+		return statuses, err
+	}
+	isIntact, err := s.verifyCopies(ctx, q, statuses)
+	if err != nil {
+		return nil, err
+	}
+	// An eviction or a change of the subscription may have begun during the verification.
+	current, err := s.lookUpVersions(ctx, q)
+	for index, status := range current {
+		if status.isCopy() && !isIntact[index] {
+			current[index] = StatusMissing
+		}
+	}
+	return current, err
+}
+
+// lookUpVersions answers from the index. One claim can reference thousands of the versions, so it reads each claim once.
+func (s *Service) lookUpVersions(ctx context.Context, q query) ([]Status, error) {
 	indexesByClaim := map[blob.Ref][]int{}
 	for index, item := range q.versions {
-		indexesByClaim[item.claim] = append(indexesByClaim[item.claim], index)
+		indexesByClaim[item.Claim] = append(indexesByClaim[item.Claim], index)
 	}
-	verdicts := make([]verdict, len(q.versions))
+	statuses := make([]Status, len(q.versions))
 	for claimRef, indexes := range indexesByClaim {
-		if err := errors.Join(s.checkClaim(ctx, q, claimRef, indexes, verdicts), ctx.Err()); err != nil {
+		if err := errors.Join(s.lookUpClaim(q, claimRef, indexes, statuses), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
-	return verdicts, s.recheckRetention(q, verdicts)
+	return statuses, nil
 }
 
-// readReferencedTrees returns the empty tree and the trees of a claim, or nil unless the claim is
-// intact and indexed in project.
-func (s *Service) readReferencedTrees(project claim.ProjectID, claimRef blob.Ref) (map[tree.Root]bool, error) {
+// readIndexedClaim returns nil unless the claim is intact and indexed in project.
+func (s *Service) readIndexedClaim(project claim.ProjectID, claimRef blob.Ref) (*claim.Claim, error) {
 	stored, err := s.options.Replica.ReadClaim(claimRef)
 	if errors.Is(err, errcode.NotFound) {
 		return nil, nil
@@ -77,84 +96,72 @@ func (s *Service) readReferencedTrees(project claim.ProjectID, claimRef blob.Ref
 	if isIndexed, err := s.options.Replica.HasClaim(project, stored.Rank()); !isIndexed {
 		return nil, err
 	}
-	roots := map[tree.Root]bool{tree.GetEmptyRoot(): true}
-	for _, reference := range stored.ListReferences() {
-		roots[reference.Root] = true
-	}
-	return roots, nil
+	return stored, nil
 }
 
-// checkClaim sets verdicts, which start as verdictMissing, at the indexes of the versions of one claim.
-func (s *Service) checkClaim(ctx context.Context, q query, claimRef blob.Ref, indexes []int, verdicts []verdict) error {
-	isReferenced, err := s.readReferencedTrees(q.project, claimRef)
+// lookUpClaim sets statuses, which start as StatusMissing, at the indexes of the versions of one claim.
+func (s *Service) lookUpClaim(q query, claimRef blob.Ref, indexes []int, statuses []Status) error {
+	source, err := s.readIndexedClaim(q.project, claimRef)
+	if source == nil {
+		return err
+	}
+	roots := make([]tree.Root, len(indexes))
+	for position, index := range indexes {
+		roots[position] = q.versions[index].Root
+	}
+	classes, err := s.options.Holdings.ClassifyTrees(source, roots)
 	if err != nil {
 		return err
 	}
-	var retainedIndexes []int
-	var retainedRoots []tree.Root
-	for _, index := range indexes {
-		root := q.versions[index].root
-		if !isReferenced[root] {
-			continue
-		}
-		retention, err := s.checkRetention(q.project, root)
-		if err != nil {
-			return err
-		}
-		if retention == verdictHeld {
-			retainedIndexes, retainedRoots = append(retainedIndexes, index), append(retainedRoots, root)
-		} else {
-			verdicts[index] = retention
+	var heldIndexes []int
+	var heldRoots []tree.Root
+	for position, index := range indexes {
+		if statuses[index] = classes[position]; statuses[index].isCopy() {
+			heldIndexes, heldRoots = append(heldIndexes, index), append(heldRoots, roots[position])
 		}
 	}
-	isComplete, err := s.options.Content.AreComplete(q.project, retainedRoots)
-	for position, index := range retainedIndexes {
-		if err == nil && isComplete[position] {
-			verdicts[index], err = s.checkCompleteTree(ctx, q.kind, retainedRoots[position])
+	areComplete, err := s.options.Content.AreComplete(q.project, heldRoots)
+	for position, isComplete := range areComplete {
+		switch {
+		case isComplete:
+		case s.options.Holdings.IsWaitingForSpace(q.project, heldRoots[position]):
+			statuses[heldIndexes[position]] = StatusDiskFull
+		default:
+			statuses[heldIndexes[position]] = StatusMissing
 		}
 	}
 	return err
 }
 
-func (s *Service) checkCompleteTree(ctx context.Context, kind queryKind, root tree.Root) (verdict, error) {
-	if kind == queryVerified {
-		if err := s.options.Content.VerifyTree(ctx, root); errors.Is(err, errcode.Incomplete) {
-			return verdictMissing, nil
-		} else if err != nil {
-			return verdictMissing, err
-		}
-	}
-	return verdictHeld, nil
-}
-
-// checkRetention reads the leaving mark first, because an eviction is recorded before that is cleared.
-func (s *Service) checkRetention(project claim.ProjectID, root tree.Root) (verdict, error) {
-	if isLeaving, err := s.leaving.Load().coversTree(project, root); isLeaving || err != nil {
-		return verdictLeaving, err
-	}
-	if isEvicted, err := s.options.Content.IsEvicted(project, root); isEvicted || err != nil {
-		return verdictEvicted, err
-	}
-	return verdictHeld, nil
-}
-
-// recheckRetention withdraws the confirmations of trees whose eviction began during the query.
-func (s *Service) recheckRetention(q query, verdicts []verdict) (err error) {
+// verifyCopies reads the trees and claims of the copies among statuses from the medium, each blob once.
+func (s *Service) verifyCopies(ctx context.Context, q query, statuses []Status) (isIntact []bool, err error) {
+	// A claim is one blob, so it is verified like a chunk.
+	listBlobs := func(item Version) []tree.Root { return []tree.Root{{Ref: item.Claim}, item.Root} }
+	isTreeIntact := map[tree.Root]bool{}
 	for index, item := range q.versions {
-		if verdicts[index] == verdictHeld && err == nil {
-			verdicts[index], err = s.checkRetention(q.project, item.root)
+		if statuses[index].isCopy() {
+			for _, root := range listBlobs(item) {
+				isTreeIntact[root] = false
+			}
 		}
 	}
-	return err
+	roots := slices.Collect(maps.Keys(isTreeIntact))
+	results, err := s.options.Content.VerifyOnMedium(ctx, roots)
+	for position, result := range results {
+		isTreeIntact[roots[position]] = result
+	}
+	isIntact = make([]bool, len(q.versions))
+	for index, item := range q.versions {
+		isIntact[index] = !slices.ContainsFunc(listBlobs(item), func(root tree.Root) bool { return !isTreeIntact[root] })
+	}
+	return isIntact, err
 }
 
-func (s *Service) checkProject(q query) (verdict, error) {
-	if hasEvictions, err := s.options.Content.HasEvictions(q.project); hasEvictions || err != nil {
-		return verdictEvicted, err
-	}
+// checkProject confirms a full copy only for exactly the asker's claims. Equal counts can be different sets.
+func (s *Service) checkProject(q query) (Status, error) {
 	claims, err := s.options.Sets.GetClaimSet(q.project).Summarize()
-	if err != nil || claims.Count < q.claimCount || s.options.Content.CountMissing(q.project) > 0 {
-		return verdictMissing, err
+	if err != nil || claims.Fingerprint != q.claimFingerprint || !s.options.Holdings.HoldsProject(q.project) {
+		return StatusMissing, err
 	}
-	return verdictHeld, nil
+	return StatusRequired, nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/timing"
@@ -28,12 +29,12 @@ const (
 func computeQueryTimeout(q query) time.Duration {
 	var byteCount int64
 	for _, item := range q.versions {
-		byteCount += item.root.Size
+		byteCount += item.Root.Size
 	}
 	return baseQueryTimeout + min(time.Duration(byteCount/minBytesPerSecond), maxQueryTimeout/time.Second)*time.Second
 }
 
-func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query) ([]verdict, error) {
+func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query) ([]Status, error) {
 	ctx, cancelTimeout := context.WithTimeout(ctx, computeQueryTimeout(q))
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -49,7 +50,7 @@ func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	return decodeVerdicts(response, q.countVerdicts())
+	return decodeStatuses(response, q.countStatuses())
 }
 
 // probeDevice returns once ctx ends or device fails to answer a probe.
@@ -68,13 +69,13 @@ func (s *Service) probeDevice(ctx context.Context, device claim.DeviceID) error 
 	}
 }
 
-// describeFailure completes a sentence whose subject is the device that sendQuery failed for.
-func describeFailure(err error) string {
+// describeFailure describes an error of sendQuery.
+func describeFailure(err error) shortfall {
 	switch {
 	case errors.Is(err, errcode.CatchingUp):
-		return "is catching up"
+		return shortfall{apitype.CauseCatchingUp, "is catching up"}
 	case errors.Is(err, errcode.NotSubscribed):
-		return "no longer keeps the project"
+		return shortfall{apitype.CauseNotSubscribed, "no longer subscribes to the project"}
 	}
-	return fmt.Sprintf("did not answer (%.120s)", err.Error())
+	return shortfall{apitype.CauseUnreachable, fmt.Sprintf("did not answer (%.120s)", err.Error())}
 }

@@ -15,7 +15,7 @@ func TestQueryIsRepeatedAfterItsLinkCloses(t *testing.T) {
 	f.replicateFile("clip", []byte("footage"))
 	remote := f.nodes[1].Transport()
 	var hasClosedLinks atomic.Bool
-	remote.HandleCalls("copies/1", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+	remote.HandleCalls("copies/2", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
 		if len(request) == 0 {
 			return nil, nil
 		}

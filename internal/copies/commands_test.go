@@ -38,7 +38,7 @@ func TestCommands(t *testing.T) {
 		{[]string{"project", "drop", "film"}, 0, "Freed 1.0 MiB"},
 		{[]string{"project", "create", "solo"}, 0, ""},
 		{[]string{"put", localPath, "solo"}, 0, "Saved"},
-		{[]string{"status"}, 0, "solo  1 of 1 keeper confirmed a full copy"},
+		{[]string{"status"}, 0, "solo  1 copy confirmed of its least copied file; 1 keeper"},
 		{[]string{"project", "drop", "solo"}, 1, "too few other devices keep the project"},
 	} {
 		command := cluster.Peer(0).NewCommand(t.Context(), step.arguments...)

@@ -57,7 +57,7 @@ func (f fixture) expectCopies(node int, path string, options copies.CountOptions
 }
 
 func (f fixture) evictPath(node int, path string) error {
-	_, err := f.nodes[node].Copies().EvictPath(f.t.Context(), f.project, path)
+	_, err := f.nodes[node].Retention().EvictPath(f.t.Context(), f.project, path)
 	return err
 }
 
@@ -112,9 +112,9 @@ func TestEvictionFreesSpaceAndFetchReversesIt(t *testing.T) {
 	// A read fetches evicted content, but that copy is only a cache.
 	f.nodes[0].WaitForFile(f.project, "day1/clip", clip)
 	f.expectRefusal(f.evictPath(1, "day1/clip"), `"peer0" has evicted its copy`)
-	_, err := f.nodes[0].Copies().ReclaimSpace(t.Context())
+	_, err := f.nodes[0].Retention().ReclaimSpace(t.Context())
 	testutil.RequireNoError(t, err)
-	_, err = f.nodes[0].Copies().FetchPath(t.Context(), f.project, "day1")
+	_, err = f.nodes[0].Retention().FetchPath(t.Context(), f.project, "day1")
 	testutil.RequireNoError(t, err)
 	f.expectCopies(1, "", verified, 3)
 }
@@ -151,7 +151,7 @@ func TestDamagedCopyDoesNotPermitEviction(t *testing.T) {
 func TestCatchingUpPeerConfirmsNothing(t *testing.T) {
 	f := newFixture(t, 3, 1)
 	f.replicateFile("clip", []byte("footage"))
-	_, err := f.nodes[0].Copies().DropProject(t.Context(), f.project)
+	_, err := f.nodes[0].Retention().DropProject(t.Context(), f.project)
 	testutil.RequireNoError(t, err)
 	// Without the third subscriber, two peers that have both lost claims cannot catch up.
 	f.nodes[2].Stop()
@@ -161,13 +161,13 @@ func TestCatchingUpPeerConfirmsNothing(t *testing.T) {
 	}
 	f.nodes[0].Start()
 	f.nodes[1].Start()
-	if _, err := f.nodes[1].Copies().ReclaimSpace(t.Context()); !errors.Is(err, errcode.CatchingUp) {
-		t.Fatalf("expected catching_up, actual %v", err)
-	}
+	reclaimed, err := f.nodes[1].Retention().ReclaimSpace(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireContains(t, strings.Join(reclaimed.Notices, "; "), "kept the blobs that no claim references")
 	// A device without a subscription can drop its remaining claims, and is no ready neighbor for peer1.
 	_, err = f.nodes[0].Replica().CommitLocal(t.Context(), claim.Body{Project: f.project})
 	testutil.RequireNoError(t, err)
-	_, err = f.nodes[0].Copies().DropProject(t.Context(), f.project)
+	_, err = f.nodes[0].Retention().DropProject(t.Context(), f.project)
 	f.expectRefusal(err, `"peer1" is catching up`)
 }
 
@@ -197,7 +197,7 @@ func TestDropNeedsClaimsElsewhereAndKeepReversesIt(t *testing.T) {
 	f.nodes[2].Stop()
 	f.waitForProjectsBelowMinimum(0, 1)
 	f.nodes[1].Start()
-	_, err = dropper.Copies().DropProject(t.Context(), f.project)
+	_, err = dropper.Retention().DropProject(t.Context(), f.project)
 	f.expectRefusal(err, `"peer2" did not answer`)
 
 	f.nodes[2].Start()
@@ -209,20 +209,20 @@ func TestDropNeedsClaimsElsewhereAndKeepReversesIt(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer upload.Close()
 	testutil.RequireNoError(t, upload.AddFile(t.Context(), "late", strings.NewReader("unfinished"), namespace.PutOptions{}))
-	actual, err := dropper.Copies().DropProject(t.Context(), f.project)
+	actual, err := dropper.Retention().DropProject(t.Context(), f.project)
 	if err != nil || actual.VersionCount != 2 || f.measurePacks(0) > 50_000 || dropper.Catalog().GetMode(dropper.DeviceID(), f.project) != catalog.ModeNone {
 		t.Fatalf("expected an empty store and no subscription, actual %+v, %d bytes, error %v", actual, f.measurePacks(0), err)
 	}
 	if _, err := upload.Commit(t.Context()); !errors.Is(err, errcode.NotSubscribed) {
 		t.Fatalf("expected not_subscribed for a write that outlasts the drop, actual %v", err)
 	}
-	_, err = f.nodes[1].Copies().DropProject(t.Context(), f.project)
+	_, err = f.nodes[1].Retention().DropProject(t.Context(), f.project)
 	f.expectRefusal(err, "min_copies is 2")
 
 	_, err = dropper.Subscribe(t.Context(), []string{"film"}, catalog.ModeKeep)
 	testutil.RequireNoError(t, err)
 	testutil.WaitUntil(t, func() error {
-		_, err := f.nodes[1].Copies().DropProject(t.Context(), f.project)
+		_, err := f.nodes[1].Retention().DropProject(t.Context(), f.project)
 		return err
 	})
 }

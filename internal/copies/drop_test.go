@@ -39,19 +39,19 @@ func TestLargeDropConfirmsEveryVersionBeforeEvicting(t *testing.T) {
 	// The first file is confirmed during the scan, and the last one after it.
 	for _, index := range []int{0, fileCount - 1} {
 		keeper.FlipStoredBit(generateContent(index), 0)
-		_, err = dropper.Copies().DropProject(t.Context(), f.project)
+		_, err = dropper.Retention().DropProject(t.Context(), f.project)
 		f.expectRefusal(err, fmt.Sprintf(`"film/%d" is 0`, index))
-		hasEvictions, err := dropper.Content().HasEvictions(f.project)
+		hasEvictions, err := dropper.Retention().HasEvictions(f.project)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, false, hasEvictions)
 		testutil.RequireEqual(t, catalog.ModeKeep, dropper.Catalog().GetMode(dropper.DeviceID(), f.project))
 		keeper.WaitForFile(f.project, strconv.Itoa(index), generateContent(index))
 	}
-	actual, err := dropper.Copies().DropProject(t.Context(), f.project)
+	actual, err := dropper.Retention().DropProject(t.Context(), f.project)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, fileCount, actual.VersionCount)
-	// Only the catalog remains, and an eviction mark for each version.
-	if stats, packBytes := dropper.Store().Stats(), f.measurePacks(0); stats.BlobCount > 20 || packBytes > 40*fileCount {
+	// Only the catalog remains.
+	if stats, packBytes := dropper.Store().Stats(), f.measurePacks(0); stats.BlobCount > 20 || packBytes > 100_000 {
 		t.Fatalf("expected no claims and no content of the project, actual %+v in %d bytes of packs", stats, packBytes)
 	}
 }
@@ -62,7 +62,7 @@ func TestDroppedProjectCatchesUpWhenItIsKeptAgain(t *testing.T) {
 	f.replicateFile("day1/clip", clip)
 	for _, rebuildsIndex := range []bool{false, true} {
 		testutil.WaitUntil(t, func() error {
-			_, err := dropper.Copies().DropProject(t.Context(), f.project)
+			_, err := dropper.Retention().DropProject(t.Context(), f.project)
 			return err
 		})
 		keeper.Stop()
@@ -90,7 +90,7 @@ func TestWriteAfterRestoreToBeforeADropIsReplicated(t *testing.T) {
 	f.replicateFile("clip", []byte("footage"))
 	restore := dropper.BackUpDirectory()
 	testutil.WaitUntil(t, func() error {
-		_, err := dropper.Copies().DropProject(t.Context(), f.project)
+		_, err := dropper.Retention().DropProject(t.Context(), f.project)
 		if actual := keeper.Catalog().GetMode(dropper.DeviceID(), f.project); err == nil && actual != catalog.ModeNone {
 			err = fmt.Errorf("expected no subscription, actual mode %v", actual)
 		}

@@ -31,7 +31,7 @@ func TestEvictionFreesSpaceOnANearlyFullDisk(t *testing.T) {
 			_, err := node.Namespace().PutFile(t.Context(), f.project, "added", bytes.NewReader(added), namespace.PutOptions{})
 			testutil.RequireErrorIs(t, errcode.DiskFull, err)
 
-			result, err := node.Copies().EvictPath(t.Context(), f.project, "evicted")
+			result, err := node.Retention().EvictPath(t.Context(), f.project, "evicted")
 			testutil.RequireNoError(t, err)
 			if expected, actual := int64(5<<20), usedBytes-disk.CountUsedBytes(); result.ReclaimError != "" || actual < expected {
 				t.Fatalf("expected at least %d freed bytes, actual %d, result %+v", expected, actual, result)

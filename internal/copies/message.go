@@ -3,8 +3,8 @@ package copies
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
@@ -13,16 +13,16 @@ import (
 
 const (
 	// serviceName ends in the version of the message formats. An empty request is a liveness probe.
-	serviceName = "copies/1"
-	// maxQueryVersions is the maximum number of versions in one query.
-	maxQueryVersions = 4096
+	serviceName = "copies/2"
+	// MaxQueryVersions is the maximum number of versions in one query.
+	MaxQueryVersions = 4096
 )
 
-// version is a tree and a claim that references it. A device holds the version if it has both,
+// Version is a tree and a claim that references it. A device holds the version if it has both,
 // because only the claim makes it retain the tree. With the empty tree it stands for the claim alone.
-type version struct {
-	claim blob.Ref
-	root  tree.Root
+type Version struct {
+	Claim blob.Ref
+	Root  tree.Root
 }
 
 // queryKind selects what a device checks.
@@ -33,19 +33,19 @@ const (
 	queryStored queryKind = iota
 	// queryVerified also reads and hashes its blobs.
 	queryVerified
-	// queryProject gets one verdict, on whether the device holds the whole project.
+	// queryProject gets one status, on whether the device holds the whole project.
 	queryProject
 )
 
 type query struct {
 	kind    queryKind
 	project claim.ProjectID
-	// claimCount is, for queryProject, the number of claims that a full copy has at least.
-	claimCount int64
-	versions   []version
+	// claimFingerprint is, for queryProject, the fingerprint of the claim set that a full copy has.
+	claimFingerprint blob.Ref
+	versions         []Version
 }
 
-func (q query) countVerdicts() int {
+func (q query) countStatuses() int {
 	if q.kind == queryProject {
 		return 1
 	}
@@ -54,9 +54,9 @@ func (q query) countVerdicts() int {
 
 func (q query) encode() []byte {
 	data := append([]byte{byte(q.kind)}, q.project[:]...)
-	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(q.claimCount)), uint64(len(q.versions)))
+	data = binary.AppendUvarint(append(data, q.claimFingerprint[:]...), uint64(len(q.versions)))
 	for _, item := range q.versions {
-		data = tree.AppendRoot(append(data, item.claim[:]...), item.root)
+		data = tree.AppendRoot(append(data, item.Claim[:]...), item.Root)
 	}
 	return data
 }
@@ -64,46 +64,72 @@ func (q query) encode() []byte {
 func decodeQuery(data []byte) (query, error) {
 	decoder := codec.NewDecoder(data)
 	decoded := query{
-		kind:       queryKind(decoder.ReadBounded(int64(queryProject))),
-		project:    claim.ProjectID(decoder.ReadRef()),
-		claimCount: decoder.ReadBounded(math.MaxInt64),
+		kind:             queryKind(decoder.ReadBounded(int64(queryProject))),
+		project:          claim.ProjectID(decoder.ReadRef()),
+		claimFingerprint: decoder.ReadRef(),
 	}
-	for count := decoder.ReadBounded(maxQueryVersions); count > 0 && decoder.Err() == nil; count-- {
-		decoded.versions = append(decoded.versions, version{claim: decoder.ReadRef(), root: tree.ReadRoot(decoder)})
+	for count := decoder.ReadBounded(MaxQueryVersions); count > 0 && decoder.Err() == nil; count-- {
+		decoded.versions = append(decoded.versions, Version{Claim: decoder.ReadRef(), Root: tree.ReadRoot(decoder)})
 	}
 	return decoded, decoder.Finish()
 }
 
-// verdict is a device's answer for one version. A response has one byte for each.
-type verdict uint8
+// Status is a device's answer for one version. A response has one byte for each.
+type Status uint8
 
+// The statuses.
 const (
-	verdictMissing verdict = iota
-	verdictHeld
-	verdictLeaving
-	verdictEvicted
+	// StatusMissing means that the device lacks the claim, or holds the version and lacks some of its bytes.
+	StatusMissing Status = iota
+	// StatusRequired is a complete copy that can confirm an eviction elsewhere.
+	StatusRequired
+	// StatusPinned is a complete copy that counts, but confirms nothing, because a pin can end at any time.
+	StatusPinned
+	// StatusEvicting means that the device has an eviction intent for the bytes.
+	StatusEvicting
+	// StatusEvicted means that the device has at most a cached copy, because it has evicted the version.
+	StatusEvicted
+	// StatusNotHeld means that the device has at most a cached copy.
+	StatusNotHeld
+	// StatusDiskFull is StatusMissing from a device that has no space for the version.
+	StatusDiskFull
 )
 
-// String returns the reason why the copy does not count, which is empty if it does.
-func (v verdict) String() string {
-	return [...]string{"has no complete copy", "", "is giving up its copy", "has evicted its copy"}[v]
+func (s Status) isCopy() bool { return s == StatusRequired || s == StatusPinned }
+
+// shortfall says why a device did not confirm a version. reason completes a sentence whose subject is the device.
+type shortfall struct {
+	cause  apitype.CopyCause
+	reason string
 }
 
-func encodeVerdicts(verdicts []verdict) []byte {
-	data := make([]byte, len(verdicts))
-	for index, value := range verdicts {
+// describeShortfall returns the zero value for StatusRequired.
+func (s Status) describeShortfall() shortfall {
+	return [...]shortfall{
+		StatusMissing:  {apitype.CauseMissing, "has no complete copy"},
+		StatusPinned:   {apitype.CauseNotHeld, "has only a pinned copy"},
+		StatusEvicting: {apitype.CauseEvicted, "is giving up its copy"},
+		StatusEvicted:  {apitype.CauseEvicted, "has evicted its copy"},
+		StatusNotHeld:  {apitype.CauseNotHeld, "does not hold a copy"},
+		StatusDiskFull: {apitype.CauseDiskFull, "has no complete copy, and no space for it"},
+	}[s]
+}
+
+func encodeStatuses(statuses []Status) []byte {
+	data := make([]byte, len(statuses))
+	for index, value := range statuses {
 		data[index] = byte(value)
 	}
 	return data
 }
 
-func decodeVerdicts(data []byte, expectedCount int) ([]verdict, error) {
+func decodeStatuses(data []byte, expectedCount int) ([]Status, error) {
 	if len(data) != expectedCount {
-		return nil, fmt.Errorf("response has %d verdicts, expected %d", len(data), expectedCount)
+		return nil, fmt.Errorf("response has %d statuses, expected %d", len(data), expectedCount)
 	}
-	decoder, verdicts := codec.NewDecoder(data), make([]verdict, expectedCount)
-	for index := range verdicts {
-		verdicts[index] = verdict(decoder.ReadBounded(int64(verdictEvicted)))
+	decoder, statuses := codec.NewDecoder(data), make([]Status, expectedCount)
+	for index := range statuses {
+		statuses[index] = Status(decoder.ReadBounded(int64(StatusDiskFull)))
 	}
-	return verdicts, decoder.Finish()
+	return statuses, decoder.Finish()
 }

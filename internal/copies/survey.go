@@ -3,7 +3,6 @@ package copies
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
-// A survey queries minRoundSize keepers at once, and then four times as many in each round.
+// A survey queries minRoundSize devices at once, and then four times as many in each round.
 const (
 	minRoundSize = 8
 	maxRoundSize = 128
@@ -20,68 +19,92 @@ const (
 // holder is what one device has answered during a survey.
 type holder struct {
 	id                      claim.DeviceID
-	hasAnswered             bool
+	isKeeper, hasAnswered   bool
 	versionCount, byteCount int64
-	// reason says why the device last failed to confirm a version.
-	reason string
+	// shortfall says why the device last failed to confirm a version.
+	shortfall
 	// hasFailed is set once a query to the device has failed. It gets no further ones.
 	hasFailed bool
 }
 
-// survey queries a project's other keepers for one command. A device id occurs in it once and never
+// isRelevant reports whether a report names the device. Most followers hold nothing.
+func (h *holder) isRelevant() bool { return h.isKeeper || h.versionCount > 0 }
+
+// surveyOptions selects the devices and the copies of a survey.
+type surveyOptions struct {
+	// asksAllFollowers includes those without an open link, each of which may take seconds to time out.
+	asksAllFollowers bool
+	// needsRequired counts only StatusRequired.
+	needsRequired bool
+	preferred     []claim.DeviceID
+}
+
+// survey queries a project's other subscribers for one command. A device id occurs in it once and never
 // is this device's, so clones of a device add no copies.
 type survey struct {
+	surveyOptions
 	service *Service
-	// keepers starts with those that have an open link.
-	keepers []*holder
-	// hasMissingVerdict is set by each verdictMissing.
-	hasMissingVerdict bool
+	// devices has the preferred ones, then the keepers, then the followers, each starting with those that have an open link.
+	devices     []*holder
+	keeperCount int
+	// hasSeen records the statuses of all answers.
+	hasSeen [StatusDiskFull + 1]bool
 	// recordCopy gets each confirmation, with the index of its version.
 	recordCopy func(device *holder, index int)
 }
 
-func (s *Service) newSurvey(project claim.ProjectID, preferred ...claim.DeviceID) *survey {
-	linkCounts := map[claim.DeviceID]int{}
+func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *survey {
+	const linked, keeper, preferred = 1, 2, 4
+	priorities := map[claim.DeviceID]int{}
 	for _, link := range s.options.Transport.ListLinks() {
-		linkCounts[link.Remote()]++
+		priorities[link.Remote()] |= linked
 	}
-	for _, device := range preferred {
-		linkCounts[device] = math.MaxInt
+	for _, device := range options.preferred {
+		priorities[device] |= preferred
 	}
-	v := &survey{service: s, recordCopy: func(*holder, int) {}}
+	v := &survey{surveyOptions: options, service: s, recordCopy: func(*holder, int) {}}
 	for _, subscriber := range s.options.Catalog.ListSubscribers(project) {
-		if subscriber.Mode == catalog.ModeKeep && subscriber.Device != s.options.Self {
-			v.keepers = append(v.keepers, &holder{id: subscriber.Device})
+		if subscriber.Device == s.options.Self {
+			continue
+		}
+		device := &holder{id: subscriber.Device, isKeeper: subscriber.Mode == catalog.ModeKeep}
+		if device.isKeeper {
+			priorities[device.id] |= keeper
+			v.keeperCount++
+		}
+		if priorities[device.id] != 0 || options.asksAllFollowers {
+			v.devices = append(v.devices, device)
 		}
 	}
-	slices.SortFunc(v.keepers, func(a, b *holder) int {
-		return cmp.Or(cmp.Compare(linkCounts[b.id], linkCounts[a.id]), a.id.Compare(b.id))
+	slices.SortFunc(v.devices, func(a, b *holder) int {
+		return cmp.Or(cmp.Compare(priorities[b.id], priorities[a.id]), a.id.Compare(b.id))
 	})
 	return v
 }
 
-func (v *survey) listUsableKeepers() []*holder {
-	return slices.DeleteFunc(slices.Clone(v.keepers), func(keeper *holder) bool { return keeper.hasFailed })
+// listUsableDevices returns the devices that can still answer q.
+func (v *survey) listUsableDevices(q query) []*holder {
+	return slices.DeleteFunc(slices.Clone(v.devices), func(device *holder) bool { return device.hasFailed || (q.kind == queryProject && !device.isKeeper) })
 }
 
-// addCopies adds the other keepers' confirmations to counts, which has an element for each verdict of
+// addCopies adds the other devices' confirmations to counts, which has an element for each status of
 // q. It stops once every count has reached target.
 func (v *survey) addCopies(ctx context.Context, q query, counts []int, target int) error {
-	keepers := v.listUsableKeepers()
-	for roundSize := minRoundSize; len(keepers) > 0 && slices.Min(counts) < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
-		keeperCount := min(roundSize, len(keepers))
+	devices := v.listUsableDevices(q)
+	for roundSize := minRoundSize; len(devices) > 0 && slices.Min(counts) < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
+		deviceCount := min(roundSize, len(devices))
 		if q.kind == queryVerified {
 			// No more devices read their disks than can be of use.
-			keeperCount = min(keeperCount, target-slices.Min(counts))
+			deviceCount = min(deviceCount, target-slices.Min(counts))
 		}
-		v.runRound(ctx, keepers[:keeperCount], q, counts, target)
-		keepers = keepers[keeperCount:]
+		v.runRound(ctx, devices[:deviceCount], q, counts, target)
+		devices = devices[deviceCount:]
 	}
 	return ctx.Err()
 }
 
-// runRound queries keepers in parallel about the versions whose count is below target.
-func (v *survey) runRound(ctx context.Context, keepers []*holder, q query, counts []int, target int) {
+// runRound queries devices in parallel about the versions whose count is below target.
+func (v *survey) runRound(ctx context.Context, devices []*holder, q query, counts []int, target int) {
 	var pendingIndexes []int
 	pending := q
 	pending.versions = nil
@@ -97,22 +120,18 @@ func (v *survey) runRound(ctx context.Context, keepers []*holder, q query, count
 	defer cancel()
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	for _, keeper := range keepers {
+	for _, device := range devices {
 		calls.Go(func() {
-			verdicts, err := v.service.sendQuery(ctx, keeper.id, pending)
+			statuses, err := v.service.sendQuery(ctx, device.id, pending)
 			if err != nil {
-				if ctx.Err() == nil {
-					keeper.hasFailed, keeper.reason = true, describeFailure(err)
+				if ctx.Err() != context.Canceled {
+					device.hasFailed, device.shortfall = true, describeFailure(err)
 				}
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			v.hasMissingVerdict = v.hasMissingVerdict || slices.Contains(verdicts, verdictMissing)
-			keeper.recordVerdicts(pending, verdicts, func(index int) {
-				counts[pendingIndexes[index]]++
-				v.recordCopy(keeper, pendingIndexes[index])
-			})
+			v.recordStatuses(device, pending, statuses, counts, func(position int) int { return pendingIndexes[position] })
 			if slices.Min(counts) >= target {
 				cancel()
 			}
@@ -121,31 +140,30 @@ func (v *survey) runRound(ctx context.Context, keepers []*holder, q query, count
 	calls.Wait()
 }
 
-func (h *holder) recordVerdicts(q query, verdicts []verdict, addCopy func(index int)) {
-	h.hasAnswered = true
-	for index, value := range verdicts {
-		if value != verdictHeld {
-			h.reason = value.String()
+// recordStatuses adds the answer of device to counts. getIndex maps a position in statuses to one in counts.
+func (v *survey) recordStatuses(device *holder, q query, statuses []Status, counts []int, getIndex func(position int) int) {
+	device.hasAnswered = true
+	for position, status := range statuses {
+		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && status != StatusRequired) {
+			device.shortfall = status.describeShortfall()
 			continue
 		}
-		addCopy(index)
+		counts[getIndex(position)]++
+		v.recordCopy(device, getIndex(position))
 		if q.kind != queryProject {
-			h.versionCount++
-			h.byteCount += q.versions[index].root.Size
+			device.versionCount++
+			device.byteCount += q.versions[position].Root.Size
 		}
 	}
 }
 
-// countCopies returns the counts of q's verdicts on this device, which self records, and on the other keepers.
+// countCopies returns the number of copies for each status of q, on this device, which self records, and on the others.
 func (v *survey) countCopies(ctx context.Context, self *holder, q query, target int) ([]int, error) {
-	counts := make([]int, q.countVerdicts())
-	verdicts, err := v.service.answerQuery(ctx, q)
+	statuses, err := v.service.answerQuery(ctx, q)
 	if err != nil {
-		return counts, err
+		return nil, err
 	}
-	self.recordVerdicts(q, verdicts, func(index int) {
-		counts[index]++
-		v.recordCopy(self, index)
-	})
+	counts := make([]int, q.countStatuses())
+	v.recordStatuses(self, q, statuses, counts, func(position int) int { return position })
 	return counts, v.addCopies(ctx, q, counts, target)
 }

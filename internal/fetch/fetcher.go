@@ -15,6 +15,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
@@ -39,7 +40,7 @@ type Topology interface {
 // Options holds the dependencies of a Fetcher.
 type Options struct {
 	Store    *store.Store
-	Content  *content.Manager
+	Content  *completeness.Tracker
 	Fold     *fold.Fold
 	Topology Topology
 	Logger   *slog.Logger

@@ -7,7 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
@@ -77,9 +77,9 @@ func (s scanner) takeRequest() bool {
 func (s scanner) runPass(isCurrentOnly bool) (hasSkipped bool, err error) {
 	var from blob.Ref
 	for hasMore := true; hasMore; {
-		var page []content.MissingTree
+		var page []completeness.MissingTree
 		hasMore = false
-		err := s.fetcher.options.Content.ScanMissing(s.project, from, func(missing content.MissingTree) bool {
+		err := s.fetcher.options.Content.ScanMissing(s.project, from, func(missing completeness.MissingTree) bool {
 			if hasMore = len(page) >= scanPageSize && missing.Root.Ref != from; !hasMore {
 				page = append(page, missing)
 			}
@@ -120,7 +120,7 @@ func (s scanner) waitForAdmission(job downloadJob) bool {
 	}
 }
 
-func (f *Fetcher) newBackgroundJob(project claim.ProjectID, missing content.MissingTree) downloadJob {
+func (f *Fetcher) newBackgroundJob(project claim.ProjectID, missing completeness.MissingTree) downloadJob {
 	job := downloadJob{key: treeKey{project, missing.Root}, priority: priorityLargeFile, author: missing.Author}
 	if isCurrent, err := f.options.Fold.MayBeCurrent(project, missing.Permanode, missing.Root); err == nil && !isCurrent {
 		job.priority = priorityOldVersion
@@ -130,14 +130,14 @@ func (f *Fetcher) newBackgroundJob(project claim.ProjectID, missing content.Miss
 	return job
 }
 
-// scanMissingTrees is content.Manager.ScanMissing for callers that can only log an index error.
-func (f *Fetcher) scanMissingTrees(project claim.ProjectID, from blob.Ref, visit func(content.MissingTree) bool) {
+// scanMissingTrees is completeness.Tracker.ScanMissing for callers that can only log an index error.
+func (f *Fetcher) scanMissingTrees(project claim.ProjectID, from blob.Ref, visit func(completeness.MissingTree) bool) {
 	if err := f.options.Content.ScanMissing(project, from, visit); err != nil {
 		f.options.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
 	}
 }
 
-func (f *Fetcher) listMissingTrees(project claim.ProjectID, refs ...blob.Ref) []content.MissingTree {
+func (f *Fetcher) listMissingTrees(project claim.ProjectID, refs ...blob.Ref) []completeness.MissingTree {
 	trees, err := f.options.Content.FindMissing(project, refs)
 	if err != nil {
 		f.options.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
@@ -152,13 +152,13 @@ func (f *Fetcher) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
 
 // FetchMissingTrees starts fetching trees that were just recorded as missing, if project is kept. With
 // ScanProject, it gives every missing tree a download. It takes ownership of trees and does not block.
-func (f *Fetcher) FetchMissingTrees(project claim.ProjectID, trees []content.MissingTree) {
+func (f *Fetcher) FetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.getProjectLocked(project).isKept {
 		return
 	}
-	untracked := slices.DeleteFunc(trees, func(missing content.MissingTree) bool {
+	untracked := slices.DeleteFunc(trees, func(missing completeness.MissingTree) bool {
 		download := f.downloads[treeKey{project, missing.Root}]
 		if download != nil {
 			download.renewRequestLocked(missing.Author)
@@ -171,7 +171,7 @@ func (f *Fetcher) FetchMissingTrees(project claim.ProjectID, trees []content.Mis
 }
 
 // admitMissingTrees tracks trees, and leaves those that find their pool full to a scan.
-func (f *Fetcher) admitMissingTrees(project claim.ProjectID, trees []content.MissingTree) {
+func (f *Fetcher) admitMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
 	isLeftToScan := map[*pool]bool{}
 	for _, missing := range trees {
 		pool := f.getPool(isSmall(missing.Root))
@@ -204,7 +204,7 @@ func (f *Fetcher) HasUntrackedTrees(project claim.ProjectID) bool {
 func (f *Fetcher) HasMissingInRange(project claim.ProjectID, lower, upper []byte) (hasMissing bool) {
 	var from blob.Ref
 	copy(from[:], lower)
-	f.scanMissingTrees(project, from, func(missing content.MissingTree) bool {
+	f.scanMissingTrees(project, from, func(missing completeness.MissingTree) bool {
 		hasMissing = upper == nil || bytes.Compare(missing.Root.Ref[:], upper) < 0
 		return false
 	})

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
@@ -48,8 +47,7 @@ func (r *round) awaitContent(it *item) {
 	s, root := r.session, it.remote.Content.Root
 	// The retry ends the wait for a file that moves away, since no record leads from its event to this path.
 	r.deferrals.deferPath(it.path, causeIncomplete, "waiting for its content", r.deferrals.getRetryDelay())
-	isEvicted, err := r.peer.Content().IsEvicted(r.Project, root)
-	if err == nil && !isEvicted && r.peer.Catalog().GetMode(r.peer.DeviceID(), r.Project) == catalog.ModeKeep {
+	if isFetched, err := r.peer.Retention().IsFetchedInBackground(r.Project, it.remote.Claim, root); isFetched && err == nil {
 		return
 	}
 	required := r.jobs.requireJob(it, jobKey{fetch: root}, func(ctx context.Context, running *job) {

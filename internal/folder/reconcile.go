@@ -216,7 +216,7 @@ func (r *round) checkReplaceable(it *item) (bool, error) {
 // repairStore reads an unchanged local file if the store has lost its content, and reports whether it does.
 func (r *round) repairStore(it *item) (bool, error) {
 	isComplete, completeErr := r.peer.Content().IsComplete(r.Project, it.record.Root)
-	isEvicted, err := r.peer.Content().IsEvicted(r.Project, it.record.Root)
+	isEvicted, err := r.peer.Retention().IsEvicted(r.Project, it.record.Claim, it.record.Root)
 	if err = cmp.Or(completeErr, err); err != nil || isComplete || isEvicted {
 		return false, err
 	}

@@ -18,7 +18,8 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/fold/foldtest"
@@ -67,9 +68,9 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	testutil.RequireErrorIs(t, nil, err)
 	options := Options{Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
 	options.Now = func() time.Time { return time.Unix(0, p.clock) }
-	options.IsFollower = func(claim.ProjectID) bool { return p.isFollower }
 	options.IsRevoked = func(device claim.DeviceID) bool { return slices.Contains(p.revoked, device) }
-	options.Content, err = content.New(content.Options{Store: packs, Sets: options.Sets, Bus: &event.Bus{}, ChunkSize: 2 << 20})
+	options.Retention = p
+	options.Content, err = completeness.New(completeness.Options{Store: packs, Sets: options.Sets, Bus: &event.Bus{}, ChunkSize: 2 << 20})
 	testutil.RequireErrorIs(t, nil, err)
 	p.replica, _, err = replica.Open(replica.Options{
 		Store: packs, Sets: options.Sets, Fold: options.Fold, Content: options.Content, Bus: &event.Bus{}, Key: key, Logger: slog.Default(),
@@ -273,3 +274,11 @@ func getConflictName(path, data string) string {
 func getEntryBase(entry Entry) Base { return Base{Claim: entry.Claim, Permanode: entry.Permanode} }
 
 func getError[T any](_ T, err error) error { return err }
+
+func (p *testPeer) IsOnDemand(claim.ProjectID, blob.Ref, tree.Root) (bool, error) {
+	return p.isFollower, nil
+}
+
+func (p *testPeer) NewIncompleteError(_ claim.ProjectID, _ blob.Ref, _ tree.Root, subject string) error {
+	return errcode.Incomplete.Errorf("%s is incomplete", subject)
+}

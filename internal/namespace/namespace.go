@@ -11,8 +11,9 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
@@ -36,17 +37,24 @@ type Syncer interface {
 	FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error
 }
 
+// Retention explains why the tree root, as a version of the claim claimRef, is not complete.
+type Retention interface {
+	// IsOnDemand reports whether a read has to fetch it.
+	IsOnDemand(project claim.ProjectID, claimRef blob.Ref, root tree.Root) (bool, error)
+	// NewIncompleteError returns the error of a read that it has not arrived for. subject names the content.
+	NewIncompleteError(project claim.ProjectID, claimRef blob.Ref, root tree.Root, subject string) error
+}
+
 // Options holds the dependencies of a Namespace.
 type Options struct {
 	Fold      *fold.Fold
-	Content   *content.Manager
+	Content   *completeness.Tracker
 	Store     *store.Store
 	Sets      *reconcile.Sets
 	Committer Committer
 	Syncer    Syncer
 	Now       func() time.Time
-	// IsFollower, if set, reports whether this device fetches a project's content only on demand.
-	IsFollower func(claim.ProjectID) bool
+	Retention Retention
 	// IsRevoked, if set, reports whether a device is no longer a member.
 	IsRevoked func(claim.DeviceID) bool
 }

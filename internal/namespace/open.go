@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -48,7 +49,7 @@ func (n *Namespace) OpenEntry(ctx context.Context, project claim.ProjectID, entr
 	if err = n.fetchTree(ctx, project, entry, options.Wait); err == nil {
 		return n.openTree(project, entry)
 	}
-	if options.AllowPrevious && errors.Is(err, errcode.Incomplete) {
+	if options.AllowPrevious && (errors.Is(err, errcode.Incomplete) || errors.Is(err, errcode.DiskFull)) {
 		return n.openPrevious(project, entry)
 	}
 	return nil, err
@@ -72,11 +73,11 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 	if entry.Content.IsUnsupported {
 		return errcode.Incomplete.Errorf("the content of %.200q was %w; upgrade this device", entry.Path, claim.ErrLaterVersion)
 	}
-	isEvicted, err := n.options.Content.IsEvicted(project, entry.Content.Root)
+	isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, entry.Content.Root)
 	if err != nil {
 		return err
 	}
-	if timeout == 0 && (isEvicted || (n.options.IsFollower != nil && n.options.IsFollower(project))) {
+	if timeout == 0 && isOnDemand {
 		timeout = onDemandTimeout
 	}
 	fetchContext, cancel := context.WithTimeout(ctx, timeout)
@@ -84,7 +85,7 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 	if err := n.options.Syncer.FetchTree(fetchContext, project, entry.Content.Root); err == nil || fetchContext.Err() == nil {
 		return err
 	}
-	return cmp.Or(ctx.Err(), errcode.Incomplete.Errorf("the content of %.200q is incomplete on this peer", entry.Path))
+	return cmp.Or(ctx.Err(), n.options.Retention.NewIncompleteError(project, entry.Claim, entry.Content.Root, fmt.Sprintf("the content of %.200q", entry.Path)))
 }
 
 // openPrevious opens the newest complete version of the listed files that share the real name of entry.

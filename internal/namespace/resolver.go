@@ -8,7 +8,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
@@ -21,7 +21,7 @@ const maxCachedDirectories = 4096
 type resolver struct {
 	project claim.ProjectID
 	view    *fold.View
-	content *content.Manager
+	content *completeness.Tracker
 	root    *item
 	// ancestors caches the lookups of parent paths. A nil value is an absent path.
 	ancestors map[string]*item

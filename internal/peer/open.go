@@ -11,16 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/platform"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
@@ -88,11 +88,9 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.namespace = namespace.New(namespace.Options{
 		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: p.replication, Now: p.Now,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
-		IsFollower: func(project claim.ProjectID) bool {
-			return p.catalog.GetMode(p.DeviceID(), project) == catalog.ModeFollow
-		},
+		Retention: p.fetchPlanner,
 	})
-	p.startCopies()
+	p.startRetention()
 	p.startScrubber()
 	p.startMaintenance()
 	return p, false, nil
@@ -149,13 +147,15 @@ func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.sets, p.fold = reconcile.NewSets(p.store.Index()), fold.New(p.store.Index())
-	p.content, err = content.New(content.Options{
-		Store: p.store, Sets: p.sets, Bus: &p.bus, ChunkSize: p.catalog.Mesh().ChunkSize, Logger: p.logger,
+	policy := p.newRetentionPolicy()
+	p.content, err = completeness.New(completeness.Options{
+		Store: p.store, Sets: p.sets, Bus: &p.bus, Policy: policy, ChunkSize: p.catalog.Mesh().ChunkSize, Logger: p.logger,
 	})
 	if err != nil {
 		return err
 	}
 	p.addCloser(p.content.Close)
+	p.fetchPlanner = retention.NewFetchPlanner(policy, p.content, &p.bus)
 	return nil
 }
 
@@ -172,7 +172,8 @@ func (p *Peer) openReplica() (err error) {
 		return err
 	}
 	p.catalog.AddChangeHandler(p.logMembershipChanges)
-	// A peer must start on a full disk, and the next start repeats the import.
+	// A peer must start on a full disk, and the next start repeats the import and the conversion.
+	p.logFailure("convert the evictions of storage format 1", p.fetchPlanner.ConvertRootEvictions(p.tasks.Context(), p.content))
 	p.logFailure("import credentials into the store", p.importCredentials())
 	return nil
 }
@@ -227,7 +228,7 @@ func (p *Peer) createEngine() (err error) {
 	}
 	p.replication, err = replication.New(replication.Options{
 		Self: p.DeviceID(), CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
-		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Tuning: tuning, Logger: p.logger,
+		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Retention: p.fetchPlanner, Tuning: tuning, Logger: p.logger,
 	})
 	p.claimLossHandler.Store(p.replication)
 	return err

@@ -13,8 +13,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
@@ -22,6 +22,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/scrub"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/transport"
@@ -37,19 +38,21 @@ type Peer struct {
 	logger      *slog.Logger
 	clockOffset time.Duration
 
-	bus         event.Bus
-	catchUp     *catchup.Tracker
-	store       *store.Store
-	sets        *reconcile.Sets
-	fold        *fold.Fold
-	content     *content.Manager
-	replica     *replica.Replica
-	transport   *transport.Transport
-	replication *replication.Engine
-	namespace   *namespace.Namespace
-	copies      *copies.Service
-	scrubber    *scrub.Scrubber
-	recovery    store.RecoveryReport
+	bus          event.Bus
+	catchUp      *catchup.Tracker
+	store        *store.Store
+	sets         *reconcile.Sets
+	fold         *fold.Fold
+	content      *completeness.Tracker
+	replica      *replica.Replica
+	transport    *transport.Transport
+	replication  *replication.Engine
+	namespace    *namespace.Namespace
+	copies       *copies.Service
+	fetchPlanner *retention.FetchPlanner
+	retention    *retention.Service
+	scrubber     *scrub.Scrubber
+	recovery     store.RecoveryReport
 	// commitMutex is shared by the commits of file commands, and exclusive while a project is dropped.
 	commitMutex sync.RWMutex
 
@@ -113,8 +116,8 @@ func (p *Peer) Sets() *reconcile.Sets { return p.sets }
 // Fold returns the register index.
 func (p *Peer) Fold() *fold.Fold { return p.fold }
 
-// Content returns the manager of file trees.
-func (p *Peer) Content() *content.Manager { return p.content }
+// Content returns the file trees and their completeness.
+func (p *Peer) Content() *completeness.Tracker { return p.content }
 
 // Replica returns the claim commit pipeline.
 func (p *Peer) Replica() *replica.Replica { return p.replica }

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
@@ -13,14 +13,14 @@ func getClaimSetOwner() store.IndexOwner {
 
 // ListIndexOwners returns the owners of the tables that a replica writes, for store.Options.
 func ListIndexOwners() []store.IndexOwner {
-	return []store.IndexOwner{getClaimSetOwner(), fold.IndexOwner(), content.IndexOwner()}
+	return []store.IndexOwner{getClaimSetOwner(), fold.IndexOwner(), completeness.IndexOwner()}
 }
 
 // ownerSelection says which owners lack the records of a group. That is all, except in a rebuild.
 type ownerSelection struct{ hasClaimSets, hasFold, hasContent bool }
 
 func newOwnerSelector(packs *store.Store) func() ownerSelection {
-	claimSets, registers, trees := getClaimSetOwner(), fold.IndexOwner(), content.IndexOwner()
+	claimSets, registers, trees := getClaimSetOwner(), fold.IndexOwner(), completeness.IndexOwner()
 	return func() ownerSelection {
 		return ownerSelection{packs.IsIndexing(claimSets), packs.IsIndexing(registers), packs.IsIndexing(trees)}
 	}

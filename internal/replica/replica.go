@@ -14,7 +14,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
@@ -26,7 +26,7 @@ type Options struct {
 	Store     *store.Store
 	Sets      *reconcile.Sets
 	Fold      *fold.Fold
-	Content   *content.Manager
+	Content   *completeness.Tracker
 	Bus       *event.Bus
 	Key       ed25519.PrivateKey
 	CatalogID claim.ProjectID

@@ -16,7 +16,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
@@ -52,7 +52,7 @@ func openFixtureWithStore(t testing.TB, storeOptions store.Options) *fixture {
 		Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Bus: &event.Bus{},
 		Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), CatalogID: claim.ProjectID{1}, Logger: logger,
 	}
-	options.Content, err = content.New(content.Options{Store: packs, Sets: options.Sets, Bus: options.Bus, ChunkSize: 4096, Logger: logger})
+	options.Content, err = completeness.New(completeness.Options{Store: packs, Sets: options.Sets, Bus: options.Bus, ChunkSize: 4096, Logger: logger})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(options.Content.Close)
 	f := &fixture{t: t, project: claim.ProjectID{2}}

@@ -12,7 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
@@ -30,8 +30,9 @@ type Options struct {
 	Replica   *replica.Replica
 	Store     *store.Store
 	Sets      *reconcile.Sets
-	Content   *content.Manager
+	Content   *completeness.Tracker
 	Fold      *fold.Fold
+	Retention Retention
 	Tuning    Tuning
 	Logger    *slog.Logger
 	// Features lists the features that this release implements, of those that a claim can require.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
@@ -70,7 +69,7 @@ func (e *Engine) processIntake(subscribed *project) {
 // before they are durable, but become visible only afterwards. Batches that are not paced may run concurrently.
 func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPaced bool) {
 	e.mutex.Lock()
-	isKept := subscribed.mode == catalog.ModeKeep && subscribed != e.catalog
+	isKept := e.options.Retention.FetchesAll(subscribed.id, subscribed.mode) && subscribed != e.catalog
 	e.mutex.Unlock()
 	startTime := time.Now()
 

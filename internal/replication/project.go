@@ -95,7 +95,7 @@ func (e *Engine) applySubscriptions() error {
 		return nil
 	}
 	for _, id := range changed {
-		e.fetcher.SetKept(id, modes[id] == catalog.ModeKeep)
+		e.fetcher.SetKept(id, e.options.Retention.FetchesAll(id, modes[id]))
 	}
 	e.readinessChanged.Notify()
 	return e.forgetUnsubscribed()

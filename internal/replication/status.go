@@ -2,7 +2,6 @@ package replication
 
 import (
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 )
@@ -14,7 +13,7 @@ func (e *Engine) GetState(id claim.ProjectID) apitype.State {
 		return apitype.StateOffline
 	}
 	e.mutex.Lock()
-	isCatchingUp, isReady, isKept := subscribed.isCatchingUp, subscribed.isReady, subscribed.mode == catalog.ModeKeep
+	isCatchingUp, isReady := subscribed.isCatchingUp, subscribed.isReady
 	isLinked, isBusy := false, len(subscribed.inbound) > 0 || subscribed.storeFailure != nil
 	isSuspended := subscribed.isSuspended
 	for _, channel := range subscribed.channels {
@@ -31,7 +30,7 @@ func (e *Engine) GetState(id claim.ProjectID) apitype.State {
 		return apitype.StateSyncing
 	case !isLinked && len(e.listOtherSubscribers(id)) > 0:
 		return apitype.StateOffline
-	case isKept && e.options.Content.CountMissing(id) > 0:
+	case e.options.Retention.IsAwaitingContent(id):
 		return apitype.StateSyncing
 	}
 	return apitype.StateSynced

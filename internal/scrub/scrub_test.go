@@ -127,7 +127,7 @@ func TestBackgroundScrubRepairsAndLogsTheFile(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer log.Close()
 	defer scrub.Start(scrub.Options{
-		Catalog: node.Catalog(), Content: node.Content(), Fold: node.Fold(), Store: node.Store(), Syncer: node.Replication(),
+		Catalog: node.Catalog(), Content: node.Content(), Retention: node.Retention(), Fold: node.Fold(), Store: node.Store(), Syncer: node.Replication(),
 		Logger: slog.New(slog.NewTextHandler(log, nil)), BytesPerSecond: node.Config().ScrubRate, StartDelay: time.Millisecond,
 	}).Close()
 	testutil.WaitUntil(t, func() error {

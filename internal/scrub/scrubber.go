@@ -10,9 +10,10 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
@@ -28,12 +29,13 @@ const (
 
 // Options holds the dependencies and settings of a Scrubber.
 type Options struct {
-	Catalog *catalog.Catalog
-	Content *content.Manager
-	Fold    *fold.Fold
-	Store   *store.Store
-	Syncer  namespace.Syncer
-	Logger  *slog.Logger
+	Catalog   *catalog.Catalog
+	Content   *completeness.Tracker
+	Fold      *fold.Fold
+	Retention *retention.Service
+	Store     *store.Store
+	Syncer    namespace.Syncer
+	Logger    *slog.Logger
 	// RecoveredDamage is what the store's recovery found.
 	RecoveredDamage []store.Damage
 	// BytesPerSecond limits the background scrub. 0 disables it.

@@ -25,7 +25,7 @@ type fileVersion struct {
 	claim.Reference
 }
 
-// search collects affected files by walking the retained trees of the subscribed projects. It reads
+// search collects affected files by walking the held trees of the subscribed projects. It reads
 // only claims and tree nodes, and finds a damaged blob's files also after they have been repaired.
 type search struct {
 	options     *Options
@@ -53,7 +53,7 @@ func (s *search) addDamagedFiles(ctx context.Context, damaged damageSet) (err er
 func (s *search) addMissingFiles(ctx context.Context) error {
 	err := s.options.Content.AuditProjects(ctx)
 	for _, project := range s.options.Catalog.ListProjects() {
-		if project.Mode == catalog.ModeKeep && s.options.Content.CountMissing(project.ID) > 0 && err == nil {
+		if s.options.Retention.MayLackHeldContent(project.ID) && err == nil {
 			err = s.addFiles(ctx, project, apitype.DefectMissing, func(ref blob.Ref) (bool, error) {
 				_, isPresent, err := s.options.Store.Stat(ref)
 				return !isPresent, err
@@ -64,7 +64,8 @@ func (s *search) addMissingFiles(ctx context.Context) error {
 }
 
 func (s *search) addFiles(ctx context.Context, project catalog.Project, defect apitype.Defect, isAffected func(blob.Ref) (bool, error)) error {
-	_, err := s.options.Content.ScanRetained(ctx, project.ID, func(source *claim.Claim, reference claim.Reference) error {
+	// A cached version is reported if it was damaged, but it is not missing.
+	return s.options.Retention.ScanVersions(ctx, project.ID, defect == apitype.DefectMissing, func(source *claim.Claim, reference claim.Reference) error {
 		key := fileVersion{project.ID, reference}
 		if s.files[key] != nil || s.isTruncated {
 			return nil
@@ -80,7 +81,6 @@ func (s *search) addFiles(ctx context.Context, project catalog.Project, defect a
 		s.files[key] = file
 		return s.locateFile(file, project, reference)
 	})
-	return err
 }
 
 func (s *search) locateFile(file *apitype.AffectedFile, project catalog.Project, reference claim.Reference) error {

@@ -10,13 +10,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -40,7 +41,7 @@ type Node struct {
 	CatchUp   *catchup.Tracker
 	Store     *store.Store
 	Sets      *reconcile.Sets
-	Content   *content.Manager
+	Content   *completeness.Tracker
 	Replica   *replica.Replica
 	Engine    *replication.Engine
 	Namespace *namespace.Namespace
@@ -96,7 +97,10 @@ func (n *Node) Start() {
 	testutil.RequireNoError(t, err)
 	n.Sets = reconcile.NewSets(n.Store.Index())
 	registers := fold.New(n.Store.Index())
-	n.Content, err = content.New(content.Options{Store: n.Store, Sets: n.Sets, Bus: bus, ChunkSize: ChunkSize, Logger: logger})
+	policy := retention.NewPolicy(retention.PolicyOptions{
+		Self: n.ID, Store: n.Store, Fold: registers, Logger: logger, GetMode: func(project claim.ProjectID) catalog.Mode { return n.Catalog.GetMode(n.ID, project) },
+	})
+	n.Content, err = completeness.New(completeness.Options{Store: n.Store, Sets: n.Sets, Bus: bus, Policy: policy, ChunkSize: ChunkSize, Logger: logger})
 	testutil.RequireNoError(t, err)
 	n.Replica, _, err = replica.Open(replica.Options{
 		Store: n.Store, Sets: n.Sets, Fold: registers, Content: n.Content, Bus: bus, Key: n.Key, CatalogID: n.Catalog.ProjectID(), Logger: logger,
@@ -109,15 +113,17 @@ func (n *Node) Start() {
 	testutil.RequireNoError(t, n.Replica.ImportClaims(t.Context(), ownClaims))
 	tuning, err := replication.ParseTuning("")
 	testutil.RequireNoError(t, err)
+	planner := retention.NewFetchPlanner(policy, n.Content, bus)
 	n.Engine, err = replication.New(replication.Options{
 		Self: n.ID, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
-		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Tuning: tuning, Logger: logger,
+		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Retention: planner, Tuning: tuning, Logger: logger,
 	})
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)
 	n.Namespace = namespace.New(namespace.Options{
-		Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Now: time.Now,
+		Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Retention: planner, Now: time.Now,
 	})
+	planner.SetSources(n.Namespace, n.Engine)
 	n.updateReachability(func() { n.isRunning = true })
 	n.Engine.Start()
 }

@@ -1,0 +1,98 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/timing"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// unavailableRetryCount is the number of retries without progress after which a tree counts as unavailable.
+// They take about 3.5 s, and ask the author and the other subscribers.
+const unavailableRetryCount = 3
+
+// DownloadState is what the fetcher knows about one tree.
+type DownloadState uint8
+
+// The download states.
+const (
+	// DownloadNone means that the tree is complete, was not requested, or waits for room in the queue.
+	DownloadNone DownloadState = iota
+	DownloadActive
+	DownloadDiskFull
+	// DownloadUnavailable means that no reachable device has offered the missing parts.
+	DownloadUnavailable
+)
+
+// GetDownloadState returns the state of a tree. It assumes that root is missing if project is kept.
+func (f *Fetcher) GetDownloadState(project claim.ProjectID, root tree.Root) DownloadState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	key := treeKey{project, root}
+	download, state := f.downloads[key], f.projects[project]
+	switch {
+	case download == nil:
+		// After the scans, each missing tree of a kept project is tracked or was dropped as stalled.
+		if state != nil && state.isKept && state.hasUntrackedTrees && !state.smallScan.isRunning && !state.largeScan.isRunning {
+			return DownloadUnavailable
+		}
+		return DownloadNone
+	case download.isDiskFull:
+		return DownloadDiskFull
+	case download.retryCount >= unavailableRetryCount && !slices.ContainsFunc(download.holders, func(source *holder) bool { return source.isComplete }):
+		return DownloadUnavailable
+	}
+	return DownloadActive
+}
+
+// HasWaitingReader reports whether a caller of FetchTree or FetchRange waits for the whole tree.
+func (f *Fetcher) HasWaitingReader(project claim.ProjectID, root tree.Root) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	download := f.downloads[treeKey{project, root}]
+	return download != nil && download.readerCount > 0
+}
+
+// AbortDownload stops the download of a tree and of its subtrees, unless a reader waits for it.
+func (f *Fetcher) AbortDownload(project claim.ProjectID, root tree.Root) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if download := f.downloads[treeKey{project, root}]; download != nil {
+		f.abortUnreadLocked(download)
+	}
+}
+
+func (f *Fetcher) abortUnreadLocked(aborted *download) {
+	if aborted.readerCount > 0 {
+		return
+	}
+	f.abortDownloadLocked(aborted)
+	if aborted.key.root.Depth < 2 {
+		return
+	}
+	for _, child := range f.downloads {
+		if len(child.parents) == 1 && child.parents[0] == aborted {
+			f.abortUnreadLocked(child)
+		}
+	}
+}
+
+// FetchInBackground downloads a version with the priority that it would have in a kept project. It returns
+// once the download is tracked, which waits while the queue is full.
+func (f *Fetcher) FetchInBackground(ctx context.Context, project claim.ProjectID, version completeness.Version) error {
+	job := f.newBackgroundJob(project, version)
+	for delay := minScanDelay; ; delay = min(2*delay, maxScanDelay) {
+		f.mutex.Lock()
+		isAdmitted := f.downloads[job.key] != nil || f.admitJobLocked(job)
+		f.mutex.Unlock()
+		if isAdmitted {
+			return nil
+		}
+		if err := timing.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package peer
+
+import (
+	"context"
+	"math"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/copies"
+	"github.com/permanode-mesh/pmesh/internal/retention"
+)
+
+// Copies returns the queries that count copies.
+func (p *Peer) Copies() *copies.Service { return p.copies }
+
+// Retention returns the decisions about what this device holds, and the commands that change them.
+func (p *Peer) Retention() *retention.Service { return p.retention }
+
+func (p *Peer) newRetentionPolicy() *retention.Policy {
+	self := p.DeviceID()
+	return retention.NewPolicy(retention.PolicyOptions{
+		Self: self, Store: p.store, Fold: p.fold, Logger: p.logger,
+		GetMode: func(project claim.ProjectID) catalog.Mode { return p.catalog.GetMode(self, project) },
+	})
+}
+
+func (p *Peer) startRetention() {
+	p.copies = copies.New(copies.Options{
+		Self: p.DeviceID(), MinCopies: p.config.MinCopies, Catalog: p.catalog, Content: p.content, Holdings: p.fetchPlanner, Namespace: p.namespace,
+		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport,
+	})
+	p.retention = retention.Start(retention.Options{
+		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
+		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
+		SetMode: func(ctx context.Context, name string, mode catalog.Mode) error {
+			p.commitMutex.Lock()
+			defer p.commitMutex.Unlock()
+			_, err := p.commitSubscriptions(ctx, []string{name}, mode)
+			return err
+		},
+	})
+	p.addCloser(p.retention.Close)
+	p.runOnCatalogChange(func(ctx context.Context) { // It must not wait for an eviction, as the next task does.
+		p.logFailure("record the subscription modes", p.retention.RecordSubscriptions(ctx))
+	})
+	checkedVersion := uint64(math.MaxUint64)
+	p.runOnCatalogChange(func(ctx context.Context) {
+		p.logFailure("retain the content of resubscribed projects", p.retention.RetainResubscribedProjects(ctx))
+		if current := p.catalog.CredentialsVersion(); current != checkedVersion {
+			p.commitMutex.Lock() // Waits for the commits that saw the previous subscriptions.
+			checkedVersion = current
+			p.commitMutex.Unlock()
+			p.logFailure("follow the projects of unconfirmed drops", p.retention.FollowUnconfirmedDrops(ctx))
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/fetch"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// Retention decides what content this device fetches.
+type Retention interface {
+	// FetchesAll reports whether a subscription in the given mode fetches every missing tree. It does not block.
+	FetchesAll(claim.ProjectID, catalog.Mode) bool
+	// IsAwaitingContent reports whether the lack of some content keeps the project from being synced.
+	IsAwaitingContent(claim.ProjectID) bool
+}
+
+// GetDownloadState is fetch.Fetcher.GetDownloadState.
+func (e *Engine) GetDownloadState(id claim.ProjectID, root tree.Root) fetch.DownloadState {
+	return e.fetcher.GetDownloadState(id, root)
+}
+
+// HasWaitingReader is fetch.Fetcher.HasWaitingReader.
+func (e *Engine) HasWaitingReader(id claim.ProjectID, root tree.Root) bool {
+	return e.fetcher.HasWaitingReader(id, root)
+}
+
+// AbortDownload is fetch.Fetcher.AbortDownload.
+func (e *Engine) AbortDownload(id claim.ProjectID, root tree.Root) { e.fetcher.AbortDownload(id, root) }
+
+// FetchInBackground is fetch.Fetcher.FetchInBackground, with links to the project's keepers.
+func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
+	if err := e.requestKeeperLinks(id); err != nil {
+		return err
+	}
+	return e.fetcher.FetchInBackground(ctx, id, version)
+}

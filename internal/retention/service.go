@@ -1,0 +1,78 @@
+package retention
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/copies"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/reconcile"
+	"github.com/permanode-mesh/pmesh/internal/store"
+)
+
+// Options holds the dependencies of a Service.
+type Options struct {
+	// MinCopies is the number of other devices that must confirm a required or pinned copy before this one frees it.
+	MinCopies int
+	Planner   *FetchPlanner
+	Catalog   *catalog.Catalog
+	Copies    *copies.Service
+	Namespace *namespace.Namespace
+	Sets      *reconcile.Sets
+	Syncer    namespace.Syncer
+	Downloads Downloads
+	// SetMode durably changes this device's subscription to the project with the given name.
+	SetMode func(ctx context.Context, name string, mode catalog.Mode) error
+	// ForgetProject durably makes a later subscription catch up. It returns errcode.Conflict for a subscribed project.
+	ForgetProject func(claim.ProjectID) error
+	// CheckClaims returns errcode.CatchingUp if the store may hold content whose claims it has lost.
+	CheckClaims func(context.Context) error
+}
+
+// Service implements the commands that change what a device holds, and frees the cache. It is safe for concurrent use.
+type Service struct {
+	*FetchPlanner
+	options     Options
+	store       *store.Store
+	tracker     *completeness.Tracker
+	collector   *collector
+	versionSets *versionSetFactory
+	cache       *cacheCleaner
+	// evictionLock serializes evictions, drops and the ends of drops.
+	evictionLock *semaphore.Weighted
+	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
+	decisionMutex sync.Mutex
+}
+
+// Start returns a service, and starts to fetch pinned files and to free the cache.
+func Start(options Options) *Service {
+	planner := options.Planner
+	s := &Service{
+		FetchPlanner: planner, options: options, store: planner.Policy.options.Store, tracker: planner.tracker,
+		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1),
+	}
+	s.collector = &collector{tracker: s.tracker, store: s.store}
+	s.cache = newCacheCleaner(s)
+	planner.SetSources(options.Namespace, options.Downloads)
+	return s
+}
+
+// Close stops the background work.
+func (s *Service) Close() {
+	s.cache.tasks.Close()
+	s.stopFetching()
+}
+
+func (s *Service) getMode(project claim.ProjectID) catalog.Mode {
+	return s.Policy.options.GetMode(project)
+}
+
+func (s *Service) getProjectName(id claim.ProjectID) string {
+	project, _ := s.options.Catalog.GetProject(id)
+	return project.Name
+}

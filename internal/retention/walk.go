@@ -1,0 +1,141 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/fold"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
+)
+
+// fileVersion is a version that a path selects.
+type fileVersion struct {
+	completeness.Version
+	isMove bool
+	// isListed is set for a current version. isEntry is set for exactly one version of each listed name.
+	isListed, isEntry bool
+}
+
+func walkFiles(ctx context.Context, files *namespace.Namespace, project claim.ProjectID, path string, visit func(namespace.Entry) error) error {
+	return files.Walk(ctx, project, path, func(entry namespace.Entry) error {
+		if entry.Type == apitype.TypeDirectory {
+			return nil
+		}
+		return visit(entry)
+	})
+}
+
+// walkVersions visits the listed versions at or below path, which is normalized. With includesHistory it adds their
+// earlier versions, some more than once, and deleted files if path names one or is the project's root.
+func (s *Service) walkVersions(ctx context.Context, project claim.ProjectID, path string, includesHistory bool, visit func(fileVersion) error) error {
+	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
+		return err
+	}
+	err := walkFiles(ctx, s.options.Namespace, project, path, func(entry namespace.Entry) error {
+		return s.visitFile(ctx, project, entry, includesHistory && path != "", visit)
+	})
+	switch {
+	case !includesHistory:
+	case errors.Is(err, errcode.NotFound):
+		return s.visitFile(ctx, project, namespace.Entry{Path: path}, true, visit)
+	case err == nil && path == "":
+		return s.scanVersions(ctx, project, visit)
+	}
+	return err
+}
+
+// scanVersions visits every reference of the project's claims.
+func (s *Service) scanVersions(ctx context.Context, project claim.ProjectID, visit func(fileVersion) error) error {
+	_, err := s.tracker.ScanClaims(ctx, project, func(source *claim.Claim) error { return visitReferences(source, visit) })
+	return err
+}
+
+func visitReferences(source *claim.Claim, visit func(fileVersion) error) (err error) {
+	for references := source.ListReferences(); len(references) > 0 && err == nil; references = references[1:] {
+		err = visit(fileVersion{Version: completeness.NewVersion(source, references[0]), isMove: references[0].IsMove})
+	}
+	return err
+}
+
+// visitFile visits the versions of entry, which has only a path if it is deleted. Several permanodes can share a
+// path, and each has versions of its own.
+func (s *Service) visitFile(ctx context.Context, project claim.ProjectID, entry namespace.Entry, includesHistory bool, visit func(fileVersion) error) error {
+	history, err := s.options.Namespace.ListHistory(ctx, project, entry.Path)
+	// A listed file may have moved since the walk's snapshot.
+	if err != nil && (entry.Claim.IsZero() || !errors.Is(err, errcode.NotFound)) {
+		return err
+	}
+	permanodes := []blob.Ref{entry.Permanode}
+	for _, earlier := range history {
+		if !slices.Contains(permanodes, earlier.Permanode) {
+			permanodes = append(permanodes, earlier.Permanode)
+		}
+	}
+	var versions []fileVersion
+	err = s.Policy.options.Fold.Read(project, func(view *fold.View) error {
+		for _, permanode := range slices.DeleteFunc(permanodes, blob.Ref.IsZero) {
+			versions = appendVersions(versions, view, permanode, entry, includesHistory)
+		}
+		return nil
+	})
+	if index := slices.IndexFunc(versions, func(item fileVersion) bool { return item.isListed }); index >= 0 {
+		versions[index].isEntry = true
+	}
+	for ; len(versions) > 0 && err == nil; versions = versions[1:] {
+		err = visit(versions[0])
+	}
+	return err
+}
+
+// appendVersions counts every version with the bytes of entry as listed, because a move or a repeat of one of them can be current.
+func appendVersions(versions []fileVersion, view *fold.View, permanode blob.Ref, entry namespace.Entry, includesHistory bool) []fileVersion {
+	add := func(head fold.Head, isMove bool) {
+		root := head.Content().Root
+		if isListed := !entry.Claim.IsZero() && root == entry.Content.Root; head.Value != nil && (isListed || includesHistory) {
+			versions = append(versions, fileVersion{
+				Version: completeness.Version{Root: root, Permanode: permanode, Claim: head.Claim, Author: head.Author}, isMove: isMove, isListed: isListed,
+			})
+		}
+	}
+	for head := range view.ScanHistory(permanode, claim.KeyContent) {
+		add(head, false)
+	}
+	// A move is listed instead of the version that it saw if that was deleted concurrently.
+	if head, isFound := view.GetOperation(permanode, claim.KeyMovedContent, entry.Claim); isFound {
+		add(head, true)
+	}
+	return versions
+}
+
+// MayLackHeldContent reports whether a version that the device fetches by itself may be incomplete.
+func (s *Service) MayLackHeldContent(project claim.ProjectID) bool {
+	return s.tracker.CountMissing(project) > 0 && (s.isKept(project) || len(s.getSettings(project).pins) > 0)
+}
+
+// ScanVersions visits the versions of a project that are neither empty nor evicted, or with isFetchedOnly those that
+// the device fetches by itself.
+func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isFetchedOnly bool, visit func(*claim.Claim, claim.Reference) error) error {
+	c, err := s.newClassifier(project)
+	if err != nil {
+		return err
+	}
+	_, err = s.tracker.ScanClaims(ctx, project, func(source *claim.Claim) error {
+		for _, reference := range source.ListReferences() {
+			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
+			if err == nil && !reference.Root.IsEmpty() && !result.isEvicted && (!isFetchedOnly || c.isFetched(result)) {
+				err = visit(source, reference)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
