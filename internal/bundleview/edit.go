@@ -181,8 +181,7 @@ func (v *View) Delete(ctx context.Context, project claim.ProjectID, path string,
 			return errcode.Conflict.Errorf("directory %.200q is not empty; deleting it needs the option recursive", at.getPath())
 		}
 		draft.RemoveSubtree(at.memberPath)
-		_, err := requireMember(manifest, at)
-		return err
+		return checkMember(manifest, at, options.Expected)
 	}})
 }
 
@@ -198,7 +197,7 @@ func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source s
 	switch {
 	case isFromMember && isToMember && sourceProject == destinationProject && from.bundle.Path == to.bundle.Path:
 		return v.changeMembers(ctx, edit{location: from, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
-			if err := (namespace.Precondition{Claim: options.Expected.Claim}).CheckEntry(from.bundle); err != nil {
+			if err := checkMember(manifest, from, options.Expected); err != nil {
 				return err
 			}
 			if _, exists := draft[to.memberPath]; exists && options.IsExclusive {
@@ -215,6 +214,15 @@ func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source s
 		}
 	}
 	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination, options)
+}
+
+// checkMember returns an error unless the member at a location exists and satisfies expected.
+func checkMember(manifest bundle.Manifest, at *location, expected namespace.Precondition) error {
+	member, err := requireMember(manifest, at)
+	if err != nil {
+		return err
+	}
+	return expected.CheckEntry(describeMember(at.bundle, member))
 }
 
 func moveMembers(manifest bundle.Manifest, draft bundle.Draft, from, to *location) error {

@@ -126,6 +126,8 @@ func TestEachChangeOfAMemberIsAVersionOfTheBundle(t *testing.T) {
 	original := map[string]string{"event/data": "1", "settings": "2"}
 	runner.requireSuccess("put", createLibrary(t, original), libraryPath)
 	base := decodeResult[apitype.Entry](runner, "stat", libraryPath+"/settings").Claim
+	runner.requireOutput(libraryPath+"/\n", "find", "film", "--type", "directory", "--max-size", "2")
+	runner.requireOutput("", "find", "film", "--type", "file")
 	runner.requireSuccess("mv", libraryPath+"/event", libraryPath+"/day/one")
 	runner.requireSuccess("mkdir", libraryPath+"/empty")
 	runner.requireFailure(1, "recursive", "rm", libraryPath+"/day")

@@ -41,10 +41,10 @@ type SearchRow struct {
 }
 
 func appendSearchRow(buffer []byte, n *node, name string) []byte {
-	if len(name) > maxSearchNameSize || n.content.countHeads() > 1 {
+	primary := n.getPrimaryVersion()
+	if len(name) > maxSearchNameSize || n.content.countHeads() > 1 || (primary != nil && primary.Content().IsBundle()) {
 		return codec.AppendBytes(append(buffer, searchIsInexact), "")
 	}
-	primary := n.getPrimaryVersion()
 	if primary == nil {
 		return codec.AppendBytes(append(buffer, 0), NormalizeSearchText(name))
 	}

@@ -234,7 +234,13 @@ func (m *matcher) matchItem(candidate *item) bool {
 	value := candidate.head.Content()
 	row := fold.SearchRow{
 		LowerName: []byte(fold.NormalizeSearchText(candidate.realName)), IsFile: !candidate.isDirectory(), IsSymlink: value.IsSymlink,
-		Size: value.Root.Size, ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
+		Size: value.GetSize(), ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
+	}
+	if value.IsBundle() && m.Type != "" {
+		// A bundle is a directory to users, but has the size, mtime and author of a file.
+		anyType := *m
+		anyType.Type = ""
+		return m.Type == apitype.TypeDirectory && anyType.matchRow(&row)
 	}
 	return m.matchRow(&row)
 }
