@@ -176,16 +176,23 @@ func (t *Tracker) AcceptProject(id claim.ProjectID, hasClaims bool) error {
 	return t.saveState()
 }
 
-// ForgetProjects makes the projects for which isDropped returns true catch up when they are next
-// subscribed to. Their last claims stay in the record. isDropped must not call the tracker.
-func (t *Tracker) ForgetProjects(isDropped func(claim.ProjectID) bool) error {
+// ListProjects returns the projects that ForgetProjects would change, in no order.
+func (t *Tracker) ListProjects() (ids []claim.ProjectID) {
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for id, project := range t.state.Projects {
-		if isDropped(id) && (project.Reconciled != Incarnation{} || project.Subscribed != Incarnation{}) {
-			t.state.Projects[id] = projectState{DropCount: project.DropCount + 1, Missing: project.Missing, Requirements: project.Requirements}
+		if project.Reconciled != (Incarnation{}) || project.Subscribed != (Incarnation{}) {
+			ids = append(ids, id)
 		}
 	}
-	t.mutex.Unlock()
+	return ids
+}
+
+// ForgetProjects makes projects catch up when they are next subscribed to. Their last claims stay in the record.
+func (t *Tracker) ForgetProjects(ids ...claim.ProjectID) error {
+	t.updateProjects(ids, func(project *projectState) {
+		*project = projectState{DropCount: project.DropCount + 1, Missing: project.Missing, Requirements: project.Requirements}
+	})
 	return t.saveState()
 }
 

@@ -109,7 +109,7 @@ func TestDropChangesOnlyItsOwnProject(t *testing.T) {
 	tracker := openReconciled(t, t.TempDir())
 	testutil.RequireNoError(t, tracker.MarkReconciled(tracker.Incarnation(), other))
 	token := tracker.GetWriteToken(film)
-	testutil.RequireNoError(t, tracker.ForgetProjects(func(id claim.ProjectID) bool { return id == film }))
+	testutil.RequireNoError(t, tracker.ForgetProjects(film))
 	tracker.MarkSubscribed(film)
 	testutil.RequireEqual(t, ProjectStatus{IsCatchingUp: true}, tracker.GetStatus(film))
 	testutil.RequireEqual(t, false, slices.Equal(token, tracker.GetWriteToken(film)))

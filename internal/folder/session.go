@@ -103,6 +103,9 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 }
 
 func (s *session) runIteration() error {
+	if err := s.peer.Replication().WaitUntilReady(s.ctx, s.Project); err != nil {
+		return err
+	}
 	now := time.Now()
 	if err := s.collectRequests(); err != nil {
 		return err

@@ -122,9 +122,16 @@ func (e *Engine) markCreated(ids []claim.ProjectID) (created []claim.ProjectID) 
 	return created
 }
 
-// forgetUnsubscribed needs subscriptionMutex.
+// forgetUnsubscribed needs subscriptionMutex. A project that still has its claims is left to ForgetProject,
+// because its drop may yet be refused.
 func (e *Engine) forgetUnsubscribed() error {
-	return e.options.CatchUp.ForgetProjects(func(id claim.ProjectID) bool { return e.projects[id] == nil && !e.creating[id] })
+	return e.options.CatchUp.ForgetProjects(slices.DeleteFunc(e.options.CatchUp.ListProjects(), func(id claim.ProjectID) bool {
+		if e.projects[id] != nil || e.creating[id] {
+			return true
+		}
+		summary, err := e.options.Sets.GetClaimSet(id).Summarize()
+		return err == nil && summary.Count > 0
+	})...)
 }
 
 // ForgetProject must precede the removal of an unsubscribed project's claims. Once it has returned nil, a
@@ -138,7 +145,7 @@ func (e *Engine) ForgetProject(id claim.ProjectID) error {
 	if e.projects[id] != nil {
 		return errcode.Conflict.Errorf("project %s is subscribed again", id)
 	}
-	return e.forgetUnsubscribed()
+	return e.options.CatchUp.ForgetProjects(id)
 }
 
 // AcceptProject ends the catching-up state and closes the gap of a project, and of the catalog, with the

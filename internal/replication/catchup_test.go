@@ -310,3 +310,15 @@ func TestSearchForLostContentSlowsDownOnceAllWereAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestRevertedUnsubscriptionNeedsNoCatchingUp(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		node, project := mesh.Nodes[0], mesh.CreateProject("film")
+		node.PutFile(project, "script", oldText)
+		node.SetOffline(true)
+		node.Subscribe("film", catalog.ModeNone)
+		testutil.RequireErrorIs(t, errcode.NotSubscribed, node.Engine.WaitUntilReady(t.Context(), project))
+		node.Subscribe("film", catalog.ModeKeep)
+		node.WaitForFile(time.Second, project, "script", oldText)
+	})
+}

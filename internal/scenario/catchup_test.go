@@ -2,11 +2,16 @@ package scenario
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -79,6 +84,62 @@ func TestStatusReportsAGapUntilItIsAccepted(t *testing.T) {
 	cluster.RunCommand(0, "project", "accept", "film")
 	wiped.waitForWarning("has a gap", false)
 	testutil.RequireEqual(t, 0, wiped.getProject("film").MissingClaimCount)
+}
+
+func TestProjectOfShelvedKeepersBlocksOnlyItself(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 2, launcher.Options{})
+	devices := listDevices(t, cluster)
+	laptop, shelved := devices[0], devices[1]
+	cluster.RunCommand(1, "project", "create", "archive")
+	cluster.RunCommand(0, "project", "create", "film")
+	shelved.putText("archive/reel", "footage")
+	laptop.putText("film/script", "text")
+	laptop.requireNoError(launcher.WaitForCatalog(t.Context(), cluster.Peers()...))
+	shelved.setOffline(true)
+	laptop.subscribeProject("archive", apitype.ModeFollow)
+	laptop.waitForReadError("archive/reel", apitype.CodeCatchingUp)
+	testutil.RequireContains(t, cluster.RunCommand(0, "find", "--name", "script"), "film/script")
+	cluster.RunCommand(0, "conflicts")
+	cluster.RunCommand(0, "reclaim")
+	cluster.RunCommand(0, "project", "drop", "archive")
+	laptop.waitForReadError("archive/reel", apitype.CodeNotSubscribed)
+}
+
+func TestOlderPeerAsksForAnUpgradeAndPausesItsFolder(t *testing.T) {
+	t.Parallel()
+	servers := apitest.StartMesh(t, 2)
+	newer, older, directory := device{servers[0].Client, t}, device{servers[1].Client, t}, t.TempDir()
+	for _, subscriber := range []device{newer, older} {
+		_, err := subscriber.CreateProjects(t.Context(), "notes")
+		subscriber.requireNoError(err)
+	}
+	newer.putText("film/script", "version 1")
+	_, err := older.AddFolder(t.Context(), "film", directory)
+	older.requireNoError(err)
+	waitForValue(t, "version 1", func() string {
+		data, _ := os.ReadFile(filepath.Join(directory, "script"))
+		return string(data)
+	})
+	film := claim.ComputeProjectID(servers[0].Node.Catalog().MeshID(), "film")
+	_, err = servers[0].Node.Replica().CommitLocal(t.Context(), claim.Body{Project: film, Operations: []claim.Operation{{Key: claim.KeyPrefixRequires + "holograms"}}})
+	newer.requireNoError(err)
+
+	older.waitForState(apitype.StateUpgradeRequired)
+	older.waitForWarning(`project "film" needs a later release of pmesh (feature holograms)`, true)
+	testutil.RequireEqual(t, "holograms", older.getProject("film").UnsupportedFeature)
+	older.waitForReadError("film/script", apitype.CodeUpgradeRequired)
+	_, err = older.CreateDirectory(t.Context(), "film/scenes")
+	testutil.RequireErrorIs(t, apitype.CodeUpgradeRequired, err)
+	_, err = older.WaitUntilSynced(t.Context(), apitype.WaitRequest{Projects: []string{"film"}})
+	testutil.RequireErrorIs(t, apitype.CodeUpgradeRequired, err)
+	waitForValue(t, apitype.FolderPaused, func() apitype.FolderState {
+		folders, err := older.ListFolders(t.Context())
+		older.requireNoError(err)
+		return folders[0].State
+	})
+	newer.putText("notes/note", "text")
+	older.waitForText("notes/note", "text")
 }
 
 func TestRevokedDeviceIsNotToldToWaitForAConnection(t *testing.T) {
