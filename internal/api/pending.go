@@ -50,6 +50,8 @@ func (s *Server) describePending(project catalog.Project) (pending apitype.Pendi
 		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
 	case s.peer.IsRevoked():
 		pending.Reason = "not syncing, because this device is revoked"
+	case s.peer.Store().IsReadOnly() && pending.State == apitype.StateSyncing:
+		pending.Reason = "not receiving changes, because this device is read-only"
 	case pending.State == apitype.StateCatchingUp:
 		pending.Reason, pending.Devices = "catching up, waiting for claims", s.listOtherSubscribers(project)
 	case pending.State == apitype.StateOffline:

@@ -93,6 +93,7 @@ func TestDeviceOnReadOnlyDiskServesSoleCopyToReadersAndPeers(t *testing.T) {
 	cluster.RestartPeer(0)
 	devices[1].waitForText("film/clip", string(clip))
 	testutil.RequireEqual(t, true, bytes.Equal(clip, cluster.ReadFile(0, "film/clip")))
+	waitForValue(t, true, func() bool { return strings.Contains(cluster.RunCommand(0, "status"), "film: not receiving changes") })
 
 	testutil.RequireNoError(t, cluster.Peer(0).Stop())
 	disk.Remount(t, "rw")
