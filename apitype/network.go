@@ -20,7 +20,7 @@ type PeerList struct {
 	Relays    []string `json:"relays"`
 	// ClonedDevices are the ids, possibly this device's, that two running peers share.
 	ClonedDevices []string `json:"cloned_devices"`
-	// Warnings describe a pause, clones and wrong clocks.
+	// Warnings describe a pause, clones, wrong clocks and a missing permission for the LAN.
 	Warnings []string `json:"warnings"`
 }
 
@@ -47,6 +47,12 @@ type UnreachablePeer struct {
 	DeviceID string `json:"device_id"`
 	Name     string `json:"name"`
 	Reason   string `json:"reason"`
+}
+
+// ConnectRequest is the request of POST /v1/connect, whose response is a Link.
+type ConnectRequest struct {
+	// Address is HOST:PORT, with a host name or an IP.
+	Address string `json:"address"`
 }
 
 // NetworkSettings is the response of GET and PATCH /v1/network.

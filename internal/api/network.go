@@ -10,6 +10,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/config"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
@@ -27,9 +29,7 @@ func (s *Server) listPeers(*call) (apitype.PeerList, error) {
 	}
 	slices.SortFunc(list.Links, func(a, b apitype.Link) int { return strings.Compare(a.Name, b.Name) })
 	location := network.GetLocation()
-	for _, address := range location.Addresses {
-		list.Addresses = append(list.Addresses, address.String())
-	}
+	list.Addresses = append(list.Addresses, location.ListTexts()...)
 	for _, relay := range location.Relays {
 		list.Relays = append(list.Relays, s.getDeviceName(relay))
 	}
@@ -37,6 +37,19 @@ func (s *Server) listPeers(*call) (apitype.PeerList, error) {
 		list.ClonedDevices = append(list.ClonedDevices, device.String())
 	}
 	return list, nil
+}
+
+func (s *Server) connectEndpoint(call *call, request apitype.ConnectRequest) (apitype.Link, error) {
+	target, err := endpoint.Parse(request.Address)
+	if err != nil {
+		return apitype.Link{}, err
+	}
+	link, err := s.peer.Transport().ConnectEndpoint(call.ctx, target)
+	if err != nil {
+		// The class of a refusal describes the remote device's view, not this request.
+		return apitype.Link{}, errcode.NotFound.Errorf("no member answers at %s: %s", target, err.Error())
+	}
+	return s.describeLink(link), nil
 }
 
 func (s *Server) describeLink(link *transport.Link) apitype.Link {
@@ -75,6 +88,9 @@ func (s *Server) listNetworkWarnings() []string {
 	for _, device := range s.peer.Transport().ListClonedDevices() {
 		warnings = append(warnings, fmt.Sprintf(
 			`two running peers share the identity of device %s: stop the copy and run "pmesh device renew --name NEW" on it`, s.getDeviceName(device)))
+	}
+	if err := s.peer.Transport().FindPermissionError(); err != nil {
+		warnings = append(warnings, "cannot connect to "+err.Error())
 	}
 	return append(warnings, s.listClockWarnings()...)
 }

@@ -84,6 +84,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/peers", respondJSON(s.listPeers)},
 		{http.MethodGet, "/v1/network", respondJSON(s.getNetworkSettings)},
 		{http.MethodPatch, "/v1/network", exchangeJSON(s.updateNetworkSettings)},
+		{http.MethodPost, "/v1/connect", exchangeJSON(s.connectEndpoint)},
 		{http.MethodGet, "/v1/pending", respondJSON(s.listPending)},
 		{http.MethodPost, "/v1/wait", exchangeJSON(s.waitUntilSynced)},
 		{http.MethodGet, "/v1/events", s.streamEvents},

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -17,8 +16,8 @@ import (
 // maxProofSize bounds the claims of a proof in bytes. It leaves 12 KiB of a hello for the other fields.
 const maxProofSize = 500 << 10
 
-// errRevoked is the cause of the refusal of a revoked device. Its text is part of the protocol.
-var errRevoked = errors.New("it is revoked")
+// ErrRevoked is the cause of the error of VerifyProof for a revoked device.
+var ErrRevoked = errors.New("it is revoked")
 
 // GetProof returns this device's proof of admission: the known recovery statements that fit, then the
 // chain of admissions from the founder or the recovery key to the device.
@@ -42,12 +41,6 @@ func (c *Catalog) selectRecoveryClaims(chain [][]byte) (selected [][]byte) {
 		}
 	}
 	return selected
-}
-
-// IsRefusedAsRevoked reports whether err, which a remote device may have sent as text, contains the error
-// that VerifyProof returns for the revoked device id.
-func IsRefusedAsRevoked(err error, id claim.DeviceID) bool {
-	return err != nil && strings.Contains(err.Error(), newRefusal(id, errRevoked).Error())
 }
 
 func newRefusal(id claim.DeviceID, cause error) error {
@@ -153,7 +146,7 @@ func (c *Catalog) evaluateChain(remote claim.DeviceID, chain []*claim.Claim) err
 		return errors.New("its proof does not admit it")
 	}
 	if !current.isInForce() {
-		return errRevoked
+		return ErrRevoked
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newReclaimCommand(app),
 		newParentCommand("blob", "Read blobs by ref", newBlobGetCommand(app)),
 	)
-	addGroup(root, "Network", newPeersCommand(app), newLimitCommand(app), newPauseCommand(app), newResumeCommand(app))
+	addGroup(root, "Network", newPeersCommand(app), newConnectCommand(app), newLimitCommand(app), newPauseCommand(app), newResumeCommand(app))
 	root.AddCommand(newVersionCommand(app))
 }
 

@@ -28,6 +28,24 @@ func newPeersCommand(app *application) *cobra.Command {
 	}
 }
 
+func newConnectCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:     "connect HOST:PORT",
+		Short:   "Dial an address, and remember it if a member answers",
+		Example: "  pmesh connect 203.0.113.9:7440",
+		Args:    cobra.ExactArgs(1),
+		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			link, err := api.Connect(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResult(app, link, func(rows table) {
+				rows.addRow(fmt.Sprintf("Connected to %s at %s.", link.Name, strings.TrimSpace(arguments[0])))
+			})
+		}),
+	}
+}
+
 func addPeerRows(rows table, list apitype.PeerList) {
 	rows.addRow("Addresses", strings.Join(list.Addresses, ", "))
 	if len(list.Relays) > 0 {

@@ -25,7 +25,7 @@ type Config struct {
 	MDNS bool
 	// PortMapping asks the router to forward the port of Listen.
 	PortMapping bool
-	// PublicAddress is empty, or the external IP:PORT of a port that is forwarded by hand.
+	// PublicAddress is empty, or the external HOST:PORT of a port that is forwarded by hand.
 	PublicAddress string
 	// MinCopies is the number of other devices that must hold content before this one gives it up.
 	MinCopies int

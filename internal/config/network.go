@@ -3,9 +3,10 @@ package config
 import (
 	"fmt"
 	"net"
-	"net/netip"
 	"strconv"
 	"strings"
+
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 )
 
 // minLimit is the lowest rate limit, in bytes per second. Below it the acknowledgments of a peer's
@@ -25,16 +26,19 @@ func parsePublicAddress(text string) (string, error) {
 	if text = strings.TrimSpace(text); text == "" {
 		return "", nil
 	}
-	address, err := netip.ParseAddrPort(text)
-	if err != nil || address.Port() == 0 || !address.Addr().IsGlobalUnicast() || address.Addr().Zone() != "" {
-		return "", fmt.Errorf(`value %.80q is not empty or an IP:PORT such as "203.0.113.5:7440"`, text)
+	address, err := endpoint.Parse(text)
+	if ip := address.AddrPort().Addr(); ip.IsValid() && !ip.IsGlobalUnicast() {
+		return "", fmt.Errorf("address %.80q cannot be reached from another network", text)
+	}
+	if err != nil {
+		return "", err
 	}
 	return address.String(), nil
 }
 
-// ParsePublicAddress returns PublicAddress, or an invalid address if that is empty.
-func (c Config) ParsePublicAddress() netip.AddrPort {
-	address, _ := netip.ParseAddrPort(c.PublicAddress)
+// ParsePublicAddress returns PublicAddress, or the zero value if that is empty.
+func (c Config) ParsePublicAddress() endpoint.Endpoint {
+	address, _ := endpoint.Parse(c.PublicAddress)
 	return address
 }
 

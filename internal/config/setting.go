@@ -26,7 +26,7 @@ func (c *Config) listSettings() []setting {
 		bindString("api", "HOST:PORT of the HTTP API. It has no TLS, so keep it on loopback.", &c.API, parseAddress, strings.TrimSpace),
 		bindValue("mdns", "Whether to discover peers on the LAN.", &c.MDNS, units.ParseBool, strconv.FormatBool),
 		bindValue("port_mapping", "Whether to ask the router to forward the port, by UPnP or NAT-PMP.", &c.PortMapping, units.ParseBool, strconv.FormatBool),
-		bindString("public_address", "External IP:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
+		bindString("public_address", "External HOST:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
 		bindValue("min_copies", "Copies that other devices must confirm before content is evicted.", &c.MinCopies, parseMinCopies, strconv.Itoa),
 		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),

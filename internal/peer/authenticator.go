@@ -1,7 +1,11 @@
 package peer
 
 import (
+	"errors"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
 // authenticator implements transport.Authenticator.
@@ -19,6 +23,9 @@ func (a authenticator) VerifyProof(remote claim.DeviceID, proof []byte) error {
 	newClaims, err := p.catalog.VerifyProof(remote, proof)
 	if len(newClaims) > 0 {
 		p.logFailure("store the claims of a proof", p.replica.ImportClaims(p.tasks.Context(), newClaims))
+	}
+	if errors.Is(err, catalog.ErrRevoked) {
+		return transport.CodeRevoked.Errorf("%w", err)
 	}
 	return err
 }

@@ -25,6 +25,7 @@ func (p *Peer) runOnCatalogChange(task func(ctx context.Context)) {
 func (p *Peer) startMaintenance() {
 	var credentialsVersion uint64
 	revocationsChanged := p.watchMembership()
+	p.runOnCatalogChange(func(context.Context) { p.transport.UpdateMembership() })
 	p.runOnCatalogChange(func(ctx context.Context) {
 		p.logFailure("save credentials", p.saveCredentials())
 		p.logFailure("save the subscription state", p.saveSubscriptionState())

@@ -1,13 +1,14 @@
 package peer
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
 // refusalFileName holds this device's id while members refuse it as revoked. They send it no claims, so a
@@ -27,7 +28,8 @@ func (p *Peer) loadRefusal() {
 
 // recordRefusal records dialErr, the result of a dial of device, if that member refused this device as revoked.
 func (p *Peer) recordRefusal(device claim.DeviceID, dialErr error) {
-	if catalog.IsRefusedAsRevoked(dialErr, p.DeviceID()) && p.catalog.IsMember(device) && !p.isRefused.Swap(true) {
+	_, isRevoked := errors.AsType[transport.RevokedError](dialErr)
+	if isRevoked && p.catalog.IsMember(device) && !p.isRefused.Swap(true) {
 		p.logger.Error("a member refuses this device as revoked", "member_device", p.formatDevice(device))
 		p.logFailure("save "+refusalFileName, atomicfile.Write(filepath.Join(p.directory, refusalFileName), []byte(p.DeviceID().String())))
 	}

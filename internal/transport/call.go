@@ -40,9 +40,14 @@ func (t *Transport) Call(ctx context.Context, device claim.DeviceID, service str
 	if err != nil {
 		return nil, err
 	}
-	response, err := link.callService(ctx, service, request)
-	if err != nil && ctx.Err() == nil && link.conn.IsClosed() {
-		_ = waitForSignal(ctx, link.ctx.Done()) // The next call must not find this link.
+	return link.callOrDetectClose(ctx, service, request)
+}
+
+// callOrDetectClose is callService with ErrCallInterrupted.
+func (l *Link) callOrDetectClose(ctx context.Context, service string, request []byte) ([]byte, error) {
+	response, err := l.callService(ctx, service, request)
+	if err != nil && ctx.Err() == nil && l.conn.IsClosed() {
+		_ = waitForSignal(ctx, l.ctx.Done()) // The next call must not find this link.
 		return nil, fmt.Errorf("%w: %w", ErrCallInterrupted, err)
 	}
 	return response, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/platform"
@@ -66,7 +67,27 @@ func (t *Transport) Connect(ctx context.Context, device claim.DeviceID) (link *L
 func (t *Transport) GetDialError(device claim.DeviceID) error {
 	t.links.mutex.Lock()
 	defer t.links.mutex.Unlock()
-	return cmp.Or(t.checkNotPaused(), t.links.getNeighborLocked(device).dialError)
+	entry := t.links.getNeighborLocked(device)
+	if entry.isOutdated {
+		return cmp.Or(t.checkNotPaused(), p2phost.ErrOutdatedPeer)
+	}
+	return cmp.Or(t.checkNotPaused(), entry.dialError)
+}
+
+// FindPermissionError returns the error of a failed dial on the LAN that names a privacy setting of the system. It
+// returns nil while a link on the LAN shows that the permission is granted.
+func (t *Transport) FindPermissionError() error {
+	if slices.ContainsFunc(t.ListLinks(), func(link *Link) bool { return link.path == apitype.PathLAN }) {
+		return nil
+	}
+	t.links.mutex.Lock()
+	defer t.links.mutex.Unlock()
+	for _, entry := range t.links.neighbors {
+		if err, ok := errors.AsType[p2phost.PermissionError](entry.dialError); ok {
+			return err
+		}
+	}
+	return nil
 }
 
 // dialAnyPath races the paths to device, in the order of preference. A relayed link that wins is
@@ -92,7 +113,7 @@ func (t *Transport) dialAnyPath(ctx context.Context, device claim.DeviceID) (*Li
 		for err != nil && runningRelayCount.Load() > 0 && timing.Sleep(ctx, searchDelay) == nil && runningRelayCount.Load() > 0 {
 			conn, err = t.dialDirect(ctx, device)
 		}
-		if err == nil || (t.isLoopback() && platform.IsConnectionRefused(err)) {
+		if err == nil || errors.Is(err, p2phost.ErrOutdatedPeer) || (t.isLoopback() && platform.IsConnectionRefused(err)) {
 			cancelRelays(errSkipped)
 		}
 		if err != nil {
@@ -142,12 +163,8 @@ func (t *Transport) dialDirect(ctx context.Context, device claim.DeviceID) (netw
 	if err := t.checkNotPaused(); err != nil {
 		return nil, err
 	}
-	addresses := t.listDialAddresses(device)
-	conn, err := t.host.DialDirect(ctx, device, addresses)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("%w from %v", errNoResponse, addresses)
-	}
-	return conn, err
+	location := t.book.Lookup(device)
+	return dialLocation(ctx, t.host, device, slices.Concat(t.discovered.getAddresses(device), location.Addresses), location.ListEndpoints())
 }
 
 // openLinkOrRedial is openLinkOn for a direct dial. After a refusal as a duplicate it dials again, with

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -23,6 +24,11 @@ type gossip struct {
 // source is read, because after a kill the only device that could send them again may be off.
 func (g *gossip) mergeRecords(source *Link, list []byte) error {
 	result, err := g.transport.book.Merge(list)
+	g.announceRecords(source, result)
+	return err
+}
+
+func (g *gossip) announceRecords(source *Link, result addressbook.MergeResult) {
 	g.queueRecords(source, result)
 	if len(result.Changed) > 0 {
 		g.transport.saveAddresses()
@@ -30,10 +36,24 @@ func (g *gossip) mergeRecords(source *Link, list []byte) error {
 	for _, device := range result.Changed {
 		g.transport.reportReachability(device)
 	}
-	return err
 }
 
-// queueRecords takes a nil source for this device's own record.
+// UpdateMembership must be called after devices were admitted, revoked or reinstated, because only members' address
+// records are passed on.
+func (t *Transport) UpdateMembership() {
+	admitted, needsExchange := t.book.UpdateMembership()
+	t.gossip.announceRecords(nil, addressbook.MergeResult{Changed: admitted})
+	if !needsExchange {
+		return
+	}
+	for _, link := range t.ListLinks() {
+		if link.hasFlag(flagGossip) {
+			link.sendFrame(frameAddressExchange, t.book.RestartExchange())
+		}
+	}
+}
+
+// queueRecords takes a nil source for records that no link has just delivered.
 func (g *gossip) queueRecords(source *Link, result addressbook.MergeResult) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -59,6 +79,9 @@ func (g *gossip) flushRecords(links []*Link) {
 	if pending == nil {
 		return
 	}
+	maps.DeleteFunc(pending, func(device claim.DeviceID, _ []*Link) bool { // It may be revoked by now.
+		return device != g.transport.self && !g.transport.options.Authenticator.IsMember(device)
+	})
 	for _, link := range links {
 		if !link.hasFlag(flagGossip) {
 			continue

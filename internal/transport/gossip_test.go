@@ -64,7 +64,7 @@ func TestReceivedRecordsSurviveAKillBeforeTheFirstSweep(t *testing.T) {
 	first.connectTo(t, founder)
 	second.connectTo(t, founder).SetGossip(true)
 	waitUntil(t, "the reachability report", isReported.Load)
-	saved, err := addressbook.Open(second.options.Directory)
+	saved, err := addressbook.Open(second.options.Directory, addressbook.AcceptAll)
 	testutil.RequireNoError(t, err)
 	testutil.RequireIdentical(t, "address is saved", true, slices.Contains(saved.Lookup(first.self).Addresses, first.host.ListenAddress()))
 }
@@ -76,7 +76,7 @@ func TestFailedSaveOfRecordsIsRepeated(t *testing.T) {
 	peer.learnAddress(t, other)
 	peer.saveAddresses()
 	testutil.RequireNoError(t, errors.Join(os.Mkdir(directory, 0o700), peer.Close()))
-	saved, err := addressbook.Open(directory)
+	saved, err := addressbook.Open(directory, addressbook.AcceptAll)
 	testutil.RequireNoError(t, err)
 	testutil.RequireIdentical(t, "saved records", 2, len(saved.ListDevices()))
 }

@@ -24,6 +24,12 @@ const (
 	refusedListenerTimeout = time.Second
 )
 
+// CodeRevoked is the class of an Authenticator's refusal of a revoked device.
+const CodeRevoked errcode.Code = "revoked"
+
+// RevokedError is part of a dial error if the remote device refused this one with CodeRevoked.
+type RevokedError struct{ error }
+
 // handshake is one side's state while a link opens:
 //
 //	dialer:   hello
@@ -91,7 +97,7 @@ func (h *handshake) runDialer(sequence uint64) error {
 		return remoteRefusal
 	case refusal != nil:
 		h.sendRefusal(refusal, refusedListenerTimeout)
-		return refusal
+		return errcode.Unauthorized.Errorf("%w", refusal)
 	case h.accepted.sequence == 0:
 		return errRemoteIsDialing
 	}
@@ -144,7 +150,7 @@ func (h *handshake) encodeHello(sequence uint64) []byte {
 	t := h.transport
 	return encodeResult(hello{
 		meshID: t.options.MeshID, instance: t.instance, sequence: sequence, observedAddress: h.socket.RemoteAddress(),
-		addressRecord: t.book.EncodeRecords(t.self), proof: t.options.Authenticator.GetProof(),
+		addressRecord: t.book.EncodeRecords(t.self), proof: t.options.Authenticator.GetProof(), features: t.options.Features,
 	}.encode(), nil)
 }
 
@@ -178,6 +184,9 @@ func (h *handshake) readStep() ([]byte, error) {
 		return nil, err
 	}
 	value, err := decodeResult(packet)
+	if errors.Is(err, CodeRevoked) {
+		return nil, errcode.Unauthorized.Errorf("refused by the remote device: %w", RevokedError{err})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("refused by the remote device: %w", err)
 	}

@@ -79,14 +79,14 @@ func (p *testPeer) VerifyProof(remote claim.DeviceID, proof []byte) error {
 		return errcode.Unauthorized.Errorf("bad proof")
 	}
 	if !p.IsMember(remote) {
-		return errcode.Unauthorized.Errorf("revoked")
+		return CodeRevoked.Errorf("revoked")
 	}
 	return nil
 }
 
 func (p *testPeer) IsMember(device claim.DeviceID) bool {
 	_, isRevoked := p.revoked.Load(device)
-	return !isRevoked
+	return !isRevoked && !isForged(device)
 }
 
 func (p *testPeer) RedeemInvite(_ context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
@@ -46,35 +47,58 @@ type InviteRequest struct {
 }
 
 // ListAddresses returns the addresses at which an invite of this device can be redeemed: its own as
-// IP:PORT, and one of each of its relays as DEVICE@IP:PORT.
-func (t *Transport) ListAddresses() (addresses []string) {
+// HOST:PORT, and the external ones of its relays as DEVICE@HOST:PORT.
+func (t *Transport) ListAddresses() []string {
 	location := t.location.getPublished()
-	for _, address := range location.Addresses {
-		addresses = append(addresses, address.String())
-	}
+	addresses := location.ListTexts()
 	for _, relay := range location.Relays {
-		if candidates := t.book.Lookup(relay).Addresses; len(candidates) > 0 {
-			addresses = append(addresses, fmt.Sprintf("%s@%s", relay, candidates[max(slices.IndexFunc(candidates, isPublicAddress), 0)]))
+		for _, text := range selectExternalAddresses(t.book.Lookup(relay)).ListTexts() {
+			addresses = append(addresses, fmt.Sprintf("%s@%s", relay, text))
 		}
 	}
 	return addresses
 }
 
-func parseInviteAddresses(issuer claim.DeviceID, texts []string) (map[claim.DeviceID][]netip.AddrPort, error) {
-	addresses := map[claim.DeviceID][]netip.AddrPort{}
+// selectExternalAddresses keeps the endpoints and one address of each IP version, a public one if there is any.
+func selectExternalAddresses(location addressbook.Location) addressbook.Location {
+	all := location.Addresses
+	location.Addresses = nil
+	for _, isIPv4 := range []bool{true, false} {
+		candidates := slices.DeleteFunc(slices.Clone(all), func(address netip.AddrPort) bool { return address.Addr().Is4() != isIPv4 })
+		if len(candidates) > 0 {
+			location.Addresses = append(location.Addresses, candidates[max(slices.IndexFunc(candidates, isPublicAddress), 0)])
+		}
+	}
+	return location
+}
+
+// inviteTarget is how a device of an invite is dialed.
+type inviteTarget struct {
+	addresses []netip.AddrPort
+	hostNames []endpoint.Endpoint
+}
+
+func parseInviteAddresses(issuer claim.DeviceID, texts []string) (map[claim.DeviceID]inviteTarget, error) {
+	targets := map[claim.DeviceID]inviteTarget{}
 	for _, text := range texts {
 		device, hostPort := issuer, text
 		var deviceErr error
 		if deviceText, rest, hasDevice := strings.Cut(text, "@"); hasDevice {
 			hostPort, deviceErr = rest, device.UnmarshalText([]byte(deviceText))
 		}
-		address, err := netip.ParseAddrPort(hostPort)
+		parsed, err := endpoint.Parse(hostPort)
 		if err := cmp.Or(deviceErr, err); err != nil {
 			return nil, errcode.Invalid.Errorf("invite address %q: %w", text, err)
 		}
-		addresses[device] = append(addresses[device], address)
+		target := targets[device]
+		if address := parsed.AddrPort(); address.IsValid() {
+			target.addresses = append(target.addresses, address)
+		} else {
+			target.hostNames = append(target.hostNames, parsed)
+		}
+		targets[device] = target
 	}
-	return addresses, nil
+	return targets, nil
 }
 
 // RedeemInvite returns the response of the issuer's Authenticator.RedeemInvite.
@@ -83,7 +107,7 @@ func RedeemInvite(ctx context.Context, request InviteRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	book, err := addressbook.Open(request.Directory)
+	book, err := addressbook.Open(request.Directory, addressbook.AcceptAll)
 	if err != nil {
 		return nil, err
 	}
@@ -115,12 +139,12 @@ func dialIssuer(ctx context.Context, host *p2phost.Host, request InviteRequest) 
 		return nil, err
 	}
 	var attempts []attempt[network.Conn]
-	for device, addresses := range targets {
+	for device, target := range targets {
 		attempts = append(attempts, func(ctx context.Context) (network.Conn, error) {
 			if device != request.Issuer && timing.Sleep(ctx, forwarderDelay) != nil {
 				return nil, errSkipped
 			}
-			return host.DialDirect(ctx, device, addresses)
+			return dialLocation(ctx, host, device, target.addresses, target.hostNames)
 		})
 	}
 	return raceAttempts(ctx, attempts...)
@@ -167,5 +191,5 @@ func (t *Transport) redeemSealedInvite(ctx context.Context, _ claim.DeviceID, re
 	if err != nil {
 		return nil, err
 	}
-	return sealBox(sharedKey, append(codec.AppendBytes(nil, response), t.book.EncodeRecords(t.book.ListDevices()...)...)), nil
+	return sealBox(sharedKey, append(codec.AppendBytes(nil, response), t.book.EncodeRecords(t.book.ListMembers()...)...)), nil
 }

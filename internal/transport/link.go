@@ -47,6 +47,7 @@ type Link struct {
 	isOutbound     bool
 	path           apitype.Path
 	openTime       time.Time
+	features       []string
 	// observedAddress is this device's address as the remote device sees it.
 	observedAddress netip.AddrPort
 	// upgradeSignal makes a relayed link try a direct path now.
@@ -82,6 +83,7 @@ func newLink(h *handshake) *Link {
 		path: h.path, openTime: time.Now(), observedAddress: h.remoteHello.observedAddress,
 		tasks: workqueue.NewGroup(), finished: make(chan struct{}),
 	}
+	l.features = slices.DeleteFunc(h.remoteHello.features, func(name string) bool { return !slices.Contains(h.transport.options.Features, name) })
 	l.ctx, l.cancel = context.WithCancelCause(h.transport.ctx)
 	l.probeTime, l.upgradeSignal = l.openTime, workqueue.NewSignal()
 	l.rates.sampleTime = l.openTime
@@ -119,6 +121,7 @@ func (t *Transport) startLink(h *handshake) *Link {
 	link.session = t.handler.OpenSession(link)
 	t.links.updateNeighbor(link.remote, func(entry *neighbor) {
 		entry.links, entry.dialError, entry.search = append(entry.links, link), nil, relaySearch{}
+		entry.isOutdated = false
 	})
 	// A revocation or a pause during the handshake did not see the link.
 	if err := cmp.Or(t.checkMember(link.remote), t.checkNotPaused()); err != nil {
@@ -202,6 +205,9 @@ func (l *Link) WaitForCapacity(ctx context.Context, class Class) error {
 
 // Remote returns the device at the other end.
 func (l *Link) Remote() claim.DeviceID { return l.remote }
+
+// HasFeature reports whether both ends list name in Options.Features.
+func (l *Link) HasFeature(name string) bool { return slices.Contains(l.features, name) }
 
 // Path returns how the link reaches the remote device.
 func (l *Link) Path() apitype.Path { return l.path }

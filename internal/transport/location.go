@@ -11,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
 )
@@ -25,6 +26,8 @@ type locationState struct {
 	// mappedAddress was granted by the router, and confirmedAddress reached by a dial-back.
 	mappedAddress, confirmedAddress netip.AddrPort
 	relays                          []claim.DeviceID
+	// reportedEndpoint is where a member last reached this device with ConnectEndpoint.
+	reportedEndpoint endpoint.Endpoint
 }
 
 // ownLocation tracks how this device can be reached, and keeps its address record current.
@@ -45,7 +48,7 @@ func (o *ownLocation) restoreState() error {
 	}
 	cached := o.transport.book.Lookup(o.transport.self)
 	o.updateState(func(state *locationState) {
-		state.prefixes = prefixes
+		state.prefixes, state.reportedEndpoint = prefixes, cached.Reported
 		if !o.transport.isLoopback() {
 			state.relays = cached.Relays
 		}
@@ -142,7 +145,7 @@ func listBoundAddresses(listen netip.AddrPort, prefixes []netip.Prefix) (address
 // listAddressesLocked returns the external address, if there is one, and then the bound addresses.
 func (o *ownLocation) listAddressesLocked() []netip.AddrPort {
 	addresses := listBoundAddresses(o.transport.host.ListenAddress(), o.state.prefixes)
-	external := cmp.Or(o.transport.options.PublicAddress, o.state.confirmedAddress, o.state.mappedAddress)
+	external := cmp.Or(o.transport.options.PublicAddress.AddrPort(), o.state.confirmedAddress, o.state.mappedAddress)
 	if external.IsValid() && !slices.Contains(addresses, external) {
 		addresses = slices.Insert(addresses, 0, external)
 	}
@@ -152,7 +155,7 @@ func (o *ownLocation) listAddressesLocked() []netip.AddrPort {
 // getExternalPort returns the router's port that is most likely to lead to the listener.
 func (o *ownLocation) getExternalPort() uint16 {
 	state := o.getState()
-	return cmp.Or(o.transport.options.PublicAddress, state.mappedAddress, state.confirmedAddress, o.transport.host.ListenAddress()).Port()
+	return cmp.Or(o.transport.options.PublicAddress.Port, cmp.Or(state.mappedAddress, state.confirmedAddress, o.transport.host.ListenAddress()).Port())
 }
 
 func (o *ownLocation) hasPublishedIP(ip netip.Addr) bool {
@@ -165,13 +168,23 @@ func (o *ownLocation) hasPublicIPv4() bool {
 	})
 }
 
+// isBehindNAT reports whether the device has IPv4, but no known way to accept connections on it.
+func (o *ownLocation) isBehindNAT() bool {
+	location := o.getPublished()
+	addresses := slices.DeleteFunc(slices.Clone(location.Addresses), func(address netip.AddrPort) bool { return !address.Addr().Is4() })
+	return len(addresses) > 0 && !slices.ContainsFunc(addresses, isPublicAddress) && !location.HostName.IsValid()
+}
+
 // publishRecord signs a new record unless the book has the current location. The book's record
 // differs after a change here, and after a neighbor sent a record from before a disk restore.
 func (o *ownLocation) publishRecord() {
 	t := o.transport
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	location := addressbook.Location{Addresses: o.listAddressesLocked(), Relays: o.state.relays}
+	location := addressbook.Location{Addresses: o.listAddressesLocked(), Relays: o.state.relays, Reported: o.state.reportedEndpoint}
+	if !t.options.PublicAddress.AddrPort().IsValid() {
+		location.HostName = t.options.PublicAddress
+	}
 	isUnchanged := location.Equal(o.published)
 	o.published = location
 	if location.Equal(t.book.Lookup(t.self)) || (isUnchanged && time.Since(o.republishTime) < republishInterval) {

@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
@@ -134,7 +135,8 @@ func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
 	t := r.transport
 	for _, link := range t.ListLinks() {
 		location := t.book.Lookup(link.remote)
-		if link.path == apitype.PathDirect && len(location.Relays) == 0 && slices.Contains(location.Addresses, link.RemoteAddress()) && r.isEligible(link.remote) {
+		isAtPublishedAddress := slices.Contains(location.Addresses, link.RemoteAddress()) || (link.isOutbound && hasPublicEndpoint(location))
+		if link.path == apitype.PathDirect && len(location.Relays) == 0 && isAtPublishedAddress && r.isEligible(link.remote) {
 			candidates = append(candidates, link.remote)
 		}
 	}
@@ -153,7 +155,14 @@ func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
 }
 
 func isPublicLocation(location addressbook.Location) bool {
-	return len(location.Relays) == 0 && slices.ContainsFunc(location.Addresses, isPublicAddress)
+	return len(location.Relays) == 0 && (slices.ContainsFunc(location.Addresses, isPublicAddress) || hasPublicEndpoint(location))
+}
+
+// hasPublicEndpoint assumes that a host name resolves to a public address.
+func hasPublicEndpoint(location addressbook.Location) bool {
+	return slices.ContainsFunc(location.ListEndpoints(), func(target endpoint.Endpoint) bool {
+		return !target.AddrPort().IsValid() || isPublicAddress(target.AddrPort())
+	})
 }
 
 // publishRelays keeps a lost relay in the record until another one replaces it.
@@ -188,6 +197,9 @@ func (r *reachability) testReachability() {
 	r.testTime, r.testLifetime = time.Now(), dialBackInterval
 	if !address.IsValid() && t.location.hasPublishedIP(testLink.observedAddress.Addr()) {
 		r.testLifetime = inconclusiveTestLifetime
+	}
+	if address.Addr().Is6() && t.location.isBehindNAT() {
+		address = netip.AddrPort{} // Devices without IPv6 still need the relays.
 	}
 	r.setReachable(address.IsValid())
 	t.location.updateState(func(state *locationState) {

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
@@ -34,7 +34,8 @@ var ErrClosed = errors.New("transport is closed")
 type Authenticator interface {
 	// GetProof returns the proof of this device's admission.
 	GetProof() []byte
-	// VerifyProof admits remote, after which IsMember is true. The error's text is sent to remote.
+	// VerifyProof admits remote, after which IsMember is true. The error's text and class are sent to
+	// remote. The class is CodeRevoked if remote is revoked.
 	VerifyProof(remote claim.DeviceID, proof []byte) error
 	// IsMember reports whether a device is admitted and not revoked.
 	IsMember(claim.DeviceID) bool
@@ -67,7 +68,9 @@ type Options struct {
 	// Directory holds the address cache.
 	Directory string
 	// PublicAddress is optional: the external address of a port that is forwarded by hand.
-	PublicAddress netip.AddrPort
+	PublicAddress endpoint.Endpoint
+	// Features names the optional features of this build. A link has those that both ends list.
+	Features []string
 	// EnableMDNS has no effect on loopback, and EnablePortMapping none on a listener with one IP.
 	EnableMDNS, EnablePortMapping bool
 	Authenticator                 Authenticator
@@ -121,7 +124,8 @@ func New(options Options) (*Transport, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	book, err := addressbook.Open(options.Directory)
+	self := claim.GetDeviceID(options.Key)
+	book, err := addressbook.Open(options.Directory, func(device claim.DeviceID) bool { return device == self || options.Authenticator.IsMember(device) })
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +134,12 @@ func New(options Options) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		options: options, self: claim.GetDeviceID(options.Key), instance: rand.Uint64(), host: host, book: book,
+		options: options, self: self, instance: rand.Uint64(), host: host, book: book,
 		started: make(chan struct{}), tasks: workqueue.NewGroup(), searchLimiter: rate.NewLimiter(rate.Every(searchInterval), searchBurst),
 	}
 	t.services = map[string]CallHandler{
 		relayService: t.serveRelayRequest, reserveService: t.serveReserveRequest, punchService: t.servePunchRequest,
-		dialBackService: t.serveDialBack, inviteService: t.redeemSealedInvite,
+		dialBackService: t.serveDialBack, inviteService: t.redeemSealedInvite, reportService: t.serveEndpointReport,
 	}
 	t.clones = &cloneDetector{transport: t, reportTimes: map[claim.DeviceID]time.Time{}}
 	t.reachability = &reachability{transport: t, signal: workqueue.NewSignal()}
@@ -151,6 +155,8 @@ func New(options Options) (*Transport, error) {
 func (t *Transport) listen() error {
 	t.host.SetHandshakeHandler(linkProtocol, t.trackHandler(t.acceptLink))
 	t.host.SetHandshakeHandler(inviteProtocol, t.trackHandler(t.serveInvite))
+	t.host.SetHandshakeHandler(outdatedLinkProtocol, t.trackHandler(t.refuseOutdatedPeer))
+	t.host.SetHandshakeHandler(outdatedInviteProtocol, t.trackHandler(t.refuseOutdatedPeer))
 	t.host.SetStreamHandler(bulkProtocol, t.trackHandler(t.acceptBulkStream))
 	t.host.SetStreamHandler(callProtocol, t.trackHandler(t.serveCall))
 	if err := t.host.Listen(t.options.ListenAddress); err != nil {
@@ -222,7 +228,7 @@ func (t *Transport) checkMember(device claim.DeviceID) error {
 // Stats returns the bytes sent and received on all sockets since New, TLS overhead included.
 func (t *Transport) Stats() (sentBytes, receivedBytes int64) { return t.host.CountBytes() }
 
-// ListKnownDevices returns the other devices that have an address record, revoked ones included.
+// ListKnownDevices returns the other devices that have a saved address record, revoked ones included.
 func (t *Transport) ListKnownDevices() []claim.DeviceID {
 	return slices.DeleteFunc(t.book.ListDevices(), func(device claim.DeviceID) bool { return device == t.self })
 }

@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
@@ -21,15 +22,18 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol   protocol.ID = "/pmesh/link/1"
-	bulkProtocol   protocol.ID = "/pmesh/bulk/1"
-	callProtocol   protocol.ID = "/pmesh/call/1"
-	inviteProtocol protocol.ID = "/pmesh/invite/1"
+	linkProtocol   protocol.ID = "/pmesh/link/2"
+	bulkProtocol   protocol.ID = "/pmesh/bulk/2"
+	callProtocol   protocol.ID = "/pmesh/call/2"
+	inviteProtocol protocol.ID = "/pmesh/invite/2"
 )
 
 const (
 	maxHelloSize  = p2phost.MaxHandshakeSize / 2
 	maxReasonSize = 1024
+
+	featureField    = 1
+	maxFeatureCount = 256
 )
 
 // appendPacket appends the unit of handshakes, calls and invites: data after its 4-byte length.
@@ -97,12 +101,17 @@ type hello struct {
 	observedAddress netip.AddrPort
 	addressRecord   []byte // A record list.
 	proof           []byte
+	features        []string
 }
 
 func (h hello) encode() []byte {
 	data := binary.BigEndian.AppendUint64(h.meshID[:], h.instance)
 	data = addressbook.AppendAddress(binary.AppendUvarint(data, h.sequence), h.observedAddress)
-	return codec.AppendBytes(codec.AppendBytes(data, h.addressRecord), h.proof)
+	data = codec.AppendBytes(codec.AppendBytes(data, h.addressRecord), h.proof)
+	for _, feature := range h.features {
+		data = codec.AppendField(data, featureField, feature)
+	}
+	return data
 }
 
 func decodeHello(data []byte) (hello, error) {
@@ -111,6 +120,14 @@ func decodeHello(data []byte) (hello, error) {
 		meshID: decoder.ReadRef(), instance: decoder.ReadUint64(), sequence: decoder.ReadUvarint(),
 		observedAddress: addressbook.ReadAddress(decoder), addressRecord: decoder.ReadBytes(), proof: decoder.ReadBytes(),
 	}
+	decoder.ReadFields(decoder.Len(), func(number protowire.Number, value []byte) {
+		if number == featureField {
+			decoded.features = append(decoded.features, string(value))
+		}
+		if len(decoded.features) > maxFeatureCount {
+			decoder.Fail(fmt.Sprintf("hello lists more than %d features", maxFeatureCount))
+		}
+	})
 	return decoded, decoder.Finish()
 }
 

@@ -50,7 +50,12 @@ func FuzzHandshakePackets(f *testing.F) {
 			testutil.RequireIdentical(t, "control characters in the error", false, strings.ContainsFunc(err.Error(), unicode.IsControl))
 		}
 		if decoded, err := decodeHello(value); err == nil {
-			testutil.RequireIdentical(t, "hello", string(value), string(decoded.encode()))
+			// Unknown fields are dropped, so the fixed part is what must keep its bytes.
+			repeated, err := decodeHello(decoded.encode())
+			testutil.RequireNoError(t, err)
+			testutil.RequireIdentical(t, "hello", string(decoded.encode()), string(repeated.encode()))
+			decoded.features = nil
+			testutil.RequireIdentical(t, "fixed part of the hello", true, bytes.HasPrefix(value, decoded.encode()))
 		}
 		if decoded, err := decodeAcceptance(value); err == nil {
 			testutil.RequireIdentical(t, "acceptance", string(value), string(decoded.encode()))

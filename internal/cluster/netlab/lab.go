@@ -26,6 +26,7 @@ import (
 type Lab struct {
 	internet  *Node
 	nodeCount atomic.Int64
+	hostsPath atomic.Pointer[string] // See SetHostName.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
@@ -88,10 +89,9 @@ func (l *Lab) AddHost() (*Node, error) {
 	return node, node.runScript("ip", "link set lo up")
 }
 
-// ConnectToInternet gives the node a public address. The range 11.0.0.0/8 stands in for the
-// internet, because peers do not treat the documentation ranges as public.
+// ConnectToInternet gives the node a public address.
 func (n *Node) ConnectToInternet(uplink Uplink) (err error) {
-	gateway := netip.AddrFrom4([4]byte{11, byte(n.index >> 8), byte(n.index), 1})
+	gateway := getGatewayIP(n.index)
 	n.PublicIP = gateway.Next()
 	name := fmt.Sprint("node", n.index)
 	if uplink.Delay > 0 {

@@ -67,3 +67,14 @@ func openTunnel(name string) (*os.File, error) {
 	}
 	return os.NewFile(uintptr(descriptor), name), nil
 }
+
+// mountHostsFile replaces /etc/hosts for the calling thread, which must end afterwards, and for its child processes.
+func mountHostsFile(path string) error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("create mount namespace: %w", err)
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make mounts private: %w", err)
+	}
+	return unix.Mount(path, "/etc/hosts", "", unix.MS_BIND, "")
+}

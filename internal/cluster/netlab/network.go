@@ -70,7 +70,14 @@ func (n *Network) StartProcess(peer int, command *exec.Cmd) error {
 	n.mutex.Lock()
 	host := n.hosts[peer]
 	n.mutex.Unlock()
-	return host.RunInside(command.Start)
+	return host.RunInside(func() error {
+		if path := n.lab.hostsPath.Load(); path != nil {
+			if err := mountHostsFile(*path); err != nil {
+				return err
+			}
+		}
+		return command.Start()
+	})
 }
 
 // Partition implements network.Network. It cannot separate hosts of one LAN.

@@ -2,17 +2,16 @@ package addressbook
 
 import (
 	"bytes"
+	"container/list"
 	"crypto/ed25519"
-	"maps"
-	"slices"
+	"fmt"
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-// maxRecordCount bounds the book, which accepts records of devices that the catalog does not list
-// yet. A whole book fits one message.
+// maxRecordCount bounds the records of members, and a record list.
 const maxRecordCount = 16384
 
 // Book holds the winning record of each device. It is safe for concurrent use.
@@ -21,10 +20,14 @@ const maxRecordCount = 16384
 // peer dials few of the devices that it knows. A forged record is therefore stored and forwarded,
 // but it is never dialed and never replaces a valid one.
 type Book struct {
-	mutex   sync.Mutex
-	records map[claim.DeviceID]*record
-	digests []byte // Cached result of getDigestsLocked, or nil.
-	unsaved []byte // Record list that the cache file lacks.
+	mutex    sync.Mutex
+	isMember func(claim.DeviceID) bool
+	records  map[claim.DeviceID]*entry
+	pools    [poolCount]list.List
+	// hasDropped means that a record was dropped for lack of room since the last UpdateMembership.
+	hasDropped bool
+	digests    []byte // Cached result of getDigestsLocked, or nil.
+	unsaved    []byte // Record list that the cache file lacks.
 
 	cache cacheFile
 }
@@ -54,11 +57,18 @@ func (b *Book) MatchLocation(device claim.DeviceID, isMatch func(Location) bool)
 	return isMatch(location) && current.verifySignature()
 }
 
-// ListDevices returns the devices that have a record, in no order.
+// ListDevices returns the devices that have a saved record: first the retired ones, oldest first, and then the members.
 func (b *Book) ListDevices() []claim.DeviceID {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.Collect(maps.Keys(b.records))
+	return b.listDevicesLocked(poolRetired, poolMember)
+}
+
+// ListMembers returns the members that have a record.
+func (b *Book) ListMembers() []claim.DeviceID {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.listDevicesLocked(poolMember)
 }
 
 // EncodeRecords returns the record list of those devices that have a record.
@@ -82,39 +92,67 @@ func (b *Book) Publish(key ed25519.PrivateKey, location Location) error {
 		sequence = current.sequence + 1
 	}
 	signed, _, err := decodeRecord(signRecord(key, sequence, location))
-	if err == nil {
-		b.storeLocked(signed)
+	if err != nil {
+		return err
 	}
-	return err
+	if b.records[signed.device()] == nil && b.pools[poolMember].Len() >= maxRecordCount { // The own record always fits.
+		b.removeLocked(b.records[b.pools[poolMember].Back().Value.(claim.DeviceID)])
+	}
+	b.storeLocked(signed, poolMember)
+	return nil
 }
 
-// MergeResult lists the devices whose record was replaced by a merged one, or was equal to it.
+// MergeResult lists the members whose record was replaced by a merged one, or was equal to it.
 type MergeResult struct{ Changed, Equal []claim.DeviceID }
 
-// Merge adds a record list. After an error the records before the malformed one are merged.
-func (b *Book) Merge(list []byte) (result MergeResult, err error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for decoder := codec.NewDecoder(list); decoder.Len() > 0; {
+// Merge adds a received record list. After an error the records before the malformed one are merged.
+func (b *Book) Merge(list []byte) (MergeResult, error) {
+	return b.mergeList(list, poolUnlisted, maxRecordCount)
+}
+
+// mergeList puts the first record of a non-member in nonMemberPool. It locks for each record, so that the
+// signature checks of a long list delay no dial.
+func (b *Book) mergeList(list []byte, nonMemberPool pool, maxCount int) (result MergeResult, err error) {
+	for decoder, count := codec.NewDecoder(list), 0; decoder.Len() > 0; count++ {
+		if count == maxCount {
+			return result, fmt.Errorf("%w: list of more than %d address records", codec.ErrMalformed, maxCount)
+		}
 		incoming, _, err := decodeRecord(decoder.ReadBytes())
 		if err != nil {
 			return result, err
 		}
-		device := incoming.device()
-		switch current := b.records[device]; {
-		case current != nil && bytes.Equal(current.data, incoming.data):
-			result.Equal = append(result.Equal, device)
-		case current == nil && len(b.records) < maxRecordCount, current != nil && incoming.supersedes(current):
-			incoming.data = bytes.Clone(incoming.data)
-			b.storeLocked(incoming)
-			result.Changed = append(result.Changed, device)
-		}
+		b.mergeRecord(incoming, nonMemberPool, &result)
 	}
 	return result, nil
 }
 
-func (b *Book) storeLocked(winner *record) {
-	b.records[winner.device()] = winner
-	b.digests = nil
-	b.unsaved = codec.AppendBytes(b.unsaved, winner.data)
+func (b *Book) mergeRecord(incoming *record, target pool, result *MergeResult) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	device := incoming.device()
+	current := b.records[device]
+	switch {
+	case b.isMember(device):
+		target = poolMember
+	case current != nil && current.pool != poolUnlisted:
+		target = poolRetired
+	}
+	switch {
+	case current != nil && bytes.Equal(current.data, incoming.data):
+		result.Equal = append(result.Equal, device)
+	case current == nil || incoming.supersedes(current.record):
+		incoming.data = bytes.Clone(incoming.data)
+		if b.storeLocked(incoming, target) && target == poolMember {
+			result.Changed = append(result.Changed, device)
+		}
+	}
+}
+
+// storeLocked is insertLocked for a record that the cache file lacks.
+func (b *Book) storeLocked(winner *record, target pool) bool {
+	isStored := b.insertLocked(winner, target)
+	if isStored && target != poolUnlisted {
+		b.unsaved = codec.AppendBytes(b.unsaved, winner.data)
+	}
+	return isStored
 }

@@ -35,7 +35,7 @@ func createList(keyIndex, sequence int) []byte {
 
 func openBook(t testing.TB, directory string, lists ...[]byte) *Book {
 	t.Helper()
-	book, err := Open(directory)
+	book, err := Open(directory, AcceptAll)
 	if err == nil {
 		_, err = book.Merge(slices.Concat(lists...))
 	}
@@ -133,7 +133,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(append([]byte{stepDigests}, make([]byte, bucketCount*hashSize)...))
 	f.Add(appendHashes(append([]byte{stepOffer}, bytes.Repeat([]byte{0xff}, 8)...), []uint64{1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		book := &Book{records: map[claim.DeviceID]*record{}}
+		book := &Book{isMember: AcceptAll, records: map[claim.DeviceID]*entry{}}
 		_, _ = book.Merge(slices.Concat(valid, data))
 		_, _, _ = book.StepExchange(data)
 		requireLocation(t, book, 0, createLocation(1))

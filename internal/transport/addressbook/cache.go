@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,15 +32,16 @@ type cacheFile struct {
 	hasFailed bool
 }
 
-// Open returns the book cached in directory, without the records after a malformed one.
-func Open(directory string) (*Book, error) {
-	book := &Book{records: map[claim.DeviceID]*record{}}
+// Open returns the book cached in directory, without the records after a malformed one. isMember is called under
+// the book's lock, and must be true for the device that publishes. UpdateMembership must follow its changes.
+func Open(directory string, isMember func(claim.DeviceID) bool) (*Book, error) {
+	book := &Book{isMember: isMember, records: map[claim.DeviceID]*entry{}}
 	book.cache.path = filepath.Join(directory, CacheFileName)
 	list, err := os.ReadFile(book.cache.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read address cache: %w", err)
 	}
-	if _, err := book.Merge(list); err == nil && len(list) > 0 {
+	if _, err := book.mergeList(list, poolRetired, math.MaxInt); err == nil && len(list) > 0 {
 		liveSize := 0
 		for _, current := range book.records {
 			liveSize += len(current.data)
@@ -49,6 +51,9 @@ func Open(directory string) (*Book, error) {
 	book.unsaved = nil
 	return book, nil
 }
+
+// AcceptAll is the isMember of a caller that has no catalog.
+func AcceptAll(claim.DeviceID) bool { return true }
 
 // Save writes the records that changed since the last call.
 func (b *Book) Save() (err error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-// An exchange makes two books equal. Each message is answered only if it shows a difference, and
+// An exchange makes the members' records of two books equal. Each message is answered only if it shows a difference, and
 // neither side keeps state between messages:
 //
 //	A: stepSummary   one hash of the whole book
@@ -35,6 +35,13 @@ func (b *Book) StartExchange() []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return binary.BigEndian.AppendUint64([]byte{stepSummary}, computeHash(b.getDigestsLocked()))
+}
+
+// RestartExchange returns a first message that skips stepSummary, for books that probably differ.
+func (b *Book) RestartExchange() []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return append([]byte{stepDigests}, b.getDigestsLocked()...)
 }
 
 // IsExchangeStart reports whether message is a result of StartExchange.
@@ -82,7 +89,9 @@ func (b *Book) getDigestsLocked() []byte {
 	}
 	var buckets [bucketCount][]uint64
 	for device, current := range b.records {
-		buckets[getBucket(device)] = append(buckets[getBucket(device)], current.hash)
+		if current.pool == poolMember {
+			buckets[getBucket(device)] = append(buckets[getBucket(device)], current.hash)
+		}
 	}
 	var encoded []byte
 	for _, hashes := range buckets {
@@ -93,6 +102,7 @@ func (b *Book) getDigestsLocked() []byte {
 	return b.digests
 }
 
+// encodeHashesLocked includes non-members, so that a device without a catalog is not sent what it has.
 func (b *Book) encodeHashesLocked(step byte, bucketMask uint64) []byte {
 	var hashes []uint64
 	for device, current := range b.records {
@@ -105,7 +115,7 @@ func (b *Book) encodeHashesLocked(step byte, bucketMask uint64) []byte {
 
 func (b *Book) encodeMissingLocked(bucketMask uint64, remoteHashes map[uint64]bool) (list []byte) {
 	for device, current := range b.records {
-		if bucketMask&(1<<getBucket(device)) != 0 && !remoteHashes[current.hash] {
+		if current.pool == poolMember && bucketMask&(1<<getBucket(device)) != 0 && !remoteHashes[current.hash] {
 			list = codec.AppendBytes(list, current.data)
 		}
 	}
@@ -122,7 +132,7 @@ func appendHashes(buffer []byte, hashes []uint64) []byte {
 
 func readHashes(decoder *codec.Decoder) map[uint64]bool {
 	hashes := map[uint64]bool{}
-	for range decoder.ReadBounded(maxRecordCount + 1) { // A full book still gets its own record.
+	for range decoder.ReadBounded(maxRecordCount + 2*MaxNonMemberCount) {
 		hashes[decoder.ReadUint64()] = true
 	}
 	return hashes

@@ -9,9 +9,12 @@ import (
 	"net/netip"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/endpoint"
 )
 
 // Limits of one record.
@@ -21,7 +24,14 @@ const (
 )
 
 const (
-	recordVersion   = 1
+	// A record of version 1 has no fields. It stays valid until its device signs a new one.
+	recordVersion = 2
+	// maxRecordSize lets a full book fit one message.
+	maxRecordSize = 1020
+
+	hostNameField = 1
+	reportedField = 2
+
 	signaturePrefix = "pmesh address record\x00"
 )
 
@@ -30,11 +40,34 @@ type Location struct {
 	Addresses []netip.AddrPort
 	// Relays are members to which the device keeps a link because it may not accept connections.
 	Relays []claim.DeviceID
+	// HostName is the device's configured public address, if that is not an IP.
+	HostName endpoint.Endpoint
+	// Reported is where a member last reached the device by hand.
+	Reported endpoint.Endpoint
+}
+
+// ListEndpoints returns those of HostName and Reported that are set.
+func (l Location) ListEndpoints() []endpoint.Endpoint {
+	return slices.DeleteFunc([]endpoint.Endpoint{l.HostName, l.Reported}, func(e endpoint.Endpoint) bool { return !e.IsValid() })
+}
+
+// ListTexts returns the endpoints and then the addresses, each as HOST:PORT.
+func (l Location) ListTexts() (texts []string) {
+	for _, target := range l.ListEndpoints() {
+		if !slices.Contains(l.Addresses, target.AddrPort()) {
+			texts = append(texts, target.String())
+		}
+	}
+	for _, address := range l.Addresses {
+		texts = append(texts, address.String())
+	}
+	return texts
 }
 
 // Equal reports whether both locations have the same entries in the same order.
 func (l Location) Equal(other Location) bool {
-	return slices.Equal(l.Addresses, other.Addresses) && slices.Equal(l.Relays, other.Relays)
+	return slices.Equal(l.Addresses, other.Addresses) && slices.Equal(l.Relays, other.Relays) &&
+		l.HostName == other.HostName && l.Reported == other.Reported
 }
 
 // record is a well-formed address record, whose signature may not have been checked yet.
@@ -57,13 +90,22 @@ func signRecord(key ed25519.PrivateKey, sequence uint64, location Location) []by
 	for _, relay := range location.Relays {
 		data = append(data, relay[:]...)
 	}
+	if location.HostName.IsValid() {
+		data = codec.AppendField(data, hostNameField, location.HostName.String())
+	}
+	if location.Reported.IsValid() {
+		data = codec.AppendField(data, reportedField, location.Reported.String())
+	}
 	return append(data, ed25519.Sign(key, append([]byte(signaturePrefix), data...))...)
 }
 
 func decodeRecord(data []byte) (*record, Location, error) {
 	decoder := codec.NewDecoder(data)
-	if version := decoder.ReadUint8(); version != recordVersion {
+	if version := decoder.ReadUint8(); version == 0 || version > recordVersion {
 		decoder.Fail(fmt.Sprintf("address record version %d is not supported", version))
+	}
+	if len(data) > maxRecordSize {
+		decoder.Fail(fmt.Sprintf("address record of %d bytes exceeds the maximum %d", len(data), maxRecordSize))
 	}
 	decoder.ReadRef()
 	sequence := decoder.ReadUvarint()
@@ -78,6 +120,15 @@ func decodeRecord(data []byte) (*record, Location, error) {
 	for range decoder.ReadBounded(MaxRelayCount) {
 		location.Relays = append(location.Relays, claim.DeviceID(decoder.ReadRef()))
 	}
+	// An endpoint that does not parse is ignored, like an unknown field.
+	decoder.ReadFields(decoder.Len()-ed25519.SignatureSize, func(number protowire.Number, value []byte) {
+		switch number {
+		case hostNameField:
+			location.HostName, _ = endpoint.Parse(string(value))
+		case reportedField:
+			location.Reported, _ = endpoint.Parse(string(value))
+		}
+	})
 	decoder.ReadFixed(ed25519.SignatureSize)
 	return &record{data: data, sequence: sequence, hash: computeHash(data)}, location, decoder.Finish()
 }

@@ -61,7 +61,7 @@ func startEndpoint(index int, addresses []netip.AddrPort, replies chan []byte) (
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	book, err := addressbook.Open(directory)
+	book, err := addressbook.Open(directory, addressbook.AcceptAll)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
@@ -24,13 +25,40 @@ import (
 // back off, mix the addresses of concurrent dials, and return an existing connection, which the
 // other side may be closing as the spare one of a simultaneous dial.
 
-// publicDialDelay lets a LAN address win against a public address of the same device.
+// publicDialDelay lets a LAN address win against a public address of the same device, and then IPv4 against
+// IPv6: a dial-back and a hole punch need an IPv4 link.
 const publicDialDelay = 100 * time.Millisecond
 
 // DialDirect returns a new connection to the first of addresses at which device answers.
 func (h *Host) DialDirect(ctx context.Context, device claim.DeviceID, addresses []netip.AddrPort) (network.Conn, error) {
 	addresses = slices.Compact(slices.SortedFunc(slices.Values(addresses), netip.AddrPort.Compare))
-	return h.dialAny(ctx, device, toMultiaddrs(addresses))
+	return h.dialAny(ctx, ToPeerID(device), toMultiaddrs(addresses))
+}
+
+// DialAnyDevice is DialDirect for whichever device answers.
+func (h *Host) DialAnyDevice(ctx context.Context, addresses []netip.AddrPort) (network.Conn, error) {
+	return h.dialAny(ctx, anyPeer, toMultiaddrs(addresses))
+}
+
+// PermissionError is a failed dial on the LAN that the system's privacy controls may have refused. Its text names
+// the setting.
+type PermissionError struct{ error }
+
+func (e PermissionError) Unwrap() error { return e.error }
+
+func isIPv4(address multiaddr.Multiaddr) bool { return address[0].Code() == multiaddr.P_IP4 }
+
+func chooseDialDelay(address multiaddr.Multiaddr, all []multiaddr.Multiaddr) (delay time.Duration) {
+	if !manet.IsPublicAddr(address) {
+		return 0
+	}
+	if slices.ContainsFunc(all, manet.IsPrivateAddr) {
+		delay += publicDialDelay
+	}
+	if !isIPv4(address) && slices.ContainsFunc(all, isIPv4) {
+		delay += publicDialDelay
+	}
+	return delay
 }
 
 // PunchHole is DialDirect from the listening port, while device does the same. isClient must be
@@ -44,13 +72,12 @@ type dialResult struct {
 	err  error
 }
 
-func (h *Host) dialAny(ctx context.Context, device claim.DeviceID, addresses []multiaddr.Multiaddr) (network.Conn, error) {
+func (h *Host) dialAny(ctx context.Context, id peer.ID, addresses []multiaddr.Multiaddr) (network.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	results := make(chan dialResult)
 	for _, address := range addresses {
-		isDelayed := manet.IsPublicAddr(address) && slices.ContainsFunc(addresses, manet.IsPrivateAddr)
-		h.dials.Go(func() { h.dialAddress(ctx, device, address, isDelayed, results) })
+		h.dials.Go(func() { h.dialAddress(ctx, id, address, chooseDialDelay(address, addresses), results) })
 	}
 	err := errors.New("no address is known")
 	for index := range addresses {
@@ -70,16 +97,20 @@ func (h *Host) dialAny(ctx context.Context, device claim.DeviceID, addresses []m
 	return nil, err
 }
 
-func (h *Host) dialAddress(ctx context.Context, device claim.DeviceID, address multiaddr.Multiaddr, isDelayed bool, results chan<- dialResult) {
-	if isDelayed && timing.Sleep(ctx, publicDialDelay) != nil {
+func (h *Host) dialAddress(ctx context.Context, id peer.ID, address multiaddr.Multiaddr, delay time.Duration, results chan<- dialResult) {
+	if delay > 0 && timing.Sleep(ctx, delay) != nil {
 		return
 	}
 	conn, err := libp2ptransport.CapableConn(nil), net.ErrClosed
 	if transport := h.swarm.TransportForDialing(address); transport != nil {
-		conn, err = transport.Dial(ctx, address, ToPeerID(device))
+		conn, err = transport.Dial(ctx, address, id)
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok {
 		err = fmt.Errorf("%v: %w", operation.Addr, operation.Err)
+		// An explanation wraps err, so err matches the result only if there is none.
+		if explained := platform.ExplainPrivacyError(err); manet.IsPrivateAddr(address) && !errors.Is(err, explained) {
+			err = PermissionError{explained}
+		}
 	}
 	select {
 	case results <- dialResult{conn, err}:

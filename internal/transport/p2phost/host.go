@@ -29,7 +29,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/multiformats/go-multistream"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -64,17 +63,18 @@ func New(key ed25519.PrivateKey) (*Host, error) {
 		return nil, fmt.Errorf("load device key: %w", err)
 	}
 	muxers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: newMultiplexer()}}
-	tls, err := libp2ptls.New(libp2ptls.ID, privateKey, muxers)
+	identity, err := newIdentity(privateKey)
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{security: &security{SecureTransport: tls}, dials: workqueue.NewGroup(), reuseTimes: map[netip.AddrPort]time.Time{}}
+	id := ToPeerID(claim.GetDeviceID(key))
+	h := &Host{security: &security{local: id, identity: identity}, dials: workqueue.NewGroup(), reuseTimes: map[netip.AddrPort]time.Time{}}
 	h.upgrader, err = upgrader.New([]sec.SecureTransport{h.security}, muxers, nil, nil, nil,
 		upgrader.WithAcceptTimeout(HandshakeTimeout))
 	if err != nil {
 		return nil, err
 	}
-	if err := h.createSwarm(privateKey, ToPeerID(claim.GetDeviceID(key))); err != nil {
+	if err := h.createSwarm(privateKey, id); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(h.addTCP(), h.addAdopter()); err != nil {

@@ -54,7 +54,7 @@ func (h *Host) DialRelayed(ctx context.Context, device, relay claim.DeviceID) (n
 	if err != nil {
 		return nil, err
 	}
-	return h.dialAny(ctx, device, []multiaddr.Multiaddr{address})
+	return h.dialAny(ctx, ToPeerID(device), []multiaddr.Multiaddr{address})
 }
 
 // GetRelay returns the device that relays conn, or the zero id.

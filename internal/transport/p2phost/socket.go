@@ -35,11 +35,13 @@ type Socket struct {
 	adopted  chan network.Conn // Receives the connection once the swarm has it.
 
 	admissionTimer *time.Timer
-	endHandshake   func() // Idempotent. Releases the connection's share of maxPendingCount.
-	admit          func()
-	markClosed     func()
-	admitted       chan struct{}
-	closed         chan struct{}
+	endHandshake   func() // Idempotent. Removes the connection from the pendingTable.
+	// chargeBytes reports the memory that an inbound connection can hold. The reader clears it after the admission.
+	chargeBytes func(int64)
+	admit       func()
+	markClosed  func()
+	admitted    chan struct{}
+	closed      chan struct{}
 
 	// crypto/tls reads one record at a time. While the reader waits for expectedSize bytes of a large
 	// frame, one system call fills the pooled readAhead instead.
@@ -84,11 +86,18 @@ func (s *Socket) Admit() {
 	s.admit()
 }
 
-func (s *Socket) waitUntilAdmitted() error {
+func (s *Socket) isAdmitted() bool {
 	select {
 	case <-s.admitted:
-		return nil
+		return true
 	default:
+		return false
+	}
+}
+
+func (s *Socket) waitUntilAdmitted() error {
+	if s.isAdmitted() {
+		return nil
 	}
 	select {
 	case <-s.admitted:
@@ -135,6 +144,13 @@ func (s *Socket) closeConn() error {
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {
+	if s.chargeBytes != nil {
+		// yamux allocates a frame's stated size before it reads the payload.
+		s.chargeBytes(s.counters.received.Load() + int64(s.expectedSize))
+		if s.isAdmitted() {
+			s.chargeBytes = nil
+		}
+	}
 	if s.counters.received.Load() >= MaxHandshakeSize {
 		if err := s.waitUntilAdmitted(); err != nil {
 			return 0, err

@@ -24,7 +24,7 @@ const (
 )
 
 func (h *Host) addTCP() error {
-	transport, err := tcp.NewTCPTransport(h.upgrader, nil, nil, tcp.WithConnectionTimeout(connectTimeout),
+	transport, err := tcp.NewTCPTransport(tcpUpgrader{Upgrader: h.upgrader, pending: &h.security.pending}, nil, nil, tcp.WithConnectionTimeout(connectTimeout),
 		tcp.WithDialerForAddr(func(multiaddr.Multiaddr) (tcp.ContextDialer, error) { return dialer{h}, nil }))
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (h *Host) addTCP() error {
 	return h.swarm.AddTransport(transport)
 }
 
-// Listen accepts connections on hostPort, and must precede all dials. An empty host or "::" means
+// Listen accepts connections on hostPort, and must precede all dials. An empty or unspecified host means
 // all IPv4 and IPv6 addresses.
 func (h *Host) Listen(hostPort string) error {
 	resolved, err := net.ResolveTCPAddr("tcp", hostPort)
@@ -46,7 +46,7 @@ func (h *Host) Listen(hostPort string) error {
 	}
 	ip := resolved.AddrPort().Addr().Unmap()
 	var addresses []netip.AddrPort
-	if !ip.IsValid() || ip == netip.IPv6Unspecified() {
+	if !ip.IsValid() || ip.IsUnspecified() {
 		ip = netip.IPv6Unspecified()
 		addresses = append(addresses, netip.AddrPortFrom(netip.IPv4Unspecified(), port))
 	}

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/sec"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 )
 
 const (
@@ -22,64 +23,41 @@ const (
 	// renews its receive window when half of it is used.
 	MaxSendWindow = 16 << 20
 
-	maxPendingCount = 1024 // Inbound connections that are not admitted yet.
 	maxStreamCount  = 4096
 	disabledTimeout = 50 * 365 * 24 * time.Hour
 )
 
-// security puts a Socket under TLS.
+// security implements sec.SecureTransport: libp2p's TLS handshake on a Socket.
 type security struct {
-	sec.SecureTransport
-	totals       byteCounters
-	pendingCount atomic.Int64
+	local    peer.ID
+	identity *libp2ptls.Identity
+	totals   byteCounters
+	pending  pendingTable
 }
 
+func (*security) ID() protocol.ID { return libp2ptls.ID }
+
 func (s *security) SecureInbound(ctx context.Context, conn net.Conn, id peer.ID) (sec.SecureConn, error) {
-	release := func() { s.pendingCount.Add(-1) }
-	if s.pendingCount.Add(1) > maxPendingCount {
-		release()
-		return nil, fmt.Errorf("more than %d handshakes are pending", maxPendingCount)
-	}
-	return secureSocket(ctx, newSocket(conn, &s.totals, release), id, s.SecureTransport.SecureInbound)
+	socket := newSocket(conn, &s.totals, func() { s.pending.removeConn(conn) })
+	socket.chargeBytes = func(byteCount int64) { s.pending.setByteCount(conn, byteCount) }
+	s.pending.addConn(conn, socket)
+	return s.secureSocket(ctx, socket, id, true)
 }
 
 func (s *security) SecureOutbound(ctx context.Context, conn net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return secureSocket(ctx, newSocket(conn, &s.totals, func() {}), id, s.SecureTransport.SecureOutbound)
+	return s.secureSocket(ctx, newSocket(conn, &s.totals, func() {}), id, false)
 }
 
-func secureSocket(ctx context.Context, socket *Socket, id peer.ID,
-	handshake func(context.Context, net.Conn, peer.ID) (sec.SecureConn, error),
-) (sec.SecureConn, error) {
-	conn, err := handshake(ctx, socket, id)
+func (s *security) secureSocket(ctx context.Context, socket *Socket, id peer.ID, isServer bool) (sec.SecureConn, error) {
+	conn, err := s.runTLSHandshake(ctx, socket, id, isServer)
 	if _, isMismatch := errors.AsType[sec.ErrPeerIDMismatch](err); isMismatch {
 		err = fmt.Errorf("another device answers at %s", socket.RemoteAddr())
-	}
-	if err == nil && ToPeerID(ToDeviceID(conn.RemotePeer())) != conn.RemotePeer() {
-		err = errors.New("the remote key is not an Ed25519 key")
 	}
 	if err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
-	return &secureConn{SecureConn: conn, socket: socket}, nil
-}
-
-type secureConn struct {
-	sec.SecureConn
-	socket *Socket
-}
-
-func (c *secureConn) Read(buffer []byte) (int, error) {
-	c.socket.expectedSize = len(buffer)
-	return c.SecureConn.Read(buffer)
-}
-
-// Write makes one system call, where crypto/tls makes one for each record. Only yamux's send loop
-// calls it.
-func (c *secureConn) Write(data []byte) (int, error) {
-	c.socket.startBatch(len(data))
-	count, err := c.SecureConn.Write(data)
-	return count, errors.Join(err, c.socket.flushBatch())
+	return conn, nil
 }
 
 // multiplexer is yamux without timers, since links have their own liveness check, and with windows
