@@ -96,3 +96,15 @@ func (f *Fetcher) FetchInBackground(ctx context.Context, project claim.ProjectID
 		}
 	}
 }
+
+// RetryAfterFreeing starts the downloads that wait for space again.
+func (f *Fetcher) RetryAfterFreeing() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, download := range f.downloads {
+		if download.isDiskFull {
+			download.isDiskFull = false
+			f.wakeDownloadLocked(download)
+		}
+	}
+}

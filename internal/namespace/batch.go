@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
@@ -160,8 +161,16 @@ func (b *Batch) saveGroup(ctx context.Context, g *batchGroup) (err error) {
 		}
 		return nil
 	})
-	g.lastClaim = summary.Claim
-	return err
+	if g.lastClaim = summary.Claim; err != nil || !b.options.ConfirmUnchanged {
+		return err
+	}
+	var unchanged []Entry
+	for _, saved := range g.items {
+		if saved.isUnchanged && saved.entry != nil && saved.entry.Type != apitype.TypeDirectory {
+			unchanged = append(unchanged, *saved.entry)
+		}
+	}
+	return b.namespace.options.Retention.RetainSaved(ctx, b.project, unchanged)
 }
 
 func (b *Batch) reportItem(saved batchItem) {

@@ -282,3 +282,5 @@ func (p *testPeer) IsOnDemand(claim.ProjectID, blob.Ref, tree.Root) (bool, error
 func (p *testPeer) NewIncompleteError(_ claim.ProjectID, _ blob.Ref, _ tree.Root, subject string) error {
 	return errcode.Incomplete.Errorf("%s is incomplete", subject)
 }
+
+func (p *testPeer) RetainSaved(context.Context, claim.ProjectID, []Entry) error { return nil }

@@ -37,9 +37,11 @@ type Syncer interface {
 	FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error
 }
 
-// Retention explains why the tree root, as a version of the claim claimRef, is not complete.
+// Retention knows what this device holds.
 type Retention interface {
-	// IsOnDemand reports whether a read has to fetch it.
+	// RetainSaved gets the files whose bytes a batch has stored without writing a new version.
+	RetainSaved(ctx context.Context, project claim.ProjectID, entries []Entry) error
+	// IsOnDemand reports whether a read has to fetch the incomplete tree root, as a version of the claim claimRef.
 	IsOnDemand(project claim.ProjectID, claimRef blob.Ref, root tree.Root) (bool, error)
 	// NewIncompleteError returns the error of a read that it has not arrived for. subject names the content.
 	NewIncompleteError(project claim.ProjectID, claimRef blob.Ref, root tree.Root, subject string) error

@@ -32,12 +32,7 @@ func (p *Peer) startRetention() {
 	p.retention = retention.Start(retention.Options{
 		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
-		SetMode: func(ctx context.Context, name string, mode catalog.Mode) error {
-			p.commitMutex.Lock()
-			defer p.commitMutex.Unlock()
-			_, err := p.commitSubscriptions(ctx, []string{name}, mode)
-			return err
-		},
+		SetModeIf: p.setModeIf,
 	})
 	p.addCloser(p.retention.Close)
 	p.runOnCatalogChange(func(ctx context.Context) { // It must not wait for an eviction, as the next task does.
@@ -53,4 +48,14 @@ func (p *Peer) startRetention() {
 			p.logFailure("follow the projects of unconfirmed drops", p.retention.FollowUnconfirmedDrops(ctx))
 		}
 	})
+}
+
+func (p *Peer) setModeIf(ctx context.Context, name string, mode catalog.Mode, check func() error) error {
+	p.commitMutex.Lock()
+	defer p.commitMutex.Unlock()
+	if err := check(); err != nil {
+		return err
+	}
+	_, err := p.commitSubscriptions(ctx, []string{name}, mode)
+	return err
 }

@@ -38,3 +38,6 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 	}
 	return e.fetcher.FetchInBackground(ctx, id, version)
 }
+
+// RetryAfterFreeing is fetch.Fetcher.RetryAfterFreeing.
+func (e *Engine) RetryAfterFreeing() { e.fetcher.RetryAfterFreeing() }

@@ -70,13 +70,13 @@ func compareEntries(left, right cacheEntry) int {
 // cachePass is one attempt to free space.
 type cachePass struct {
 	*Service
-	// getShortfall returns the number of bytes that are still to be freed.
-	getShortfall     func(*cachePass) int64
-	includesRequired bool
-	confirmers       map[claim.ProjectID]*copies.Confirmer
-	freedBytes       int64
-	unconfirmedCount int
-	searchDuration   time.Duration
+	// The pass frees until the disk has targetFreeBytes, and cached versions also until it has freed minFreedBytes.
+	targetFreeBytes, minFreedBytes int64
+	includesRequired               bool
+	confirmers                     map[claim.ProjectID]*copies.Confirmer
+	freedBytes                     int64
+	unconfirmedCount               int
+	searchDuration                 time.Duration
 }
 
 func newCacheCleaner(service *Service) *cacheCleaner {
@@ -130,15 +130,14 @@ func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
 // freeSpace frees the least recently read versions until byteCount bytes fit above the reserve and the headroom.
 func (c *cacheCleaner) freeSpace(ctx context.Context, byteCount int64) (*cachePass, error) {
 	s := c.service
-	minFreedBytes := max(1, s.store.Stats().StoredBytes/minFreedDivisor)
-	return c.runPass(ctx, &cachePass{includesRequired: true, getShortfall: func(pass *cachePass) int64 {
-		return max(minFreedBytes-pass.freedBytes, s.store.ReserveBytes()+s.getHeadroom()+byteCount-s.store.FreeBytes())
-	}})
+	return c.runPass(ctx, &cachePass{
+		includesRequired: true, targetFreeBytes: s.store.ReserveBytes() + s.getHeadroom() + byteCount, minFreedBytes: max(1, s.store.Stats().StoredBytes/minFreedDivisor),
+	})
 }
 
 // freeAll frees every cached version that another device confirms.
 func (c *cacheCleaner) freeAll(ctx context.Context) (*cachePass, error) {
-	return c.runPass(ctx, &cachePass{getShortfall: func(*cachePass) int64 { return math.MaxInt64 }})
+	return c.runPass(ctx, &cachePass{minFreedBytes: math.MaxInt64})
 }
 
 func (c *cacheCleaner) runPass(ctx context.Context, pass *cachePass) (*cachePass, error) {
@@ -154,7 +153,10 @@ func (c *cacheCleaner) runPass(ctx context.Context, pass *cachePass) (*cachePass
 		}
 		isTruncated := len(entries) == maxCacheCandidates
 		for after = &entries[len(entries)-1]; len(entries) > 0; {
-			shortfall := pass.getShortfall(pass)
+			shortfall := pass.targetFreeBytes - pass.store.FreeBytes()
+			if !entries[0].isRequired {
+				shortfall = max(shortfall, pass.minFreedBytes-pass.freedBytes)
+			}
 			if shortfall <= 0 {
 				return pass, nil
 			}
@@ -171,12 +173,13 @@ func (c *cacheCleaner) runPass(ctx context.Context, pass *cachePass) (*cachePass
 }
 
 // measureBatch returns the length of the shortest prefix of entries that has byteCount bytes and all versions of its trees.
+// It does not extend from the cached entries to the required ones.
 func measureBatch(entries []cacheEntry, byteCount int64) (length int) {
 	for ; length < len(entries); length++ {
 		if length > 0 && entries[length].Root == entries[length-1].Root {
 			continue
 		}
-		if byteCount <= 0 {
+		if byteCount <= 0 || entries[length].isRequired != entries[0].isRequired {
 			break
 		}
 		byteCount -= entries[length].Root.Size
@@ -240,8 +243,8 @@ func (p *cachePass) freeEntries(ctx context.Context, entries []cacheEntry) error
 			return err
 		}
 	}
-	report, err := p.store.Compact(ctx)
-	p.freedBytes += report.FreedBytes
+	freedBytes, err := p.compactStore(ctx)
+	p.freedBytes += freedBytes
 	return err
 }
 

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,8 +13,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
+
+// maxDropPassCount bounds the passes over the claims that a drop makes while writes continue.
+const maxDropPassCount = 8
+
+var errNewClaims = errors.New("claims were added during the confirmation")
 
 // DropProject ends this device's subscription to a project and frees the space of its content and claims.
 // Unless enough other devices verify every claim and every version that this device has, it changes
@@ -31,20 +38,37 @@ func (e *eviction) unsubscribeProject(ctx context.Context) error {
 			return errors.Join(err, scanErr)
 		}
 	}
-	if err := e.confirmNewClaims(ctx); err != nil {
+	if err := e.confirmAndUnsubscribe(ctx); err != nil {
 		return err
-	}
-	if name, mode := s.getProjectName(e.project), s.getMode(e.project); mode != catalog.ModeNone {
-		if err := s.options.SetMode(ctx, name, catalog.ModeNone); err != nil {
-			return err
-		}
-		// Writes were accepted during the confirmation.
-		if err := e.confirmNewClaims(ctx); err != nil {
-			return errors.Join(err, s.options.SetMode(context.WithoutCancel(ctx), name, mode))
-		}
 	}
 	defer s.updatePinWatch(e.project)
 	return e.recordDecision(func() error { return s.writeRecord(ctx, record{action: actionDropProject, project: e.project}) })
+}
+
+// confirmAndUnsubscribe ends the subscription only once every local write is confirmed, so a refusal changes nothing.
+// A claim that arrives from another device after the last pass stays, with its content as a cache.
+func (e *eviction) confirmAndUnsubscribe(ctx context.Context) error {
+	s := e.service
+	applied := s.bus.Subscribe(event.Filter{Project: e.project, Types: []event.Type{event.Applied}}, maxWatchedCount)
+	defer applied.Close()
+	for passCount := 1; ; passCount++ {
+		if err := e.confirmNewClaims(ctx); err != nil || s.getMode(e.project) == catalog.ModeNone {
+			return err
+		}
+		err := s.options.SetModeIf(ctx, s.getProjectName(e.project), catalog.ModeNone, func() error {
+			events, hasOverflowed := applied.TakeEvents()
+			if hasOverflowed || slices.ContainsFunc(events, func(added event.Event) bool { return added.IsLocal || passCount == 1 }) {
+				return errNewClaims
+			}
+			return nil
+		})
+		if !errors.Is(err, errNewClaims) {
+			return err
+		}
+		if passCount == maxDropPassCount {
+			return errcode.Conflict.Errorf("nothing was removed: project %q was written to during each of %d confirmations; stop its writers first", s.getProjectName(e.project), passCount)
+		}
+	}
 }
 
 func (s *Service) hasClaims(project claim.ProjectID) (hasClaims bool, err error) {
@@ -131,7 +155,7 @@ func (s *Service) FollowUnconfirmedDrops(ctx context.Context) (err error) {
 		}
 		hasClaims, scanErr := s.hasClaims(project.ID)
 		if err = errors.Join(err, scanErr); hasClaims && !s.getSettings(project.ID).isDropped {
-			err = errors.Join(err, s.options.SetMode(ctx, project.Name, catalog.ModeFollow))
+			err = errors.Join(err, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err))
 		}
 	}
 	return err

@@ -72,7 +72,7 @@ func (s *Service) ReclaimSpace(ctx context.Context) (result apitype.Eviction, er
 	} else if err != nil {
 		return result, err
 	}
-	report, err := s.store.Compact(ctx)
-	result.FreedBytes = outcome.freedBytes + report.FreedBytes
+	freedBytes, err := s.compactStore(ctx)
+	result.FreedBytes = outcome.freedBytes + freedBytes
 	return result, err
 }

@@ -105,8 +105,8 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 		return result, err
 	}
 	s.cache.watchSpace()
-	report, compactErr := s.store.Compact(ctx)
-	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: report.FreedBytes}
+	freedBytes, compactErr := s.compactStore(ctx)
+	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: freedBytes}
 	if err := cmp.Or(freeErr, compactErr); err != nil {
 		result.ReclaimError = err.Error()
 	}

@@ -47,24 +47,8 @@ func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path s
 	return result, errors.Join(err, listed.deleteRows())
 }
 
-// RetainSaved makes the versions of entries required, because a write has just stored their bytes. A write
-// that changes nothing creates no version, so it would otherwise leave an evicted or cached one as it is.
-func (s *Service) RetainSaved(ctx context.Context, project claim.ProjectID, entries []namespace.Entry) error {
-	if len(entries) == 0 || !s.mayHaveCache(project) {
-		return nil
-	}
-	return s.holdVersions(ctx, project, actionRequire, func(hold func(fileVersion) error) error {
-		for _, entry := range entries {
-			if err := s.visitFile(ctx, project, entry, false, hold); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // holdVersions ends the evictions of the versions that walk visits. On a follower it also applies effect, which is
-// actionRetain, actionPinVersions or actionRequire, to the listed ones that are not required anyway.
+// actionRetain or actionPinVersions, to the listed ones that are not required anyway.
 func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, effect action, walk func(hold func(fileVersion) error) error) error {
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()

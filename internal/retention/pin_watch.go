@@ -283,11 +283,7 @@ func (w *pinWatch) examineClaims(ctx context.Context, refs []blob.Ref) error {
 
 // examineClaim fetches the pinned versions of a claim, and requests a walk if it may have made other files pinned or current.
 func (w *pinWatch) examineClaim(ctx context.Context, c *classifier, ref blob.Ref) error {
-	data, err := w.planner.options.Store.Read(ref)
-	if err != nil {
-		return err
-	}
-	source, err := claim.DecodeWithRef(data, ref)
+	source, err := w.planner.readClaim(ref)
 	if err != nil {
 		return err
 	}

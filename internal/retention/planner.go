@@ -31,6 +31,7 @@ type Downloads interface {
 	// AbortDownload does nothing while a reader waits for the tree.
 	AbortDownload(claim.ProjectID, tree.Root)
 	IsDiskFull() bool
+	RetryAfterFreeing()
 }
 
 // FetchPlanner tells which versions a device fetches and why it lacks one, and fetches the pinned ones. It exists

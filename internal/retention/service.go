@@ -26,8 +26,9 @@ type Options struct {
 	Sets      *reconcile.Sets
 	Syncer    namespace.Syncer
 	Downloads Downloads
-	// SetMode durably changes this device's subscription to the project with the given name.
-	SetMode func(ctx context.Context, name string, mode catalog.Mode) error
+	// SetModeIf durably changes this device's subscription to the project with the given name, unless check fails.
+	// No local write commits between the two.
+	SetModeIf func(ctx context.Context, name string, mode catalog.Mode, check func() error) error
 	// ForgetProject durably makes a later subscription catch up. It returns errcode.Conflict for a subscribed project.
 	ForgetProject func(claim.ProjectID) error
 	// CheckClaims returns errcode.CatchingUp if the store may hold content whose claims it has lost.
@@ -75,4 +76,13 @@ func (s *Service) getMode(project claim.ProjectID) catalog.Mode {
 func (s *Service) getProjectName(id claim.ProjectID) string {
 	project, _ := s.options.Catalog.GetProject(id)
 	return project.Name
+}
+
+// compactStore returns the space of removed blobs to the file system, and to the downloads that wait for it.
+func (s *Service) compactStore(ctx context.Context) (freedBytes int64, err error) {
+	report, err := s.store.Compact(ctx)
+	if report.FreedBytes > 0 {
+		s.options.Downloads.RetryAfterFreeing()
+	}
+	return report.FreedBytes, err
 }

@@ -66,21 +66,24 @@ func visitReferences(source *claim.Claim, visit func(fileVersion) error) (err er
 // visitFile visits the versions of entry, which has only a path if it is deleted. Several permanodes can share a
 // path, and each has versions of its own.
 func (s *Service) visitFile(ctx context.Context, project claim.ProjectID, entry namespace.Entry, includesHistory bool, visit func(fileVersion) error) error {
-	history, err := s.options.Namespace.ListHistory(ctx, project, entry.Path)
-	// A listed file may have moved since the walk's snapshot.
-	if err != nil && (entry.Claim.IsZero() || !errors.Is(err, errcode.NotFound)) {
-		return err
-	}
-	permanodes := []blob.Ref{entry.Permanode}
-	for _, earlier := range history {
-		if !slices.Contains(permanodes, earlier.Permanode) {
-			permanodes = append(permanodes, earlier.Permanode)
-		}
-	}
 	var versions []fileVersion
-	err = s.Policy.options.Fold.Read(project, func(view *fold.View) error {
-		for _, permanode := range slices.DeleteFunc(permanodes, blob.Ref.IsZero) {
-			versions = appendVersions(versions, view, permanode, entry, includesHistory)
+	err := s.Policy.options.Fold.Read(project, func(view *fold.View) error {
+		if !entry.Claim.IsZero() {
+			versions = appendVersions(nil, view, entry.Permanode, entry, includesHistory)
+		}
+		if !includesHistory && slices.ContainsFunc(versions, func(item fileVersion) bool { return item.Claim == entry.Claim }) {
+			return nil
+		}
+		history, err := s.options.Namespace.ListHistory(ctx, project, entry.Path)
+		// A listed file may have moved since the walk's snapshot.
+		if err != nil && (entry.Claim.IsZero() || !errors.Is(err, errcode.NotFound)) {
+			return err
+		}
+		isVisited := map[blob.Ref]bool{entry.Permanode: true}
+		for _, earlier := range history {
+			if !isVisited[earlier.Permanode] {
+				isVisited[earlier.Permanode], versions = true, appendVersions(versions, view, earlier.Permanode, entry, includesHistory)
+			}
 		}
 		return nil
 	})

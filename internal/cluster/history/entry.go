@@ -6,12 +6,12 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 )
 
-// HasEqualValue compares all fields but Complete, which is local state.
+// HasEqualValue compares all fields but Complete, Availability and Pinned, which are local state.
 func HasEqualValue(first, second *apitype.Entry) bool {
 	if first == second {
 		return true
 	}
 	normalized := *second
-	normalized.Complete = first.Complete
+	normalized.Complete, normalized.Availability, normalized.Pinned = first.Complete, first.Availability, first.Pinned
 	return reflect.DeepEqual(*first, normalized)
 }
