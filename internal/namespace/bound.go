@@ -120,10 +120,14 @@ func (b *BoundBatch) tryCommit(ctx context.Context, files []BoundFile) (results 
 // locateBoundFile returns the path of file, which is its last path if the error is set.
 func (r *resolver) locateBoundFile(file BoundFile) (string, error) {
 	directory, isListed := r.view.GetPath(file.Directory)
-	if !isListed {
-		return slashpath.Join(directory, file.Name), errcode.NotFound.Errorf("directory %.200q was deleted or moved to another project", directory)
+	switch path := slashpath.Join(directory, file.Name); {
+	case !isListed:
+		return path, errcode.NotFound.Errorf("directory %.200q was deleted or moved to another project", directory)
+	case directory == "" && !file.Directory.IsZero():
+		return path, errcode.TooLarge.Errorf("the directory of %.200q is below the limit of %d path components", file.Name, MaxPathComponents)
+	default:
+		return path, nil
 	}
-	return slashpath.Join(directory, file.Name), nil
 }
 
 func (p *plan) putBoundFile(path string, file BoundFile) (*Entry, error) {
@@ -155,10 +159,10 @@ func (n *Namespace) ReadLocator(project claim.ProjectID, read func(Locator)) err
 }
 
 // GetPath returns the path of permanode under its real name, or its last path if it is deleted.
-// isKnown is false if no claim gives it a location.
+// isKnown is false if no claim gives it a location, or if it is too deep for a path.
 func (l Locator) GetPath(permanode blob.Ref) (path string, isKnown bool) {
-	path, isListed := l.resolver.view.GetPath(permanode)
-	return path, isListed || path != ""
+	path, _ = l.resolver.view.GetPath(permanode)
+	return path, path != "" || permanode.IsZero()
 }
 
 // FindEntry returns the entry at a normalized path. It does not determine Entry.IsComplete.
