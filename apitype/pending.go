@@ -3,6 +3,8 @@ package apitype
 // PendingList is the response of GET /v1/pending.
 type PendingList struct {
 	Pending []PendingProject `json:"pending"`
+	// Fetching has the projects that are synced, but of which a read is fetching files.
+	Fetching []PendingProject `json:"fetching,omitempty"`
 }
 
 // PendingProject says what a project that is not synced waits for.
@@ -13,7 +15,10 @@ type PendingProject struct {
 	Reason string `json:"reason"`
 	// Devices are some of those that claims are awaited from.
 	Devices []AwaitedDevice `json:"devices,omitempty"`
-	// Files are the first few incomplete versions.
+	// MissingCount and MissingBytes count the incomplete versions that the peer is fetching, up to 100,000 of them.
+	MissingCount int64 `json:"missing_count,omitempty"`
+	MissingBytes int64 `json:"missing_bytes,omitempty"`
+	// Files are the first few of them, starting with those that are being received.
 	Files []PendingFile `json:"files,omitempty"`
 }
 
@@ -23,9 +28,12 @@ type PendingFile struct {
 	Path string `json:"path"`
 	Ref  string `json:"ref"`
 	// Current is false for a version that has been replaced or deleted.
-	Current       bool  `json:"current"`
-	Size          int64 `json:"size"`
+	Current bool  `json:"current"`
+	Size    int64 `json:"size"`
+	// ReceivedBytes counts the bytes that are stored, whenever they arrived.
 	ReceivedBytes int64 `json:"received_bytes"`
+	// Active reports that a connected device has some of the content.
+	Active bool `json:"active,omitempty"`
 	// Availability is "arriving" or "unavailable".
 	Availability Availability `json:"availability,omitempty"`
 	// Devices are the sources of the running transfer, or else the version's author.

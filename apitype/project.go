@@ -56,6 +56,8 @@ type ProjectList struct {
 // CreateProjectsRequest is the body of POST /v1/projects.
 type CreateProjectsRequest struct {
 	Names []string `json:"names"`
+	// Exclusive fails with the code "conflict" if a name is in use, instead of keeping that project.
+	Exclusive bool `json:"exclusive,omitempty"`
 }
 
 // SubscriptionRequest is the body of POST /v1/subscriptions.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,9 +16,12 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 // sortedEntry is an entry with the collation key of its name.
 type sortedEntry struct {
@@ -70,10 +74,21 @@ func (s *Server) getListing(call *call) (listing apitype.Listing, err error) {
 		listing.Offset = max(0, len(sorted)-1) / limit * limit
 	}
 	listing.Entries = []apitype.Entry{}
+	describe := s.newRemoteDescriber(target.project)
 	for _, entry := range sorted[listing.Offset:min(listing.Offset+limit, len(sorted))] {
-		listing.Entries = append(listing.Entries, describeEntryWithPath(target.project, *entry.Entry))
+		listing.Entries = append(listing.Entries, describe(*entry.Entry))
 	}
 	return listing, nil
+}
+
+// newRemoteDescriber is newLocalDescriber for entries that also need their remote path.
+func (s *Server) newRemoteDescriber(project catalog.Project) func(namespace.Entry) apitype.Entry {
+	describe := s.newLocalDescriber(project.ID)
+	return func(entry namespace.Entry) apitype.Entry {
+		described := describe(entry)
+		described.Path = formatRemotePath(project, entry.Path)
+		return described
+	}
 }
 
 func (s *Server) listAllEntries(ctx context.Context, target location, isDeleted bool) (entries []namespace.Entry, err error) {
@@ -91,13 +106,22 @@ func (s *Server) listAllEntries(ctx context.Context, target location, isDeleted 
 	}
 }
 
+// encodeNumbers replaces each number in name by its length and its significant digits, whose order as text is the
+// numeric one. collate.Numeric misplaces a number that is all zeros.
+func encodeNumbers(name string) string {
+	return numberPattern.ReplaceAllStringFunc(name, func(number string) string {
+		digits := strings.TrimLeft(number, "0")
+		return fmt.Sprintf("%04d%s", len(digits), digits)
+	})
+}
+
 // sortEntries puts directories first, and compares names as users read them: "take 9" precedes "Take 10".
 // A nil order sorts by name alone.
 func sortEntries(entries []namespace.Entry, order entryOrder, isDescending bool) []sortedEntry {
-	collator, sorted := collate.New(language.Und, collate.Numeric), make([]sortedEntry, len(entries))
+	collator, sorted := collate.New(language.Und), make([]sortedEntry, len(entries))
 	var keys collate.Buffer
 	for index := range entries {
-		sorted[index] = sortedEntry{Entry: &entries[index], nameKey: collator.KeyFromString(&keys, entries[index].Name)}
+		sorted[index] = sortedEntry{Entry: &entries[index], nameKey: collator.KeyFromString(&keys, encodeNumbers(entries[index].Name))}
 	}
 	slices.SortFunc(sorted, func(a, b sortedEntry) (result int) {
 		if isDirectory := bundleview.IsDirectory(*a.Entry); isDirectory != bundleview.IsDirectory(*b.Entry) {

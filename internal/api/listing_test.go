@@ -28,15 +28,15 @@ func openRoute(t *testing.T, server *apitest.Server, route string) io.Reader {
 func TestListingIsSortedNaturallyAndPaged(t *testing.T) {
 	t.Parallel()
 	server := apitest.StartMesh(t, 1)[0]
-	for path, content := range map[string]string{"Take 10": "1", "take 9": "333", "take 010b": "4444", "été": "22", "zoo/child": "55555"} {
+	for path, content := range map[string]string{"Take 10": "1", "take 9": "333", "take 010b": "4444", "take 00.mov": "", "été": "22", "zoo/child": "55555"} {
 		server.WriteFile("film/"+path, content)
 	}
 	for query, expected := range map[string]string{
-		"":                          "zoo,été,take 9,Take 10,take 010b",
-		"sort=size&descending=true": "zoo,take 010b,take 9,été,Take 10",
-		"limit=2&offset=1":          "été,take 9",
-		"limit=2&offset=99":         "take 010b",
-		"limit=2&around=Take+10":    "take 9,Take 10",
+		"":                          "zoo,été,take 00.mov,take 9,Take 10,take 010b",
+		"sort=size&descending=true": "zoo,take 010b,take 9,été,Take 10,take 00.mov",
+		"limit=2&offset=1":          "été,take 00.mov",
+		"limit=2&offset=99":         "Take 10,take 010b",
+		"limit=2&around=take+9":     "take 00.mov,take 9",
 	} {
 		var listing apitype.Listing
 		testutil.RequireNoError(t, json.NewDecoder(openRoute(t, server, "/v1/listing/film?"+query)).Decode(&listing))
@@ -45,7 +45,7 @@ func TestListingIsSortedNaturallyAndPaged(t *testing.T) {
 			names = append(names, entry.Name)
 		}
 		testutil.RequireEqual(t, expected, strings.Join(names, ","))
-		testutil.RequireEqual(t, []int{1, 4, 10}, []int{listing.DirectoryCount, listing.FileCount, int(listing.ByteCount)})
+		testutil.RequireEqual(t, []int{1, 5, 10}, []int{listing.DirectoryCount, listing.FileCount, int(listing.ByteCount)})
 	}
 }
 

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"errors"
+	"context"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -9,42 +9,37 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
-	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
-const (
-	maxPendingFiles   = 20
-	maxAwaitedDevices = 5
-)
+const maxAwaitedDevices = 5
 
 func (s *Server) getState(project catalog.Project) apitype.State {
 	return s.peer.Replication().GetState(project.ID)
 }
 
-func (s *Server) listPending(*call) (apitype.PendingList, error) {
+func (s *Server) listPending(call *call) (apitype.PendingList, error) {
 	list := apitype.PendingList{Pending: []apitype.PendingProject{}}
+	transfers := s.peer.Replication().ListTransfers()
 	for _, project := range s.peer.Catalog().ListSubscribedProjects() {
-		pending, err := s.describePending(project)
+		pending, err := s.describePending(call.ctx, project, transfers)
 		if err != nil {
 			return list, err
 		}
 		if pending.State != apitype.StateSynced {
 			list.Pending = append(list.Pending, pending)
+		} else if len(pending.Files) > 0 {
+			list.Fetching = append(list.Fetching, pending)
 		}
 	}
 	return list, nil
 }
 
-func (s *Server) describePending(project catalog.Project) (pending apitype.PendingProject, err error) {
+func (s *Server) describePending(ctx context.Context, project catalog.Project, transfers []fetch.Transfer) (pending apitype.PendingProject, err error) {
 	pending = apitype.PendingProject{Project: project.Name, State: s.getState(project)}
-	missingCount := s.peer.Content().CountMissing(project.ID)
-	if missingCount > 0 {
-		pending.Files, err = s.listPendingFiles(project)
-	}
-	missingVersions := english.Plural(int(missingCount), "file version", "")
+	err = s.addPendingFiles(ctx, project, transfers, &pending)
+	missingVersions := english.Plural(int(pending.MissingCount), "file version", "")
 	switch {
 	case pending.State == apitype.StateUpgradeRequired:
 		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
@@ -82,7 +77,12 @@ func (s *Server) listOtherSubscribers(project catalog.Project) []apitype.Awaited
 	return s.describeAwaitedDevices(ids)
 }
 
+// describeAwaitedDevices omits revoked devices, from which nothing can arrive.
 func (s *Server) describeAwaitedDevices(ids []claim.DeviceID) []apitype.AwaitedDevice {
+	ids = slices.DeleteFunc(ids, func(id claim.DeviceID) bool {
+		device, _ := s.peer.Catalog().GetDevice(id)
+		return device.IsRevoked
+	})
 	links := s.peer.Transport().ListLinks()
 	slices.SortFunc(ids, claim.DeviceID.Compare)
 	devices := make([]apitype.AwaitedDevice, min(len(ids), maxAwaitedDevices))
@@ -91,38 +91,4 @@ func (s *Server) describeAwaitedDevices(ids []claim.DeviceID) []apitype.AwaitedD
 		devices[index] = apitype.AwaitedDevice{ID: id.String(), Name: s.getDeviceName(id), Connected: isConnected}
 	}
 	return devices
-}
-
-func (s *Server) listPendingFiles(project catalog.Project) ([]apitype.PendingFile, error) {
-	var missingTrees []completeness.MissingTree
-	err := s.peer.Retention().ScanAwaited(project.ID, func(missing completeness.MissingTree) bool {
-		missingTrees = append(missingTrees, missing)
-		return len(missingTrees) < maxPendingFiles
-	})
-	transfers := s.peer.Replication().ListTransfers()
-	files := make([]apitype.PendingFile, len(missingTrees))
-	for index, missing := range missingTrees {
-		path, _, pathErr := s.peer.Fold().GetPath(project.ID, missing.Permanode)
-		isCurrent, currentErr := s.peer.Fold().IsCurrent(project.ID, missing.Permanode, missing.Root)
-		err = errors.Join(err, pathErr, currentErr)
-		transfer := findTransfer(transfers, project.ID, missing)
-		files[index] = apitype.PendingFile{
-			Path: slashpath.Join(project.Name, path), Ref: missing.Root.Ref.String(), Current: isCurrent,
-			Size: missing.Root.Size, ReceivedBytes: min(transfer.ReceivedBytes, missing.Root.Size), Devices: s.describeAwaitedDevices(transfer.Sources),
-		}
-	}
-	return files, err
-}
-
-// findTransfer returns the download of missing. If no device is sending it, its source is the author.
-func findTransfer(transfers []fetch.Transfer, project claim.ProjectID, missing completeness.MissingTree) (found fetch.Transfer) {
-	for _, transfer := range transfers {
-		if transfer.Project == project && transfer.Root == missing.Root {
-			found = transfer
-		}
-	}
-	if len(found.Sources) == 0 {
-		found.Sources = []claim.DeviceID{missing.Author}
-	}
-	return found
 }

@@ -62,7 +62,23 @@ func (s *Server) createProjects(call *call, request apitype.CreateProjectsReques
 	if len(request.Names) == 0 {
 		return apitype.Mutation{}, errcode.Invalid.Errorf("field names is empty")
 	}
+	if request.Exclusive {
+		if err := s.checkUnusedProjectNames(call, request.Names); err != nil {
+			return apitype.Mutation{}, err
+		}
+	}
 	return describeMutation(s.peer.CreateProjects(call.ctx, request.Names))
+}
+
+func (s *Server) checkUnusedProjectNames(call *call, names []string) error {
+	for _, name := range names {
+		if _, err := s.peer.ResolveProject(call.ctx, name); err == nil {
+			return errcode.Conflict.Errorf("project %.80q already exists", name)
+		} else if !errors.Is(err, errcode.NotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Server) subscribeProjects(call *call, request apitype.SubscriptionRequest) (apitype.Mutation, error) {

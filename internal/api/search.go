@@ -59,11 +59,12 @@ func (s *Server) findEntries(call *call, emit func(apitype.Entry) error) error {
 	matchCount := 0
 	return s.visitScope(call, func(scope location) error {
 		query.Path = scope.path
+		describe := s.newRemoteDescriber(scope.project)
 		return s.peer.Namespace().Find(call.ctx, scope.project.ID, query, func(entry namespace.Entry) error {
 			if matchCount++; limit > 0 && matchCount > limit {
 				return fs.SkipAll
 			}
-			return emit(describeEntryWithPath(scope.project, entry))
+			return emit(describe(entry))
 		})
 	})
 }

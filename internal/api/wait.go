@@ -53,7 +53,7 @@ func (s *Server) waitForProject(ctx context.Context, project catalog.Project) er
 	}) == nil {
 		return s.peer.Replication().WaitUntilReady(ctx, project.ID)
 	}
-	pending, err := s.describePending(project)
+	pending, err := s.describePending(context.WithoutCancel(ctx), project, nil)
 	if err != nil {
 		return err
 	}
