@@ -68,7 +68,7 @@ func TestEntriesAreCreatedRenamedDeletedAndRestored(t *testing.T) {
 	page.waitForText("#view", "This folder is empty")
 	page.checkView("empty")
 	page.activateControls("New folder")
-	for name, expected := range map[string]string{"..": `cannot be "." or ".."`, "a/b": `contain "/"`} {
+	for name, expected := range map[string]string{"..": "cannot be “.” or “..”", "a/b": "contain “/”"} {
 		page.submitText("dialog input", name)
 		page.waitForText("dialog", expected)
 	}
@@ -79,6 +79,7 @@ func TestEntriesAreCreatedRenamedDeletedAndRestored(t *testing.T) {
 	server.WriteFile(directory+"/b.txt", "b")
 
 	page.activateControls("a.txt", "Rename")
+	page.waitForResult("a", `() => { const { value, selectionStart, selectionEnd } = document.activeElement; return value.slice(selectionStart, selectionEnd); }`)
 	page.submitText("dialog input", "b.txt")
 	page.waitForText("dialog", "already exists")
 	page.checkView("rename")
@@ -120,10 +121,10 @@ func TestTagsAreEditedAndSearched(t *testing.T) {
 
 	page.runActions(chromedp.KeyEvent("/"))
 	page.submitText("#header input:focus", "<IMG")
-	page.waitForEntries(markup)
+	page.waitForEntries(markup, "Interview.braw") // The second has it as a tag.
 	page.checkView("search")
 	page.submitText("#view [name=min_size]", "large")
-	page.waitForText("[role=alert]", `"large"`)
+	page.waitForText("[role=alert]", "“large”")
 	page.submitText("#view [name=min_size]", "1 MB")
 	page.waitForText("#view", "Nothing found")
 	page.activateControls("film", markup)
@@ -140,7 +141,12 @@ func TestEarlierVersionIsDownloadedAndRestored(t *testing.T) {
 	page := openPage(t, server, "film", "cut.edl")
 	page.waitForText("#details", "second cut", "Current", "peer0 · 9 B", "peer0 · 10 B")
 	page.checkView("history")
-	page.evaluateScript(`() => document.querySelector('ol li:last-child .icon-button').click()`)
+	page.activateControls("Preview the version of ")
+	page.waitForText("dialog .preview", "first cut")
+	page.waitForText("dialog .diff", "first cut", "second cut")
+	page.checkView("old-version")
+	page.activateControls("Cancel")
+	page.evaluateScript(`() => document.querySelector('ol li:last-child button:last-child').click()`)
 	testutil.RequireEqual(t, "first cut", page.takeDownload(".edl"))
 	page.activateControls("Restore the version of ")
 	page.waitForText(".preview", "first cut")

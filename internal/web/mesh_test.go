@@ -54,29 +54,6 @@ func TestProjectIsCreatedAndAnInvitedDeviceFollowsAndKeepsIt(t *testing.T) {
 	page.waitForText("#view", "Kept by 1 device")
 }
 
-func TestErasingIsSafeOnlyWithThreeVerifiedCopiesOfTheCurrentFiles(t *testing.T) {
-	servers := startPeers(t, 3)
-	servers[0].WriteFile("film/card/clip.bin", "first take")
-	page := openPage(t, servers[0], "film", "card", "Check copies")
-	page.waitForText("#details", "3 copies, not verified yet", "peer1", "peer2")
-	page.activateControls("Verify copies")
-	page.waitForText("#details", "Safe to erase the original", "1 file (10 B)")
-	page.checkView("copies")
-
-	servers[0].WriteFile("film/card/clip.bin", "other take") // The file count and the size stay equal.
-	page.waitForText("#details", "3 copies, not verified yet")
-	for _, server := range servers {
-		server.Node.FlipStoredBit([]byte("other take"), 0)
-	}
-	page.activateControls("Verify copies")
-	page.waitForText("#details", "Do not erase the original yet")
-
-	servers[2].Stop()
-	servers[0].WriteFile("film/card/clip.bin", "third take")
-	page.waitForText("#details", "Do not erase the original yet", "2 of 3 copies")
-	page.checkView("copies-missing")
-}
-
 func TestActivityShowsLinksTrafficCopiesAndSavedSpace(t *testing.T) {
 	servers, content := startPeers(t, 2), apitest.GenerateContent(3, 1_000_000)
 	page := openPage(t, servers[0], "Activity")
@@ -88,10 +65,10 @@ func TestActivityShowsLinksTrafficCopiesAndSavedSpace(t *testing.T) {
 		&& /[kM]B\/s$/.test(document.querySelector('.plot svg').ariaLabel)`)
 	servers[0].SyncProjects()
 	page.activateControls("Projects", "Activity")
-	page.waitForText("#view", "4 MB", "saved (74%)", "Nothing is waiting", "No project on this device has fewer than 2 full copies")
+	page.waitForText("#view", "4 MB", "saved (74%)", "Nothing is waiting", "has at least 2 copies")
 	page.checkView("activity")
 	servers[1].Stop()
-	page.waitForText("#view", "Out of reach", "1 of 2 full copies", "Offline", "peer1 (not connected)")
+	page.waitForText("#view", "Out of reach", "1 of 2 copies", "Offline", "peer1 (not connected)")
 	page.checkView("activity-offline")
 }
 

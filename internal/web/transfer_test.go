@@ -92,13 +92,13 @@ func TestUploadAsksBeforeReplacingAndCanBeCanceledAndRetried(t *testing.T) {
 	page := openPage(t, server, "film", "Check copies")
 	page.limitUploadRate(20_000)
 	page.runActions(chromedp.SetUploadFiles(chromedp.CSS("input[multiple]"), []string{writeLocalFile(t, t.TempDir(), "clip.bin", content)}))
-	page.waitForText("dialog", "Replace 1 existing item?", "clip.bin")
+	page.waitForText("dialog", "1 name is already in use", "clip.bin")
 	page.activateControls("Replace")
 	page.waitForText("#uploads", "Uploading 1 file", "kB of 4 MB")
-	page.waitForText("#details", "Do not erase", "The upload is not finished")
+	page.waitForText("#details", "Do not erase", "the upload is not finished")
 	page.checkView("upload")
 	page.activateControls("Cancel upload")
-	page.waitForText("#uploads", "1 item not uploaded", "canceled")
+	page.waitForText("#uploads", "1 file not uploaded", "canceled")
 	testutil.RequireEqual(t, "original", server.ReadFile("film/clip.bin"))
 	page.limitUploadRate(-1)
 	page.activateControls("Try again")
@@ -113,11 +113,11 @@ func TestRefusedFileOfAChosenDirectoryKeepsItUnsafeToErase(t *testing.T) {
 	server.WriteFile("film/card/refused/child", "child")
 	page := openPage(t, server, "film")
 	page.runActions(chromedp.SetUploadFiles(chromedp.CSS("input[webkitdirectory]"), []string{filepath.Join(directory, "card")}))
-	page.activateControls("Replace")
-	page.waitForText("#uploads", "1 item not uploaded", "refused", "directory")
+	page.activateControls("Upload anyway")
+	page.waitForText("#uploads", "1 file not uploaded", "refused", "folder")
 	testutil.RequireEqual(t, "accepted", server.ReadFile("film/card/accepted"))
 	page.activateControls("Close", "Details of card")
-	page.waitForText("#details", "Do not erase", "1 item not saved")
+	page.waitForText("#details", "Do not erase", "1 of 2 files saved")
 }
 
 func generateMedia(t *testing.T, name, arguments string) string {
@@ -134,11 +134,16 @@ func TestImageIsShownAndVideoSeeksAndPlays(t *testing.T) {
 	server := startPeers(t, 1)[0]
 	server.WriteFile("film/"+markup+".PNG", generateMedia(t, "still.png", "testsrc2=size=320x180 -frames:v 1"))
 	server.WriteFile("film/clip.mov", generateMedia(t, "clip.mov", "testsrc2=size=320x180:rate=10:duration=60 -preset ultrafast -g 10 -pix_fmt yuv420p"))
+	server.WriteFile("film/prores.mov", generateMedia(t, "prores.mov", "testsrc2=size=320x180:duration=1 -f lavfi -i sine=duration=1 -c:v prores -c:a aac"))
 	server.WriteFile("film/invalid.mp4", "not a video")
 	page := openPage(t, server, "film", markup+".PNG")
 	page.waitForResult("320", `() => document.querySelector('.preview img')?.naturalWidth`)
 	page.activateControls("invalid.mp4")
 	page.waitForText(".preview", "The browser cannot show this file")
+
+	page.activateControls("prores.mov")
+	page.waitForText(".preview", "The browser cannot show")
+	page.checkView("codec")
 
 	page.activateControls("clip.mov")
 	page.waitForResult("60", `() => document.querySelector('video').seekable.end(0)`)

@@ -9,20 +9,33 @@ import { announceMutation } from './state.js';
 
 const toastDurationMs = 5000;
 
-/** Shows message in place of the previous one. An error stays until it is dismissed or the route changes. */
+/** Shows message in place of the previous one. An error or a warning stays until it is dismissed or the route changes. */
 export function showToast(message, tone = 'success') {
   const toast = renderNotice(tone, message);
   toast.append(createIconButton('close', 'Dismiss', () => toast.remove()));
   replaceContent(document.getElementById('toasts'), toast);
-  if (tone === 'danger') addEventListener('hashchange', () => toast.remove(), { once: true });
+  if (tone === 'danger' || tone === 'warning') addEventListener('hashchange', () => toast.remove(), { once: true });
   else setTimeout(() => toast.remove(), toastDurationMs);
 }
 
-/** Waits for a mutating request, then updates the page and shows message. */
-export async function commitChange(request, message) {
-  await request;
-  await announceMutation();
-  showToast(message);
+/**
+ * Waits for a mutating request, updates the page, also after a failure, and reports the outcome.
+ * describeResult(response) returns the message, or [message, tone].
+ */
+export async function commitChange(request, describeResult) {
+  const response = await request.finally(announceMutation);
+  showToast(...[describeResult(response)].flat());
+}
+
+/** Returns a rejection handler that replaces the errors with the codes in messages by those messages. */
+export const explainErrors = (messages) => (error) => {
+  throw messages[error.code] ? new Error(messages[error.code]) : error;
+};
+
+/** Is explainErrors for a request with the preconditions of entry. */
+export function explainStaleEntry(entry) {
+  const message = `“${entry.name}” was changed, moved or deleted meanwhile, so nothing was done. Check it and try again.`;
+  return explainErrors({ conflict: message, not_found: message });
 }
 
 /** Runs action unless button is already running one. The button is not disabled, because it would lose the focus. */
@@ -43,25 +56,35 @@ export function createButton(label, action, { icon, ...attributes } = {}) {
   return button;
 }
 
-export function createIconButton(icon, label, action) {
-  return createButton('', action, { icon, class: 'icon-button', 'aria-label': label, title: label });
+export function createIconButton(icon, label, action, attributes) {
+  return createButton('', action, { icon, class: 'icon-button', 'aria-label': label, title: label, ...attributes });
 }
 
-/** Shows a modal form. submit, which is optional, gets the fields' values; the dialog stays open if it throws. */
-export function showDialog({ title, content, submitLabel, submit, isDestructive }) {
+/**
+ * Shows a modal form. submit, which is optional, gets the fields' values; the dialog stays open if it throws.
+ * Each of alternatives is a further { label, submit }.
+ */
+export function showDialog({ title, content, submitLabel, submit, isDestructive, alternatives = [], isWide }) {
   const errorContainer = html.div();
-  const submitButton = submit && html.button({ class: isDestructive ? 'destructive' : 'primary' }, submitLabel);
-  const submitForm = async () => {
-    await submit(Object.fromEntries(new FormData(form)));
-    dialog.close();
+  const submitForm = (button, action) => {
+    const submitValues = async () => {
+      await action(Object.fromEntries(new FormData(form)));
+      dialog.close();
+    };
+    runAction(button, submitValues, (error) => replaceContent(errorContainer, renderError(error)));
   };
+  const submitButton = submit && html.button({ class: isDestructive ? 'destructive' : 'primary' }, submitLabel);
   const handleSubmit = (event) => {
     event.preventDefault();
-    runAction(submitButton, submitForm, (error) => replaceContent(errorContainer, renderError(error)));
+    submitForm(submitButton, submit);
   };
-  const closeButton = createButton(submit ? 'Cancel' : 'Close', () => dialog.close());
-  const form = html.form({ class: 'stack', onsubmit: handleSubmit }, html.h2(title), content, errorContainer, renderActions(closeButton, submitButton));
-  const dialog = html.dialog({ 'aria-label': title, onclose: () => dialog.remove() }, form);
+  const buttons = [
+    createButton(submit ? 'Cancel' : 'Close', () => dialog.close()),
+    alternatives.map((choice) => html.button({ type: 'button', onclick: (event) => submitForm(event.currentTarget, choice.submit) }, choice.label)),
+    submitButton,
+  ];
+  const form = html.form({ class: 'stack', onsubmit: handleSubmit }, html.h2(title), content, errorContainer, renderActions(buttons));
+  const dialog = html.dialog({ class: isWide && 'wide', 'aria-label': title, onclose: () => dialog.remove() }, form);
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -2,20 +2,21 @@
 
 const sessionKey = 'pmesh-session';
 
-/** code is an error code of the API, or "unreachable" if there was no response. */
+/** code is an error code of the API, or, without a response, "unreachable" for a read and "indeterminate" for a change. */
 export class ApiError extends Error {
-  constructor({ code, message }) {
+  constructor({ code, message, availability }) {
     super(message);
     this.code = code;
+    this.availability = availability;
   }
 }
 
 const getSession = () => localStorage.getItem(sessionKey) ?? '';
-const createUnreachableError = () => new ApiError({ code: 'unreachable', message: 'the request got no response' });
+export const createUnreachableError = () => new ApiError({ code: 'unreachable', message: 'the request got no response' });
 
-/** Returns the query string, with its "?", of the options that have a value. */
+/** Returns the query string, with its "?", of the options that have a value. An array repeats its option. */
 export function formatQuery(options) {
-  const query = String(new URLSearchParams(Object.entries(options).filter(([, value]) => value)));
+  const query = String(new URLSearchParams(Object.entries(options).flatMap(([name, values]) => [values].flat().filter(Boolean).map((value) => [name, value]))));
   return query && `?${query}`;
 }
 
@@ -39,13 +40,20 @@ export async function getJson(url, signal) {
 }
 
 export async function sendJson(method, url, body, signal) {
-  return (await sendRequest(url, { method, signal, body: JSON.stringify(body), headers: { 'Content-Type': 'application/json' } })).json();
+  try {
+    return await (await sendRequest(url, { method, signal, body: JSON.stringify(body), headers: { 'Content-Type': 'application/json' } })).json();
+  } catch (error) {
+    throw error.code === 'unreachable' ? new ApiError({ code: 'indeterminate', message: error.message }) : error;
+  }
 }
+
+/** Returns the preconditions of a request that acts on entry only as the page has shown it. */
+export const getPreconditions = (entry) => ({ base: entry.claim, permanode: entry.bundle_path ? undefined : entry.permanode });
 
 /** Returns the entry at remotePath without its children, or null if there is none. */
 export async function findEntry(remotePath, signal) {
   try {
-    return { ...(await getJson(buildUrl('entries', remotePath, { limit: 1 }), signal)), entries: undefined, next_cursor: undefined };
+    return { ...(await getJson(buildUrl('entries', remotePath, { limit: 1 }), signal)), path: remotePath, entries: undefined, next_cursor: undefined };
   } catch (error) {
     if (error.code === 'not_found') return null;
     throw error;
@@ -67,7 +75,7 @@ export function endSession() {
   localStorage.removeItem(sessionKey);
 }
 
-/** Uploads a Blob. It uses XMLHttpRequest because fetch reports no upload progress. */
+/** Uploads a Blob and resolves to the response. It uses XMLHttpRequest because fetch reports no upload progress. */
 export function putBody({ url, body }, signal, reportProgress) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
@@ -78,10 +86,20 @@ export function putBody({ url, body }, signal, reportProgress) {
     request.upload.onprogress = (event) => reportProgress(event.loaded);
     request.onloadend = () => {
       signal.removeEventListener('abort', abortRequest);
-      if (request.status === 200) resolve();
+      if (request.status === 200 && request.response) resolve(request.response);
       else reject(request.response ? new ApiError(request.response) : new Error('the file could not be read, or the connection was lost'));
     };
     signal.addEventListener('abort', abortRequest);
     request.send(body);
   });
+}
+
+/** Reports whether remotePath is known to exist. A device that is catching up cannot tell, but accepts new entries. */
+export async function isPathInUse(remotePath) {
+  try {
+    return (await findEntry(remotePath)) !== null;
+  } catch (error) {
+    if (error.code === 'catching_up') return false;
+    throw error;
+  }
 }

@@ -2,12 +2,12 @@
 
 import { html } from './dom.js';
 import { renderIcon } from './icons.js';
-import { describeError, projectStates } from './messages.js';
+import { describeError, describeProjectState } from './messages.js';
 
 const toneIcons = { success: 'check', info: 'info', neutral: 'info', warning: 'warning', danger: 'warning' };
 
 export const renderBadge = (tone, label) => html.span({ class: `badge ${tone}` }, label);
-export const renderStateBadge = (state) => renderBadge(projectStates[state].tone, projectStates[state].label);
+export const renderStateBadge = (state) => renderBadge(describeProjectState(state).tone, describeProjectState(state).label);
 export const renderNotice = (tone, ...children) => html.div({ class: `notice ${tone}` }, renderIcon(toneIcons[tone]), html.div(children));
 export const renderHint = (...children) => html.p({ class: 'muted' }, children);
 export const renderCard = (title, ...children) => html.section({ class: 'card stack' }, html.h2(title), children);
@@ -16,7 +16,7 @@ export const renderField = (label, control) => html.label({ class: 'field' }, ht
 
 export function renderError(error) {
   const isTransient = ['catching_up', 'incomplete', 'not_subscribed'].includes(error.code);
-  return html.div({ role: 'alert' }, renderNotice(isTransient ? 'info' : 'danger', describeError(error)));
+  return html.div({ role: 'alert', title: error.code && error.message }, renderNotice(isTransient ? 'info' : 'danger', describeError(error)));
 }
 
 export function renderEmptyState(icon, title, explanation, ...actions) {
@@ -32,11 +32,11 @@ export function renderSelect(name, labels, selectedValue) {
   return html.select({ name }, Object.entries(labels).map(([value, label]) => html.option({ value, selected: value === selectedValue }, label)));
 }
 
-/** Each column has a label, a render function for a row's cell and, optionally, a className. */
+/** Each column has a label, a render function for a row's cell and, optionally, a className and its ariaSort. */
 export function renderTable(label, columns, rows, getRowAttributes = () => ({})) {
   return html.table(
     { 'aria-label': label },
-    html.thead(html.tr(columns.map((column) => html.th({ scope: 'col', class: column.className }, html.span(column.label))))),
+    html.thead(html.tr(columns.map((column) => html.th({ scope: 'col', class: column.className, 'aria-sort': column.ariaSort }, html.span(column.label))))),
     html.tbody(rows.map((row) => html.tr(getRowAttributes(row), columns.map((column) => html.td({ class: column.className }, column.render(row)))))),
   );
 }

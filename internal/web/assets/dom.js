@@ -30,10 +30,10 @@ export const html = createBuilders('http://www.w3.org/1999/xhtml');
 export const svg = createBuilders('http://www.w3.org/2000/svg');
 
 function getFocusKey(element) {
-  return element.getAttribute('aria-label') ?? element.getAttribute('href') ?? element.textContent;
+  return element.dataset.key ?? element.getAttribute('aria-label') ?? element.getAttribute('href') ?? element.textContent;
 }
 
-/** Replaces the children of container, and moves the focus to the equivalent new control. */
+/** Replaces the children of container, and moves the focus to the control with the same data-key, label, target or text. */
 export function replaceContent(container, ...children) {
   const focusKey = container.contains(document.activeElement) && getFocusKey(document.activeElement);
   container.replaceChildren(...convertChildren(children));

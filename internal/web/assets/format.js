@@ -15,6 +15,20 @@ export const formatRate = (bytesPerSecond) => `${formatSize(bytesPerSecond)}/s`;
 export const formatTime = (timestamp) => (timestamp ? timeFormat.format(new Date(timestamp)) : '');
 export const formatCount = (count, singular, plural = `${singular}s`) => `${count.toLocaleString()} ${count === 1 ? singular : plural}`;
 
+export function formatDuration(seconds) {
+  const minuteCount = Math.round(seconds / 60);
+  if (minuteCount < 1) return 'less than a minute';
+  return minuteCount < 120 ? formatCount(minuteCount, 'minute') : formatCount(Math.round(minuteCount / 60), 'hour');
+}
+
+export const formatFiles = (fileCount, byteCount) => `${formatCount(fileCount, 'file')} (${formatSize(byteCount)})`;
+export const formatCopies = (count) => formatCount(count, 'copy', 'copies');
+/** Names one entry, or counts several. */
+export const formatEntries = (entries) => (entries.length === 1 ? `“${entries[0].name}”` : formatCount(entries.length, 'item'));
+
+/** Returns the length of name without its extension. */
+export const getStemLength = (name) => (name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length);
+export const containsPath = (ancestor, path) => `${path}/`.startsWith(`${ancestor}/`);
 export const getBaseName = (path) => path.slice(path.lastIndexOf('/') + 1);
 export const getParentPath = (path) => path.split('/').slice(0, -1).join('/');
 export const getProjectName = (path) => path.split('/')[0];

@@ -32,8 +32,10 @@ const detailsContainer = document.getElementById('details');
 
 function showRoute() {
   const { view, options: { item, ...options } } = parseRoute();
-  const viewRoute = formatRoute(view, options);
-  const previousItemLink = viewContainer.querySelector('tr[aria-current] a');
+  const viewRoute = formatRoute(view, { ...options, page: undefined, sort: undefined, descending: undefined });
+  if (viewContainer.dataset.route === viewRoute && detailsContainer.dataset.item === (item ?? '')) return;
+  detailsContainer.dataset.item = item ?? '';
+  const previousItemLink = viewContainer.querySelector('tr[aria-current] .entry-name');
   if (viewContainer.dataset.route !== viewRoute) {
     viewContainer.dataset.route = viewRoute;
     replaceContent(viewContainer, (views.get(view) ?? renderProjects)(options));
@@ -54,6 +56,14 @@ function handleShortcut(event) {
     event.preventDefault();
     document.querySelector('#header input').focus();
   }
+}
+
+/** The second click of a double click, or a held key, would act on whatever the first has moved under it. */
+function ignoreRepetition(event) {
+  const isRepeated = event.type === 'click' ? event.detail > 1 : event.repeat && ['Enter', ' '].includes(event.key);
+  if (!isRepeated || !event.target.closest('a, button, tr') || event.target.closest('.pager, .selector')) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 async function signIn() {
@@ -78,6 +88,7 @@ if (state.error?.code === 'unauthorized') {
   replaceContent(document.getElementById('header'), renderHeader());
   document.getElementById('skip').addEventListener('click', () => viewContainer.focus());
   addEventListener('keydown', handleShortcut);
+  for (const type of ['click', 'keydown']) addEventListener(type, ignoreRepetition, { capture: true });
   installUploads(document.getElementById('uploads'));
   shell.hidden = false;
   showRoute();

@@ -1,21 +1,27 @@
-import { renderError } from './components.js';
+import { renderError, renderNotice } from './components.js';
 import { html, replaceContent } from './dom.js';
-import { updates } from './state.js';
+import { state, updates } from './state.js';
 
 // After a load that took t, polls are ignored for idleFactor * t, so an expensive query cannot keep the peer busy.
 const idleFactor = 4;
+// Data that expires is removed once a load that should confirm it has taken this long.
+const confirmationTimeoutMs = 2000;
 
 class LiveRegion extends HTMLElement {
   #connection;
   #request;
   #nextLoadTime = 0;
   #renderedJson;
+  #isExpiring = false;
 
   connectedCallback() {
     this.#connection = new AbortController();
     const { signal } = this.#connection;
-    updates.addEventListener('poll', () => performance.now() >= this.#nextLoadTime && this.reloadData(), { signal });
+    updates.addEventListener('poll', () => this.#handlePoll(), { signal });
     updates.addEventListener('mutation', () => this.reloadData(), { signal });
+    if (this.options.followsRoute) addEventListener('hashchange', () => this.reloadData(), { signal });
+    // A hidden tab does not poll, so its data is old when it is shown again.
+    document.addEventListener('visibilitychange', () => this.#expireData(), { signal });
     this.reloadData();
   }
 
@@ -29,34 +35,65 @@ class LiveRegion extends HTMLElement {
     return this.#connection.signal;
   }
 
+  #handlePoll() {
+    if (state.error && this.options.unknownText) {
+      this.#request.abort();
+      this.#nextLoadTime = 0;
+      this.#showUnknownState();
+    } else if (performance.now() >= this.#nextLoadTime) this.reloadData();
+  }
+
+  #showContent(json, renderContent, isExpiring = false) {
+    if (json !== this.#renderedJson) replaceContent(this, renderContent());
+    this.#renderedJson = json;
+    this.#isExpiring = isExpiring;
+  }
+
+  #showUnknownState() {
+    this.#showContent('unknown', () => renderNotice('neutral', this.options.unknownText));
+  }
+
+  #expireData() {
+    if (!this.#isExpiring) return;
+    this.#showContent('expired', () => renderNotice('neutral', 'Checking again…'));
+    if (this.#nextLoadTime < Infinity) this.#nextLoadTime = 0;
+  }
+
   async reloadData() {
     this.#request?.abort();
     this.#request = new AbortController();
     this.#nextLoadTime = Infinity;
     const { signal } = this.#request;
-    const { load, render, intervalMs = 0 } = this.options;
+    const { load, render, intervalMs = 0, unknownText, expires, onRender } = this.options;
     const startTime = performance.now();
+    const timer = setTimeout(() => this.#expireData(), confirmationTimeoutMs);
     let data, failure;
     try {
       data = await load(signal);
     } catch (error) {
       failure = error;
     }
+    clearTimeout(timer);
     if (signal.aborted) return;
     this.#nextLoadTime = performance.now() + Math.max(intervalMs, idleFactor * (performance.now() - startTime));
-    // The header reports a stopped peer, so the last data stays.
+    if (failure?.code === 'unreachable' && unknownText) return this.#showUnknownState();
+    // The header reports a stopped peer, so other data stays.
     if (failure?.code === 'unreachable' && this.#renderedJson) return;
-    const json = JSON.stringify([data, failure?.message]);
-    if (json !== this.#renderedJson) replaceContent(this, failure ? renderError(failure) : render(data));
-    this.#renderedJson = json;
+    if (failure) return this.#showContent(JSON.stringify([null, failure.message]), () => renderError(failure));
+    this.#showContent(JSON.stringify([data]), () => render(data), expires?.(data));
+    onRender?.(data);
   }
 }
 customElements.define('live-region', LiveRegion);
 
 /**
  * Returns an element that shows render(await load(signal)), or the error. While it is in the document it loads again
- * after each mutation, and after a poll at most every intervalMs. It renders only data that has changed.
- * Until the first result it shows loadingText, or nothing if isQuiet is set.
+ * after each mutation, after a poll at most every intervalMs, and with followsRoute after a change of the route.
+ * It renders only data that has changed, and calls onRender(data) after each load. Until the first result it shows
+ * loadingText, or nothing if isQuiet is set.
+ *
+ * While the peer does not answer, it shows unknownText instead of its last data, if that is set. Data for which
+ * expires(data) is true is shown only while loads keep confirming it.
  */
 export function createRegion(options) {
   const region = Object.assign(new LiveRegion(), { options });

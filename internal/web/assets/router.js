@@ -1,4 +1,5 @@
-// A route is "#/VIEW?OPTIONS". The option "item" is the remote path that the details panel shows.
+// A route is "#/VIEW?OPTIONS". The option "item" is the remote path that the details panel shows. It and the options
+// "page", "sort" and "descending" of a listing change without a new rendering of the view.
 
 import { formatQuery } from './api.js';
 
@@ -9,8 +10,11 @@ export function parseRoute() {
 
 export const formatRoute = (view, options = {}) => `#/${view}${formatQuery(options)}`;
 
-/** Returns the current route with the details of item, or with none. */
-export function formatDetailsRoute(item) {
+/** Returns the current route with the given options changed. */
+export function formatChangedRoute(changes) {
   const { view, options } = parseRoute();
-  return formatRoute(view, { ...options, item });
+  return formatRoute(view, { ...options, ...changes });
 }
+
+/** Returns the current route with the details of item, or with none. */
+export const formatDetailsRoute = (item) => formatChangedRoute({ item });

@@ -1,16 +1,18 @@
 // Polls the peer's status. An event stream would use up one of the browser's six connections for each open tab.
 
-import { getJson } from './api.js';
+import { ApiError, createUnreachableError, getJson } from './api.js';
 import { getProjectName } from './format.js';
 
 const pollIntervalMs = 1000;
+// A peer that is frozen accepts connections, and never answers.
+const pollTimeoutMs = 4000;
 export const sampleWindowMs = 120_000;
 
 /** Dispatches "poll" after each poll, and "mutation" after this page has changed something. */
 export const updates = new EventTarget();
 
 /** error is the failure of the last poll. samples has one item for each poll of the last sampleWindowMs. */
-export const state = { status: null, projects: [], error: null, samples: [] };
+export const state = { status: null, projects: [], error: null, samples: [], mutationCount: 0 };
 
 export const findProject = (remotePath) => state.projects.find((project) => project.name === getProjectName(remotePath));
 
@@ -25,10 +27,11 @@ function recordSample(status) {
 
 async function loadState() {
   try {
-    const [status, { projects }] = await Promise.all([getJson('/v1/status'), getJson('/v1/projects')]);
+    const signal = AbortSignal.timeout(pollTimeoutMs);
+    const [status, { projects }] = await Promise.all([getJson('/v1/status', signal), getJson('/v1/projects', signal)]);
     Object.assign(state, { status, projects, error: null });
   } catch (error) {
-    state.error = error;
+    state.error = error instanceof ApiError ? error : createUnreachableError();
   }
 }
 
@@ -44,5 +47,6 @@ export async function startPolling() {
 
 export async function announceMutation() {
   await loadState();
+  state.mutationCount++;
   updates.dispatchEvent(new Event('mutation'));
 }

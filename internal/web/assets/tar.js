@@ -1,6 +1,8 @@
-// Builds the body of PUT /v1/trees. The result refers to the files, and does not hold their bytes.
+// Builds the body of PUT /v1/uploads/ID. The result refers to the files, and does not hold their bytes.
 
 const blockSize = 512;
+// A larger size does not fit a ustar header. The PAX record, which every file has, overrides it.
+const maxHeaderSize = 8 ** 11 - 1;
 const encoder = new TextEncoder();
 
 const createPadding = (size) => new Uint8Array((blockSize - (size % blockSize)) % blockSize);
@@ -12,7 +14,7 @@ function encodeHeader(typeFlag, size) {
   const checksumOffset = 148;
   setField(0, 'entry');
   setField(100, '0000644');
-  setField(124, size.toString(8).padStart(11, '0'));
+  setField(124, Math.min(size, maxHeaderSize).toString(8).padStart(11, '0'));
   setField(checksumOffset, ' '.repeat(8));
   setField(156, typeFlag);
   setField(257, 'ustar\x0000');
@@ -28,10 +30,10 @@ function formatRecord(key, value) {
   return `${textSize + String(textSize + String(textSize).length).length}${text}`;
 }
 
-/** Returns a tar archive as a Blob. Each of members is { path, file }, with a file below 8 GiB. */
+/** Returns a tar archive as a Blob. Each of members is { path, file }. */
 export function buildArchive(members) {
   const parts = members.flatMap(({ path, file }) => {
-    const records = encoder.encode(formatRecord('path', path) + formatRecord('mtime', (file.lastModified / 1000).toFixed(3)));
+    const records = encoder.encode(formatRecord('path', path) + formatRecord('size', file.size) + formatRecord('mtime', (file.lastModified / 1000).toFixed(3)));
     return [encodeHeader('x', records.length), records, createPadding(records.length), encodeHeader('0', file.size), file, createPadding(file.size)];
   });
   return new Blob([...parts, new Uint8Array(2 * blockSize)]);

@@ -1,8 +1,7 @@
-// An item is { path, file }, without file for a directory. A batch is the items of one request: several small files
-// of one project, which then share the peer's fsyncs, or any one item.
+// An item is { upload, path, file }: a file and its declared path in the upload with the id upload.id. A batch is the
+// items of one request: several small files of one upload, which then share the peer's fsyncs, or any one item.
 
-import { buildUrl, putBody } from './api.js';
-import { getProjectName } from './format.js';
+import { ApiError, buildUrl, putBody } from './api.js';
 import { buildArchive } from './tar.js';
 
 // Browsers open six connections to one host. The rest stay free for browsing.
@@ -11,36 +10,26 @@ const maxBatchLength = 100;
 const maxBatchedFileSize = 1_000_000;
 
 function splitIntoBatches(items) {
-  const isSmallFile = (item) => item.file?.size <= maxBatchedFileSize;
+  const isBatched = (item) => item.file.size <= maxBatchedFileSize && !item.replaces;
   const batches = [];
-  for (const smallFiles of Map.groupBy(items.filter(isSmallFile), (item) => getProjectName(item.path)).values()) {
+  for (const smallFiles of Map.groupBy(items.filter(isBatched), (item) => item.upload).values()) {
     for (let index = 0; index < smallFiles.length; index += maxBatchLength) batches.push(smallFiles.slice(index, index + maxBatchLength));
   }
-  return batches.concat(items.filter((item) => !isSmallFile(item)).map((item) => [item]));
-}
-
-function buildRequest(batch) {
-  const [{ path, file }] = batch;
-  if (!file) return { url: buildUrl('directories', path) };
-  if (batch.length === 1) return { url: buildUrl('files', path, { mtime: new Date(file.lastModified).toISOString() }), body: file };
-  const project = getProjectName(path);
-  return { url: buildUrl('trees', project), body: buildArchive(batch.map((item) => ({ ...item, path: item.path.slice(project.length + 1) }))) };
+  return batches.concat(items.filter((item) => !isBatched(item)).map((item) => [item]));
 }
 
 function countFiles(items, counters = { fileCount: 0, byteCount: 0 }) {
-  for (const { file } of items.filter((item) => item.file)) {
+  for (const { file } of items) {
     counters.fileCount++;
     counters.byteCount += file.size;
   }
   return counters;
 }
 
-/** Saves items, and dispatches "progress" and "idle". */
+/** Sends items, and dispatches "progress" and "idle". It only reports progress: the peer decides what is safe. */
 class UploadQueue extends EventTarget {
-  #unsavedPaths = new Set();
   #queuedBatches = [];
-  #controller = new AbortController();
-  /** Maps each running batch to the bytes of its files that have been sent. */
+  /** Maps each running batch to { sentBytes, controller }. */
   running = new Map();
 
   constructor() {
@@ -48,9 +37,11 @@ class UploadQueue extends EventTarget {
     this.clearResults();
   }
 
-  /** Resets the counters and the failures, but not countUnsaved. The queue must be idle. */
+  /** Resets the counters and the failures. The queue must be idle. */
   clearResults() {
+    /** Each has its error and, if different content is in its way, that content's occupantRef. */
     this.failedItems = [];
+    this.uploads = [];
     this.total = countFiles([]);
     this.saved = countFiles([]);
   }
@@ -59,34 +50,48 @@ class UploadQueue extends EventTarget {
     return this.running.size > 0;
   }
 
-  addItems(items) {
+  addUpload(upload, items) {
     if (!this.isActive && this.failedItems.length === 0) this.clearResults();
+    this.uploads.push(upload);
     countFiles(items, this.total);
-    for (const { path } of items) this.#unsavedPaths.add(path.normalize());
+    this.#enqueueItems(items.map((item) => ({ ...item, upload })));
+  }
+
+  /** Sends the failed items again. Each of replacingItems may replace its occupantRef, and no other content. */
+  retryFailures(replacingItems = []) {
+    const isReplacing = new Set(replacingItems);
+    this.#enqueueItems(this.failedItems.splice(0).map((item) => ({ ...item, replaces: isReplacing.has(item) ? item.occupantRef : item.replaces })));
+  }
+
+  /** Cancels the items for which isSelected is true. They become failures. */
+  cancelItems(isSelected = () => true) {
+    const error = new Error('the upload was canceled');
+    this.#recordFailure(this.#queuedBatches.flat().filter(isSelected), error);
+    this.#queuedBatches = this.#queuedBatches.filter(([item]) => !isSelected(item));
+    for (const [[item], { controller }] of this.running) if (isSelected(item)) controller.abort(error);
+  }
+
+  /** Drops the upload with this id, which a later one repeats. */
+  removeUpload(id) {
+    const upload = this.uploads.find((candidate) => candidate.id === id);
+    if (!upload) return;
+    upload.isRemoved = true;
+    this.cancelItems((item) => item.upload === upload);
+    this.failedItems = this.failedItems.filter((item) => item.upload !== upload);
+    this.uploads = this.uploads.filter((other) => other !== upload);
+    for (const counter of ['fileCount', 'byteCount']) {
+      this.total[counter] -= upload[counter];
+      this.saved[counter] -= upload.saved?.[counter] ?? 0;
+    }
+  }
+
+  #enqueueItems(items) {
     this.#queuedBatches = this.#queuedBatches.concat(splitIntoBatches(items));
     this.#startBatches();
   }
 
-  retryFailures() {
-    const items = this.failedItems;
-    this.clearResults();
-    this.addItems(items);
-  }
-
-  cancelItems() {
-    const error = new Error('the upload was canceled');
-    this.#recordFailure(this.#queuedBatches.splice(0).flat(), error);
-    this.#controller.abort(error);
-    this.#controller = new AbortController();
-  }
-
-  /** Counts the queued, running and failed items at or below remotePath, which is in NFC. */
-  countUnsaved(remotePath) {
-    return [...this.#unsavedPaths].filter((path) => `${path}/`.startsWith(`${remotePath}/`)).length;
-  }
-
-  #recordFailure(items, error) {
-    for (const item of items) this.failedItems.push({ ...item, error });
+  #recordFailure(items, error, occupantRef) {
+    for (const item of items) if (!item.upload.isRemoved) this.failedItems.push({ ...item, error, occupantRef });
   }
 
   #startBatches() {
@@ -95,14 +100,13 @@ class UploadQueue extends EventTarget {
   }
 
   async #runBatch(batch) {
-    const { signal } = this.#controller;
-    this.running.set(batch, 0);
+    const request = { sentBytes: 0, controller: new AbortController() };
+    const { signal } = request.controller;
+    this.running.set(batch, request);
     try {
-      await this.#sendBatch(batch, signal);
-      countFiles(batch, this.saved);
-      for (const { path } of batch) this.#unsavedPaths.delete(path.normalize());
+      this.#recordResult(batch, await this.#sendBatch(batch, request));
     } catch (error) {
-      // One bad file fails its whole batch. Sent singly, the others succeed and the error names the right file.
+      // One unreadable file fails its whole batch. Sent singly, the others succeed and the error names the right file.
       if (batch.length > 1 && !signal.aborted) this.#queuedBatches.push(...batch.map((item) => [item]));
       else this.#recordFailure(batch, signal.reason ?? error);
     }
@@ -110,12 +114,24 @@ class UploadQueue extends EventTarget {
     this.#startBatches();
   }
 
-  async #sendBatch(batch, signal) {
+  #sendBatch(batch, request) {
+    const [{ upload, replaces }] = batch;
     const { byteCount } = countFiles(batch);
-    await putBody(buildRequest(batch), signal, (sentBytes) => {
-      this.running.set(batch, Math.min(sentBytes, byteCount));
+    return putBody({ url: buildUrl('uploads', upload.id, { replaces }), body: buildArchive(batch) }, request.controller.signal, (sentBytes) => {
+      request.sentBytes = Math.min(sentBytes, byteCount);
       this.dispatchEvent(new Event('progress'));
     });
+  }
+
+  #recordResult(batch, { failures }) {
+    for (const item of batch.filter(({ upload }) => !upload.isRemoved)) {
+      const failure = failures.find(({ path }) => path === item.path);
+      if (failure) this.#recordFailure([item], new ApiError(failure.error), failure.ref);
+      else {
+        countFiles([item], this.saved);
+        item.upload.saved = countFiles([item], item.upload.saved);
+      }
+    }
   }
 }
 

@@ -2,16 +2,19 @@
 
 import { commitChange, createButton } from '../actions.js';
 import { getJson, sendJson } from '../api.js';
-import { renderBadge, renderCard, renderHeading, renderHint, renderListItem, renderNotice, renderStateBadge } from '../components.js';
+import { renderBadge, renderCard, renderHeading, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { formatCount, formatRate, formatSize, getBaseName } from '../format.js';
-import { formatSentence } from '../messages.js';
+import { formatCopies, formatRate, formatSize } from '../format.js';
+import { describeUnsentChanges } from '../messages.js';
 import { renderBars, renderPlot } from '../plot.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
+import { assessRisk } from './risk.js';
+import { renderTransfers } from './transfers.js';
 
 const maxPlottedProjects = 6;
+const unknownText = 'Unknown while pmesh is not answering.';
 const pathLabels = { lan: 'Local network', direct: 'Direct', relayed: 'Relayed' };
 const trafficSeries = [
   { label: 'Receiving', getValue: (sample) => sample.receiveRate },
@@ -20,14 +23,15 @@ const trafficSeries = [
 const storageSeries = [{ label: 'Stored', getValue: (sample) => sample.status.stored_bytes }];
 
 const createRouteRegion = (url, render, options) => createRegion({ load: (signal) => getJson(url, signal), render, ...options });
-const formatDevices = (devices) => devices.map((device) => device.name + (device.connected ? '' : ' (not connected)')).join(', ');
+// The element that scrolls is outside the region, so that new data keeps its position.
+const renderListCard = (title, region) => renderCard(title, html.div({ class: 'stack scroller' }, region));
 
 function createPlotRegion(series, formatValue) {
-  return createRegion({ load: () => state.samples.at(-1)?.time, render: (time) => time && renderPlot(state.samples, series, formatValue) });
+  return createRegion({ unknownText, load: () => state.samples.at(-1)?.time, render: (time) => time && renderPlot(state.samples, series, formatValue) });
 }
 
 function renderPauseButton({ paused }) {
-  const togglePause = () => commitChange(sendJson('PATCH', '/v1/network', { paused: !paused }), paused ? 'Syncing resumed.' : 'Syncing paused.');
+  const togglePause = () => commitChange(sendJson('PATCH', '/v1/network', { paused: !paused }), (settings) => (settings.paused ? 'Syncing paused.' : 'Syncing resumed.'));
   return createButton(paused ? 'Resume syncing' : 'Pause syncing', togglePause, { class: paused && 'primary' });
 }
 
@@ -39,7 +43,7 @@ function renderLink(link) {
 
 function renderPeers({ links, unreachable }) {
   return [
-    links.length === 0 && renderHint('No other device is connected. Your changes are saved here and sent later.'),
+    links.length === 0 && renderHint(`No other device is connected. ${describeUnsentChanges(state.status)}`),
     html.ul(
       { class: 'list' },
       links.map(renderLink),
@@ -50,33 +54,17 @@ function renderPeers({ links, unreachable }) {
   ];
 }
 
-function renderTransfer(file) {
-  return renderListItem(
-    `${getBaseName(file.path)}${file.current ? '' : ' (earlier version)'}`,
-    `${formatSize(file.received_bytes)} of ${formatSize(file.size)} from ${formatDevices(file.devices)}`,
-    html.progress({ value: file.received_bytes, max: file.size, 'aria-label': `Transfer of ${file.path}` }),
-  );
+function renderCopiesSummary({ risks, minimum }) {
+  if (risks.length === 0) return renderNotice('success', `Every file of the projects on this device has at least ${formatCopies(minimum)}.`);
+  const renderProject = ({ name, tone, label, advice }) =>
+    renderListItem(html.a({ class: 'link', href: formatRoute('files', { path: name, item: name }) }, name), advice, renderBadge(tone, label));
+  return html.ul({ class: 'list' }, risks.map(renderProject));
 }
 
-function renderTransfers({ pending }) {
-  if (pending.length === 0) return renderNotice('success', 'This device is up to date. Nothing is waiting to arrive.');
-  const renderProject = ({ project, state: projectState, reason, devices, files }) => {
-    const explanation = devices ? `Waiting for ${formatDevices(devices)}.` : formatSentence(reason);
-    return [renderListItem(html.strong(project), explanation, renderStateBadge(projectState)), files?.map(renderTransfer)];
-  };
-  return html.ul({ class: 'list' }, pending.map(renderProject));
-}
-
-function renderCopiesSummary({ min_copies: minimum, below_min_copies: projects }) {
-  const minimumText = formatCount(minimum, 'full copy', 'full copies');
-  if (projects.length === 0) return renderNotice('success', `No project on this device has fewer than ${minimumText}.`);
-  const renderProject = ({ project, copy_count: copyCount, keeper_count: keeperCount }) =>
-    renderListItem(
-      html.a({ class: 'link', href: formatRoute('files', { path: project, item: project }) }, project),
-      keeperCount < minimum ? 'Ask another member to keep this project.' : 'Some devices that keep it are offline or still syncing.',
-      renderBadge('warning', `${copyCount} of ${minimumText}`),
-    );
-  return html.ul({ class: 'list' }, projects.map(renderProject));
+async function loadRisks(signal) {
+  const summary = await getJson('/v1/copies', signal);
+  const risks = state.projects.filter((project) => project.mode !== 'none' || project.keeper_count === 0).map((project) => ({ name: project.name, ...assessRisk(project, summary) }));
+  return { risks: risks.filter((risk) => risk.label), minimum: summary.min_copies };
 }
 
 function renderSavings(usage) {
@@ -103,14 +91,14 @@ export function renderActivity() {
     renderHeading('Activity', 'What this device is doing right now.', createRouteRegion('/v1/network', renderPauseButton)),
     html.div(
       { class: 'dashboard' },
-      renderCard('Network traffic', createPlotRegion(trafficSeries, formatRate)),
-      renderCard('Storage', createPlotRegion(storageSeries, formatSize)),
-      renderCard('Connections', createRouteRegion('/v1/peers', renderPeers)),
+      renderListCard('Incoming transfers', renderTransfers()),
       html.div(
         { class: 'stack' },
-        renderCard('Incoming transfers', createRouteRegion('/v1/pending', renderTransfers)),
-        renderCard('Copies', createRouteRegion('/v1/copies', renderCopiesSummary, { intervalMs: 5000 })),
+        renderListCard('Copies', createRegion({ load: loadRisks, render: renderCopiesSummary, intervalMs: 5000, unknownText })),
+        renderListCard('Connections', createRouteRegion('/v1/peers', renderPeers, { unknownText })),
       ),
+      renderCard('Network traffic', createPlotRegion(trafficSeries, formatRate)),
+      renderCard('Storage', createPlotRegion(storageSeries, formatSize)),
       createRouteRegion('/v1/usage', (usage) => [renderSavings(usage), renderProjectSizes(usage)], { intervalMs: 10_000, loadingText: 'Adding up the space saved…' }),
     ),
   ];

@@ -1,25 +1,41 @@
-// Lists and resolves the outcomes of concurrent changes.
+// Lists and resolves the outcomes of concurrent changes. It offers only the resolutions that the peer lists.
 
-import { commitChange, createButton } from '../actions.js';
-import { buildUrl, findEntry, getJson, sendJson } from '../api.js';
+import { commitChange, createButton, explainStaleEntry, showDialog } from '../actions.js';
+import { findEntry, getJson, getPreconditions, sendJson } from '../api.js';
 import { renderActions, renderEmptyState, renderHeading, renderHint, renderListItem } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, formatSize, formatTime, getBaseName, getParentPath } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatDetailsRoute } from '../router.js';
-import { showRenameDialog } from './edit.js';
-import { loadFromProjects, renderCatchingUpNotice } from './scope.js';
+import { isComparableText, renderComparison } from './compare.js';
+import { showMoveDialog, showRenameDialog } from './edit.js';
+import { renderOmittedProjects } from './scope.js';
 
 const maxListedConflicts = 20;
-const explanations = {
-  copy: 'Two devices saved this file without seeing each other’s change. The version that you do not choose stays in the history.',
-  cycle: 'Two folders were moved into each other at the same time, so this one is at the top of the project. Give it a name to keep it there.',
-  deleted: 'One device deleted this while another moved its folder.',
-  orphan: 'The folder that this belongs in has not arrived yet. That usually resolves itself once the other devices are online.',
+const describeValues = (conflict) => conflict.other_values.map(({ value, author_name: author }) => `“${value}” on ${author}`).join(', and ');
+// keep and discard label the resolutions. A kind without them is resolved by a move.
+const kinds = {
+  attribute: {
+    explain: (conflict) => `“${conflict.attribute}” is now “${conflict.attributes[conflict.attribute]}”, but at the same time it was set to ${describeValues(conflict)}.`,
+    keep: 'Use other value',
+    discard: 'Keep current value',
+  },
+  copy: {
+    explain: () => 'Two devices saved this file without seeing each other’s change. The version that you do not choose stays in the history.',
+    keep: 'Keep other',
+    discard: 'Keep current',
+  },
+  cycle: { explain: () => 'Two folders were moved into each other at the same time, so this one is at the top of the project. Move or rename it to settle that.' },
+  deleted: { explain: () => 'One device deleted this while another moved its folder.', keep: 'Restore', discard: 'Leave deleted' },
+  depth: { explain: () => 'Moves on two devices have put this deeper than a path can be. Move it to a higher folder.' },
+  location: { explain: (conflict) => `Two devices moved this at the same time. The other one moved it to “${conflict.other_path}”.`, keep: 'Move there', discard: 'Leave here' },
+  moved: { explain: (conflict) => `This was changed here while another device moved it to “${conflict.other_path}”.`, keep: 'Apply there', discard: 'Drop the change' },
+  orphan: { explain: () => 'The folder that this belongs in has not arrived yet. That usually resolves itself once the other devices are online.' },
+  reverted: { explain: () => 'This change arrived after the changes of its device had been reverted.', keep: 'Keep the change', discard: 'Revert it too' },
 };
 
-export function loadConflicts(signal) {
-  return loadFromProjects(async (scope) => (await getJson(buildUrl('conflicts', scope), signal)).conflicts);
+export async function loadConflicts(signal) {
+  return (await getJson('/v1/conflicts', signal)).conflicts;
 }
 
 /** Loads the first conflicts, each copy with the primary version that it competes with. */
@@ -28,42 +44,54 @@ async function loadPage(signal) {
   const addPrimary = async (conflict) => {
     const primary = conflict.kind === 'copy' && (await findEntry(conflict.real_path, signal));
     const author = primary && devices.find((device) => device.id === primary.author);
-    return { ...conflict, primary: primary && { ...primary, path: conflict.real_path, author_name: author?.name } };
+    return { ...conflict, primary: primary && { ...primary, author_name: author?.name } };
   };
   conflicts.sort((left, right) => left.path.localeCompare(right.path));
   return { totalCount: conflicts.length, conflicts: await Promise.all(conflicts.slice(0, maxListedConflicts).map(addPrimary)) };
 }
 
-function createResolveButton(label, conflict, resolution) {
-  const resolveConflict = () => commitChange(sendJson('POST', '/v1/resolve', { path: conflict.path, resolution }), 'Conflict resolved.');
-  // The second click of a double click would resolve the next conflict, which has moved under the pointer.
-  return createButton(label, (event) => event.detail < 2 && resolveConflict());
+function createResolveButton(conflict, resolution) {
+  const { path, kind, attribute, primary } = conflict;
+  const label = kinds[kind]?.[resolution];
+  const name = getBaseName(conflict.real_path);
+  const resolveConflict = () => {
+    const request = sendJson('POST', '/v1/resolve', { path, kind, attribute, resolution, primary_base: primary?.claim, ...getPreconditions(conflict) });
+    return commitChange(request.catch(explainStaleEntry({ name })), ({ claim }) => (claim ? `Resolved the conflict of “${name}”.` : ['This conflict was already resolved.', 'info']));
+  };
+  // With its own key, the focus does not pass to the same button of the next conflict.
+  return label && conflict.resolutions?.includes(resolution) && createButton(label, resolveConflict, { 'data-key': [path, kind, attribute, resolution].join(' ') });
 }
 
-function renderCandidate(label, entry, button) {
-  const summary = entry.type === 'directory' ? 'A folder' : [entry.author_name, formatSize(entry.size), formatTime(entry.mtime)].filter(Boolean).join(' · ');
-  return renderListItem(html.a({ class: 'link', href: formatDetailsRoute(entry.path) }, label), summary, button);
+function renderCandidate(entry, button) {
+  const summary = entry.claim ? [entry.author_name, formatSize(entry.size), formatTime(entry.mtime)].filter(Boolean).join(' · ') : 'A folder';
+  return renderListItem(html.a({ class: 'link', href: formatDetailsRoute(entry.path) }, entry.label), summary, button);
+}
+
+function renderVersions(conflict) {
+  const [current, other] = [{ ...conflict.primary, label: 'Current version' }, { ...conflict, label: 'Other version' }];
+  const isFilePair = current.type === 'file' && other.type === 'file';
+  // Content that is not here is fetched only on request.
+  const showsDifferences = isComparableText(current, other) && current.complete && other.complete;
+  const showComparison = () => showDialog({ title: `Versions of “${current.name}”`, isWide: true, content: renderComparison(current, other) });
+  const keepBoth = () => showRenameDialog(conflict, { title: 'Keep both', hint: 'The other version becomes a separate file with this name.' });
+  return [
+    showsDifferences && renderComparison(current, other),
+    html.ul({ class: 'list' }, renderCandidate(current, createResolveButton(conflict, 'discard')), renderCandidate(other, createResolveButton(conflict, 'keep'))),
+    renderActions(isFilePair && !showsDifferences && createButton('Compare', showComparison, { icon: 'eye' }), createButton('Keep both', keepBoth)),
+  ];
 }
 
 function renderChoices(conflict) {
-  const renameEntry = () => showRenameDialog(conflict.path);
-  if (conflict.kind === 'deleted') return renderActions(createResolveButton('Restore', conflict, 'keep'), createResolveButton('Leave deleted', conflict, 'discard'));
-  if (!conflict.primary) return renderActions(createButton('Rename', renameEntry));
-  return [
-    html.ul(
-      { class: 'list' },
-      renderCandidate('Current version', conflict.primary, createResolveButton('Keep current', conflict, 'discard')),
-      renderCandidate('Other version', conflict, createResolveButton('Keep other', conflict, 'keep')),
-    ),
-    renderActions(createButton('Keep both', renameEntry, { title: 'Give the other version a name of its own' })),
-  ];
+  if (conflict.primary) return renderVersions(conflict);
+  if (kinds[conflict.kind]?.keep) return renderActions(createResolveButton(conflict, 'keep'), createResolveButton(conflict, 'discard'));
+  return renderActions(createButton('Move', () => showMoveDialog([conflict]), { icon: 'move' }), conflict.kind === 'cycle' && createButton('Rename', () => showRenameDialog(conflict), { icon: 'edit' }));
 }
 
 function renderConflict(conflict) {
   return html.section(
     { class: 'card stack' },
     html.div(html.h2(getBaseName(conflict.real_path)), html.small({ class: 'muted' }, getParentPath(conflict.path))),
-    html.p(explanations[conflict.kind]),
+    html.p(kinds[conflict.kind]?.explain(conflict)),
     renderChoices(conflict),
   );
 }
@@ -76,7 +104,7 @@ function renderPage({ conflicts, totalCount }) {
 export function renderConflicts() {
   return [
     renderHeading('Conflicts', 'Changes that need a decision. Nothing has been lost.'),
-    renderCatchingUpNotice(),
+    renderOmittedProjects(),
     createRegion({ load: loadPage, render: renderPage, intervalMs: 3000 }),
   ];
 }

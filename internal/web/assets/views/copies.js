@@ -1,38 +1,38 @@
-// Answers "is it safe to wipe this card?" for a file or directory.
+// Lists the devices that hold a file or directory, and says what would add a copy.
 
-import { createButton } from '../actions.js';
 import { buildUrl, getJson } from '../api.js';
 import { renderBadge, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { formatCount, formatSize, formatTime } from '../format.js';
+import { formatCopies, formatCount, formatFiles } from '../format.js';
 import { formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
-import { findProject } from '../state.js';
-import { uploadQueue } from '../upload-queue.js';
+import { state } from '../state.js';
 
-// The default of "pmesh offload --copies".
-const safeCopyCount = 3;
-const maxListedItems = 8;
+// The default copy count of an upload.
+export const recommendedCopyCount = 3;
+const maxListedDevices = 8;
+const maxAdvisedDevices = 3;
+// A device without a cause has confirmed its copy.
+const transientCauses = [undefined, 'missing', 'catching_up'];
+// Waiting alone does not end these causes.
+const adviceByCause = {
+  disk_full: (name) => `The disk of ${name} is full: free some space there.`,
+  evicted: (name) => `${name} has evicted files from here, and does not get them again until someone fetches them there.`,
+  unreachable: (name) => `${name} is out of reach: turn it on or connect it.`,
+};
 
-const formatCopies = (count) => formatCount(count, 'copy', 'copies');
-
-/** Returns the tone, title and explanation of the verdict. Only a verification of the same files can make it "safe". */
-function selectVerdict({ report, verification, unsavedCount, keeperCount }) {
-  const contents = `${formatCount(report.file_count, 'file')} (${formatSize(report.byte_count)})`;
-  const unsafeTitle = 'Do not erase the original yet';
-  if (unsavedCount > 0) return ['warning', unsafeTitle, `The upload is not finished: ${formatCount(unsavedCount, 'item')} not saved.`];
-  if (report.copy_count < safeCopyCount) {
-    const missingKeeperCount = safeCopyCount - keeperCount;
-    const advice = missingKeeperCount > 0 ? `${formatCount(missingKeeperCount, 'more device')} must keep this project.` : 'More arrive while the other devices are online.';
-    return ['warning', unsafeTitle, `${contents}, with ${report.copy_count} of ${formatCopies(safeCopyCount)} so far. ${advice}`];
-  }
-  if (!verification) return ['info', `${formatCopies(report.copy_count)}, not verified yet`, `Verify ${contents} before you erase the original.`];
-  if (verification.copy_count < safeCopyCount) return ['danger', unsafeTitle, `Only ${formatCopies(verification.copy_count)} passed the last verification. Verify again later.`];
+/** Says what would bring the copies in report up to requiredCount. */
+export function adviseOnCopies(report, requiredCount) {
+  if (state.status?.revoked) return 'This device is revoked, so no other device takes a copy from it.';
+  if (report.copy_count === 0) return 'No device in reach has all of it. Turn on one that does, such as the one that saved it.';
+  const blockedDevices = report.devices.filter((device) => adviceByCause[device.cause]);
+  if (report.devices.filter((device) => transientCauses.includes(device.cause)).length >= requiredCount) return 'The other devices are still receiving the files. Leave this one online.';
+  // max_copy_count includes this device, which is the first, even if it only follows the project.
+  const missingKeeperCount = requiredCount - report.max_copy_count + (report.devices[0].cause === 'not_held' ? 1 : 0);
   return [
-    'success',
-    'Safe to erase the original',
-    `${verification.copy_count} devices checked every byte of ${contents} on ${formatTime(verification.time)}. Make sure that the card holds nothing else.`,
-  ];
+    ...blockedDevices.slice(0, maxAdvisedDevices).map((device) => adviceByCause[device.cause](device.name)),
+    missingKeeperCount > 0 ? `${formatCount(missingKeeperCount, 'more device')} must keep this project.` : 'Or ask another member to keep this project.',
+  ].join(' ');
 }
 
 function renderDevice(device, fileCount) {
@@ -43,36 +43,29 @@ function renderDevice(device, fileCount) {
   return renderListItem(device.name, reason, badge);
 }
 
-function renderReport(data, verifyButton) {
-  const { report } = data;
-  if (report.file_count === 0 && data.unsavedCount === 0) return renderHint('There are no files here, so there is nothing to count.');
-  const [tone, title, explanation] = selectVerdict(data);
-  const devices = report.devices.toSorted((left, right) => right.file_count - left.file_count || left.name.localeCompare(right.name));
+function renderReport(report) {
+  if (report.file_count === 0) return renderHint('There are no files here, so there is nothing to count.');
+  const holders = report.devices.filter((device) => device.file_count > 0 || device.cause !== 'not_held');
+  const devices = holders.toSorted((left, right) => right.file_count - left.file_count || left.name.localeCompare(right.name));
+  const contents = formatFiles(report.file_count, report.byte_count);
   return [
-    renderNotice(tone, html.strong(title), html.p(explanation)),
-    html.ul({ class: 'list' }, devices.slice(0, maxListedItems).map((device) => renderDevice(device, report.file_count))),
-    devices.length > maxListedItems && renderHint(`And ${formatCount(devices.length - maxListedItems, 'more device')}.`),
-    report.copy_count >= safeCopyCount && verifyButton,
+    report.copy_count >= recommendedCopyCount
+      ? html.p(`${formatCopies(report.copy_count)} of ${contents}`)
+      : renderNotice(
+          report.copy_count > 1 ? 'warning' : 'danger',
+          html.strong(`${report.copy_count} of ${formatCopies(recommendedCopyCount)}`),
+          html.p(`${contents}. ${adviseOnCopies(report, recommendedCopyCount)}`),
+        ),
+    html.ul({ class: 'list' }, devices.slice(0, maxListedDevices).map((device) => renderDevice(device, report.file_count))),
+    devices.length > maxListedDevices && renderHint(`And ${formatCount(devices.length - maxListedDevices, 'more device')}.`),
   ];
 }
 
 export function renderCopies(path) {
-  let verification = null;
-  const verifyCopies = async () => {
-    verification = null;
-    const report = await getJson(buildUrl('copies', path, { verify: true, minimum: safeCopyCount }), region.signal);
-    verification = { ...report, time: Date.now() };
-    await region.reloadData();
-  };
-  const verifyButton = createButton('Verify copies', verifyCopies, { icon: 'check', title: 'Each device reads its whole copy, which takes a while for large files.' });
-  const region = createRegion({
+  return createRegion({
     intervalMs: 3000,
-    async load(signal) {
-      const report = await getJson(buildUrl('copies', path), signal);
-      if (report.copy_count < safeCopyCount || report.fingerprint !== verification?.fingerprint) verification = null;
-      return { report, verification, unsavedCount: uploadQueue.countUnsaved(path), keeperCount: findProject(path)?.keeper_count };
-    },
-    render: (data) => renderReport(data, verifyButton),
+    unknownText: 'The copies cannot be counted while pmesh is not answering.',
+    load: (signal) => getJson(buildUrl('copies', path), signal),
+    render: renderReport,
   });
-  return html.div({ class: 'stack', 'aria-live': 'polite' }, region);
 }

@@ -5,12 +5,25 @@ import { html } from '../dom.js';
 import { formatSize, formatTime, getParentPath } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { getEntryKind } from '../media.js';
-import { formatDetailsRoute, formatRoute, parseRoute } from '../router.js';
-import { findProject } from '../state.js';
+import { describeAvailability } from '../messages.js';
+import { formatChangedRoute, formatDetailsRoute, formatRoute, parseRoute } from '../router.js';
 
 const maxListedTags = 4;
 
 export const renderTagLink = (tag) => html.a({ class: 'tag truncate', href: formatRoute('search', { tag }) }, tag);
+
+/** Returns the order that the route selects. sort is "name", "size" or "mtime". */
+export function parseOrder() {
+  const { sort, descending } = parseRoute().options;
+  return { sort: ['size', 'mtime'].includes(sort) ? sort : 'name', descending: Boolean(descending) };
+}
+
+/** Returns a link that changes options of the route as it is at the click. */
+export function renderRouteLink(changes, attributes, ...children) {
+  const updateTarget = () => link.setAttribute('href', formatChangedRoute(changes));
+  const link = html.a({ ...attributes, href: formatChangedRoute(changes), onclick: updateTarget }, children);
+  return link;
+}
 
 export function renderDetailsLink(entry) {
   const label = `Details of ${entry.name}`;
@@ -20,13 +33,16 @@ export function renderDetailsLink(entry) {
 function renderName(entry, showsLocation) {
   const href = entry.type === 'directory' ? formatRoute('files', { path: entry.path, deleted: entry.deleted }) : formatDetailsRoute(entry.path);
   const parentPath = getParentPath(entry.path);
+  const availability = !entry.complete && !entry.deleted && describeAvailability(entry);
   return html.div(
     { class: 'entry' },
     renderIcon(getEntryKind(entry)),
     html.div(
       html.a({ class: 'entry-name', href }, entry.name),
+      entry.bundle && renderBadge('neutral', 'Bundle'),
       entry.conflict && renderBadge('warning', 'Conflict'),
-      !entry.complete && !entry.deleted && renderBadge('info', findProject(entry.path)?.mode === 'follow' ? 'On other devices' : 'Not here yet'),
+      entry.pinned && renderBadge('info', 'Pinned'),
+      availability && renderBadge(availability.tone, availability.label),
       entry.tags.slice(0, maxListedTags).map(renderTagLink),
       entry.tags.length > maxListedTags && html.small({ class: 'muted' }, `+${entry.tags.length - maxListedTags}`),
       showsLocation && html.small({ class: 'entry-location muted' }, html.a({ href: formatRoute('files', { path: parentPath, item: entry.path }) }, parentPath)),
@@ -35,7 +51,7 @@ function renderName(entry, showsLocation) {
 }
 
 function openRow({ target, currentTarget }) {
-  if (!target.closest('a, button')) currentTarget.querySelector('.entry-name').click();
+  if (!target.closest('a, button, .selector')) currentTarget.querySelector('.entry-name').click();
 }
 
 /** Marks the row below container whose details are open. */
@@ -44,15 +60,28 @@ export function markSelectedEntry(container) {
   for (const row of container.querySelectorAll('tr[data-path]')) row.ariaCurrent = row.dataset.path === item ? 'true' : null;
 }
 
-/** Each of entries has its path. renderAction returns the control at the end of a row. */
-export function renderEntries(entries, { showsLocation = false, renderAction = renderDetailsLink }) {
+/** A first click sorts names in ascending order, and sizes and times in descending order. */
+function buildSortableColumn(label, sort, order, column) {
+  const isSorted = order.sort === sort;
+  const changes = { sort: sort !== 'name' && sort, descending: isSorted ? !order.descending : sort !== 'name', page: 1 };
+  return {
+    ...column,
+    ariaSort: isSorted && (order.descending ? 'descending' : 'ascending'),
+    label: renderRouteLink(changes, { class: 'sort', 'aria-label': `Sort by ${label.toLowerCase()}` }, label, isSorted && renderIcon('sort')),
+  };
+}
+
+/** Each of entries has its path. renderAction returns the control at the end of a row. selection is optional. */
+export function renderEntries(entries, { order, selection, showsLocation = false, renderAction = renderDetailsLink }) {
+  selection?.setEntries(entries);
   const columns = [
-    { label: 'Name', render: (entry) => renderName(entry, showsLocation) },
-    { label: 'Size', className: 'numeric', render: (entry) => entry.type !== 'directory' && formatSize(entry.size) },
-    { label: 'Modified', className: 'numeric optional', render: (entry) => formatTime(entry.mtime) },
+    selection?.buildColumn(),
+    buildSortableColumn('Name', 'name', order, { render: (entry) => renderName(entry, showsLocation) }),
+    buildSortableColumn('Size', 'size', order, { className: 'numeric', render: (entry) => entry.claim && formatSize(entry.size) }),
+    buildSortableColumn('Modified', 'mtime', order, { className: 'numeric optional', render: (entry) => formatTime(entry.mtime) }),
     { label: 'Actions', className: 'controls', render: renderAction },
   ];
-  const table = renderTable('Files', columns, entries, (entry) => ({ 'data-path': entry.path, onclick: openRow }));
+  const table = renderTable('Files', columns.filter(Boolean), entries, (entry) => ({ 'data-path': entry.path, onclick: openRow }));
   markSelectedEntry(table);
   return html.div({ class: 'card flush' }, table);
 }

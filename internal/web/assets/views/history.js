@@ -1,30 +1,58 @@
-// Lists, downloads and restores the versions of a file.
+// Lists, previews, downloads and restores the versions of a file or bundle.
 
-import { commitChange, createButton, createIconButton, downloadUrl } from '../actions.js';
-import { buildUrl, getJson, sendJson } from '../api.js';
+import { commitChange, createButton, createIconButton, explainStaleEntry, showDialog } from '../actions.js';
+import { buildUrl, getJson, getPreconditions, sendJson } from '../api.js';
 import { renderBadge, renderListItem } from '../components.js';
 import { html } from '../dom.js';
 import { formatSize, formatTime, getBaseName } from '../format.js';
 import { createRegion } from '../region.js';
+import { formatDetailsRoute, parseRoute } from '../router.js';
+import { isComparableText, renderComparison } from './compare.js';
+import { downloadEntries } from './edit.js';
+import { renderVersionPreview } from './preview.js';
 
 const pageSize = 20;
 
-/** version is a claim. The default is the current version. */
-export const downloadVersion = (path, version) => downloadUrl(buildUrl('files', path, { version }), getBaseName(path));
+/** old is an earlier version as an entry. current is the entry that the page shows at its path, if there is one. */
+function restoreVersion(old, current) {
+  const request = sendJson('POST', '/v1/restore', { path: old.path, version: old.claim, ...(current ? getPreconditions(current) : { deleted: true }) });
+  return commitChange(request.catch(explainStaleEntry(old)), ({ claim, entry }) => {
+    if (!claim) return ['The file already has the content of that version.', 'info'];
+    if (!entry || entry.name === old.name) return `Restored the version of ${old.time}.`;
+    // A conflict copy's name is derived from its content.
+    if (parseRoute().options.item === old.path) location.replace(formatDetailsRoute(`${old.path.slice(0, -old.name.length)}${entry.name}`));
+    return `Restored the version of ${old.time} as “${entry.name}”.`;
+  });
+}
 
-function renderVersion(path, version, isCurrent) {
+function showVersionDialog(old, current) {
+  const hasDifferences = current?.complete && isComparableText(old, current);
+  showDialog({
+    title: `“${old.name}” on ${old.time}`,
+    isWide: true,
+    content: [renderVersionPreview(old), hasDifferences && [html.h3('Changes since then'), renderComparison({ ...old, label: 'This version' }, { ...current, label: 'Current version' })]],
+    submitLabel: 'Restore this version',
+    submit: () => restoreVersion(old, current),
+  });
+}
+
+function renderVersion(path, version, current) {
   const time = formatTime(version.timestamp);
   if (!version.ref) return renderListItem(time, `${version.deleted ? 'Deleted' : 'Created'} by ${version.author_name}`);
-  const restoreVersion = () => commitChange(sendJson('POST', '/v1/restore', { path, version: version.claim }), `Restored the version of ${time}.`);
+  const old = { path, name: getBaseName(path), type: version.bundle ? 'directory' : 'file', bundle: version.bundle, claim: version.claim, ref: version.ref, size: version.size, time };
+  const isCurrent = version.claim === current?.claim;
+  const getKey = (action) => ({ 'data-key': `${action} ${version.claim}` });
   return renderListItem(
     time,
     `${version.author_name} · ${formatSize(version.size)}`,
-    isCurrent ? renderBadge('success', 'Current') : createButton('Restore', restoreVersion, { 'aria-label': `Restore the version of ${time}` }),
-    createIconButton('download', `Download the version of ${time}`, () => downloadVersion(path, version.claim)),
+    isCurrent ? renderBadge('success', 'Current') : createButton('Restore', () => restoreVersion(old, current), { 'aria-label': `Restore the version of ${time}`, ...getKey('restore') }),
+    !isCurrent && !old.bundle && createIconButton('eye', `Preview the version of ${time}`, () => showVersionDialog(old, current), getKey('preview')),
+    createIconButton('download', `Download the version of ${time}`, () => downloadEntries([old]), getKey('download')),
   );
 }
 
-export function renderHistory(path, currentClaim) {
+/** current is the entry at path, or undefined if it is deleted. */
+export function renderHistory(path, current) {
   let limit = pageSize;
   const showMore = () => {
     limit *= 2;
@@ -37,7 +65,7 @@ export function renderHistory(path, currentClaim) {
       return { versions: versions.slice(0, limit), hasMore: versions.length > limit };
     },
     render: ({ versions, hasMore }) => [
-      html.ol({ class: 'list' }, versions.map((version) => renderVersion(path, version, version.claim === currentClaim))),
+      html.ol({ class: 'list' }, versions.map((version) => renderVersion(path, version, current))),
       hasMore && createButton('Show older versions', showMore),
     ],
   });

@@ -1,4 +1,4 @@
-// Shows a file in an img, video or audio element, or as text. None of these runs script from the file.
+// Shows a version of a file in an img, video or audio element, or as text. None of these runs script from the file.
 
 import { commitChange, createButton, downloadUrl } from '../actions.js';
 import { buildUrl, sendJson, sendRequest, signUrl } from '../api.js';
@@ -7,17 +7,23 @@ import { html, replaceContent } from '../dom.js';
 import { formatSize } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { getEntryKind, getMediaType } from '../media.js';
-import { findProject } from '../state.js';
+import { describeAvailability } from '../messages.js';
+import { announceMutation } from '../state.js';
 
 const maxTextBytes = 64_000;
+const encodingsByMark = { '255,254': 'utf-16le', '254,255': 'utf-16be' };
 
 const renderPlaceholder = (kind, explanation) => html.div({ class: 'empty' }, renderIcon(kind), renderHint(explanation));
+// With version, all ranges of a video come from the same content, even if the file is replaced meanwhile.
+const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.claim, ...options });
 
 /** Stops waiting when the route changes, which frees the browser's connection. The peer continues the transfer. */
 function fetchFile(path) {
   const controller = new AbortController();
   addEventListener('hashchange', () => controller.abort(), { once: true });
-  return sendJson('POST', '/v1/fetch', { path }, controller.signal);
+  const request = sendJson('POST', '/v1/fetch', { path }, controller.signal);
+  announceMutation();
+  return request;
 }
 
 function renderImage(attributes) {
@@ -26,41 +32,55 @@ function renderImage(attributes) {
   return createButton(image, toggleFullScreen, { title: 'Show full screen' });
 }
 
-function renderIncomplete(path, entry) {
-  const isFollower = findProject(path)?.mode === 'follow';
-  const explanation = isFollower
-    ? 'This device follows the project, so the file is stored on other devices until you fetch it.'
-    : 'This version is not completely on this device yet. It needs a device that has it to be online.';
+function renderIncomplete(entry) {
+  const { tone, explanation } = describeAvailability(entry);
+  const isAwaited = !['elsewhere', 'evicted'].includes(entry.availability);
   return renderNotice(
-    'info',
+    tone,
     html.p(explanation),
     renderActions(
-      createButton('Fetch now', () => commitChange(fetchFile(path), `“${entry.name}” is on this device.`)),
-      !isFollower && createButton('Download last complete version', () => downloadUrl(buildUrl('files', path, { previous: true }), entry.name)),
+      createButton('Fetch now', () => commitChange(fetchFile(entry.path), () => `“${entry.name}” is on this device.`)),
+      isAwaited && createButton('Download last complete version', () => downloadUrl(buildUrl('files', entry.path, { previous: true }), entry.name)),
     ),
   );
 }
 
-async function loadText(path, entry) {
-  const isTruncated = entry.size > maxTextBytes;
-  const response = await sendRequest(buildUrl('files', path, { version: entry.claim }), { headers: isTruncated ? { Range: `bytes=0-${maxTextBytes - 1}` } : {} });
-  return html.pre({ tabindex: 0 }, await response.text(), isTruncated && `\n\n[Only the first ${formatSize(maxTextBytes)} are shown.]`);
+/** Returns up to maxBytes of a version, decoded as UTF-16 if it starts with that byte order mark and else as UTF-8. */
+export async function readText(entry, maxBytes = Infinity) {
+  const response = await sendRequest(buildVersionUrl(entry), { headers: entry.size > maxBytes ? { Range: `bytes=0-${maxBytes - 1}` } : {} });
+  const bytes = new Uint8Array(await response.arrayBuffer());
+  return new TextDecoder(encodingsByMark[bytes.subarray(0, 2).join()]).decode(bytes);
 }
 
-async function loadPreview(path, entry) {
+/** A browser plays the sound of a clip whose video codec it lacks, and reports no error. */
+function explainMissingPicture({ target }) {
+  if (target.videoWidth > 0) return;
+  target.classList.add('sound-only');
+  target.before(renderPlaceholder('video', 'The browser cannot show the picture of this clip, only play its sound. Download it to watch it in another program.'));
+}
+
+async function loadPreview(entry) {
   const kind = getEntryKind(entry);
-  if (kind === 'file') return renderPlaceholder(kind, 'There is no preview for this kind of file.');
-  if (kind === 'text') return loadText(path, entry);
-  // With version, all ranges of a video come from the same content, even if the file is replaced meanwhile.
-  const src = await signUrl(buildUrl('files', path, { version: entry.claim, media_type: getMediaType(entry.name) }));
+  if (kind === 'file' || kind === 'directory') return renderPlaceholder(kind, 'There is no preview for this kind of file.');
+  if (kind === 'text') {
+    return html.pre({ tabindex: 0 }, await readText(entry, maxTextBytes), entry.size > maxTextBytes && `\n\n[Only the first ${formatSize(maxTextBytes)} are shown.]`);
+  }
+  // A media element would report absent content as a format that it cannot show.
+  if (!entry.complete) await (await sendRequest(buildVersionUrl(entry))).body.cancel();
+  const src = await signUrl(buildVersionUrl(entry, { media_type: getMediaType(entry.name) }));
   const onerror = ({ target }) => target.closest('.preview')?.replaceChildren(renderPlaceholder(kind, 'The browser cannot show this file. Download it to open it in another program.'));
   if (kind === 'image') return renderImage({ src, onerror, alt: `Preview of ${entry.name}` });
-  return html[kind]({ src, onerror, controls: true, preload: 'metadata', 'aria-label': entry.name });
+  const media = html[kind]({ src, onerror, controls: true, preload: 'metadata', 'aria-label': entry.name });
+  if (kind === 'video') media.addEventListener('loadedmetadata', explainMissingPicture, { once: true });
+  return media;
 }
 
-export function renderPreview(path, entry) {
-  if (!entry.complete) return renderIncomplete(path, entry);
-  const container = html.div({ class: 'preview' });
-  loadPreview(path, entry).catch(renderError).then((content) => replaceContent(container, content));
+/** Shows the version entry.claim of entry.path, and fetches it if necessary. */
+export function renderVersionPreview(entry) {
+  const container = html.div({ class: 'preview' }, html.p({ class: 'loading muted' }, 'Loading…'));
+  loadPreview(entry).catch(renderError).then((content) => replaceContent(container, content));
   return container;
 }
+
+/** Shows a listed entry, and fetches it only on request. */
+export const renderPreview = (entry) => (entry.complete ? renderVersionPreview(entry) : renderIncomplete(entry));

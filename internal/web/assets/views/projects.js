@@ -1,20 +1,29 @@
 // Lists, creates, keeps and follows projects.
 
-import { commitChange, createButton, showDialog } from '../actions.js';
-import { sendJson } from '../api.js';
-import { renderEmptyState, renderField, renderHeading, renderHint, renderStateBadge } from '../components.js';
+import { commitChange, createButton, explainErrors, showDialog } from '../actions.js';
+import { getJson, sendJson } from '../api.js';
+import { renderEmptyState, renderField, renderHeading, renderHint, renderNotice, renderStateBadge } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
+import { assessRisk } from './risk.js';
 
 const modeExplanations = {
   keep: 'This device stores every file, and counts as a copy.',
   follow: 'This device lists every file, and fetches those that you open.',
   none: 'Keep or follow this project to see its files.',
 };
+
+function createProject(name) {
+  const messages = {
+    catching_up: 'This device is still catching up, so it cannot tell yet whether that name is in use.',
+    conflict: `A project called “${name}” already exists. Choose another name, or keep that project from the list.`,
+  };
+  return commitChange(sendJson('POST', '/v1/projects', { names: [name], exclusive: true }).catch(explainErrors(messages)), () => `Created “${name}”.`);
+}
 
 function showCreateDialog() {
   showDialog({
@@ -24,29 +33,30 @@ function showCreateDialog() {
       renderHint('Every member can see the project. Its name cannot be changed later.'),
     ],
     submitLabel: 'Create',
-    submit: ({ name }) => commitChange(sendJson('POST', '/v1/projects', { names: [name.trim()] }), `Created “${name.trim()}”.`),
+    submit: ({ name }) => createProject(name.trim()),
   });
 }
 
 function createModeButton(project, mode, label) {
-  const setMode = () => commitChange(sendJson('POST', '/v1/subscriptions', { projects: [project.name], mode }), `This device now ${mode}s “${project.name}”.`);
+  const setMode = () => commitChange(sendJson('POST', '/v1/subscriptions', { projects: [project.name], mode }), () => `This device now ${mode}s “${project.name}”.`);
   const confirmMode = () =>
     showDialog({
       title: `Stop keeping “${project.name}”?`,
-      content: html.p(`This device will no longer receive new files or count as a copy. That leaves ${formatCount(project.keeperCount - 1, 'device')} keeping the project.`),
+      content: html.p(`This device will no longer receive new files. That leaves ${formatCount(project.keeperCount - 1, 'device')} keeping the project.`),
       submitLabel: 'Follow only',
       isDestructive: true,
       submit: setMode,
     });
-  const isDowngrade = project.mode === 'keep' && mode === 'follow';
-  return createButton(label, isDowngrade ? confirmMode : setMode, { 'aria-pressed': String(project.mode === mode), 'aria-label': `${label} ${project.name}` });
+  const changeMode = project.mode === 'keep' ? confirmMode : setMode;
+  return createButton(label, () => project.mode !== mode && changeMode(), { 'aria-pressed': String(project.mode === mode), 'aria-label': `${label} ${project.name}` });
 }
 
-function renderProject(project) {
+function renderProject({ risk, ...project }) {
   const title = project.mode === 'none' ? project.name : html.a({ href: formatRoute('files', { path: project.name }) }, project.name);
   return html.li(
     { class: 'card stack' },
-    html.div({ class: 'row' }, renderIcon('directory'), html.h2({ class: 'grow' }, title), renderStateBadge(project.state)),
+    html.div({ class: 'row' }, renderIcon('directory'), html.h2({ class: 'grow' }, title), !(risk && project.state === 'synced') && renderStateBadge(project.state)),
+    risk && renderNotice(risk.tone, html.strong(risk.label), html.p(risk.advice)),
     html.p({ class: 'muted grow' }, modeExplanations[project.mode]),
     html.div(
       { class: 'row' },
@@ -57,18 +67,33 @@ function renderProject(project) {
 }
 
 export function renderProjects() {
+  // The count asks other devices, so the list does not wait for it.
+  let summary;
+  const loadSummary = async (signal) => {
+    summary = await getJson('/v1/copies', signal).catch(() => summary);
+    list.reloadData();
+  };
+  const describeProject = (project) => ({
+    name: project.name,
+    mode: project.mode,
+    state: state.error ? 'unknown' : project.state,
+    keeperCount: project.keeper_count,
+    risk: assessRisk(project, summary),
+  });
+  const list = createRegion({
+    load: () => state.projects.map(describeProject),
+    render: (projects) =>
+      projects.length > 0
+        ? html.ul({ class: 'card-grid' }, projects.map(renderProject))
+        : renderEmptyState('projects', 'No projects yet', 'A project holds the files of one production. Create the first one to start uploading.'),
+  });
   return [
     renderHeading(
       'Projects',
       'Keep a project to store all of it here. Follow it to browse without filling the disk.',
       createButton('New project', showCreateDialog, { icon: 'plus', class: 'primary' }),
     ),
-    createRegion({
-      load: () => state.projects.map((project) => ({ name: project.name, mode: project.mode, state: project.state, keeperCount: project.keeper_count })),
-      render: (projects) =>
-        projects.length > 0
-          ? html.ul({ class: 'card-grid' }, projects.map(renderProject))
-          : renderEmptyState('projects', 'No projects yet', 'A project holds the files of one production. Create the first one to start uploading.'),
-    }),
+    list,
+    createRegion({ isQuiet: true, intervalMs: 5000, load: loadSummary, render: () => null }),
   ];
 }

@@ -6,10 +6,12 @@ import { html } from '../dom.js';
 import { formatCount } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
-import { loadFromProjects, renderCatchingUpNotice } from './scope.js';
-import { renderEntries } from './entries.js';
+import { parseOrder, renderEntries } from './entries.js';
+import { renderOmittedProjects } from './scope.js';
+import { Selection } from './selection.js';
 
 const maxResults = 200;
+const collator = new Intl.Collator(undefined, { numeric: true });
 
 function renderForm(path, filters) {
   const renderInput = (name, attributes) => html.input({ name, value: filters[name], autocomplete: 'off', ...attributes });
@@ -20,8 +22,8 @@ function renderForm(path, filters) {
   };
   return html.form(
     { class: 'card search-form', onsubmit: submitSearch },
-    renderField('Name', renderInput('name', { placeholder: 'interview or *.mov' })),
-    renderField('Tag', renderInput('tag')),
+    renderField('Name or tag', renderInput('name', { placeholder: 'interview or *.mov' })),
+    renderField('Exact tag', renderInput('tag')),
     renderField('Type', renderSelect('type', { '': 'Anything', file: 'Files', directory: 'Folders' }, filters.type)),
     renderField('At least', renderInput('min_size', { placeholder: '500 MB' })),
     renderField('Modified since', renderInput('after', { type: 'date' })),
@@ -29,24 +31,35 @@ function renderForm(path, filters) {
   );
 }
 
-function renderResults(entries) {
-  if (entries.length === 0) return renderEmptyState('search', 'Nothing found', 'Try a shorter name or fewer filters. A tag must match exactly.');
-  const summary = entries.length > maxResults ? `Showing ${maxResults} results. There are more, so narrow the search.` : formatCount(entries.length, 'result');
-  return [html.p({ class: 'muted', role: 'status' }, summary), renderEntries(entries.slice(0, maxResults), { showsLocation: true })];
+function sortEntries(entries, { sort, descending }) {
+  const getValue = { name: () => 0, size: (entry) => entry.size, mtime: (entry) => Date.parse(entry.mtime) || 0 }[sort];
+  const compareEntries = (left, right) => getValue(left) - getValue(right) || collator.compare(left.name, right.name) || collator.compare(left.path, right.path);
+  return entries.sort((left, right) => (descending ? -1 : 1) * compareEntries(left, right));
 }
 
-export function renderSearch({ path, ...filters }) {
+function createResults(path, { name = '', ...filters }) {
+  const selection = new Selection();
   const loadResults = async (signal) => {
-    const findEntries = async (scope) => (await getJson(buildUrl('find', scope, { ...filters, limit: maxResults + 1 }), signal)).entries;
-    const entries = await (path ? findEntries(path) : loadFromProjects(findEntries));
-    return entries.sort((left, right) => left.path.localeCompare(right.path));
+    const query = { ...filters, [/[*?]/.test(name) ? 'name' : 'text']: name, limit: maxResults + 1 };
+    const { entries } = await getJson(buildUrl('find', path, query), signal);
+    return { entries: sortEntries(entries.slice(0, maxResults), parseOrder()), hasMore: entries.length > maxResults, order: parseOrder() };
   };
+  const renderResults = ({ entries, hasMore, order }) => {
+    selection.setEntries(entries);
+    if (entries.length === 0) return renderEmptyState('search', 'Nothing found', 'Try fewer words or fewer filters. The filter “Exact tag” needs the whole tag.');
+    const summary = hasMore ? `Showing ${maxResults} results. There are more, so narrow the search.` : formatCount(entries.length, 'result');
+    return [html.p({ class: 'muted', role: 'status' }, summary), renderEntries(entries, { order, selection, showsLocation: true })];
+  };
+  const region = createRegion({ load: loadResults, render: renderResults, intervalMs: 5000, followsRoute: true });
+  return [region, selection.toolbar];
+}
+
+export function renderSearch({ path, name, tag, type, min_size: minSize, after }) {
+  const filters = { name, tag, type, min_size: minSize, after };
   return [
     renderHeading('Search', path ? `In ${path}` : 'In every project that this device keeps or follows.'),
     renderForm(path, filters),
-    !path && renderCatchingUpNotice(),
-    Object.keys(filters).length > 0
-      ? createRegion({ load: loadResults, render: renderResults, intervalMs: 5000 })
-      : renderEmptyState('search', 'What are you looking for?', 'Enter part of a name, a tag or another filter.'),
+    !path && renderOmittedProjects(),
+    Object.values(filters).some(Boolean) ? createResults(path, filters) : renderEmptyState('search', 'What are you looking for?', 'Enter part of a name or tag, or another filter.'),
   ];
 }

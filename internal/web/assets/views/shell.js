@@ -6,11 +6,12 @@ import { renderBadge, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, getProjectName } from '../format.js';
 import { renderIcon } from '../icons.js';
-import { describeError, formatSentence, projectStates } from '../messages.js';
+import { describeError, describeProjectState, formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
 import { formatRoute, parseRoute } from '../router.js';
 import { state } from '../state.js';
 import { loadConflicts } from './conflicts.js';
+import { assessRisk } from './risk.js';
 
 const sections = [
   { view: 'projects', label: 'Projects', icon: 'projects' },
@@ -20,9 +21,14 @@ const sections = [
   { view: 'devices', label: 'Devices', icon: 'device' },
 ];
 
+function describeProject(project) {
+  const { tone, label } = state.error ? describeProjectState('unknown') : (assessRisk(project) ?? describeProjectState(project.state));
+  return { name: project.name, tone, label };
+}
+
 function loadNavigation() {
   const { view, options } = parseRoute();
-  const projects = state.projects.filter((project) => project.mode !== 'none').map((project) => ({ name: project.name, ...projectStates[project.state] }));
+  const projects = state.projects.filter((project) => project.mode !== 'none').map(describeProject);
   return { currentView: view, currentProject: view === 'files' && getProjectName(options.path ?? ''), projects };
 }
 
@@ -44,6 +50,7 @@ export function renderSidebar() {
   });
   const navigation = createRegion({
     isQuiet: true,
+    followsRoute: true,
     load: loadNavigation,
     render: ({ currentView, currentProject, projects }) => [
       html.div(
@@ -61,7 +68,6 @@ export function renderSidebar() {
         html.div({ class: 'project-links' }, html.h2('On this device'), projects.map((project) => renderProjectLink(project, project.name === currentProject))),
     ],
   });
-  addEventListener('hashchange', () => navigation.reloadData());
   return [html.div({ class: 'brand' }, html.img({ src: '/assets/logo.svg', alt: '' }), 'pmesh'), navigation];
 }
 
@@ -84,10 +90,13 @@ function signOut() {
   location.reload();
 }
 
-function renderConnection({ name, linkCount }) {
-  const badge = linkCount > 0 ? renderBadge('success', `${formatCount(linkCount, 'device')} connected`) : renderBadge('neutral', 'No device connected');
-  return html.div({ class: 'connection' }, html.strong({ class: 'truncate' }, name), badge);
+function describeConnection() {
+  if (state.error) return ['danger', 'Not answering'];
+  if (state.status.revoked) return ['danger', 'Revoked'];
+  return state.status.link_count > 0 ? ['success', `${formatCount(state.status.link_count, 'device')} connected`] : ['neutral', 'No device connected'];
 }
+
+const renderConnection = ({ name, badge }) => html.div({ class: 'connection' }, html.strong({ class: 'truncate' }, name), renderBadge(...badge));
 
 export function renderHeader() {
   const searchInput = html.input({ type: 'search', name: 'name', placeholder: 'Search all projects', 'aria-label': 'Search all projects', autocomplete: 'off' });
@@ -95,7 +104,7 @@ export function renderHeader() {
     html.div(
       { class: 'toolbar' },
       html.form({ role: 'search', onsubmit: submitSearch }, renderIcon('search'), searchInput),
-      createRegion({ isQuiet: true, load: () => ({ name: state.status?.device_name, linkCount: state.error ? 0 : state.status.link_count }), render: renderConnection }),
+      createRegion({ isQuiet: true, load: () => ({ name: state.status?.device_name, badge: describeConnection() }), render: renderConnection }),
       createButton('Sign out', signOut, { class: 'quiet' }),
     ),
     html.div({ role: 'status' }, createRegion({ isQuiet: true, load: listWarnings, render: (warnings) => warnings.map((warning) => renderNotice('warning', warning)) })),
