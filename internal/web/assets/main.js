@@ -34,8 +34,8 @@ function showRoute() {
   const { view, options: { item, ...options } } = parseRoute();
   const viewRoute = formatRoute(view, { ...options, page: undefined, sort: undefined, descending: undefined });
   if (viewContainer.dataset.route === viewRoute && detailsContainer.dataset.item === (item ?? '')) return;
+  const previousItemLink = viewContainer.querySelector(`tr[data-path="${CSS.escape(detailsContainer.dataset.item)}"] .entry-name`);
   detailsContainer.dataset.item = item ?? '';
-  const previousItemLink = viewContainer.querySelector('tr[aria-current] .entry-name');
   if (viewContainer.dataset.route !== viewRoute) {
     viewContainer.dataset.route = viewRoute;
     replaceContent(viewContainer, (views.get(view) ?? renderProjects)(options));
