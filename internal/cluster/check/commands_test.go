@@ -111,6 +111,14 @@ func TestResolutionsAndRestores(t *testing.T) {
 		{"opposite resolutions leave one version", "", resolveApart(true), one},
 		{"opposite resolutions leave none", ConcurrentChange, resolveApart(true), none},
 		{"removal may have followed the other", "", resolveApart(false), none},
+		{"concurrent value of an attribute is not reported", ConcurrentChange, func(r *actionRecorder) {
+			change(r, history.ActionSetAttribute, 0, "x", "")
+			change(r, history.ActionSetAttribute, 1, "y", "")
+		}, one},
+		{"value of an attribute is replaced", "", func(r *actionRecorder) {
+			change(r, history.ActionSetAttribute, 1, "y", "")
+			change(r, history.ActionSetAttribute, 0, "x", "").Files["y"] = "y"
+		}, one},
 		{"peers differ", Convergence, addConflict, map[int]string{0: "xy", 1: "x"}},
 		{"restored version is unreadable", Durability, func(r *actionRecorder) {
 			r.addRefusal(history.ActionReadRestored, 0, apitype.CodeIncomplete)

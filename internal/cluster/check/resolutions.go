@@ -7,12 +7,12 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 )
 
-// checkVersions judges edits, conflict resolutions and restores. Every edit has its own bytes.
+// checkVersions judges edits, attributes, conflict resolutions and restores. Every edit has its own bytes.
 func (g *actionGroup) checkVersions() {
 	changes := map[string][]*history.Action{}
 	for _, action := range g.actions {
 		switch action.Kind {
-		case history.ActionEdit, history.ActionRemoveVersion, history.ActionDiscard, history.ActionKeepCopy, history.ActionRestore:
+		case history.ActionEdit, history.ActionRemoveVersion, history.ActionDiscard, history.ActionKeepCopy, history.ActionRestore, history.ActionSetAttribute:
 			if mayHaveRun(action) {
 				changes[action.Path] = append(changes[action.Path], action)
 			}
@@ -34,12 +34,12 @@ func (g *actionGroup) checkVersions() {
 func (g *actionGroup) checkSurvivingVersions(changes []*history.Action) {
 	var survivingEdit *history.Action
 	for _, edit := range changes {
-		if edit.Kind != history.ActionEdit || edit.Outcome != history.OutcomeOK || !g.survivesFrom(edit.Peer, edit.Start) {
+		if edit.Kind != history.ActionEdit && edit.Kind != history.ActionSetAttribute || edit.Outcome != history.OutcomeOK || !g.survivesFrom(edit.Peer, edit.Start) {
 			continue
 		}
 		survivingEdit = edit
 		if !g.hasFinalValue(edit.Ref) && !slices.ContainsFunc(changes, func(other *history.Action) bool {
-			return other != edit && other.End >= edit.Start && (!other.IsExact || other.ReplacedRef == edit.Ref)
+			return other != edit && other.End >= edit.Start && (!other.IsExact || other.ReplacedRef == edit.Ref || containsHash(other, edit.Ref))
 		}) {
 			g.rejectAction(ConcurrentChange, edit, "saved a version that is not listed at the end, although no change replaced it")
 		}

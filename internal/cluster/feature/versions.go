@@ -58,8 +58,10 @@ func (r resolver) runRandomAction(ctx context.Context, tick int) {
 	switch percentile := shared.IntN(100); {
 	case percentile < 55:
 		r.resolveConflict(ctx, name, random)
-	case percentile < 75:
+	case percentile < 70:
 		r.editFile(ctx, name)
+	case percentile < 80:
+		r.setAttribute(ctx, name+"-status")
 	default:
 		r.restoreVersion(ctx, name, random)
 	}
@@ -68,6 +70,7 @@ func (r resolver) runRandomAction(ctx context.Context, tick int) {
 // listing is the versions of one name, primary first, and the project's claim count before they were listed.
 type listing struct {
 	entries    []apitype.Entry
+	root       apitype.Entry
 	claimCount int64
 	isValid    bool
 }
@@ -75,7 +78,7 @@ type listing struct {
 func (r resolver) listName(ctx context.Context, name string) listing {
 	project, projectErr := r.peer.Client().GetProject(ctx, r.project)
 	directory, err := r.peer.Client().GetEntry(ctx, r.project, client.ListOptions{Prefix: name})
-	return listing{directory.Entries, project.ClaimCount, projectErr == nil && err == nil}
+	return listing{directory.Entries, directory, project.ClaimCount, projectErr == nil && err == nil}
 }
 
 // recordChange records change, which writes one claim and is to supersede the entry with replacedIndex, if there is one.
@@ -147,8 +150,35 @@ func (r resolver) restoreVersion(ctx context.Context, name string, random *rand.
 	}
 }
 
+func (r resolver) setAttribute(ctx context.Context, name string) {
+	before := r.listName(ctx, name)
+	_, _ = r.recordChange(ctx, history.ActionSetAttribute, name, before, 0, func(ctx context.Context, action *history.Action) (string, error) {
+		action.Ref, action.Files = "value-"+r.allocateName(), listAttributeValues(before.root)
+		result, err := r.peer.Client().UpdateMetadata(ctx, r.project, apitype.MetadataUpdate{Attributes: map[string]*string{name: &action.Ref}})
+		return result.Claim, err
+	})
+}
+
+// listAttributeValues maps each value that entry reports, also as the loser of a conflict, to itself.
+func listAttributeValues(entry apitype.Entry) map[string]string {
+	values := map[string]string{}
+	for name, value := range entry.Attributes {
+		values[value] = value
+		for _, loser := range entry.AttributeConflicts[name] {
+			if loser.Value != nil {
+				values[*loser.Value] = *loser.Value
+			}
+		}
+	}
+	return values
+}
+
 func (r resolver) listVersions(ctx context.Context, action *history.Action) error {
-	action.Files = map[string]string{}
+	root, err := r.peer.Client().GetEntry(ctx, r.project, client.ListOptions{Limit: 1})
+	if err != nil {
+		return err
+	}
+	action.Files = listAttributeValues(root)
 	return r.walkFiles(ctx, "", func(filePath string, entry apitype.Entry) error {
 		action.Files[filePath] = entry.Ref
 		return nil

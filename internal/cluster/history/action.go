@@ -48,7 +48,10 @@ const (
 	ActionRestore  ActionKind = "restore"
 	// ActionReadRestored reads the version that the preceding ActionRestore saved.
 	ActionReadRestored ActionKind = "read_restored"
-	// ActionListVersions maps the path of every file in the project to its ref, in Files.
+	// ActionSetAttribute gives the root's attribute Path the unique value Ref. Files has the values that it listed before.
+	ActionSetAttribute ActionKind = "set_attribute"
+	// ActionListVersions maps the path of every file in the project to its ref, and each reported value of the root's
+	// attributes to itself, in Files.
 	ActionListVersions ActionKind = "list_versions"
 )
 
