@@ -27,13 +27,15 @@ const (
 	searchIsSymlink
 	// searchIsInexact marks a row that does not describe all of its node, and matches every filter.
 	searchIsInexact
+	searchIsBundle
 )
 
 // SearchRow summarizes a listed permanode. Its slices are valid only during the call that receives it.
 type SearchRow struct {
 	// LowerName is the result of NormalizeSearchText for the name.
-	LowerName         []byte
-	IsFile, IsSymlink bool
+	LowerName []byte
+	// IsFile is also set for a symlink and a bundle.
+	IsFile, IsSymlink, IsBundle bool
 	// Size, ModTime and AuthorPrefix are set for a file.
 	Size, ModTime int64
 	AuthorPrefix  []byte
@@ -42,22 +44,23 @@ type SearchRow struct {
 
 func appendSearchRow(buffer []byte, n *node, name string) []byte {
 	primary := n.getPrimaryVersion()
-	if len(name) > maxSearchNameSize || n.content.countHeads() > 1 || (primary != nil && primary.Content().IsBundle()) {
+	if len(name) > maxSearchNameSize || n.content.countHeads() > 1 {
 		return codec.AppendBytes(append(buffer, searchIsInexact), "")
 	}
 	if primary == nil {
 		return codec.AppendBytes(append(buffer, 0), NormalizeSearchText(name))
 	}
 	content := primary.Content()
-	buffer = codec.AppendBytes(append(buffer, searchIsFile|selectFlag(searchIsSymlink, content.IsSymlink)), NormalizeSearchText(name))
-	buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(content.Root.Size)), uint64(content.ModTime))
+	flags := searchIsFile | selectFlag(searchIsSymlink, content.IsSymlink) | selectFlag(searchIsBundle, content.IsBundle())
+	buffer = codec.AppendBytes(append(buffer, flags), NormalizeSearchText(name))
+	buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, uint64(content.GetSize())), uint64(content.ModTime))
 	return append(buffer, primary.Author[:AuthorPrefixSize]...)
 }
 
 func readSearchRow(decoder *codec.Decoder, row *SearchRow) {
 	flags := decoder.ReadUint8()
 	row.IsFile, row.IsSymlink, row.isInexact = flags&searchIsFile != 0, flags&searchIsSymlink != 0, flags&searchIsInexact != 0
-	row.LowerName = decoder.ReadBytes()
+	row.IsBundle, row.LowerName = flags&searchIsBundle != 0, decoder.ReadBytes()
 	if row.IsFile {
 		row.Size, row.ModTime = int64(decoder.ReadUvarint()), int64(decoder.ReadUint64())
 		row.AuthorPrefix = decoder.ReadFixed(AuthorPrefixSize)

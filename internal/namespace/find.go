@@ -234,13 +234,7 @@ func (m *matcher) matchItem(candidate *item) bool {
 	value := candidate.head.Content()
 	row := fold.SearchRow{
 		LowerName: []byte(fold.NormalizeSearchText(candidate.realName)), IsFile: !candidate.isDirectory(), IsSymlink: value.IsSymlink,
-		Size: value.GetSize(), ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
-	}
-	if value.IsBundle() && m.Type != "" {
-		// A bundle is a directory to users, but has the size, mtime and author of a file.
-		anyType := *m
-		anyType.Type = ""
-		return m.Type == apitype.TypeDirectory && anyType.matchRow(&row)
+		IsBundle: value.IsBundle(), Size: value.GetSize(), ModTime: value.ModTime, AuthorPrefix: candidate.head.Author[:],
 	}
 	return m.matchRow(&row)
 }
@@ -249,7 +243,7 @@ func (m *matcher) matchRow(row *fold.SearchRow) bool {
 	if !bytes.Contains(row.LowerName, m.literal) || (m.needsFile && (!row.IsFile || !m.matchVersion(row))) {
 		return false
 	}
-	if m.Type != "" && ((m.Type == apitype.TypeDirectory) == row.IsFile || (m.Type == apitype.TypeSymlink) != row.IsSymlink) {
+	if m.Type != "" && ((m.Type == apitype.TypeDirectory) == (row.IsFile && !row.IsBundle) || (m.Type == apitype.TypeSymlink) != row.IsSymlink) {
 		return false
 	}
 	if m.pattern == "" || bytes.Contains(row.LowerName, m.name) {

@@ -194,3 +194,14 @@ func TestUnsupportedContentReplacesThePreviousVersion(t *testing.T) {
 	testutil.RequireErrorIs(t, claim.ErrLaterVersion, getError(a.OpenFile(a.ctx, a.project, "x", OpenOptions{})))
 	a.expectText("x", OpenOptions{AllowPrevious: true}, "v0", true)
 }
+
+func TestFindMatchesABundleAsADirectoryOfItsMembersSize(t *testing.T) {
+	a := newPeer(t, 'a', 10)
+	a.importFiles("card", 2*maxWalkedItems, 1)
+	file := a.putText("x", "v0")
+	file.Content.Bundle = claim.BundleInfo{Manifest: file.Content.Root, Size: 5000}
+	operation := claim.Operation{Permanode: file.Permanode, Key: claim.KeyContent, Value: file.Content.Encode(), Supersedes: []blob.Ref{file.Claim}}
+	testutil.RequireNoError(t, getError(a.CommitLocal(a.ctx, claim.Body{Project: a.project, Operations: []claim.Operation{operation}})))
+	testutil.RequireEqual(t, []string{"x"}, a.findPaths(Query{Type: apitype.TypeDirectory, MinSize: new(int64(5000))}))
+	testutil.RequireEqual(t, nil, a.findPaths(Query{Type: apitype.TypeFile, Name: "x"}))
+}
