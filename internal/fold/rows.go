@@ -6,10 +6,16 @@ import (
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
-// maxArenaBlockSize bounds the unused memory of a transaction's arena, in bytes.
-const maxArenaBlockSize = 2 << 20
+const (
+	// maxArenaBlockSize bounds the unused memory of a transaction's arena, in bytes.
+	maxArenaBlockSize = 2 << 20
+	// rowsPerOperation is the most rows that a typical operation writes.
+	rowsPerOperation = 3
+)
 
 // rowBuffers is the memory for queued rows, which consecutive transactions share.
 type rowBuffers struct {
@@ -19,14 +25,18 @@ type rowBuffers struct {
 	arena         []byte
 }
 
-func (f *Fold) acquireBuffers(claimCount int) *rowBuffers {
+func (f *Fold) acquireBuffers(claims []*claim.Claim) *rowBuffers {
+	claimCount, operationCount := len(claims), 0
+	for _, c := range claims {
+		operationCount += len(c.Operations)
+	}
 	buffers := f.buffers.Value()
 	if buffers == nil {
 		buffers = &rowBuffers{}
 		f.buffers = weak.Make(buffers)
 	}
 	*buffers = rowBuffers{
-		queuedRows: slices.Grow(buffers.queuedRows[:0], 2*claimCount), queuedIndexes: make(map[fingerprint]int, claimCount),
+		queuedRows: slices.Grow(buffers.queuedRows[:0], claimCount+rowsPerOperation*operationCount), queuedIndexes: make(map[fingerprint]int, claimCount),
 		arena: slices.Grow(buffers.arena[:0], min(256*claimCount, maxArenaBlockSize)),
 	}
 	return buffers

@@ -67,7 +67,7 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 		nodes:           map[blob.Ref]*node{},
 		metadata:        map[registerID]*metadataRegister{},
 		addedAncestries: map[registerID][][]byte{},
-		rowBuffers:      f.acquireBuffers(len(claims)),
+		rowBuffers:      f.acquireBuffers(claims),
 	}
 	t.filter, t.coverage = &f.filter, f.filter.prepareProject(&t.reader)
 	if len(claims) >= minPrefetchCount && !t.coverage.isCached {

@@ -115,7 +115,8 @@ func TestDeeplyNestedDirectoriesHaveBoundedCost(t *testing.T) {
 		creations, moves = append(creations, creation), append(moves, claim.Body{Timestamp: 1, Operations: []claim.Operation{move}})
 		previousBottom = parent
 	}
-	pushBodies(t, member, slices.Concat(creations, moves)...)
+	// The other entries make find use its index instead of a walk.
+	pushBodies(t, member, slices.Concat(creations, moves, []claim.Body{buildFiles(member, 1100, strconv.Itoa)})...)
 	for _, query := range []namespace.Query{{Path: "nested"}, {Name: "nn"}, {Name: "n*n", Type: "directory"}} {
 		if actual := len(listPaths(t, member, query)); actual < namespace.MaxPathComponents-3 || actual > namespace.MaxPathComponents {
 			t.Fatalf("query %+v: expected the directories down to the limit, actual %d", query, actual)
@@ -133,15 +134,19 @@ func TestDeeplyNestedDirectoriesHaveBoundedCost(t *testing.T) {
 	})
 }
 
+// buildFiles returns one claim of files in the root. Their contents differ only in size, and no peer has them.
+func buildFiles(member *wiretest.Member, fileCount int, formatName func(index int) string) (body claim.Body) {
+	for index := range fileCount {
+		file := wiretest.BuildFileBody(member.Project, formatName(index), tree.Root{Ref: blob.Ref{7}, Size: int64(1 + index)})
+		body.Permanodes, body.Operations = append(body.Permanodes, file.Permanodes...), append(body.Operations, file.Operations...)
+	}
+	return body
+}
+
 func TestVersionsWithOneRefPrefixHaveBoundedCost(t *testing.T) {
 	const versionCount = 5000
 	member := wiretest.NewMember(t)
-	var body claim.Body
-	for index := range versionCount {
-		file := wiretest.BuildFileBody(member.Project, "contested", tree.Root{Ref: blob.Ref{7}, Size: int64(1 + index)})
-		body.Permanodes, body.Operations = append(body.Permanodes, file.Permanodes...), append(body.Operations, file.Operations...)
-	}
-	pushBodies(t, member, body)
+	pushBodies(t, member, buildFiles(member, versionCount, func(int) string { return "contested" }))
 	paths := listPaths(t, member, namespace.Query{Name: "contested"})
 	testutil.RequireEqual(t, versionCount, len(slices.Compact(slices.Sorted(slices.Values(paths)))))
 	expectBoundedAllocation(t, "list and delete", 1, func() {
