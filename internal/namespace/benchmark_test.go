@@ -108,3 +108,18 @@ func BenchmarkPage(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkDeleteAndRestore(b *testing.B) {
+	for _, fileCount := range []int{200, 20_000} {
+		b.Run(strconv.Itoa(fileCount), func(b *testing.B) {
+			p := newPeer(b, 'a', 10)
+			p.claims = nil
+			p.importFiles("card", fileCount, 32)
+			for b.Loop() {
+				p.clock += 10
+				p.deleteTree("card")
+				p.restorePath("card", RestoreOptions{})
+			}
+		})
+	}
+}

@@ -116,7 +116,7 @@ func TestDeeplyNestedDirectoriesHaveBoundedCost(t *testing.T) {
 		previousBottom = parent
 	}
 	// The other entries make find use its index instead of a walk.
-	pushBodies(t, member, slices.Concat(creations, moves, []claim.Body{buildFiles(member, 1100, strconv.Itoa)})...)
+	pushBodies(t, member, slices.Concat(creations, moves, []claim.Body{buildFiles(member, 1100, func(index int) (string, tree.Root) { return strconv.Itoa(index), tree.GetEmptyRoot() })})...)
 	for _, query := range []namespace.Query{{Path: "nested"}, {Name: "nn"}, {Name: "n*n", Type: "directory"}} {
 		if actual := len(listPaths(t, member, query)); actual < namespace.MaxPathComponents-3 || actual > namespace.MaxPathComponents {
 			t.Fatalf("query %+v: expected the directories down to the limit, actual %d", query, actual)
@@ -134,10 +134,11 @@ func TestDeeplyNestedDirectoriesHaveBoundedCost(t *testing.T) {
 	})
 }
 
-// buildFiles returns one claim of files in the root. Their contents differ only in size, and no peer has them.
-func buildFiles(member *wiretest.Member, fileCount int, formatName func(index int) string) (body claim.Body) {
+// buildFiles returns one claim of files in the root.
+func buildFiles(member *wiretest.Member, fileCount int, describeFile func(index int) (string, tree.Root)) (body claim.Body) {
 	for index := range fileCount {
-		file := wiretest.BuildFileBody(member.Project, formatName(index), tree.Root{Ref: blob.Ref{7}, Size: int64(1 + index)})
+		name, root := describeFile(index)
+		file := wiretest.BuildFileBody(member.Project, name, root)
 		body.Permanodes, body.Operations = append(body.Permanodes, file.Permanodes...), append(body.Operations, file.Operations...)
 	}
 	return body
@@ -146,7 +147,9 @@ func buildFiles(member *wiretest.Member, fileCount int, formatName func(index in
 func TestVersionsWithOneRefPrefixHaveBoundedCost(t *testing.T) {
 	const versionCount = 5000
 	member := wiretest.NewMember(t)
-	pushBodies(t, member, buildFiles(member, versionCount, func(int) string { return "contested" }))
+	pushBodies(t, member, buildFiles(member, versionCount, func(index int) (string, tree.Root) {
+		return "contested", tree.Root{Ref: blob.Ref{7}, Size: int64(1 + index)}
+	}))
 	paths := listPaths(t, member, namespace.Query{Name: "contested"})
 	testutil.RequireEqual(t, versionCount, len(slices.Compact(slices.Sorted(slices.Values(paths)))))
 	expectBoundedAllocation(t, "list and delete", 1, func() {
