@@ -159,9 +159,14 @@ func (c *Client) DropProject(ctx context.Context, name string) (apitype.Eviction
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/drop/"+name, nil, nil)
 }
 
-// ReclaimSpace frees the space of aborted writes, and of cached content that another device confirms.
+// ReclaimSpace frees the space of aborted writes, and of evicted files that were read again and that another device confirms.
 func (c *Client) ReclaimSpace(ctx context.Context) (apitype.Eviction, error) {
 	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/reclaim", nil, nil)
+}
+
+// ReclaimCache is ReclaimSpace that also frees the cached files of followed projects.
+func (c *Client) ReclaimCache(ctx context.Context) (apitype.Eviction, error) {
+	return callRoute[apitype.Eviction](ctx, c, http.MethodPost, "/v1/reclaim", url.Values{"cache": {"true"}}, nil)
 }
 
 // VerifyStore makes the peer hash everything that it stores and repair what is damaged.

@@ -4,6 +4,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/units"
 )
 
 func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Eviction, error) {
@@ -32,7 +33,12 @@ func (s *Server) dropProject(call *call) (apitype.Eviction, error) {
 }
 
 func (s *Server) reclaimSpace(call *call) (apitype.Eviction, error) {
-	return s.peer.Retention().ReclaimSpace(call.ctx)
+	query := call.parseQuery()
+	freesCache := parseOption(query, "cache", units.ParseBool)
+	if query.err != nil {
+		return apitype.Eviction{}, query.err
+	}
+	return s.peer.Retention().ReclaimSpace(call.ctx, freesCache)
 }
 
 func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinResult, error) {

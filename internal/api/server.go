@@ -46,7 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 	defer cancel()
 	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
 	server.authority = web.NewAuthority(token, time.Now)
-	server.bundles = bundleview.New(node.Namespace(), node.Content())
+	server.bundles = bundleview.New(node.Namespace(), node.Content(), node.Retention())
 	server.routes = server.listRoutes()
 	server.uploads = openUploads(node, logger)
 

@@ -38,19 +38,25 @@ type Content interface {
 	AreComplete(project claim.ProjectID, roots []tree.Root) ([]bool, error)
 }
 
+// Cache accounts for the parts of bundles that reads fetch.
+type Cache interface {
+	RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool)
+}
+
 // View is safe for concurrent use.
 type View struct {
 	namespace *namespace.Namespace
 	content   Content
+	cache     Cache
 	manifests *lru.Cache[tree.Root, bundle.Manifest]
 	// editMutexes make each change of a member start from the previous one. A bundle's permanode selects one.
 	editMutexes [64]sync.Mutex
 }
 
 // New returns a view of names.
-func New(names *namespace.Namespace, trees Content) *View {
+func New(names *namespace.Namespace, trees Content, cache Cache) *View {
 	manifests, _ := lru.New[tree.Root, bundle.Manifest](maxCachedManifestCount) // It fails only for a size below 1.
-	return &View{namespace: names, content: trees, manifests: manifests}
+	return &View{namespace: names, content: trees, cache: cache, manifests: manifests}
 }
 
 // IsDirectory reports whether users see entry as a directory.
@@ -161,12 +167,15 @@ func (v *View) ReadManifest(info claim.BundleInfo) (bundle.Manifest, error) {
 func (v *View) fetchManifest(ctx context.Context, project claim.ProjectID, entry namespace.Entry, timeout time.Duration) (bundle.Manifest, error) {
 	info := entry.Content.Bundle
 	if manifest, err := v.ReadManifest(info); !errors.Is(err, errcode.Incomplete) {
+		v.cache.RecordBundleRead(project, entry, false)
 		return manifest, err
 	}
-	entry.Content = claim.Content{Root: info.Manifest}
-	if _, err := v.fetchVersion(ctx, project, entry, namespace.OpenOptions{Wait: cmp.Or(timeout, fetchTimeout)}); err != nil {
+	manifestEntry := entry
+	manifestEntry.Content = claim.Content{Root: info.Manifest}
+	if _, err := v.fetchVersion(ctx, project, manifestEntry, namespace.OpenOptions{Wait: cmp.Or(timeout, fetchTimeout)}); err != nil {
 		return nil, err
 	}
+	v.cache.RecordBundleRead(project, entry, true)
 	return v.ReadManifest(info)
 }
 

@@ -41,14 +41,20 @@ other devices verify, now, that they hold every claim and every file version tha
 }
 
 func newReclaimCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var freesCache bool
+	command := &cobra.Command{
 		Use:   "reclaim",
-		Short: "Free the space of aborted writes, and of cached files that another device confirms",
+		Short: "Free the space of aborted writes and of evicted files that were read again",
 		Args:  requireNoArguments,
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			if freesCache {
+				return app.printEviction(api.ReclaimCache(ctx))
+			}
 			return app.printEviction(api.ReclaimSpace(ctx))
 		}),
 	}
+	command.Flags().BoolVar(&freesCache, "cache", false, "also free the cached files of followed projects that another device confirms")
+	return command
 }
 
 func (a *application) printEviction(eviction apitype.Eviction, err error) error {

@@ -112,7 +112,7 @@ func TestEvictionFreesSpaceAndFetchReversesIt(t *testing.T) {
 	// A read fetches evicted content, but that copy is only a cache.
 	f.nodes[0].WaitForFile(f.project, "day1/clip", clip)
 	f.expectRefusal(f.evictPath(1, "day1/clip"), `"peer0" has evicted its copy`)
-	_, err := f.nodes[0].Retention().ReclaimSpace(t.Context())
+	_, err := f.nodes[0].Retention().ReclaimSpace(t.Context(), false)
 	testutil.RequireNoError(t, err)
 	_, err = f.nodes[0].Retention().FetchPath(t.Context(), f.project, "day1")
 	testutil.RequireNoError(t, err)
@@ -161,7 +161,7 @@ func TestCatchingUpPeerConfirmsNothing(t *testing.T) {
 	}
 	f.nodes[0].Start()
 	f.nodes[1].Start()
-	reclaimed, err := f.nodes[1].Retention().ReclaimSpace(t.Context())
+	reclaimed, err := f.nodes[1].Retention().ReclaimSpace(t.Context(), false)
 	testutil.RequireNoError(t, err)
 	testutil.RequireContains(t, strings.Join(reclaimed.Notices, "; "), "kept the blobs that no claim references")
 	// A device without a subscription can drop its remaining claims, and is no ready neighbor for peer1.

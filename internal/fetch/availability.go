@@ -2,7 +2,11 @@ package fetch
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
@@ -13,6 +17,8 @@ import (
 // unavailableRetryCount is the number of retries without progress after which a tree counts as unavailable.
 // They take about 3.5 s, and ask the author and the other subscribers.
 const unavailableRetryCount = 3
+
+const nodeFetchConcurrency = 16
 
 // DownloadState is what the fetcher knows about one tree.
 type DownloadState uint8
@@ -107,4 +113,31 @@ func (f *Fetcher) RetryAfterFreeing() {
 			f.wakeDownloadLocked(download)
 		}
 	}
+}
+
+// FetchNodes stores the nodes of a tree, without its chunks.
+func (f *Fetcher) FetchNodes(ctx context.Context, project claim.ProjectID, version completeness.Version) error {
+	request := RangeRequest{Project: project, Root: version.Root, Author: version.Author, Length: version.Root.Size, IdleTimeout: maxRetryDelay}
+	for level := []tree.Root{version.Root}; len(level) > 0 && level[0].Depth > 0; {
+		var mutex sync.Mutex
+		isNext := map[tree.Root]bool{}
+		fetches, ctx := errgroup.WithContext(ctx)
+		fetches.SetLimit(nodeFetchConcurrency)
+		for _, node := range level {
+			fetches.Go(func() error {
+				children, err := f.fetchChildren(ctx, request, node)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index := 0; index < len(children) && node.Depth > 1; index++ {
+					isNext[children[index]] = true
+				}
+				return err
+			})
+		}
+		if err := fetches.Wait(); err != nil {
+			return err
+		}
+		level = slices.Collect(maps.Keys(isNext))
+	}
+	return nil
 }

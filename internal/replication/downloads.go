@@ -41,3 +41,8 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 
 // RetryAfterFreeing is fetch.Fetcher.RetryAfterFreeing.
 func (e *Engine) RetryAfterFreeing() { e.fetcher.RetryAfterFreeing() }
+
+// FetchNodes is fetch.Fetcher.FetchNodes.
+func (e *Engine) FetchNodes(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
+	return e.fetcher.FetchNodes(ctx, id, version)
+}

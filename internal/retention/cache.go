@@ -19,7 +19,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/timing"
-	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
 
 const (
@@ -40,7 +39,6 @@ const (
 // cacheCleaner frees cached versions when space is short.
 type cacheCleaner struct {
 	service *Service
-	tasks   *workqueue.Group
 	// lock serializes the passes.
 	lock       *semaphore.Weighted
 	isWatching atomic.Bool
@@ -67,12 +65,23 @@ func compareEntries(left, right cacheEntry) int {
 		left.Claim.Compare(right.Claim), left.Permanode.Compare(right.Permanode))
 }
 
+// cacheScope selects what a pass may free. Each scope includes the previous ones.
+type cacheScope uint8
+
+const (
+	// scopeGivenUp has what is stored of evicted versions and dropped projects.
+	scopeGivenUp cacheScope = iota
+	scopeCached
+	// scopeAll adds the copies from the time when the device kept a project that it now follows.
+	scopeAll
+)
+
 // cachePass is one attempt to free space.
 type cachePass struct {
 	*Service
 	// The pass frees until the disk has targetFreeBytes, and cached versions also until it has freed minFreedBytes.
 	targetFreeBytes, minFreedBytes int64
-	includesRequired               bool
+	scope                          cacheScope
 	confirmers                     map[claim.ProjectID]*copies.Confirmer
 	freedBytes                     int64
 	unconfirmedCount               int
@@ -80,7 +89,7 @@ type cachePass struct {
 }
 
 func newCacheCleaner(service *Service) *cacheCleaner {
-	return &cacheCleaner{service: service, tasks: workqueue.NewGroup(), lock: semaphore.NewWeighted(1)}
+	return &cacheCleaner{service: service, lock: semaphore.NewWeighted(1)}
 }
 
 func (s *Service) listCachingProjects() []catalog.Project {
@@ -90,14 +99,14 @@ func (s *Service) listCachingProjects() []catalog.Project {
 // watchSpace starts the periodic check once any project may have a cache. A device that only keeps projects has no timer.
 func (c *cacheCleaner) watchSpace() {
 	if !c.isWatching.Load() && !c.service.store.IsReadOnly() && len(c.service.listCachingProjects()) > 0 && !c.isWatching.Swap(true) {
-		c.tasks.Go(func() { c.runChecks(c.tasks.Context()) })
+		c.service.tasks.Go(func() { c.runChecks(c.service.tasks.Context()) })
 	}
 }
 
 func (c *cacheCleaner) runChecks(ctx context.Context) {
 	s := c.service
 	for interval := spaceCheckInterval; timing.Sleep(ctx, interval/2+rand.N(interval)) == nil; {
-		if s.store.HasSpace(s.getHeadroom()/2) && !s.options.Downloads.IsDiskFull() {
+		if !s.isShortOfSpace() {
 			interval = spaceCheckInterval
 			continue
 		}
@@ -116,6 +125,10 @@ func (c *cacheCleaner) runChecks(ctx context.Context) {
 
 func (s *Service) getHeadroom() int64 { return min(s.store.ReserveBytes(), maxHeadroom) }
 
+func (s *Service) isShortOfSpace() bool {
+	return !s.store.HasSpace(s.getHeadroom()/2) || s.options.Downloads.IsDiskFull()
+}
+
 // MakeRoom frees cached versions if byteCount more bytes would not fit above the reserve. The write that
 // follows reports any lack of space.
 func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
@@ -131,13 +144,13 @@ func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
 func (c *cacheCleaner) freeSpace(ctx context.Context, byteCount int64) (*cachePass, error) {
 	s := c.service
 	return c.runPass(ctx, &cachePass{
-		includesRequired: true, targetFreeBytes: s.store.ReserveBytes() + s.getHeadroom() + byteCount, minFreedBytes: max(1, s.store.Stats().StoredBytes/minFreedDivisor),
+		scope: scopeAll, targetFreeBytes: s.store.ReserveBytes() + s.getHeadroom() + byteCount, minFreedBytes: max(1, s.store.Stats().StoredBytes/minFreedDivisor),
 	})
 }
 
-// freeAll frees every cached version that another device confirms.
-func (c *cacheCleaner) freeAll(ctx context.Context) (*cachePass, error) {
-	return c.runPass(ctx, &cachePass{minFreedBytes: math.MaxInt64})
+// freeAll frees every version in scope that another device confirms.
+func (c *cacheCleaner) freeAll(ctx context.Context, scope cacheScope) (*cachePass, error) {
+	return c.runPass(ctx, &cachePass{scope: scope, minFreedBytes: math.MaxInt64})
 }
 
 func (c *cacheCleaner) runPass(ctx context.Context, pass *cachePass) (*cachePass, error) {
@@ -220,7 +233,12 @@ func (p *cachePass) newEntry(c *classifier, version completeness.Version) (entry
 	entry = cacheEntry{project: c.state.id, Version: version}
 	result, err := c.classifyVersion(version, false)
 	entry.isRequired = result.reasons == reasonRecorded
-	if (result.reasons != 0 && !(entry.isRequired && p.includesRequired)) || err != nil || p.reads.hasReader(treeKey{entry.project, version.Root}) ||
+	isInScope := [...]bool{
+		scopeGivenUp: result.reasons == 0 && (result.isEvicted || c.mode == catalog.ModeNone),
+		scopeCached:  result.reasons == 0,
+		scopeAll:     result.reasons == 0 || entry.isRequired,
+	}[p.scope]
+	if !isInScope || err != nil || p.reads.hasReader(treeKey{entry.project, version.Root}) ||
 		p.options.Downloads.HasWaitingReader(entry.project, version.Root) {
 		return entry, false, err
 	}

@@ -103,7 +103,7 @@ func TestFormerKeeperStaysRequiredUntilOthersConfirm(t *testing.T) {
 		return err
 	})
 	former.ReadFile("film/later")
-	former.reclaim()
+	former.reclaimCache()
 	former.expectAvailability(map[string]apitype.Availability{"film/confirmed": "", "film/short": "", "film/later": "elsewhere"})
 
 	disk.SetCapacity(disk.CountUsedBytes() + 1<<20)

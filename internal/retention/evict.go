@@ -57,10 +57,15 @@ func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, p
 	return s.removeUserPinsLocked(ctx, project, path)
 }
 
-// ReclaimSpace frees the cached versions that another device confirms, and the blobs that no claim references.
-// It keeps the latter while the device may have lost claims.
-func (s *Service) ReclaimSpace(ctx context.Context) (result apitype.Eviction, err error) {
-	outcome, err := s.cache.freeAll(ctx)
+// ReclaimSpace frees the evicted versions that were read again and that another device confirms, and the blobs that
+// no claim references, unless the device may have lost claims. With freesCache, or if the disk is full, it frees
+// the cached versions of followed projects too.
+func (s *Service) ReclaimSpace(ctx context.Context, freesCache bool) (result apitype.Eviction, err error) {
+	scope := scopeGivenUp
+	if freesCache || s.isShortOfSpace() {
+		scope = scopeCached
+	}
+	outcome, err := s.cache.freeAll(ctx, scope)
 	if err != nil {
 		return result, err
 	}

@@ -1,7 +1,6 @@
 package retention_test
 
 import (
-	"archive/tar"
 	"bytes"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
@@ -46,13 +44,8 @@ func TestRenameDoesNotEndAnEviction(t *testing.T) {
 
 func TestSavingAnUnchangedTreeEndsItsEviction(t *testing.T) {
 	devices := startMesh(t, 3, 0, 2, nil)
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	headerErr := writer.WriteHeader(&tar.Header{Name: "clip", Size: 7, Mode: 0o644, ModTime: time.Unix(1e9, 0)})
-	_, err := writer.Write([]byte("footage"))
-	testutil.RequireNoError(t, errors.Join(headerErr, err, writer.Close()))
 	for range 2 {
-		_, err = devices[0].PutTree(t.Context(), "film/card", bytes.NewReader(archive.Bytes()))
+		_, err := devices[0].PutTree(t.Context(), "film/card", createArchive(t, "clip", "footage"))
 		testutil.RequireNoError(t, err)
 		syncAll(devices)
 		devices[0].expectCopies("film/card", 3)

@@ -1,8 +1,12 @@
 package retention_test
 
 import (
+	"archive/tar"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,4 +151,17 @@ func expectRefusal(t *testing.T, actual error, expectedReason string) {
 	if !errors.Is(actual, errcode.Conflict) || !strings.Contains(actual.Error(), expectedReason) {
 		t.Fatalf("expected a refusal with %q, actual %v", expectedReason, actual)
 	}
+}
+
+// createArchive returns a tar stream of files, which are given as pairs of a name and a content.
+func createArchive(t *testing.T, namesAndContents ...string) io.Reader {
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	for file := range slices.Chunk(namesAndContents, 2) {
+		headerErr := writer.WriteHeader(&tar.Header{Name: file[0], Size: int64(len(file[1])), Mode: 0o644, ModTime: time.Unix(1e9, 0)})
+		_, err := io.WriteString(writer, file[1])
+		testutil.RequireNoError(t, errors.Join(headerErr, err))
+	}
+	testutil.RequireNoError(t, writer.Close())
+	return &archive
 }

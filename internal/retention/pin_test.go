@@ -11,9 +11,11 @@ import (
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 func (d *device) pin(path string) apitype.PinResult {
@@ -64,7 +66,7 @@ func TestPinHoldsCurrentAndLaterFiles(t *testing.T) {
 	keeper.WriteFile("film/shoot/new/clip", apitest.GenerateContent(10, 100_000))
 	keeper.move("film/day2", "film/shoot/day2")
 	follower.SyncProjects()
-	follower.reclaim()
+	follower.reclaimCache()
 	follower.expectAvailability(map[string]apitype.Availability{"film/shoot/clip": "", "film/shoot/new/clip": "", "film/shoot/day2/clip": "", "film/day3/clip": "elsewhere"})
 	keeper.expectCopies("film/shoot", 2)
 
@@ -72,8 +74,9 @@ func TestPinHoldsCurrentAndLaterFiles(t *testing.T) {
 	testutil.RequireErrorIs(t, errcode.NotFound, follower.unpin("film/absent"))
 	testutil.RequireNoError(t, follower.unpin("film/shoot"))
 	keeper.expectCopies("film/shoot", 1)
-	follower.expectAvailability(map[string]apitype.Availability{"film/shoot/clip": ""})
 	follower.reclaim()
+	follower.expectAvailability(map[string]apitype.Availability{"film/shoot/clip": ""})
+	follower.reclaimCache()
 	follower.expectAvailability(map[string]apitype.Availability{"film/shoot/clip": "elsewhere"})
 }
 
@@ -136,4 +139,34 @@ func TestUnavailableContentIsNamedInListingsAndErrors(t *testing.T) {
 	}
 	keeper.restart()
 	follower.waitForEntry("film/clip", isComplete)
+}
+
+func (d *device) reclaimCache() {
+	d.t.Helper()
+	_, err := d.ReclaimCache(d.t.Context())
+	testutil.RequireNoError(d.t, err)
+}
+
+func TestMembersOfABundleThatAFollowerReadsAreCached(t *testing.T) {
+	devices, member := startMesh(t, 1, 1, 1, nil), apitest.GenerateContent(1, 1<<20)
+	keeper, follower := devices[0], devices[1]
+	_, err := keeper.ImportTree(t.Context(), "film/cut.fcpbundle", createArchive(t, "read", member, "unread", apitest.GenerateContent(2, 1<<20)), client.ImportOptions{})
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	follower.ReadFile("film/cut.fcpbundle/read")
+	stored, err := keeper.Node.Namespace().GetEntry(t.Context(), claim.ComputeProjectID(keeper.Node.Catalog().MeshID(), "film"), "cut.fcpbundle")
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, func() error {
+		return follower.Node.Content().WalkTree(t.Context(), stored.Content.Root, content.TreeWalk{
+			VisitBlob: func(tree.Root) error { return nil }, VisitUnreadable: func(_ tree.Root, cause error) error { return cause },
+		})
+	})
+	keeper.Stop()
+	follower.reclaimCache()
+	testutil.RequireEqual(t, true, follower.ReadFile("film/cut.fcpbundle/read") == member)
+	keeper.restart()
+	testutil.WaitUntil(t, func() error { return follower.evict("film/cut.fcpbundle") })
+	if actual := follower.Node.Store().Stats().StoredBytes; actual > 100_000 {
+		t.Fatalf("expected an almost empty store, actual %d bytes", actual)
+	}
 }

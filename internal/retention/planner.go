@@ -27,6 +27,7 @@ type Downloads interface {
 	GetDownloadState(claim.ProjectID, tree.Root) fetch.DownloadState
 	// FetchInBackground returns once the download is queued.
 	FetchInBackground(context.Context, claim.ProjectID, completeness.Version) error
+	FetchNodes(context.Context, claim.ProjectID, completeness.Version) error
 	HasWaitingReader(claim.ProjectID, tree.Root) bool
 	// AbortDownload does nothing while a reader waits for the tree.
 	AbortDownload(claim.ProjectID, tree.Root)

@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
@@ -63,4 +65,20 @@ func (p *Policy) getReadTime(project claim.ProjectID, root tree.Root) (unixNanos
 
 func (p *Policy) deleteReadTime(project claim.ProjectID, root tree.Root) error {
 	return p.index.Delete(encodeRootKey(tableReadTimes, project, root), pebble.NoSync)
+}
+
+// RecordBundleRead counts a read of a part of the bundle entry as one of the bundle. If that has just fetched the manifest,
+// it fetches the nodes of the bundle's tree in the background. They make the members that are read a partial download of
+// that version, which the cache and evict can find, and which reclaim does not take for an aborted write.
+func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool) {
+	s.BeginRead(project, entry.Content.Root)()
+	if !hasFetchedManifest || !s.mayHaveCache(project) {
+		return
+	}
+	s.tasks.Go(func() {
+		ctx, version := s.tasks.Context(), completeness.Version{Root: entry.Content.Root, Author: entry.Author}
+		if err := s.options.Downloads.FetchNodes(ctx, project, version); err != nil && ctx.Err() == nil {
+			s.Policy.options.Logger.Warn("cannot fetch the tree nodes of a bundle", "path", entry.Path, "error", err)
+		}
+	})
 }

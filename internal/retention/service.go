@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/store"
+	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
 
 // Options holds the dependencies of a Service.
@@ -44,6 +45,7 @@ type Service struct {
 	collector   *collector
 	versionSets *versionSetFactory
 	cache       *cacheCleaner
+	tasks       *workqueue.Group
 	// evictionLock serializes evictions, drops and the ends of drops.
 	evictionLock *semaphore.Weighted
 	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
@@ -55,7 +57,7 @@ func Start(options Options) *Service {
 	planner := options.Planner
 	s := &Service{
 		FetchPlanner: planner, options: options, store: planner.Policy.options.Store, tracker: planner.tracker,
-		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1),
+		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1), tasks: workqueue.NewGroup(),
 	}
 	s.collector = &collector{tracker: s.tracker, store: s.store}
 	s.cache = newCacheCleaner(s)
@@ -65,7 +67,7 @@ func Start(options Options) *Service {
 
 // Close stops the background work.
 func (s *Service) Close() {
-	s.cache.tasks.Close()
+	s.tasks.Close()
 	s.stopFetching()
 }
 
