@@ -19,7 +19,7 @@ func (s *Server) getBlob(call *call) error {
 	if err != nil {
 		return err
 	}
-	call.writer.Header().Set("ETag", `"`+ref.String()+`"`)
+	call.writer.Header().Set("ETag", formatEntityTag(ref))
 	return call.writeBody(binaryContentType, data)
 }
 

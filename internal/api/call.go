@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -13,15 +14,15 @@ import (
 
 const listBufferSize = 32 << 10
 
-// handler answers a call. An error is sent as JSON or, once the response has started, aborts the connection.
-type handler func(*call) error
-
 // call is one authorized request and its response.
 type call struct {
 	ctx     context.Context
 	request *http.Request
 	// operand is the unescaped path after the route's pattern.
 	operand string
+	query   url.Values
+	// preconditions is nil for an unconditional request, and once those of a read have been evaluated.
+	preconditions *preconditions
 
 	writer http.ResponseWriter
 	// status is sent by the first Write, so that an error before the first byte can still be reported.
@@ -31,9 +32,25 @@ type call struct {
 	skippedProjects []apitype.SkippedProject
 }
 
-// Write writes to the response body.
+func (c *call) isRead() bool {
+	return c.request.Method == http.MethodGet || c.request.Method == http.MethodHead
+}
+
+// checkRead evaluates the preconditions of a read, once.
+func (c *call) checkRead(current validators) error {
+	pending := c.preconditions
+	c.preconditions = nil
+	return pending.checkTarget(current)
+}
+
+// Write writes to the response body. The first call fails if a precondition of a read does.
 func (c *call) Write(data []byte) (int, error) {
 	if !c.hasStarted {
+		if c.isRead() {
+			if err := c.checkRead(validators{exists: true, entityTag: c.writer.Header().Get("ETag")}); err != nil {
+				return 0, err
+			}
+		}
 		c.hasStarted = true
 		c.writer.WriteHeader(c.status)
 	}
@@ -55,15 +72,18 @@ func writeJSON[Response any](call *call, response Response) error {
 	return call.writeBody("application/json", append(body, '\n'))
 }
 
+// respond adapts a function that writes the response itself.
+func respond(serve func(*call) error) handler { return handler{serve: serve} }
+
 // respondJSON adapts a function that returns the response.
 func respondJSON[Response any](handle func(*call) (Response, error)) handler {
-	return func(call *call) error {
+	return respond(func(call *call) error {
 		response, err := handle(call)
 		if err != nil {
 			return err
 		}
 		return writeJSON(call, response)
-	}
+	})
 }
 
 // exchangeJSON adapts a function that takes the decoded request body and returns the response.
@@ -74,12 +94,12 @@ func exchangeJSON[Request, Response any](handle func(*call, Request) (Response, 
 			return response, err
 		}
 		return handle(call, request)
-	})
+	}).withBody()
 }
 
 // streamJSON adapts a function that emits any number of items. The response is {"field": [items]}.
 func streamJSON[Item any](field string, handle func(call *call, emit func(Item) error) error) handler {
-	return func(call *call) error {
+	return respond(func(call *call) error {
 		call.writer.Header().Set("Content-Type", "application/json")
 		output := bufio.NewWriterSize(call, listBufferSize)
 		encoder, separator := json.NewEncoder(output), ""
@@ -100,13 +120,13 @@ func streamJSON[Item any](field string, handle func(call *call, emit func(Item) 
 		}
 		fmt.Fprintln(output, "}")
 		return output.Flush()
-	}
+	})
 }
 
 // adaptHandler adapts a standard handler.
 func adaptHandler(handle http.HandlerFunc) handler {
-	return func(call *call) error {
+	return respond(func(call *call) error {
 		handle(call.writer, call.request)
 		return nil
-	}
+	})
 }

@@ -90,7 +90,7 @@ func (s *Server) createDirectory(call *call) (apitype.Mutation, error) {
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
-	return describeMutation(s.bundles.CreateDirectory(call.ctx, target.project.ID, target.path))
+	return describeMutation(s.bundles.CreateDirectory(call.ctx, target.project.ID, target.path, call.buildCondition(false)))
 }
 
 func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
@@ -98,7 +98,7 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	options := namespace.DeleteOptions{
 		Base:        namespace.Base{Claim: parseOption(query, "base", blob.ParseRef)},
 		IsRecursive: parseOption(query, "recursive", units.ParseBool),
-		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef)},
+		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef), Condition: call.buildCondition(true)},
 	}
 	target, err := s.resolveOperand(call, query)
 	if err != nil {
@@ -113,6 +113,7 @@ func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apit
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
+	expected.Condition = call.buildCondition(true)
 	for name, value := range update.Attributes {
 		if value != nil && strings.Trim(target.path, "/") == "" {
 			if err := bundle.ValidateAttribute(name, *value); err != nil {

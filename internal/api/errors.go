@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 type statusError struct {
 	error
 	status int
-	// contentRange is the value of the Content-Range header, if there is one.
-	contentRange string
+	// header has the fields that HTTP prescribes with the status.
+	header http.Header
 }
 
 func (e statusError) Unwrap() error { return e.error }
@@ -52,11 +53,14 @@ func (c *call) writeError(err error) {
 	header, code := c.writer.Header(), errcode.Classify(err)
 	clear(header)
 	setSecurityHeaders(header)
-	c.status = selectStatus(code)
+	c.status, c.preconditions = selectStatus(code), nil
 	if prescribed, isPrescribed := errors.AsType[statusError](err); isPrescribed {
-		if c.status = prescribed.status; prescribed.contentRange != "" {
-			header.Set("Content-Range", prescribed.contentRange)
-		}
+		c.status = prescribed.status
+		maps.Copy(header, prescribed.header)
+	}
+	if c.status == http.StatusNotModified {
+		c.writer.WriteHeader(c.status)
+		return
 	}
 	if code == errcode.Unauthorized {
 		header.Set("WWW-Authenticate", "Bearer")

@@ -28,6 +28,7 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 		ModTime:      parseOption(query, "mtime", s.parseTime),
 		IsExecutable: parseOption(query, "executable", units.ParseBool),
 		IsSymlink:    parseOption(query, "symlink", units.ParseBool),
+		Condition:    call.buildCondition(false),
 	}
 	if err := checkFileSize(call.operand, call.request.ContentLength); err != nil {
 		return apitype.Entry{}, err
@@ -42,6 +43,7 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 		return apitype.Entry{}, err
 	}
 	entry, err := s.bundles.PutFile(call.ctx, target.project.ID, target.path, content, options)
+	call.writer.Header().Set("ETag", formatEntityTag(entry.Content.Root.Ref))
 	return describeEntry(entry), err
 }
 
@@ -110,7 +112,7 @@ func setFileHeaders(header http.Header, file *namespace.File, mediaType string) 
 	content := file.Entry.Content
 	header.Set("Content-Type", cmp.Or(mediaType, binaryContentType))
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.Entry.Name}))
-	header.Set("ETag", `"`+content.Root.Ref.String()+`"`)
+	header.Set("ETag", formatEntityTag(content.Root.Ref))
 	header.Set(apitype.HeaderClaim, file.Entry.Claim.String())
 	header.Set(apitype.HeaderModTime, convertTime(content.ModTime).Format(time.RFC3339Nano))
 	for name, isSet := range map[string]bool{
@@ -122,13 +124,18 @@ func setFileHeaders(header http.Header, file *namespace.File, mediaType string) 
 	}
 }
 
-// sendContent answers a request for file, with its Range and preconditions. http.ServeContent evaluates those for
+// sendContent answers a request for file, with its preconditions and Range. http.ServeContent evaluates the Range for
 // a HEAD request, and leaves file at the start of the range. The body is sent here, because ServeContent would
 // hide a read error and would not use the file's parallel read-ahead.
 func sendContent(call *call, file *namespace.File) error {
-	probe := &http.Request{Method: http.MethodHead, Header: call.request.Header}
-	if strings.Contains(probe.Header.Get("Range"), ",") {
-		probe.Header.Del("Range") // HTTP allows the whole file as the answer to several ranges.
+	if err := call.checkRead(getValidators(&file.Entry)); err != nil {
+		return err
+	}
+	probe := &http.Request{Method: http.MethodHead, Header: http.Header{"If-Range": call.request.Header["If-Range"]}}
+	// RFC 9110 allows the whole file as the answer to several ranges, and requires it for another method or unit.
+	if ranges := strings.ToLower(strings.Join(call.request.Header["Range"], ",")); call.request.Method == http.MethodGet &&
+		strings.HasPrefix(ranges, "bytes=") && !strings.Contains(ranges, ",") {
+		probe.Header.Set("Range", ranges)
 	}
 	result := &headerRecorder{header: call.writer.Header()}
 	http.ServeContent(result, probe, "", time.Time{}, file)
@@ -138,10 +145,10 @@ func sendContent(call *call, file *namespace.File) error {
 		result.header.Set("Content-Range", "bytes */"+strconv.FormatInt(file.Size(), 10))
 	}
 	if result.status >= http.StatusBadRequest {
-		return statusError{status: result.status, contentRange: result.header.Get("Content-Range"), error: errcode.Invalid.Errorf(
+		return statusError{status: result.status, header: http.Header{"Content-Range": result.header["Content-Range"]}, error: errcode.Invalid.Errorf(
 			"%s: the file has %d bytes and the ref %s", http.StatusText(result.status), file.Size(), file.Entry.Content.Root.Ref)}
 	}
-	if call.status = result.status; call.request.Method == http.MethodHead || result.status == http.StatusNotModified {
+	if call.status = result.status; call.request.Method == http.MethodHead {
 		call.writer.WriteHeader(call.status)
 		return nil
 	}

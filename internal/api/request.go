@@ -55,11 +55,7 @@ type parameters struct {
 }
 
 func (c *call) parseQuery() *parameters {
-	query, err := url.ParseQuery(c.request.URL.RawQuery)
-	if err != nil {
-		err = errcode.Invalid.Errorf("query string: %w", err)
-	}
-	return &parameters{values: query, err: err}
+	return &parameters{values: c.query}
 }
 
 // parseOption parses a query parameter. An absent one gives the zero value.

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/errcode"
@@ -10,6 +11,7 @@ import (
 
 // route maps requests to a handler. A pattern that ends with a slash also matches every path below it, and the
 // rest of the path is the call's operand. The first match wins. A GET route also serves HEAD.
+// A request with a query parameter, body or precondition that its handler does not declare is refused.
 type route struct {
 	method  string
 	pattern string
@@ -18,22 +20,23 @@ type route struct {
 
 func (s *Server) listRoutes() []route {
 	return []route{
-		{http.MethodGet, "/v1/files/", s.getFile},
-		{http.MethodPut, "/v1/files/", respondJSON(s.putFile)},
-		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry)},
-		{http.MethodGet, "/v1/content/", s.getContent},
-		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry)},
-		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing)},
-		{http.MethodPatch, "/v1/entries/", exchangeJSON(s.updateMetadata)},
-		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory)},
+		{http.MethodGet, "/v1/files/", respond(s.getFile).withQuery("wait", "previous", "version", "media_type")},
+		{http.MethodPut, "/v1/files/", respondJSON(s.putFile).withQuery("base", "mtime", "executable", "symlink").withBody().withPreconditions()},
+		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry).withQuery("base", "recursive", "permanode").withPreconditions()},
+		{http.MethodGet, "/v1/content/", respond(s.getContent).withQuery("claim", "ref", "depth", "size", "offset", "length", "idle_timeout", "stream")},
+		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry).withQuery("limit", "cursor", "prefix", "deleted", "wait")},
+		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing).withQuery("sort", "descending", "limit", "offset", "around", "deleted")},
+		{http.MethodPatch, "/v1/entries/", exchangeJSON(s.updateMetadata).withPreconditions()},
+		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory).withPreconditions()},
 		{http.MethodPost, "/v1/move", exchangeJSON(s.moveEntry)},
-		{http.MethodGet, "/v1/trees/", s.getTree},
-		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree)},
-		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries)},
+		{http.MethodGet, "/v1/trees/", respond(s.getTree).withQuery("wait", "previous", "version").withRepeatable("include")},
+		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle").withBody()},
+		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries).
+			withQuery("name", "text", "type", "min_size", "max_size", "after", "before", "author", "limit").withRepeatable("tag", "attribute")},
 
-		{http.MethodPost, "/v1/uploads", respondJSON(s.declareUpload)},
-		{http.MethodPut, "/v1/uploads/", respondJSON(s.saveUpload)},
-		{http.MethodGet, "/v1/uploads/", respondJSON(s.getVerdict)},
+		{http.MethodPost, "/v1/uploads", respondJSON(s.declareUpload).withBody()},
+		{http.MethodPut, "/v1/uploads/", respondJSON(s.saveUpload).withQuery("replaces").withBody()},
+		{http.MethodGet, "/v1/uploads/", respondJSON(s.getVerdict).withQuery("verify")},
 		{http.MethodDelete, "/v1/uploads/", respondJSON(s.forgetUpload)},
 		{http.MethodGet, "/v1/verdicts/", respondJSON(s.listVerdicts)},
 
@@ -57,7 +60,7 @@ func (s *Server) listRoutes() []route {
 
 		{http.MethodGet, "/v1/copies", respondJSON(s.summarizeCopies)},
 		{http.MethodPost, "/v1/copies", exchangeJSON(s.countVersionCopies)},
-		{http.MethodGet, "/v1/copies/", respondJSON(s.countCopies)},
+		{http.MethodGet, "/v1/copies/", respondJSON(s.countCopies).withQuery("minimum", "verify")},
 		{http.MethodPost, "/v1/evict", exchangeJSON(s.evictPath)},
 		{http.MethodPost, "/v1/fetch", exchangeJSON(s.fetchPath)},
 		{http.MethodPost, "/v1/pin", exchangeJSON(s.pinPath)},
@@ -68,7 +71,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/verify", exchangeJSON(s.verifyStore)},
 		{http.MethodPost, "/v1/compare", exchangeJSON(s.compareContent)},
 
-		{http.MethodGet, peerProofRoute, respondJSON(s.getPeerProof)},
+		{http.MethodGet, peerProofRoute, respondJSON(s.getPeerProof).withQuery("challenge")},
 		{http.MethodPost, ticketRoute, respondJSON(s.createTicket)},
 		{http.MethodPost, sessionRoute, respondJSON(s.createSession)},
 		{http.MethodPost, "/v1/web/links", exchangeJSON(s.signLink)},
@@ -87,12 +90,12 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/connect", exchangeJSON(s.connectEndpoint)},
 		{http.MethodGet, "/v1/pending", respondJSON(s.listPending)},
 		{http.MethodPost, "/v1/wait", exchangeJSON(s.waitUntilSynced)},
-		{http.MethodGet, "/v1/events", s.streamEvents},
-		{http.MethodGet, "/v1/blobs/", s.getBlob},
-		{http.MethodGet, "/metrics", s.getMetrics},
-		{http.MethodGet, "/debug/pprof/profile", adaptHandler(pprof.Profile)},
-		{http.MethodGet, "/debug/pprof/trace", adaptHandler(pprof.Trace)},
-		{http.MethodGet, "/debug/pprof/", adaptHandler(pprof.Index)},
+		{http.MethodGet, "/v1/events", respond(s.streamEvents).withQuery("project").withRepeatable("type")},
+		{http.MethodGet, "/v1/blobs/", respond(s.getBlob)},
+		{http.MethodGet, "/metrics", respond(s.getMetrics)},
+		{http.MethodGet, "/debug/pprof/profile", adaptHandler(pprof.Profile).withQuery("seconds")},
+		{http.MethodGet, "/debug/pprof/trace", adaptHandler(pprof.Trace).withQuery("seconds")},
+		{http.MethodGet, "/debug/pprof/", adaptHandler(pprof.Index).withQuery("seconds", "debug", "gc")},
 	}
 }
 
@@ -106,12 +109,22 @@ func (s *Server) dispatchCall(call *call) error {
 		}
 		if route.method == method || (route.method == http.MethodGet && method == http.MethodHead) {
 			call.operand = operand
-			return route.handle(call)
+			if err := route.handle.checkRequest(call); err != nil {
+				return err
+			}
+			return route.handle.serve(call)
 		}
-		allowedMethods = append(allowedMethods, route.method)
+		if !slices.Contains(allowedMethods, route.method) {
+			if allowedMethods = append(allowedMethods, route.method); route.method == http.MethodGet {
+				allowedMethods = append(allowedMethods, http.MethodHead)
+			}
+		}
 	}
 	if allowedMethods != nil {
-		return errcode.Invalid.Errorf("route %.200q takes the method %s, not %.20s", path, strings.Join(allowedMethods, " or "), method)
+		return statusError{
+			status: http.StatusMethodNotAllowed, header: http.Header{"Allow": {strings.Join(allowedMethods, ", ")}},
+			error: errcode.Invalid.Errorf("route %.200q takes the method %s, not %.20s", path, strings.Join(allowedMethods, " or "), method),
+		}
 	}
 	return errcode.NotFound.Errorf("the API has no route %.200q", path)
 }

@@ -31,7 +31,6 @@ func TestBadRequestsNameTheCauseAndSaveNothing(t *testing.T) {
 	server := startPeer(t)
 	server.WriteFile("film/day1/a", "content")
 	for _, invalid := range []struct{ requestLine, body, expectedMessage string }{
-		{"POST /v1/files/film/a", "", "GET or PUT or DELETE"},
 		{"PUT /v1/files//a", "", "PROJECT/PATH"},
 		{"PUT /v1/files/film/day1/../b", "", ".."},
 		{"PUT /v1/files/film/%2e%2e/b", "", ".."},
@@ -67,6 +66,7 @@ func TestBadRequestsNameTheCauseAndSaveNothing(t *testing.T) {
 		t.Log(invalid.requestLine)
 		sendRaw(t, server, invalid.requestLine, invalid.body).requireError(400, "invalid", invalid.expectedMessage)
 	}
+	sendRaw(t, server, "POST /v1/files/film/a", "").requireError(405, "invalid", "GET or HEAD or PUT or DELETE")
 	sendRaw(t, server, "GET /v1/filesystem", "").requireError(404, "not_found", "route")
 	sendRaw(t, server, "PUT /v1/files/absent/a", "").requireError(404, "not_found", "absent")
 	sendRaw(t, server, "DELETE /v1/files/film/day1", "").requireError(409, "conflict", "day1")

@@ -24,7 +24,7 @@ func (s *Server) hasWebCredential(request *http.Request, bearerToken string) boo
 		return false
 	case request.URL.Path == ticketRoute || request.URL.Path == sessionRoute: // A session must not extend itself.
 		return request.Method == http.MethodPost && request.URL.Path == sessionRoute && s.authority.RedeemTicket(bearerToken)
-	case request.Method == http.MethodGet && s.authority.VerifyLink(request.URL):
+	case (request.Method == http.MethodGet || request.Method == http.MethodHead) && s.authority.VerifyLink(request.URL):
 		return true
 	}
 	return s.authority.VerifySession(bearerToken)
@@ -38,9 +38,13 @@ func (s *Server) createSession(*call) (apitype.WebSession, error) {
 	return apitype.WebSession{Session: s.authority.IssueSession()}, nil
 }
 
+func isSignable(target string) bool {
+	return strings.HasPrefix(target, "/v1/files/") || strings.HasPrefix(target, "/v1/trees/")
+}
+
 func (s *Server) signLink(_ *call, request apitype.WebLink) (apitype.WebLink, error) {
 	link, err := url.ParseRequestURI(request.URL)
-	if err != nil || (!strings.HasPrefix(request.URL, "/v1/files/") && !strings.HasPrefix(request.URL, "/v1/trees/")) {
+	if err != nil || !isSignable(request.URL) {
 		return apitype.WebLink{}, errcode.Invalid.Errorf("field url is %.200q, not a URL that starts with /v1/files/ or /v1/trees/", request.URL)
 	}
 	return apitype.WebLink{URL: s.authority.SignLink(link)}, nil

@@ -22,6 +22,8 @@ type edit struct {
 	writer *content.Writer
 	// base, unless it is zero, is the version of the bundle in which the client saw the member.
 	base blob.Ref
+	// condition, unless it is nil, applies to the member in the listed version.
+	condition namespace.Condition
 	// apply changes draft, which starts as manifest.
 	apply func(manifest bundle.Manifest, draft bundle.Draft) error
 }
@@ -61,7 +63,10 @@ func (v *View) selectStart(ctx context.Context, e edit) (start namespace.Entry, 
 	if !start.Content.IsBundle() {
 		return start, nil, errcode.Conflict.Errorf("the bundle %.200q was replaced during the request", start.Path)
 	}
-	if manifest, err = v.fetchManifest(ctx, e.project, start, 0); err != nil || e.base.IsZero() || e.base == start.Claim {
+	if manifest, err = v.fetchManifest(ctx, e.project, start, 0); err == nil {
+		err = checkCondition(e.condition, start, manifest, e.memberPath)
+	}
+	if err != nil || e.base.IsZero() || e.base == start.Claim {
 		return start, manifest, err
 	}
 	base, err := v.findVersion(ctx, e.project, start.Path, e.base)
@@ -136,7 +141,7 @@ func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string
 	if err != nil {
 		return namespace.Entry{}, err
 	}
-	saved, err := v.applyEdit(ctx, edit{at, writer, cmp.Or(options.Base.Claim, at.bundle.Claim), func(_ bundle.Manifest, draft bundle.Draft) error {
+	saved, err := v.applyEdit(ctx, edit{at, writer, cmp.Or(options.Base.Claim, at.bundle.Claim), options.Condition, func(_ bundle.Manifest, draft bundle.Draft) error {
 		if existing, exists := draft[member.Path]; exists && options.IsExclusive && existing.Content.Root != member.Content.Root {
 			return errcode.Conflict.Errorf("path %.200q already has different content", at.getPath())
 		}
@@ -146,20 +151,26 @@ func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string
 	return describeMember(saved, member), err
 }
 
-// CreateDirectory is Namespace.CreateDirectory.
-func (v *View) CreateDirectory(ctx context.Context, project claim.ProjectID, path string) (blob.Ref, error) {
+// CreateDirectory is Namespace.CreateDirectoryIf.
+func (v *View) CreateDirectory(ctx context.Context, project claim.ProjectID, path string, condition namespace.Condition) (blob.Ref, error) {
 	at, err := v.findBundle(ctx, project, path, blob.Ref{})
 	if at == nil && err == nil {
-		return v.namespace.CreateDirectory(ctx, project, path)
+		return v.namespace.CreateDirectoryIf(ctx, project, path, condition)
 	}
-	if err != nil || at.memberPath == "" {
+	if err != nil {
 		return blob.Ref{}, err
+	}
+	if at.memberPath == "" {
+		return blob.Ref{}, namespace.Precondition{Condition: condition}.CheckEntry(at.bundle)
 	}
 	manifest, err := v.fetchManifest(ctx, project, at.bundle, 0)
-	if existing, _ := manifest.FindMember(at.memberPath); existing.IsDirectory || err != nil {
+	if err != nil {
 		return blob.Ref{}, err
 	}
-	return v.changeMembers(ctx, edit{location: at, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
+	if existing, _ := manifest.FindMember(at.memberPath); existing.IsDirectory {
+		return blob.Ref{}, checkCondition(condition, at.bundle, manifest, at.memberPath)
+	}
+	return v.changeMembers(ctx, edit{location: at, condition: condition, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
 		return draft.PutMember(bundle.Member{Path: at.memberPath, IsDirectory: true})
 	}})
 }
@@ -176,12 +187,12 @@ func (v *View) Delete(ctx context.Context, project claim.ProjectID, path string,
 	case at.memberPath == "":
 		return blob.Ref{}, errcode.Conflict.Errorf("path %.200q is a bundle; deleting it needs the option recursive", at.getPath())
 	}
-	return v.changeMembers(ctx, edit{location: at, base: options.Base.Claim, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
+	return v.changeMembers(ctx, edit{location: at, base: options.Base.Claim, condition: options.Expected.Condition, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
 		if !options.IsRecursive && len(manifest.ListDescendants(at.memberPath)) > 0 {
 			return errcode.Conflict.Errorf("directory %.200q is not empty; deleting it needs the option recursive", at.getPath())
 		}
 		draft.RemoveSubtree(at.memberPath)
-		return checkMember(manifest, at, options.Expected)
+		return checkMember(manifest, at, namespace.Precondition{Claim: options.Expected.Claim, Permanode: options.Expected.Permanode})
 	}})
 }
 
@@ -214,6 +225,17 @@ func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source s
 		}
 	}
 	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination, options)
+}
+
+// checkCondition checks a member of the bundle owner, which may be absent, against condition, which may be nil.
+func checkCondition(condition namespace.Condition, owner namespace.Entry, manifest bundle.Manifest, memberPath string) error {
+	if condition == nil {
+		return nil
+	}
+	if member, exists := manifest.FindMember(memberPath); exists {
+		return condition.CheckCurrent(new(describeMember(owner, member)))
+	}
+	return condition.CheckCurrent(nil)
 }
 
 // checkMember returns an error unless the member at a location exists and satisfies expected.

@@ -19,6 +19,9 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 			if current != nil && current.head.Content().IsBundle() {
 				return nil, newIsDirectoryError(paths[0])
 			}
+			if err == nil {
+				err = checkCondition(options.Condition, current) // This saves the upload; planPut decides.
+			}
 			if indexErr := g.start.view.Err(); indexErr != nil || (err != nil && b.refusesEarly) {
 				return nil, cmp.Or(indexErr, err)
 			}
@@ -33,7 +36,13 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 }
 
 func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions) (outcome, error) {
+	if options.Condition != nil && p.isCatchingUp {
+		return outcome{}, errcode.CatchingUp.Errorf("cannot check a precondition on %.200q while the project is catching up", path)
+	}
 	current, err := p.findPutTarget(path)
+	if err == nil {
+		err = checkCondition(options.Condition, current)
+	}
 	if err != nil {
 		return outcome{}, err
 	}

@@ -18,6 +18,25 @@ func (n *Namespace) CreateDirectory(ctx context.Context, project claim.ProjectID
 	return summary.Claim, err
 }
 
+// CreateDirectoryIf is CreateDirectory with a condition, which may be nil.
+func (n *Namespace) CreateDirectoryIf(ctx context.Context, project claim.ProjectID, path string, condition Condition) (blob.Ref, error) {
+	if condition == nil {
+		return n.CreateDirectory(ctx, project, path)
+	}
+	path, err := n.admitRequest(ctx, project, path)
+	if err != nil {
+		return blob.Ref{}, err
+	}
+	summary, err := n.runCommand(ctx, project, []string{path}, func(p *plan) error {
+		if err := checkCondition(condition, p.findItem(path)); err != nil {
+			return err
+		}
+		_, err := p.makeDirectory(path, Entry{})
+		return err
+	})
+	return summary.Claim, err
+}
+
 // makeDirectory plans a mkdir. A new directory gets the tags and attributes of template.
 func (p *plan) makeDirectory(path string, template Entry) (outcome, error) {
 	if permanode, isNew := p.newDirectories[path]; isNew {

@@ -15,6 +15,11 @@ import (
 // PutFile saves the bytes of source at path, creating missing parents, and returns the entry of that
 // write. It writes a claim even if the bytes are unchanged, so the put survives a concurrent delete.
 func (n *Namespace) PutFile(ctx context.Context, project claim.ProjectID, path string, source io.Reader, options PutOptions) (Entry, error) {
+	if options.Condition != nil {
+		if _, err := n.admitRequest(ctx, project, path); err != nil {
+			return Entry{}, err
+		}
+	}
 	var result ItemResult
 	batchOptions := BatchOptions{WriteUnchanged: true, OnResult: func(saved ItemResult) { result = saved }}
 	_, err := n.runBatch(ctx, project, batchOptions, func(batch *Batch) error {

@@ -67,6 +67,8 @@ type PutOptions struct {
 	Bundle claim.BundleInfo
 	// IsExclusive makes the put fail with errcode.Conflict if, when it commits, the path has other content.
 	IsExclusive bool
+	// Condition, unless it is nil, is checked when the put commits, which needs a project that is caught up.
+	Condition Condition
 }
 
 // DeleteOptions modifies Delete.

@@ -20,10 +20,10 @@ const (
 	LinkLifetime    = 12 * time.Hour
 )
 
-const (
-	sessionSubject     = "session"
-	signatureParameter = "signature"
-)
+const sessionSubject = "session"
+
+// SignatureParameter is the query parameter that authorizes a signed link.
+const SignatureParameter = "signature"
 
 // Authority issues and verifies a browser's credentials, none of which reveals the API token. Sessions and links
 // are signed with that token, so they survive a restart and end when it is replaced. It is safe for concurrent use.
@@ -74,18 +74,18 @@ func (a *Authority) VerifySession(session string) bool {
 // SignLink returns the path and query of link with a signature that covers both.
 func (a *Authority) SignLink(link *url.URL) string {
 	query := link.Query()
-	query.Set(signatureParameter, a.signSubject(formatLinkSubject(link), a.now().Add(LinkLifetime).Unix()))
+	query.Set(SignatureParameter, a.signSubject(formatLinkSubject(link), a.now().Add(LinkLifetime).Unix()))
 	return link.EscapedPath() + "?" + query.Encode()
 }
 
 // VerifyLink reports whether link is an unchanged and unexpired result of SignLink.
 func (a *Authority) VerifyLink(link *url.URL) bool {
-	return a.verifySignature(formatLinkSubject(link), link.Query().Get(signatureParameter))
+	return a.verifySignature(formatLinkSubject(link), link.Query().Get(SignatureParameter))
 }
 
 func formatLinkSubject(link *url.URL) string {
 	query := link.Query()
-	query.Del(signatureParameter)
+	query.Del(SignatureParameter)
 	return fmt.Sprintf("link %q %s", link.Path, query.Encode())
 }
 
