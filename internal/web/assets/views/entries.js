@@ -18,11 +18,10 @@ export function parseOrder() {
   return { sort: ['size', 'mtime'].includes(sort) ? sort : 'name', descending: Boolean(descending) };
 }
 
-/** Returns a link that changes options of the route as it is at the click. */
+/** Returns a link that changes options of the route as it is at the click. changes may be a function that returns them. */
 export function renderRouteLink(changes, attributes, ...children) {
-  const updateTarget = () => link.setAttribute('href', formatChangedRoute(changes));
-  const link = html.a({ ...attributes, href: formatChangedRoute(changes), onclick: updateTarget }, children);
-  return link;
+  const formatTarget = () => formatChangedRoute(changes instanceof Function ? changes() : changes);
+  return html.a({ ...attributes, href: formatTarget(), onclick: (event) => event.currentTarget.setAttribute('href', formatTarget()) }, children);
 }
 
 export function renderDetailsLink(entry) {
@@ -63,11 +62,12 @@ export function markSelectedEntry(container) {
 /** A first click sorts names in ascending order, and sizes and times in descending order. */
 function buildSortableColumn(label, sort, order, column) {
   const isSorted = order.sort === sort;
-  const changes = { sort: sort !== 'name' && sort, descending: isSorted ? !order.descending : sort !== 'name', page: 1 };
+  // The route is ahead of order while a page loads.
+  const getChanges = () => ({ sort: sort !== 'name' && sort, descending: parseOrder().sort === sort ? !parseOrder().descending : sort !== 'name', page: 1 });
   return {
     ...column,
     ariaSort: isSorted && (order.descending ? 'descending' : 'ascending'),
-    label: renderRouteLink(changes, { class: 'sort', 'aria-label': `Sort by ${label.toLowerCase()}` }, label, isSorted && renderIcon('sort')),
+    label: renderRouteLink(getChanges, { class: 'sort', 'aria-label': `Sort by ${label.toLowerCase()}` }, label, isSorted && renderIcon('sort')),
   };
 }
 
