@@ -80,7 +80,7 @@ func (t *Tracker) Close() {
 }
 
 func (t *Tracker) logFailure(err error) {
-	if err != nil {
+	if err != nil && !platform.IsReadOnlyDisk(err) { // The peer reports a read-only disk once.
 		t.logger.Warn("saving the catch-up state failed", "error", err)
 	}
 }

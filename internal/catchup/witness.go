@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/platform"
@@ -33,7 +34,20 @@ func (w witness) isOriginal(directory string) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return changeTime == w.ChangeTime, err
+	return isSameChangeTime(w.ChangeTime, changeTime), err
+}
+
+// isSameChangeTime reports whether actual is the recorded time as some file system driver reports it. FAT and exFAT
+// store multiples of 10 ms, which drivers round to up to 2 s, and local times, which some drivers read in the
+// time zone of the computer. A drive that was only carried to another computer must still be the original.
+func isSameChangeTime(recorded, actual int64) bool {
+	const fatResolution, maxRounding, zoneStep, maxZoneShift = 10 * time.Millisecond, 2 * time.Second, 15 * time.Minute, 26 * time.Hour
+	if time.Duration(actual)%fatResolution != 0 {
+		return actual == recorded
+	}
+	difference := time.Duration(actual - recorded).Abs()
+	zoneShift := difference.Round(zoneStep)
+	return zoneShift <= maxZoneShift && (difference-zoneShift).Abs() < maxRounding
 }
 
 func createWitness(directory string) (created witness, err error) {
