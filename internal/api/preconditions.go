@@ -96,7 +96,8 @@ func (v validators) describeState() string {
 // checkTarget evaluates the headers in the order of RFC 9110, section 13.2.2. p may be nil.
 // A mutation fails If-Unmodified-Since if its target has no date, because the header would protect nothing.
 func (p *preconditions) checkTarget(current validators) error {
-	status, name := http.StatusPreconditionFailed, ""
+	var name string
+	status := http.StatusPreconditionFailed
 	switch {
 	case p == nil:
 		return nil

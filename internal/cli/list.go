@@ -52,7 +52,7 @@ func (f *entryFormat) formatLine(entry apitype.Entry) string {
 	if entry.Type != apitype.TypeDirectory || entry.Bundle {
 		size, modTime = formatSize(entry.Size), formatTime(entry.ModTime)
 	}
-	line := fmt.Sprintf("%-9s  %8s  %-19s  %s", entry.Type, size, modTime, name)
+	line := fmt.Sprintf("%-9s  %8s  %-35s  %s", entry.Type, size, modTime, name)
 	if entry.Bundle {
 		line += "  (bundle)"
 	}

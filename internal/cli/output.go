@@ -18,6 +18,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/units"
 )
 
 // isUnsafeRune reports whether a terminal could interpret r, or reorder or break a line because of it.
@@ -127,4 +128,4 @@ func formatSize(byteCount int64) string { return humanize.IBytes(uint64(byteCoun
 
 func formatCount[Count int | int64](count Count) string { return strconv.FormatInt(int64(count), 10) }
 
-func formatTime(value time.Time) string { return value.Local().Format(time.DateTime) }
+func formatTime(value time.Time) string { return units.FormatTime(value.Local()) }

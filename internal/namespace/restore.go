@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/units"
 )
 
 // restoration collects all steps of a restore before it adds an operation, so a refused restore changes nothing.
@@ -30,7 +30,7 @@ type restoration struct {
 // single file, and each version that replaces a listed one.
 func (n *Namespace) Restore(ctx context.Context, project claim.ProjectID, path string, options RestoreOptions) (Summary, error) {
 	if !options.Version.IsZero() && !options.At.IsZero() {
-		return Summary{}, errcode.Invalid.Errorf("version %s and time %s cannot both be given", options.Version, options.At.Format(time.RFC3339))
+		return Summary{}, errcode.Invalid.Errorf("version %s and time %s cannot both be given", options.Version, units.FormatTime(options.At))
 	}
 	path, err := n.admitRequest(ctx, project, path)
 	if err != nil {
@@ -127,7 +127,7 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 	case !options.Version.IsZero():
 		selected, err = r.requireRevision(path, options.Version)
 	case !options.At.IsZero():
-		err = errcode.NotFound.Errorf("file %.200q did not exist at %s", path, options.At.Format(time.RFC3339))
+		err = errcode.NotFound.Errorf("file %.200q did not exist at %s", path, units.FormatTime(options.At))
 		if revisions := r.listRevisionsAt(files, convertTime(options.At)); len(revisions) > 0 {
 			selected = &revisions[0]
 		}

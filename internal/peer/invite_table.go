@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/units"
 )
 
 // expiredInviteRetention is how long an expired invite is refused as expired rather than as unknown.
@@ -106,7 +107,7 @@ func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceI
 	}
 	switch record.addDevices(listAdmitted(catalog.InviteID(secretHash[:]))); {
 	case now.After(record.ExpiryTime):
-		return record, errcode.Unauthorized.Errorf("invite expired at %s: ask for a new one", record.ExpiryTime.Format(time.RFC3339))
+		return record, errcode.Unauthorized.Errorf("invite expired at %s: ask for a new one", units.FormatTime(record.ExpiryTime))
 	case len(record.Devices) >= record.UseCount && !slices.Contains(record.Devices, device):
 		return record, errcode.Unauthorized.Errorf("invite is already used (%d of %d uses): ask for a new one", len(record.Devices), record.UseCount)
 	}

@@ -13,6 +13,23 @@ export function formatSize(byteCount) {
 
 export const formatRate = (bytesPerSecond) => `${formatSize(bytesPerSecond)}/s`;
 export const formatTime = (timestamp) => (timestamp ? timeFormat.format(new Date(timestamp)) : '');
+
+/** Returns local RFC 3339 with the whole fraction of the second, so that a command selects exactly this time. */
+export function formatExactTime(timestamp) {
+  if (!timestamp) return '';
+  const date = new Date(timestamp);
+  const offsetMs = Math.round(-date.getTimezoneOffset()) * 60000;
+  const [fraction] = /\.\d+/.exec(timestamp) ?? [''];
+  const offset = `${offsetMs < 0 ? '-' : '+'}${new Date(Math.abs(offsetMs)).toISOString().slice(11, 16)}`;
+  return `${new Date(date.getTime() + offsetMs).toISOString().slice(0, 19)}${fraction}${offset}`;
+}
+
+/** Returns the start of a date in the browser's time zone, which may differ from the peer's. Other text is unchanged. */
+export function formatStartOfDay(text) {
+  const start = new Date(`${text}T00:00`);
+  return Number.isNaN(start.getTime()) ? text : start.toISOString();
+}
+
 export const formatCount = (count, singular, plural = `${singular}s`) => `${count.toLocaleString()} ${count === 1 ? singular : plural}`;
 
 export function formatDuration(seconds) {

@@ -4,7 +4,7 @@ import { commitChange, createButton, createIconButton, runAction } from '../acti
 import { findEntry, getJson, sendJson } from '../api.js';
 import { renderActions, renderHint, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { containsPath, formatSize, formatTime, getBaseName, getParentPath, getProjectName } from '../format.js';
+import { containsPath, formatExactTime, formatSize, getBaseName, getParentPath, getProjectName } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
@@ -67,7 +67,7 @@ function renderEntry(entry) {
   const { path } = entry;
   return [
     entry.type !== 'directory' && renderPreview(entry),
-    entry.claim && renderHint(entry.bundle && 'A bundle, which syncs as one version · ', `${formatSize(entry.size)} · modified ${formatTime(entry.mtime)}`),
+    entry.claim && renderHint(entry.bundle && 'A bundle, which syncs as one version · ', `${formatSize(entry.size)} · modified ${formatExactTime(entry.mtime)}`),
     entry.conflict && renderNotice('warning', 'This version was saved at the same time as another. ', renderConflictsLink('Choose which to keep')),
     renderActions(
       createButton('Download', () => downloadEntries([entry]), { icon: 'download' }),

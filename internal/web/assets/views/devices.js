@@ -4,7 +4,7 @@ import { createButton, showDialog } from '../actions.js';
 import { getJson, sendJson } from '../api.js';
 import { renderBadge, renderField, renderHeading, renderHint, renderNotice, renderSelect, renderTable } from '../components.js';
 import { html } from '../dom.js';
-import { formatTime } from '../format.js';
+import { formatExactTime } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 
@@ -58,7 +58,7 @@ const columns = [
   { label: 'Device', render: (device) => html.div({ class: 'entry' }, renderIcon('device'), html.div(html.strong(device.name), device.self && renderBadge('success', 'This device'))) },
   { label: 'Member', render: (device) => device.member },
   { label: 'Role', className: 'nowrap', render: renderRole },
-  { label: 'Joined', className: 'numeric optional', render: (device) => formatTime(device.admitted_at) || 'Founder' },
+  { label: 'Joined', className: 'numeric optional', render: (device) => formatExactTime(device.admitted_at) || 'Founder' },
 ];
 
 export function renderDevices() {

@@ -4,7 +4,7 @@ import { commitChange, createButton, createIconButton, explainStaleEntry, showDi
 import { buildUrl, getJson, getPreconditions, sendJson } from '../api.js';
 import { renderBadge, renderListItem } from '../components.js';
 import { html } from '../dom.js';
-import { formatSize, formatTime, getBaseName } from '../format.js';
+import { formatExactTime, formatSize, getBaseName } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatDetailsRoute, parseRoute } from '../router.js';
 import { isComparableText, renderComparison } from './compare.js';
@@ -37,7 +37,7 @@ function showVersionDialog(old, current) {
 }
 
 function renderVersion(path, version, current) {
-  const time = formatTime(version.timestamp);
+  const time = formatExactTime(version.timestamp);
   if (!version.ref) return renderListItem(time, `${version.deleted ? 'Deleted' : 'Created'} by ${version.author_name}`);
   const old = { path, name: getBaseName(path), type: version.bundle ? 'directory' : 'file', bundle: version.bundle, claim: version.claim, ref: version.ref, size: version.size, time };
   const isCurrent = version.claim === current?.claim;

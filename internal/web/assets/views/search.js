@@ -3,7 +3,7 @@
 import { buildUrl, getJson } from '../api.js';
 import { renderEmptyState, renderField, renderHeading, renderSelect } from '../components.js';
 import { html } from '../dom.js';
-import { formatCount } from '../format.js';
+import { formatCount, formatStartOfDay } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { parseOrder, renderEntries } from './entries.js';
@@ -40,7 +40,7 @@ function sortEntries(entries, { sort, descending }) {
 function createResults(path, { name = '', ...filters }) {
   const selection = new Selection();
   const loadResults = async (signal) => {
-    const query = { ...filters, [/[*?]/.test(name) ? 'name' : 'text']: name, limit: maxResults + 1 };
+    const query = { ...filters, after: formatStartOfDay(filters.after), [/[*?]/.test(name) ? 'name' : 'text']: name, limit: maxResults + 1 };
     const { entries } = await getJson(buildUrl('find', path, query), signal);
     return { entries: sortEntries(entries.slice(0, maxResults), parseOrder()), hasMore: entries.length > maxResults, order: parseOrder() };
   };
