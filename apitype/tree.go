@@ -6,6 +6,9 @@ const HeaderTreeSize = "Pmesh-Tree-Size"
 // HeaderBundle is "true" in a response of GET /v1/trees that holds all members of one bundle.
 const HeaderBundle = "Pmesh-Bundle"
 
+// HeaderUnavailableCount is the number of files and bundles that a response of GET /v1/trees with partial=true is known to lack.
+const HeaderUnavailableCount = "Pmesh-Unavailable-Count"
+
 // ImportResult is the response of PUT /v1/trees.
 type ImportResult struct {
 	Mutation
@@ -16,6 +19,8 @@ type ImportResult struct {
 	// PlainBundles has the remote paths of the directories that have a bundle's name, but were saved file by
 	// file because entries in them have tags or attributes.
 	PlainBundles []string `json:"plain_bundles,omitempty"`
+	// SkippedBundles has the remote paths of the bundles that were not saved, because the stream reported an error in them.
+	SkippedBundles []string `json:"skipped_bundles,omitempty"`
 	// Versions lists the saved files if the request has versions=true.
 	Versions []SavedVersion `json:"versions,omitempty"`
 }

@@ -48,12 +48,28 @@ type Tree struct {
 	Size int64
 	// IsBundle reports that the directory is a bundle.
 	IsBundle bool
+	// IsPrevious reports that the directory is at or in an earlier version of a bundle, because the current one is incomplete.
+	IsPrevious bool
+	// UnavailableCount is the number of files and bundles that the stream of OpenPartialTree is known to lack.
+	UnavailableCount int
 }
 
 // OpenTree starts to read the directory remotePath, with options.Wait, options.Previous and, in a bundle, options.Version.
 // The caller closes the result.
 func (c *Client) OpenTree(ctx context.Context, remotePath string, options ReadOptions) (*Tree, error) {
-	request, err := c.newRequest(ctx, http.MethodGet, "/v1/trees/"+remotePath, options.encodeQuery(), nil)
+	return c.openTree(ctx, remotePath, options.encodeQuery())
+}
+
+// OpenPartialTree is OpenTree, except that the stream has an error record for each file or bundle that cannot be read,
+// and continues. The reader must interpret those records, which docs/api.md describes.
+func (c *Client) OpenPartialTree(ctx context.Context, remotePath string, options ReadOptions) (*Tree, error) {
+	query := options.encodeQuery()
+	setOption(query, "partial", true)
+	return c.openTree(ctx, remotePath, query)
+}
+
+func (c *Client) openTree(ctx context.Context, remotePath string, query url.Values) (*Tree, error) {
+	request, err := c.newRequest(ctx, http.MethodGet, "/v1/trees/"+remotePath, query, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -66,5 +82,9 @@ func (c *Client) OpenTree(ctx context.Context, remotePath string, options ReadOp
 		response.Body.Close()
 		return nil, fmt.Errorf("response header %s: %w", apitype.HeaderTreeSize, err)
 	}
-	return &Tree{ReadCloser: response.Body, Size: size, IsBundle: response.Header.Get(apitype.HeaderBundle) == "true"}, nil
+	unavailableCount, _ := strconv.Atoi(response.Header.Get(apitype.HeaderUnavailableCount)) // It is absent without partial=true.
+	return &Tree{
+		ReadCloser: response.Body, Size: size, UnavailableCount: unavailableCount,
+		IsBundle: response.Header.Get(apitype.HeaderBundle) == "true", IsPrevious: response.Header.Get(apitype.HeaderPrevious) == "true",
+	}, nil
 }

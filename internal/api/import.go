@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/retention"
@@ -67,7 +68,9 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 		defer importer.bundles.Close()
 	}
 	if err = importer.addMember(call.ctx, tarstream.Member{IsDirectory: true}); err == nil {
-		err = tarstream.Read(uploadReader{call.request.Body}, func(member tarstream.Member) error { return importer.addMember(call.ctx, member) })
+		err = tarstream.ReadPartial(uploadReader{call.request.Body},
+			func(member tarstream.Member) error { return importer.addMember(call.ctx, member) },
+			func(failure *tarstream.Failure) error { return importer.skipMember(call.ctx, failure.Name) })
 	}
 	if err == nil && importer.batch != nil {
 		err = importer.startCommit(call.ctx)
@@ -81,7 +84,29 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	return importer.result, err
 }
 
+// skipMember handles a member that the client could not read.
+func (i *treeImport) skipMember(ctx context.Context, name string) error {
+	if i.bundles == nil {
+		return nil
+	}
+	if name == "." {
+		name = ""
+	}
+	return i.bundles.RejectOwner(ctx, slashpath.Join(strings.TrimSuffix(i.root.path, "/"), name))
+}
+
 func (i *treeImport) commitBundles(ctx context.Context) error {
+	i.bundles.DropRejected(func(path string, members bundle.Manifest) {
+		i.result.SkippedBundles = append(i.result.SkippedBundles, slashpath.Join(i.root.project.Name, path))
+		i.result.DirectoryCount--
+		for _, member := range members {
+			if member.IsDirectory {
+				i.result.DirectoryCount--
+			} else {
+				i.result.FileCount, i.result.ByteCount = i.result.FileCount-1, i.result.ByteCount-member.Content.Root.Size
+			}
+		}
+	})
 	for _, path := range i.bundles.TaggedDirectories {
 		i.result.PlainBundles = append(i.result.PlainBundles, slashpath.Join(i.root.project.Name, path))
 	}
@@ -111,8 +136,10 @@ func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (er
 		i.result.DirectoryCount++
 		err = i.addDirectory(ctx, path)
 	} else {
+		if err := i.addFile(ctx, path, member); err != nil {
+			return err
+		}
 		i.result.FileCount++
-		err = i.addFile(ctx, path, member)
 	}
 	i.result.ByteCount += member.Size
 	i.batchLength, i.batchBytes = i.batchLength+1, i.batchBytes+member.Size

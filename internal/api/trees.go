@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/units"
 )
 
 // maxParallelFetches bounds the incomplete files that one read of a tree waits for at a time.
@@ -30,6 +32,10 @@ type treeExport struct {
 	includes []string
 	// isBundle is set by a walk whose root is a bundle.
 	isBundle bool
+	// isPartial reports the entries that cannot be read in the stream, instead of failing.
+	isPartial bool
+	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
+	failures map[string]error
 }
 
 func (s *Server) getTree(call *call) error {
@@ -37,7 +43,11 @@ func (s *Server) getTree(call *call) error {
 	if err != nil {
 		return err
 	}
-	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options, includes: call.parseQuery().values["include"]}
+	query := call.parseQuery()
+	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options, includes: query.values["include"]}
+	if export.isPartial = parseOption(query, "partial", units.ParseBool); query.err != nil {
+		return query.err
+	}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
 		export.root = root
 		return export.prepareFiles(call.ctx)
@@ -50,49 +60,70 @@ func (s *Server) getTree(call *call) error {
 	if export.isBundle {
 		call.writer.Header().Set(apitype.HeaderBundle, "true")
 	}
-	return tarstream.Write(call.ctx, call, func(int64) {}, func(submit func(tarstream.Opener) error) error {
+	if options.allowPrevious && options.version.IsZero() && s.bundles.IsInIncompleteBundle(call.ctx, export.root.project.ID, export.root.path) {
+		call.writer.Header().Set(apitype.HeaderPrevious, "true")
+	}
+	var onFailure func(*tarstream.Failure)
+	if export.isPartial {
+		onFailure = func(*tarstream.Failure) {}
+		call.writer.Header().Set(apitype.HeaderUnavailableCount, strconv.Itoa(len(export.failures)))
+	}
+	return tarstream.WritePartial(call.ctx, call, func(int64) {}, onFailure, func(submit submitFunc) error {
 		return export.walkDescendants(call.ctx, func(name string, entry namespace.Entry) error {
+			if err := export.failures[name]; err != nil {
+				return submit(name, func() (tarstream.Member, error) { return tarstream.Member{}, err })
+			}
 			if entry.Content.IsBundle() {
 				return export.submitBundle(call.ctx, name, entry, submit)
 			}
-			return submit(func() (tarstream.Member, error) { return export.openMember(call.ctx, name, entry) })
+			return submit(name, func() (tarstream.Member, error) { return export.openMember(call.ctx, name, entry) })
 		})
 	})
 }
 
+type submitFunc = func(name string, open tarstream.Opener) error
+
 // submitBundle submits a bundle as a directory, and then the members of one complete version of it.
-func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit func(tarstream.Opener) error) error {
-	members, _, err := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
-	if err == nil {
-		err = submit(func() (tarstream.Member, error) {
-			return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true}, nil
-		})
-	}
+func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
+	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
+	err := submit(name, func() (tarstream.Member, error) {
+		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious && e.isPartial}, listErr
+	})
 	for index := 0; index < len(members) && err == nil; index++ {
-		member := members[index]
-		err = submit(func() (tarstream.Member, error) { return e.openMember(ctx, name+member.Path[len(entry.Path):], member) })
+		member, memberName := members[index], name+members[index].Path[len(entry.Path):]
+		err = submit(memberName, func() (tarstream.Member, error) { return e.openMember(ctx, memberName, member) })
 	}
 	return err
 }
 
-// prepareFiles returns the total size once every file is readable, so an incomplete tree fails before its first byte.
+// prepareFiles returns the total size once every file is readable or in e.failures, so an incomplete tree fails before its first byte.
 func (e *treeExport) prepareFiles(ctx context.Context) (byteCount int64, err error) {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxParallelFetches)
+	var failuresMutex sync.Mutex
+	var failedBytes int64
+	e.failures = map[string]error{}
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
 		if byteCount += entry.Content.GetSize(); entry.IsComplete {
 			return nil
 		}
 		fetches.Go(func() error {
 			member, err := e.openMember(ctx, name, entry)
-			if err != nil {
+			if err == nil {
+				return member.Content.Close()
+			}
+			if !e.isPartial || ctx.Err() != nil || errors.Is(err, errcode.CatchingUp) {
 				return err
 			}
-			return member.Content.Close()
+			failuresMutex.Lock()
+			defer failuresMutex.Unlock()
+			e.failures[name], failedBytes = err, failedBytes+entry.Content.GetSize()
+			return nil
 		})
 		return ctx.Err()
 	})
-	return byteCount, cmp.Or(fetches.Wait(), err)
+	err = cmp.Or(fetches.Wait(), err)
+	return byteCount - failedBytes, err
 }
 
 // walkDescendants visits the entries below the root. name is the path relative to the root.
@@ -148,6 +179,6 @@ func (e *treeExport) openMember(ctx context.Context, name string, entry namespac
 	content := file.Entry.Content
 	return tarstream.Member{
 		Name: name, IsSymlink: content.IsSymlink, IsExecutable: content.IsExecutable, ModTime: convertTime(content.ModTime),
-		Content: file, Size: content.Root.Size,
+		Content: file, Size: content.Root.Size, IsPrevious: file.IsPrevious && e.isPartial,
 	}, nil
 }

@@ -52,6 +52,8 @@ type importedBundle struct {
 	plain   *PlainDirectory
 	isWhole bool
 	draft   bundle.Draft
+	// isRejected is set if a member is missing from draft.
+	isRejected bool
 }
 
 // StartImport returns an import. The caller adds the entries, calls Commit, and always calls Close.
@@ -98,6 +100,29 @@ func (i *Import) AddFile(ctx context.Context, path string, source io.Reader, opt
 		return false, err
 	}
 	return true, owner.draft.PutMember(member)
+}
+
+// RejectOwner keeps the bundle that contains or is path, if there is one, from being saved, because the entry at path is missing.
+func (i *Import) RejectOwner(ctx context.Context, path string) error {
+	path, err := namespace.NormalizePath(path)
+	owner := i.bundles[path]
+	if owner == nil && err == nil {
+		owner, err = i.findOwner(ctx, slashpath.GetParent(path))
+	}
+	if owner != nil {
+		owner.isRejected = true
+	}
+	return err
+}
+
+// DropRejected passes each bundle of RejectOwner to onDropped, with the members that were added. It must precede Commit.
+func (i *Import) DropRejected(onDropped func(path string, members bundle.Manifest)) {
+	for _, path := range slices.Sorted(maps.Keys(i.bundles)) {
+		if imported := i.bundles[path]; imported.isRejected {
+			onDropped(path, imported.draft.BuildManifest())
+			delete(i.bundles, path)
+		}
+	}
 }
 
 // findOwner returns the outermost bundle that contains or is the directory at path, or nil.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
@@ -154,6 +155,12 @@ func (v *View) Walk(ctx context.Context, project claim.ProjectID, path string, o
 		err = visit(entries[index])
 	}
 	return err
+}
+
+// IsInIncompleteBundle reports whether path is at or in a bundle whose current version is incomplete.
+func (v *View) IsInIncompleteBundle(ctx context.Context, project claim.ProjectID, path string) bool {
+	at, _ := v.findBundle(ctx, project, path, blob.Ref{}) // The read of path reports the error.
+	return at != nil && !at.bundle.IsComplete
 }
 
 // ListMembers returns the members of a bundle in depth-first order, once it is complete. They are those of

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
@@ -45,6 +50,19 @@ func (s *databaseSet) addPath(remotePath string) {
 		s.paths = map[string]struct{}{}
 	}
 	s.paths[remotePath] = struct{}{}
+}
+
+// removeUnsaved removes the databases that failed, whose names are relative to root, and those in the skipped bundles.
+// Their stored versions still need their sidecar files.
+func (s *databaseSet) removeUnsaved(root string, failedNames, skippedBundles []string) {
+	for _, name := range failedNames {
+		delete(s.paths, root+"/"+name)
+	}
+	for _, bundlePath := range skippedBundles {
+		maps.DeleteFunc(s.paths, func(remotePath string, _ struct{}) bool {
+			return strings.HasPrefix(norm.NFC.String(path.Clean(remotePath)), bundlePath+"/")
+		})
+	}
 }
 
 // deleteSidecars deletes the sidecar files that were stored beside earlier versions of the databases. SQLite

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,8 @@ func newGetCommand(app *application) *cobra.Command {
 
 A directory's contents are merged into the directory LOCAL. A file is written as LOCAL, or
 inside it if LOCAL is a directory or ends with a slash. Files of the same names are replaced.
-A bundle replaces its directory as a whole.`,
+A bundle replaces its directory as a whole. Entries that are unavailable, or that LOCAL cannot
+hold, are named, the rest is written, and the command fails.`,
 		Example:           "  pmesh get documentary/footage/day1 ./day1 --wait 10m",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(app.completeRemotePath, completeLocalPath),
@@ -91,11 +93,12 @@ func (d *download) getEntry(ctx context.Context, api *client.Client, remotePath,
 	case os.DevNull:
 		return d.copyFile(ctx, api, remotePath, io.Discard)
 	}
-	if d.options.Version != "" {
+	// A lookup would need the current version of a bundle, which these options do not.
+	if d.options.Version != "" || d.options.Previous {
 		if err := d.getFile(ctx, api, remotePath, localPath); !errors.Is(err, apitype.CodeConflict) {
 			return err
 		}
-		// The version is that of a bundle.
+		// The path is that of a directory or a bundle.
 		return d.getTree(ctx, api, remotePath, localPath)
 	}
 	entry, err := api.GetEntry(ctx, remotePath, client.ListOptions{Limit: 1, Wait: d.options.Wait})
@@ -109,17 +112,60 @@ func (d *download) getEntry(ctx context.Context, api *client.Client, remotePath,
 }
 
 func (d *download) getTree(ctx context.Context, api *client.Client, remotePath, localPath string) error {
-	archive, err := openOnDemand(ctx, api, remotePath, d.options, api.OpenTree)
+	if isLocalSymlink(localPath) {
+		return newSymlinkError(localPath)
+	}
+	archive, err := d.openTree(ctx, api, remotePath)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
+	reportPrevious := func(name string) {
+		d.app.printNotice("the current version of %q is incomplete; this is the previous version", path.Join(remotePath, name))
+	}
+	if archive.IsPrevious {
+		reportPrevious("")
+	}
+	failures := failureList{app: d.app}
 	return d.writeWithProgress(ctx, localPath, archive.Size, func(options localtree.WriteOptions) error {
+		options.ReportPrevious = reportPrevious
 		if archive.IsBundle && isBundleDestination(ctx, api, remotePath, localPath) {
 			return localtree.ExtractBundle(ctx, archive, localPath, options)
 		}
-		return localtree.ExtractArchive(ctx, archive, localPath, options)
+		if !archive.IsBundle {
+			options.ReportFailure = failures.addFailure
+		}
+		return cmp.Or(localtree.ExtractArchive(ctx, archive, localPath, options), failures.buildError("written"))
 	})
+}
+
+// openTree returns the stream of the last attempt, which lacks the files whose content has not arrived.
+func (d *download) openTree(ctx context.Context, api *client.Client, remotePath string) (*client.Tree, error) {
+	var archive *client.Tree
+	_, err := openOnDemand(ctx, api, remotePath, d.options, func(ctx context.Context, remotePath string, options client.ReadOptions) (_ *client.Tree, err error) {
+		if archive != nil {
+			archive.Close()
+		}
+		if archive, err = api.OpenPartialTree(ctx, remotePath, options); err == nil && archive.UnavailableCount > 0 {
+			err = apitype.CodeIncomplete
+		}
+		return archive, err
+	})
+	if archive == nil {
+		return nil, err
+	}
+	return archive, nil
+}
+
+// isLocalSymlink reports whether path names a symlink. With a trailing slash it names the symlink's target.
+func isLocalSymlink(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().Type() == fs.ModeSymlink
+}
+
+// newSymlinkError refuses a destination that an earlier get may have written, with a target that another member chose.
+func newSymlinkError(localPath string) error {
+	return fmt.Errorf("destination %q is a symlink; to write into the directory that it points to, use %q", localPath, localPath+"/")
 }
 
 func (d *download) getFile(ctx context.Context, api *client.Client, remotePath, localPath string) error {
@@ -140,7 +186,14 @@ func (d *download) getFile(ctx context.Context, api *client.Client, remotePath, 
 
 // prepareLocalFile returns the path that a file called name is written to, and creates its parents.
 func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
-	if os.IsPathSeparator(localPath[len(localPath)-1]) || isLocalDirectory(localPath) {
+	isDirectory := isLocalDirectory(localPath)
+	if isDirectory && isLocalSymlink(localPath) {
+		if !isSymlink {
+			return "", newSymlinkError(localPath)
+		}
+		return localPath, nil
+	}
+	if os.IsPathSeparator(localPath[len(localPath)-1]) || isDirectory {
 		if err := localtree.ValidateName(name); err != nil {
 			return "", err
 		}

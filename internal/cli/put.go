@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,16 +32,23 @@ func newPutCommand(app *application) *cobra.Command {
 
 A directory's contents are merged into the directory REMOTE. A file is saved as REMOTE, or
 inside it if REMOTE is a directory or ends with a slash. A bundle, such as .git or
-NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.`,
+NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.
+
+Entries that cannot be read are named, the rest is saved, and the command fails. Peer
+directories are skipped, because they hold secret keys.`,
 		Example:           "  pmesh put ./day1 documentary/footage/day1\n  pmesh put cut.xml documentary/edits/",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
+			transfer.failures.app = app
 			if err := transfer.saveLocalPath(ctx); err != nil {
 				return err
 			}
 			if err := transfer.databases.deleteSidecars(ctx, api); err != nil {
+				return err
+			}
+			if err := transfer.failures.buildError("saved"); err != nil {
 				return err
 			}
 			return copies.waitForCopies(ctx, app, api, transfer.remotePath, transfer.versions)
@@ -65,6 +71,7 @@ type upload struct {
 	versions      []apitype.SavedVersion
 	listsVersions bool
 	databases     databaseSet
+	failures      failureList
 }
 
 func (u *upload) saveLocalPath(ctx context.Context) error {
@@ -127,19 +134,6 @@ func resolveDestination(ctx context.Context, api *client.Client, remotePath, nam
 	return strings.TrimSuffix(remotePath, "/") + "/" + name
 }
 
-// makeInterruptible returns the bytes of stream, and fails once ctx ends. A read of a terminal or a pipe cannot
-// be canceled, so the goroutine that waits in one ends with that read or with the process.
-func makeInterruptible(ctx context.Context, stream io.Reader) io.ReadCloser {
-	reader, writer := io.Pipe()
-	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
-	go func() {
-		defer stop()
-		_, err := io.Copy(writer, stream)
-		writer.CloseWithError(cmp.Or(context.Cause(ctx), err))
-	}()
-	return reader
-}
-
 // saveFile uploads member, which is a stream if it has no mtime.
 func (u *upload) saveFile(ctx context.Context, member tarstream.Member) error {
 	if member.ModTime.IsZero() {
@@ -175,6 +169,10 @@ func (u *upload) saveTree(ctx context.Context) error {
 	for _, path := range result.PlainBundles {
 		u.app.printNotice("%q was saved file by file instead of as a bundle, because entries in it have tags or attributes", path)
 	}
+	for _, path := range result.SkippedBundles {
+		u.app.printNotice("skipped the bundle %q, which is saved only as a whole", path)
+	}
+	u.databases.removeUnsaved(u.remotePath, u.failures.names, result.SkippedBundles)
 	u.versions, result.Versions = result.Versions, nil
 	return printResult(u.app, result, func(rows table) {
 		rows.addRow("Saved " + u.remotePath + ": " + english.Plural(int(result.FileCount), "file", "") + ", " + formatSize(result.ByteCount))
@@ -194,7 +192,8 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 			IsBundle:       isBundle,
 			ReportDatabase: func(name string) { u.databases.addPath(u.remotePath + "/" + name) },
 			AddProgress:    bar.addBytes,
-			ReportSkipped:  func(path string) { u.app.printNotice("skipped %q: not a file, symlink or directory", path) },
+			ReportSkipped:  func(path, reason string) { u.app.printNotice("skipped %q: %s", path, reason) },
+			ReportFailure:  u.failures.addFailure,
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
 		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle})

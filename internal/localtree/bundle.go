@@ -3,7 +3,6 @@ package localtree
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,9 +12,11 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
 )
@@ -33,7 +34,10 @@ func walkBundle(directory string, visit func(path, name string, entry fs.DirEntr
 // computeFingerprint hashes the names, sizes and mtimes in a bundle, except those that a reader of a database changes.
 func computeFingerprint(directory string) (string, error) {
 	digest := sha256.New()
-	err := walkBundle(directory, func(_, name string, entry fs.DirEntry) error {
+	err := walkBundle(directory, func(path, name string, entry fs.DirEntry) error {
+		if entry.IsDir() && config.IsPeerDirectoryPath(path) {
+			return fs.SkipDir
+		}
 		if entry.IsDir() {
 			fmt.Fprintf(digest, "%q\n", name)
 			return nil
@@ -51,20 +55,20 @@ func computeFingerprint(directory string) (string, error) {
 }
 
 // submitBundle submits the members of the bundle at directory, whose name in the stream is name. Any error
-// must end the stream, because the peer saves the members that it has received as the whole bundle.
+// must be in the stream, because the peer otherwise saves the members that it has received as the whole bundle.
 func (a archiver) submitBundle(directory, name string) error {
 	fingerprint, err := computeFingerprint(directory)
 	if err != nil {
-		return err
+		return a.submitFailure(name, err)
 	}
 	err = walkBundle(directory, func(memberPath, memberName string, entry fs.DirEntry) error {
 		return a.submitEntry(memberPath, path.Join(name, memberName), entry)
 	})
 	if err != nil {
-		return err
+		return a.submitFailure(name, err)
 	}
 	// The stream repeats the directory, whose opener is last called after all members have been read.
-	return a.submit(func() (tarstream.Member, error) {
+	return a.submit(name, func() (tarstream.Member, error) {
 		if current, err := computeFingerprint(directory); current != fingerprint {
 			return tarstream.Member{}, cmp.Or(err, fmt.Errorf("bundle %q changed while it was read; save it again when its program has finished", directory))
 		}
@@ -78,37 +82,68 @@ func ExtractBundle(ctx context.Context, input io.Reader, destination string, opt
 	if err != nil {
 		return err
 	}
-	parentPath, staged := filepath.Dir(destination), newStagedBundle("", filepath.Base(destination))
-	err = ExtractArchive(ctx, input, filepath.Join(parentPath, staged.temporaryPath), options)
-	parent, openErr := os.OpenRoot(parentPath)
-	if openErr != nil {
-		return cmp.Or(err, openErr)
-	}
-	defer parent.Close()
-	return staged.finish(parent, err, options)
+	options.ReportFailure = nil
+	return extractBelow(ctx, input, filepath.Dir(destination), filepath.Base(destination), options)
 }
 
 // stagedBundle is a bundle that is written under a temporary name. Both paths are slash-separated and relative.
-type stagedBundle struct{ temporaryPath, path string }
-
-func newStagedBundle(prefix, name string) stagedBundle {
-	return stagedBundle{temporaryPath: prefix + temporaryPrefix + rand.Text(), path: prefix + name}
+type stagedBundle struct {
+	temporaryPath, path string
+	// prefix is the start of its members' names in the stream.
+	prefix    string
+	hasFailed atomic.Bool
 }
 
-// finish gives the bundle its name if writeErr is nil, and otherwise removes it.
-func (s stagedBundle) finish(root *os.Root, writeErr error, options WriteOptions) error {
-	err := writeErr
-	if err == nil {
+// linkPrevious gives the staged bundle a hard link to the file that member will replace, so that an unchanged file
+// needs no more space. A database is left out, because a program that has it open would write to the new bundle.
+// If there is no such file, or the file system has no hard links, member is written in full.
+func (s *stagedBundle) linkPrevious(root *os.Root, member tarstream.Member) {
+	name := strings.TrimPrefix(member.Name, s.prefix)
+	previousPath := path.Join(s.path, name)
+	for parent := path.Dir(previousPath); len(parent) >= len(s.path) && parent != "."; parent = path.Dir(parent) {
+		if info, err := root.Lstat(parent); err != nil || !info.IsDir() {
+			return
+		}
+	}
+	info, err := root.Lstat(previousPath)
+	if err == nil && info.Mode().IsRegular() && info.Size() == member.Size && info.ModTime().Equal(member.ModTime) &&
+		!sqlitefile.IsDatabase(sqlitefile.RootDirectory{Root: root}, previousPath) {
+		_ = root.Link(previousPath, path.Join(s.temporaryPath, name))
+	}
+}
+
+// finish gives the bundle its name if isWhole is set, and otherwise removes it.
+func (s *stagedBundle) finish(root *os.Root, isWhole bool, options WriteOptions) (err error) {
+	if isWhole {
 		err = s.replaceDirectory(root, options)
 	}
-	if err != nil {
+	if !isWhole || err != nil {
 		_ = root.RemoveAll(s.temporaryPath) // The first error is the cause.
 	}
 	return err
 }
 
+// inheritAccess gives the staged directories and files the owners and modes of those that they replace.
+func (s *stagedBundle) inheritAccess(root *os.Root, previous fs.FileInfo) {
+	inherit := func(name string, previous fs.FileInfo) {
+		info, err := root.Lstat(name)
+		if err != nil || info.Mode().Type() != previous.Mode().Type() || info.Mode().Type() == fs.ModeSymlink {
+			return
+		}
+		copyAccess(root, name, previous, info.Mode()&0o100 != 0)
+	}
+	inherit(s.temporaryPath, previous)
+	// An entry that cannot be read has no mode to inherit.
+	_ = walkEntries(filepath.Join(root.Name(), s.path), s.temporaryPath+"/", func(_, name string, entry fs.DirEntry) error {
+		if info, err := entry.Info(); err == nil {
+			inherit(name, info)
+		}
+		return nil
+	}, func(string, error) error { return nil })
+}
+
 // replaceDirectory keeps the previous directory under another name if it has files that the bundle does not replace.
-func (s stagedBundle) replaceDirectory(root *os.Root, options WriteOptions) error {
+func (s *stagedBundle) replaceDirectory(root *os.Root, options WriteOptions) error {
 	info, err := root.Lstat(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return root.Rename(s.temporaryPath, s.path)
@@ -116,6 +151,7 @@ func (s stagedBundle) replaceDirectory(root *os.Root, options WriteOptions) erro
 	if err != nil || !info.IsDir() {
 		return cmp.Or(err, fmt.Errorf("write the bundle %q: the destination has a file or symlink of that name", s.path))
 	}
+	s.inheritAccess(root, info)
 	extension := path.Ext(strings.TrimLeft(path.Base(s.path), "."))
 	previousPath := strings.TrimSuffix(s.path, extension) + time.Now().Format(".replaced-20060102-150405.000") + extension
 	if err := root.Rename(s.path, previousPath); err != nil {

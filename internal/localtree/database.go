@@ -26,7 +26,7 @@ func OpenUnit(path, name string) (member tarstream.Member, isDatabase bool, err 
 	}
 	header := make([]byte, sqlitefile.HeaderSize)
 	if _, err := member.Content.(*sourceFile).file.ReadAt(header, 0); err != nil || !sqlitefile.HasHeader(header) {
-		return member, false, nil // Reading the content meets the error again.
+		return member, false, nil //nolint:nilerr // Reading the content meets the error again.
 	}
 	member.Content.Close()
 	// SQLite keeps the sidecar files beside the target of a symlink.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/localtree"
 	"github.com/permanode-mesh/pmesh/internal/offload/mhl"
@@ -51,11 +52,16 @@ type card struct {
 	directoryNames []string
 	directoryTimes map[string]time.Time
 	skippedNames   []string
+	// peerNames has the peer directories, which are not saved.
+	peerNames []string
 }
 
 func scanCard(ctx context.Context, directory string) (*card, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil, errcode.NotFound.Errorf("card directory %q does not exist", directory)
+	}
+	if config.IsPeerDirectoryPath(directory) {
+		return nil, fmt.Errorf("skipped %q and saved nothing: %s", directory, localtree.PeerDirectoryReason)
 	}
 	scanned := &card{filesByName: map[string]*cardFile{}, directoryTimes: map[string]time.Time{}}
 	err := localtree.WalkDirectory(directory, "", func(localPath, name string, entry fs.DirEntry) error {
@@ -64,7 +70,9 @@ func scanCard(ctx context.Context, directory string) (*card, error) {
 		}
 		return scanned.addEntry(localPath, norm.NFC.String(name), entry)
 	})
-	if err == nil && len(scanned.files) == 0 {
+	if err == nil && len(scanned.files) == 0 && len(scanned.peerNames) > 0 {
+		err = fmt.Errorf("skipped %q and saved nothing: %s", scanned.peerNames[0], localtree.PeerDirectoryReason)
+	} else if err == nil && len(scanned.files) == 0 {
 		err = fmt.Errorf("card directory %q has no files; is the card mounted?", directory)
 	}
 	if err != nil {
@@ -91,6 +99,9 @@ func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
 	switch {
 	case entry.IsDir() && isSkippedDirectory(localPath, name):
 		c.skippedNames = append(c.skippedNames, name)
+		return fs.SkipDir
+	case entry.IsDir() && config.IsPeerDirectoryPath(localPath):
+		c.peerNames = append(c.peerNames, name)
 		return fs.SkipDir
 	case !mhl.IsEncodablePath(name):
 		return fmt.Errorf("name %+q has invalid UTF-8 or a control character, which a manifest cannot hold", name)

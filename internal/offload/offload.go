@@ -89,7 +89,7 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
 		j.readCreator, j.loadCard, j.refreshListing, j.loadManifests, j.transferFiles, j.writeManifests,
-		j.checkMismatches, j.checkCardUnchanged, j.waitForVerdict,
+		j.checkMismatches, j.checkNoPeerDirectory, j.checkCardUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {
 			return Result{}, err
@@ -130,6 +130,14 @@ func (j *job) checkMismatches(context.Context) error {
 	}
 	return fmt.Errorf("the card is saved, but differs from its MHL manifests (mismatch count: %d); if that is intended, run again with --accept-mismatches",
 		len(j.result.Mismatches))
+}
+
+// checkNoPeerDirectory withholds the verdict, because a skipped peer directory can have the only copy of keys and files.
+func (j *job) checkNoPeerDirectory(context.Context) error {
+	if len(j.card.peerNames) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the card is saved without the pmesh peer directories %q, which hold secret keys; move them off the card and run again", j.card.peerNames)
 }
 
 func (j *job) checkCardUnchanged(ctx context.Context) error {

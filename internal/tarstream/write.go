@@ -5,7 +5,9 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -25,6 +27,11 @@ const (
 	// A writer that fails between two members reports the cause in a global header with these records.
 	errorCodeRecord    = "PMESH.error_code"
 	errorMessageRecord = "PMESH.error_message"
+	// With this record as well, the error concerns only the named member, and the stream continues.
+	errorNameRecord = "PMESH.error_name"
+	// revocableRecord marks a file whose content is invalid if the next header is an error with its name.
+	revocableRecord = "PMESH.revocable"
+	previousRecord  = "PMESH.previous"
 	// bundleComment is the comment record of a bundle's directory. Other programs ignore comments without a warning.
 	bundleComment = "pmesh bundle"
 )
@@ -38,7 +45,9 @@ type Member struct {
 	IsBundle     bool
 	IsSymlink    bool
 	IsExecutable bool
-	ModTime      time.Time
+	// IsPrevious marks a file or bundle that is an earlier version than the current one.
+	IsPrevious bool
+	ModTime    time.Time
 	// Content has the Size bytes of a file or of a symlink's target. It is nil for a directory.
 	Content io.ReadCloser
 	Size    int64
@@ -51,18 +60,26 @@ type Opener func() (Member, error)
 // addProgress receives the number of content bytes written since its last call.
 // After an error the caller must abort output, because a tar stream that ends between members looks complete.
 func Write(ctx context.Context, output io.Writer, addProgress func(int64), produce func(submit func(Opener) error) error) error {
+	return WritePartial(ctx, output, addProgress, nil, func(submit func(string, Opener) error) error {
+		return produce(func(open Opener) error { return submit("", open) })
+	})
+}
+
+// WritePartial is Write, except that a member that cannot be opened or read does not end the stream. Its error
+// goes to onFailure and into the stream, for ReadPartial. If onFailure is nil, it is Write.
+func WritePartial(ctx context.Context, output io.Writer, addProgress func(int64), onFailure func(*Failure),
+	produce func(submit func(name string, open Opener) error) error,
+) error {
 	buffered := bufio.NewWriterSize(output, bufferSize)
-	writer := memberWriter{archive: tar.NewWriter(buffered), addProgress: addProgress, buffer: make([]byte, bufferSize)}
-	err := pipeline.RunOrdered(ctx, func(submit func(pipeline.Job[Opener]) error) error {
-		return produce(func(open Opener) error {
-			return submit(func() (Opener, error) { return readAhead(open) })
+	writer := memberWriter{archive: tar.NewWriter(buffered), addProgress: addProgress, onFailure: onFailure, buffer: make([]byte, bufferSize)}
+	err := pipeline.RunOrdered(ctx, func(submit func(pipeline.Job[namedOpener]) error) error {
+		return produce(func(name string, open Opener) error {
+			return submit(func() (namedOpener, error) { return namedOpener{name, readAhead(open)}, nil })
 		})
 	}, writer.writeMember)
 	if err != nil {
 		// This fails in the middle of a member. The reader then sees only the abort.
-		_ = writer.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
-			errorCodeRecord: string(errcode.Classify(err)), errorMessageRecord: err.Error(),
-		}})
+		_ = writer.archive.WriteHeader(encodeError("", err))
 		_ = buffered.Flush()
 		return err
 	}
@@ -72,18 +89,34 @@ func Write(ctx context.Context, output io.Writer, addProgress func(int64), produ
 	return buffered.Flush()
 }
 
+// encodeError returns the header for an error of the member called name or, if that is empty, of the stream.
+func encodeError(name string, err error) *tar.Header {
+	records := map[string]string{errorCodeRecord: string(errcode.Classify(err)), errorMessageRecord: err.Error()}
+	if name != "" {
+		records[errorNameRecord] = name
+	}
+	return &tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: records}
+}
+
+type namedOpener struct {
+	name string
+	open Opener
+}
+
 // readAhead returns an opener that holds no open file, so that a canceled pipeline can drop it.
-func readAhead(open Opener) (Opener, error) {
+func readAhead(open Opener) Opener {
 	member, err := open()
-	if err != nil || member.IsDirectory {
-		return open, err
+	if err == nil && member.IsDirectory {
+		return open
 	}
-	defer member.Content.Close()
-	if member.Size > SmallFileSize {
-		return open, nil
+	if err == nil {
+		defer member.Content.Close()
+		if member.Size > SmallFileSize {
+			return open
+		}
+		member, err = LoadMember(member)
 	}
-	member, err = LoadMember(member)
-	return func() (Member, error) { return member, nil }, err
+	return func() (Member, error) { return member, err }
 }
 
 // LoadMember returns member with its content in memory. It does not close the original content.
@@ -113,38 +146,81 @@ func ReadSymlinkTarget(name string, content io.Reader) (string, error) {
 type memberWriter struct {
 	archive     *tar.Writer
 	addProgress func(int64)
+	onFailure   func(*Failure)
 	buffer      []byte
 }
 
-func (w memberWriter) writeMember(open Opener) error {
-	member, err := open()
+func (w memberWriter) writeMember(next namedOpener) error {
+	member, err := next.open()
 	if err != nil {
-		return err
+		return w.writeFailure(next.name, err)
+	}
+	header := &tar.Header{Name: member.Name, Mode: 0o644, PAXRecords: map[string]string{}}
+	if member.IsPrevious {
+		header.PAXRecords[previousRecord] = "true"
 	}
 	if member.IsDirectory {
-		header := &tar.Header{Typeflag: tar.TypeDir, Name: member.Name + "/", Mode: 0o755, ModTime: time.Now()}
+		header.Typeflag, header.Name, header.Mode, header.ModTime = tar.TypeDir, member.Name+"/", 0o755, time.Now()
 		if member.IsBundle {
-			header.PAXRecords = map[string]string{"comment": bundleComment}
+			header.PAXRecords["comment"] = bundleComment
 		}
 		return w.archive.WriteHeader(header)
 	}
 	defer member.Content.Close()
 	// Only the PAX format keeps the nanoseconds of an mtime.
-	header := &tar.Header{Format: tar.FormatPAX, Name: member.Name, Mode: 0o644, ModTime: member.ModTime}
+	header.Format, header.ModTime = tar.FormatPAX, member.ModTime
 	if member.IsSymlink {
 		header.Typeflag = tar.TypeSymlink
 		if header.Linkname, err = ReadSymlinkTarget(member.Name, member.Content); err != nil {
-			return err
+			return w.writeFailure(next.name, err)
 		}
 		return w.archive.WriteHeader(header)
 	}
 	if member.IsExecutable {
 		header.Mode = 0o755
 	}
+	if w.onFailure != nil && member.Size > SmallFileSize {
+		header.PAXRecords[revocableRecord] = "true"
+	}
 	header.Typeflag, header.Size = tar.TypeReg, member.Size
 	if err := w.archive.WriteHeader(header); err != nil {
 		return err
 	}
-	_, err = io.CopyBuffer(ProgressWriter{w.archive, w.addProgress}, member.Content, w.buffer)
-	return err
+	return w.writeContent(member)
+}
+
+// writeContent pads a file whose content fails with zeros, because its header has announced the size.
+func (w memberWriter) writeContent(member Member) error {
+	output, source := ProgressWriter{w.archive, w.addProgress}, &trackedReader{reader: member.Content}
+	size, err := io.CopyBuffer(output, source, w.buffer)
+	if err == nil || w.onFailure == nil || !errors.Is(err, source.err) {
+		return err
+	}
+	clear(w.buffer)
+	for ; size < member.Size; size += bufferSize {
+		if _, err := output.Write(w.buffer[:min(bufferSize, member.Size-size)]); err != nil {
+			return err
+		}
+	}
+	return w.writeFailure(member.Name, err)
+}
+
+func (w memberWriter) writeFailure(name string, cause error) error {
+	if w.onFailure == nil || errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	failure := &Failure{Name: cmp.Or(name, "."), Cause: cause}
+	w.onFailure(failure)
+	return w.archive.WriteHeader(encodeError(failure.Name, cause))
+}
+
+// trackedReader keeps the last error of reader, to tell it from an error of the output.
+type trackedReader struct {
+	reader io.Reader
+	err    error
+}
+
+func (r *trackedReader) Read(buffer []byte) (count int, err error) {
+	count, r.err = r.reader.Read(buffer)
+	return count, r.err
 }

@@ -6,6 +6,7 @@ import { renderHint, renderListItem } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, getStemLength } from '../format.js';
 import { describeError } from '../messages.js';
+import { splitPeerDirectories } from '../peer-directory.js';
 import { parseRoute } from '../router.js';
 import { announceMutation } from '../state.js';
 import { uploadQueue } from '../upload-queue.js';
@@ -81,9 +82,21 @@ function showCollisionDialog(directory, items, { collisions, unfinished_id: unfi
   });
 }
 
+function showPeerDirectoryDialog(directory, peerDirectories, otherItems) {
+  showDialog({
+    title: `${formatCount(peerDirectories.length, 'folder is', 'folders are')} left out`,
+    content: [renderPathList(peerDirectories), renderHint('The directory of a pmesh peer holds secret keys, so it is never uploaded. "Safe to erase" will not cover it.')],
+    submitLabel: 'Upload the rest',
+    submit: () => uploadItems(directory, otherItems),
+  });
+}
+
 /** Uploads items, whose paths are relative to directory, after asking if a name is in use. */
 async function uploadItems(directory, chosenItems) {
   if (chosenItems.length === 0) throw new Error('the selection has no files');
+  const { peerDirectories, otherItems } = splitPeerDirectories(chosenItems);
+  if (otherItems.length === 0) throw new Error('the selection is the directory of a pmesh peer, which holds secret keys');
+  if (peerDirectories.length > 0) return showPeerDirectoryDialog(directory, peerDirectories, otherItems);
   const destination = await findEntry(directory).catch((error) => error.code === 'catching_up' || Promise.reject(error));
   if (!destination) throw new Error('this folder no longer exists');
   if (destination.bundle || destination.bundle_path) throw new Error('this folder is part of a bundle, which is only valid as a whole; change it in a synced folder');
