@@ -67,7 +67,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/unpin", exchangeJSON(s.unpinPath)},
 		{http.MethodGet, "/v1/pins", respondJSON(s.listPins)},
 		{http.MethodPost, "/v1/drop/", respondJSON(s.dropProject)},
-		{http.MethodPost, "/v1/reclaim", respondJSON(s.reclaimSpace)},
+		{http.MethodPost, "/v1/reclaim", respondJSON(s.reclaimSpace).withQuery("cache")},
 		{http.MethodPost, "/v1/verify", exchangeJSON(s.verifyStore)},
 		{http.MethodPost, "/v1/compare", exchangeJSON(s.compareContent)},
 

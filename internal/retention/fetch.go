@@ -50,6 +50,9 @@ func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path s
 // holdVersions ends the evictions of the versions that walk visits. On a follower it also applies effect, which is
 // actionRetain or actionPinVersions, to the listed ones that are not required anyway.
 func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, effect action, walk func(hold func(fileVersion) error) error) error {
+	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
+		return err
+	}
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
 	c, err := s.newClassifier(project)

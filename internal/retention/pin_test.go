@@ -2,6 +2,7 @@ package retention_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -169,4 +170,22 @@ func TestMembersOfABundleThatAFollowerReadsAreCached(t *testing.T) {
 	if actual := follower.Node.Store().Stats().StoredBytes; actual > 100_000 {
 		t.Fatalf("expected an almost empty store, actual %d bytes", actual)
 	}
+}
+
+func TestPinOfMoreFilesThanAWatchRemembers(t *testing.T) {
+	const fileCount = 6000
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	var files []string
+	for index := range fileCount {
+		files = append(files, fmt.Sprint(index/100, "/", index), fmt.Sprint("frame ", index))
+	}
+	_, err := keeper.PutTree(t.Context(), "film/frames", createArchive(t, files...))
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	follower.pin("film/frames")
+	follower.SyncProjects()
+	actual, err := follower.GetProject(t.Context(), "film")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, int64(0), actual.IncompleteCount)
 }

@@ -145,32 +145,37 @@ func (w *pinWatch) isAwaitingContent() bool {
 	w.collectClaimsLocked()
 	isBusy := len(w.claims) > 0 || w.walkCount > 0 || w.hasOverflowed
 	w.mutex.Unlock()
-	return isBusy || len(w.listIncomplete()) > 0
+	if isBusy {
+		return true
+	}
+	for range w.scanIncomplete {
+		return true
+	}
+	return false
 }
 
-// listIncomplete returns the pending versions that are still pinned and not complete, and forgets the others.
-func (w *pinWatch) listIncomplete() []completeness.Version {
+// scanIncomplete yields the pending versions that are still pinned and not complete, and forgets the others that it passes.
+func (w *pinWatch) scanIncomplete(yield func(completeness.Version) bool) {
 	w.mutex.Lock()
 	versions := slices.Collect(maps.Values(w.pending))
 	w.mutex.Unlock()
 	if len(versions) == 0 {
-		return nil
+		return
 	}
 	c, err := w.planner.newClassifier(w.project)
-	return slices.DeleteFunc(versions, func(version completeness.Version) bool {
-		if err != nil {
-			return false
-		}
-		if isComplete, _ := w.planner.tracker.IsComplete(w.project, version.Root); !isComplete && w.planner.isTreeFetched(c, version.Root) {
-			return false
+	for _, version := range versions {
+		if isComplete, _ := w.planner.tracker.IsComplete(w.project, version.Root); !isComplete && (err != nil || w.planner.isTreeFetched(c, version.Root)) {
+			if !yield(version) {
+				return
+			}
+			continue
 		}
 		w.mutex.Lock()
-		defer w.mutex.Unlock()
 		if w.pending[version.Root] == version {
 			delete(w.pending, version.Root)
 		}
-		return true
-	})
+		w.mutex.Unlock()
+	}
 }
 
 func (w *pinWatch) fetchVersion(ctx context.Context, version completeness.Version) error {
@@ -257,7 +262,7 @@ func (w *pinWatch) followClaims(ctx context.Context) {
 
 // retryDownloads requests the incomplete trees again, because the fetcher forgets stalled downloads.
 func (w *pinWatch) retryDownloads(ctx context.Context) {
-	incomplete := w.listIncomplete()
+	incomplete := slices.Collect(w.scanIncomplete)
 	for _, version := range incomplete {
 		if w.downloads.FetchInBackground(ctx, w.project, version) != nil {
 			return

@@ -139,11 +139,7 @@ func (f *FetchPlanner) ScanAwaited(project claim.ProjectID, visit func(completen
 		return f.tracker.ScanMissing(project, blob.Ref{}, visit)
 	}
 	if watch := f.getPinWatch(project); watch != nil {
-		for _, version := range watch.listIncomplete() {
-			if !visit(version) {
-				break
-			}
-		}
+		watch.scanIncomplete(visit)
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ type Service struct {
 func Start(options Options) *Service {
 	planner := options.Planner
 	s := &Service{
-		FetchPlanner: planner, options: options, store: planner.Policy.options.Store, tracker: planner.tracker,
+		FetchPlanner: planner, options: options, store: planner.options.Store, tracker: planner.tracker,
 		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1), tasks: workqueue.NewGroup(),
 	}
 	s.collector = &collector{tracker: s.tracker, store: s.store}
