@@ -49,15 +49,30 @@ func (p *project) checkFinalState(state *history.Observation) {
 	if state.ClaimCount > int64(len(p.writes)) && !p.mayHaveUnnamedClaims() {
 		p.addViolation(Recovery, state.Time, prefix+fmt.Sprintf("with %d claims, but clients requested only %d", state.ClaimCount, len(p.writes)))
 	}
-	lacksHolder := func(write *view) bool {
-		return write.Operation.HasContent() && !final.evidence[write.writeIndex].complete.isBy(p.auditStart)
-	}
-	if lostCount := int64(len(filterViews(p.writes, lacksHolder))); state.IncompleteCount > lostCount && state.Mode == apitype.ModeKeep && len(p.imports) == 0 {
-		p.addViolation(Convergence, state.Time, prefix+fmt.Sprintf("with %d incomplete versions, but connected peers had the content of all but %d", state.IncompleteCount, lostCount))
+	if state.IncompleteCount > 0 && state.Mode == apitype.ModeKeep && len(p.imports) == 0 {
+		if lostCount := p.countLostVersions(final); state.IncompleteCount > lostCount {
+			p.addViolation(Convergence, state.Time, prefix+fmt.Sprintf("with %d incomplete versions, but connected peers had the content of all but %d", state.IncompleteCount, lostCount))
+		}
 	}
 	if state.State == apitype.StateCatchingUp && p.canCatchUp(state.Peer) {
 		p.addViolation(Convergence, state.Time, prefix+"catching up, but a subscriber that is caught up, or every subscriber, was in reach")
 	}
+}
+
+// countLostVersions counts the puts whose content no connected peer was seen to have at the end, and the moves and
+// deletes of their files, each of which can repeat one as a version of its own.
+func (p *project) countLostVersions(final *disk) (count int64) {
+	for _, put := range p.writes {
+		if !put.Operation.HasContent() || final.evidence[put.writeIndex].complete.isBy(p.auditStart) {
+			continue
+		}
+		s := p.findScope(put.path)
+		count += 1 + int64(len(filterViews(p.writes, func(write *view) bool {
+			isRemoval := write.Operation == schedule.Move || write.Operation == schedule.Delete
+			return isRemoval && write.mayHave(put) && (s == nil || slices.Contains(s.aliases, write.path))
+		})))
+	}
+	return count
 }
 
 // mayHaveUnnamedClaims reports a move between projects, or a delete that may need several claims.
