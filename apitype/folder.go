@@ -28,6 +28,21 @@ type Folder struct {
 	// Problems has the first 100 of the ProblemCount entries that are not synced or have a substitute name.
 	Problems     []FolderProblem `json:"problems"`
 	ProblemCount int             `json:"problem_count"`
+	// Storage is set only in the response of POST /v1/folders, and only if the project has caught up.
+	Storage *FolderStorage `json:"storage,omitempty"`
+}
+
+// FolderStorage says how much a device will hold for a new folder.
+type FolderStorage struct {
+	// KeepsProject is false if the device follows the project and holds only the folder's directory.
+	KeepsProject bool `json:"keeps_project"`
+	// FitsProject reports whether FreeBytes suffice to keep the whole project.
+	FitsProject bool `json:"fits_project"`
+	// ProjectBytes and DirectoryBytes are the sizes of the current files of the project and of that directory.
+	ProjectBytes   int64 `json:"project_bytes"`
+	DirectoryBytes int64 `json:"directory_bytes"`
+	// FreeBytes is the free space of the peer's store.
+	FreeBytes int64 `json:"free_bytes"`
 }
 
 // FolderProblem says why the entry at Path, relative to its folder, is reported.

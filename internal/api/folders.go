@@ -9,7 +9,7 @@ import (
 func describeFolder(synced *folder.Folder) apitype.Folder {
 	status := synced.GetStatus()
 	described := apitype.Folder{
-		Local: synced.LocalPath, Remote: slashpath.Join(synced.ProjectName, synced.RemotePath), State: status.State,
+		Local: synced.LocalPath, Remote: slashpath.Join(synced.ProjectName, synced.GetRemotePath()), State: status.State,
 		Reason: status.Reason, WatchWarning: status.WatchWarning, HeldDeleteCount: status.HeldDeleteCount,
 		Problems: make([]apitype.FolderProblem, len(status.Problems)), ProblemCount: status.ProblemCount,
 	}
@@ -36,7 +36,9 @@ func (s *Server) addFolder(call *call, request apitype.AddFolderRequest) (apityp
 	if err != nil {
 		return apitype.Folder{}, err
 	}
-	return describeFolder(added), nil
+	described := describeFolder(added)
+	described.Storage, err = added.PlanStorage(call.ctx)
+	return described, err
 }
 
 // changeFolder applies change to the folder at localPath, and describes the result.

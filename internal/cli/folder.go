@@ -30,8 +30,23 @@ func (a *application) runOnFolder(change func(ctx context.Context, api *client.C
 		if err != nil {
 			return err
 		}
-		return printResult(a, changed, nil)
+		return printResult(a, changed, func(rows table) { addStorageRows(rows, changed.Storage) })
 	})
+}
+
+func addStorageRows(rows table, storage *apitype.FolderStorage) {
+	if storage == nil {
+		return
+	}
+	project, directory, free := formatSize(storage.ProjectBytes), formatSize(storage.DirectoryBytes), formatSize(storage.FreeBytes)
+	switch {
+	case storage.KeepsProject:
+		rows.addRow("This device keeps the whole project: " + project + " of current files, and their history. The folder takes " + directory + " more; " + free + " are free.")
+	case storage.FitsProject:
+		rows.addRow("This device follows the project and holds this directory: " + directory + ", and as much again in the folder; " + free + " are free.")
+	default:
+		rows.addRow("The project's " + project + " do not fit the free " + free + ", so this device follows it and holds this directory: " + directory + ", and as much again in the folder.")
+	}
 }
 
 func newFolderAddCommand(app *application) *cobra.Command {
@@ -42,7 +57,8 @@ func newFolderAddCommand(app *application) *cobra.Command {
 
 Either directory is created if it is absent, and existing files on both sides are merged. The running
 peer does the syncing; "pmesh wait" returns when it is done. A device that does not subscribe to the
-project becomes a keeper. Rules in LOCAL/.pmeshignore, in gitignore syntax, exclude entries.`,
+project becomes a keeper or, if the project does not fit its disk, a follower that holds this
+directory. Rules in LOCAL/.pmeshignore, in gitignore syntax, exclude entries.`,
 		Args:              cobra.MatchAll(cobra.ExactArgs(2), requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeRemotePath, completeDirectory),
 		RunE: app.runOnFolder(func(ctx context.Context, api *client.Client, arguments []string, localPath string) (apitype.Folder, error) {
@@ -74,7 +90,7 @@ func newFolderRescanCommand(app *application) *cobra.Command {
 
 func newFolderConfirmCommand(app *application) *cobra.Command {
 	var restores bool
-	command := newLocalFolderCommand(app, "confirm", "Confirm a held mass delete, or undo it with --restore",
+	command := newLocalFolderCommand(app, "confirm", "Publish the changes that a folder holds back, or undo them with --restore",
 		func(api *client.Client, ctx context.Context, localPath string) (apitype.Folder, error) {
 			return api.ConfirmFolder(ctx, apitype.ConfirmFolderRequest{Local: localPath, Restore: restores})
 		})

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,13 +147,24 @@ func compareFields(t *testing.T, label string, expected, actual json.RawMessage)
 func readFolderRecords(t *testing.T, peerDirectory string) (records []string) {
 	entries, err := os.ReadDir(filepath.Join(peerDirectory, "folders"))
 	testutil.RequireNoError(t, err)
-	store, err := state.Open(filepath.Join(peerDirectory, "folders", entries[0].Name()))
+	// Opening the state converts it, which the peer is to do by itself.
+	copyDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(copyDirectory, os.DirFS(filepath.Join(peerDirectory, "folders"))))
+	store, err := state.Open(filepath.Join(copyDirectory, entries[0].Name()), state.Options{})
 	testutil.RequireNoError(t, err)
-	store.ScanDescendants("", func(record *state.Record) bool {
-		records = append(records, fmt.Sprintf("%s as %s: permanode %s, claim %s, tree %s, timestamp %d, inode %d",
-			record.Path, record.LocalName, record.Permanode, record.Claim, record.Root.Ref, record.Timestamp, record.Stamp.Inode))
-		return true
-	})
+	var appendDescendants func(parent state.ID, prefix string)
+	appendDescendants = func(parent state.ID, prefix string) {
+		children := store.ListChildren(parent, math.MaxInt)
+		slices.SortFunc(children, func(a, b *state.Record) int { return strings.Compare(a.Name, b.Name) })
+		for _, record := range children {
+			records = append(records, fmt.Sprintf("%s as %s: permanode %s, claim %s, tree %s, timestamp %d, inode %d",
+				prefix+record.Name, record.LocalName, record.Permanode, record.Claim, record.Content.Root.Ref, record.Timestamp, record.Stamp.Inode))
+		}
+		for _, record := range children {
+			appendDescendants(record.ID, prefix+record.Name+"/")
+		}
+	}
+	appendDescendants(state.RootID, "")
 	testutil.RequireNoError(t, store.Close())
 	return append(records, "marker "+store.Header.Marker)
 }

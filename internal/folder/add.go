@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,15 +9,15 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
-	"github.com/permanode-mesh/pmesh/internal/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 )
 
 // AddFolder starts to sync the absolute localPath with remotePath in a project, and creates either
-// directory if it is absent. A device that does not subscribe to the project becomes a keeper.
+// directory if it is absent. A device that does not subscribe to the project becomes a keeper if that fits.
 func (m *Manager) AddFolder(ctx context.Context, projectName, remotePath, localPath string) (*Folder, error) {
 	m.changeMutex.Lock()
 	defer m.changeMutex.Unlock()
@@ -24,7 +25,7 @@ func (m *Manager) AddFolder(ctx context.Context, projectName, remotePath, localP
 	if err != nil {
 		return nil, err
 	}
-	if f, err := m.FindFolder(localPath); err == nil && f.Project == definition.Project && f.RemotePath == definition.RemotePath {
+	if f, err := m.FindFolder(localPath); err == nil && f.Project == definition.Project && f.GetRemotePath() == definition.RemotePath {
 		return f, nil
 	}
 	if err := m.checkOverlap(definition.LocalPath); err != nil {
@@ -108,16 +109,14 @@ func (f *Folder) prepareLocal() error {
 		return err
 	}
 	defer root.Close()
-	marker := f.newMarker()
-	if err := errors.Join(localfs.WriteMarker(root, marker), root.Sync()); err != nil {
-		return errcode.Invalid.Errorf("local path %.200q is not writable: %w", f.LocalPath, err)
-	}
 	store, err := f.openState()
 	if err != nil {
 		return err
 	}
-	store.Header.Marker, store.Header.Uncertainties[""] = marker, state.UncertaintyJoined
-	return errors.Join(store.Commit(), store.Close())
+	if err := engine.InitializeFolder(f.ID, root, store); err != nil {
+		return errcode.Invalid.Errorf("local path %.200q is not writable: %w", f.LocalPath, errors.Join(err, store.Close()))
+	}
+	return store.Close()
 }
 
 func (f *Folder) prepareRemote(ctx context.Context) (err error) {
@@ -130,13 +129,36 @@ func (f *Folder) prepareRemote(ctx context.Context) (err error) {
 	return err
 }
 
-// keepProject ends the period of KeepsAfterScan.
-func (f *Folder) keepProject(ctx context.Context) error {
-	if _, err := f.peer.Subscribe(ctx, []string{f.ProjectName}, catalog.ModeKeep); err != nil {
-		return err
+// PlanStorage returns how much the device will hold for the folder, or nil while the project is catching up.
+func (f *Folder) PlanStorage(ctx context.Context) (*apitype.FolderStorage, error) {
+	planned, err := f.peer.Retention().PlanFolder(ctx, f.Project, f.GetRemotePath())
+	if errors.Is(err, errcode.CatchingUp) {
+		return nil, nil
 	}
-	return f.manager.updateFolders(func(folders []*Folder) []*Folder {
-		f.KeepsAfterScan = false
-		return folders
-	})
+	f.manager.mutex.Lock()
+	defer f.manager.mutex.Unlock()
+	return &apitype.FolderStorage{
+		KeepsProject: f.peer.Retention().FetchesAll(f.Project, f.peer.Catalog().GetMode(f.peer.DeviceID(), f.Project)) || (f.KeepsAfterScan && planned.FitsProject), FitsProject: planned.FitsProject,
+		ProjectBytes: planned.ProjectBytes, DirectoryBytes: planned.DirectoryBytes, FreeBytes: planned.FreeBytes,
+	}, err
+}
+
+// retainFiles runs once the files that the disk already has are read, so that they are not fetched.
+func (f *Folder) retainFiles(ctx context.Context) error {
+	if f.KeepsAfterScan {
+		storage, err := f.PlanStorage(ctx)
+		if err != nil || storage == nil {
+			return cmp.Or(err, error(errcode.CatchingUp))
+		}
+		if storage.KeepsProject {
+			_, err = f.peer.Subscribe(ctx, []string{f.ProjectName}, catalog.ModeKeep)
+		}
+		if err == nil {
+			err = f.manager.updateDefinition(f, func(definition *Definition) { definition.KeepsAfterScan = false })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.peer.Retention().SetFolderPin(ctx, f.Project, f.ID, f.GetRemotePath())
 }

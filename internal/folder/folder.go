@@ -4,15 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
-	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer"
-	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
@@ -24,15 +23,14 @@ const (
 	maxRestartDelay = 30 * time.Second
 )
 
-// Decision is a user's answer to a held mass delete or a missing drive.
-type Decision uint8
+// Decision is a user's answer to held changes or a missing drive.
+type Decision = engine.Decision
 
 const (
-	decisionNone Decision = iota
-	// DecisionDelete publishes the deletes.
-	DecisionDelete
+	// DecisionDelete publishes the held deletes and other changes.
+	DecisionDelete = engine.DecisionPublish
 	// DecisionRestore writes the absent files again from the project.
-	DecisionRestore
+	DecisionRestore = engine.DecisionRestore
 )
 
 // Folder is one synced directory. Its methods are safe for concurrent use.
@@ -48,10 +46,8 @@ type Folder struct {
 	requestedScans, finishedScans int
 	decision                      Decision
 	// session is nil between two sessions. fault then says why the last one ended or did not start.
-	session         *session
-	fault           error
-	isIdle          bool
-	heldDeleteCount int
+	session *session
+	fault   error
 }
 
 func (m *Manager) newFolder(definition Definition) *Folder {
@@ -68,9 +64,9 @@ func (f *Folder) Rescan() {
 func (f *Folder) Confirm(decision Decision) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isAwaited := decision == DecisionRestore && errors.Is(f.fault, errUnmarkedRoot)
+	isAwaited := decision == DecisionRestore && errors.Is(f.fault, engine.ErrUnmarkedRoot)
 	if f.session != nil {
-		isAwaited = f.heldDeleteCount > 0 || len(f.session.deferrals.listPaths(causeMissingMount)) > 0
+		isAwaited = f.session.engine.GetStatus().AwaitsDecision()
 	}
 	if !isAwaited && f.fault != nil {
 		return errcode.Conflict.Errorf("folder %.200q is paused: %v", f.LocalPath, f.fault)
@@ -90,7 +86,7 @@ func (f *Folder) runLocked(access func()) {
 }
 
 func (f *Folder) takeDecision() (decision Decision) {
-	f.runLocked(func() { decision, f.decision = f.decision, decisionNone })
+	f.runLocked(func() { decision, f.decision = f.decision, engine.DecisionNone })
 	return decision
 }
 
@@ -101,7 +97,7 @@ func (f *Folder) runSessions() {
 		if ctx.Err() != nil {
 			return
 		}
-		f.runLocked(func() { f.session, f.fault, f.isIdle, f.heldDeleteCount = nil, err, false, 0 })
+		f.runLocked(func() { f.session, f.fault = nil, platform.ExplainPrivacyError(err) })
 		if err.Error() != lastMessage {
 			lastMessage = err.Error()
 			f.manager.options.Logger.Warn("folder is paused", "path", f.LocalPath, "error", err)
@@ -122,12 +118,5 @@ func (f *Folder) openState() (*state.Store, error) {
 	if err := os.MkdirAll(filepath.Dir(f.getStatePath()), 0o700); err != nil {
 		return nil, err
 	}
-	return state.Open(f.getStatePath())
+	return state.Open(f.getStatePath(), state.Options{})
 }
-
-func (f *Folder) isAddressable(path string) bool {
-	return strings.Count(f.getProjectPath(path), "/") < namespace.MaxPathComponents
-}
-
-// getProjectPath converts a path that is relative to the folder.
-func (f *Folder) getProjectPath(path string) string { return slashpath.Join(f.RemotePath, path) }

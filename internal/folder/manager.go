@@ -1,20 +1,12 @@
 // Package folder syncs local directories with directories of projects, in both directions.
 //
-// Each path has up to three values: the local entry, the remote entry (this peer's fold), and the
-// record of what the two last had in common. A local difference from the record is published with the
-// record's version as its base, so the fold does all merging. A remote difference is applied only to a
-// local entry that still equals its record. Events only say where to look: every decision compares
-// the three current values, so a lost or repeated event costs time and nothing else.
-//
-// Invariants:
-//   - A record is committed after both the local entry and the claim that it describes are durable.
-//   - A local file is replaced or removed only if its record's claim is in the store.
-//   - A delete is published only after a successful listing of a directory that was reached from the
-//     marked root through the recorded inodes.
+// It keeps the list of folders, and runs an engine for each on the real disk, clock and peer. The
+// subpackage plan decides what to do, and engine does it.
 package folder
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +19,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -37,6 +30,7 @@ import (
 const (
 	definitionsFileName = "folders.json"
 	stateDirectoryName  = "folders"
+	defaultClaimTimeout = 2 * time.Second
 )
 
 // Options holds the dependencies of a Manager. Only Peer and Logger are required.
@@ -56,9 +50,11 @@ type Definition struct {
 	LocalPath   string          `json:"local_path"`
 	Project     claim.ProjectID `json:"project"`
 	ProjectName string          `json:"project_name"`
-	// RemotePath is relative to the project's root.
-	RemotePath string `json:"remote_path"`
-	// KeepsAfterScan is set while the device follows a project that it will keep. A keeper would fetch
+	// RemotePath is relative to the project's root. It follows RemoteDirectory, which is zero for the
+	// root and until the folder has first seen its directory.
+	RemotePath      string   `json:"remote_path"`
+	RemoteDirectory blob.Ref `json:"remote_directory,omitzero"`
+	// KeepsAfterScan is set while the device follows a project that it will keep if it fits. A keeper would fetch
 	// the files that the first scan is about to find on the disk.
 	KeepsAfterScan bool `json:"keep_after_scan,omitempty"`
 }
@@ -132,7 +128,7 @@ func (m *Manager) RemoveFolder(removed *Folder) error {
 		return err
 	}
 	removed.group.Close()
-	return os.RemoveAll(removed.getStatePath())
+	return errors.Join(removed.peer.Retention().RemoveFolderPin(context.Background(), removed.Project, removed.ID), os.RemoveAll(removed.getStatePath()))
 }
 
 // updateFolders saves the list that update returns, and then adopts it.
@@ -152,6 +148,21 @@ func (m *Manager) updateFolders(update func([]*Folder) []*Folder) error {
 		m.folders = folders
 	}
 	return err
+}
+
+// updateDefinition saves a change that update makes to the definition of f.
+func (m *Manager) updateDefinition(f *Folder, update func(*Definition)) error {
+	return m.updateFolders(func(folders []*Folder) []*Folder {
+		update(&f.Definition)
+		return folders
+	})
+}
+
+// GetRemotePath returns the present value of RemotePath.
+func (f *Folder) GetRemotePath() string {
+	f.manager.mutex.Lock()
+	defer f.manager.mutex.Unlock()
+	return f.RemotePath
 }
 
 func (m *Manager) getDefinitionsPath() string {

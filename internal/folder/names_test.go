@@ -117,12 +117,15 @@ func TestSymlinksPassThroughADeviceWithoutThem(t *testing.T) {
 		"absolute": foldertest.SymlinkPrefix + t.TempDir(), "dangling": foldertest.SymlinkPrefix + "../absent",
 	}
 	a.WriteFiles(files)
-	syncDevices(a, b)
-	b.waitForStatus(apitype.FolderSynced, "dangling", "symlink")
+	b.waitForFiles(snapshot{"run": "v1"})
+	b.waitForStatus(apitype.FolderBlocked, "dangling", "symlink")
 	b.WriteFiles(snapshot{"added": "v2", "run": "v3"})
-	syncDevices(a, b)
 	files["added"], files["run"] = "v2", foldertest.ExecutablePrefix+"v3"
-	a.requireNoError(a.Compare(files))
+	a.waitForFiles(files)
+	b.waitForScan()
+	b.waitForStatus(apitype.FolderBlocked, "absolute", "dangling", "relative")
+	a.requireNoError(a.node.Replication().SyncProject(t.Context(), a.project))
+	expectFiles(files, a)
 	a.stopPeer()
 	c.startSync()
 	c.waitForFiles(files)

@@ -3,198 +3,124 @@ package folder
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/event"
-	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
-	"github.com/permanode-mesh/pmesh/internal/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/watch"
-	"github.com/permanode-mesh/pmesh/internal/namespace"
-	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
 const (
-	// debounceDelay lets the events of one save share a round, and bounds the rate of rounds.
+	// debounceDelay lets the events of one save share a step, and bounds the rate of steps.
 	debounceDelay = 5 * time.Millisecond
-	// rootCheckInterval is how soon an idle folder notices that its drive was unmounted.
-	rootCheckInterval = 10 * time.Second
-	// scanInterval finds changes that cause no event, such as those on a network drive.
-	scanInterval = 10 * time.Minute
-	// Without all watches, a scan starts after minScanPause or scanPauseFactor times the duration of the last.
-	minScanPause    = time.Second
-	scanPauseFactor = 5
-	maxQueuedEvents = 1 << 16
+	// maxInlineSize is the size of the largest file that a step reads or writes itself.
+	maxInlineSize = 1 << 20
+	// maxWorkerCount is high because the workers mostly wait for fsyncs, which the disk then merges.
+	maxWorkerCount = 64
+	// descriptorsPerWorker leaves most of the process's descriptors to the store, the links and other folders.
+	descriptorsPerWorker = 48
 )
 
-// session syncs a folder from a full scan until a fault that affects all of it. One goroutine runs it,
-// and only the reading and writing of file content happens on others.
+// session runs one engine, from its first scan until a fault that affects the whole folder.
 type session struct {
 	*Folder
-	ctx          context.Context
-	namespace    *namespace.Namespace
-	state        *state.Store
-	watcher      *watch.Watcher
-	subscription *event.Subscription
-
-	queue     taskQueue
-	deferrals deferralTable
-	jobs      *jobTable
-	deletes   deleteTracker
-	// actionLimit is the number of changes that took about roundDuration in the last large round.
-	actionLimit  int
-	lastEditTime time.Time
-	// removalTimes has the recorded paths that the project no longer lists, with the time at which each
-	// was noticed. The time is zero once no move can explain the absence any more.
-	removalTimes    map[string]time.Time
-	nextRemovalTime time.Time
-	// waitDeadlines has the time at which each path stops waiting for an absent claim or for another path.
-	waitDeadlines map[string]time.Time
-	// deferredOrphanPath is that of the orphan that was deferred last, or empty once its timeout has passed.
-	deferredOrphanPath string
-
-	// marker is the one on the disk.
-	marker        string
-	rootPermanode blob.Ref
-	rules         *ignore.Rules
-	rulesStamp    localfs.Stamp
-	// pastMoves maps former project paths to present ones. It is loaded only after a restore.
-	pastMoves         map[string][]string
-	isReconciled      bool
-	hasStaleWatches   bool
-	startedScans      int
-	nextRootCheckTime time.Time
-	// scanStartTime is zero unless a full scan is running.
-	scanStartTime, scanEndTime time.Time
-	scanDuration               time.Duration
+	engine  *engine.Engine
+	project *peerProject
+	watcher rootWatcher
+	// startedScans is the value of requestedScans that the engine has been told of.
+	startedScans     int
+	hasRetainedFiles bool
 }
+
+// rootWatcher is a watcher that takes paths relative to rootPath.
+type rootWatcher struct {
+	*watch.Watcher
+	rootPath string
+}
+
+func (w rootWatcher) Add(localPath, label string, info localfs.Info) {
+	w.Watcher.Add(filepath.Join(w.rootPath, filepath.FromSlash(localPath)), label, info)
+}
+
+func (w rootWatcher) HasLostRoot() bool { return w.Err() == nil && !w.IsWatched(w.rootPath) }
 
 func (f *Folder) runSession(ctx context.Context) (err error) {
-	s := &session{
-		Folder: f, ctx: ctx, namespace: f.peer.Namespace(), jobs: newJobTable(f.wake), removalTimes: map[string]time.Time{},
-		queue: taskQueue{tasks: map[string]*task{}}, deferrals: deferralTable{byDirectory: map[string]map[string]deferral{}},
-		deletes: deleteTracker{absenceTimes: map[string]time.Time{}}, actionLimit: minRoundActions, waitDeadlines: map[string]time.Time{},
-	}
-	defer s.jobs.close()
-	if s.state, err = f.openState(); err != nil {
+	records, err := f.openState()
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.state.Close()) }()
-	if err := s.identifyRoot(f.takeDecision()); err != nil {
-		return err
-	}
-	if err := f.peer.Replication().WaitUntilReady(ctx, f.Project); err != nil {
-		return err
-	}
-	s.subscription = f.peer.Bus().Subscribe(event.Filter{Project: s.Project, Types: []event.Type{event.Applied, event.TreeComplete}}, maxQueuedEvents)
-	defer s.subscription.Close()
-	s.watcher = watch.New(f.manager.options.WatchLimits, f.wake.Notify)
+	defer func() { err = errors.Join(err, records.Close()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options, workerCount := f.manager.options, min(max(localfs.GetDescriptorLimit()/descriptorsPerWorker, 2), maxWorkerCount)
+	s := &session{Folder: f, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
+	defer s.project.close()
 	defer s.watcher.Close()
-	if _, err := s.listRemote("", []string{}); err != nil {
+	jobs := newJobPool(workerCount, f.wake.Notify)
+	s.engine, err = engine.New(ctx, engine.Options{
+		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
+		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
+		Leaves:   leaf.Files{}, Watcher: s.watcher, Jobs: jobs, Now: time.Now,
+		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
+	})
+	if err != nil {
 		return err
 	}
-	f.runLocked(func() { f.session, f.fault = s, nil })
-	s.startScan()
 	for err == nil {
-		err = s.runIteration()
+		err = s.runStep(ctx)
 	}
-	return errors.Join(err, s.retirePreviousMarker())
+	cancel()
+	jobs.wait()
+	return errors.Join(err, s.engine.Close())
 }
 
-func (s *session) runIteration() error {
-	if err := s.peer.Replication().WaitUntilReady(s.ctx, s.Project); err != nil {
-		return err
-	}
-	now := time.Now()
-	if err := s.collectRequests(); err != nil {
-		return err
-	}
-	if err := s.collectEvents(now); err != nil {
-		return err
-	}
-	for lane := range laneCount {
-		if len(s.queue.stacks[lane]) == 0 {
-			continue
-		}
-		s.runLocked(func() { s.isIdle = false })
-		if err := s.runRound(func(r *round) error { return r.reconcileLane(lane) }); err != nil {
-			return err
-		}
-	}
-	if s.queue.isEmpty() {
-		// Every event up to now has been handled, so an absence that is old enough is not part of a move.
-		s.releaseRemovals(now)
-		if err := s.publishDueDeletes(now); err != nil {
-			return err
-		}
-	}
-	if !s.queue.isEmpty() {
-		return s.ctx.Err()
-	}
-	if err := s.enterIdleState(); err != nil {
-		return err
-	}
-	return s.waitForWork()
+func (f *Folder) saveBinding(binding engine.Binding) error {
+	return f.manager.updateDefinition(f, func(definition *Definition) {
+		definition.RemoteDirectory, definition.RemotePath = binding.Permanode, binding.Path
+	})
 }
 
-func (s *session) collectRequests() error {
+func (s *session) runStep(ctx context.Context) error {
 	requestedScans := s.startedScans
 	s.runLocked(func() { requestedScans = s.requestedScans })
 	if requestedScans != s.startedScans {
 		s.startedScans = requestedScans
-		s.startScan()
+		s.engine.Decide(s.takeDecision())
+		s.engine.RequestScan()
 	}
-	if decision := s.takeDecision(); decision != decisionNone {
-		return s.runRound(func(r *round) error { return r.applyDecision(decision) })
+	next, err := s.engine.Step()
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-func (s *session) startScan() {
-	s.queue.markDescendants("")
-	s.scanStartTime = time.Now()
-	s.nextRootCheckTime = s.scanStartTime.Add(rootCheckInterval)
-}
-
-func (s *session) getNextScanTime() time.Time {
-	if s.watcher.Err() != nil {
-		return s.scanEndTime.Add(min(scanInterval, max(minScanPause, scanPauseFactor*s.scanDuration)))
-	}
-	return s.scanEndTime.Add(scanInterval)
-}
-
-func (s *session) enterIdleState() error {
-	if !s.scanStartTime.IsZero() {
-		s.scanStartTime, s.scanEndTime, s.scanDuration = time.Time{}, time.Now(), time.Since(s.scanStartTime)
-	}
-	s.jobs.discardUnused()
-	s.pruneWaitDeadlines()
-	if s.hasStaleWatches {
-		s.hasStaleWatches = false
-		s.watcher.RemoveStale(func(path string) bool { return path != "" && s.state.Get(path) == nil })
-	}
-	// A directory that waits for its removal has not been scanned yet.
-	isIdle := s.nextRemovalTime.IsZero() && s.deletes.dueTime.IsZero()
-	if isIdle {
-		if err := s.narrowUncertainties(); err != nil {
-			return err
+	progress := s.engine.GetProgress()
+	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles {
+		// Until a later start succeeds, as it may not on a full disk, the folder requests each file itself.
+		if err := s.retainFiles(ctx); err != nil && ctx.Err() == nil {
+			s.manager.options.Logger.Warn("cannot keep or pin the files of a folder", "path", s.LocalPath, "error", err)
 		}
+		s.hasRetainedFiles = true
 	}
-	s.runLocked(func() { s.isIdle, s.finishedScans = isIdle, s.startedScans })
-	return nil
+	s.runLocked(func() {
+		if s.session, s.fault = s, nil; progress.IsIdle {
+			s.finishedScans = s.startedScans
+		}
+	})
+	return s.waitForWork(ctx, next)
 }
 
-func (s *session) waitForWork() error {
-	deadline := s.getNextScanTime()
-	for _, other := range []time.Time{s.nextRootCheckTime, s.deferrals.nextRetryTime, s.nextRemovalTime, s.deletes.dueTime} {
-		deadline = timing.SelectEarliest(deadline, other)
+func (s *session) waitForWork(ctx context.Context, deadline time.Time) error {
+	delay := time.Until(deadline)
+	if delay <= 0 {
+		return ctx.Err()
 	}
 	select {
-	case <-s.ctx.Done():
-		return s.ctx.Err()
-	case <-time.After(time.Until(deadline)):
-	case <-s.subscription.Ready():
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(delay):
+	case <-s.project.subscription.Ready():
 	case <-s.wake:
 	}
 	time.Sleep(debounceDelay)

@@ -291,11 +291,12 @@ func TestFollowerFetchesOnlyItsDirectory(t *testing.T) {
 	a.waitForFiles(snapshot{"footage/clip": clip, "proxy": proxy, "edit/notes": "v1", "edit/cut": "v2"})
 	requireReceivedAtMost(b, largeSize*3/4)
 
-	a.RenamePath("edit", "renamed")
-	b.waitForStatus(apitype.FolderPaused, "moved or deleted")
-	b.requireNoError(b.Compare(snapshot{"notes": "v1", "cut": "v2"}))
-	a.RenamePath("renamed", "edit")
+	a.RemovePath("edit")
+	b.waitForStatus(apitype.FolderPaused, "was deleted")
+	_, err = a.node.Namespace().Restore(t.Context(), a.project, "edit", namespace.RestoreOptions{})
+	a.requireNoError(err)
 	b.waitForStatus(apitype.FolderSynced)
+	b.waitForFiles(snapshot{"notes": "v1", "cut": "v2"})
 }
 
 func TestNothingPassesThroughASymlink(t *testing.T) {

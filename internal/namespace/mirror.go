@@ -2,99 +2,229 @@ package namespace
 
 import (
 	"context"
-	"errors"
+	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
-	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
-// This file has the queries and batch items of a caller that mirrors a directory on a local disk.
+// Mirror is a snapshot of a project for a caller that mirrors a directory on a local disk. It is for one
+// goroutine. After an index error every query reports absence, so the caller checks Err before it acts.
+type Mirror struct{ resolver *resolver }
 
-// ListChildren returns the entry at path and, from the same snapshot, its children that have one of
-// realNames, with their conflict copies. If realNames is nil, it returns all children. It does not
-// check completeness, which costs more than the listing, so IsComplete has no meaning.
-func (n *Namespace) ListChildren(ctx context.Context, project claim.ProjectID, path string, realNames []string) (page Page, err error) {
-	err = n.runQuery(ctx, project, path, func(r *resolver, path string) error {
-		directory, err := r.requireItem(path)
-		if err != nil {
-			return err
+// MirrorEntry is an entry whose completeness is unknown, because that costs more than the listing.
+type MirrorEntry struct {
+	Entry
+	// Members are the merged permanodes in ascending order. The first is Entry.Permanode.
+	Members []blob.Ref
+}
+
+// ReadMirror calls read with a snapshot once the project is ready.
+func (n *Namespace) ReadMirror(ctx context.Context, project claim.ProjectID, read func(*Mirror) error) error {
+	return n.runQuery(ctx, project, "", func(r *resolver, _ string) error { return read(&Mirror{resolver: r}) })
+}
+
+// Err returns the first index error.
+func (m *Mirror) Err() error { return m.resolver.view.Err() }
+
+// FindDirectory returns the members of the directory that is listed at path, or nil.
+func (m *Mirror) FindDirectory(path string) []blob.Ref {
+	if found := m.resolver.findAncestor(path); found != nil && found.isDirectory() {
+		return listPermanodes(found.members)
+	}
+	return nil
+}
+
+// ListChildren returns the children of the directory at path that have one of realNames, with their
+// conflict copies. If realNames is nil, it returns all children.
+func (m *Mirror) ListChildren(path string, realNames []string) (entries []MirrorEntry) {
+	r := m.resolver
+	directory := r.findAncestor(path)
+	if directory == nil || !directory.isDirectory() {
+		return nil
+	}
+	appendItem := func(_ int, child *item) bool {
+		entries = append(entries, MirrorEntry{Entry: r.describeItem(child), Members: listPermanodes(child.members)})
+		return true
+	}
+	if realNames == nil {
+		r.scanDirectory(directory, position{})(appendItem)
+	}
+	for _, name := range realNames {
+		r.scanGroup(directory, r.view.LookUpChildren(directory.listParents(), fold.Listed, name), 0)(appendItem)
+	}
+	return entries
+}
+
+// Locate returns the real path at which permanode is, or was last, listed.
+func (m *Mirror) Locate(permanode blob.Ref) (path string, isListed bool) {
+	return m.resolver.view.GetPath(permanode)
+}
+
+// IsListedElsewhere reports whether permanode is listed, and neither at path nor as the source of its conflict name.
+func (m *Mirror) IsListedElsewhere(permanode blob.Ref, path string) bool {
+	realPath, isListed := m.Locate(permanode)
+	return isListed && !isRealPathOf(realPath, path)
+}
+
+// IsProvisional reports whether the entry at path is at or below a directory whose location has not arrived.
+func (m *Mirror) IsProvisional(path string) bool {
+	found := m.resolver.findItem(path)
+	return found != nil && found.isProvisional
+}
+
+// ListUnappliedPredecessors returns the claims that a version of permanode supersedes and that gave it no version.
+func (m *Mirror) ListUnappliedPredecessors(permanode blob.Ref) []blob.Ref {
+	return m.resolver.view.ListUnappliedPredecessors(permanode, claim.KeyContent)
+}
+
+// FindWrite returns the claim of an operation on the content, location or existence of permanode that
+// author wrote at a time that isMatch accepts. The result has no content.
+func (m *Mirror) FindWrite(permanode blob.Ref, author claim.DeviceID, isMatch func(writeTime int64) bool) (Version, bool) {
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyLocation, claim.KeyDirectory} {
+		for head := range m.resolver.view.ScanHistory(permanode, key) {
+			if head.Author == author && isMatch(head.WriteTime) {
+				return Version{Claim: head.Claim, Permanode: permanode, Author: author, Timestamp: head.Timestamp, WriteTime: head.WriteTime}, true
+			}
 		}
-		children := r.scanDirectory(directory, position{})
-		if realNames != nil {
-			children = func(yield func(int, *item) bool) {
-				for _, name := range realNames {
-					for index, child := range r.scanGroup(directory, r.view.LookUpChildren(directory.listParents(), fold.Listed, name), 0) {
-						if !yield(index, child) {
-							return
-						}
+	}
+	return Version{}, false
+}
+
+// HasWriteAfter reports whether the project has a claim that author wrote after writeTime.
+func (m *Mirror) HasWriteAfter(author claim.DeviceID, writeTime int64) bool {
+	for range m.resolver.view.ScanAuthorClaims(author, writeTime+1) {
+		return true
+	}
+	return false
+}
+
+// ListVersions returns the present and past contents of the files among permanodes, newest first.
+func (m *Mirror) ListVersions(permanodes []blob.Ref) (versions []Version) {
+	var owners []fold.Child
+	for _, permanode := range permanodes {
+		if child := m.resolver.view.GetChild(permanode); child.IsFile() {
+			owners = append(owners, child)
+		}
+	}
+	for _, next := range m.resolver.listRevisions(owners) {
+		if next.Value != nil {
+			versions = append(versions, Version{
+				Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime, Content: next.Content(),
+			})
+		}
+	}
+	return versions
+}
+
+// IsCurrent reports whether version is still listed, also as a conflict copy.
+func (m *Mirror) IsCurrent(version Version) bool {
+	return slices.ContainsFunc(m.resolver.view.ListVersions(version.Permanode), func(head fold.Head) bool { return head.Content().Root == version.Content.Root })
+}
+
+// IsFile reports whether permanode is, or before its deletion was, a file.
+func (m *Mirror) IsFile(permanode blob.Ref) bool {
+	child := m.resolver.view.GetChild(permanode)
+	return child.IsFile()
+}
+
+// ListLocations returns every location that a claim has given to permanode.
+func (m *Mirror) ListLocations(permanode blob.Ref) (locations []claim.Location) {
+	for head := range m.resolver.view.ScanHistory(permanode, claim.KeyLocation) {
+		if location, err := claim.DecodeLocation(head.Value); err == nil {
+			locations = append(locations, location)
+		}
+	}
+	return locations
+}
+
+// MoveIndex maps each former location to the permanodes that have left it.
+type MoveIndex map[claim.Location][]blob.Ref
+
+// IndexMoves reads the location history of all listed and deleted entries, because no table finds a former location.
+func (m *Mirror) IndexMoves() MoveIndex {
+	index := MoveIndex{}
+	for parents := []blob.Ref{{}}; len(parents) > 0; parents = parents[1:] {
+		for group := range m.resolver.view.ScanChildren(parents[:1:1], fold.Listed|fold.Deleted, "") {
+			for _, child := range group {
+				for _, location := range m.ListLocations(child.Permanode) {
+					if location != (claim.Location{Parent: parents[0], Name: child.Name}) {
+						index[location] = append(index[location], child.Permanode)
 					}
+				}
+				if !child.IsFile() {
+					parents = append(parents, child.Permanode)
 				}
 			}
 		}
-		if page.Entry = r.describeItem(directory); !directory.isDirectory() {
-			return nil
+	}
+	return index
+}
+
+// UpdateMoves adds to index the locations of a permanode that has changed since it was built.
+func (m *Mirror) UpdateMoves(index MoveIndex, permanode blob.Ref) {
+	for _, location := range m.ListLocations(permanode) {
+		if !slices.Contains(index[location], permanode) {
+			index[location] = append(index[location], permanode)
 		}
-		for _, child := range children {
-			page.Entries = append(page.Entries, r.describeItem(child))
+	}
+}
+
+// ListOccupants returns the listed and deleted permanodes at path, and those that moves says have left it or an ancestor. moves may be nil.
+func (m *Mirror) ListOccupants(path string, moves MoveIndex) []blob.Ref {
+	if path == "" {
+		return []blob.Ref{{}}
+	}
+	parentPath, name := slashpath.Split(path)
+	return m.ListChildOccupants(m.ListOccupants(parentPath, moves), name, moves)
+}
+
+// ListChildOccupants is ListOccupants for name in any of parents. A derived name also stands for the names that it is derived from.
+func (m *Mirror) ListChildOccupants(parents []blob.Ref, name string, moves MoveIndex) (occupants []blob.Ref) {
+	for _, source := range append([]string{name}, listSourceNames(name)...) {
+		occupants = append(occupants, listPermanodes(m.resolver.view.LookUpChildren(parents, fold.Listed|fold.Deleted, source))...)
+		for _, parent := range parents {
+			occupants = append(occupants, moves[claim.Location{Parent: parent, Name: source}]...)
 		}
-		return nil
-	})
-	return page, err
+	}
+	if slices.Contains(parents, blob.Ref{}) && strings.Contains(name, fold.ConflictMarker) {
+		occupants = append(occupants, findDisplaced(name, moves)...)
+	}
+	slices.SortFunc(occupants, blob.Ref.Compare)
+	return slices.Compact(occupants)
 }
 
-// ErrParentMoved refuses an item whose Destination.Parent has moved.
-var ErrParentMoved = errors.New("the parent directory has moved")
-
-// Destination is the path that an item creates or overwrites.
-type Destination struct {
-	Path string
-	// Parent, unless it is zero, is the directory that the caller saw as the parent of Path. If that has
-	// moved since, the item would create it again at its old path, and is refused instead.
-	Parent blob.Ref
+// ListChildNames returns the names that the children of parents have or have had, and the names of their versions as conflict copies.
+func (m *Mirror) ListChildNames(parents []blob.Ref, moves MoveIndex) (names []string) {
+	appendNames := func(name string, permanodes []blob.Ref) {
+		names = append(names, name)
+		for _, version := range m.ListVersions(permanodes) {
+			names = append(names, fold.FormatConflictName(name, version.Content.Root.Ref))
+		}
+	}
+	for group := range m.resolver.view.ScanChildren(parents, fold.Listed|fold.Deleted, "") {
+		appendNames(group[0].Name, listPermanodes(group))
+	}
+	for location, permanodes := range moves {
+		if slices.Contains(parents, location.Parent) {
+			appendNames(location.Name, permanodes)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
-// addStep adds an item that changes destination, and otherPaths.
-func (b *Batch) addStep(ctx context.Context, isDirectory bool, destination Destination, step func(p *plan, paths []string) (outcome, error), otherPaths ...string) error {
-	return b.addItem(ctx, isDirectory, append([]string{destination.Path}, otherPaths...), func(_ *batchGroup, paths []string) (planStep, error) {
-		return func(p *plan) (outcome, error) {
-			if parentPath, _ := p.view.GetPath(destination.Parent); !destination.Parent.IsZero() && parentPath != slashpath.GetParent(paths[0]) {
-				return outcome{}, ErrParentMoved
+// findDisplaced returns the directories that the root may have listed as name, as an orphan or as the breaker of a cycle.
+func findDisplaced(name string, moves MoveIndex) (directories []blob.Ref) {
+	for location, permanodes := range moves {
+		for _, permanode := range append(slices.Clip(permanodes), location.Parent) {
+			if name == fold.FormatOrphanName(permanode) || name == fold.FormatConflictName(location.Name, permanode) {
+				directories = append(directories, permanode)
 			}
-			return step(p, paths)
-		}, nil
-	})
-}
-
-// AddTree adds a put of a tree that the caller has written and flushed with a content.Writer, which
-// stays open until the batch is committed.
-func (b *Batch) AddTree(ctx context.Context, destination Destination, root tree.Root, options PutOptions) error {
-	return b.addStep(ctx, false, destination, func(p *plan, paths []string) (outcome, error) { return b.planPut(p, paths[0], root, options) })
-}
-
-// AddSubdirectory is AddDirectory for a Destination.
-func (b *Batch) AddSubdirectory(ctx context.Context, destination Destination) error {
-	return b.addStep(ctx, true, destination, func(p *plan, paths []string) (outcome, error) { return p.makeDirectory(paths[0], Entry{}) })
-}
-
-// AddRename adds a move that replaces nothing. The item is refused with errcode.Conflict unless source
-// is permanode and destination is absent.
-func (b *Batch) AddRename(ctx context.Context, source string, permanode blob.Ref, destination Destination) error {
-	return b.addStep(ctx, false, destination, func(p *plan, paths []string) (outcome, error) {
-		destination, source := paths[0], paths[1]
-		return requireCaughtUp(source, func(p *plan) (outcome, error) {
-			moved, err := p.requireItem(source)
-			if err != nil {
-				return outcome{}, err
-			}
-			if _, isMember := moved.findMember(permanode); !isMember || p.findItem(destination) != nil {
-				return outcome{}, errcode.Conflict.Errorf("source %.200q was replaced or destination %.200q exists", source, destination)
-			}
-			entry, err := p.movePath(source, destination, MoveOptions{})
-			return outcome{entry: entry}, err
-		})(p)
-	}, source)
+		}
+	}
+	return directories
 }

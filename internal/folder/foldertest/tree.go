@@ -80,7 +80,7 @@ func (t Tree) RemovePath(path string) {
 func (t Tree) ReadSnapshot() (Snapshot, error) {
 	snapshot := Snapshot{}
 	err := filepath.WalkDir(t.Root, func(absolutePath string, entry fs.DirEntry, err error) error {
-		if err != nil || absolutePath == t.Root || entry.Name() == ".pmesh-folder" {
+		if err != nil || absolutePath == t.Root || strings.HasPrefix(entry.Name(), ".pmesh-folder") || strings.HasPrefix(entry.Name(), ".pmesh-volume") {
 			return err
 		}
 		relativePath := filepath.ToSlash(absolutePath[len(t.Root)+1:])

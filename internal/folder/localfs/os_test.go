@@ -39,8 +39,8 @@ func TestMarkerIsReplacedWhileThePreviousOneIsInUse(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer directory.Close()
 	for _, expected := range []string{"first", "second"} {
-		testutil.RequireNoError(t, WriteMarker(scannedDirectory{directory}, expected))
-		actual, err := ReadMarker(directory)
+		testutil.RequireNoError(t, WriteMarker(scannedDirectory{directory}, FolderMarker, expected))
+		actual, err := ReadMarker(directory, FolderMarker)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, expected, actual)
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -172,4 +173,13 @@ func (f osFile) Stat() (Info, error) {
 func (f osFile) HasHoles() bool {
 	var stat unix.Stat_t
 	return unix.Fstat(int(f.Fd()), &stat) == nil && stat.Blocks*statBlockSize < stat.Size
+}
+
+// GetDescriptorLimit returns the number of files that the process may have open.
+func GetDescriptorLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return 0
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }

@@ -134,3 +134,6 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+// GetDescriptorLimit returns the number of handles that a process may have open.
+func GetDescriptorLimit() int { return 1 << 24 }

@@ -19,6 +19,8 @@ import (
 const (
 	// MaxSize is the length in bytes of the longest name that all supported disks hold.
 	MaxSize = 255
+	// MaxSubstituteDepth is the number of times that FormatSubstitute may be applied to find a free name.
+	MaxSubstituteDepth = 3
 
 	marker           = "~pm"
 	hashSize         = 5
@@ -62,4 +64,16 @@ func FormatSubstitute(name string) string {
 	}
 	stem, suffix := strings.TrimSuffix(portable, extension), marker+hex.EncodeToString(digest[:hashSize])+extension
 	return strings.ToValidUTF8(stem[:min(len(stem), MaxSize-len(suffix))], "") + suffix
+}
+
+// IsSubstitute reports whether localName, in any Unicode form, stands for name. The substitute of a
+// substitute does so while another entry has the first.
+func IsSubstitute(localName, name string) bool {
+	localName = norm.NFC.String(localName)
+	for range min(strings.Count(localName, marker), MaxSubstituteDepth) {
+		if name = FormatSubstitute(name); name == localName {
+			return true
+		}
+	}
+	return false
 }

@@ -5,96 +5,194 @@ import (
 	"hash/crc32"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
-	"github.com/permanode-mesh/pmesh/internal/slashpath"
-	"github.com/permanode-mesh/pmesh/internal/tree"
 )
+
+// ID identifies an entry of a folder across renames on either side.
+type ID uint64
+
+// RootID is the folder's root directory, which has no record.
+const RootID ID = 0
+
+// maxGroupSize keeps keys short. Longer names that start alike share a group, which costs only time.
+const maxGroupSize = 255
 
 // Version is the entry of a project that a local entry was made from. A directory has only Permanode.
 type Version struct {
 	Permanode, Claim blob.Ref
-	Root             tree.Root
+	Content          claim.Content
 	Timestamp        int64
-	IsExecutable     bool
 	IsConflict       bool
 	// IsOwn reports that this device wrote Claim.
 	IsOwn bool
 }
 
-// Record states that the local entry with Stamp had the content of Version.
+// Doubt says which differences between a record and the disk may not be a user's. Each value includes the lesser ones.
+type Doubt uint8
+
+const (
+	// DoubtNone means that every difference is a user's change.
+	DoubtNone Doubt = iota
+	// DoubtLocation means that the folder may have moved the entry.
+	DoubtLocation
+	// DoubtPresence means that an absence is no delete.
+	DoubtPresence
+	// DoubtContent means that other bytes are no edit of the recorded version.
+	DoubtContent
+)
+
+// Record is a node of the synced tree: the local entry with Stamp had the content of Version.
 type Record struct {
-	// Path is relative to the folder, with the names that the project uses.
-	Path string
-	// LocalName is the entry's name on the disk.
-	LocalName string
+	ID, Parent ID
+	// Name is the project's name, and LocalName the one on the disk.
+	Name, LocalName string
 	Version
 	Stamp        localfs.Stamp
 	IsMountPoint bool
-	// Epoch is Header.Epoch at the time of Put.
-	Epoch int64
+	// Volume is the marker of the volume that is mounted here, or empty if it could not be marked.
+	Volume string
+	// IsIgnored is set while the entry or an ancestor matches an ignore rule.
+	IsIgnored bool
+	Doubt     Doubt
+	// Intended is the version that the folder was about to write over this one, or nil.
+	Intended *Version
 }
 
-// encodeKey returns "PARENT NUL NAME", so that the children of a directory are adjacent.
-func encodeKey(path string) []byte {
-	parent, name := slashpath.Split(path)
-	return []byte(parent + "\x00" + name)
+// Intent is saved before a claim is committed. It applies if the project has an operation of this device
+// on Permanode with WriteTime.
+type Intent struct {
+	// Record results from the claim. A version without a Claim is the one that the claim creates.
+	Record    Record
+	IsDelete  bool
+	Permanode blob.Ref
+	WriteTime int64
 }
 
-func decodeKey(key []byte) string {
-	parent, name, _ := strings.Cut(string(key), "\x00")
-	return slashpath.Join(parent, name)
+// GetGroup returns the key that name shares with its conflict copies, and with the names that a disk may confuse with it.
+func GetGroup(name string) string {
+	for strings.Contains(name, fold.ConflictMarker) {
+		source, isDerived := fold.ParseConflictName(name)
+		if !isDerived || source == "" {
+			break
+		}
+		name = source
+	}
+	name = strings.ToUpper(norm.NFC.String(name))
+	return name[:min(len(name), maxGroupSize)]
 }
 
-// The keys of the secondary index are one of these prefixes and a record's path.
-func encodeInodePrefix(inode uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'i'}, inode) }
+func appendID(buffer []byte, id ID) []byte { return binary.BigEndian.AppendUint64(buffer, uint64(id)) }
 
-func encodePermanodePrefix(permanode blob.Ref) []byte { return append([]byte{'p'}, permanode[:8]...) }
-
-func (r *Record) listIndexKeys() [2][]byte {
-	return [2][]byte{append(encodeInodePrefix(r.Stamp.Inode), r.Path...), append(encodePermanodePrefix(r.Permanode), r.Path...)}
+func encodeGroupPrefix(parent ID, group string) []byte {
+	return append(append(appendID(nil, parent), group...), 0)
 }
 
-func (r *Record) listIntegers() [5]*int64 {
-	return [...]*int64{&r.Timestamp, &r.Stamp.Size, &r.Stamp.ModTime, &r.Stamp.ChangeTime, &r.Epoch}
+// encodeKey makes the children of a directory adjacent, and the members of a group.
+func (r *Record) encodeKey() []byte {
+	return appendID(encodeGroupPrefix(r.Parent, GetGroup(r.Name)), r.ID)
 }
 
-func (r *Record) listFlags() [5]*bool {
-	return [...]*bool{&r.IsExecutable, &r.IsConflict, &r.IsOwn, &r.IsMountPoint, &r.Stamp.IsExecutable}
+func appendVersion(data []byte, version *Version) []byte {
+	var value []byte
+	if version.Content != (claim.Content{}) {
+		value = version.Content.Encode()
+	}
+	data = codec.AppendBytes(append(append(data, version.Permanode[:]...), version.Claim[:]...), value)
+	data = binary.BigEndian.AppendUint64(data, uint64(version.Timestamp))
+	return codec.AppendBool(codec.AppendBool(data, version.IsConflict), version.IsOwn)
 }
 
-// encodeRecord ends with a checksum that also covers the path, because the database has none for data.
-func encodeRecord(record *Record) []byte {
-	data := codec.AppendBytes(make([]byte, 0, 160+len(record.LocalName)), record.LocalName)
-	data = tree.AppendRoot(append(append(data, record.Permanode[:]...), record.Claim[:]...), record.Root)
-	data = binary.AppendUvarint(append(data, byte(record.Stamp.Kind)), record.Stamp.Inode)
+func readVersion(decoder *codec.Decoder) (version Version) {
+	version.Permanode, version.Claim = decoder.ReadRef(), decoder.ReadRef()
+	if value := decoder.ReadBytes(); len(value) > 0 {
+		version.Content, _ = claim.DecodeContent(value) // The checksum covers it.
+	}
+	version.Timestamp, version.IsConflict, version.IsOwn = int64(decoder.ReadUint64()), decoder.ReadBool(), decoder.ReadBool()
+	return version
+}
+
+func (r *Record) listIntegers() [3]*int64 {
+	return [...]*int64{&r.Stamp.Size, &r.Stamp.ModTime, &r.Stamp.ChangeTime}
+}
+
+func (r *Record) listFlags() [3]*bool {
+	return [...]*bool{&r.IsMountPoint, &r.IsIgnored, &r.Stamp.IsExecutable}
+}
+
+func appendRecord(data []byte, record *Record) []byte {
+	for _, value := range [...]uint64{uint64(record.ID), uint64(record.Parent), record.Stamp.Inode, record.Stamp.Signature} {
+		data = binary.AppendUvarint(data, value)
+	}
+	localName := record.LocalName
+	if localName == record.Name {
+		localName = ""
+	}
+	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(data, record.Name), localName), record.Volume)
+	data = append(appendVersion(data, &record.Version), byte(record.Stamp.Kind), byte(record.Doubt))
 	for _, value := range record.listIntegers() {
 		data = binary.BigEndian.AppendUint64(data, uint64(*value))
 	}
 	for _, flag := range record.listFlags() {
 		data = codec.AppendBool(data, *flag)
 	}
-	return binary.AppendUvarint(data, computeChecksum(record.Path, data))
+	if data = codec.AppendBool(data, record.Intended != nil); record.Intended != nil {
+		data = appendVersion(data, record.Intended)
+	}
+	return data
 }
 
-func computeChecksum(path string, data []byte) uint64 {
-	return uint64(crc32.Update(crc32.ChecksumIEEE(data), crc32.IEEETable, []byte(path)))
-}
-
-func decodeRecord(path string, data []byte) (*Record, error) {
-	decoder := codec.NewDecoder(data)
-	record := &Record{Path: path, LocalName: string(decoder.ReadBytes())}
-	record.Permanode, record.Claim, record.Root = decoder.ReadRef(), decoder.ReadRef(), tree.ReadRoot(decoder)
-	record.Stamp.Kind, record.Stamp.Inode = localfs.Kind(decoder.ReadUint8()), decoder.ReadUvarint()
+func readRecord(decoder *codec.Decoder, record *Record) {
+	record.ID, record.Parent = ID(decoder.ReadUvarint()), ID(decoder.ReadUvarint())
+	record.Stamp.Inode, record.Stamp.Signature = decoder.ReadUvarint(), decoder.ReadUvarint()
+	record.Name, record.LocalName, record.Volume = string(decoder.ReadBytes()), string(decoder.ReadBytes()), string(decoder.ReadBytes())
+	if record.LocalName == "" {
+		record.LocalName = record.Name
+	}
+	record.Version, record.Stamp.Kind, record.Doubt = readVersion(decoder), localfs.Kind(decoder.ReadUint8()), Doubt(decoder.ReadUint8())
 	for _, value := range record.listIntegers() {
 		*value = int64(decoder.ReadUint64())
 	}
 	for _, flag := range record.listFlags() {
 		*flag = decoder.ReadBool()
 	}
-	if computeChecksum(path, data[:len(data)-decoder.Len()]) != decoder.ReadUvarint() {
-		decoder.Fail("wrong record checksum")
+	if decoder.ReadBool() {
+		record.Intended = new(readVersion(decoder))
 	}
-	return record, decoder.Finish()
+}
+
+func appendIntent(data []byte, intent *Intent) []byte {
+	data = codec.AppendBool(appendRecord(data, &intent.Record), intent.IsDelete)
+	return binary.BigEndian.AppendUint64(append(data, intent.Permanode[:]...), uint64(intent.WriteTime))
+}
+
+func readIntent(decoder *codec.Decoder, intent *Intent) {
+	readRecord(decoder, &intent.Record)
+	intent.IsDelete, intent.Permanode, intent.WriteTime = decoder.ReadBool(), decoder.ReadRef(), int64(decoder.ReadUint64())
+}
+
+// appendChecksum also covers the key, because the database has no checksum for data.
+func appendChecksum(key, data []byte) []byte {
+	return binary.AppendUvarint(data, computeChecksum(key, data))
+}
+
+func computeChecksum(key, data []byte) uint64 {
+	return uint64(crc32.Update(crc32.ChecksumIEEE(data), crc32.IEEETable, key))
+}
+
+// decodeValue passes data to read, and then verifies its checksum.
+func decodeValue(key, data []byte, read func(*codec.Decoder)) error {
+	decoder := codec.NewDecoder(data)
+	if read(decoder); computeChecksum(key, data[:len(data)-decoder.Len()]) != decoder.ReadUvarint() {
+		decoder.Fail("wrong checksum")
+	}
+	if err := decoder.Finish(); err != nil {
+		return newDamageError(key, err)
+	}
+	return nil
 }

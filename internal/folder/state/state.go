@@ -1,4 +1,5 @@
-// Package state stores what a synced folder last had in common with its project, in one bbolt file.
+// Package state stores the synced tree of a folder, which is what it last had in common with its
+// project, and the operations that it was about to do, in one bbolt file.
 package state
 
 import (
@@ -6,8 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,84 +19,102 @@ import (
 
 // The bucket names contain the format version.
 const (
-	recordBucket = "records.1"
-	indexBucket  = "index.1"
-	headerBucket = "header.1"
+	recordBucket = "records.2"
+	indexBucket  = "index.2"
+	headerBucket = "header.2"
 	headerKey    = "header"
+	intentsKey   = "intents"
 )
 
 var errDamaged = errors.New("the folder's state file is damaged")
 
-// Uncertainty is a reason why the records at and below a path may not describe the disk. A greater value
-// includes the precautions of the lesser ones.
-type Uncertainty uint8
+// Recovery is a reason why a local entry without a record may be a copy of a version in the project.
+type Recovery uint8
 
 const (
-	// UncertaintyNone means that every difference from the records is a user's change.
-	UncertaintyNone Uncertainty = iota
-	// UncertaintyPublished means that the file may have been published, at or after Header.IntentTimestamp.
-	UncertaintyPublished
-	// UncertaintyWritten means that the file may have been written from the project.
-	UncertaintyWritten
-	// UncertaintyJoined means that the folder was added over existing files.
-	UncertaintyJoined
-	// UncertaintyRestored means that the state was lost, or that it or the files come from a backup.
-	UncertaintyRestored
+	// RecoveryNone means that every such entry is a user's.
+	RecoveryNone Recovery = iota
+	// RecoveryReplayed means that the project has later changes of this device than the state, which the disk may have too.
+	RecoveryReplayed
+	// RecoveryJoined means that the folder was added over existing files, or that its ignore rules have changed.
+	RecoveryJoined
+	// RecoveryRestored means that the state was lost, or that it or the files come from a backup.
+	RecoveryRestored
 )
 
 // Header is the state of the folder as a whole.
 type Header struct {
 	// Marker is the expected marker of the root directory. PreviousMarker is also valid, because the
 	// marker is written after the commit.
-	Marker          string                 `json:"marker"`
-	PreviousMarker  string                 `json:"previous_marker"`
-	Uncertainties   map[string]Uncertainty `json:"doubts"`
-	IntentTimestamp int64                  `json:"intent_timestamp"`
-	// Epoch counts the restores. UncertaintyRestored does not apply to a record of the current epoch.
-	Epoch int64 `json:"epoch"`
-	// IsDeleteHeld reports that a mass delete waits for confirmation.
-	IsDeleteHeld bool `json:"delete_held"`
+	Marker         string `json:"marker"`
+	PreviousMarker string `json:"previous_marker"`
+	// LastID is the greatest ID that has been used.
+	LastID   ID       `json:"last_id"`
+	Recovery Recovery `json:"recovery"`
+	// SyncedUntil is, during a recovery, the time up to which the files on the disk were synced. It is zero if that is unknown.
+	SyncedUntil int64 `json:"synced_until"`
+	// LastWriteTime is that of the last claim that the folder has published, or was about to.
+	LastWriteTime int64 `json:"last_write_time"`
+	// ReplayTime is the value of LastWriteTime in the state that was found at the start of a recovery.
+	ReplayTime int64 `json:"replay_time"`
+	// RulesDigest identifies the ignore rules that were last applied.
+	RulesDigest string `json:"rules_digest"`
+	// IsDeleteHeld and IsRollbackHeld report that a mass delete, or a return to older files, waits for confirmation.
+	IsDeleteHeld   bool `json:"delete_held"`
+	IsRollbackHeld bool `json:"rollback_held"`
+}
+
+// Options modifies Open.
+type Options struct {
+	// SkipsSync is for simulations, in which the machine never loses power.
+	SkipsSync bool
 }
 
 // Store is the state of one folder, for one goroutine. After an error every query reports absence and
 // every commit fails, so a caller checks Err before it acts on results.
 type Store struct {
 	// Header is saved by each Commit.
-	Header   Header
-	database *bbolt.DB
+	Header      Header
+	savedHeader Header
+	database    *bbolt.DB
 	// snapshot is the read transaction that the queries between two commits share, or nil before the first.
 	snapshot *transaction
-	changes  []func(transaction) error
-	err      error
+	// changes has nil for a deleted record.
+	changes    map[ID]*Record
+	hasIntents bool
+	err        error
 }
 
-// Open opens or creates the file at path. It replaces a damaged file by an empty one.
-func Open(path string) (*Store, error) {
-	store, err := openFile(path)
+// Open opens or creates the file at path. It converts a file of format 1, and replaces a damaged file by an empty one.
+func Open(path string, options Options) (*Store, error) {
+	store, err := openFile(path, options)
 	if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError {
 		return store, err
 	}
 	if err := os.RemoveAll(path); err != nil {
 		return nil, err
 	}
-	return openFile(path)
+	return openFile(path, options)
 }
 
-func openFile(path string) (*Store, error) {
-	s := &Store{}
+func openFile(path string, options Options) (*Store, error) {
+	s := &Store{changes: map[ID]*Record{}}
 	err := catchDamage(func() (err error) {
-		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{
+			Timeout: time.Second, FreelistType: bbolt.FreelistMapType, NoSync: options.SkipsSync, NoGrowSync: options.SkipsSync,
+		})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.runQuery(func(t transaction) error { return json.Unmarshal(t.header.Get([]byte(headerKey)), &s.Header) })
-	if s.err != nil {
+	s.err = catchDamage(s.migrateFormat1)
+	s.runQuery(func(t transaction) error {
+		s.hasIntents = t.header.Get([]byte(intentsKey)) != nil
+		return json.Unmarshal(t.header.Get([]byte(headerKey)), &s.Header)
+	})
+	if s.savedHeader = s.Header; s.err != nil {
 		return nil, errors.Join(s.err, s.Close())
-	}
-	if s.Header.Uncertainties == nil {
-		s.Header.Uncertainties = map[string]Uncertainty{}
 	}
 	return s, nil
 }
@@ -156,43 +177,49 @@ func (s *Store) releaseSnapshot() error {
 	return released.tx.Rollback()
 }
 
-// HasChanges reports whether records were put, deleted or moved since the last Commit.
-func (s *Store) HasChanges() bool { return len(s.changes) > 0 }
-
-// Commit saves Header and the changes atomically and durably. Queries see changes only afterwards.
-func (s *Store) Commit() error {
-	changes := s.changes
-	s.changes = nil
-	return s.commitChanges(changes)
+// ReportDamage fails the store because its records contradict each other. Close then removes the file.
+func (s *Store) ReportDamage(description string) {
+	s.err = cmp.Or(s.err, fmt.Errorf("%w: %s", errDamaged, description))
 }
 
-// CommitHeader saves Header alone.
-func (s *Store) CommitHeader() error { return s.commitChanges(nil) }
+// NewID returns an unused ID.
+func (s *Store) NewID() ID {
+	s.Header.LastID++
+	return s.Header.LastID
+}
 
-func (s *Store) commitChanges(changes []func(transaction) error) error {
+// SetRecord replaces the record of id, or deletes it if record is nil. The caller does not modify record afterwards.
+func (s *Store) SetRecord(id ID, record *Record) { s.changes[id] = record }
+
+// HasChanges reports whether a Commit without intents would change more than Header.LastID.
+func (s *Store) HasChanges() bool {
+	s.savedHeader.LastID = s.Header.LastID
+	return len(s.changes) > 0 || s.hasIntents || s.Header != s.savedHeader
+}
+
+// Commit saves Header and the changes atomically and durably, and replaces the intents. Queries see changes only afterwards.
+func (s *Store) Commit(intents ...Intent) error {
 	if s.err = cmp.Or(s.err, s.releaseSnapshot()); s.err == nil {
 		s.err = catchDamage(func() error {
-			return s.database.Update(func(tx *bbolt.Tx) error { return s.applyChanges(tx, changes) })
+			return s.database.Update(func(tx *bbolt.Tx) error { return s.applyChanges(tx, intents) })
 		})
 	}
+	s.changes, s.savedHeader, s.hasIntents = map[ID]*Record{}, s.Header, len(intents) > 0
 	return s.err
 }
 
-func (s *Store) applyChanges(tx *bbolt.Tx, changes []func(transaction) error) error {
+func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 	for _, name := range []string{recordBucket, indexBucket, headerBucket} {
 		if _, err := tx.CreateBucketIfNotExists([]byte(name)); err != nil {
 			return err
 		}
 	}
 	t := openBuckets(tx)
-	for _, change := range changes {
-		if err := change(t); err != nil {
+	for _, id := range slices.Sorted(maps.Keys(s.changes)) {
+		if err := t.setRecord(id, s.changes[id]); err != nil {
 			return err
 		}
 	}
 	header, err := json.Marshal(s.Header)
-	if err != nil {
-		return err
-	}
-	return t.header.Put([]byte(headerKey), header)
+	return cmp.Or(err, t.putIntents(intents), t.header.Put([]byte(headerKey), header))
 }

@@ -3,43 +3,79 @@ package state
 import (
 	"bytes"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
-func TestMoveAndDeleteCoverExactlyOneTree(t *testing.T) {
-	store, err := Open(filepath.Join(t.TempDir(), "state"))
+func openStore(t *testing.T, path string) *Store {
+	store, err := Open(path, Options{})
 	testutil.RequireNoError(t, err)
-	defer store.Close()
-	for index, path := range []string{"a", "a/b", "a/b/c", "a b", "a b/c", "ab", "ab/c"} {
-		store.Put(Record{Path: path, Version: Version{Permanode: blob.Ref{byte(index)}}, Stamp: localfs.Stamp{Kind: localfs.KindDirectory, Inode: uint64(index)}})
+	t.Cleanup(func() { store.database.Close() })
+	t.Cleanup(func() { _ = store.releaseSnapshot() })
+	return store
+}
+
+func listNames(records []*Record) (names []string) {
+	for _, record := range records {
+		names = append(names, record.Name)
 	}
-	store.Move("a", Record{Path: "z"})
-	store.Delete("ab")
-	store.Put(Record{Path: "ab/orphan"})
+	return names
+}
+
+func TestIndexesFollowMovesAndDeletes(t *testing.T) {
+	store := openStore(t, filepath.Join(t.TempDir(), "state"))
+	setRecord := func(id, parent ID, name string, kind localfs.Kind) {
+		store.SetRecord(id, &Record{ID: id, Parent: parent, Name: name, Version: Version{Permanode: blob.Ref{byte(id)}}, Stamp: localfs.Stamp{Kind: kind, Inode: uint64(id)}})
+	}
+	setRecord(1, RootID, "day", localfs.KindDirectory)
+	setRecord(2, 1, "cut.txt", localfs.KindFile)
+	setRecord(3, 1, "cut.txt2", localfs.KindFile)
+	setRecord(4, 1, "deleted", localfs.KindFile)
 	testutil.RequireNoError(t, store.Commit())
-	var actual []string
-	store.ScanDescendants("", func(record *Record) bool {
-		actual = append(actual, record.Path)
-		return true
-	})
-	for _, record := range slices.Concat(store.FindByInode(2), store.FindByPermanode(blob.Ref{1}), store.FindByInode(6)) {
-		actual = append(actual, "found "+record.Path)
-	}
-	if expected := []string{"a b", "z", "a b/c", "z/b", "z/b/c", "found z/b/c", "found z/b"}; !slices.Equal(expected, actual) || store.Err() != nil {
-		t.Fatalf("expected %q, actual %q with the error %v", expected, actual, store.Err())
-	}
+	setRecord(1, RootID, "renamed", localfs.KindDirectory)
+	setRecord(5, 1, "CUT.conflict-0123456789ab.txt", localfs.KindFile)
+	store.SetRecord(4, nil)
+	testutil.RequireNoError(t, store.Commit())
+
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListChildren(RootID, 10)))
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListDirectories()))
+	testutil.RequireEqual(t, []string{"cut.txt", "CUT.conflict-0123456789ab.txt"}, listNames(store.ListGroup(1, GetGroup("Cut.txt"))))
+	testutil.RequireEqual(t, []string{"cut.txt2"}, listNames(store.FindByIdentity(localfs.Stamp{Inode: 3})))
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.FindByPermanode(blob.Ref{1})))
+	testutil.RequireEqual(t, 0, len(store.FindByPermanode(blob.Ref{4}))+len(store.FindByIdentity(localfs.Stamp{Inode: 4})))
+	testutil.RequireNoError(t, store.Err())
+}
+
+func TestIntentsLastUntilTheNextCommit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	store := openStore(t, path)
+	version := Version{Permanode: blob.Ref{1}, Content: claim.Content{Root: tree.ComputeChunkRoot([]byte("v1")), ModTime: 5}}
+	expected := []Intent{{Record: Record{ID: 1, Name: "x", LocalName: "X", Version: version, Intended: &version}, Permanode: blob.Ref{1}, WriteTime: 7}}
+	testutil.RequireNoError(t, store.Commit(expected...))
+	testutil.RequireNoError(t, store.Close())
+	store = openStore(t, path)
+	testutil.RequireEqual(t, expected, store.ListIntents())
+	testutil.RequireNoError(t, store.Commit())
+	testutil.RequireEqual(t, 0, len(store.ListIntents()))
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add(encodeRecord(&Record{Path: "x", LocalName: "X", Version: Version{Timestamp: -1, IsOwn: true}, Stamp: localfs.Stamp{Size: 5, Inode: 1 << 40}}))
-	f.Fuzz(func(t *testing.T, expected []byte) {
-		if record, err := decodeRecord("x", expected); err == nil && !bytes.Equal(expected, encodeRecord(record)) {
-			t.Fatalf("expected %x, actual %x", expected, encodeRecord(record))
+	f.Add(appendRecord(nil, &Record{Name: "x", LocalName: "X", Version: Version{Timestamp: -1, IsOwn: true}, Stamp: localfs.Stamp{Size: 5, Inode: 1 << 40}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var record, decoded Record
+		decoder := codec.NewDecoder(data)
+		if readRecord(decoder, &record); decoder.Finish() != nil || record.Content.IsUnsupported || (record.Intended != nil && record.Intended.Content.IsUnsupported) {
+			return
+		}
+		expected := appendRecord(nil, &record)
+		if readRecord(codec.NewDecoder(expected), &decoded); !bytes.Equal(expected, appendRecord(nil, &decoded)) {
+			t.Fatalf("expected %x, actual %x", expected, appendRecord(nil, &decoded))
 		}
 	})
 }

@@ -3,72 +3,135 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
-	"io/fs"
+	"fmt"
 	"math"
 	"slices"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 )
 
-// Get returns the record of path, or nil.
-func (s *Store) Get(path string) (record *Record) {
-	s.runQuery(func(t transaction) (err error) {
-		record, err = t.getRecord(path)
-		return err
-	})
-	return record
+// The first byte of an index key. Keys with the first four end in an ID.
+const (
+	// indexKey maps an ID to the key of its record.
+	indexKey       = 'k'
+	indexDirectory = 'd'
+	indexIdentity  = 'i'
+	indexPermanode = 'p'
+	// indexTwin marks an identity that two files have had at once.
+	indexTwin = 't'
+
+	// maxIdentityMatches bounds the cost of FindByIdentity for an inode with very many names.
+	maxIdentityMatches = 16
+)
+
+type transaction struct {
+	tx                     *bbolt.Tx
+	records, index, header *bbolt.Bucket
 }
 
-// ListChildren returns the records in the directory at path whose names start with namePrefix.
-func (s *Store) ListChildren(path, namePrefix string) (records []*Record) {
-	s.runQuery(func(t transaction) error {
-		return t.scanRecords(path+"\x00"+namePrefix, func(record *Record) error {
-			records = append(records, record)
-			return nil
-		})
-	})
-	return records
+func openBuckets(tx *bbolt.Tx) transaction {
+	return transaction{tx: tx, records: tx.Bucket([]byte(recordBucket)), index: tx.Bucket([]byte(indexBucket)), header: tx.Bucket([]byte(headerBucket))}
 }
 
-// ScanDescendants calls visit for the records below path, children first, until it returns false.
-// visit must not call Commit.
-func (s *Store) ScanDescendants(path string, visit func(*Record) bool) {
-	s.runQuery(func(t transaction) error {
-		err := t.scanDescendants(path, func(record *Record) error {
-			if !visit(record) {
-				return fs.SkipAll
-			}
-			return nil
-		})
-		if errors.Is(err, fs.SkipAll) {
-			return nil
+func newDamageError(key []byte, cause error) error {
+	return fmt.Errorf("%w: key %q: %w", errDamaged, key, cause)
+}
+
+// encodeIdentity uses the size and the mtime where there is no inode number.
+func encodeIdentity(index byte, stamp localfs.Stamp) []byte {
+	const multiplier = 0x9e3779b97f4a7c15
+	return binary.BigEndian.AppendUint64([]byte{index}, cmp.Or(stamp.Inode, uint64(stamp.Size)*multiplier^uint64(stamp.ModTime)))
+}
+
+func encodePermanodePrefix(permanode blob.Ref) []byte {
+	return append([]byte{indexPermanode}, permanode[:8]...)
+}
+
+func (r *Record) listIndexKeys() [][]byte {
+	keys := [][]byte{appendID(encodeIdentity(indexIdentity, r.Stamp), r.ID), appendID(encodePermanodePrefix(r.Permanode), r.ID)}
+	if r.Stamp.IsDirectory() {
+		keys = append(keys, appendID([]byte{indexDirectory}, r.ID))
+	}
+	return keys
+}
+
+func decodeRecord(key, value []byte) (*Record, error) {
+	record := &Record{}
+	return record, decodeValue(key, value, func(decoder *codec.Decoder) { readRecord(decoder, record) })
+}
+
+func (t transaction) getRecord(id ID) (*Record, error) {
+	if key := t.index.Get(appendID([]byte{indexKey}, id)); key != nil {
+		return decodeRecord(key, t.records.Get(key))
+	}
+	return nil, nil
+}
+
+// setRecord deletes the record of id if record is nil.
+func (t transaction) setRecord(id ID, record *Record) error {
+	previous, err := t.getRecord(id)
+	var key, previousKey []byte
+	var indexKeys, previousIndexKeys [][]byte
+	if previous != nil {
+		previousKey, previousIndexKeys = previous.encodeKey(), previous.listIndexKeys()
+	}
+	if record != nil {
+		key, indexKeys = record.encodeKey(), record.listIndexKeys()
+		err = cmp.Or(err, t.records.Put(key, appendChecksum(key, appendRecord(make([]byte, 0, 192+len(record.Name)), record))))
+	}
+	for _, removed := range subtractKeys(previousIndexKeys, indexKeys) {
+		err = cmp.Or(err, t.index.Delete(removed))
+	}
+	for _, added := range subtractKeys(indexKeys, previousIndexKeys) {
+		if err = cmp.Or(err, t.index.Put(added, nil)); added[0] == indexIdentity {
+			err = cmp.Or(err, t.markTwins(record.Stamp))
 		}
+	}
+	if bytes.Equal(key, previousKey) {
 		return err
+	}
+	if previous != nil {
+		err = cmp.Or(err, t.records.Delete(previousKey))
+	}
+	if record == nil {
+		return cmp.Or(err, t.index.Delete(appendID([]byte{indexKey}, id)))
+	}
+	return cmp.Or(err, t.index.Put(appendID([]byte{indexKey}, id), key))
+}
+
+func subtractKeys(keys, others [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+		return slices.ContainsFunc(others, func(other []byte) bool { return bytes.Equal(key, other) })
 	})
 }
 
-// FindByInode returns records whose stamp has inode.
-func (s *Store) FindByInode(inode uint64) []*Record {
-	return s.searchIndex(encodeInodePrefix(inode), maxHardLinks)
+func (t transaction) markTwins(stamp localfs.Stamp) error {
+	if stamp.Inode != 0 || stamp.IsDirectory() || len(t.searchIndex(encodeIdentity(indexIdentity, stamp), 2)) < 2 {
+		return nil
+	}
+	return t.index.Put(encodeIdentity(indexTwin, stamp), []byte{1})
 }
 
-// FindByPermanode returns the records of permanode: that of its real name and those of its conflict copies.
-func (s *Store) FindByPermanode(permanode blob.Ref) []*Record {
-	records := s.searchIndex(encodePermanodePrefix(permanode), math.MaxInt)
-	return slices.DeleteFunc(records, func(record *Record) bool { return record.Permanode != permanode })
+func (t transaction) searchIndex(prefix []byte, limit int) (ids []ID) {
+	cursor := t.index.Cursor()
+	for key, _ := cursor.Seek(prefix); bytes.HasPrefix(key, prefix) && len(ids) < limit; key, _ = cursor.Next() {
+		ids = append(ids, ID(binary.BigEndian.Uint64(key[len(prefix):])))
+	}
+	return ids
 }
 
-// maxHardLinks bounds the cost of FindByInode for an inode with very many names.
-const maxHardLinks = 16
-
-func (s *Store) searchIndex(prefix []byte, limit int) (records []*Record) {
+func (s *Store) findRecords(prefix []byte, limit int) (records []*Record) {
 	s.runQuery(func(t transaction) error {
-		cursor := t.index.Cursor()
-		for key, _ := cursor.Seek(prefix); bytes.HasPrefix(key, prefix) && len(records) < limit; key, _ = cursor.Next() {
-			record, err := t.getRecord(string(key[len(prefix):]))
-			if record == nil {
-				return cmp.Or(err, errDamaged)
+		for _, id := range t.searchIndex(prefix, limit) {
+			record, err := t.getRecord(id)
+			if record == nil || err != nil {
+				return cmp.Or(err, newDamageError(prefix, errors.New("the index names an absent record")))
 			}
 			records = append(records, record)
 		}
@@ -77,34 +140,91 @@ func (s *Store) searchIndex(prefix []byte, limit int) (records []*Record) {
 	return records
 }
 
-// Put adds or replaces a record, unless an earlier change has removed its parent. Such a record would
-// look like a local delete if the parent came back.
-func (s *Store) Put(record Record) {
-	record.Epoch = s.Header.Epoch
-	s.changes = append(s.changes, func(t transaction) error {
-		if !t.hasParent(record.Path) {
-			return nil
+func (t transaction) scanRecords(prefix []byte, visit func(*Record) bool) error {
+	cursor := t.records.Cursor()
+	for key, value := cursor.Seek(prefix); key != nil && bytes.HasPrefix(key, prefix); key, value = cursor.Next() {
+		if record, err := decodeRecord(key, value); err != nil || !visit(record) {
+			return err
 		}
-		return t.putRecord(&record)
-	})
+	}
+	return nil
 }
 
-// Delete deletes the record of path and those below it.
-func (s *Store) Delete(path string) {
-	s.changes = append(s.changes, func(t transaction) error { return t.removeTree(path, func(*Record) error { return nil }) })
-}
-
-// Move replaces the record of source by destination, and moves the records below it along.
-func (s *Store) Move(source string, destination Record) {
-	s.changes = append(s.changes, func(t transaction) error {
-		hasParent := t.hasParent(destination.Path)
-		return t.removeTree(source, func(record *Record) error {
-			if !hasParent {
-				return nil
-			}
-			record.Path = destination.Path + record.Path[len(source):]
-			return t.putRecord(record)
+func (s *Store) listRecords(prefix []byte, limit int) (records []*Record) {
+	s.runQuery(func(t transaction) error {
+		return t.scanRecords(prefix, func(record *Record) bool {
+			records = append(records, record)
+			return len(records) < limit
 		})
 	})
-	s.Put(destination)
+	return records
+}
+
+// ScanRecords yields all records. yield must not call Commit.
+func (s *Store) ScanRecords(yield func(*Record) bool) {
+	s.runQuery(func(t transaction) error { return t.scanRecords(nil, yield) })
+}
+
+// ListChildren returns up to limit of the records in a directory.
+func (s *Store) ListChildren(parent ID, limit int) []*Record {
+	return s.listRecords(appendID(nil, parent), limit)
+}
+
+// ListGroup returns the records in a directory whose Name has that result of GetGroup.
+func (s *Store) ListGroup(parent ID, group string) []*Record {
+	return s.listRecords(encodeGroupPrefix(parent, group), math.MaxInt)
+}
+
+// ListDirectories returns the records of all directories.
+func (s *Store) ListDirectories() []*Record {
+	return s.findRecords([]byte{indexDirectory}, math.MaxInt)
+}
+
+// FindByIdentity returns records that may have the inode of stamp or, if it has none, its size and mtime.
+func (s *Store) FindByIdentity(stamp localfs.Stamp) []*Record {
+	return s.findRecords(encodeIdentity(indexIdentity, stamp), maxIdentityMatches)
+}
+
+// FindByPermanode returns the records of permanode: that of its real name and those of its conflict copies.
+func (s *Store) FindByPermanode(permanode blob.Ref) []*Record {
+	records := s.findRecords(encodePermanodePrefix(permanode), math.MaxInt)
+	return slices.DeleteFunc(records, func(record *Record) bool { return record.Permanode != permanode })
+}
+
+// HasTwins reports whether two files without an inode number have had the size and mtime of stamp, so
+// that one can take the other's name without a change of the stamp.
+func (s *Store) HasTwins(stamp localfs.Stamp) (hasTwins bool) {
+	s.runQuery(func(t transaction) error {
+		hasTwins = stamp.Inode == 0 && t.index.Get(encodeIdentity(indexTwin, stamp)) != nil
+		return nil
+	})
+	return hasTwins
+}
+
+// ListIntents returns the intents of the last commit.
+func (s *Store) ListIntents() (intents []Intent) {
+	s.runQuery(func(t transaction) error {
+		data := t.header.Get([]byte(intentsKey))
+		if data == nil {
+			return nil
+		}
+		return decodeValue([]byte(intentsKey), data, func(decoder *codec.Decoder) {
+			intents = make([]Intent, decoder.ReadBounded(int64(len(data))))
+			for index := range intents {
+				readIntent(decoder, &intents[index])
+			}
+		})
+	})
+	return intents
+}
+
+func (t transaction) putIntents(intents []Intent) error {
+	if len(intents) == 0 {
+		return t.header.Delete([]byte(intentsKey))
+	}
+	data := binary.AppendUvarint(nil, uint64(len(intents)))
+	for index := range intents {
+		data = appendIntent(data, &intents[index])
+	}
+	return t.header.Put([]byte(intentsKey), appendChecksum([]byte(intentsKey), data))
 }

@@ -39,6 +39,8 @@ type Event struct {
 	Directory string
 	// Name is the entry's name on the disk. If it is empty, the directory has lost its watch.
 	Name string
+	// IsWrite reports that bytes were written. A rename or a change of attributes does not set it.
+	IsWrite bool
 }
 
 type identity struct{ device, inode uint64 }
@@ -230,7 +232,7 @@ func (w *Watcher) bufferEvent(event fsnotify.Event) {
 		return
 	}
 	if parent, isWatched := w.directories[filepath.Dir(event.Name)]; isWatched {
-		w.events[Event{Directory: parent.label, Name: filepath.Base(event.Name)}] = struct{}{}
+		w.events[Event{Directory: parent.label, Name: filepath.Base(event.Name), IsWrite: event.Has(fsnotify.Write)}] = struct{}{}
 	}
 	if directory, isWatched := w.directories[event.Name]; isWatched && event.Has(fsnotify.Create|fsnotify.Rename|fsnotify.Remove) {
 		w.events[Event{Directory: directory.label}] = struct{}{}

@@ -1,0 +1,445 @@
+package engine
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+)
+
+// localObserver brings the children of one open directory in the local tree up to date.
+type localObserver struct {
+	*Engine
+	parent *directory
+	// listing is nil until the directory has been listed.
+	listing map[string]bool
+	// realNames maps substitutes to the names of the remote children. It is nil until one is needed.
+	realNames map[string]string
+	// verifiesTwins makes the files be read whose stamp could be another file's.
+	verifiesTwins bool
+}
+
+// findOccupant returns the node that the local tree has under localName, or nil.
+func (e *Engine) findOccupant(parent *plan.Node, localName string) *plan.Node {
+	return e.trees.FindInGroup(plan.Location{Parent: parent, Name: localName}, func(node *plan.Node) bool {
+		return node.Local != nil && node.Local.Parent == parent && node.Local.LocalName == localName
+	})
+}
+
+// invalidateWritten runs before any name is observed, because a written file may since have been renamed.
+func (e *Engine) invalidateWritten(parent *plan.Node, hints map[string]hint) {
+	for _, localName := range slices.Sorted(maps.Keys(hints)) {
+		if hints[localName] != hintWrite {
+			continue
+		}
+		if node := e.findOccupant(parent, localName); node != nil && !node.IsDirectory {
+			e.invalidateContent(node)
+		}
+	}
+}
+
+func (e *Engine) invalidateContent(node *plan.Node) {
+	if node.Local.Content != nil || node.Local.Inode == 0 {
+		local := *node.Local
+		local.Content = nil
+		e.releaseWork(node)
+		e.trees.SetLocal(node, &local)
+		e.scheduler.notifyChange(node)
+	}
+}
+
+func (e *Engine) observeNames(parent *plan.Node, hints map[string]hint) {
+	if e.trees.GetNode(parent.ID) != parent {
+		return
+	}
+	// Each obstacle that an event can end ends with a scan.
+	if parent.Obstacle != nil && parent.Local != nil {
+		if parent.Obstacle.Cause == plan.CauseNotice {
+			e.scanner.markLocal(parent.Local.Parent, parent.Local.LocalName, hintNone)
+		}
+		return
+	}
+	opened, err := e.openDirectory(parent)
+	if err != nil {
+		return
+	}
+	defer opened.Close()
+	if parent.KeptName != "" {
+		parent.KeptName = ""
+		e.scheduler.notifyChange(parent)
+	}
+	observer := localObserver{Engine: e, parent: opened}
+	for _, localName := range sortLocalNames(slices.Sorted(maps.Keys(hints))) {
+		if mayCompletePeerDirectory(localName) && hints[localName] >= hintEvent {
+			e.scanner.invalidateDirectory(parent, false)
+		}
+		node := observer.observeName(localName, hints[localName])
+		if isEdit := node != nil && node.Synced != nil && !node.IsDirectory; node != nil && hints[localName] > hintNone && (len(hints) <= maxUrgentCount || (isEdit && hints[localName] == hintWrite)) {
+			e.scheduler.makeUrgent(node)
+		}
+	}
+}
+
+// sortLocalNames puts first the names that stand for themselves, so that another spelling gets the substitute.
+func sortLocalNames(names []string) []string {
+	if !slices.ContainsFunc(names, func(name string) bool { return !localname.IsCanonical(name) }) {
+		return names
+	}
+	canonical := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !localname.IsCanonical(name) })
+	return append(canonical, slices.DeleteFunc(names, localname.IsCanonical)...)
+}
+
+func (e *Engine) observeListing(parent *directory, names []string, verifiesTwins bool) {
+	observer := localObserver{Engine: e, parent: parent, verifiesTwins: verifiesTwins}
+	observer.setListing(names)
+	for _, child := range e.trees.ListChildren(parent.node) {
+		if child.Local != nil && child.Local.Parent == parent.node && !observer.listing[child.Local.LocalName] {
+			observer.observeAbsence(child, hintNone)
+		}
+	}
+	for _, localName := range sortLocalNames(names) {
+		if !strings.HasPrefix(localName, localfs.ReservedPrefix) {
+			observer.observeName(localName, hintNone)
+		} else if !e.jobs.isOwnedName[localName] {
+			_ = e.options.Leaves.CleanUp(parent.Directory, localName) // The next listing tries again.
+		}
+	}
+}
+
+func (o *localObserver) setListing(names []string) {
+	o.listing = make(map[string]bool, len(names))
+	for _, name := range names {
+		o.listing[name] = true
+	}
+}
+
+// observeName returns the node that has the entry, or that had it, or nil.
+func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
+	parent := o.parent
+	occupant := o.selectOccupant(localName)
+	name := o.selectName(localName, occupant)
+	at := parent.getLocation(localName, name, o.findNamesake(name, occupant))
+	if owner := o.options.Leaves.FindOwner(at); owner != localName {
+		if hint > hintNone {
+			o.scanner.markLocal(parent.node, owner, hintRelated)
+		}
+		return o.observeAbsence(occupant, hint)
+	}
+	info, err := o.options.Leaves.Stat(at, func(localPath string, info localfs.Info) {
+		o.options.Watcher.Add(slashpath.Join(parent.localPath, localPath), formatLabel(parent.node, localName), info)
+	})
+	if err == nil {
+		err = o.checkSpelling(localName, occupant == nil && hint < hintEvent)
+	}
+	local := &plan.Local{Location: plan.Location{Parent: parent.node, Name: o.selectName(localName, occupant)}, LocalName: localName, Info: info}
+	if local.IsMountPoint = err == nil && parent.isMountPoint(info); local.IsMountPoint {
+		err = o.loadVolume(local)
+	}
+	isKnown := occupant != nil && occupant.Synced != nil && occupant.GetSyncedLocation() == local.Location && occupant.IsDirectory == info.IsDirectory()
+	switch {
+	case errors.Is(err, fs.ErrNotExist), !isKnown && o.isIgnored(parent.path, local.Name, info.IsDirectory()):
+		return o.observeAbsence(occupant, hint)
+	case err != nil:
+		return o.reportUnreadable(occupant, local, err)
+	case occupant != nil && o.isMountMissing(occupant, local):
+		return occupant
+	}
+	node := o.identifyEntry(occupant, local)
+	if occupant != nil && occupant != node {
+		o.removeLocal(occupant, hint)
+	}
+	o.placeLocal(node, local, hint)
+	return node
+}
+
+// selectOccupant is findOccupant for a name that may have two records after a restart, because one entry
+// had taken it before the other's move or delete was published. It keeps the one with the entry's identity.
+func (o *localObserver) selectOccupant(localName string) *plan.Node {
+	occupants := slices.DeleteFunc(o.trees.ListGroup(plan.Location{Parent: o.parent.node, Name: localName}.GetSlot()), func(node *plan.Node) bool {
+		return node.Local == nil || node.Local.Parent != o.parent.node || node.Local.LocalName != localName
+	})
+	if len(occupants) == 0 {
+		return nil
+	}
+	selected := occupants[0]
+	if len(occupants) > 1 {
+		info, _ := o.parent.Stat(localName) // The caller's own Stat reports the error.
+		for _, node := range occupants[1:] {
+			if recorded := node.Local; recorded.Kind == info.Kind && recorded.Inode == info.Inode && (selected.Local.Kind != info.Kind || node.IsDirectory || recorded.ModTime == info.ModTime) {
+				selected, node = node, selected
+			}
+			o.removeLocal(node, hintNone)
+		}
+	}
+	return selected
+}
+
+// findNamesake returns the node whose content the leaf handler needs to classify an entry.
+func (o *localObserver) findNamesake(name string, occupant *plan.Node) *plan.Node {
+	if occupant != nil {
+		return occupant
+	}
+	location := plan.Location{Parent: o.parent.node, Name: name}
+	return o.trees.FindInGroup(location, func(node *plan.Node) bool { return node.GetLocation() == location })
+}
+
+// checkSpelling returns fs.ErrNotExist if a disk that ignores case or Unicode form has found another
+// spelling than localName. It lists the directory only if another spelling is known, or if isGuessed.
+func (o *localObserver) checkSpelling(localName string, isGuessed bool) error {
+	if o.listing != nil && o.listing[localName] && isGuessed {
+		return nil
+	}
+	others := slices.DeleteFunc(o.trees.ListGroup(plan.Location{Parent: o.parent.node, Name: localName}.GetSlot()), func(node *plan.Node) bool {
+		return node.Local == nil || node.Local.Parent != o.parent.node || node.Local.LocalName == localName || !isConfusable(node.Local.LocalName, localName)
+	})
+	if len(others) == 0 && !isGuessed {
+		return nil
+	}
+	if o.listing == nil {
+		names, err := o.parent.ListNames()
+		if err != nil {
+			return err
+		}
+		o.setListing(names)
+	}
+	for _, other := range others {
+		if !o.listing[other.Local.LocalName] {
+			o.observeAbsence(other, hintEvent)
+		}
+	}
+	if !o.listing[localName] {
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+func isConfusable(a, b string) bool { return strings.EqualFold(norm.NFC.String(a), norm.NFC.String(b)) }
+
+// selectName returns the project's name for localName.
+func (o *localObserver) selectName(localName string, occupant *plan.Node) string {
+	if occupant != nil {
+		return occupant.Local.Name
+	}
+	name := norm.NFC.String(localName)
+	if !localname.IsPlain(name) {
+		if realName := o.findRealName(name); realName != "" {
+			return realName
+		}
+	}
+	isUnbound := func(name string) bool {
+		location := plan.Location{Parent: o.parent.node, Name: name}
+		return nil != o.trees.FindInGroup(location, func(node *plan.Node) bool { return node.Local == nil && node.GetLocation() == location })
+	}
+	// The project may have this spelling under a substitute, from when another had the name.
+	if name != localName && !isUnbound(name) && isUnbound(localname.FormatSubstitute(localName)) {
+		return localname.FormatSubstitute(localName)
+	}
+	isTaken := func(name string) bool {
+		return nil != o.trees.FindInGroup(plan.Location{Parent: o.parent.node, Name: name}, func(node *plan.Node) bool {
+			return node.Local != nil && node.Local.Parent == o.parent.node && node.Local.Name == name && !localname.IsSubstitute(node.Local.LocalName, name)
+		})
+	}
+	if utf8.ValidString(localName) && !isTaken(name) {
+		return name
+	}
+	for name = localname.FormatSubstitute(localName); isTaken(name); {
+		name = localname.FormatSubstitute(name)
+	}
+	return name
+}
+
+// findRealName returns the name of the child for which substitute stands, or "".
+func (o *localObserver) findRealName(substitute string) string {
+	if o.realNames == nil {
+		o.realNames = map[string]string{}
+		children := o.trees.ListChildren(o.parent.node)
+		for _, child := range children {
+			if child.Remote != nil && child.Remote.Parent == o.parent.node {
+				o.realNames[localname.FormatSubstitute(child.Remote.Name)] = child.Remote.Name
+			}
+		}
+		for _, child := range children {
+			if child.Remote != nil && child.Remote.Parent == o.parent.node {
+				o.realNames[child.Remote.Name] = child.Remote.Name
+			}
+			if child.SyncedParent == o.parent.node {
+				o.realNames[norm.NFC.String(child.Synced.LocalName)] = child.Synced.Name
+			}
+		}
+	}
+	return o.realNames[substitute]
+}
+
+// observeAbsence accepts a nil node.
+func (o *localObserver) observeAbsence(node *plan.Node, hint hint) *plan.Node {
+	if node != nil && !o.isMountMissing(node, nil) {
+		o.removeLocal(node, hint)
+	}
+	return node
+}
+
+func (o *localObserver) reportUnreadable(node *plan.Node, local *plan.Local, err error) *plan.Node {
+	if node == nil {
+		// The placeholder matches no record and no remote entry.
+		node, local.Info = o.trees.NewNode(false), localfs.Info{Stamp: localfs.Stamp{Kind: localfs.KindSpecial}}
+		o.trees.SetLocal(node, local)
+	}
+	o.setObstacle(node, o.classifyError(err, 0))
+	return node
+}
+
+// removeLocal takes node out of the local tree. The descendants of a recorded directory stay below it, because it may have moved.
+func (e *Engine) removeLocal(node *plan.Node, hint hint) {
+	previous := node.Local
+	if node.IsDirectory && node.Synced == nil {
+		e.removeLocalChildren(node, hint)
+	}
+	e.releaseWork(node)
+	e.trees.SetLocal(node, nil)
+	e.scheduler.openWork(node).lastLocal, node.ChangeTime = previous, e.now
+	node.Obstacle, node.Failure, node.KeptName, node.IsIdentified = nil, nil, "", false
+	e.noteOrigin(node, hint, false)
+	if node.IsMissing() {
+		e.absences.addNode(node, e.now)
+		// Without all watches, only a scan finds the destination of a move.
+		if e.options.Watcher.Err() != nil && e.scanner.startTime.IsZero() && hint > hintNone {
+			e.RequestScan()
+		}
+	}
+	e.releaseName(previous)
+	e.scheduler.notifyChange(node)
+}
+
+func (e *Engine) removeLocalChildren(directory *plan.Node, hint hint) {
+	for _, child := range e.trees.ListChildren(directory) {
+		if child.Local != nil && child.Local.Parent == directory {
+			e.removeLocal(child, hint)
+		}
+	}
+}
+
+// releaseName lets the entries with a substitute try the name that previous has left.
+func (e *Engine) releaseName(previous *plan.Local) {
+	for _, other := range e.trees.ListGroup(previous.GetSlot()) {
+		if other.IsNameTaken {
+			other.IsNameTaken = false
+			e.scheduler.enqueueNode(other)
+		}
+	}
+}
+
+// noteOrigin records whether a local change was made while the folder was watching.
+func (e *Engine) noteOrigin(node *plan.Node, hint hint, isLiveParent bool) {
+	if hint > hintNone || isLiveParent {
+		node.IsLive, node.IsOffline = true, false
+	} else if e.scanner.isStarting && !node.IsLive {
+		node.IsOffline = true
+	}
+}
+
+func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint) {
+	previous, last := node.Local, node.Local
+	if w := o.scheduler.works[node]; last == nil && w != nil {
+		last = w.lastLocal
+	}
+	isMoved := previous == nil || previous.Location != local.Location || previous.LocalName != local.LocalName
+	isChanged := isMoved || previous.Inode != local.Inode || previous.IsMountPoint != local.IsMountPoint || previous.Volume != local.Volume
+	if node.IsDirectory {
+		isReplaced := !isChanged && local.Inode == 0 && (hint >= hintEvent || (previous.FileID != 0 && previous.FileID != local.FileID))
+		if isChanged || isReplaced || node.Obstacle != nil {
+			o.scanner.invalidateDirectory(node, true)
+		}
+	} else {
+		local.Content = o.findKnownContent(node, last, local, hint)
+		isChanged = isChanged || previous.Stamp != local.Stamp || previous.Content != local.Content
+	}
+	if o.trees.SetLocal(node, local); node.Obstacle != nil {
+		o.setObstacle(node, nil)
+	}
+	if !isChanged {
+		return
+	}
+	if isMoved || node.IsDirectory {
+		node.ChangeTime = o.now
+	}
+	if isMoved && previous != nil {
+		o.scanner.markLocal(previous.Parent, previous.LocalName, hint)
+		o.releaseName(previous)
+	}
+	if !node.IsDirectory && (last == nil || last.Stamp != local.Stamp || local.Content == nil) {
+		o.releaseWork(node)
+	}
+	if node.Synced != nil || previous == nil || hint == hintWrite {
+		o.noteOrigin(node, hint, o.parent.node.IsLive && o.parent.node.Synced == nil)
+	}
+	node.Failure, node.IsIdentified = nil, false
+	o.absences.removeNode(node, o.now)
+	o.scheduler.notifyChange(node)
+	if local.HasHardLinks && !node.IsDirectory && hint >= hintEvent {
+		o.markHardLinks(node)
+	}
+}
+
+// markHardLinks schedules the other names of a file, which get no event of their own.
+func (e *Engine) markHardLinks(node *plan.Node) {
+	for _, other := range e.trees.FindByIdentity(node.Local.Stamp) {
+		if other != node && other.Local != nil {
+			e.scanner.markLocal(other.Local.Parent, other.Local.LocalName, hintRelated)
+		}
+	}
+}
+
+// findKnownContent returns the value of a leaf if its stamp vouches for it, or else nil. last is the
+// previous local side, which may be nil.
+func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Local, hint hint) *claim.Content {
+	switch {
+	case last == nil || last.Content == nil || hint == hintWrite:
+		return nil
+	case local.Inode == 0 && (hint == hintEvent || (node.IsStored && last.FileID != local.FileID) || (o.verifiesTwins && o.state.HasTwins(local.Stamp))):
+		return nil
+	case last.Stamp == local.Stamp:
+		return last.Content
+	case !o.isMetadataEvent(last, local, hint):
+		return nil
+	}
+	value := *last.Content
+	value.IsExecutable = local.IsExecutable
+	return &value
+}
+
+// isMetadataEvent reports whether a new ctime comes from a rename or a change of attributes. A program
+// can write and then restore the mtime, so that is known only while every write raises an event.
+func (o *localObserver) isMetadataEvent(last, local *plan.Local, hint hint) bool {
+	expected := last.Stamp
+	expected.IsExecutable = local.IsExecutable
+	return hint == hintEvent && local.Kind == localfs.KindFile && local.Size > o.options.MaxInlineSize && expected.EqualsAfterRename(local.Stamp) &&
+		!local.HasHardLinks && local.BirthTime <= last.ChangeTime && o.scanner.startTime.IsZero() && o.options.Watcher.Err() == nil
+}
+
+// doubtSubtree makes the records at and below node describe a disk that may have been replaced by an older or empty one.
+func (e *Engine) doubtSubtree(node *plan.Node) {
+	if node.Synced != nil {
+		record := *node.Synced
+		record.Doubt = state.DoubtContent
+		e.setSynced(node, &record)
+	}
+	if !node.IsDirectory {
+		return
+	}
+	for _, child := range e.trees.ListChildren(node) {
+		if child.SyncedParent == node {
+			e.doubtSubtree(child)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/folder/state"
+)
+
+// An entry that needs a name waits for the entry that is about to leave it. Those waits can form a cycle, as
+// in a swap, so a move or a directory takes a substitute name after a timeout, and the real name later.
+const (
+	localNameTimeout = 300 * time.Millisecond
+	// remoteNameTimeout is longer, because other devices see the substitute.
+	remoteNameTimeout = 3 * AbsenceDelay
+)
+
+// planLocalMove handles a recorded entry that is elsewhere on the disk.
+func (p *Planner) planLocalMove(node *Node) Operation {
+	local, remote := node.Local, node.Remote
+	if node.contains(local.Parent, getSyncedParent) {
+		return waitForNode(findMovedAncestor(node, local.Parent, getSyncedParent))
+	}
+	record := newRecord(node.BuildMovedRecord(local.Location, local.LocalName))
+	switch _, isListed := node.GetRemotePath(); {
+	case local.Location == node.GetSyncedLocation() || (remote != nil && remote.Location == local.Location):
+		return record
+	case !node.IsDirectory && getRemainingDelay(p.Now, local.Stamp, minSettleDelay) > 0:
+		// A program that renames a file to a backup name is about to write the original name again.
+		return p.waitForProgram(getRemainingDelay(p.Now, local.Stamp, minSettleDelay))
+	case remote == nil && node.IsDirectory:
+		return record
+	case remote == nil:
+		return p.planAddition(node) // A move survives a concurrent delete.
+	case !isListed:
+		return waitForNode(remote.Parent)
+	case node.ContainsRemotely(local.Parent):
+		if moved := findMovedAncestor(node, local.Parent, getRemoteParent); moved != node {
+			return waitForNode(moved)
+		}
+		return record // The move would close a cycle with a remote one, which wins.
+	}
+	return p.takeRemoteName(node, KindPublishMove)
+}
+
+// findMovedAncestor returns the directory between descendant and node in one tree that has a local move, or else node.
+func findMovedAncestor(node, descendant *Node, getParent getParent) *Node {
+	for ; descendant != node; descendant = getParent(descendant) {
+		if descendant.Synced != nil && descendant.HasLocalChange() {
+			break
+		}
+	}
+	return descendant
+}
+
+// planAddition publishes the local entry as a new one.
+func (p *Planner) planAddition(node *Node) Operation {
+	if node.IsDirectory {
+		return p.takeRemoteName(node, KindPublishEntry)
+	}
+	if operation := p.requireSettledContent(node); operation.Kind != KindNone {
+		return operation
+	}
+	operation := p.takeRemoteName(node, KindPublishEntry)
+	operation.Content = getLocalContent(node)
+	return operation
+}
+
+// takeRemoteName returns an operation of kind once the local location of node exists in the project and no entry is about to leave it.
+func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
+	if operation := p.checkPublishable(node, Operation{}); operation.Kind != KindNone {
+		return operation
+	}
+	location := node.Local.Location
+	if _, isListed := location.Parent.GetRemotePath(); !isListed {
+		return p.planRevival(location.Parent)
+	}
+	occupant := p.Trees.FindInGroup(location, func(other *Node) bool {
+		return other != node && other.Remote != nil && other.Remote.Location == location && other.Synced != nil &&
+			(other.Local == nil || other.Local.Location != other.GetSyncedLocation())
+	})
+	switch deadline := node.ChangeTime.Add(remoteNameTimeout); {
+	case occupant == nil:
+		return Operation{Kind: kind}
+	case occupant.IsMissing() && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
+		return waitForNode(occupant)
+	case kind == KindPublishEntry && !node.IsDirectory, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
+		return waitForNode(occupant)
+	case !p.IsScanComplete:
+		return waitForScan()
+	case p.Now.Before(deadline):
+		return newWait(Wait{Cause: CauseIncomplete, Blocker: occupant, Deadline: deadline})
+	}
+	return Operation{Kind: kind, UsesSubstitute: true}
+}
+
+// planRevival publishes a directory again that the project has removed, because a local change needs it.
+func (p *Planner) planRevival(directory *Node) Operation {
+	if directory.Remote != nil || directory.Failure != nil {
+		return waitForNode(directory)
+	}
+	operation := p.takeRemoteName(directory, KindPublishEntry)
+	if operation.Kind == KindPublishEntry && operation.Node == nil {
+		operation.Node = directory
+	}
+	return operation
+}
+
+// planRemoteMove handles a recorded entry that is elsewhere in the project.
+func (p *Planner) planRemoteMove(node *Node) Operation {
+	parent := node.Remote.Parent
+	if parent.Local == nil && parent.Synced == nil && parent.Remote != nil && parent.Remote.IsProvisional {
+		return newWait(Wait{Cause: CauseIncomplete, Reason: orphanReason, Blocker: parent})
+	}
+	if blocker := FindUnverifiedAncestor(&Node{Remote: node.Remote}); blocker != nil {
+		return waitForNode(blocker)
+	}
+	for _, getParent := range []getParent{getLocalParent, getSyncedParent} {
+		if !node.contains(parent, getParent) {
+			continue
+		}
+		// The directory that leaves this one goes first.
+		for getParent(parent) != node && getRemoteParent(parent) == getParent(parent) {
+			parent = getParent(parent)
+		}
+		return waitForNode(parent)
+	}
+	return p.takeLocalName(node, KindRename)
+}
+
+// takeLocalName returns an operation of kind once no other local entry is at the remote location of node.
+func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
+	location := node.Remote.Location
+	occupant := p.Trees.FindInGroup(location, func(other *Node) bool { return other != node && other.Local != nil && other.Local.Location == location })
+	switch deadline := node.ChangeTime.Add(localNameTimeout); {
+	case occupant == nil:
+		return Operation{Kind: kind}
+	case occupant.Local.Kind == localfs.KindSpecial:
+		return newWait(Wait{Cause: CauseFault, Reason: "not written: a socket, a pipe or a device has its name", Blocker: occupant})
+	case occupant.Obstacle != nil && occupant.Obstacle.Cause == CauseNotice:
+		return newWait(Wait{Cause: CauseFault, Reason: "not written: a directory that is not synced has its name", Blocker: occupant})
+	case occupant.KeptName != "":
+	case occupant.GetSyncedLocation() != location || occupant.Synced.Doubt != state.DoubtNone || kind == KindInstall:
+		// An entry that a user has put there is published first, and the fold decides which one has the name.
+		return waitForNode(occupant)
+	case p.Now.Before(deadline):
+		return newWait(Wait{Cause: CauseIncomplete, Blocker: occupant, Deadline: deadline})
+	}
+	return Operation{Kind: kind, UsesSubstitute: true}
+}

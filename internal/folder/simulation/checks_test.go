@@ -1,0 +1,298 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fold"
+	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// content is the bytes of one save, which no other save has.
+type content struct {
+	data string
+	// isLive holds until a user overwrites or deletes a file that has the bytes.
+	isLive      bool
+	isPublished bool
+	// isGone reports that no folder had the bytes when the folders last converged.
+	isGone bool
+	// remover is the device whose user has removed the bytes since then, and copyCount the files that had them then.
+	remover   *device
+	copyCount int
+	// isRepeated reports that a move or the resolution of a conflict since then survives a concurrent removal.
+	isRepeated bool
+	permanodes []blob.Ref
+}
+
+// causes is what the user of one device has done, or suffered, since the folders last converged.
+type causes struct {
+	// putCounts is the number of versions that the folder may publish of each content: one for a save or a rename.
+	putCounts map[*content]int
+	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
+	isTouched map[*content]bool
+	hasMoved  bool
+	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
+	hasFault, wasRestored, hasUsedRules, hasLostEvents, hasRaced bool
+	// directories has the permanode that each directory on the disk stood for.
+	directories map[*inode]blob.Ref
+}
+
+func newCauses() causes {
+	return causes{putCounts: map[*content]int{}, isTouched: map[*content]bool{}, directories: map[*inode]blob.Ref{}}
+}
+
+func (w *world) findContent(data string) *content {
+	return w.contents[tree.ComputeChunkRoot([]byte(data))]
+}
+
+// listContents includes a file that the folder has moved aside, but not one that it is still writing.
+func (w *world) listContents(node *inode) (contents []*content) {
+	if found := w.findContent(node.data); found != nil {
+		contents = append(contents, found)
+	}
+	for _, name := range node.listNames() {
+		if !localfs.IsTemporaryName(name) {
+			contents = append(contents, w.listContents(node.children[name])...)
+		}
+	}
+	return contents
+}
+
+func (d *device) noteSave(data string) {
+	saved := &content{data: data, isLive: true}
+	d.contents[tree.ComputeChunkRoot([]byte(data))], d.causes.putCounts[saved] = saved, 1
+}
+
+func (d *device) noteRemoval(node *inode) {
+	for _, removed := range d.listContents(node) {
+		removed.isLive, removed.remover, d.causes.isTouched[removed] = false, d, true
+	}
+}
+
+func (d *device) noteMove(node *inode) {
+	for _, moved := range d.listContents(node) {
+		d.causes.putCounts[moved]++
+		d.causes.isTouched[moved], moved.isRepeated, moved.isGone = true, true, false
+	}
+	d.causes.hasMoved = true
+}
+
+// noteStateLoss allows copies of the files whose path the lost state alone could relate to the project:
+// those that a user may have moved, and those whose name may have been another spelling's.
+func (d *device) noteStateLoss() {
+	d.causes.hasFault, d.causes.wasRestored = true, true
+	for _, present := range listEntries(d.disk.root, "") {
+		if copied := d.findContent(present.node.data); copied != nil && (d.causes.hasMoved || strings.Contains(norm.NFC.String(present.path), "\u00e9")) {
+			d.causes.putCounts[copied]++
+			copied.isRepeated = true
+		}
+	}
+}
+
+// discardUnpublished precedes the loss of the disk's files.
+func (d *device) discardUnpublished() {
+	for _, lost := range d.listContents(d.disk.root) {
+		lost.isLive = lost.isLive && lost.isPublished && !d.causes.isTouched[lost]
+	}
+}
+
+// reviveUnpublished follows the return of a backup. Its files are news to the project if that never had
+// them, or not at their paths. If the whole device went back, it may not know that it has published them.
+func (d *device) reviveUnpublished(isUndetectable bool) {
+	saved := d.backup.causes
+	for _, restored := range d.listContents(d.disk.root) {
+		if !restored.isPublished || saved.hasMoved || (isUndetectable && saved.putCounts[restored] > 0) {
+			d.causes.putCounts[restored]++
+			restored.isGone, restored.isRepeated = false, true
+		}
+	}
+	maps.Copy(d.causes.isTouched, saved.isTouched)
+	d.causes.hasMoved = d.causes.hasMoved || saved.hasMoved
+}
+
+// checkClaim requires a user's operation on this device for each change that its folder publishes.
+func (d *device) checkClaim(signed *claim.Claim) {
+	for _, change := range d.uncommitted {
+		put, base := d.contents[change.Content.Root], d.findVersion(change.Base)
+		d.logEvent("%s publishes %s", d.name, describeChange(change, put, base))
+		// An edit of a conflict copy leaves its version alone once that has become the primary one.
+		if base != nil && strings.Contains(change.Path, fold.ConflictMarker) {
+			base.isRepeated = true
+		}
+		switch {
+		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved:
+			d.reportViolation("%s publishes a move to %s, although its user has moved nothing", d.name, change.Path)
+		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base]:
+			d.reportViolation("%s supersedes %q at %s, which its user has not changed", d.name, base.data, change.Path)
+		case change.Kind != namespace.ChangePut:
+		case put == nil:
+			d.reportViolation("%s publishes bytes at %s that nobody has saved", d.name, change.Path)
+		case d.causes.putCounts[put] == 0 && d.disk.isFAT && d.causes.hasRaced && d.causes.hasMoved:
+			// The user may have renamed a directory while the folder was writing this file into it.
+			put.isRepeated = true
+		case d.causes.putCounts[put] == 0:
+			d.reportViolation("%s publishes %q at %s without a save or a rename", d.name, put.data, change.Path)
+		default:
+			d.causes.putCounts[put]--
+			put.isPublished = true
+		}
+	}
+	for _, reference := range signed.ListReferences() {
+		if referenced := d.contents[reference.Root]; referenced != nil {
+			referenced.permanodes = append(referenced.permanodes, reference.Permanode)
+		}
+		d.isMoved[reference.Permanode] = d.isMoved[reference.Permanode] || reference.IsMove
+	}
+	for _, operation := range signed.Operations {
+		if value, err := claim.DecodeContent(operation.Value); err == nil && operation.Rank != nil && d.contents[value.Root] != nil {
+			d.contents[value.Root].isRepeated = true
+		}
+	}
+}
+
+func describeChange(change namespace.Change, put, base *content) string {
+	description := []string{"a put", "a directory", "a move of " + change.Source, "a delete"}[change.Kind] + " at " + change.Path
+	if put != nil {
+		description += fmt.Sprintf(" of %q", put.data)
+	}
+	if base != nil {
+		description += fmt.Sprintf(" from %q", base.data)
+	}
+	return description
+}
+
+func (d *device) findVersion(base namespace.Base) *content {
+	if stored := d.replica.byRef[base.Claim]; stored != nil {
+		for _, reference := range stored.ListReferences() {
+			if reference.Permanode == base.Permanode {
+				return d.contents[reference.Root]
+			}
+		}
+	}
+	return nil
+}
+
+// checkEquality requires that the disk has exactly the listed entries, and returns the entry of each directory.
+func (d *device) checkEquality() map[*inode]namespace.MirrorEntry {
+	expected, directories := d.replica.listEntries(), map[*inode]namespace.MirrorEntry{}
+	if d.disk.root.children[ignore.FileName] != nil {
+		return directories
+	}
+	paths := map[*inode]string{d.disk.root: ""}
+	for _, actual := range listEntries(d.disk.root, "") {
+		path := findProjectPath(expected, paths[actual.parent], actual)
+		listed, isListed := expected[path]
+		if delete(expected, path); !isListed || listed.Claim.IsZero() != (actual.node.children != nil) ||
+			(actual.node.children == nil && listed.Content.Root != tree.ComputeChunkRoot([]byte(actual.node.data))) {
+			d.reportViolation("%s is synced, but its %s with %q is not in the project", d.name, actual.path, actual.node.data)
+		}
+		if paths[actual.node] = path; actual.node.children != nil {
+			directories[actual.node] = listed
+		}
+	}
+	if len(expected) > 0 {
+		d.reportViolation("%s is synced, but lacks %q", d.name, slices.Sorted(maps.Keys(expected)))
+	}
+	return directories
+}
+
+// findProjectPath allows another Unicode form, and a substitute on either side. Of several, it prefers the one with equal content.
+func findProjectPath(expected map[string]namespace.MirrorEntry, parentPath string, actual entry) (found string) {
+	bestScore := 0
+	for _, path := range slices.Sorted(maps.Keys(expected)) {
+		listed, score := expected[path], 1
+		isSpelling := listed.Name == norm.NFC.String(actual.name)
+		if slashpath.GetParent(path) != parentPath || (!isSpelling && !localname.IsSubstitute(actual.name, listed.Name) && !localname.IsSubstitute(listed.Name, actual.name)) {
+			continue
+		}
+		if isSpelling == localname.IsCanonical(actual.name) {
+			score++
+		}
+		if namesake := actual.parent.children[listed.Name]; namesake == nil || namesake == actual.node {
+			score += 2
+		}
+		if score += 4 * countMatches(expected, path, actual.node); score > bestScore {
+			found, bestScore = path, score
+		}
+	}
+	return found
+}
+
+// countMatches is positive if the entry at path has the bytes, or the number of children, of node.
+func countMatches(expected map[string]namespace.MirrorEntry, path string, node *inode) int {
+	isEqual := expected[path].Content.Root == tree.ComputeChunkRoot([]byte(node.data))
+	if node.children != nil {
+		descendantCount := 0
+		for other := range expected {
+			if strings.HasPrefix(other, path+"/") {
+				descendantCount++
+			}
+		}
+		isEqual = expected[path].Claim.IsZero() && descendantCount == len(listEntries(node, ""))
+	}
+	if isEqual {
+		return 1
+	}
+	return 0
+}
+
+// checkConvergence runs when all devices have all claims and are synced.
+func (w *world) checkConvergence() {
+	copyCounts := map[*content]int{}
+	for _, present := range w.listContents(w.devices[0].disk.root) {
+		copyCounts[present]++
+	}
+	for _, saved := range slices.SortedFunc(maps.Values(w.contents), func(a, b *content) int { return strings.Compare(a.data, b.data) }) {
+		isPresent := copyCounts[saved] > 0
+		saved.isRepeated = saved.isRepeated || slices.ContainsFunc(saved.permanodes, func(permanode blob.Ref) bool { return w.isMoved[permanode] })
+		switch {
+		case saved.isLive && !isPresent:
+			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
+		case saved.isGone && isPresent:
+			w.reportViolation("%q has returned", saved.data)
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1:
+			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
+		}
+		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes}
+	}
+	clear(w.isMoved)
+	for _, d := range w.devices {
+		directories := d.checkEquality()
+		d.checkDirectoryIdentities(directories)
+		d.causes = newCauses()
+		for node, listed := range directories {
+			if len(listed.Members) == 1 {
+				d.causes.directories[node] = listed.Permanode
+			}
+		}
+	}
+}
+
+// checkDirectoryIdentities requires that no other directory on the disk has taken the permanode of one that is still there.
+func (d *device) checkDirectoryIdentities(directories map[*inode]namespace.MirrorEntry) {
+	if d.disk.isFAT || d.causes.wasRestored || d.causes.hasUsedRules || d.causes.hasLostEvents {
+		return
+	}
+	for _, actual := range listEntries(d.disk.root, "") {
+		permanode, wasPresent := d.causes.directories[actual.node]
+		if !wasPresent || slices.Contains(directories[actual.node].Members, permanode) {
+			continue
+		}
+		for _, other := range listEntries(d.disk.root, "") {
+			if _, wasPresent := d.causes.directories[other.node]; slices.Equal(directories[other.node].Members, []blob.Ref{permanode}) && (wasPresent || other.node.isSuccessor) {
+				d.reportViolation("%s: the permanode of %s has gone to %s", d.name, actual.path, other.path)
+			}
+		}
+	}
+}
