@@ -14,7 +14,7 @@ func TestFolderCommands(t *testing.T) {
 	runner := startRunners(t, 1)[0]
 	tree, files := foldertest.Tree{Root: filepath.Join(t.TempDir(), "edit"), T: t}, foldertest.GenerateFiles("day1/clip", 101)
 	for range 2 {
-		runner.requireOutput("", "folder", "add", "film/edit/", tree.Root+string(filepath.Separator))
+		testutil.RequireContains(t, runner.requireSuccess("folder", "add", "film/edit/", tree.Root+string(filepath.Separator)), "keeps the whole project: 0 B")
 	}
 	tree.WriteFiles(files)
 	runner.requireSuccess("wait")

@@ -10,7 +10,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/folder/watch"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 type session struct {
 	*Folder
 	engine  *engine.Engine
+	records *state.Store
 	project *peerProject
 	watcher rootWatcher
 	// startedScans is the value of requestedScans that the engine has been told of.
@@ -56,14 +59,14 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	options, workerCount := f.manager.options, min(max(localfs.GetDescriptorLimit()/descriptorsPerWorker, 2), maxWorkerCount)
-	s := &session{Folder: f, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
+	s := &session{Folder: f, records: records, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
 	defer s.project.close()
 	defer s.watcher.Close()
 	jobs := newJobPool(workerCount, f.wake.Notify)
 	s.engine, err = engine.New(ctx, engine.Options{
 		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
-		Leaves:   leaf.Files{}, Watcher: s.watcher, Jobs: jobs, Now: time.Now,
+		Leaves:   leaf.Files{}, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata,
 		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {
@@ -81,6 +84,35 @@ func (f *Folder) saveBinding(binding engine.Binding) error {
 	return f.manager.updateDefinition(f, func(definition *Definition) {
 		definition.RemoteDirectory, definition.RemotePath = binding.Permanode, binding.Path
 	})
+}
+
+// findMetadata returns the tags and attributes of an entry that a program has moved here from another folder.
+func (s *session) findMetadata(info localfs.Info) (entry namespace.Entry) {
+	for _, other := range s.manager.ListFolders() {
+		var source *session
+		if other.runLocked(func() { source = other.session }); source == nil || source == s {
+			continue
+		}
+		if permanode, isFound := source.records.FindMovedPermanode(info); isFound && other.isOnDevice(info.Device) {
+			// The entry is published without them if the other project cannot be read now.
+			_ = source.project.ReadMirror(s.group.Context(), func(mirror *namespace.Mirror) error {
+				entry = mirror.GetMetadata(permanode)
+				return nil
+			})
+			break
+		}
+	}
+	return entry
+}
+
+func (f *Folder) isOnDevice(device uint64) bool {
+	root, err := f.manager.options.OpenRoot(f.LocalPath)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	info, err := root.Stat(".")
+	return err == nil && info.Device == device
 }
 
 func (s *session) runStep(ctx context.Context) error {

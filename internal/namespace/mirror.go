@@ -125,6 +125,12 @@ func (m *Mirror) IsCurrent(version Version) bool {
 	return slices.ContainsFunc(m.resolver.view.ListVersions(version.Permanode), func(head fold.Head) bool { return head.Content().Root == version.Content.Root })
 }
 
+// GetMetadata returns an entry with the tags and attributes of permanode, which may be deleted.
+func (m *Mirror) GetMetadata(permanode blob.Ref) (entry Entry) {
+	m.resolver.mergeMetadata(&entry, []fold.Child{m.resolver.view.GetChild(permanode)})
+	return entry
+}
+
 // IsFile reports whether permanode is, or before its deletion was, a file.
 func (m *Mirror) IsFile(permanode blob.Ref) bool {
 	child := m.resolver.view.GetChild(permanode)

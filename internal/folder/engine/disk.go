@@ -425,7 +425,7 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	}
 	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.Stamp && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
 	case node.IsDirectory:
-		local.IsMountPoint, local.Volume = record.IsMountPoint, record.Volume
+		record.Stamp, local.IsMountPoint, local.Volume = local.Stamp, record.IsMountPoint, record.Volume
 	case isUnchanged && local.EqualsAfterRename(done.before) && !plan.CanHideWrite(r.options.Now(), local.Stamp):
 		record.Stamp, local.Content = local.Stamp, &record.Content
 	case isUnchanged:

@@ -198,6 +198,9 @@ func (n *Node) BuildRecord(version state.Version) *state.Record {
 func (n *Node) BuildMovedRecord(location Location, localName string) *state.Record {
 	record := *n.Synced
 	record.Parent, record.Name, record.LocalName = location.Parent.ID, location.Name, localName
+	if n.IsDirectory {
+		record.Stamp = n.Local.Stamp
+	}
 	return &record
 }
 

@@ -94,9 +94,12 @@ func HasModTime(stamp localfs.Stamp, modTime int64) bool {
 	return time.Duration(stamp.ModTime-modTime).Abs() <= getTimeStep(stamp)
 }
 
-// isModTimeChange is false for what a remount in another time zone does to the files of a FAT disk: it
-// shifts them by the difference of the zones, and recent ones into the future.
+// isModTimeChange is false for a copy, and for what a remount in another time zone does to the files of a FAT
+// disk: it shifts them by the difference of the zones, and recent ones into the future.
 func isModTimeChange(now time.Time, recorded, actual localfs.Stamp) bool {
+	if actual.Inode != recorded.Inode {
+		return false
+	}
 	shift, step := time.Duration(actual.ModTime-recorded.ModTime).Abs(), getTimeStep(actual)
 	if step == 0 || shift > maxTimeZoneShift {
 		return shift != 0

@@ -82,6 +82,7 @@ type Store struct {
 	// changes has nil for a deleted record.
 	changes    map[ID]*Record
 	hasIntents bool
+	deleted    deletedRecords
 	err        error
 }
 
@@ -216,6 +217,11 @@ func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 	}
 	t := openBuckets(tx)
 	for _, id := range slices.Sorted(maps.Keys(s.changes)) {
+		if s.changes[id] == nil {
+			if previous, err := t.getRecord(id); err == nil && previous != nil {
+				s.deleted.addRecord(previous)
+			}
+		}
 		if err := t.setRecord(id, s.changes[id]); err != nil {
 			return err
 		}
