@@ -3,8 +3,10 @@ package p2phost
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/big"
 	"net"
 	"net/netip"
 	"testing"
@@ -72,6 +74,24 @@ func TestHandshakeSucceedsAtAnyClockOffset(t *testing.T) {
 				testutil.RequireNoError(t, <-correctErr)
 			})
 		}
+	}
+}
+
+// A check that compared the validity period with any clock would refuse a period that ends before it starts.
+// So the clock offsets of other tests need not reach TLS.
+func TestHandshakeAcceptsCertificateThatIsValidAtNoTime(t *testing.T) {
+	key, err := crypto.UnmarshalEd25519PrivateKey(createTestKey(1))
+	testutil.RequireNoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Now().AddDate(1, 0, 0), NotAfter: time.Now().AddDate(-1, 0, 0)}
+	expired, verifier := createTestHost(t, 1), createTestHost(t, 0)
+	expired.security.identity, err = libp2ptls.NewIdentity(key, libp2ptls.WithCertTemplate(template))
+	testutil.RequireNoError(t, err)
+	for _, isVerifierServer := range []bool{false, true} {
+		expiredConn, verifierConn := createConnPair(t)
+		expiredErr := make(chan error, 1)
+		go func() { expiredErr <- completeHandshake(expired, expiredConn, !isVerifierServer) }()
+		testutil.RequireNoError(t, completeHandshake(verifier, verifierConn, isVerifierServer))
+		testutil.RequireNoError(t, <-expiredErr)
 	}
 }
 
