@@ -89,11 +89,18 @@ func (t *inviteTable) updateRecords(modify func() error) error {
 }
 
 func (t *inviteTable) addInvite(secret claim.Nonce, record inviteRecord, now time.Time) error {
-	return t.updateRecords(func() error {
+	secretHash := blob.ComputeRef(secret[:])
+	err := t.updateRecords(func() error {
 		maps.DeleteFunc(t.records, func(_ blob.Ref, old inviteRecord) bool { return now.Sub(old.ExpiryTime) > expiredInviteRetention })
-		t.records[blob.ComputeRef(secret[:])] = record
+		t.records[secretHash] = record
 		return nil
 	})
+	if err != nil { // Nobody gets the secret, so the invite is not open.
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.records, secretHash)
+	}
+	return err
 }
 
 // admissionLister returns the uses of an invite that the catalog shows, which a table from a backup can lack.
@@ -149,15 +156,22 @@ func (t *inviteTable) listOpenInvites(listAdmitted admissionLister, now time.Tim
 
 // removeInvite durably removes the invite whose id is idText in lowercase hexadecimal.
 func (t *inviteTable) removeInvite(idText string) (removed Invite, err error) {
+	removedRecords := map[blob.Ref]inviteRecord{}
 	err = t.updateRecords(func() error {
 		for secretHash, record := range t.records {
 			if removed = record.describeInvite(secretHash); removed.ID.String() == idText {
+				removedRecords[secretHash] = record
 				delete(t.records, secretHash)
 				return nil
 			}
 		}
 		return errcode.NotFound.Errorf(`this device has no invite with the id %.16q: see "pmesh invite --list" on the device that issued it`, idText)
 	})
+	if err != nil { // A restart would reopen the invite, so it stays listed and the cancellation can be repeated.
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		maps.Copy(t.records, removedRecords)
+	}
 	return removed, err
 }
 

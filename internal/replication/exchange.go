@@ -67,7 +67,7 @@ func (c *channel) requestExchangeLocked(delay time.Duration) {
 }
 
 func (c *channel) startNeededExchangeLocked() {
-	if c.isExchangeNeeded && !c.isClosed && len(c.exchanges) == 0 && c.project.storeFailure == nil {
+	if c.isExchangeNeeded && !c.isClosed && len(c.exchanges) == 0 && !c.project.storeFailure.discardsClaims() {
 		c.session.startExchangeLocked(c.project, c, reconcile.Options{})
 	}
 }

@@ -138,6 +138,8 @@ func (e *Engine) verifyBatch(batch []*inboundClaim) (verified, unknown, forged [
 func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, claims []*claim.Claim, isPaced bool, duration time.Duration, err error) {
 	if err == nil {
 		e.recordStoredClaims(claims, false)
+	} else if subscribed == e.catalog {
+		e.options.Catalog.Apply(claims)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

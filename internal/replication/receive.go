@@ -55,11 +55,9 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 	}
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	if s.requestedCount >= maxRequestedCount || channel.project.storeFailure != nil {
-		for _, exchange := range channel.exchanges {
-			exchange.hasMissedClaims = true
-		}
-		channel.requestExchangeLocked(exchangeRetryDelay)
+	failure := channel.project.storeFailure
+	if s.requestedCount >= maxRequestedCount || failure.discardsClaims() {
+		channel.recordMissedClaimsLocked(exchangeRetryDelay)
 		return nil
 	}
 	var unrequested []*inboundClaim
@@ -68,7 +66,9 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 		if s.engine.recent.contains(mentioned.rank.Ref) {
 			continue
 		}
-		if entry := channel.trackClaimLocked(mentioned.rank); entry.sender == nil {
+		if failure.hasApplied(mentioned.rank.Ref) {
+			channel.recordMissedClaimsLocked(maxStoreRetryDelay)
+		} else if entry := channel.trackClaimLocked(mentioned.rank); entry.sender == nil {
 			unrequested = append(unrequested, entry)
 		}
 	}
@@ -77,6 +77,14 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 	}
 	channel.requestClaimsLocked(unrequested)
 	return nil
+}
+
+// recordMissedClaimsLocked leaves claims that are not requested now to an exchange after delay.
+func (c *channel) recordMissedClaimsLocked(delay time.Duration) {
+	for _, exchange := range c.exchanges {
+		exchange.hasMissedClaims = true
+	}
+	c.requestExchangeLocked(delay)
 }
 
 func (s *session) handleClaims(decoder *codec.Decoder) error {

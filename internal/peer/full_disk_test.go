@@ -1,0 +1,66 @@
+package peer_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+)
+
+func TestRevocationsTakeEffectOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	mesh, disk := peertest.NewMesh(t, 4), faultfs.New()
+	administrator, full := mesh.Nodes[0], mesh.Nodes[1]
+	full.Stop()
+	full.Options.FS = disk
+	full.Start()
+	mesh.CreateProject("film")
+	disk.SetCapacity(disk.CountUsedBytes() + 1000)
+
+	// The second revocation arrives when the store has already refused a claim.
+	for index, expected := range [][]string{{"peer0", "peer1", "peer3"}, {"peer0", "peer1"}} {
+		lost := mesh.Nodes[2+index]
+		change, err := administrator.RevokeDevice(t.Context(), catalog.RevocationOptions{Device: lost.DeviceID()})
+		testutil.RequireNoError(t, err)
+		waitForMembers(t, full, expected...)
+		waitForNoLinks(t, lost)
+		_, err = full.Store().Read(change.Claim)
+		testutil.RequireEqual(t, true, err != nil)
+		if index == 1 {
+			disk.SetCapacity(1 << 30)
+			testutil.WaitUntil(t, func() error {
+				_, err := full.Store().Read(change.Claim)
+				return err
+			})
+		}
+	}
+	administrator.Stop()
+	full.Stop()
+	full.Start()
+	waitForMembers(t, full, "peer0", "peer1")
+}
+
+func TestFailedWriteLeavesTheOpenInvitesUnchanged(t *testing.T) {
+	t.Parallel()
+	issuer := peertest.NewMesh(t, 1).Nodes[0]
+	createInvite(t, issuer, peer.InviteOptions{})
+	expected := issuer.ListOpenInvites()
+	// A rename cannot replace a directory that has an entry.
+	tablePath := filepath.Join(issuer.Options.Directory, "invites.json")
+	testutil.RequireNoError(t, os.Remove(tablePath))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(tablePath, "entry"), 0o700))
+
+	_, createErr := issuer.CreateInvite(peer.InviteOptions{})
+	_, cancelErr := issuer.CancelInvite(expected[0].ID.String())
+	testutil.RequireEqual(t, true, createErr != nil && cancelErr != nil)
+	testutil.RequireEqual(t, expected, issuer.ListOpenInvites())
+
+	testutil.RequireNoError(t, os.RemoveAll(tablePath))
+	_, err := issuer.CancelInvite(expected[0].ID.String())
+	testutil.RequireNoError(t, err)
+}
