@@ -72,6 +72,24 @@ func (c *Catalog) listDevicesLocked() []Device {
 	return sortDevices(devices)
 }
 
+// ListAccomplices returns, in order of id, the devices of which every admission is voided by a recovery
+// statement against another device.
+func (c *Catalog) ListAccomplices() (accomplices []claim.DeviceID) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if len(c.recoveries) == 0 {
+		return nil
+	}
+	for id, entry := range c.devices {
+		isValid := func(g *grant) bool { return len(g.voidedBy) == len(c.recoveriesByTarget[id]) }
+		if len(entry.grants) > 0 && !slices.ContainsFunc(entry.grants, isValid) {
+			accomplices = append(accomplices, id)
+		}
+	}
+	slices.SortFunc(accomplices, claim.DeviceID.Compare)
+	return accomplices
+}
+
 func sortDevices(devices []Device) []Device {
 	slices.SortFunc(devices, func(a, b Device) int {
 		return cmp.Or(cmp.Compare(a.MemberName, b.MemberName), cmp.Compare(a.Name, b.Name), a.ID.Compare(b.ID))

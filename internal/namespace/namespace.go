@@ -59,6 +59,8 @@ type Options struct {
 	Retention Retention
 	// IsRevoked, if set, reports whether a device is no longer a member.
 	IsRevoked func(claim.DeviceID) bool
+	// ListAccomplices, if set, returns the devices whose changes are conflicts until they have been reverted.
+	ListAccomplices func() []claim.DeviceID
 }
 
 // Namespace has the file commands and queries of all projects. It is safe for concurrent use.

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -112,10 +113,24 @@ func (p *plan) recordRevert(window revertWindow, isRevoked bool, records []rever
 	}
 }
 
-// visitLateChanges calls visit for each register that a reverted device has changed in a claim that no revert saw.
+// listAccompliceWindows covers all claims of each accomplice without a record. Its admission can arrive after the
+// reverts, together with its changes.
+func (n *Namespace) listAccompliceWindows(records []revertRecord) (windows []revertWindow) {
+	if n.options.ListAccomplices == nil {
+		return nil
+	}
+	for _, device := range n.options.ListAccomplices() {
+		if !slices.ContainsFunc(records, func(record revertRecord) bool { return record.device == device }) {
+			windows = append(windows, revertWindow{device: device, since: math.MinInt64, until: math.MaxInt64})
+		}
+	}
+	return windows
+}
+
+// visitLateChanges calls visit for each register that a reverted device or an accomplice has changed in a claim that no revert saw.
 func (n *Namespace) visitLateChanges(ctx context.Context, r *resolver, visit func(claim.DeviceID, registerChange) error) error {
 	records := n.listRevertRecords(r)
-	late := reversion{resolver: r, windows: listWindows(records)}
+	late := reversion{resolver: r, windows: append(listWindows(records), n.listAccompliceWindows(records)...)}
 	for _, window := range late.windows {
 		if isRecorded(records, window, window.computeDigest(r.view)) {
 			continue

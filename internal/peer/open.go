@@ -88,7 +88,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.namespace = namespace.New(namespace.Options{
 		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: p.replication, Now: p.Now,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
-		Retention: p.fetchPlanner,
+		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices,
 	})
 	p.startRetention()
 	p.startScrubber()
