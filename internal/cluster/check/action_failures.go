@@ -26,6 +26,8 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	switch {
 	case action.Feature == schedule.FeatureFolders: // A file operation races with the peer's own.
 		return true
+	case action.Kind == history.ActionDamage, action.Kind == history.ActionTheftStep: // A step retries until its timeout.
+		return action.Kind == history.ActionDamage
 	case isConfirmedSave(action):
 		return g.isSaveFailureExplained(action)
 	case action.Outcome != history.OutcomeRefused: // A fetch has a short timeout.

@@ -58,6 +58,8 @@ func (c *checker) checkActions() {
 			group.checkSaves()
 		case schedule.FeatureVersions:
 			group.checkVersions()
+		case schedule.FeatureTheft:
+			group.checkTheft()
 		}
 	}
 }

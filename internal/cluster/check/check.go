@@ -37,6 +37,8 @@ const (
 	Copies     Promise = "copies"
 	Revocation Promise = "revocation"
 	Folders    Promise = "folders"
+	// Theft is broken by a change or a membership that the documented recovery from a theft does not restore.
+	Theft Promise = "theft"
 )
 
 // Violation is one answer that breaks a promise.

@@ -64,7 +64,7 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 	d := &Driver{cluster: cluster, header: header, steps: plan.Steps, record: record, random: rand.New(rand.NewPCG(header.FeatureSeed, 0)), peerIndexes: map[string]int{}}
 	setups := map[schedule.Feature]func(context.Context) error{
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
-		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions,
+		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions, schedule.FeatureTheft: d.setUpTheft,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {

@@ -29,7 +29,10 @@ func (a *actor) generateContent(name string) []byte {
 func (a *actor) getRemotePath(name string) string { return a.project + "/" + name }
 
 func (a *actor) putFile(ctx context.Context, action *history.Action) error {
-	content := a.generateContent(action.Path)
+	return a.putContent(ctx, action, a.generateContent(action.Path))
+}
+
+func (a *actor) putContent(ctx context.Context, action *history.Action, content []byte) error {
 	action.SHA256 = hashBytes(content)
 	_, err := a.peer.Client().PutFile(ctx, a.getRemotePath(action.Path), bytes.NewReader(content), client.PutOptions{})
 	return err
@@ -48,13 +51,23 @@ func (a *actor) listFiles(ctx context.Context, action *history.Action) error {
 
 // walkFiles visits the files below directory, which is relative to the project.
 func (a *actor) walkFiles(ctx context.Context, directory string, visit func(filePath string, entry apitype.Entry) error) error {
+	return a.walkEntries(ctx, directory, func(entryPath string, entry apitype.Entry) error {
+		if entry.Type == apitype.TypeDirectory {
+			return nil
+		}
+		return visit(entryPath, entry)
+	})
+}
+
+// walkEntries is walkFiles for directories too.
+func (a *actor) walkEntries(ctx context.Context, directory string, visit func(entryPath string, entry apitype.Entry) error) error {
 	for entry, err := range a.peer.Client().ListEntries(ctx, path.Join(a.project, directory), client.ListOptions{}) {
-		switch entryPath := path.Join(directory, entry.Name); {
-		case err != nil:
-		case entry.Type == apitype.TypeDirectory:
-			err = a.walkFiles(ctx, entryPath, visit)
-		default:
+		entryPath := path.Join(directory, entry.Name)
+		if err == nil {
 			err = visit(entryPath, entry)
+		}
+		if err == nil && entry.Type == apitype.TypeDirectory {
+			err = a.walkEntries(ctx, entryPath, visit)
 		}
 		if err != nil {
 			return err

@@ -66,6 +66,18 @@ const (
 	ActionDelete    ActionKind = "delete"
 )
 
+// The actions of a theft and of the recovery from it.
+const (
+	// ActionTheftStep is a step of the thief or of the administrator that must succeed. Path names it.
+	ActionTheftStep ActionKind = "theft_step"
+	// ActionDamage is a change of Path by the stolen device or an accomplice.
+	ActionDamage ActionKind = "damage"
+	// ActionInspect lists the project into Files and Tags, and its conflicts into ConflictPaths, between the two reverts.
+	ActionInspect ActionKind = "inspect"
+	// ActionListMembers has the devices that are not revoked in Devices.
+	ActionListMembers ActionKind = "list_members"
+)
+
 // The file operations in a synced folder.
 const (
 	// ActionCreateLocal adds a file with SHA256, and ActionRemoveLocal removes the one that had SHA256.
@@ -106,6 +118,10 @@ type Action struct {
 	IsExact bool `json:"exact,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.
 	Files map[string]string `json:"files,omitempty"`
+	// Tags maps each file and directory of a theft's project to its tags.
+	Tags map[string][]string `json:"tags,omitempty"`
+	// ConflictPaths are relative to the project.
+	ConflictPaths []string `json:"conflict_paths,omitempty"`
 	// Problems are the entries of a scanned folder that the peer reports as not synced.
 	Problems []apitype.FolderProblem `json:"problems,omitempty"`
 }

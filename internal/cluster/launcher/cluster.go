@@ -94,6 +94,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // AddPeers joins and starts further peers. Unless Options.Invite is set, the first peer must be running.
 func (c *Cluster) AddPeers(ctx context.Context, specs ...PeerSpec) ([]*Peer, error) {
+	return c.AddInvitedPeers(ctx, c.options.Invite, specs...)
+}
+
+// AddInvitedPeers is AddPeers with an invite of any running peer. If invite is empty, the first peer issues one.
+func (c *Cluster) AddInvitedPeers(ctx context.Context, invite string, specs ...PeerSpec) ([]*Peer, error) {
 	if err := c.checkClockHook(ctx, specs); err != nil {
 		return nil, err
 	}
@@ -106,7 +111,7 @@ func (c *Cluster) AddPeers(ctx context.Context, specs ...PeerSpec) ([]*Peer, err
 		peers[index] = newPeer(c, spec, endpoint)
 	}
 	c.mutex.Lock()
-	isNewMesh := len(c.peers) == 0 && c.options.Invite == ""
+	isNewMesh := len(c.peers) == 0 && invite == ""
 	c.peers = append(c.peers, peers...)
 	c.mutex.Unlock()
 
@@ -117,7 +122,7 @@ func (c *Cluster) AddPeers(ctx context.Context, specs ...PeerSpec) ([]*Peer, err
 		}
 		joiners = peers[1:]
 	}
-	return peers, c.joinPeers(ctx, joiners)
+	return peers, c.joinPeers(ctx, invite, joiners)
 }
 
 func (c *Cluster) checkClockHook(ctx context.Context, specs []PeerSpec) error {
@@ -144,11 +149,10 @@ func (c *Cluster) foundMesh(ctx context.Context, founder *Peer) error {
 
 // joinPeers admits all peers before it starts any, so that each receives the admissions in one
 // reconciliation instead of one push for every later peer.
-func (c *Cluster) joinPeers(ctx context.Context, peers []*Peer) (err error) {
+func (c *Cluster) joinPeers(ctx context.Context, invite string, peers []*Peer) (err error) {
 	if len(peers) == 0 {
 		return nil
 	}
-	invite := c.options.Invite
 	if invite == "" {
 		if invite, err = c.CreateInvite(ctx, len(peers)); err != nil {
 			return err

@@ -81,6 +81,15 @@ func WaitForProject(ctx context.Context, project string, peers ...*Peer) error {
 	})
 }
 
+// WaitForProjectClaims is WaitForProject for a project of which some content may be on none of peers.
+func WaitForProjectClaims(ctx context.Context, project string, peers ...*Peer) error {
+	return waitForEqualClaims(ctx, peers, "project "+project, func(peer *Peer) (apitype.Project, error) {
+		state, err := peer.client.GetProject(ctx, project)
+		state.IncompleteCount = 0
+		return state, err
+	})
+}
+
 func waitForEqualClaims(ctx context.Context, peers []*Peer, subject string, getState func(*Peer) (apitype.Project, error)) error {
 	return WaitUntil(ctx, func() error {
 		var first apitype.Project

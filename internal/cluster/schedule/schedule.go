@@ -37,9 +37,11 @@ const (
 	FeatureRevocation Feature = "revocation"
 	FeatureSaves      Feature = "saves"
 	FeatureVersions   Feature = "versions"
+	// FeatureTheft revokes the schedule's peers for a while, so it excludes the other features.
+	FeatureTheft Feature = "theft"
 )
 
-// ListFeatures returns all features.
+// ListFeatures returns the features that can be combined.
 func ListFeatures() []Feature {
 	return []Feature{FeatureEviction, FeatureFolders, FeatureRevocation, FeatureSaves, FeatureVersions}
 }

@@ -30,8 +30,9 @@ func (h *Header) Normalize() error {
 		return fmt.Errorf("peers has %d elements, expected 1 to %d", len(h.Peers), MaxPeerCount)
 	case len(projects) != len(h.Projects):
 		return errors.New("projects has a repeated name")
+	case slices.Equal(h.Features, []Feature{FeatureTheft}):
 	case slices.ContainsFunc(h.Features, func(feature Feature) bool { return !slices.Contains(ListFeatures(), feature) }):
-		return fmt.Errorf("features is %q, expected some of %q", h.Features, ListFeatures())
+		return fmt.Errorf("features is %q, expected some of %q, or only %q", h.Features, ListFeatures(), FeatureTheft)
 	}
 	h.Features = slices.Compact(slices.Sorted(slices.Values(h.Features)))
 	slices.SortFunc(h.Peers, func(a, b Peer) int { return cmp.Compare(a.Peer, b.Peer) })

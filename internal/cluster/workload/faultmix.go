@@ -14,15 +14,20 @@ func (b *builder) addFaultMix() {
 
 // addPeerFaults adds the faults of single peers. With two seeds of three, the founder is killed for good.
 func (b *builder) addPeerFaults() {
-	for _, peer := range b.drawPeers(max(1, len(b.Peers)/4)) {
-		b.Peers[peer].ClockOffsetMS = float64(b.random.Int64N(20*yearMS) - 10*yearMS)
-	}
+	b.addClockOffsets()
 	if b.random.IntN(3) > 0 {
 		b.outages[founderPeer] = []outage{{interval{b.drawTimeBetween(0.1, 0.7), math.Inf(1)}, schedule.Kill}}
 	}
 	b.addMassRestart()
 	b.addDiskLosses()
 	b.addShortOutages()
+}
+
+// addClockOffsets sets a quarter of the clocks up to 10 years wrong.
+func (b *builder) addClockOffsets() {
+	for _, peer := range b.drawPeers(max(1, len(b.Peers)/4)) {
+		b.Peers[peer].ClockOffsetMS = float64(b.random.Int64N(20*yearMS) - 10*yearMS)
+	}
 }
 
 // drawTimeBetween returns a time between two fractions of the duration.
