@@ -40,6 +40,7 @@ func ListBenchmarks() []Benchmark {
 		listClaimBenchmarks(),
 		listRejoinBenchmarks(),
 		listFolderBenchmarks(),
+		listHomeBenchmarks(),
 		listGrowthBenchmarks(),
 		listCommandBenchmarks(),
 	)

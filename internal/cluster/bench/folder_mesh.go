@@ -31,7 +31,7 @@ type startFoldersFunc func(ctx context.Context, t *Trial, processCount int) (fol
 
 // createSyncthing returns a mesh that is not started yet, and ends with the trial.
 func createSyncthing(ctx context.Context, t *Trial, deviceCount int) (*syncthing.Mesh, error) {
-	mesh, err := syncthing.NewMesh(ctx, t.Binary, filepath.Join(t.Directory, "syncthing"), deviceCount)
+	mesh, err := syncthing.NewMesh(ctx, t.Binary, filepath.Join(t.Directory, "syncthing"), deviceCount, t.lab)
 	if err == nil {
 		t.closers = append(t.closers, mesh)
 	}

@@ -42,6 +42,13 @@ func startPmeshFolders(ctx context.Context, t *Trial, peerCount int) (folderMesh
 }
 
 func (f pmeshFolders) addFolders(ctx context.Context) error {
+	if err := f.requestFolders(ctx); err != nil {
+		return err
+	}
+	return f.WaitUntilIdle(ctx)
+}
+
+func (f pmeshFolders) requestFolders(ctx context.Context) error {
 	for index, peer := range f {
 		if err := os.MkdirAll(f.GetRoot(index), 0o755); err != nil {
 			return err
@@ -50,7 +57,7 @@ func (f pmeshFolders) addFolders(ctx context.Context) error {
 			return err
 		}
 	}
-	return f.WaitUntilIdle(ctx)
+	return nil
 }
 
 func (f pmeshFolders) GetRoot(index int) string { return f[index].Directory + "-folder" }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/cluster/netlab"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
@@ -37,9 +38,11 @@ type Trial struct {
 
 	benchmark, program string
 	options            Options
-	samples            []sample
-	closers            []io.Closer
-	profiles           errgroup.Group
+	// lab is the network of the trial's processes, or nil for loopback.
+	lab      *netlab.Network
+	samples  []sample
+	closers  []io.Closer
+	profiles errgroup.Group
 }
 
 type sample struct {
@@ -61,15 +64,26 @@ func (t *Trial) ScaleCount(nominal, minimum int) int {
 // StartKeepers starts peerCount peers that keep the project projectName until the trial ends.
 // A chunkSize of 0 selects the product's default.
 func (t *Trial) StartKeepers(ctx context.Context, peerCount int, chunkSize int64) ([]*launcher.Peer, error) {
+	peers, err := t.startPeers(ctx, peerCount, chunkSize)
+	if err != nil {
+		return nil, err
+	}
+	return peers, launcher.CreateProject(ctx, projectName, peers...)
+}
+
+func (t *Trial) startPeers(ctx context.Context, peerCount int, chunkSize int64) ([]*launcher.Peer, error) {
 	options := t.options.Cluster
 	options.Binary, options.Directory, options.Logger = t.Binary, filepath.Join(t.Directory, "peers"), nil
 	options.Peers, options.ChunkSize = launcher.NewPeerSpecs(peerCount), chunkSize
+	if t.lab != nil {
+		options.Network = t.lab
+	}
 	cluster, err := launcher.Start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	t.closers = append(t.closers, cluster)
-	return cluster.Peers(), launcher.CreateProject(ctx, projectName, cluster.Peers()...)
+	return cluster.Peers(), nil
 }
 
 // StartProfiles profiles peers for profileSeconds if Options.ProfileDirectory is set. They must keep running that

@@ -2,6 +2,7 @@ package netlab
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -11,8 +12,8 @@ import (
 const maxDelayedPacketCount = 16384
 
 // addDelayLine joins the internet's interface name to the uplink of node through this process, which
-// holds each packet for delay. It works on kernels without netem.
-func (l *Lab) addDelayLine(name string, node *Node, delay time.Duration) error {
+// holds each packet for uplink.Delay. It works on kernels without netem.
+func (l *Lab) addDelayLine(name string, node *Node, uplink Uplink) error {
 	outer, err := l.internet.addTunnel(name)
 	if err != nil {
 		return err
@@ -21,8 +22,8 @@ func (l *Lab) addDelayLine(name string, node *Node, delay time.Duration) error {
 	if err != nil {
 		return err
 	}
-	l.delayPackets(inner, outer, delay)
-	l.delayPackets(outer, inner, delay)
+	l.delayPackets(inner, outer, uplink)
+	l.delayPackets(outer, inner, Uplink{Delay: uplink.Delay})
 	return nil
 }
 
@@ -38,7 +39,7 @@ func (n *Node) addTunnel(name string) (tunnel *os.File, err error) {
 	return tunnel, n.runScript("ip", fmt.Sprintf("link set %s txqueuelen %d", name, maxDelayedPacketCount))
 }
 
-func (l *Lab) delayPackets(source, destination *os.File, delay time.Duration) {
+func (l *Lab) delayPackets(source, destination *os.File, uplink Uplink) {
 	type packet struct {
 		data    []byte
 		dueTime time.Time
@@ -47,8 +48,18 @@ func (l *Lab) delayPackets(source, destination *os.File, delay time.Duration) {
 	l.tasks.Go(func() {
 		defer close(packets)
 		buffer := make([]byte, 1<<16)
+		var idleTime time.Time // When the modem will have sent the packets in its buffer.
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
-			packets <- packet{data: bytes.Clone(buffer[:size]), dueTime: time.Now().Add(delay)}
+			sendTime := time.Now()
+			if uplink.HasModem {
+				queueDelay := max(idleTime.Sub(sendTime), 0)
+				if queueDelay > cmp.Or(uplink.QueueDelay, time.Second) {
+					continue
+				}
+				idleTime = sendTime.Add(queueDelay + time.Duration(8*int64(size)*int64(time.Second)/uplink.BitsPerSecond))
+				sendTime = idleTime
+			}
+			packets <- packet{data: bytes.Clone(buffer[:size]), dueTime: sendTime.Add(uplink.Delay)}
 		}
 	})
 	l.tasks.Go(func() {

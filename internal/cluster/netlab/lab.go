@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -39,6 +40,9 @@ type Uplink struct {
 	QueueDelay    time.Duration
 	// Delay is added in each direction.
 	Delay time.Duration
+	// HasModem moves the buffer out of the node, whose kernel would otherwise see it fill and hold its
+	// sockets back. It needs a Delay.
+	HasModem bool
 }
 
 // Flow is the traffic from one public address to another.
@@ -49,6 +53,25 @@ func New() (*Lab, error) {
 	if !network.IsInNamespace() {
 		return nil, errors.New("a network lab needs a process started by network.RunInNamespace")
 	}
+	return newLab(nil)
+}
+
+// NewNested is New with a namespace of its own as the internet's router. The process must be root, at least of a
+// user namespace. Only uplinks with a Delay work in it.
+func NewNested() (*Lab, error) {
+	namespace, err := createNamespace()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", network.ErrNoPartitions, err)
+	}
+	lab, err := newLab(namespace)
+	if err != nil {
+		return nil, errors.Join(err, namespace.Close())
+	}
+	lab.addResource(namespace)
+	return lab, nil
+}
+
+func newLab(internetNamespace *os.File) (*Lab, error) {
 	for _, program := range []string{"ip", "tc", "nft"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return nil, fmt.Errorf("%w: %w", network.ErrNoPartitions, err)
@@ -56,7 +79,7 @@ func New() (*Lab, error) {
 	}
 	lab := &Lab{}
 	lab.ctx, lab.cancel = context.WithCancel(context.Background())
-	lab.internet = &Node{lab: lab}
+	lab.internet = &Node{lab: lab, namespace: internetNamespace}
 	return lab, errors.Join(
 		lab.internet.runScript("ip", "link set lo up", "route replace blackhole default"),
 		lab.internet.SetParameter("ipv4/ip_forward", "1"),
@@ -95,14 +118,14 @@ func (n *Node) ConnectToInternet(uplink Uplink) (err error) {
 	n.PublicIP = gateway.Next()
 	name := fmt.Sprint("node", n.index)
 	if uplink.Delay > 0 {
-		err = n.lab.addDelayLine(name, n, uplink.Delay)
+		err = n.lab.addDelayLine(name, n, uplink)
 	} else {
 		err = n.lab.internet.addCable(name, n)
 	}
 	err = cmp.Or(err,
 		n.lab.internet.runScript("ip", fmt.Sprintf("address add %s/30 dev %s", gateway, name), fmt.Sprintf("link set %s up", name)),
 		n.configureUplink(netip.PrefixFrom(n.PublicIP, 30), gateway))
-	if err != nil || uplink.BitsPerSecond == 0 {
+	if err != nil || uplink.BitsPerSecond == 0 || uplink.HasModem {
 		return err
 	}
 	burstSize := max(uplink.BitsPerSecond/8/250, 3000) // 4 ms, or two packets.

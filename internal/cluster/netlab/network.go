@@ -65,6 +65,13 @@ func (n *Network) AllocateEndpoint(peer int) (network.Endpoint, error) {
 	return endpoint, host.ForwardPort(endpoint.API)
 }
 
+// GetPublicIP returns the address of a peer whose endpoint is allocated.
+func (n *Network) GetPublicIP(peer int) netip.Addr {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.hosts[peer].PublicIP
+}
+
 // StartProcess implements network.Network.
 func (n *Network) StartProcess(peer int, command *exec.Cmd) error {
 	n.mutex.Lock()

@@ -38,14 +38,25 @@ func (m *Mesh) ReportChange(ctx context.Context, index int, path string) error {
 
 // ReadSentBytes returns the protocol bytes that a device has sent, without TLS and TCP overhead.
 func (m *Mesh) ReadSentBytes(ctx context.Context, index int) (int64, error) {
-	var connections struct {
-		Total struct{ OutBytesTotal int64 }
-	}
+	total, err := m.readTraffic(ctx, index)
+	return total.OutBytesTotal, err
+}
+
+// ReadReceivedBytes is ReadSentBytes for the other direction.
+func (m *Mesh) ReadReceivedBytes(ctx context.Context, index int) (int64, error) {
+	total, err := m.readTraffic(ctx, index)
+	return total.InBytesTotal, err
+}
+
+type traffic struct{ InBytesTotal, OutBytesTotal int64 }
+
+func (m *Mesh) readTraffic(ctx context.Context, index int) (traffic, error) {
+	var connections struct{ Total traffic }
 	body, err := m.devices[index].callAPI(ctx, http.MethodGet, "system/connections")
 	if err == nil {
 		err = json.Unmarshal(body, &connections)
 	}
-	return connections.Total.OutBytesTotal, err
+	return connections.Total, err
 }
 
 type folderStatus struct {

@@ -81,7 +81,7 @@ func parseConfig(data []byte) (*element, error) {
 	return &config, nil
 }
 
-// encodeConfig returns the tuned profile, in which the device contacts nothing but neighbors on loopback.
+// encodeConfig returns the tuned profile, in which the device contacts nothing but its neighbors.
 // The file system watcher, which delays a change by 10 s, is replaced by scan requests. Fsync stays on.
 func (d *device) encodeConfig() ([]byte, error) {
 	config := d.generatedConfig.cloneTree()
@@ -106,6 +106,12 @@ func (d *device) encodeConfig() ([]byte, error) {
 			"pullerMaxPendingKiB": "131072", "maxConcurrentWrites": "16",
 		}),
 	)
+	if d.hasSlowUplink {
+		// Progress updates let neighbors fetch the blocks of unfinished files, and few pending bytes keep queues short.
+		err = errors.Join(err,
+			config.findChild("options").setChildren(map[string]string{"progressUpdateIntervalS": "1"}),
+			folder.setChildren(map[string]string{"order": "smallestFirst", "pullerMaxPendingKiB": "16384"}))
+	}
 	for _, neighbor := range d.neighbors {
 		remote := config.findChild("defaults", "device").cloneTree()
 		remote.setAttribute("id", neighbor.id)

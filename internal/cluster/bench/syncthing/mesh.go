@@ -1,4 +1,4 @@
-// Package syncthing runs a loopback-only mesh of Syncthing 1.30 or 2.0 processes that share one folder.
+// Package syncthing runs a mesh of Syncthing 1.30 or 2.0 processes that share one folder, on loopback or in a network lab.
 package syncthing
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"strconv"
 
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/cluster/netlab"
 	"github.com/permanode-mesh/pmesh/internal/cluster/network"
 )
 
@@ -27,26 +29,33 @@ type Mesh struct {
 	binary  string
 	devices []*device
 	group   *launcher.ProcessGroup
-	network network.Loopback
+	network network.Network
+	// lab is nil on loopback.
+	lab *netlab.Network
 }
 
 type device struct {
 	id, apiKey      string
 	home, root      string
 	endpoint        network.Endpoint
+	hasSlowUplink   bool
 	generatedConfig *element
 	neighbors       []*device
 	// process is nil while the device is stopped.
 	process *exec.Cmd
 }
 
-// NewMesh configures deviceCount devices below directory, without starting them. The caller closes the mesh.
-func NewMesh(ctx context.Context, binary, directory string, deviceCount int) (*Mesh, error) {
+// NewMesh configures deviceCount devices below directory, without starting them. They run on loopback if lab is nil.
+// The caller closes the mesh, which closes lab.
+func NewMesh(ctx context.Context, binary, directory string, deviceCount int, lab *netlab.Network) (*Mesh, error) {
 	group, err := launcher.NewProcessGroup()
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{binary: binary, group: group}
+	mesh := &Mesh{binary: binary, group: group, network: &network.Loopback{}, lab: lab}
+	if lab != nil {
+		mesh.network = lab
+	}
 	for index := range deviceCount {
 		base := filepath.Join(directory, strconv.Itoa(index))
 		mesh.devices = append(mesh.devices, &device{apiKey: cryptorand.Text(), home: filepath.Join(base, "home"), root: filepath.Join(base, "root")})
@@ -83,6 +92,9 @@ func (m *Mesh) configureDevices(ctx context.Context) error {
 	for index, device := range m.devices {
 		if device.endpoint, err = m.network.AllocateEndpoint(index); err != nil {
 			return err
+		}
+		if m.lab != nil {
+			device.endpoint.Listen, device.hasSlowUplink = netip.AddrPortFrom(m.lab.GetPublicIP(index), device.endpoint.Listen.Port()), true
 		}
 		if output, err := m.newCommand(ctx, device, arguments...).CombinedOutput(); err != nil {
 			return fmt.Errorf("run %s generate: %w: %s", m.binary, err, output)
@@ -145,7 +157,7 @@ func (m *Mesh) Start(ctx context.Context) error {
 // StartDevice starts the process of a stopped device and returns at once.
 func (m *Mesh) StartDevice(index int) error {
 	command := m.newCommand(context.Background(), m.devices[index], "serve", "--no-browser", "--no-restart", "--no-upgrade")
-	if err := m.group.StartCommand(command); err != nil {
+	if err := m.group.StartCommandAs(m.network, index, command); err != nil {
 		return err
 	}
 	m.devices[index].process = command
