@@ -9,7 +9,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
@@ -26,25 +25,36 @@ type PlainDirectory struct {
 	versions map[string]blob.Ref
 }
 
-// ReadPlainDirectory returns the descendants of the directory at path, conflict copies included.
-func (v *View) ReadPlainDirectory(ctx context.Context, project claim.ProjectID, path string) (*PlainDirectory, error) {
-	plain, draft := &PlainDirectory{versions: map[string]blob.Ref{}}, bundle.Draft{}
-	err := v.namespace.Walk(ctx, project, path, func(entry namespace.Entry) error {
-		if plain.Entry.Path == "" {
-			plain.Entry = entry
-			return nil
-		}
-		if len(entry.Tags)+len(entry.Attributes) > 0 {
+// ListPlainEntries returns the directory at path and its descendants, conflict copies included, whose paths are relative to it.
+func (v *View) ListPlainEntries(ctx context.Context, project claim.ProjectID, path string) (directory namespace.Entry, descendants []namespace.Entry, err error) {
+	err = v.namespace.Walk(ctx, project, path, func(entry namespace.Entry) error {
+		switch {
+		case directory.Path == "":
+			directory = entry
+		case len(entry.Tags)+len(entry.Attributes) > 0:
 			return ErrHasMetadata
+		default:
+			entry.Path = strings.TrimPrefix(entry.Path, directory.Path+"/")
+			descendants = append(descendants, entry)
 		}
-		memberPath := strings.TrimPrefix(entry.Path, plain.Entry.Path+"/")
-		if entry.Type != apitype.TypeDirectory {
-			plain.versions[memberPath] = entry.Claim
-		}
-		return v.addEntry(ctx, project, draft, memberPath, entry)
+		return nil
 	})
+	return directory, descendants, err
+}
+
+// NewPlainDirectory returns the snapshot of directory that has descendants, whose paths are relative to it.
+func (v *View) NewPlainDirectory(ctx context.Context, project claim.ProjectID, directory namespace.Entry, descendants []namespace.Entry) (*PlainDirectory, error) {
+	plain, draft := &PlainDirectory{Entry: directory, versions: map[string]blob.Ref{}}, bundle.Draft{}
+	for _, entry := range descendants {
+		if entry.Type != apitype.TypeDirectory {
+			plain.versions[entry.Path] = entry.Claim
+		}
+		if err := v.addEntry(ctx, project, draft, entry.Path, entry); err != nil {
+			return nil, err
+		}
+	}
 	plain.Manifest = draft.BuildManifest()
-	return plain, err
+	return plain, nil
 }
 
 // addEntry adds entry to draft at path, and its members if it is a bundle.
@@ -70,7 +80,7 @@ func (v *View) addEntry(ctx context.Context, project claim.ProjectID, draft bund
 //
 // A directory converts only together with such a save. A conversion on its own would be a version that
 // nobody saved, and could arrive after another device has edited or deleted its own conversion.
-func (v *View) ConvertDirectory(ctx context.Context, project claim.ProjectID, writer *content.Writer, plain *PlainDirectory, value claim.Content) (namespace.Entry, error) {
+func (v *View) ConvertDirectory(ctx context.Context, project claim.ProjectID, writer bundle.Writer, plain *PlainDirectory, value claim.Content) (namespace.Entry, error) {
 	first, err := bundle.WriteBundle(ctx, writer, plain.Manifest)
 	if errors.Is(err, errcode.Incomplete) || len(plain.Manifest) == 0 {
 		first = value

@@ -169,10 +169,15 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 	case listed.Type != apitype.TypeDirectory || !started.isWhole:
 		return nil, nil
 	}
-	if started.plain, err = i.view.ReadPlainDirectory(ctx, i.project, path); errors.Is(err, ErrHasMetadata) {
+	directory, descendants, err := i.view.ListPlainEntries(ctx, i.project, path)
+	if errors.Is(err, ErrHasMetadata) {
 		i.TaggedDirectories = append(i.TaggedDirectories, path)
 		return nil, nil
-	} else if err != nil {
+	}
+	if err == nil {
+		started.plain, err = i.view.NewPlainDirectory(ctx, i.project, directory, descendants)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return started, nil

@@ -128,7 +128,7 @@ func (m *Manager) RemoveFolder(removed *Folder) error {
 		return err
 	}
 	removed.group.Close()
-	return errors.Join(removed.peer.Retention().RemoveFolderPin(context.Background(), removed.Project, removed.ID), os.RemoveAll(removed.getStatePath()))
+	return errors.Join(removed.peer.Retention().RemoveFolderPin(context.Background(), removed.Project, removed.ID), os.RemoveAll(removed.getStatePath()), os.RemoveAll(removed.getCachePath()))
 }
 
 // updateFolders saves the list that update returns, and then adopts it.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
-	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
@@ -33,6 +35,9 @@ type session struct {
 	records *state.Store
 	project *peerProject
 	watcher rootWatcher
+	bundles *bundleview.View
+	// patterns is read by the jobs too.
+	patterns atomic.Pointer[bundle.Patterns]
 	// startedScans is the value of requestedScans that the engine has been told of.
 	startedScans     int
 	hasRetainedFiles bool
@@ -63,10 +68,11 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	defer s.project.close()
 	defer s.watcher.Close()
 	jobs := newJobPool(workerCount, f.wake.Notify)
+	units := s.newUnitHandler()
 	s.engine, err = engine.New(ctx, engine.Options{
 		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
-		Leaves:   leaf.Files{}, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata,
+		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata,
 		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {
@@ -122,6 +128,9 @@ func (s *session) runStep(ctx context.Context) error {
 		s.startedScans = requestedScans
 		s.engine.Decide(s.takeDecision())
 		s.engine.RequestScan()
+	}
+	if err := s.loadPatterns(ctx); err != nil {
+		return err
 	}
 	next, err := s.engine.Step()
 	if err != nil {

@@ -52,6 +52,9 @@ func (b *Batch) AddConversion(ctx context.Context, directory Entry, versions map
 			return outcome{}, newNotFoundError(paths[0])
 		}
 		directories, files := partitionChildren(group)
+		if outranked := p.findItem(paths[0]); len(group) == 0 && outranked != nil && outranked.isDirectory() {
+			directories = outranked.members
+		}
 		primaryTimestamp := int64(noPrimary)
 		if len(files) > 0 {
 			primaryTimestamp = p.findPrimaryVersion(files).head.Rank.Timestamp

@@ -156,6 +156,9 @@ func isRace(err error) bool {
 // classifyError returns the wait after an operation that has failed with err after the time elapsed.
 func (e *Engine) classifyError(err error, elapsed time.Duration) *plan.Wait {
 	const maxDutyDivisor = 10
+	if timed, isTimed := errors.AsType[leaf.TimedError](err); isTimed {
+		elapsed += maxDutyDivisor * timed.Duration()
+	}
 	now, counts := e.options.Now(), e.scheduler.status.WaitCounts
 	switch {
 	case errors.Is(err, localfs.ErrInUse):

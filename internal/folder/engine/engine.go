@@ -44,9 +44,11 @@ type Options struct {
 	Binding  Binding
 	OpenRoot func() (localfs.Directory, error)
 	Leaves   leaf.Handler
-	Watcher  Watcher
-	Jobs     JobRunner
-	Now      func() time.Time
+	// Units is nil unless Leaves knows bundles and databases.
+	Units   Units
+	Watcher Watcher
+	Jobs    JobRunner
+	Now     func() time.Time
 	// SaveBinding is called when the remote directory has moved or was first identified.
 	SaveBinding func(Binding) error
 	// FindMetadata, if set, returns the tags and attributes that a new local entry had in another folder.
@@ -89,6 +91,8 @@ type Engine struct {
 	isReconciled   bool
 	orphanDeadline time.Time
 	decision       Decision
+	// plainReasons says why each directory with a bundle's name has not been converted.
+	plainReasons map[*plan.Node]string
 }
 
 // New checks that the root directory is this folder. The caller steps the engine, closes it, and then closes Options.State.
@@ -97,7 +101,7 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 		options: options, ctx: ctx, state: options.State, now: options.Now(), scanner: newScanner(), scheduler: newScheduler(),
 		absences: absenceTracker{nodes: nodeSet{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
 	}
-	e.store = &storeView{engine: e}
+	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
 	return e, e.identifyRoot()
 }
 
@@ -215,6 +219,7 @@ func (e *Engine) releaseNode(node *plan.Node) {
 	delete(e.absences.nodes, node)
 	if node.IsDirectory {
 		delete(e.scanner.listingDigests, node)
+		delete(e.plainReasons, node)
 		e.scanner.hasStaleWatches = true
 	}
 }

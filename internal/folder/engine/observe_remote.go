@@ -213,6 +213,9 @@ func (e *Engine) matchEntries(parent *plan.Node, realNames []string, nodes []*pl
 	isMatched := make(map[*plan.Node]bool, len(entries))
 	for index := range entries {
 		entry := &entries[index]
+		if e.isStoredSidecar(&entry.Entry) {
+			continue
+		}
 		remote := e.convertEntry(parent, entry)
 		node := e.identifyRemote(remote, entry, isMatched)
 		if isKnown := node != nil && node.GetSyncedLocation() == remote.Location; !isKnown && e.isIgnored(parentPath, entry.Name, entry.Type == apitype.TypeDirectory) {

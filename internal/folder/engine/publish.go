@@ -49,7 +49,10 @@ func (r *round) publishChanges() error {
 	if err := r.commitPublications(changes, new(int64)); err != nil {
 		return err
 	}
-	return r.commitPublications(deletes, &r.absences.writeTime)
+	if err := r.commitPublications(deletes, &r.absences.writeTime); err != nil || r.options.Units == nil {
+		return err
+	}
+	return r.deleteStoredSidecars(append(changes, deletes...))
 }
 
 func (r *round) getRemotePath(location plan.Location) string {

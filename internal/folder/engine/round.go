@@ -64,8 +64,9 @@ type round struct {
 	isMoving, isAnchored map[*plan.Node]bool
 	directories          map[*plan.Node]*directory
 	// unsynced has the directories whose entries a record of the round describes.
-	unsynced  nodeSet
-	postponed []*plan.Node
+	unsynced    nodeSet
+	postponed   []*plan.Node
+	conversions conversions
 
 	reads, records, diskTasks, publications []*task
 	operationCount                          int
@@ -80,7 +81,7 @@ func (e *Engine) runRound() error {
 	}
 	defer r.closeDirectories()
 	r.planLane(e.scheduler.selectLane())
-	for _, phase := range []func() error{r.readLeaves, r.applyRecords, r.publishChanges, r.changeDisk, r.syncDirectories} {
+	for _, phase := range []func() error{r.readLeaves, r.applyRecords, r.publishChanges, r.changeDisk, r.finishConversions, r.syncDirectories} {
 		if err := e.getQueryError(); err != nil {
 			return err
 		}
@@ -122,7 +123,7 @@ func (r *round) planLane(lane lane) {
 const minRoundDirectories = 4
 
 func (r *round) planNode(planned *plan.Node) {
-	operation := r.planner.PlanNode(planned)
+	operation := r.guardBundle(r.planner.PlanNode(planned))
 	node := operation.Node
 	if node != planned {
 		r.scheduler.setWait(planned, &plan.Wait{Cause: plan.CauseIncomplete, Blocker: node})

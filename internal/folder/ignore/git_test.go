@@ -53,7 +53,7 @@ func TestVerdictsEqualThoseOfGit(t *testing.T) {
 	for index := 0; index < len(parents); index++ {
 		for _, name := range []string{"a", "b", "Edit", "ab", "a.mov", "b.tmp", "A", "1", "é", "a ", " ", "-", "]", "[", "#a", "!", "*", `\`, "Icon\r", "#recycle"} {
 			path := parents[index] + name
-			if isDirectory[path] = strings.Contains("a b Edit", name) && name != " " && name != "a " && strings.Count(path, "/") < 3; isDirectory[path] {
+			if isDirectory[path] = (name == "a" || name == "b" || name == "Edit") && strings.Count(path, "/") < 3; isDirectory[path] {
 				parents = append(parents, path+"/")
 				testutil.RequireNoError(t, os.Mkdir(filepath.Join(directory, path), 0o755))
 			}

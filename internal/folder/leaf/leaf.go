@@ -7,6 +7,7 @@ package leaf
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -52,6 +53,12 @@ type ReadOptions struct {
 	Expected localfs.Stamp
 	// AllowsWriter permits the read while a program has the leaf open for writing.
 	AllowsWriter bool
+}
+
+// TimedError is the error of an operation that was slow to fail. The engine retries that less often.
+type TimedError interface {
+	error
+	Duration() time.Duration
 }
 
 // Handler reads and changes leaves. Its methods are safe for concurrent use on different leaves.

@@ -266,3 +266,11 @@ func TestIgnoredMemberKeepsABundleFromBeingRemoved(t *testing.T) {
 	testutil.RequireNoError(t, f.Remove(f.getLocation(), info.Stamp))
 	testutil.RequireEqual(t, fileMap{}, readTree(t, f.path))
 }
+
+func TestBundleWithAPeerDirectoryIsNotRead(t *testing.T) {
+	f, _ := createFixtures(t)
+	f.writeFiles(fileMap{"event": "1"})
+	f.writeFiles(fileMap{"peer/device.key": "secret", "peer/peer.lock": ""})
+	_, err := f.Stat(f.getLocation(), nil)
+	testutil.RequireErrorText(t, "secret keys", err)
+}

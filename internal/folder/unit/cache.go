@@ -84,19 +84,18 @@ func pruneCaches(directory string) {
 	}
 }
 
-// selectCurrent returns the cached members whose files are unchanged in s. Without inode numbers, files of
-// equal size and mtime may have taken each other's names, so only their bytes can tell.
+// selectCurrent returns the cached members whose files are known to be unchanged in s.
 func (c cache) selectCurrent(s *scan) cache {
-	type sizeAndTime [2]int64
-	counts := map[sizeAndTime]int{}
-	for _, member := range c {
-		if member.stamp.Inode == 0 {
-			counts[sizeAndTime{member.stamp.Size, member.stamp.ModTime}]++
+	isTwin := findTwins(func(yield func(localfs.Stamp) bool) {
+		for _, member := range c {
+			if !yield(member.stamp) {
+				return
+			}
 		}
-	}
+	})
 	current := make(cache, len(c))
 	for _, next := range s.entries {
-		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && counts[sizeAndTime{next.stamp.Size, next.stamp.ModTime}] < 2 {
+		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && !isTwin(next.stamp) {
 			current[next.path] = member
 		}
 	}

@@ -62,25 +62,30 @@ func isDatabase(directory localfs.Directory, name string, stamp localfs.Stamp) b
 	return stamp.Kind == localfs.KindFile && sqlitefile.IsDatabaseSize(stamp.Size) && sqlitefile.IsDatabase(databaseDirectory{directory}, name)
 }
 
-// FindOwner implements leaf.Handler. A sidecar file that the project has is not received, because it may belong to
-// another version than the database beside it.
+// FindOwner implements leaf.Handler.
 func (h *Handler) FindOwner(at leaf.Location) string {
-	databaseName, hasSuffix := sqlitefile.CutSuffix(at.Name)
-	if !hasSuffix {
-		return at.Name
-	}
 	// If a file cannot be read, reading it as a leaf reports that.
 	if isSidecar, _ := sqlitefile.IsSidecar(databaseDirectory{at.Parent}, at.Name); isSidecar {
+		databaseName, _ := sqlitefile.CutSuffix(at.Name)
 		return databaseName
 	}
-	if at.Known.Root.Size > 0 && !at.Known.IsBundle() {
-		reader := h.options.Store.OpenPartialTree(at.Known.Root)
-		defer reader.Close()
-		if header, _ := io.ReadAll(io.LimitReader(reader, int64(sqlitefile.HeaderSize))); sqlitefile.HasSidecarHeader(header) {
-			return databaseName
-		}
-	}
 	return at.Name
+}
+
+// IsStoredSidecar reports whether a file of the project is known to be a sidecar file. findSibling returns the
+// value of another name in its directory. Such a file is not received, because it may belong to another
+// version than the database beside it.
+func (h *Handler) IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool {
+	databaseName, hasSuffix := sqlitefile.CutSuffix(name)
+	return hasSuffix && !value.IsBundle() && (sqlitefile.HasSidecarHeader(h.readStoredHeader(value)) || sqlitefile.HasHeader(h.readStoredHeader(findSibling(databaseName))))
+}
+
+// readStoredHeader returns nothing while the start of value has not arrived.
+func (h *Handler) readStoredHeader(value claim.Content) []byte {
+	reader := h.options.Store.OpenPartialTree(value.Root)
+	defer reader.Close()
+	header, _ := io.ReadAll(io.LimitReader(reader, int64(sqlitefile.HeaderSize)))
+	return header
 }
 
 // addSidecars returns the info of a file with the state of its log and its journal. Those are empty while
@@ -179,7 +184,7 @@ func removeOrphanedSidecars(at leaf.Location, size int64) error {
 func prepareInstall(at leaf.Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
 	if _, hasSuffix := sqlitefile.CutSuffix(at.Name); hasSuffix {
 		if header, _ := sqlitefile.ReadHeader(databaseDirectory{at.Parent}, temporaryName); sqlitefile.HasSidecarHeader(header) {
-			return localfs.ErrChanged // Its content has arrived since FindOwner was asked.
+			return localfs.ErrChanged // Its content has arrived since IsStoredSidecar was asked.
 		}
 	}
 	if replaced == nil {

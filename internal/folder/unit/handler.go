@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/fold"
@@ -32,6 +34,7 @@ type Store interface {
 type Options struct {
 	Project claim.ProjectID
 	Store   Store
+	Bundles *bundleview.View
 	// CacheDirectory gets a file for each bundle. Without it, the members are read again.
 	CacheDirectory string
 	GetPatterns    func() bundle.Patterns
@@ -42,6 +45,8 @@ type Options struct {
 type Handler struct {
 	files   leaf.Files
 	options Options
+	// sessionID is random.
+	sessionID int64
 	// stagings maps the temporary name of each staged bundle to its *staging.
 	stagings sync.Map
 }
@@ -51,7 +56,7 @@ var _ leaf.Handler = (*Handler)(nil)
 // NewHandler returns a handler.
 func NewHandler(options Options) *Handler {
 	pruneCaches(options.CacheDirectory)
-	return &Handler{options: options}
+	return &Handler{options: options, sessionID: rand.Int64()}
 }
 
 // getBundleName returns the last name of path without its conflict markers.
@@ -120,7 +125,7 @@ func (h *Handler) CheckIdle(at leaf.Location, expected localfs.Stamp) error {
 
 // Install implements leaf.Handler.
 func (h *Handler) Install(at leaf.Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
-	plan, isBundle := h.stagings.LoadAndDelete(temporaryName)
+	plan, isBundle := h.stagings.Load(temporaryName)
 	switch {
 	case isBundle && replaced != nil && replaced.Kind == localfs.KindUnit:
 		return h.replaceBundle(at, temporaryName, plan.(*staging), *replaced)

@@ -140,7 +140,7 @@ func (r *bundleRead) selectVersion(ctx context.Context) (claim.Content, error) {
 			return candidate, nil
 		}
 		if changed == nil {
-			changed = manifest
+			changed = r.removeTransient(manifest)
 		}
 	}
 	if changed == nil {
@@ -150,6 +150,19 @@ func (r *bundleRead) selectVersion(ctx context.Context) (claim.Content, error) {
 		}
 	}
 	return r.storeManifest(ctx, changed, claim.Content{})
+}
+
+// removeTransient drops the lock files that were stored with an earlier version.
+func (f filter) removeTransient(manifest bundle.Manifest) bundle.Manifest {
+	kept := make(bundle.Manifest, 0, len(manifest))
+	for index := 0; index < len(manifest); index++ {
+		if member := manifest[index]; bundle.IsTransient(f.bundleName, member.Path) {
+			index += len(manifest.ListDescendants(member.Path))
+		} else {
+			kept = append(kept, member)
+		}
+	}
+	return kept
 }
 
 // storeManifest returns existing, without writing, if that is complete.

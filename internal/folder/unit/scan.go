@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
@@ -40,6 +42,7 @@ type entry struct {
 	// path is in Unicode form NFC, and localPath is spelled as on the disk. Both are relative to the bundle.
 	path, localPath string
 	stamp           localfs.Stamp
+	fileID          uint64
 	role            role
 }
 
@@ -68,7 +71,7 @@ func (f filter) classifyPath(path string, isDirectory bool) role {
 		return roleIgnored
 	case !isDirectory && f.rules.IsSystemFile(name) && f.rules.IsIgnored(slashpath.Join(f.path, path), false):
 		return roleDisposable
-	case isRepository && !(isDirectory && f.rules.IsSystemDirectory(name)), !f.rules.IsIgnored(slashpath.Join(f.path, path), isDirectory):
+	case isRepository && (!isDirectory || !f.rules.IsSystemDirectory(name)), !f.rules.IsIgnored(slashpath.Join(f.path, path), isDirectory):
 		return roleMember
 	}
 	return roleIgnored
@@ -93,6 +96,7 @@ type scanOptions struct {
 	watch leaf.WatchDirectory
 	// entersIgnored also lists the descendants of the directories that are not members.
 	entersIgnored bool
+	sessionID     int64
 }
 
 // scan is the state of a bundle on the disk.
@@ -106,6 +110,7 @@ type scan struct {
 }
 
 func (h *Handler) scanBundle(at leaf.Location, options scanOptions) (*scan, error) {
+	options.sessionID = h.sessionID
 	return scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
 }
 
@@ -143,6 +148,9 @@ func (s *scan) addChildren(parent localfs.Directory, name string, self entry, in
 	}
 	defer directory.Close()
 	names, err := directory.ListNames()
+	if self.role == roleMember && s.rules != nil && config.IsPeerDirectory(func(name string) bool { return slices.Contains(names, name) }) {
+		return fmt.Errorf("the bundle contains the directory of a pmesh peer at %q, which holds secret keys; move or ignore it", self.localPath)
+	}
 	slices.Sort(names)
 	for index := 0; index < len(names) && err == nil; index++ {
 		err = s.addEntry(directory, names[index], self)
@@ -166,7 +174,7 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 	if err != nil {
 		return err
 	}
-	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), stamp: info.Stamp, role: parent.role}
+	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), stamp: info.Stamp, fileID: info.FileID, role: parent.role}
 	if added.role == roleMember {
 		added.role = s.classifyPath(added.path, info.IsDirectory())
 	}
@@ -196,11 +204,28 @@ func appendNumbers(data []byte, numbers ...int64) []byte {
 	return data
 }
 
+// findTwins returns a function that reports whether a stamp cannot tell its file from another member. Without inode
+// numbers, files of equal size and mtime can take each other's names unnoticed, so only their bytes can tell.
+func findTwins(stamps iter.Seq[localfs.Stamp]) func(localfs.Stamp) bool {
+	counts := map[[2]int64]int{}
+	for stamp := range stamps {
+		if stamp.Inode == 0 && !stamp.IsDirectory() {
+			counts[[2]int64{stamp.Size, stamp.ModTime}]++
+		}
+	}
+	return func(stamp localfs.Stamp) bool { return counts[[2]int64{stamp.Size, stamp.ModTime}] > 1 }
+}
+
 // getInfo returns the stamp of the whole bundle. It leaves out the times of directories, which the files
 // that are not members change too.
 func (s *scan) getInfo() localfs.Info {
 	info, digest := s.root, xxhash.New()
 	info.Stamp = localfs.Stamp{Kind: localfs.KindUnit, Inode: s.root.Inode}
+	isTwin := findTwins(func(yield func(localfs.Stamp) bool) {
+		for index := 0; index < len(s.entries) && yield(s.entries[index].stamp); {
+			index++
+		}
+	})
 	var data []byte
 	for _, next := range s.entries {
 		if next.role != roleMember {
@@ -210,6 +235,10 @@ func (s *scan) getInfo() localfs.Info {
 		if stamp := next.stamp; !stamp.IsDirectory() {
 			data = appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature))
 			info.Size, info.ModTime, info.ChangeTime = info.Size+stamp.Size, max(info.ModTime, stamp.ModTime), max(info.ChangeTime, stamp.ChangeTime)
+		}
+		if isTwin(next.stamp) {
+			// A file id shows a rename only until the disk is mounted again, which ends the session.
+			data = appendNumbers(data, int64(next.fileID), s.sessionID)
 		}
 		_, _ = digest.Write(data) // It cannot fail.
 	}

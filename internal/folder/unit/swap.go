@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,21 +60,29 @@ func discardTree(parent localfs.Directory, name string) error {
 	return removeTree(parent, temporaryName)
 }
 
+// slowCheckError is the failure of a check that has taken duration, so that a large bundle is polled less often.
+type slowCheckError struct {
+	error
+	duration time.Duration
+}
+
+func (e slowCheckError) Unwrap() error { return e.error }
+
+// Duration implements leaf.TimedError.
+func (e slowCheckError) Duration() time.Duration { return e.duration }
+
 // scanIdleBundle returns all descendants of a bundle that no program uses, and whose databases have no sidecar files.
 // It checks the stamp unless expected is nil.
 func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*scan, error) {
+	startTime := time.Now()
 	scanned, err := h.scanBundle(at, scanOptions{entersIgnored: true})
 	if err != nil || (expected != nil && scanned.getInfo().Stamp != *expected) {
 		return nil, cmp.Or(err, localfs.ErrChanged)
 	}
 	if err := scanned.checkUnused(at.Parent, at.Name, nil); err != nil {
-		return nil, err
+		return nil, slowCheckError{err, time.Since(startTime)}
 	}
-	hasSidecars := false
-	for _, next := range scanned.entries {
-		hasSidecars = hasSidecars || next.role == roleSidecar
-	}
-	if !hasSidecars {
+	if !slices.ContainsFunc(scanned.entries, func(next entry) bool { return next.role == roleSidecar }) {
 		return scanned, nil
 	}
 	for _, next := range scanned.entries {
@@ -137,7 +146,7 @@ func (s *scan) checkUnchanged(parent localfs.Directory, name string, skipped map
 // addBundle gives a free name to a staged bundle.
 func (h *Handler) addBundle(at leaf.Location, temporaryName string, plan *staging) error {
 	if len(plan.reused) > 0 {
-		return localfs.ErrChanged
+		return errors.Join(localfs.ErrChanged, h.CleanUp(at.Parent, temporaryName))
 	}
 	if err := plan.syncDirectories(at.Parent, temporaryName); err != nil {
 		return err
@@ -145,6 +154,7 @@ func (h *Handler) addBundle(at leaf.Location, temporaryName string, plan *stagin
 	if err := at.Parent.Rename(temporaryName, at.Parent, at.Name); err != nil {
 		return err
 	}
+	h.stagings.Delete(temporaryName)
 	h.updateCache(at, plan.members)
 	return nil
 }
@@ -166,10 +176,17 @@ type replacement struct {
 	carried map[string]string
 }
 
+// replaceBundle keeps the staged bundle for another attempt only if it has not touched it.
 func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *staging, expected localfs.Stamp) error {
 	local, err := h.scanIdleBundle(at, &expected)
-	if err != nil || plan.base != expected {
-		return cmp.Or(err, localfs.ErrChanged)
+	if err != nil {
+		return err
+	}
+	// This removes nothing after a swap. Otherwise it removes the links, so it must precede updateCache.
+	discardStaged := func() { _ = h.CleanUp(at.Parent, temporaryName) }
+	defer discardStaged()
+	if plan.base != expected && len(plan.reused) > 0 {
+		return localfs.ErrChanged
 	}
 	r := &replacement{staging: plan, at: at, temporaryName: temporaryName, local: local, carried: plan.reused}
 	if err := r.prepareDirectories(); err != nil {
@@ -183,7 +200,7 @@ func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *st
 		err = r.swapLinked()
 	}
 	if err != nil {
-		_ = h.CleanUp(at.Parent, temporaryName) // Removing the links changes the ctimes once more, so it comes first.
+		discardStaged()
 		h.updateCache(at, previous)
 		return err
 	}
