@@ -1,11 +1,14 @@
 package peer_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
@@ -32,6 +35,7 @@ func TestRevocationsTakeEffectOnAFullDisk(t *testing.T) {
 		_, err = full.Store().Read(change.Claim)
 		testutil.RequireEqual(t, true, err != nil)
 		if index == 1 {
+			requireNoExchangeLoop(t, full)
 			disk.SetCapacity(1 << 30)
 			testutil.WaitUntil(t, func() error {
 				_, err := full.Store().Read(change.Claim)
@@ -63,4 +67,18 @@ func TestFailedWriteLeavesTheOpenInvitesUnchanged(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(tablePath))
 	_, err := issuer.CancelInvite(expected[0].ID.String())
 	testutil.RequireNoError(t, err)
+}
+
+// requireNoExchangeLoop checks that a catalog that cannot be stored is not reconciled over and over.
+func requireNoExchangeLoop(t *testing.T, full *peertest.Node) {
+	t.Helper()
+	const observationTime, maxByteCount = 1500 * time.Millisecond, 20_000
+	startCount := full.Replication().ReconcileBytes()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	testutil.RequireErrorIs(t, errcode.DiskFull, full.Replication().SyncProject(ctx, full.Catalog().ProjectID()))
+	time.Sleep(observationTime)
+	if actual := full.Replication().ReconcileBytes() - startCount; actual > maxByteCount {
+		t.Fatalf("expected at most %d bytes of reconciliation, actual %d", maxByteCount, actual)
+	}
 }

@@ -279,7 +279,7 @@ func (x *exchange) endLocked(isClean bool) {
 		}
 		if x.hasFailedClaims {
 			channel.isExchangeNeeded = false
-			channel.requestExchangeLocked(exchangeRetryDelay)
+			channel.requestExchangeLocked(x.project.getExchangeRetryDelay())
 		} else {
 			channel.startNeededExchangeLocked()
 		}

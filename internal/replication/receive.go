@@ -57,7 +57,7 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 	defer s.engine.mutex.Unlock()
 	failure := channel.project.storeFailure
 	if s.requestedCount >= maxRequestedCount || failure.discardsClaims() {
-		channel.recordMissedClaimsLocked(exchangeRetryDelay)
+		channel.recordMissedClaimsLocked(false)
 		return nil
 	}
 	var unrequested []*inboundClaim
@@ -67,7 +67,7 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 			continue
 		}
 		if failure.hasApplied(mentioned.rank.Ref) {
-			channel.recordMissedClaimsLocked(maxStoreRetryDelay)
+			channel.recordMissedClaimsLocked(true)
 		} else if entry := channel.trackClaimLocked(mentioned.rank); entry.sender == nil {
 			unrequested = append(unrequested, entry)
 		}
@@ -79,12 +79,13 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 	return nil
 }
 
-// recordMissedClaimsLocked leaves claims that are not requested now to an exchange after delay.
-func (c *channel) recordMissedClaimsLocked(delay time.Duration) {
+// recordMissedClaimsLocked leaves claims that are not requested now to a later exchange. hasFailed is set if
+// an immediate one would miss them again.
+func (c *channel) recordMissedClaimsLocked(hasFailed bool) {
 	for _, exchange := range c.exchanges {
-		exchange.hasMissedClaims = true
+		exchange.hasMissedClaims, exchange.hasFailedClaims = true, exchange.hasFailedClaims || hasFailed
 	}
-	c.requestExchangeLocked(delay)
+	c.requestExchangeLocked(c.project.getExchangeRetryDelay())
 }
 
 func (s *session) handleClaims(decoder *codec.Decoder) error {

@@ -30,6 +30,14 @@ func (f *storeFailure) discardsClaims() bool { return f != nil && f.appliedRefs 
 // hasApplied reports whether a claim is in the catalog and waits for the store. The receiver may be nil.
 func (f *storeFailure) hasApplied(ref blob.Ref) bool { return f != nil && f.appliedRefs[ref] }
 
+// getExchangeRetryDelay returns the pause before an exchange that repairs a failure. The caller holds the engine's mutex.
+func (p *project) getExchangeRetryDelay() time.Duration {
+	if p.storeFailure != nil {
+		return maxStoreRetryDelay
+	}
+	return exchangeRetryDelay
+}
+
 func (e *Engine) recordStoreFailureLocked(subscribed *project, claims []*claim.Claim, err error) {
 	if e.group.Context().Err() != nil {
 		return

@@ -41,10 +41,13 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 }
 
 // findExchangeUntil returns an unfinished exchange, or nil once one since startTime has been clean
-// or the remote has refused.
+// or the remote has refused. None can be clean while the store refuses claims.
 func (c *channel) findExchangeUntil(startTime time.Time) *exchange {
 	c.session.engine.mutex.Lock()
 	defer c.session.engine.mutex.Unlock()
+	if c.project.storeFailure != nil {
+		return nil
+	}
 	if c.startNeededExchangeLocked(); len(c.exchanges) == 0 || !c.cleanExchangeTime.Before(startTime) {
 		return nil
 	}
