@@ -67,7 +67,7 @@ func formatConflict(conflict apitype.Conflict) string {
 	case apitype.ConflictMoved:
 		cause = fmt.Sprintf("changed while another device moved it to %s; --keep applies the change there", conflict.OtherPath)
 	case apitype.ConflictReverted:
-		cause = fmt.Sprintf("changed by %s, and received after that device was reverted; --discard reverts it", conflict.AuthorName)
+		cause = fmt.Sprintf("changed by the revoked or reverted device %s, and not undone yet; --discard reverts it", conflict.AuthorName)
 	case apitype.ConflictDepth:
 		cause = "concurrent moves nested its entries too deeply; move it up"
 	}

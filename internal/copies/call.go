@@ -77,5 +77,5 @@ func describeFailure(err error) shortfall {
 	case errors.Is(err, errcode.NotSubscribed):
 		return shortfall{apitype.CauseNotSubscribed, "no longer subscribes to the project"}
 	}
-	return shortfall{apitype.CauseUnreachable, fmt.Sprintf("did not answer (%.120s)", err.Error())}
+	return shortfall{apitype.CauseUnreachable, fmt.Sprintf("did not answer (%.200s)", err.Error())}
 }

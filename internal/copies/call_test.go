@@ -2,11 +2,15 @@ package copies_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
@@ -28,4 +32,22 @@ func TestQueryIsRepeatedAfterItsLinkCloses(t *testing.T) {
 		return nil, errcode.CatchingUp
 	})
 	f.expectRefusal(f.evictPath(0, "clip"), `"peer1" is catching up`)
+}
+
+func TestRefusalOfARevokedDeviceIsQuotedWhole(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.replicateFile("clip", []byte("footage"))
+	administrator, lost := f.nodes[0], f.nodes[1]
+	lost.Stop()
+	device, err := administrator.Catalog().FindDevice("peer1")
+	testutil.RequireNoError(t, err)
+	_, err = administrator.RevokeDevice(t.Context(), catalog.RevocationOptions{Device: device.ID})
+	testutil.RequireNoError(t, err)
+	lost.Start()
+	testutil.WaitUntil(t, func() error {
+		if err := f.evictPath(1, "clip"); !strings.Contains(fmt.Sprint(err), "is not a member: it is revoked)") {
+			return fmt.Errorf("expected the whole refusal, actual %w", err)
+		}
+		return nil
+	})
 }
