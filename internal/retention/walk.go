@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,13 +23,32 @@ type fileVersion struct {
 	isListed, isEntry bool
 }
 
+// walkFiles visits the files at or below path, one page of a directory at a time. Namespace.Walk would keep index
+// iterators open, and with them every memtable that is filled while visit records decisions or waits for downloads.
+// It can miss a file that moves meanwhile.
 func walkFiles(ctx context.Context, files *namespace.Namespace, project claim.ProjectID, path string, visit func(namespace.Entry) error) error {
-	return files.Walk(ctx, project, path, func(entry namespace.Entry) error {
-		if entry.Type == apitype.TypeDirectory {
+	for options := (namespace.ListOptions{}); ; {
+		page, err := files.ListEntries(ctx, project, path, options)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if page.Entry.Type != apitype.TypeDirectory {
+			return visit(page.Entry)
+		}
+		for _, child := range page.Entries {
+			if child.Type != apitype.TypeDirectory {
+				err = visit(child)
+			} else if err = walkFiles(ctx, files, project, child.Path, visit); errors.Is(err, errcode.NotFound) {
+				err = nil
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if options.Cursor = page.NextCursor; options.Cursor == "" {
 			return nil
 		}
-		return visit(entry)
-	})
+	}
 }
 
 // walkVersions visits the listed versions at or below path, which is normalized. With includesHistory it adds their
@@ -75,7 +95,7 @@ func (s *Service) visitFile(ctx context.Context, project claim.ProjectID, entry 
 			return nil
 		}
 		history, err := s.options.Namespace.ListHistory(ctx, project, entry.Path)
-		// A listed file may have moved since the walk's snapshot.
+		// A listed file may have moved since it was listed.
 		if err != nil && (entry.Claim.IsZero() || !errors.Is(err, errcode.NotFound)) {
 			return err
 		}
