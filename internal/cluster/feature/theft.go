@@ -194,9 +194,13 @@ func (t *theft) listLoadSteps(start time.Time) []theftStep {
 
 // listFinalSteps returns the steps that run after the last fault.
 func (t *theft) listFinalSteps() []theftStep {
+	repair := theftStep{"revert", t.revertAttackers}
+	if t.header.FeatureSeed%2 == 0 {
+		repair = theftStep{"discard", t.discardLateChanges}
+	}
 	return []theftStep{
 		{"start relay", t.relay.Start}, {"converge", t.waitForHonestPeers}, {"inspect", t.inspectProjects},
-		{"revert", t.revertAttackers}, {"converge", t.waitForHonestPeers},
+		repair, {"converge", t.waitForHonestPeers},
 	}
 }
 

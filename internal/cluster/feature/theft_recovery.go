@@ -75,3 +75,28 @@ func (t *theft) revertAttackers(ctx context.Context) error {
 		return nil
 	})
 }
+
+// discardLateChanges resolves the conflicts of the kind "reverted" one by one, in random order, instead of a second revert.
+func (t *theft) discardLateChanges(ctx context.Context) error {
+	for _, project := range t.projects {
+		for {
+			var paths []string
+			for conflict, err := range t.relay.Client().ListConflicts(ctx, project) {
+				if err != nil {
+					return err
+				}
+				if conflict.Kind == apitype.ConflictReverted {
+					paths = append(paths, conflict.Path)
+				}
+			}
+			if len(paths) == 0 {
+				break
+			}
+			request := apitype.ResolveRequest{Path: paths[t.random.IntN(len(paths))], Kind: apitype.ConflictReverted, Resolution: apitype.ResolutionDiscard}
+			if _, err := t.relay.Client().ResolveConflict(ctx, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
