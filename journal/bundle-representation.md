@@ -49,4 +49,7 @@ links and exchanged in one call. Only a disk without hard links moves the member
 A hard link changes the ctime of the file, which I had first overlooked: staging with links changed the stamp that the install then had to find unchanged.
 The links are therefore made in the install itself, and the cache takes over the new ctimes afterwards.
 
+On a real exFAT image, two members of equal size and mtime that traded names left the bundle's stamp unchanged, and the folder said `synced`. The stamp now
+includes the file ids of such members and a random number for each session, so they are read again after a rename or a remount.
+
 A test found that a directory which the swap keeps only for its ignored files was published again as an empty directory. Such a directory is now no change.

@@ -27,7 +27,7 @@ corrupt. The log is therefore first merged in place under SQLite's own lock, whi
 
 For 11 settings of `sqlite3` 3.40, killed in a transaction that had spilled to disk, the image equals byte for byte the file that `sqlite3` recovers.
 
-Two real peers with folders ran `sqlite3` in WAL and rollback mode, a database inside a bundle, and `git commit`, `gc` and `status` on both sides for 50 s, while peers
-were killed and paused and 40% of the writing connections were killed in a transaction. In 4 runs with about 800 commits and 29 kills of a peer, each of the 202
+Two real peers with folders ran `sqlite3` in WAL and rollback mode, a database inside a bundle, and `git commit`, `gc` and `status` on both sides for 50 to 60 s, while peers
+were killed and paused and 40% of the writing connections were killed in a transaction. In 8 runs with about 2,000 database commits and 82 kills of a peer, each of the 468
 databases and repositories at the end passed `integrity_check` or `git fsck`. Every database that was read had a state that one member had committed, no commit was
-lost, and neither program reported an error.
+lost, and neither program reported an error. The last 4 runs also checked that every repository ended at a commit that a member had made, and that no commit was missing from all of them.

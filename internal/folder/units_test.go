@@ -311,3 +311,25 @@ func TestProjectAttributeMakesBundlesInAllFolders(t *testing.T) {
 	expectFiles(snapshot{"mix.session/old": "0", "mix.session/new": "1", "second.session/track": "2"}, a, b)
 	testutil.RequireEqual(t, []bool{true, true}, []bool{a.getEntry("mix.session").Content.IsBundle(), a.getEntry("second.session").Content.IsBundle()})
 }
+
+func TestStatusInAPlainRepositoryPublishesNothing(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"script/act1": "0"})
+	setPattern := func(value string) {
+		update := namespace.MetadataUpdate{Attributes: map[string]*string{bundle.AttributePrefix + ".git": &value}}
+		_, err := a.node.Namespace().UpdateMetadata(t.Context(), a.project, "", update)
+		a.requireNoError(err)
+		syncDevices(a, b)
+	}
+	setPattern("false")
+	a.runGit("init", "-q")
+	a.commitFile("act1", "1")
+	syncDevices(a, b)
+	setPattern("true")
+	expected := a.summarizeClaims()
+	b.runGit("status")
+	syncDevices(a, b)
+	testutil.RequireEqual(t, expected, a.summarizeClaims())
+	commit := b.commitFile("act2", "2")
+	syncDevices(a, b)
+	testutil.RequireEqual(t, []any{true, []string{commit}}, []any{a.getEntry("script/.git").Content.IsBundle(), a.listRepositoryHeads()})
+}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -273,4 +274,50 @@ func TestBundleWithAPeerDirectoryIsNotRead(t *testing.T) {
 	f.writeFiles(fileMap{"peer/device.key": "secret", "peer/peer.lock": ""})
 	_, err := f.Stat(f.getLocation(), nil)
 	testutil.RequireErrorText(t, "secret keys", err)
+}
+
+// inodelessDirectory reports what exFAT does: no inode number, and no ctime of its own.
+type inodelessDirectory struct{ localfs.Directory }
+
+type inodelessFile struct{ localfs.File }
+
+func removeInode(info localfs.Info, err error) (localfs.Info, error) {
+	info.Inode, info.FileID, info.ChangeTime = 0, 0, info.ModTime
+	return info, err
+}
+
+func (f inodelessFile) Stat() (localfs.Info, error) { return removeInode(f.File.Stat()) }
+
+func (d inodelessDirectory) Stat(name string) (localfs.Info, error) {
+	return removeInode(d.Directory.Stat(name))
+}
+
+func (d inodelessDirectory) OpenDirectory(name string) (localfs.Directory, error) {
+	child, err := d.Directory.OpenDirectory(name)
+	return inodelessDirectory{child}, err
+}
+
+func (d inodelessDirectory) OpenFile(name string) (localfs.File, error) {
+	file, err := d.Directory.OpenFile(name)
+	return inodelessFile{file}, err
+}
+
+func TestMembersThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
+	first, second := createFixtures(t)
+	first.parent.Directory = inodelessDirectory{first.parent.Directory}
+	writeFrames := func(files fileMap) {
+		first.writeFiles(files)
+		for name := range files {
+			testutil.RequireNoError(t, os.Chtimes(first.getPath(name), time.Time{}, time.Unix(1000, 0)))
+		}
+	}
+	writeFrames(fileMap{"frame1": "A", "frame2": "B"})
+	first.readVersion()
+	before, _ := first.Stat(first.getLocation(), nil)
+	writeFrames(fileMap{"frame1": "B", "frame2": "A"})
+	first.Handler = NewHandler(first.options)
+	after, _ := first.Stat(first.getLocation(), nil)
+	testutil.RequireIdentical(t, "stamps are equal", false, before.Stamp == after.Stamp)
+	testutil.RequireNoError(t, second.installVersion(first.readVersion()))
+	testutil.RequireEqual(t, fileMap{"frame1": "B", "frame2": "A"}, readTree(t, second.path))
 }
