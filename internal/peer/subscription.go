@@ -67,11 +67,12 @@ func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.M
 
 // commitOwnClaims makes bodies durable in the store and in the credentials. The ref is zero unless they
 // reached the store. A commit that has started is not canceled, so that its outcome is known.
+// A full disk does not refuse it, because a drop must end the subscription before it frees anything.
 func (p *Peer) commitOwnClaims(ctx context.Context, bodies ...claim.Body) (blob.Ref, error) {
 	if err := ctx.Err(); err != nil {
 		return blob.Ref{}, err
 	}
-	committed, err := p.replica.CommitLocal(context.WithoutCancel(ctx), bodies...)
+	committed, err := p.replica.CommitUsingBallast(context.WithoutCancel(ctx), bodies...)
 	if err != nil {
 		return blob.Ref{}, err
 	}

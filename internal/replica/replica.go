@@ -69,11 +69,20 @@ func (r *Replica) SetPushHandler(handler func([]*claim.Claim)) { r.pushHandler.S
 
 // CommitLocal signs bodies with claim.SignBodies, and returns once all are durable and visible.
 func (r *Replica) CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
+	return r.commitBodies(ctx, bodies, false)
+}
+
+// CommitUsingBallast is CommitLocal for a few small claims that a full disk must not refuse.
+func (r *Replica) CommitUsingBallast(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
+	return r.commitBodies(ctx, bodies, true)
+}
+
+func (r *Replica) commitBodies(ctx context.Context, bodies []claim.Body, usesBallast bool) ([]*claim.Claim, error) {
 	claims, err := claim.SignBodies(r.options.Key, bodies...)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.ImportClaims(ctx, claims); err != nil {
+	if err := r.writeLocalClaims(ctx, claims, usesBallast); err != nil {
 		return nil, err
 	}
 	return claims, nil
@@ -83,10 +92,16 @@ func (r *Replica) CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*cla
 // ignores ctx, so a claim that becomes durable is always pushed, and the caller's locks and pins
 // outlast the write.
 func (r *Replica) ImportClaims(ctx context.Context, claims []*claim.Claim) error {
+	return r.writeLocalClaims(ctx, claims, false)
+}
+
+func (r *Replica) writeLocalClaims(ctx context.Context, claims []*claim.Claim, usesBallast bool) error {
 	if err := ctx.Err(); err != nil || len(claims) == 0 {
 		return err
 	}
-	err := r.options.Store.Write(context.WithoutCancel(ctx), r.prepareWrite(claims, true))
+	request := r.prepareWrite(claims, true)
+	request.UsesBallast = usesBallast
+	err := r.options.Store.Write(context.WithoutCancel(ctx), request)
 	r.finishWrite(claims)
 	if handler := r.pushHandler.Load(); err == nil && handler != nil {
 		(*handler)(claims)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -70,6 +71,14 @@ func (d *packDirectory) getPackSize(pack packName) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// getPackIdentity returns a value for os.SameFile, or nil unless the file system is the operating system's.
+func (d *packDirectory) getPackIdentity(pack packName) (fs.FileInfo, error) {
+	if _, isSystem := d.fs.(systemFS); !isSystem {
+		return nil, nil
+	}
+	return os.Stat(d.getPackPath(pack))
 }
 
 func (d *packDirectory) openPack(pack packName) (packFile, error) {

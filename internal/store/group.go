@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"sync"
@@ -155,8 +157,19 @@ func (s *Store) dropReplacedClaims(entries []entry) error {
 func (s *Store) verifyDuplicates(g *group) error {
 	var duplicates []*groupBlob
 	var byteCount int64
+	// A cached handle can read a pack that has been deleted.
+	isDeleted := map[packID]bool{}
 	for i := range g.blobs {
-		if state := &g.blobs[i]; state.isLocal && state.stored.isPresent() {
+		state := &g.blobs[i]
+		if !state.isLocal || !state.stored.isPresent() {
+			continue
+		}
+		if _, isKnown := isDeleted[state.stored.pack]; !isKnown {
+			row, _ := s.locations.getPack(state.stored.pack)
+			_, err := s.directory.getPackIdentity(row.name)
+			isDeleted[state.stored.pack] = errors.Is(err, fs.ErrNotExist)
+		}
+		if state.isDamaged = isDeleted[state.stored.pack]; !state.isDamaged {
 			duplicates = append(duplicates, state)
 			byteCount += state.stored.size
 		}

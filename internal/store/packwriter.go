@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +34,8 @@ type packWriter struct {
 	durableLength int64
 	hasher        blob.Hasher
 	paddedLength  int64 // the end of the zeros that this writer has written after the records
+	// identity is that of file, or nil for a simulated file system.
+	identity fs.FileInfo
 }
 
 // createPack durably creates a pack that has only its header.
@@ -47,10 +51,23 @@ func createPack(directory *packDirectory, pack packName) (*packWriter, error) {
 	if err == nil {
 		err = directory.sync()
 	}
+	if err == nil {
+		writer.identity, err = directory.getPackIdentity(pack)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), directory.removePack(pack))
 	}
 	return writer, nil
+}
+
+// checkLinked fails if another program has deleted or replaced the pack. Writes and fsyncs of the open file
+// would still succeed, but no later start would find their records.
+func (w *packWriter) checkLinked(directory *packDirectory) error {
+	current, err := directory.getPackIdentity(w.pack)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && current != nil && !os.SameFile(w.identity, current)) {
+		return errors.New("another program has deleted, moved or replaced the pack")
+	}
+	return err
 }
 
 func (w *packWriter) write(data []byte) error {

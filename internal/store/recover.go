@@ -144,6 +144,9 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 			return err
 		}
 		s.writers[lane] = &packWriter{pack: row.name, file: file, length: row.cursor, durableLength: row.cursor}
+		if s.writers[lane].identity, err = s.directory.getPackIdentity(row.name); err != nil {
+			return err
+		}
 	}
 	// Creating a pack takes four fsyncs, which the first edit should not wait for.
 	if _, err := s.getWriter(LaneSmall); err != nil && !platform.IsDiskFull(err) {

@@ -57,7 +57,7 @@ func (p spacePolicy) getFreeBytes() int64 {
 // getFloor returns the free space that must remain after request has stored a record of this kind.
 func (p spacePolicy) getFloor(request *WriteRequest, kind Kind) int64 {
 	switch {
-	case kind == KindMark:
+	case kind == KindMark, request.UsesBallast:
 		return math.MinInt64
 	case kind == KindClaim, request.IsLocal && request.Lane == LaneSmall:
 		return p.editFloor

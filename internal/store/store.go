@@ -57,6 +57,8 @@ type WriteRequest struct {
 	Records []Record
 	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
 	IsLocal bool
+	// UsesBallast treats the records like marks on a full disk. It is for the few bytes that freeing space needs.
+	UsesBallast bool
 	// BypassesCache is a hint that the records are large and will not be read soon, so they need no page cache.
 	BypassesCache bool
 	// MaxDelay, if positive, is how long the request waits for another one to start an fsync on its lane.

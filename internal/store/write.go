@@ -121,7 +121,8 @@ func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 }
 
 func (s *Store) appendGroup(lane Lane, group *group) error {
-	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindMark }) {
+	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindMark }) ||
+		slices.ContainsFunc(group.writes, func(write *pendingWrite) bool { return write.UsesBallast }) {
 		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
 	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
 		s.space.ballast.restore()
@@ -134,6 +135,9 @@ func (s *Store) appendGroup(lane Lane, group *group) error {
 	previousLength := writer.durableLength
 	if err = writer.extendPadding(sumEncodedSizes(group.entries), s.space); err == nil {
 		err = writer.appendDurably(group.entries)
+	}
+	if err == nil {
+		err = writer.checkLinked(s.directory)
 	}
 	if err == nil {
 		err = s.indexEntries(group.entries, position{writer.pack.id, writer.durableLength}, group.needsSecondLookup.Load)
