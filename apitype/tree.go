@@ -21,6 +21,16 @@ type ImportResult struct {
 	PlainBundles []string `json:"plain_bundles,omitempty"`
 	// SkippedBundles has the remote paths of the bundles that were not saved, because the stream reported an error in them.
 	SkippedBundles []string `json:"skipped_bundles,omitempty"`
+	// Refusals lists the entries that were not saved, if the request has partial=true. It omits those below a refused directory.
+	Refusals []Refusal `json:"refusals,omitempty"`
 	// Versions lists the saved files if the request has versions=true.
 	Versions []SavedVersion `json:"versions,omitempty"`
+}
+
+// Refusal is an entry of a tar stream that the peer did not save.
+type Refusal struct {
+	// Name is the entry's path in the stream.
+	Name    string    `json:"name"`
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
 }

@@ -30,6 +30,8 @@ type ImportOptions struct {
 	ListsVersions bool
 	// IsBundle means that the tree is a whole bundle. It then replaces all members of a bundle at remotePath.
 	IsBundle bool
+	// IsPartial continues past the entries that the peer refuses, and lists them in the result.
+	IsPartial bool
 }
 
 // ImportTree is PutTree with options.
@@ -37,6 +39,7 @@ func (c *Client) ImportTree(ctx context.Context, remotePath string, archive io.R
 	query := url.Values{}
 	setOption(query, "exclusive", options.IsExclusive)
 	setOption(query, "bundle", options.IsBundle)
+	setOption(query, "partial", options.IsPartial)
 	setOption(query, "versions", options.ListsVersions)
 	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, query, archive)
 }

@@ -39,8 +39,12 @@ type treeImport struct {
 	versionsMutex sync.Mutex
 	// onSaved is nil unless the result lists the versions.
 	onSaved func(namespace.Entry)
+	// refusals is nil unless the import continues past the entries that it cannot save.
+	refusals *refusalList
 
-	batch       *namespace.Batch
+	batch *namespace.Batch
+	// batchItems describes the items of batch, if refusals is set.
+	batchItems  *[]importedItem
 	batchLength int
 	batchBytes  int64
 	// commits runs at most one commit, which sets result.Claim.
@@ -52,6 +56,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	isExclusive := parseOption(query, "exclusive", units.ParseBool)
 	listsVersions := parseOption(query, "versions", units.ParseBool)
 	isBundle := parseOption(query, "bundle", units.ParseBool)
+	isPartial := parseOption(query, "partial", units.ParseBool)
 	root, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.ImportResult{}, err
@@ -59,6 +64,9 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	importer := &treeImport{namespace: s.peer.Namespace(), retention: s.peer.Retention(), root: root, isExclusive: isExclusive}
 	if listsVersions {
 		importer.onSaved = importer.recordVersion
+	}
+	if isPartial {
+		importer.refusals = &refusalList{}
 	}
 	if !isExclusive {
 		importer.bundles, err = s.bundles.StartImport(call.ctx, root.project.ID, bundleview.ImportOptions{Root: root.path, IsWhole: isBundle})
@@ -78,7 +86,10 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	if importer.batch != nil {
 		importer.batch.Close()
 	}
-	if err = cmp.Or(importer.commits.Wait(), err); err == nil && importer.bundles != nil {
+	if err = cmp.Or(importer.commits.Wait(), err); err == nil && isPartial {
+		err = importer.refusals.applyTo(&importer.result)
+	}
+	if err == nil && importer.bundles != nil {
 		err = importer.commitBundles(call.ctx)
 	}
 	return importer.result, err
@@ -117,54 +128,76 @@ func (i *treeImport) commitBundles(ctx context.Context) error {
 	})
 }
 
-func (i *treeImport) addDirectory(ctx context.Context, path string) error {
-	if i.bundles != nil {
-		if isAdded, err := i.bundles.AddDirectory(ctx, path); isAdded || err != nil {
-			return err
+func (i *treeImport) openBatch(ctx context.Context) (err error) {
+	options := namespace.BatchOptions{OnSaved: i.onSaved, ConfirmUnchanged: true}
+	if i.refusals != nil {
+		items := new([]importedItem)
+		i.batchItems, options.OnResult = items, func(result namespace.ItemResult) {
+			if result.Err != nil {
+				i.refusals.addItem((*items)[result.Index], result.Err)
+			}
 		}
 	}
-	return i.batch.AddDirectory(ctx, path)
-}
-
-func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) (err error) {
-	if i.batch == nil {
-		if i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, namespace.BatchOptions{OnSaved: i.onSaved, ConfirmUnchanged: true}); err != nil {
-			return err
-		}
-	}
-	if path := slashpath.Join(strings.TrimSuffix(i.root.path, "/"), member.Name); member.IsDirectory {
-		i.result.DirectoryCount++
-		err = i.addDirectory(ctx, path)
-	} else {
-		if err := i.addFile(ctx, path, member); err != nil {
-			return err
-		}
-		i.result.FileCount++
-	}
-	i.result.ByteCount += member.Size
-	i.batchLength, i.batchBytes = i.batchLength+1, i.batchBytes+member.Size
-	if err == nil && (i.batchLength == importBatchLength || i.batchBytes >= importBatchBytes) {
-		return i.startCommit(ctx)
-	}
+	i.batch, err = i.namespace.NewBatch(ctx, i.root.project.ID, options)
 	return err
 }
 
-func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.Member) error {
-	if err := checkFileSize(path, member.Size); err != nil {
+func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) error {
+	if i.batch == nil {
+		if err := i.openBatch(ctx); err != nil {
+			return err
+		}
+	}
+	item, add := importedItem{name: member.Name, size: member.Size, isDirectory: member.IsDirectory}, i.addFile
+	if member.IsDirectory {
+		add = i.addDirectory
+	}
+	isInBatch, err := add(ctx, slashpath.Join(strings.TrimSuffix(i.root.path, "/"), member.Name), member)
+	switch {
+	case err != nil && (i.refusals == nil || !item.isRefusal(err)):
 		return err
+	case err != nil:
+		i.refusals.addItem(item, err)
+		// Only a member with an invalid path fails here again, and its parent tells the bundle.
+		if i.skipMember(ctx, member.Name) != nil {
+			_ = i.skipMember(ctx, slashpath.GetParent(member.Name))
+		}
+	case isInBatch && i.refusals != nil:
+		*i.batchItems = append(*i.batchItems, item)
+	}
+	item.addToCounts(&i.result, 1)
+	i.batchLength, i.batchBytes = i.batchLength+1, i.batchBytes+member.Size
+	if i.batchLength == importBatchLength || i.batchBytes >= importBatchBytes {
+		return i.startCommit(ctx)
+	}
+	return nil
+}
+
+func (i *treeImport) addDirectory(ctx context.Context, path string, _ tarstream.Member) (isInBatch bool, err error) {
+	if i.bundles != nil {
+		if isAdded, err := i.bundles.AddDirectory(ctx, path); isAdded || err != nil {
+			return false, err
+		}
+	}
+	return true, i.batch.AddDirectory(ctx, path)
+}
+
+func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.Member) (isInBatch bool, err error) {
+	if err := checkFileSize(path, member.Size); err != nil {
+		return false, err
 	}
 	i.retention.MakeRoom(ctx, member.Size)
 	content, err := prepareUpload(path, member.Content, member.IsSymlink)
 	if err != nil {
-		return err
+		return false, err
 	}
 	options := namespace.PutOptions{ModTime: member.ModTime, IsExecutable: member.IsExecutable, IsSymlink: member.IsSymlink, IsExclusive: i.isExclusive}
 	if i.bundles != nil {
 		if isAdded, err := i.bundles.AddFile(ctx, path, content, options); isAdded || err != nil {
-			return err
+			return false, err
 		}
 	}
-	return i.batch.AddFile(ctx, path, content, options)
+	return true, i.batch.AddFile(ctx, path, content, options)
 }
 
 // startCommit waits for the previous commit and, if that succeeded, starts that of the open batch.

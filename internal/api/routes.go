@@ -30,7 +30,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory).withPreconditions()},
 		{http.MethodPost, "/v1/move", exchangeJSON(s.moveEntry)},
 		{http.MethodGet, "/v1/trees/", respond(s.getTree).withQuery("wait", "previous", "version", "partial").withRepeatable("include")},
-		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle").withBody()},
+		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle", "partial").withBody()},
 		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries).
 			withQuery("name", "text", "type", "min_size", "max_size", "after", "before", "author", "limit").withRepeatable("tag", "attribute")},
 

@@ -114,6 +114,10 @@ func (r *copiesRequirement) waitForCopies(ctx context.Context, app *application,
 	if r.count == 0 {
 		return nil
 	}
+	if len(versions) == 0 {
+		app.printNotice("no file was saved, so there are no copies to count")
+		return nil
+	}
 	ctx, cancel := limitDuration(ctx, r.timeout)
 	defer cancel()
 	reportedCount := -1

@@ -34,8 +34,8 @@ A directory's contents are merged into the directory REMOTE. A file is saved as 
 inside it if REMOTE is a directory or ends with a slash. A bundle, such as .git or
 NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.
 
-Entries that cannot be read are named, the rest is saved, and the command fails. Peer
-directories are skipped, because they hold secret keys.`,
+Entries that cannot be read or saved are named, the rest is saved, and the command fails.
+Peer directories are skipped, because they hold secret keys.`,
 		Example:           "  pmesh put ./day1 documentary/footage/day1\n  pmesh put cut.xml documentary/edits/",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
@@ -166,6 +166,9 @@ func (u *upload) saveTree(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, refusal := range result.Refusals {
+		u.failures.addFailure(&tarstream.Failure{Name: refusal.Name, Cause: refusal.Code.Errorf("%s", refusal.Message)})
+	}
 	for _, path := range result.PlainBundles {
 		u.app.printNotice("%q was saved file by file instead of as a bundle, because entries in it have tags or attributes", path)
 	}
@@ -196,6 +199,6 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 			ReportFailure:  u.failures.addFailure,
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle})
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle, IsPartial: true})
 	})
 }
