@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -9,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 )
@@ -40,6 +42,7 @@ func (s *Server) describePending(ctx context.Context, project catalog.Project, t
 	pending = apitype.PendingProject{Project: project.Name, State: s.getState(project)}
 	err = s.addPendingFiles(ctx, project, transfers, &pending)
 	missingVersions := english.Plural(int(pending.MissingCount), "file version", "")
+	storeErr := s.peer.Replication().GetStoreError(project.ID)
 	switch {
 	case pending.State == apitype.StateUpgradeRequired:
 		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
@@ -47,6 +50,10 @@ func (s *Server) describePending(ctx context.Context, project catalog.Project, t
 		pending.Reason = "not syncing, because this device is revoked"
 	case s.peer.Store().IsReadOnly() && pending.State == apitype.StateSyncing:
 		pending.Reason = "not receiving changes, because this device is read-only"
+	case errors.Is(storeErr, errcode.DiskFull):
+		pending.Reason = "disk full, waiting for space for received changes"
+	case storeErr != nil:
+		pending.Reason = "cannot store received changes: " + storeErr.Error()
 	case pending.State == apitype.StateCatchingUp:
 		pending.Reason, pending.Devices = "catching up, waiting for claims", s.listOtherSubscribers(project)
 	case pending.State == apitype.StateOffline:

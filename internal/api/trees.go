@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type treeExport struct {
 	isPartial bool
 	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
 	failures map[string]error
+	// cache is nil unless the files do not fit on the disk together.
+	cache *cacheReader
 }
 
 func (s *Server) getTree(call *call) error {
@@ -50,7 +53,7 @@ func (s *Server) getTree(call *call) error {
 	}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
 		export.root = root
-		return export.prepareFiles(call.ctx)
+		return export.prepareFiles(call.ctx, s.newCacheReader(root.project.ID))
 	})
 	if err != nil {
 		return err
@@ -76,7 +79,7 @@ func (s *Server) getTree(call *call) error {
 			if entry.Content.IsBundle() {
 				return export.submitBundle(call.ctx, name, entry, submit)
 			}
-			return submit(name, func() (tarstream.Member, error) { return export.openMember(call.ctx, name, entry) })
+			return submit(name, func() (tarstream.Member, error) { return export.openAhead(call.ctx, name, entry) })
 		})
 	})
 }
@@ -85,27 +88,34 @@ type submitFunc = func(name string, open tarstream.Opener) error
 
 // submitBundle submits a bundle as a directory, and then the members of one complete version of it.
 func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
+	defer e.cache.holdEntry(ctx, entry)()
 	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
 	err := submit(name, func() (tarstream.Member, error) {
 		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious && e.isPartial}, listErr
 	})
 	for index := 0; index < len(members) && err == nil; index++ {
 		member, memberName := members[index], name+members[index].Path[len(entry.Path):]
-		err = submit(memberName, func() (tarstream.Member, error) { return e.openMember(ctx, memberName, member) })
+		err = submit(memberName, func() (tarstream.Member, error) { return e.openAhead(ctx, memberName, member) })
 	}
 	return err
 }
 
 // prepareFiles returns the total size once every file is readable or in e.failures, so an incomplete tree fails before its first byte.
-func (e *treeExport) prepareFiles(ctx context.Context) (byteCount int64, err error) {
+// If the files that only a read fetches do not fit together, it leaves the rest of them to cache.
+func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byteCount int64, err error) {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxParallelFetches)
 	var failuresMutex sync.Mutex
 	var failedBytes int64
 	e.failures = map[string]error{}
+	isOversized := false
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
 		if byteCount += entry.Content.GetSize(); entry.IsComplete {
 			return nil
+		}
+		if fits, err := cache.reserveSpace(entry); !fits || err != nil {
+			isOversized = true
+			return err
 		}
 		fetches.Go(func() error {
 			member, err := e.openMember(ctx, name, entry)
@@ -122,7 +132,9 @@ func (e *treeExport) prepareFiles(ctx context.Context) (byteCount int64, err err
 		})
 		return ctx.Err()
 	})
-	err = cmp.Or(fetches.Wait(), err)
+	if err = cmp.Or(fetches.Wait(), err); isOversized {
+		e.cache = cache
+	}
 	return byteCount - failedBytes, err
 }
 
@@ -168,11 +180,25 @@ func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, e
 	return nil
 }
 
+// openAhead is openMember for the stream's read-ahead. That must fetch no large file if the cache has to free one for the next.
+func (e *treeExport) openAhead(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
+	open := func() (tarstream.Member, error) { return e.openMember(ctx, name, entry) }
+	if e.cache != nil && entry.Content.Root.Size > e.cache.maxReadAheadSize {
+		return tarstream.Member{OpenInOrder: open}, nil
+	}
+	return open()
+}
+
 func (e *treeExport) openMember(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
 	if entry.Type == apitype.TypeDirectory {
 		return tarstream.Member{Name: name, IsDirectory: true}, nil
 	}
-	file, err := e.namespace.OpenEntry(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
+	options := e.options.buildOpenOptions()
+	if e.cache != nil {
+		defer e.cache.holdEntry(ctx, entry)()
+		options.Wait = max(options.Wait, time.Nanosecond) // Zero would wait a second time.
+	}
+	file, err := e.namespace.OpenEntry(ctx, e.root.project.ID, entry, options)
 	if err != nil {
 		return tarstream.Member{}, err
 	}

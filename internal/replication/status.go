@@ -36,6 +36,17 @@ func (e *Engine) GetState(id claim.ProjectID) apitype.State {
 	return apitype.StateSynced
 }
 
+// GetStoreError returns why the received claims of a project cannot be stored at present, or nil.
+func (e *Engine) GetStoreError(id claim.ProjectID) error {
+	subscribed, _ := e.getProject(id)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if subscribed == nil || subscribed.storeFailure == nil {
+		return nil
+	}
+	return subscribed.storeFailure.err
+}
+
 // ReconcileBytes returns the size of all reconciliation messages since start, in both directions.
 func (e *Engine) ReconcileBytes() int64 { return e.reconcileBytes.Load() }
 

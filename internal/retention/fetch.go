@@ -83,7 +83,7 @@ func (s *Service) fetchTrees(ctx context.Context, project claim.ProjectID, versi
 	err := versions.visitPages(func(page []completeness.Version) error {
 		for roots := listRoots(page); len(roots) > 0 && ctx.Err() == nil; roots = roots[1:] {
 			root := roots[0]
-			fetches.Go(func() error { return s.options.Syncer.FetchTree(ctx, project, root) })
+			fetches.Go(func() error { return s.fetchUnlessFull(ctx, project, root) })
 		}
 		return ctx.Err()
 	})

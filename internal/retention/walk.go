@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -13,6 +14,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 // fileVersion is a version that a path selects.
@@ -52,7 +55,7 @@ func walkFiles(ctx context.Context, files *namespace.Namespace, project claim.Pr
 }
 
 // walkVersions visits the listed versions at or below path, which is normalized. With includesHistory it adds their
-// earlier versions, some more than once, and deleted files if path names one or is the project's root.
+// earlier versions, some more than once, and deleted files if path is itself deleted or is the project's root.
 func (s *Service) walkVersions(ctx context.Context, project claim.ProjectID, path string, includesHistory bool, visit func(fileVersion) error) error {
 	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
@@ -63,11 +66,30 @@ func (s *Service) walkVersions(ctx context.Context, project claim.ProjectID, pat
 	switch {
 	case !includesHistory:
 	case errors.Is(err, errcode.NotFound):
-		return s.visitFile(ctx, project, namespace.Entry{Path: path}, true, visit)
+		return s.walkDeleted(ctx, project, path, visit)
 	case err == nil && path == "":
 		return s.scanVersions(ctx, project, visit)
 	}
 	return err
+}
+
+// walkDeleted visits the versions of the deleted file at path, or of the files whose last path was below it.
+func (s *Service) walkDeleted(ctx context.Context, project claim.ProjectID, path string, visit func(fileVersion) error) error {
+	isFile := false
+	err := s.visitFile(ctx, project, namespace.Entry{Path: path}, true, func(item fileVersion) error {
+		isFile = true
+		return visit(item)
+	})
+	if isFile || err != nil {
+		return err
+	}
+	return s.scanVersions(ctx, project, func(item fileVersion) error {
+		lastPath, isListed, err := s.Policy.options.Fold.GetPath(project, item.Permanode)
+		if isListed || !slashpath.Contains(path, lastPath) || err != nil {
+			return err
+		}
+		return visit(item)
+	})
 }
 
 // scanVersions visits every reference of the project's claims.
@@ -118,9 +140,16 @@ func (s *Service) visitFile(ctx context.Context, project claim.ProjectID, entry 
 
 // appendVersions counts every version with the bytes of entry as listed, because a move or a repeat of one of them can be current.
 func appendVersions(versions []fileVersion, view *fold.View, permanode blob.Ref, entry namespace.Entry, includesHistory bool) []fileVersion {
+	// The other sides of a conflict are entries of their own, not earlier versions of this one.
+	isCurrent := map[tree.Root]bool{}
+	if includesHistory && !entry.Claim.IsZero() {
+		for _, head := range view.ListGreatestVersions(permanode, math.MaxInt) {
+			isCurrent[head.Content().Root] = true
+		}
+	}
 	add := func(head fold.Head, isMove bool) {
 		root := head.Content().Root
-		if isListed := !entry.Claim.IsZero() && root == entry.Content.Root; head.Value != nil && (isListed || includesHistory) {
+		if isListed := !entry.Claim.IsZero() && root == entry.Content.Root; head.Value != nil && (isListed || (includesHistory && !isCurrent[root])) {
 			versions = append(versions, fileVersion{
 				Version: completeness.Version{Root: root, Permanode: permanode, Claim: head.Claim, Author: head.Author}, isMove: isMove, isListed: isListed,
 			})

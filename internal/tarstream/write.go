@@ -51,6 +51,8 @@ type Member struct {
 	// Content has the Size bytes of a file or of a symlink's target. It is nil for a directory.
 	Content io.ReadCloser
 	Size    int64
+	// OpenInOrder, if not nil, replaces all other fields. The writer calls it once it has written the earlier members.
+	OpenInOrder Opener
 }
 
 // Opener opens one member. It may be called twice, and concurrently with other openers.
@@ -106,6 +108,9 @@ type namedOpener struct {
 // readAhead returns an opener that holds no open file, so that a canceled pipeline can drop it.
 func readAhead(open Opener) Opener {
 	member, err := open()
+	if member.OpenInOrder != nil {
+		return member.OpenInOrder
+	}
 	if err == nil && member.IsDirectory {
 		return open
 	}
