@@ -28,14 +28,14 @@ bundle outranks a plain directory of its name.
 
 Two real peers on loopback, each with a folder, on a shared 32-core machine. The bundle had 20,000 files and 10.08 GB: 19,900 files of 4 kB, and 100 clips
 of 100 MB. Each clip was 10 MB of random bytes followed by a hole, because the disk had no room for four full copies; a read of a hole still counts in
-`rchar`. One file of 4 kB was rewritten, four times, alternating between the peers.
+`rchar`. One file of 4 kB was rewritten, four times in each of two runs, alternating between the peers.
 
 | | Writer | Receiver |
 | --- | --- | --- |
-| Bytes read by the process (`rchar`) | 6.9 to 7.1 MB | 9.5 MB |
+| Bytes read by the process (`rchar`) | 6.9 to 7.8 MB | 9.5 to 9.6 MB |
 | Bytes written (`wchar`) | 2.1 MB | 4.2 MB |
-| Content received | | 18,073 bytes in 10 blobs |
-| From the save until it is on the other disk | | 3.0 to 3.3 s |
+| Content received | | 18 to 21 kB in 10 blobs |
+| From the save until it is on the other disk | | 2.8 to 3.3 s |
 
 The megabytes are the manifest and the folder's cache of member stamps, which are read and written whole. One second of the delay is the debounce interval
 of a large entry. The rest was not profiled; it includes several scans of 20,000 entries, and 20,000 leases, links and unlinks.
