@@ -12,6 +12,10 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Completeness marks that survive damage and crashes](completeness.md)
 - [Eviction](eviction.md)
 - [State outside the store](state-outside-the-store.md)
+- [Full and read-only disks](full-and-read-only-disks.md)
+- [Index versions for each owner, and storage format 2](index-owners-and-format-2.md)
+- [One owner for what a device holds](retention.md)
+- [Verifying the medium](verifying-the-medium.md)
 
 ## Claims and commands
 
@@ -19,6 +23,13 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Planning commands on snapshots](namespace-commands.md)
 - [Finding files and conflicts without a key for each property](search-index.md)
 - [Evaluating membership](membership-evaluation.md)
+- [Converting a plain directory only together with a save](bundle-conversion.md)
+- [A bundle as one ordinary tree](bundle-representation.md)
+- [Claim format version 2](claim-version-2.md)
+- [Readmitting a revoked device](readmission.md)
+- [How far a revocation reaches](revocation-scope.md)
+- [Storing a SQLite database as one image](sqlite-images.md)
+- [Resolutions, restores and reverts follow ancestry](true-ancestry.md)
 
 ## Replication
 
@@ -32,6 +43,9 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Faults in replication and catching up](replication-faults.md)
 - [Reconciler fan-out](reconciler-fan-out.md)
 - [Refreshing set fingerprints](fingerprint-refresh.md)
+- [Seeking content from all subscribers](holder-search.md)
+- [Projects that require a feature](required-features.md)
+- [Catching up by store incarnation](store-incarnation.md)
 
 ## Content transfer
 
@@ -47,6 +61,9 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Keeping control messages ahead of bulk](bulk-flow-control.md)
 - [Reaching members behind NAT](nat-traversal.md)
 - [What limits a small edit at 1,000 peers](wake-up-cost.md)
+- [Finding a server whose address changed](changed-server-address.md)
+- [Limits that strangers and forgers cannot turn against members](connection-and-record-limits.md)
+- [Protocol 2, and a certificate without a clock](protocol-2.md)
 
 ## User interfaces
 
@@ -57,6 +74,11 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [The web page's updates, uploads and figures](web-page.md)
 - [How a browser authenticates](web-credentials.md)
 - [Packaging, services and the first day](packaging.md)
+- [Keeping the API token from other programs](client-authentication.md)
+- [Truthful actions, sorted listings and transfer progress on the page](page-actions-and-listings.md)
+- [Continuing past a failed entry in put and get](put-and-get-failures.md)
+- [One verdict on erasing an original](upload-verdict.md)
+- [Whole requests and exact times](whole-requests-and-exact-times.md)
 
 ## Checking
 
@@ -69,6 +91,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Two failures with directory moves](directory-moves.md)
 - [Saves that were missing from folders](missing-saves.md)
 - [Review against the libraries and the operating systems](library-review.md)
+- [Checking the recovery from a theft](theft-workload.md)
+- [Checking the commands that lose data](wider-checker.md)
 
 ## Measurements
 
