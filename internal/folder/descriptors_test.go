@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
 	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
@@ -28,6 +29,13 @@ func TestManyDirectoriesWithFewDescriptors(t *testing.T) {
 		a.addFolder("")
 		a.scanFolder()
 		b.addFolder("")
+		testutil.WaitUntil(t, func() error {
+			actual := b.getFolder().GetStatus()
+			if actual.State == apitype.FolderPaused || actual.State == apitype.FolderBlocked {
+				t.Fatalf("expected no fault, actual %.300v", actual)
+			}
+			return b.Compare(files)
+		})
 		expectFiles(files, a, b)
 	})
 }

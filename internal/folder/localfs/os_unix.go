@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/platform"
 )
 
 const (
@@ -183,3 +185,5 @@ func GetDescriptorLimit() int {
 	}
 	return int(min(limit.Cur, math.MaxInt32))
 }
+
+func (f osFile) Sync() error { return platform.SyncFile(f.File) }

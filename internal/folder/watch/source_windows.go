@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/fsnotify/fsnotify"
@@ -16,7 +17,9 @@ import (
 const (
 	// changeBufferSize is the most that a network drive accepts.
 	changeBufferSize = 64 << 10
-	changeFilter     = windows.FILE_NOTIFY_CHANGE_FILE_NAME | windows.FILE_NOTIFY_CHANGE_DIR_NAME |
+	// ejectPause keeps a new watch from making an ejection fail. Scans find the changes meanwhile.
+	ejectPause   = 30 * time.Second
+	changeFilter = windows.FILE_NOTIFY_CHANGE_FILE_NAME | windows.FILE_NOTIFY_CHANGE_DIR_NAME |
 		windows.FILE_NOTIFY_CHANGE_SIZE | windows.FILE_NOTIFY_CHANGE_LAST_WRITE
 )
 
@@ -39,6 +42,8 @@ type source struct {
 	mutex sync.Mutex
 	// root is 0 without a watch. Only the reading goroutine closes it.
 	root windows.Handle
+	// ejectTime is when Windows last asked for root to be closed.
+	ejectTime time.Time
 }
 
 func newSource() (*source, error) {
@@ -54,7 +59,7 @@ func newSource() (*source, error) {
 
 // Add starts the watch of the root, unless it is running.
 func (s *source) Add(path string) error {
-	if s.rootPath = cmp.Or(s.rootPath, path); len(s.WatchList()) > 0 {
+	if s.rootPath = cmp.Or(s.rootPath, path); len(s.WatchList()) > 0 || s.isEjecting() {
 		return nil
 	}
 	s.reader.Wait()
@@ -72,8 +77,26 @@ func (s *source) Add(path string) error {
 		s.root = 0
 		return cmp.Or(err, windows.CloseHandle(root))
 	}
-	s.reader.Go(func() { s.readChanges(root) })
+	closed := make(chan struct{})
+	unregister := registerEjectHandler(root, func() {
+		s.mutex.Lock()
+		s.ejectTime = time.Now()
+		s.mutex.Unlock()
+		s.cancelRequests()
+		<-closed
+	})
+	s.reader.Go(func() {
+		s.readChanges(root)
+		close(closed)
+		unregister()
+	})
 	return nil
+}
+
+func (s *source) isEjecting() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.ejectTime) < ejectPause
 }
 
 // Remove ends the watch if path is the root.
