@@ -57,12 +57,8 @@ func (p *peerProject) PublishChanges(ctx context.Context, changes []namespace.Ch
 	return p.peer.Namespace().PublishChanges(ctx, p.id, changes, options)
 }
 
-func (p *peerProject) TakeEvents() (permanodes []blob.Ref, hasOverflowed bool) {
-	events, hasOverflowed := p.subscription.TakeEvents()
-	for _, change := range events {
-		permanodes = append(permanodes, change.Permanodes...)
-	}
-	return permanodes, hasOverflowed
+func (p *peerProject) TakeEvents() (events []event.Event, hasOverflowed bool) {
+	return p.subscription.TakeEvents()
 }
 
 func (p *peerProject) HasClaim(version state.Version) (bool, error) {

@@ -339,7 +339,7 @@ func (r *round) runTask(next *task) (err error) {
 	if next.isAttempted = true; next.Kind == plan.KindInstall {
 		at.Known = node.Remote.Content
 	}
-	if next.after, err = r.statEntry(at); err == nil && next.after.IsDirectory() != node.IsDirectory {
+	if next.after, err = r.statEntry(at); err == nil && (next.after.IsDirectory() != node.IsDirectory || (next.isDirectoryChange() && next.after.Inode != next.before.Inode)) {
 		return localfs.ErrChanged
 	}
 	return err

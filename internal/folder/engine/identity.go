@@ -40,7 +40,7 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 	group := slices.DeleteFunc(o.trees.ListGroup(local.GetSlot()), func(node *plan.Node) bool { return !isCompatible(node) })
 	owner := plan.FindNode(group, func(node *plan.Node) bool {
 		isAvailable := node == occupant || !node.IsOnDisk() || (!node.IsDirectory && node.Synced != nil && node.Synced.Doubt == state.DoubtNone && node.Local.Location != local.Location)
-		return node.GetSyncedLocation() == local.Location && isAvailable
+		return node.GetSyncedLocation() == local.Location && isAvailable && !node.IsDisowned
 	})
 	switch {
 	case owner != nil:
@@ -54,6 +54,21 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 		return incoming
 	}
 	return o.trees.NewNode(local.IsDirectory())
+}
+
+// disownAncestor reports whether the entry is the recorded directory whose name one of its ancestors has
+// taken. That ancestor then needs a node of its own, below which the entry is observed again.
+func (o *localObserver) disownAncestor(local *plan.Local) bool {
+	for ancestor := local.Parent; ancestor.Local != nil; ancestor = ancestor.Local.Parent {
+		if ancestor.Synced != nil && ancestor.Local.Inode != ancestor.Synced.Stamp.Inode && local.Inode != 0 &&
+			findVolume(ancestor.SyncedParent) == findVolume(local.Parent) && o.hasIdentity(ancestor, local) {
+			o.scanner.markLocal(ancestor.Local.Parent, ancestor.Local.LocalName, hintNone)
+			o.removeLocal(ancestor, hintNone)
+			ancestor.IsDisowned = true
+			return true
+		}
+	}
+	return false
 }
 
 // isUnmoved reports whether the entry is the one that the local tree has under its name.
@@ -117,7 +132,7 @@ func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
 		return false
 	case !node.IsDirectory:
 		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone
-		return !isRebound && recorded.EqualsAfterRename(local.Stamp)
+		return !isRebound && recorded.EqualsAfterRename(local.Stamp) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)
 	case local.BirthTime != 0:
 		return local.BirthTime <= recorded.ChangeTime
 	}

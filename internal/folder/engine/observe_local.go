@@ -127,6 +127,9 @@ func (o *localObserver) setListing(names []string) {
 // observeName returns the node that has the entry, or that had it, or nil.
 func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	parent := o.parent
+	if !parent.node.IsOnDisk() {
+		return nil
+	}
 	occupant := o.selectOccupant(localName)
 	name := o.selectName(localName, occupant)
 	at := parent.getLocation(localName, name, o.findNamesake(name, occupant))
@@ -154,6 +157,8 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 		return o.reportUnreadable(occupant, local, err)
 	case occupant != nil && o.isMountMissing(occupant, local):
 		return occupant
+	case local.IsDirectory() && o.disownAncestor(local):
+		return nil
 	}
 	node := o.identifyEntry(occupant, local)
 	if occupant != nil && occupant != node {
@@ -357,7 +362,8 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 	isChanged := isMoved || previous.Inode != local.Inode || previous.IsMountPoint != local.IsMountPoint || previous.Volume != local.Volume
 	if node.IsDirectory {
 		isReplaced := !isChanged && local.Inode == 0 && (hint >= hintEvent || (previous.FileID != 0 && previous.FileID != local.FileID))
-		if isChanged || isReplaced || node.Obstacle != nil {
+		isReplaced = isReplaced || (!isChanged && previous.BirthTime != 0 && previous.BirthTime != local.BirthTime)
+		if node.IsDisowned = false; isChanged || isReplaced || node.Obstacle != nil {
 			o.scanner.invalidateDirectory(node, true)
 		}
 	} else {
@@ -406,7 +412,7 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 	switch {
 	case last == nil || last.Content == nil || hint == hintWrite:
 		return nil
-	case local.Inode == 0 && (hint == hintEvent || (node.IsStored && last.FileID != local.FileID) || (o.verifiesTwins && o.state.HasTwins(local.Stamp))):
+	case local.Inode == 0 && (hint == hintEvent || (node.IsStored && last.FileID != local.FileID) || (o.verifiesTwins && o.mayHaveTwin(local))):
 		return nil
 	case last.Stamp == local.Stamp:
 		return last.Content
@@ -416,6 +422,13 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 	value := *last.Content
 	value.IsExecutable = local.IsExecutable
 	return &value
+}
+
+// mayHaveTwin reports whether another file may have the stamp of local. A twin that was never recorded
+// is unknown, so all small files count in a directory that has changed since the last session.
+func (o *localObserver) mayHaveTwin(local *plan.Local) bool {
+	hasChanged := o.parent.isRoot || o.parent.info.ModTime+int64(plan.CoarseTimeStep) >= o.scanner.lastSessionTime
+	return (hasChanged && local.Size <= o.options.MaxInlineSize) || o.state.HasTwins(local.Stamp)
 }
 
 // isMetadataEvent reports whether a new ctime comes from a rename or a change of attributes. A program

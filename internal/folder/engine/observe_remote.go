@@ -92,11 +92,22 @@ func (e *Engine) getFolderPath(projectPath string) (path string, isInside bool) 
 
 func (e *Engine) observeRemoteEvents() {
 	s := &e.scanner
-	permanodes := s.permanodes
-	s.permanodes = nil
+	permanodes, urgentPermanodes := s.permanodes, s.urgentPermanodes
+	s.permanodes, s.urgentPermanodes = nil, nil
+	e.observePermanodes(urgentPermanodes, true)
+	e.observePermanodes(permanodes, false)
+	for e.resolveDisplaced(); len(s.remoteLocations) > 0; {
+		locations := s.remoteLocations
+		s.remoteLocations = nil
+		for _, location := range locations {
+			e.observeRemote(location)
+		}
+	}
+}
+
+func (e *Engine) observePermanodes(permanodes []blob.Ref, isUrgent bool) {
 	slices.SortFunc(permanodes, blob.Ref.Compare)
-	permanodes = slices.Compact(permanodes)
-	for _, permanode := range permanodes {
+	for _, permanode := range slices.Compact(permanodes) {
 		if e.moves != nil {
 			e.remote.mirror.UpdateMoves(e.moves, permanode)
 		}
@@ -117,16 +128,9 @@ func (e *Engine) observeRemoteEvents() {
 			if !e.scheduler.isPending(node) {
 				continue
 			}
-			if e.scheduler.enqueueNode(node); len(permanodes) <= maxUrgentCount {
+			if e.scheduler.enqueueNode(node); isUrgent {
 				e.scheduler.makeUrgent(node)
 			}
-		}
-	}
-	for e.resolveDisplaced(); len(s.remoteLocations) > 0; {
-		locations := s.remoteLocations
-		s.remoteLocations = nil
-		for _, location := range locations {
-			e.observeRemote(location)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
@@ -25,8 +26,8 @@ type Claims interface {
 	DeviceID() claim.DeviceID
 	ReadMirror(ctx context.Context, read func(*namespace.Mirror) error) error
 	PublishChanges(ctx context.Context, changes []namespace.Change, options namespace.PublishOptions) ([]namespace.ChangeResult, error)
-	// TakeEvents returns the permanodes that have changed or become complete since the last call.
-	TakeEvents() (permanodes []blob.Ref, hasOverflowed bool)
+	// TakeEvents returns the events of the types event.Applied and event.TreeComplete since the last call.
+	TakeEvents() (events []event.Event, hasOverflowed bool)
 	// HasClaim reports whether the project has the claim of version, and HasBlob whether the store has a claim of any.
 	HasClaim(version state.Version) (bool, error)
 	HasBlob(ref blob.Ref) (bool, error)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
@@ -46,7 +47,8 @@ const (
 type scanner struct {
 	localNames      map[*plan.Node]map[string]hint
 	remoteLocations []plan.Location
-	permanodes      []blob.Ref
+	// urgentPermanodes are those of small claims.
+	permanodes, urgentPermanodes []blob.Ref
 	// displaced has the nodes that have left their remote location and have not been looked up.
 	displaced []*plan.Node
 	// stack has the directories to list, and isRecursive an entry for each. Last in, first out makes a scan depth-first.
@@ -75,7 +77,7 @@ func newScanner() scanner {
 }
 
 func (s *scanner) isComplete() bool {
-	return len(s.localNames)+len(s.remoteLocations)+len(s.permanodes)+len(s.displaced)+len(s.stack) == 0
+	return len(s.localNames)+len(s.remoteLocations)+len(s.permanodes)+len(s.urgentPermanodes)+len(s.displaced)+len(s.stack) == 0
 }
 
 func (s *scanner) markLocal(parent *plan.Node, localName string, added hint) {
@@ -147,26 +149,32 @@ func (e *Engine) collectEvents() {
 	}
 	localEvents, hasLocalOverflow := e.options.Watcher.TakeEvents()
 	var unwatched []*plan.Node
-	for event := range localEvents {
-		switch directory, owner := e.parseLabel(event.Directory); {
+	for change := range localEvents {
+		switch directory, owner := e.parseLabel(change.Directory); {
 		case directory == nil:
 		case owner != "":
 			e.scanner.markLocal(directory, owner, hintRelated)
-		case event.Name == "" && directory.IsRoot():
+		case change.Name == "" && directory.IsRoot():
 			hasLocalOverflow = true
-		case event.Name == "":
+		case change.Name == "":
 			unwatched = append(unwatched, directory)
-		case event.IsWrite:
-			e.scanner.markLocal(directory, event.Name, hintWrite)
+		case change.IsWrite:
+			e.scanner.markLocal(directory, change.Name, hintWrite)
 		default:
-			e.scanner.markLocal(directory, event.Name, hintEvent)
+			e.scanner.markLocal(directory, change.Name, hintEvent)
 		}
 	}
 	for _, directory := range plan.SortNodes(unwatched) {
 		e.scanner.markDirectory(directory, true)
 	}
-	permanodes, hasRemoteOverflow := e.options.Project.TakeEvents()
-	e.scanner.permanodes = append(e.scanner.permanodes, permanodes...)
+	remoteEvents, hasRemoteOverflow := e.options.Project.TakeEvents()
+	for _, change := range remoteEvents {
+		if change.Type == event.Applied && len(change.Permanodes) <= maxUrgentCount {
+			e.scanner.urgentPermanodes = append(e.scanner.urgentPermanodes, change.Permanodes...)
+		} else {
+			e.scanner.permanodes = append(e.scanner.permanodes, change.Permanodes...)
+		}
+	}
 	isScanDue := e.scanner.startTime.IsZero() && !e.now.Before(e.getNextScanTime())
 	if !e.now.Before(e.scanner.nextRootCheckTime) {
 		e.scanner.nextRootCheckTime, e.scanner.needsRootCheck = e.now.Add(rootCheckInterval), true
@@ -217,7 +225,7 @@ func (e *Engine) observeChanges() error {
 // observeEvents observes the marked names, and those that this marks in turn.
 func (e *Engine) observeEvents() {
 	s := &e.scanner
-	for len(s.permanodes)+len(s.displaced)+len(s.remoteLocations)+len(s.localNames) > 0 {
+	for len(s.permanodes)+len(s.urgentPermanodes)+len(s.displaced)+len(s.remoteLocations)+len(s.localNames) > 0 {
 		e.observeRemoteEvents()
 		marked := s.localNames
 		s.localNames = map[*plan.Node]map[string]hint{}

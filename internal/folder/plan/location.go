@@ -85,7 +85,7 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 		return Operation{Kind: kind}
 	case occupant.IsMissing() && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
 		return waitForNode(occupant)
-	case kind == KindPublishEntry && !node.IsDirectory, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
+	case kind == KindPublishEntry && !node.IsDirectory && node.Synced == nil, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
 		return waitForNode(occupant)
 	case !p.IsScanComplete:
 		return waitForScan()

@@ -97,6 +97,8 @@ type Facts struct {
 	IsIdentified bool
 	// IsNameTaken reports that the disk has refused the real name of an entry with a substitute.
 	IsNameTaken bool
+	// IsDisowned reports that the directory at the recorded name is another one, because it contains this one.
+	IsDisowned bool
 	// IsConfirmed reports that the user wants a file published whose recorded version is lost.
 	IsConfirmed bool
 	// KeptName is an ignored entry that prevents the removal of a directory.

@@ -216,9 +216,8 @@ func (p *Planner) planMissing(node *Node) Operation {
 	}
 	_, isDeleted := node.GetRemotePath()
 	if !node.IsDirectory {
-		// A file that was moved meanwhile stays.
 		_, hasParent := node.SyncedParent.GetRemotePath()
-		isDeleted = hasParent && ((isDeleted && node.Remote.Location == node.GetSyncedLocation()) || (node.Remote == nil && node.Absence == AbsenceRenamed))
+		isDeleted = (isDeleted && !hasRemoteMove(node)) || (hasParent && node.Remote == nil && node.Absence == AbsenceRenamed)
 	}
 	if node.IsDirectory {
 		for _, child := range p.Trees.ListChildren(node) {
@@ -233,6 +232,13 @@ func (p *Planner) planMissing(node *Node) Operation {
 		return Operation{Kind: KindForget}
 	}
 	return p.checkPublishable(node, Operation{Kind: KindPublishDelete})
+}
+
+// hasRemoteMove reports whether a listed node was moved in the project, which a concurrent delete yields to.
+// It is false if only its directory has merged with another.
+func hasRemoteMove(node *Node) bool {
+	remote, parent := node.Remote, node.SyncedParent
+	return remote.Name != node.Synced.Name || (remote.Parent != parent && (parent.IsRoot() || !remote.Parent.Remote.HasMember(parent.Synced.Permanode)))
 }
 
 // planDoubted decides what a local entry is whose record may be older or newer than the disk.

@@ -19,8 +19,8 @@ const (
 	// grownOpenDelay replaces that for a file that has grown, which may be a log or a stalled copy.
 	grownOpenDelay = 10 * time.Minute
 
-	// coarseTimeStep is the resolution of FAT's mtimes. They are in local time, and time zones differ by multiples of timeZoneStep.
-	coarseTimeStep   = 2 * time.Second
+	// CoarseTimeStep is the resolution of FAT's mtimes. They are in local time, and time zones differ by multiples of timeZoneStep.
+	CoarseTimeStep   = 2 * time.Second
 	timeZoneStep     = 15 * time.Minute
 	maxTimeZoneShift = 26 * time.Hour
 
@@ -84,7 +84,7 @@ func CanHideWrite(now time.Time, stamp localfs.Stamp) bool {
 // getTimeStep returns by how much the disk may round an mtime.
 func getTimeStep(stamp localfs.Stamp) time.Duration {
 	if isCoarse(stamp) || stamp.Inode == 0 {
-		return coarseTimeStep
+		return CoarseTimeStep
 	}
 	return 0
 }

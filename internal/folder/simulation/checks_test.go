@@ -95,7 +95,7 @@ func (d *device) noteStateLoss() {
 	for _, present := range listEntries(d.disk.root, "") {
 		if copied := d.findContent(present.node.data); copied != nil && (d.causes.hasMoved || strings.Contains(norm.NFC.String(present.path), "\u00e9")) {
 			d.causes.putCounts[copied]++
-			copied.isRepeated = true
+			copied.isRepeated, d.causes.isTouched[copied] = true, true
 		}
 	}
 }
@@ -126,8 +126,8 @@ func (d *device) checkClaim(signed *claim.Claim) {
 	for _, change := range d.uncommitted {
 		put, base := d.contents[change.Content.Root], d.findVersion(change.Base)
 		d.logEvent("%s publishes %s", d.name, describeChange(change, put, base))
-		// An edit of a conflict copy leaves its version alone once that has become the primary one.
-		if base != nil && strings.Contains(change.Path, fold.ConflictMarker) {
+		// A move survives a concurrent delete. An edit of a conflict copy leaves its version alone once that has become the primary one.
+		if base != nil && (change.Kind == namespace.ChangeMove || (change.Kind == namespace.ChangePut && strings.Contains(change.Path, fold.ConflictMarker))) {
 			base.isRepeated = true
 		}
 		switch {
@@ -257,7 +257,7 @@ func (w *world) checkConvergence() {
 		isPresent := copyCounts[saved] > 0
 		saved.isRepeated = saved.isRepeated || slices.ContainsFunc(saved.permanodes, func(permanode blob.Ref) bool { return w.isMoved[permanode] })
 		switch {
-		case saved.isLive && !isPresent:
+		case saved.isLive && !isPresent && !w.mayBeInHistoryOnly(saved):
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
@@ -277,6 +277,14 @@ func (w *world) checkConvergence() {
 			}
 		}
 	}
+}
+
+// mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to
+// follow it by. A move to an ignored name is a delete, and a move to a former name looks like an old copy.
+func (w *world) mayBeInHistoryOnly(moved *content) bool {
+	return moved.isPublished && slices.ContainsFunc(w.devices, func(d *device) bool {
+		return d.causes.isTouched[moved] && (d.causes.hasUsedRules || d.causes.wasRestored)
+	})
 }
 
 // checkDirectoryIdentities requires that no other directory on the disk has taken the permanode of one that is still there.

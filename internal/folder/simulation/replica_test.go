@@ -13,6 +13,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
@@ -151,9 +152,9 @@ func (r *replica) PublishChanges(ctx context.Context, changes []namespace.Change
 	return r.namespace.PublishChanges(ctx, projectID, changes, options)
 }
 
-func (r *replica) TakeEvents() (permanodes []blob.Ref, hasOverflowed bool) {
-	permanodes, r.events = r.events, nil
-	return permanodes, false
+func (r *replica) TakeEvents() (events []event.Event, hasOverflowed bool) {
+	events, r.events = []event.Event{{Type: event.Applied, Permanodes: r.events}}, nil
+	return events, false
 }
 
 func (r *replica) HasClaim(version state.Version) (bool, error) { return r.HasBlob(version.Claim) }

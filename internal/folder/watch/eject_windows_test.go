@@ -31,7 +31,7 @@ func TestWatchHandleIsClosedBeforeAnEjectionIsAllowed(t *testing.T) {
 			// The ejection has failed, or the drive is back.
 			f.source.ejectTime = time.Time{}
 			f.addDirectories("")
-			f.requireReportedWrite("a", "x")
+			f.requireReportedWrite("", "x")
 		})
 	}
 }
