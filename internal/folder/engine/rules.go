@@ -83,7 +83,9 @@ func (e *Engine) reviewIgnored(parent *directory) {
 		// An event may have been observed since the rules changed.
 		occupant := e.findOccupant(parent.node, record.LocalName)
 		e.trees.SetSynced(node, &record)
-		e.trees.AssumeSynced(node)
+		if e.trees.AssumeSynced(node); record.Stamp.Inode == 0 && !node.IsDirectory {
+			e.invalidateContent(node)
+		}
 		if e.scheduler.notifyChange(node); occupant != nil && occupant.Synced == nil {
 			e.removeLocal(occupant, hintNone)
 		} else if occupant != nil {

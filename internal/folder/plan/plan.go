@@ -271,8 +271,11 @@ func (p *Planner) planDoubted(node *Node) Operation {
 			return waitForReconciliation(restoredReason)
 		}
 		// Publishing the folder's own rename could revert a later move or delete.
-		if p.Store.HadLocation(node) && !node.contains(local.Parent, getSyncedParent) {
+		switch hadLocation := p.Store.HadLocation(node); {
+		case hadLocation && !node.contains(local.Parent, getSyncedParent):
 			record.Parent, record.Name, record.LocalName = local.Parent.ID, local.Name, local.LocalName
+		case !hadLocation && !node.IsDirectory && synced.Doubt == state.DoubtContent:
+			return Operation{Kind: KindForget} // The rename may have been published as a new file.
 		}
 	}
 	return newRecord(&record)
