@@ -77,16 +77,6 @@ func (f *faultIndex) findProcessEnd(peer int, at history.Time) history.Time {
 	return history.Never
 }
 
-// findProcessStart returns the start of the last restart of peer before a time, or 0.
-func (f *faultIndex) findProcessStart(peer int, at history.Time) history.Time {
-	for _, fault := range slices.Backward(f.peerFaults[peer]) {
-		if fault.Operation == schedule.Restart && fault.Start <= at {
-			return fault.Start
-		}
-	}
-	return 0
-}
-
 // wasDown reports whether peer was killed, paused or starting at any time from start to end.
 func (f *faultIndex) wasDown(peer int, start, end history.Time) bool {
 	var state schedule.FaultState
