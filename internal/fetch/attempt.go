@@ -57,7 +57,7 @@ func (a *attempt) run(ctx context.Context) error {
 		return errcode.DiskFull.Errorf("no space above the reserve for %d bytes", a.unit.size)
 	}
 	if a.unit.blobs == nil {
-		return a.fetchSmallTree(ctx)
+		return a.fetchTree(ctx)
 	}
 	return a.fetchBlobs(ctx)
 }
@@ -70,9 +70,19 @@ func (a *attempt) callSource(ctx context.Context, encode func(id uint64) []byte)
 	return received
 }
 
-func (a *attempt) fetchSmallTree(ctx context.Context) error {
-	request := treeRequest{key: a.job.key, priority: a.job.priority, mayWait: a.watchID == 0 && a.source == a.job.sender}
+func (a *attempt) fetchTree(ctx context.Context) error {
+	request := treeRequest{key: a.job.key, priority: a.job.priority, mayWait: a.watchID == 0 && a.source == a.job.sender, base: a.job.base}
+	resume := func() {}
+	if a.job.priority == priorityLiveEdit && a.job.key.root.Size >= minPauseSize {
+		resume = a.source.link.PauseBulk() // The request, its acknowledgments and the forwarded replies need the uplink.
+	}
 	body := a.callSource(ctx, request.encode).body
+	resume()
+	if IsDelta(body) && request.base.Size > 0 {
+		return a.storeDelta(ctx, body)
+	} else if len(body) == 0 && !fitsOneReply(a.job.key.root) {
+		return errRefused
+	}
 	verified, err := a.fetcher.VerifySmallTree(a.job.key.root, body)
 	if errors.Is(err, errUnrequestedBytes) {
 		return a.rejectSource()
@@ -81,12 +91,38 @@ func (a *attempt) fetchSmallTree(ctx context.Context) error {
 		return cmp.Or(a.storeRecords(ctx, store.LaneSmall, verified.Records), err)
 	}
 	if verified.IsWhole {
-		a.fetcher.forwardReply(a.download, body)
+		a.fetcher.forwardReply(a.download, body, tree.Root{})
 	}
 	if err := a.storeRecords(ctx, store.LaneSmall, verified.Records); err != nil || verified.IsComplete {
 		return err
 	}
 	return errRefused
+}
+
+// storeDelta verifies, forwards and stores a delta of the tree. The error is errNoDelta if it cannot be applied here.
+func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
+	f := a.fetcher
+	select {
+	case f.deltas.decodeSemaphore <- struct{}{}:
+		defer func() { <-f.deltas.decodeSemaphore }()
+	case <-ctx.Done():
+		return errRefused
+	}
+	records, err := f.decodeTreeDelta(a.job.key.root, body)
+	switch {
+	case errors.Is(err, errNoDelta):
+		return errNoDelta
+	case err != nil && a.job.inlineDelta != nil && a.source.link.Remote() != a.job.author:
+		return errNoDelta // Neighbors forward the delta of a claim without decoding it.
+	case err != nil:
+		return a.rejectSource()
+	}
+	f.receivedBlobCount.Add(int64(len(records)))
+	f.forwardReply(a.download, body, a.job.base)
+	if a.job.key.root.Size <= maxUrgentSize {
+		return a.storeRecords(ctx, store.LaneSmall, records)
+	}
+	return a.storeRecords(ctx, store.LaneBulk, records)
 }
 
 func (a *attempt) fetchBlobs(ctx context.Context) error {
@@ -165,15 +201,15 @@ func (a *attempt) markAnsweredLocked() {
 		a.isAnswered = true
 		a.source.requestedBytes -= a.unit.size
 	}
-	for blocked := range a.fetcher.blockedDownloads {
-		blocked.changed.Notify()
-	}
-	clear(a.fetcher.blockedDownloads)
+	a.source.wakeWaiterLocked()
 }
 
 func (a *attempt) releaseResourcesLocked() {
 	a.fetcher.bufferedBytes -= a.unit.size
 	a.markAnsweredLocked()
+	for source := range a.fetcher.awaitedSources {
+		source.wakeWaiterLocked()
+	}
 	for _, ref := range a.reservedRefs {
 		delete(a.fetcher.reservations, ref)
 	}

@@ -4,28 +4,16 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
-
-// priority orders downloads and the replies to their requests. A lower value is more urgent.
-type priority uint8
-
-const (
-	priorityLiveEdit priority = iota
-	priorityReader
-	prioritySmallFile
-	priorityLargeFile
-	priorityOldVersion
-)
-
-// minStallDuration is how long a stalled download stays in memory at least, so that offers can arrive.
-const minStallDuration = 2 * time.Second
 
 // errStalled means that no connected source holds what a download still needs.
 var errStalled = errcode.Incomplete.Errorf("no connected peer holds the missing content")
@@ -38,7 +26,21 @@ type downloadJob struct {
 	author claim.DeviceID
 	// sender is the source of the claim, or nil.
 	sender *Source
+	// base is a complete version of the same file, against which the tree is requested as a delta, or zero.
+	base tree.Root
+	// inlineDelta is the unverified delta that came with the claim, or nil.
+	inlineDelta []byte
 }
+
+func (j downloadJob) hasDelta() bool { return j.base.Size > 0 || j.inlineDelta != nil }
+
+// usesOneRequest reports whether the tree is requested whole or as a delta, rather than level by level.
+func (j downloadJob) usesOneRequest() bool {
+	return isSmall(j.key.root) || j.hasDelta() || (j.priority == priorityLiveEdit && fitsOneReply(j.key.root))
+}
+
+// isUrgent reports whether replies for the download travel with the claims rather than with bulk content.
+func (j downloadJob) isUrgent() bool { return j.priority <= priorityReader && j.usesOneRequest() }
 
 type downloadState uint8
 
@@ -55,7 +57,10 @@ const (
 // download is the state of one tree that outlasts its transfers.
 type download struct {
 	downloadJob
-	state downloadState
+	state   downloadState
+	hasSlot bool
+	// tieBreaker is random, so that peers ask one source for different trees of equal priority.
+	tieBreaker uint64
 	// changed is notified when a transfer could make progress.
 	changed workqueue.Signal
 	cancel  context.CancelFunc
@@ -83,83 +88,32 @@ type download struct {
 	// announcedCount is the size of the last announceProgress.
 	announcedCount int
 
-	// waitingCalls are requests for this small tree, and replyBody is their answer once it is verified.
+	// waitingCalls are requests for this tree, and replyBody is their answer once it is verified.
+	// If it is a delta, it answers only those whose base is replyBase.
 	waitingCalls []waitingCall
 	replyBody    []byte
-}
-
-// pool bounds and schedules either the small or the large downloads.
-type pool struct {
-	maxTrackedCount, maxRunningCount int
-	trackedCount, runningCount       int
-	queue                            workqueue.PriorityList[*download]
-	// stalled lists *download by ascending stallTime.
-	stalled list.List
-}
-
-func (f *Fetcher) getPool(isSmallPool bool) *pool {
-	if isSmallPool {
-		return &f.smallPool
-	}
-	return &f.largePool
-}
-
-// makeRoomLocked reports whether pool tracks fewer than limit downloads, after dropping the one
-// that has been stalled the longest if necessary.
-func (f *Fetcher) makeRoomLocked(pool *pool, limit int) bool {
-	for element := pool.stalled.Front(); element != nil && pool.trackedCount >= limit; {
-		oldest := element.Value.(*download)
-		if time.Since(oldest.stallTime) < minStallDuration {
-			break
-		}
-		element = element.Next()
-		if oldest.readerCount == 0 {
-			f.getProjectLocked(oldest.key.project).hasUntrackedTrees = true
-			f.finishDownloadLocked(oldest, errStalled)
-		}
-	}
-	return pool.trackedCount < limit
-}
-
-// admitJobLocked tracks job unless its pool is full.
-func (f *Fetcher) admitJobLocked(job downloadJob) bool {
-	pool := f.getPool(isSmall(job.key.root))
-	if f.downloads[job.key] == nil && !f.makeRoomLocked(pool, pool.getTrackedLimit(job.priority)) {
-		return false
-	}
-	f.trackJobLocked(job)
-	return true
-}
-
-// getTrackedLimit leaves room for more urgent downloads.
-func (p *pool) getTrackedLimit(priority priority) int {
-	switch {
-	case priority <= priorityReader:
-		return 2 * p.maxTrackedCount
-	case priority == priorityOldVersion:
-		return p.maxRunningCount / 2
-	}
-	return p.maxTrackedCount
+	replyBase    tree.Root
 }
 
 // trackJobLocked returns the download of job, which it creates or raises to the job's priority.
 func (f *Fetcher) trackJobLocked(job downloadJob) *download {
 	tracked := f.downloads[job.key]
 	if tracked == nil {
-		tracked = &download{downloadJob: job, changed: workqueue.NewSignal(), done: make(chan struct{})}
+		tracked = &download{downloadJob: job, tieBreaker: rand.Uint64(), changed: workqueue.NewSignal(), done: make(chan struct{})}
 		f.downloads[job.key] = tracked
-		f.getPool(isSmall(job.key.root)).trackedCount++
+		f.getPool(isSmall(job.key.root)).tracked[job.priority]++
 		if !f.addToBatchLocked(tracked) {
 			f.queueDownloadLocked(tracked)
 		}
 		return tracked
 	}
 	tracked.renewRequestLocked(job.author)
-	if job.priority < tracked.priority {
-		tracked.priority = job.priority
-		if tracked.state == stateQueued || tracked.state == stateBatched {
-			f.queueDownloadLocked(tracked)
-		}
+	if job.priority == priorityLiveEdit && tracked.state != stateRunning {
+		tracked.sender, tracked.base, tracked.inlineDelta = job.sender, job.base, job.inlineDelta
+	}
+	// Only a tree that takes one request can be urgent.
+	if job.priority < tracked.priority && (job.priority != priorityLiveEdit || tracked.hasDelta() || fitsOneReply(job.key.root)) {
+		f.setPriorityLocked(tracked, job.priority)
 	}
 	return tracked
 }
@@ -172,37 +126,17 @@ func (d *download) renewRequestLocked(author claim.DeviceID) {
 	}
 }
 
-func (f *Fetcher) queueDownloadLocked(download *download) {
-	pool := f.getPool(isSmall(download.key.root))
-	download.state = stateQueued
-	if download.priority <= priorityReader && pool.runningCount < 2*pool.maxRunningCount {
-		f.startDownloadLocked(pool, download)
-		return
-	}
-	pool.queue.Push(int(download.priority), download)
-	f.startQueuedLocked(pool)
-}
-
-func (f *Fetcher) startQueuedLocked(pool *pool) {
-	for pool.runningCount < pool.maxRunningCount && pool.queue.Len() > 0 {
-		// A download whose priority was raised has a stale entry.
-		if download, _ := pool.queue.Pop(); download.state == stateQueued {
-			f.startDownloadLocked(pool, download)
-		}
-	}
-}
-
 func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 	ctx, cancel := context.WithCancel(f.group.Context())
 	download.state, download.cancel = stateRunning, cancel
 	download.changed.Reset()
-	pool.runningCount++
+	f.setSlotLocked(download, true)
 	f.group.Go(func() {
 		defer cancel()
 		err := f.runDownload(ctx, download)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		pool.runningCount--
+		f.setSlotLocked(download, false)
 		switch {
 		case err != nil && ctx.Err() == nil && !errors.Is(err, errcode.Invalid):
 			f.stallDownloadLocked(pool, download, err)
@@ -211,7 +145,6 @@ func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 		default:
 			f.finishDownloadLocked(download, err)
 		}
-		f.startQueuedLocked(pool)
 	})
 }
 
@@ -253,7 +186,7 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 	if download.state == stateStalled {
 		pool.stalled.Remove(download.stallElement)
 	}
-	pool.trackedCount--
+	pool.tracked[download.priority]--
 	delete(f.downloads, download.key)
 	download.state, download.err = stateFinished, err
 	close(download.done)

@@ -1,7 +1,7 @@
 // Package fetch transfers content: it downloads the missing trees of kept projects from neighbors,
 // and serves their requests.
 //
-// A small tree takes one request, to the neighbor that sent its claim. A larger one is watched on
+// A small or urgent tree, or a delta, takes one request, to the neighbor that sent its claim. Any other tree is watched on
 // all neighbors, which offer the parts that they hold, and each part is requested from one of them.
 // All state here is a bounded cache of the durable list of missing trees.
 package fetch
@@ -23,9 +23,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
-
-// maxLiveReferenceCount is the most files that a claim can have and still count as a live edit.
-const maxLiveReferenceCount = 8
 
 // Topology adds sources beyond the ring neighbors. It is called without any lock of the fetcher.
 type Topology interface {
@@ -51,6 +48,7 @@ type Fetcher struct {
 	options Options
 	group   *workqueue.Group
 	hasher  blob.Hasher
+	deltas  deltaState
 
 	receivedBlobCount, receivedBytes, sentBytes atomic.Int64
 
@@ -69,8 +67,11 @@ type Fetcher struct {
 	nodeDownloads map[treeKey]*download
 	// bufferedBytes counts content that is requested and not yet durable.
 	bufferedBytes int
-	// blockedDownloads wait for bufferedBytes or for the window of a source.
-	blockedDownloads map[*download]struct{}
+	// awaitedSources holds the sources that have waiters.
+	awaitedSources map[*Source]struct{}
+	// uploadedParts holds the parts of each watched tree that were requested from this peer.
+	uploadedParts map[treeKey][]int
+	urgentBudget  urgentBudget
 }
 
 type projectState struct {
@@ -84,17 +85,20 @@ type projectState struct {
 // New returns a fetcher without projects or sources.
 func New(options Options) *Fetcher {
 	return &Fetcher{
-		options:          options,
-		group:            workqueue.NewGroup(),
-		projects:         map[claim.ProjectID]*projectState{},
-		downloads:        map[treeKey]*download{},
-		smallPool:        pool{maxTrackedCount: 4096, maxRunningCount: 512},
-		largePool:        pool{maxTrackedCount: 1024, maxRunningCount: 48},
-		batchQueues:      map[batchKey]*batchQueue{},
-		watchers:         map[treeKey][]watcher{},
-		blockedDownloads: map[*download]struct{}{},
-		nodeDownloads:    map[treeKey]*download{},
-		reservations:     map[blob.Ref]*download{},
+		options:        options,
+		group:          workqueue.NewGroup(),
+		projects:       map[claim.ProjectID]*projectState{},
+		downloads:      map[treeKey]*download{},
+		smallPool:      pool{maxTrackedCount: 4096, maxSlotCount: 512},
+		largePool:      pool{maxTrackedCount: 1024, maxSlotCount: 128},
+		batchQueues:    map[batchKey]*batchQueue{},
+		watchers:       map[treeKey][]watcher{},
+		awaitedSources: map[*Source]struct{}{},
+		uploadedParts:  map[treeKey][]int{},
+		urgentBudget:   urgentBudget{},
+		deltas:         deltaState{encodeSemaphore: make(chan struct{}, maxConcurrentDeltaCount), decodeSemaphore: make(chan struct{}, maxConcurrentDeltaCount)},
+		nodeDownloads:  map[treeKey]*download{},
+		reservations:   map[blob.Ref]*download{},
 	}
 }
 
@@ -151,31 +155,6 @@ func (f *Fetcher) RemoveSource(project claim.ProjectID, source *Source) {
 	}
 }
 
-// PrefetchClaim starts fetching the small trees of a verified claim of a kept project while the
-// claim is being stored. That only saves time: FetchMissingTrees gets whatever is missing afterwards.
-// It reports whether a transfer is under way. sender may be nil.
-func (f *Fetcher) PrefetchClaim(received *claim.Claim, sender *Source, isLive bool) (isFetching bool) {
-	references := received.ListReferences()
-	job := downloadJob{priority: prioritySmallFile, author: received.Author, sender: sender}
-	if isLive && len(references) <= maxLiveReferenceCount {
-		job.priority = priorityLiveEdit
-	}
-	for _, reference := range references {
-		job.key = treeKey{received.Project, reference.Root}
-		if !isSmall(reference.Root) || (job.priority == priorityLiveEdit && f.isComplete(job.key)) {
-			continue
-		}
-		f.mutex.Lock()
-		isAdmitted := f.admitJobLocked(job)
-		f.mutex.Unlock()
-		if !isAdmitted {
-			break
-		}
-		isFetching = true
-	}
-	return isFetching
-}
-
 // OfferStoredTrees handles the trees that were stored without a download, by a local write or together
 // with the indexed claims. It wakes their downloads and notifies their watchers. It does not block.
 func (f *Fetcher) OfferStoredTrees(claims []*claim.Claim) {
@@ -206,7 +185,7 @@ func (f *Fetcher) OfferStoredTrees(claims []*claim.Claim) {
 func (f *Fetcher) FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error {
 	job := downloadJob{key: treeKey{project, root}, priority: priorityReader}
 	if missing := f.listMissingTrees(project, root.Ref); len(missing) > 0 {
-		job.author = missing[0].Author
+		job.author, job.base = missing[0].Author, f.findBase(job.key, missing[0].Permanode, true)
 	}
 	f.mutex.Lock()
 	download := f.trackJobLocked(job)
@@ -233,3 +212,8 @@ func (f *Fetcher) isComplete(key treeKey) bool {
 }
 
 func isSmall(root tree.Root) bool { return root.Size <= content.SmallFileSize }
+
+// fitsOneReply reports whether a tree request without a base may name root. The depth bounds the number of blobs.
+func fitsOneReply(root tree.Root) bool {
+	return isSmall(root) || (root.Size <= maxUrgentSize && root.Depth <= 1)
+}

@@ -17,5 +17,7 @@ type Link interface {
 	WaitForCapacity(ctx context.Context, class transport.Class) error
 	Send(class transport.Class, message []byte)
 	SendAndRelease(class transport.Class, message []byte)
+	SendUrgent(message []byte)
+	PauseBulk() (resume func())
 	Close(cause error)
 }

@@ -51,22 +51,31 @@ func readTreeKey(decoder *codec.Decoder) treeKey {
 	return treeKey{project: claim.ProjectID(decoder.ReadRef()), root: tree.ReadRoot(decoder)}
 }
 
-// treeRequest asks for every blob of a small tree.
+// treeRequest asks for every blob of a tree, or for those that it has beyond a base.
 type treeRequest struct {
 	key      treeKey
 	priority priority
 	// mayWait lets a source that is fetching the tree itself reply when that ends.
 	mayWait bool
+	// base is a tree that the requester has, or zero.
+	base tree.Root
 }
 
 func (r treeRequest) encode(id uint64) []byte {
-	message := appendTreeKey(startMessage(typeRequestTree, id, maxTreeKeySize+2), r.key)
-	return codec.AppendBool(append(message, byte(r.priority)), r.mayWait)
+	message := appendTreeKey(startMessage(typeRequestTree, id, 2*maxTreeKeySize), r.key)
+	if message = codec.AppendBool(append(message, byte(r.priority)), r.mayWait); r.base.Size == 0 {
+		return message
+	}
+	return tree.AppendRoot(message, r.base)
 }
 
 func readTreeRequest(decoder *codec.Decoder) treeRequest {
 	request := treeRequest{key: readTreeKey(decoder), priority: readPriority(decoder), mayWait: decoder.ReadBool()}
-	if !isSmall(request.key.root) {
+	if decoder.Len() > 0 {
+		if request.base = tree.ReadRoot(decoder); request.base.Size == 0 {
+			decoder.Fail("the base of a tree request is empty")
+		}
+	} else if !fitsOneReply(request.key.root) {
 		decoder.Fail("whole-tree request for a large tree")
 	}
 	return request

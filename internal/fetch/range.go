@@ -46,7 +46,7 @@ func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.admitJobLocked(request.newJob(request.Root, priorityLargeFile))
+	f.admitJobLocked(request.newJob(request.Root, rankBySize(request.Root.Size)))
 	return nil
 }
 
@@ -162,7 +162,7 @@ func (f *Fetcher) releaseDownloads(downloads []*download) {
 	defer f.mutex.Unlock()
 	for _, download := range downloads {
 		if download.readerCount--; download.readerCount == 0 && download.priority == priorityReader {
-			download.priority = priorityLargeFile
+			f.setPriorityLocked(download, rankBySize(download.key.root.Size))
 		}
 	}
 }

@@ -121,10 +121,11 @@ func (s scanner) waitForAdmission(job downloadJob) bool {
 }
 
 func (f *Fetcher) newBackgroundJob(project claim.ProjectID, missing completeness.MissingTree) downloadJob {
-	job := downloadJob{key: treeKey{project, missing.Root}, priority: priorityLargeFile, author: missing.Author}
-	if isCurrent, err := f.options.Fold.MayBeCurrent(project, missing.Permanode, missing.Root); err == nil && !isCurrent {
+	job := downloadJob{key: treeKey{project, missing.Root}, priority: rankBySize(missing.Root.Size), author: missing.Author}
+	isCurrent, err := f.options.Fold.MayBeCurrent(project, missing.Permanode, missing.Root)
+	if job.base = f.findBase(job.key, missing.Permanode, isCurrent); err == nil && !isCurrent {
 		job.priority = priorityOldVersion
-	} else if isSmall(missing.Root) {
+	} else if job.hasDelta() {
 		job.priority = prioritySmallFile
 	}
 	return job
@@ -182,7 +183,8 @@ func (f *Fetcher) admitMissingTrees(project claim.ProjectID, trees []completenes
 		f.mutex.Lock()
 		if f.getProjectLocked(project).isKept && !f.admitJobLocked(job) {
 			f.requestScanLocked(project, isSmall(missing.Root))
-			isLeftToScan[pool] = job.priority != priorityOldVersion
+			// The large pool may still have room for a tree that ranks higher.
+			isLeftToScan[pool] = job.priority == prioritySmallFile
 		}
 		f.mutex.Unlock()
 	}

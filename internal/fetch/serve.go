@@ -3,6 +3,7 @@ package fetch
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -10,15 +11,16 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/transport"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 const (
-	// maxReplyBlobCount and maxSmallReplySize hold any small file at the smallest chunk size.
+	// maxReplyBlobCount and maxSmallReplySize hold any small file at the smallest chunk size, and any urgent one.
 	maxReplyBlobCount = 4096
-	maxSmallReplySize = 4 * content.SmallFileSize
+	maxSmallReplySize = maxUrgentSize + content.SmallFileSize
 	// maxUrgentBacklog is the length of the control queue above which urgent replies go as bulk.
 	maxUrgentBacklog = 1 << 20
-	// minSharedTreeSize is the tree size from which a source tells its watchers what it uploads.
+	// minSharedTreeSize is the tree size from which a slow transfer links to all keepers.
 	minSharedTreeSize = 8 << 20
 	// Up to maxParallelReadCount long replies are read at once after minFastReplyCount successive ones
 	// found capacity within maxFastLinkWait. On a slower link they would only queue ahead of more urgent replies.
@@ -27,7 +29,7 @@ const (
 	maxFastLinkWait      = 20 * time.Millisecond
 )
 
-// waitingCall is a remote request for a small tree that this peer is still fetching.
+// waitingCall is a remote request for a whole tree or its delta that this peer is still fetching.
 type waitingCall struct {
 	source  *Source
 	id      uint64
@@ -35,8 +37,7 @@ type waitingCall struct {
 }
 
 func (c waitingCall) selectClass() transport.Class {
-	job := downloadJob{key: c.request.key, priority: c.request.priority}
-	if job.isUrgent() && c.source.link.QueuedBytes(transport.ClassControl) < maxUrgentBacklog {
+	if c.request.priority <= priorityReader && c.source.link.QueuedBytes(transport.ClassControl) < maxUrgentBacklog {
 		return transport.ClassControl
 	}
 	return transport.ClassBulk
@@ -59,10 +60,14 @@ func (s *Source) handleTreeRequest(id uint64, decoder *codec.Decoder) error {
 	if isAttached || err != nil {
 		return err
 	}
-	if pending.selectClass() == transport.ClassControl {
+	s.fetcher.mutex.Lock()
+	isServedInline := pending.selectClass() == transport.ClassControl && pending.request.base.Size == 0
+	if !isServedInline {
+		pending.queueReplyLocked()
+	}
+	s.fetcher.mutex.Unlock()
+	if isServedInline {
 		pending.serveFromStore(transport.ClassControl)
-	} else {
-		pending.queueUpload()
 	}
 	return nil
 }
@@ -78,7 +83,7 @@ func (s *Source) attachCall(pending waitingCall) (bool, error) {
 		return false, err
 	}
 	download := f.downloads[pending.request.key]
-	if !pending.request.mayWait || download == nil || download.state == stateStalled || len(download.waitingCalls) == maxWaitingCallCount {
+	if !pending.request.mayWait || download == nil || download.state == stateStalled || !download.usesOneRequest() || len(download.waitingCalls) == maxWaitingCallCount {
 		return false, nil
 	}
 	download.waitingCalls = append(download.waitingCalls, pending)
@@ -88,33 +93,75 @@ func (s *Source) attachCall(pending waitingCall) (bool, error) {
 	return true, nil
 }
 
-// forwardReply passes a verified small tree on before it is durable here.
-func (f *Fetcher) forwardReply(download *download, body []byte) {
+// forwardReply passes a verified tree, or its delta against base, on before it is durable here.
+func (f *Fetcher) forwardReply(download *download, body []byte, base tree.Root) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	download.replyBody = body
+	download.replyBody, download.replyBase = body, base
 	f.releaseWaitingCallsLocked(download)
 }
 
+// releaseWaitingCallsLocked answers the calls that replyBody suits. The others wait while the download runs.
 func (f *Fetcher) releaseWaitingCallsLocked(download *download) {
-	for _, pending := range download.waitingCalls {
-		if body := download.replyBody; body != nil && pending.source.link.QueuedBytes(transport.ClassBulk) < maxWindowSize {
-			pending.source.sendReplyLocked(pending.id, pending.selectClass(), append(startMessage(typeReply, pending.id, len(body)), body...))
-		} else {
-			pending.queueUpload()
+	download.waitingCalls = slices.DeleteFunc(download.waitingCalls, func(pending waitingCall) bool {
+		body := download.replyBody
+		isSuitable := body != nil && (!IsDelta(body) || (pending.request.base == download.replyBase && download.replyBase.Size > 0))
+		switch {
+		case isSuitable && pending.source.link.QueuedBytes(transport.ClassBulk) < maxWindowSize:
+			pending.sendBodyLocked(body)
+		case download.state == stateRunning:
+			return false
+		default:
+			pending.queueReplyLocked()
+		}
+		return true
+	})
+}
+
+func (c waitingCall) sendBodyLocked(body []byte) {
+	if IsDelta(body) && c.request.base.Size == 0 {
+		body = nil
+	}
+	c.source.sendReplyLocked(c.id, c.selectClass(), append(startMessage(typeReply, c.id, len(body)), body...))
+}
+
+func (c waitingCall) queueReplyLocked() {
+	queueUpload := func() {
+		c.source.queueUploadLocked(c.request.priority, upload{id: c.id, serve: func() { c.serveFromStore(transport.ClassBulk) }})
+	}
+	if c.selectClass() == transport.ClassBulk {
+		queueUpload()
+		return
+	}
+	c.source.checkQueueLength(c.source.deltaQueue.Submit(0, func() {
+		if c.selectClass() == transport.ClassControl {
+			c.serveFromStore(transport.ClassControl)
+			return
+		}
+		c.source.fetcher.mutex.Lock()
+		defer c.source.fetcher.mutex.Unlock()
+		queueUpload()
+	}))
+}
+
+// serveFromStore replies with a delta if there is one, or else with the blobs of a tree that fits.
+func (c waitingCall) serveFromStore(class transport.Class) {
+	f, root := c.source.fetcher, c.request.key.root
+	var body []byte
+	if c.request.base.Size > 0 {
+		body = f.getDelta(root, c.request.base)
+	}
+	if body == nil && fitsOneReply(root) {
+		message, _ := f.AppendSmallTree(startMessage(typeReply, c.id, int(root.Size)+128+512*int(root.Depth)), root)
+		c.source.sendReply(c.id, class, message)
+		return
+	}
+	if body == nil {
+		if absent, err := f.listAbsent([]tree.Root{root}); err == nil && len(absent) == 0 {
+			body = deltaMarker
 		}
 	}
-	download.waitingCalls = nil
-}
-
-func (c waitingCall) queueUpload() {
-	c.source.queueUpload(c.id, c.request.priority, false, func() { c.serveFromStore(transport.ClassBulk) })
-}
-
-func (c waitingCall) serveFromStore(class transport.Class) {
-	root := c.request.key.root
-	message, _ := c.source.fetcher.AppendSmallTree(startMessage(typeReply, c.id, int(root.Size)+128+512*int(root.Depth)), root)
-	c.source.sendReply(c.id, class, message)
+	c.source.sendReply(c.id, class, append(startMessage(typeReply, c.id, len(body)), body...))
 }
 
 func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {
@@ -127,10 +174,10 @@ func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {
 	if err := s.openRemoteCallLocked(id); err != nil {
 		return err
 	}
-	if key := s.remoteWatches[request.watchID]; key.root.Size >= minSharedTreeSize && request.partIndex != noPart {
-		s.fetcher.notifyWatchersLocked(key, offer{kind: offerUploaded, partIndexes: []int{request.partIndex}}, s)
+	if key, isWatched := s.remoteWatches[request.watchID]; isWatched && request.partIndex != noPart {
+		s.fetcher.announceUploadLocked(key, request.partIndex, s)
 	}
-	s.queueUpload(id, request.priority, request.isLong(), func() { s.serveBlobs(id, request) })
+	s.queueUploadLocked(request.priority, upload{id: id, isLong: request.isLong(), serve: func() { s.serveBlobs(id, request) }})
 	return nil
 }
 
@@ -145,24 +192,38 @@ func (s *Source) serveBlobs(id uint64, request blobRequest) {
 	s.sendReply(id, transport.ClassBulk, builder.message)
 }
 
-// queueUpload runs serve once the link can take its reply, unless the call was canceled by then.
-func (s *Source) queueUpload(id uint64, priority priority, isLong bool, serve func()) {
-	queuedCount := s.uploadQueue.Submit(int(priority), func() {
-		waitStart := time.Now()
-		if s.link.WaitForCapacity(s.fetcher.group.Context(), transport.ClassBulk) != nil {
-			return
-		}
-		s.fetcher.mutex.Lock()
-		_, isOpen := s.remoteCalls[id]
-		s.fetcher.mutex.Unlock()
-		if isOpen && isLong {
-			s.serveLongReply(time.Since(waitStart), serve)
-		} else if isOpen {
-			serve()
-		}
-	})
+// upload is a request of the remote that serve answers in the bulk class.
+type upload struct {
+	id     uint64
+	isLong bool
+	serve  func()
+}
+
+func (s *Source) queueUploadLocked(priority priority, queued upload) {
+	s.uploads.push(priority, queued)
+	s.checkQueueLength(s.uploadQueue.Submit(0, s.serveNextUpload))
+}
+
+func (s *Source) checkQueueLength(queuedCount int) {
 	if queuedCount > maxOpenCallCount {
 		s.link.Close(fmt.Errorf("the remote exceeded the limit of %d queued requests", maxOpenCallCount))
+	}
+}
+
+// serveNextUpload selects an upload once the link can take its reply, and serves it unless it was canceled.
+func (s *Source) serveNextUpload() {
+	waitStart := time.Now()
+	if s.link.WaitForCapacity(s.fetcher.group.Context(), transport.ClassBulk) != nil {
+		return
+	}
+	s.fetcher.mutex.Lock()
+	next := s.uploads.pop()
+	_, isOpen := s.remoteCalls[next.id]
+	s.fetcher.mutex.Unlock()
+	if isOpen && next.isLong {
+		s.serveLongReply(time.Since(waitStart), next.serve)
+	} else if isOpen {
+		next.serve()
 	}
 }
 
@@ -197,7 +258,11 @@ func (s *Source) sendReplyLocked(id uint64, class transport.Class, message []byt
 	if _, isOpen := s.remoteCalls[id]; isOpen {
 		delete(s.remoteCalls, id)
 		s.fetcher.sentBytes.Add(int64(len(message)))
-		s.link.SendAndRelease(class, message)
+		if class == transport.ClassControl {
+			s.link.SendUrgent(message)
+		} else {
+			s.link.SendAndRelease(class, message)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ type SmallTree struct {
 // VerifySmallTree checks that every blob of body belongs to the tree root.
 func (f *Fetcher) VerifySmallTree(root tree.Root, body []byte) (SmallTree, error) {
 	received, err := readReplyBlobs(body)
-	if err != nil || len(body) > maxSmallReplySize || !isSmall(root) {
+	if err != nil || len(body) > maxSmallReplySize || !fitsOneReply(root) {
 		return SmallTree{}, errUnrequestedBytes
 	}
 	blobs, result := f.hashBlobs(received), SmallTree{IsWhole: true, IsComplete: true}

@@ -27,8 +27,8 @@ const (
 type Source struct {
 	fetcher *Fetcher
 	link    Link
-	// uploadQueue serves requests that reply in the bulk class; watchQueue computes offers.
-	uploadQueue, watchQueue *workqueue.Queue
+	// uploadQueue serves uploads, deltaQueue encodes urgent deltas, and watchQueue computes offers.
+	uploadQueue, deltaQueue, watchQueue *workqueue.Queue
 	// readSemaphore and fastReplyCount are the state of serveLongReply.
 	readSemaphore  chan struct{}
 	fastReplyCount int
@@ -43,12 +43,17 @@ type Source struct {
 	// holders holds our watches by id.
 	holders        map[uint64]*holder
 	requestedBytes int
+	// waiters holds those of holders that wait for room in the window. requestCount counts their turns.
+	waiters      map[*holder]struct{}
+	requestCount int
 	// deliveredBytes and deliverySeconds are decaying sums whose ratio is the source's speed.
 	deliveredBytes, deliverySeconds float64
 	lastReplyTime                   time.Time
 	// remoteCalls holds the ids of the remote's unanswered requests, and remoteWatches its watches.
 	remoteCalls   map[uint64]struct{}
 	remoteWatches map[uint64]treeKey
+	// uploads holds the remote's requests that are answered in the bulk class.
+	uploads agingQueue[upload]
 }
 
 type call struct {
@@ -69,9 +74,9 @@ func (r reply) getContentSize() int { return len(r.body) - blobHeaderSize*len(r.
 func (f *Fetcher) NewSource(link Link) *Source {
 	const initialWeight = 0.02
 	return &Source{
-		fetcher: f, link: link, uploadQueue: f.group.NewQueue(), watchQueue: f.group.NewQueue(),
+		fetcher: f, link: link, uploadQueue: f.group.NewQueue(), deltaQueue: f.group.NewQueue(), watchQueue: f.group.NewQueue(),
 		readSemaphore: make(chan struct{}, maxParallelReadCount), closed: make(chan struct{}),
-		calls: map[uint64]*call{}, holders: map[uint64]*holder{},
+		calls: map[uint64]*call{}, holders: map[uint64]*holder{}, waiters: map[*holder]struct{}{},
 		deliveredBytes: initialRate * initialWeight, deliverySeconds: initialWeight,
 		remoteCalls: map[uint64]struct{}{}, remoteWatches: map[uint64]treeKey{},
 	}
@@ -157,7 +162,9 @@ func (s *Source) handleReply(id uint64, message, body []byte) error {
 		return err
 	}
 	received := reply{message: message, body: body, blobs: blobs}
-	s.fetcher.receivedBlobCount.Add(int64(len(blobs)))
+	if !IsDelta(body) { // The blobs of a delta are counted when it is decoded.
+		s.fetcher.receivedBlobCount.Add(int64(len(blobs)))
+	}
 	s.fetcher.receivedBytes.Add(int64(received.getContentSize()))
 	s.fetcher.mutex.Lock()
 	defer s.fetcher.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
@@ -22,10 +23,10 @@ const (
 	keeperLinkInterval = time.Second
 )
 
-// unit is the content of one request: a small tree, the nodes of one level, or one part.
+// unit is the content of one request: a whole tree or its delta, the nodes of one level, or one part.
 type unit struct {
 	partIndex int
-	// blobs is nil for a small tree.
+	// blobs is nil for a whole tree or its delta.
 	blobs []tree.Root
 	// size is an upper bound of the content bytes.
 	size     int
@@ -41,11 +42,12 @@ type transfer struct {
 	fetcher  *Fetcher
 	download *download
 	// units holds the unfinished units in order of preference.
-	units        []*unit
-	attemptCount int
-	results      chan *attempt
-	progressTime time.Time
-	linkTime     time.Time
+	units          []*unit
+	remainingBytes int64
+	attemptCount   int
+	results        chan *attempt
+	progressTime   time.Time
+	linkTime       time.Time
 }
 
 // transferUnits returns nil once all units are durable, or errStalled.
@@ -54,6 +56,11 @@ func (f *Fetcher) transferUnits(ctx context.Context, download *download, units [
 	t := &transfer{fetcher: f, download: download, results: make(chan *attempt), linkTime: time.Now()}
 	defer func() {
 		cancel()
+		f.mutex.Lock()
+		for _, holder := range download.holders {
+			holder.stopWaitingLocked()
+		}
+		f.mutex.Unlock()
 		for t.attemptCount > 0 {
 			_ = t.finishAttempt(<-t.results) // The outcome of the transfer is already decided.
 		}
@@ -75,11 +82,27 @@ func (f *Fetcher) transferUnits(ctx context.Context, download *download, units [
 				unit.isDeferred = false
 			}
 			t.renewKeeperLinks()
+			t.updateSlot()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// updateSlot frees the download's slot while it only waits for sources that are silent, so that trees which
+// nobody sends hold up no others.
+func (t *transfer) updateSlot() {
+	t.fetcher.mutex.Lock()
+	defer t.fetcher.mutex.Unlock()
+	isActive := func(source *Source) bool {
+		return time.Since(source.link.LastReceived(transport.ClassBulk)) < bulkHedgeDelay+4*source.link.RoundTrip()
+	}
+	if t.fetcher.downloads[t.download.key] == t.download {
+		t.fetcher.setSlotLocked(t.download, time.Since(t.progressTime) < idleTimeout ||
+			slices.ContainsFunc(t.download.holders, func(other *holder) bool { return other.hasRoot && isActive(other.source) }) ||
+			slices.ContainsFunc(t.units[0].attempts, func(a *attempt) bool { return a.isAnswered || !a.isOverdueLocked(nil) }))
+	}
 }
 
 // renewKeeperLinks completes the graph of keepers during a slow transfer. On the rings alone, a
@@ -98,14 +121,22 @@ func (t *transfer) prepareUnits(units []*unit) time.Duration {
 	t.fetcher.mutex.Lock()
 	defer t.fetcher.mutex.Unlock()
 	t.units = units
+	for _, unit := range units {
+		t.remainingBytes += int64(unit.size)
+	}
+	t.updateRankLocked()
 	if len(units) > 1 && len(t.fetcher.getProjectLocked(t.download.key.project).sources) > 1 {
 		rand.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
 	}
 	return t.download.getHedgeDelay()
 }
 
-// isUrgent reports whether replies for the download travel with the claims rather than with bulk content.
-func (j downloadJob) isUrgent() bool { return j.priority <= priorityReader && isSmall(j.key.root) }
+// updateRankLocked orders a file by the chunks that it still lacks. A segment of a deeper tree keeps that tree's rank.
+func (t *transfer) updateRankLocked() {
+	if d := t.download; d.priority.isRankedBySize() && len(d.parents) == 0 && len(t.units) > 0 && t.units[0].partIndex != noPart {
+		t.fetcher.setPriorityLocked(d, rankBySize(t.remainingBytes))
+	}
+}
 
 func (j downloadJob) getHedgeDelay() time.Duration {
 	if j.isUrgent() {
@@ -134,18 +165,21 @@ func (t *transfer) assignUnits(ctx context.Context) (isBlocked bool) {
 	for hasStarted := true; hasStarted; {
 		hasStarted = false
 		for _, holder := range download.holders {
-			if unit := t.selectUnitLocked(holder); unit != nil && t.hasCapacityLocked(holder.source, unit) {
+			switch unit := t.selectUnitLocked(holder); {
+			case unit == nil:
+				holder.stopWaitingLocked()
+			case t.bypassesWindowLocked(unit) || holder.takeTurnLocked(t.isSoleCopyLocked(holder, unit)):
 				t.startAttemptLocked(ctx, unit, holder.source, holder.watchID)
 				hasStarted = true
-			} else if unit != nil {
-				f.blockedDownloads[download], isBlocked = struct{}{}, true
+			default:
+				isBlocked = true
 			}
 		}
 	}
 	return isBlocked
 }
 
-// askPresumedHolderLocked requests a small tree from the sender of its claim, or from any neighbor,
+// askPresumedHolderLocked requests a whole tree or its delta from the sender of its claim, or from any neighbor,
 // without a watch. It returns false once that has failed or is overdue.
 func (t *transfer) askPresumedHolderLocked(ctx context.Context) bool {
 	unit := t.units[0]
@@ -202,15 +236,15 @@ func (t *transfer) countCopiesLocked(unit *unit) int {
 	return copyCount + completeCount
 }
 
-func (t *transfer) hasCapacityLocked(source *Source, unit *unit) bool {
-	if t.attemptCount == 0 && unit.size <= partSize/2 {
-		return true // A short file does not wait for the windows that long files fill.
-	}
-	factor := 1
-	if t.download.priority <= priorityReader {
-		factor = 2
-	}
-	return source.requestedBytes < factor*source.getWindowLocked() && t.fetcher.bufferedBytes < factor*maxBufferedBytes
+func (t *transfer) isSoleCopyLocked(owner *holder, unit *unit) bool {
+	return len(unit.attempts) == 0 && !t.download.uploadedParts.contains(unit.partIndex) &&
+		!slices.ContainsFunc(t.download.holders, func(other *holder) bool { return other != owner && other.hasUnit(unit) })
+}
+
+// bypassesWindowLocked reports whether unit is urgent, or so short that it need not wait for the windows that chunks fill.
+func (t *transfer) bypassesWindowLocked(unit *unit) bool {
+	return t.download.isUrgent() ||
+		(t.attemptCount == 0 && unit.size <= partSize/2 && (unit.partIndex == noPart || t.download.priority <= priorityReader))
 }
 
 func (t *transfer) startAttemptLocked(ctx context.Context, unit *unit, source *Source, watchID uint64) {
@@ -262,6 +296,8 @@ func (t *transfer) completeUnitLocked(completed *unit) {
 		return
 	}
 	t.units, t.progressTime = slices.Delete(t.units, index, index+1), time.Now()
+	t.remainingBytes -= int64(completed.size)
+	t.updateRankLocked()
 	for _, other := range completed.attempts {
 		other.cancel()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/delta"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -17,14 +18,21 @@ const maxActiveSubtreeCount = 3
 // runDownload fetches what is missing of the download's tree, judging only by the store. It returns
 // nil once the tree is complete.
 func (f *Fetcher) runDownload(ctx context.Context, download *download) error {
-	key := download.key
 	isComplete, err := f.resolveDownload(download)
 	if isComplete || err != nil {
 		return err
 	}
-	if isSmall(key.root) {
-		err = f.transferUnits(ctx, download, []*unit{{partIndex: noPart, size: int(key.root.Size)}})
-	} else {
+	f.mutex.Lock()
+	job := download.downloadJob
+	f.mutex.Unlock()
+	switch {
+	case job.hasDelta():
+		if err = f.fetchDelta(ctx, download, job); err == nil || errors.Is(err, errNoDelta) {
+			return f.finishDelta(download)
+		}
+	case job.usesOneRequest():
+		err = f.transferUnits(ctx, download, []*unit{{partIndex: noPart, size: int(job.key.root.Size)}})
+	default:
 		err = f.fetchLevels(ctx, download)
 	}
 	if errors.Is(err, errcode.Invalid) {
@@ -37,6 +45,48 @@ func (f *Fetcher) runDownload(ctx context.Context, download *download) error {
 		return errStalled
 	}
 	return err
+}
+
+// fetchDelta stores what the tree has beyond the base of job, or returns errNoDelta.
+func (f *Fetcher) fetchDelta(ctx context.Context, download *download, job downloadJob) error {
+	if job.inlineDelta != nil && f.options.Store.HasSpace(min(job.key.root.Size, delta.MaxInputSize)) {
+		if err := (&attempt{fetcher: f, download: download, job: job, source: job.sender}).storeDelta(ctx, job.inlineDelta); err == nil {
+			return nil
+		}
+	}
+	f.mutex.Lock()
+	download.inlineDelta = nil
+	f.mutex.Unlock()
+	// With the root blob stored, the tree is partly here, and a delta would repeat that part.
+	if absent, err := f.listAbsent([]tree.Root{job.key.root}); job.base.Size == 0 || len(absent) == 0 || err != nil {
+		return errNoDelta
+	}
+	return f.transferUnits(ctx, download, []*unit{{partIndex: noPart, size: int(min(job.key.root.Size, maxUrgentSize))}})
+}
+
+// finishDelta queues the download again, in the order of its size, unless a delta has completed it.
+func (f *Fetcher) finishDelta(download *download) error {
+	isComplete, err := f.resolveDownload(download)
+	if isComplete || err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	download.base, download.inlineDelta, download.replyBody = tree.Root{}, nil, nil
+	download.needsResolve.Store(true)
+	if download.usesOneRequest() {
+		return nil
+	}
+	if download.priority != priorityOldVersion && download.readerCount == 0 {
+		f.setPriorityLocked(download, rankBySize(download.key.root.Size))
+	} else if download.priority == priorityLiveEdit {
+		f.setPriorityLocked(download, priorityReader)
+	}
+	for _, pending := range download.waitingCalls {
+		pending.sendBodyLocked(deltaMarker)
+	}
+	download.waitingCalls = nil
+	return nil
 }
 
 func (f *Fetcher) resolveDownload(download *download) (isComplete bool, err error) {

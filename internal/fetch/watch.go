@@ -17,6 +17,7 @@ type holder struct {
 	watchID             uint64
 	hasRoot, isComplete bool
 	parts               partSet
+	waiter              waiter
 }
 
 // watcher is a watch of a remote peer.
@@ -52,6 +53,7 @@ func (d *download) repeatWatchesLocked() {
 
 func (h *holder) removeLocked() {
 	delete(h.source.holders, h.watchID)
+	h.stopWaitingLocked()
 	h.download.holders = slices.DeleteFunc(h.download.holders, func(other *holder) bool { return other == h })
 	h.source.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
 }
@@ -90,6 +92,9 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 		s.removeRemoteWatchLocked(f.watchers[key][index].watchID)
 	}
 	s.remoteWatches[watchID], f.watchers[key] = key, append(f.watchers[key], watcher{s, watchID})
+	if partIndexes := f.uploadedParts[key]; len(partIndexes) > 0 {
+		s.link.Send(transport.ClassControl, offer{kind: offerUploaded, partIndexes: partIndexes}.encode(watchID))
+	}
 	watchCount, isKnownProject := len(s.remoteWatches), f.projects[key.project] != nil
 	f.mutex.Unlock()
 	queuedCount := s.watchQueue.Submit(0, func() {
@@ -115,6 +120,16 @@ func (s *Source) removeRemoteWatchLocked(watchID uint64) {
 	watchers := s.fetcher.watchers
 	if watchers[key] = slices.DeleteFunc(watchers[key], func(other watcher) bool { return other == watcher{s, watchID} }); len(watchers[key]) == 0 {
 		delete(watchers, key)
+		delete(s.fetcher.uploadedParts, key)
+	}
+}
+
+// announceUploadLocked tells the other watchers of a tree, and later ones, that requester is getting a part of it.
+func (f *Fetcher) announceUploadLocked(key treeKey, partIndex int, requester *Source) {
+	const maxRememberedCount = 64
+	if uploaded := f.uploadedParts[key]; !slices.Contains(uploaded, partIndex) {
+		f.uploadedParts[key] = append(uploaded[max(0, len(uploaded)+1-maxRememberedCount):], partIndex)
+		f.notifyWatchersLocked(key, offer{kind: offerUploaded, partIndexes: []int{partIndex}}, requester)
 	}
 }
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
@@ -14,6 +15,8 @@ import (
 type Retention interface {
 	// FetchesAll reports whether a subscription in the given mode fetches every missing tree. It does not block.
 	FetchesAll(claim.ProjectID, catalog.Mode) bool
+	// IsPinnedOnArrival reports whether a claim that is not indexed yet puts or leaves permanode at a pinned path.
+	IsPinnedOnArrival(received *claim.Claim, permanode blob.Ref) bool
 	// IsAwaitingContent reports whether the lack of some content keeps the project from being synced.
 	IsAwaitingContent(claim.ProjectID) bool
 }

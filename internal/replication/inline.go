@@ -3,7 +3,10 @@ package replication
 import (
 	"errors"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/content"
+	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
 
@@ -25,7 +28,10 @@ func (e *Engine) verifyInlineContent(entry *inboundClaim) []store.Record {
 	if len(entry.content) == 0 {
 		return nil
 	}
-	if references := entry.claim.ListReferences(); len(references) == 1 {
+	references := entry.claim.ListReferences()
+	if len(references) == 1 && fetch.IsDelta(entry.content) && len(entry.content) <= fetch.MaxInlineDeltaSize && references[0].Root.Size > content.SmallFileSize {
+		return nil // The download decodes it, which may take a while and needs the previous version.
+	} else if len(references) == 1 {
 		if verified, err := e.fetcher.VerifySmallTree(references[0].Root, entry.content); err == nil && verified.IsWhole {
 			return verified.Records
 		}
@@ -33,4 +39,29 @@ func (e *Engine) verifyInlineContent(entry *inboundClaim) []store.Record {
 	entry.content = nil
 	entry.sender.session.link.Close(errors.New("the content sent with a claim is not its tree"))
 	return nil
+}
+
+// prefetchContent returns the records to store together with a verified claim, or starts fetching its content. It
+// reports whether that content may share the claim's fsync. A project that is not kept gets only live, pinned files.
+func (e *Engine) prefetchContent(entry *inboundClaim, isKept bool, hasSpace func() bool) (records []store.Record, isWriteExpected bool) {
+	records = e.verifyInlineContent(entry)
+	arrival := fetch.Arrival{Claim: entry.claim, Sender: entry.sender.session.source, IsLive: entry.isLive}
+	if !isKept {
+		references := entry.claim.ListReferences()
+		if !entry.isLive || len(references) == 0 || len(references) > fetch.MaxLiveReferenceCount {
+			return nil, false
+		}
+		arrival.IsFetched = func(permanode blob.Ref) bool { return e.options.Retention.IsPinnedOnArrival(entry.claim, permanode) }
+		if len(records) > 0 && !arrival.IsFetched(references[0].Permanode) {
+			return nil, false
+		}
+	}
+	// Content that does not fit above the reserve would fail the write of the claims too.
+	if len(records) > 0 && hasSpace() {
+		return records, false
+	}
+	if fetch.IsDelta(entry.content) {
+		arrival.Delta = entry.content
+	}
+	return nil, e.fetcher.PrefetchClaim(arrival) && entry.isLive
 }

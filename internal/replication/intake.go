@@ -80,14 +80,9 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 	hasSpace := sync.OnceValue(func() bool { return e.options.Store.HasSpace(maxInboundBytes) })
 	for index, entry := range verified {
 		claims[index] = entry.claim
-		// Content that does not fit above the reserve would fail the write of the claims too.
-		records := e.verifyInlineContent(entry)
-		isInline := isKept && len(records) > 0 && hasSpace()
-		if isInline {
-			content = append(content, records...)
-		}
 		// The download must exist before a neighbor that gets the claim from us asks for the content.
-		if isKept && !isInline && e.fetcher.PrefetchClaim(entry.claim, entry.sender.session.source, entry.isLive) && entry.isLive {
+		records, isWriteExpected := e.prefetchContent(entry, isKept, hasSpace)
+		if content = append(content, records...); isWriteExpected {
 			syncDelay = contentWaitDelay
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 )
 
@@ -18,19 +19,44 @@ const (
 )
 
 func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
-	batches := map[claim.ProjectID][]*inboundClaim{}
-	for _, local := range claims {
-		batches[local.Project] = append(batches[local.Project], &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local)})
-	}
 	e.fetcher.OfferStoredTrees(claims)
 	e.recordStoredClaims(claims, true)
+	if len(claims) <= fetch.MaxLiveReferenceCount && slices.ContainsFunc(claims, fetch.MayHaveDelta) {
+		e.group.Go(func() { e.pushWithContent(claims, true) }) // The writer does not wait for the encoding.
+	} else {
+		e.pushWithContent(claims, false)
+	}
+}
+
+func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
+	batches := map[claim.ProjectID][]*inboundClaim{}
+	for _, local := range claims {
+		entry := &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local)}
+		if usesDeltas && fetch.MayHaveDelta(local) {
+			entry.content = e.fetcher.EncodeInlineDelta(local)
+		}
+		batches[local.Project] = append(batches[local.Project], entry)
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for id, batch := range batches {
 		if subscribed := e.projects[id]; subscribed != nil {
 			subscribed.pushClaimsLocked(batch)
+			subscribed.expectRequestsLocked(batch)
 			e.extendKeeperLinksLocked(subscribed)
 		}
+	}
+}
+
+// expectRequestsLocked lets the fetcher prepare for the requests that follow the push of local claims.
+func (p *project) expectRequestsLocked(batch []*inboundClaim) {
+	if len(batch) > fetch.MaxLiveReferenceCount || !slices.ContainsFunc(batch, func(entry *inboundClaim) bool {
+		return entry.content == nil && fetch.HasLongUrgentTree(entry.claim)
+	}) {
+		return
+	}
+	for _, channel := range p.channels {
+		channel.session.source.ExpectRequest()
 	}
 }
 

@@ -78,7 +78,7 @@ func (r *receiver) countReceived(byteCount int64) {
 		return
 	}
 	r.link.transport.sweeper.requestSweep()
-	if r.receivedBytes.Add(byteCount)-r.ackedBytes.Load() >= r.ackInterval {
+	if r.receivedBytes.Add(byteCount)-r.ackedBytes.Load() >= r.ackInterval || (r.class == ClassControl && byteCount >= minPromptAckSize) {
 		r.link.senders[ClassControl].enqueueFrames()
 	}
 }

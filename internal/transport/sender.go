@@ -121,6 +121,7 @@ func (s *sender) writeBytes(data []byte) (err error) {
 	for len(data) > 0 {
 		count := s.link.uploadLimit.getSliceSize(len(data))
 		if s.class == ClassBulk {
+			s.link.waitForResume()
 			if count, err = s.reserveBulk(count); err != nil {
 				return err
 			}

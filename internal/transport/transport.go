@@ -103,6 +103,7 @@ type Transport struct {
 
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
+	bulkPause                  bulkPause
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc

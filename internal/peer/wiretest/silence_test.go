@@ -132,10 +132,12 @@ func TestOtherBulkMessagesDoNotHideASilentSource(t *testing.T) {
 	member := wiretest.NewMember(t)
 	member.SetHandler(wiretest.TypeWatch, offerEveryTree)
 	link := member.Connect(t)
-	for index := range 100 { // More than the large downloads that run at once.
+	const fileCount = 200 // More than the large downloads that run at once.
+	for index := range fileCount {
 		pushFile(member, link, fmt.Sprint(index), tree.Root{Ref: blob.Ref{byte(index)}, Size: 100 << 10})
 	}
-	member.WaitForMessages(wiretest.TypeRequestBlobs, 40)
+	member.WaitForMessages(wiretest.TypeWatch, fileCount)
+	member.WaitForMessages(wiretest.TypeRequestBlobs, 1)
 	repeatMessage(t, link, transport.ClassBulk, func(index uint64) []byte { return wiretest.EncodeWithID(wiretest.TypeUnwatch, index) })
 	member.RequireReplication()
 	requireClosed(t, link)

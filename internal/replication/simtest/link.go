@@ -160,6 +160,11 @@ func (l *link) Send(class transport.Class, message []byte) {
 
 func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(class, message) }
 
+func (l *link) SendUrgent(message []byte) { l.Send(transport.ClassControl, message) }
+
+// PauseBulk does nothing, because the classes of a simulated link do not delay each other.
+func (l *link) PauseBulk() (resume func()) { return func() {} }
+
 func (l *link) WaitForCapacity(ctx context.Context, class transport.Class) error {
 	for l.ctx.Err() == nil {
 		l.mutex.Lock()

@@ -116,6 +116,9 @@ func (d *device) encodeConfig() ([]byte, error) {
 		remote := config.findChild("defaults", "device").cloneTree()
 		remote.setAttribute("id", neighbor.id)
 		err = errors.Join(err, remote.setChildren(map[string]string{"address": neighbor.formatAddress()}))
+		if connectionCount := remote.findChild("numConnections"); connectionCount != nil && d.hasSlowUplink {
+			connectionCount.Text = "1" // With several, 2.0.15 sometimes never sends its index over a delayed path.
+		}
 		share := &element{XMLName: remote.XMLName}
 		share.setAttribute("id", neighbor.id)
 		config.Children, folder.Children = append(config.Children, remote), append(folder.Children, share)
