@@ -8,8 +8,8 @@ type Copies struct {
 	CopyCount int `json:"copy_count"`
 	// Minimum is the request's minimum, or else the peer's min_copies.
 	Minimum int `json:"minimum"`
-	// MaxCopyCount is the number of devices that can hold a copy: this one, the other keepers, and the
-	// followers that confirmed one.
+	// MaxCopyCount is the number of devices that can hold a copy: this one, the other keepers, as many hosts as
+	// the project has copies, and the followers that confirmed one.
 	MaxCopyCount int `json:"max_copy_count"`
 	// Verified reports that every counted copy was read and hashed for this request.
 	Verified  bool  `json:"verified"`
@@ -61,10 +61,13 @@ type VersionCopies struct {
 
 // DeviceCopies is what one device confirmed.
 type DeviceCopies struct {
-	DeviceID  string `json:"device_id"`
-	Name      string `json:"name"`
-	FileCount int64  `json:"file_count"`
-	ByteCount int64  `json:"byte_count"`
+	DeviceID string `json:"device_id"`
+	Name     string `json:"name"`
+	Member   string `json:"member"`
+	// Host reports that the device is a host of the project.
+	Host      bool  `json:"host,omitempty"`
+	FileCount int64 `json:"file_count"`
+	ByteCount int64 `json:"byte_count"`
 	// Reason says why the device did not confirm a file. It is empty if it confirmed all that it was asked about.
 	Reason string `json:"reason,omitempty"`
 	// Cause is the class of Reason.

@@ -24,6 +24,7 @@ type Catalog struct {
 	devices map[claim.DeviceID]*device
 	membership
 	subscriptions
+	poolSettings
 	credentialsVersion uint64
 	changeHandlers     []func([]Change)
 	// changes holds the changes of the running update.
@@ -36,6 +37,7 @@ type device struct {
 	grants []*grant
 	// keepAll is the latest keep-all operation; its mode is ModeNone if there is none.
 	keepAll subscription
+	hosting hostingRegister
 	// isReportedRevoked is the state that the change handlers were last given.
 	isReportedRevoked bool
 }
@@ -55,6 +57,7 @@ func New(self claim.DeviceID, credentials Credentials) (*Catalog, error) {
 	c := &Catalog{
 		mesh: credentials.Mesh, meshID: meshID, projectID: claim.ComputeProjectID(meshID, ""),
 		devices: map[claim.DeviceID]*device{}, membership: newMembership(), subscriptions: newSubscriptions(),
+		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}},
 	}
 	c.self = c.ensureDevice(self)
 	c.addRootGrants()
@@ -108,6 +111,10 @@ func (c *Catalog) applyClaim(signed *claim.Claim) {
 		c.applyRevocation(signed)
 	case keyRecover:
 		c.applyRecovery(signed)
+	case keyHost:
+		c.applyHosting(signed)
+	case keyCopies:
+		c.applyCopySetting(signed)
 	default:
 		c.applySubscriptions(signed)
 	}
@@ -132,6 +139,9 @@ func (c *Catalog) GetCredentials() Credentials {
 	}
 	for _, data := range c.ownClaims {
 		claims = append(claims, data)
+	}
+	if c.ownHostingClaim != nil {
+		claims = append(claims, c.ownHostingClaim)
 	}
 	slices.SortFunc(claims, bytes.Compare)
 	return Credentials{Mesh: c.mesh, Claims: slices.CompactFunc(claims, bytes.Equal)}

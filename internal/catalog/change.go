@@ -20,8 +20,10 @@ const (
 	DeviceRevoked
 	DeviceReinstated
 	// SubscriptionChanged reports that Project was created, or that the subscription of Device to it has
-	// changed. A keep-all operation has the id of the catalog project.
+	// changed. A keep-all or host operation has the id of the catalog project.
 	SubscriptionChanged
+	// CopiesChanged reports a new claim that sets the number of copies of Project.
+	CopiesChanged
 )
 
 // Change is one change of the catalog.
@@ -31,7 +33,7 @@ type Change struct {
 	// Claim and Author are set for AdmissionAdded, RevocationAdded and RecoveryAdded.
 	Claim  blob.Ref
 	Author claim.DeviceID
-	// Project is set for SubscriptionChanged.
+	// Project is set for SubscriptionChanged and CopiesChanged.
 	Project claim.ProjectID
 }
 

@@ -20,6 +20,9 @@ const (
 	keyKeepAll   claim.Key = "keep_all"
 	// keySubscribeIfExists has the value of keySubscribe, but does not create the project.
 	keySubscribeIfExists claim.Key = "subscribe_if_exists"
+	// keyHost and keyCopies are also the only operations of their claims.
+	keyHost   claim.Key = "host"
+	keyCopies claim.Key = "copies"
 )
 
 // maxAdmissionSize bounds an admission claim in bytes, and with maxChainLength the chain in a proof.

@@ -58,5 +58,5 @@ func (c *Catalog) isListed(entry *project) bool {
 }
 
 func (c *Catalog) describeProject(id claim.ProjectID, entry *project) Project {
-	return Project{ID: id, Name: entry.name, Mode: entry.getMode(c.self), IsProvisional: !entry.exists}
+	return Project{ID: id, Name: entry.name, Mode: entry.getMode(c.self), OwnMode: entry.getOwnMode(c.self), IsHosted: entry.isServedBy(c.self), IsProvisional: !entry.exists}
 }

@@ -36,7 +36,7 @@ func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.B
 		return claim.Body{}, nil, err
 	}
 	options.Trusted = append(slices.Clone(options.Trusted), c.self.id)
-	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options))
+	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options), c.listCopySettingsBefore(options.Device, options.Since))
 	if len(retained) > maxRetainedCount {
 		return claim.Body{}, nil, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
 			"select an earlier time of the theft, and trust the later devices that must stay", len(retained), maxRetainedCount)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
@@ -37,7 +36,7 @@ func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (cla
 				"so it can only revoke devices of member %q", g.DeviceName, g.MemberName, authority.MemberName)
 		}
 	}
-	var retained []blob.Ref
+	retained := c.listCopySettingsBefore(options.Device, options.Since)
 	for _, g := range c.orderedGrants {
 		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.isBefore(options.Since))) {
 			retained = append(retained, g.ref)

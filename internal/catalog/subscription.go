@@ -58,8 +58,16 @@ func (s subscription) isAfter(other subscription) bool {
 	return cmp.Or(cmp.Compare(s.timestamp, other.timestamp), cmp.Compare(s.mode, other.mode)) > 0
 }
 
-// getMode returns the later of the device's subscription to p and its keep-all operation, ignoring revocation.
+// getMode is getOwnMode, except that a host follows the projects that it serves.
 func (p *project) getMode(subscriber *device) Mode {
+	if mode := p.getOwnMode(subscriber); mode != ModeNone || !p.isServedBy(subscriber) {
+		return mode
+	}
+	return ModeFollow
+}
+
+// getOwnMode returns the later of the device's subscription to p and its keep-all operation, ignoring revocation.
+func (p *project) getOwnMode(subscriber *device) Mode {
 	explicit, isSet := p.subscriptions[subscriber]
 	if subscriber.keepAll.mode == ModeKeep && (!isSet || subscriber.keepAll.isAfter(explicit)) {
 		return ModeKeep

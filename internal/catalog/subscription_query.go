@@ -12,6 +12,8 @@ import (
 type Subscriber struct {
 	Device claim.DeviceID
 	Mode   Mode
+	// IsHost is set if the device serves the project for the pool, and IsHostOnly if it follows it for that reason alone.
+	IsHost, IsHostOnly bool
 }
 
 // Project describes a project. Mode is this device's subscription.
@@ -19,6 +21,9 @@ type Project struct {
 	ID   claim.ProjectID
 	Name string
 	Mode Mode
+	// OwnMode is Mode without the subscription that follows from being a host of the project, which IsHosted reports.
+	OwnMode  Mode
+	IsHosted bool
 	// IsProvisional is set if the project is not known to exist.
 	IsProvisional bool
 }
@@ -54,9 +59,13 @@ func (c *Catalog) ListSubscribers(projectID claim.ProjectID) []Subscriber {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	var subscribers []Subscriber
+	entry := c.projects[projectID]
 	addSubscriber := func(subscriber *device, mode Mode) {
 		if mode != ModeNone && subscriber.isMember() {
-			subscribers = append(subscribers, Subscriber{Device: subscriber.id, Mode: mode})
+			isHost := entry != nil && entry.isServedBy(subscriber)
+			subscribers = append(subscribers, Subscriber{
+				Device: subscriber.id, Mode: mode, IsHost: isHost, IsHostOnly: isHost && entry.getOwnMode(subscriber) == ModeNone,
+			})
 		}
 	}
 	if projectID == c.projectID {
@@ -64,13 +73,18 @@ func (c *Catalog) ListSubscribers(projectID claim.ProjectID) []Subscriber {
 		for _, subscriber := range c.devices {
 			addSubscriber(subscriber, ModeKeep)
 		}
-	} else if entry := c.projects[projectID]; entry != nil {
+	} else if entry != nil {
 		for subscriber := range entry.subscriptions {
 			addSubscriber(subscriber, entry.getMode(subscriber))
 		}
 		for _, subscriber := range c.keepAllDevices {
 			if _, isListed := entry.subscriptions[subscriber]; !isListed {
 				addSubscriber(subscriber, ModeKeep)
+			}
+		}
+		for _, host := range c.hostDevices {
+			if _, isListed := entry.subscriptions[host]; !isListed && host.keepAll.mode == ModeNone {
+				addSubscriber(host, entry.getMode(host))
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
@@ -29,6 +30,8 @@ type Config struct {
 	PublicAddress string
 	// MinCopies is the number of other devices that must hold content before this one gives it up.
 	MinCopies int
+	// RepairAfter is how long a host waits for news of another before it replaces that host's copies.
+	RepairAfter time.Duration
 	// ReserveBytes is the free space at which fetching stops.
 	ReserveBytes int64
 	// ScrubRate is the read rate of the background scrub in bytes per second. 0 disables the scrub.
@@ -44,7 +47,7 @@ type Config struct {
 func NewDefault() Config {
 	return Config{
 		Listen: "0.0.0.0:7440", API: "127.0.0.1:7441", MDNS: true, PortMapping: true,
-		MinCopies: 2, ReserveBytes: 1 << 30, ScrubRate: 8 << 20,
+		MinCopies: 2, RepairAfter: 72 * time.Hour, ReserveBytes: 1 << 30, ScrubRate: 8 << 20,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
@@ -28,6 +29,7 @@ func (c *Config) listSettings() []setting {
 		bindValue("port_mapping", "Whether to ask the router to forward the port, by UPnP or NAT-PMP.", &c.PortMapping, units.ParseBool, strconv.FormatBool),
 		bindString("public_address", "External HOST:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
 		bindValue("min_copies", "Copies that other devices must confirm before content is evicted.", &c.MinCopies, parseMinCopies, strconv.Itoa),
+		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseRepairAfter, formatDays),
 		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
 		bindString("upload_limit", `Upload rate outside the LAN, such as "10 Mbit/s", or "off".`, &c.UploadLimit, ParseLimit, formatRate),
@@ -36,7 +38,9 @@ func (c *Config) listSettings() []setting {
 	}
 }
 
-type fieldType interface{ string | bool | int | int64 }
+type fieldType interface {
+	string | bool | int | int64 | time.Duration
+}
 
 func bindValue[T fieldType](key, comment string, field *T, parse func(string) (T, error), format func(T) string) setting {
 	return setting{key: key, comment: comment, text: format(*field), parse: func(text string) (err error) {
@@ -64,6 +68,22 @@ func (s setting) appendAssignment(data []byte) []byte {
 		data = append(data, '\n')
 	}
 	return fmt.Appendf(data, "# %s\n%s = %s\n", s.comment, s.key, s.formatLiteral())
+}
+
+func parseRepairAfter(text string) (time.Duration, error) {
+	value, err := units.ParseDuration(text)
+	if err == nil && value < time.Second {
+		err = fmt.Errorf("value %.80q is less than 1s", text)
+	}
+	return value, err
+}
+
+func formatDays(value time.Duration) string {
+	const day = 24 * time.Hour
+	if value > 0 && value%day == 0 {
+		return fmt.Sprintf("%dd", value/day)
+	}
+	return value.String()
 }
 
 func parseMinCopies(text string) (int, error) {

@@ -24,7 +24,7 @@ type Confirmer struct {
 	project claim.ProjectID
 }
 
-// NewConfirmer returns a confirmer that asks the project's keepers, and the followers that have an open link.
+// NewConfirmer returns a confirmer that asks the project's keepers and hosts, and the followers that have an open link.
 func (s *Service) NewConfirmer(project claim.ProjectID) *Confirmer {
 	return &Confirmer{survey: s.newSurvey(project, surveyOptions{needsRequired: true}), project: project}
 }
@@ -73,7 +73,7 @@ func (c *Confirmer) DescribeReasons(target int) string {
 			reasons = append(reasons, fmt.Sprintf("%q %s", c.survey.service.getDeviceName(device.id), device.reason))
 		}
 	}
-	if c.survey.keeperCount < target {
+	if c.survey.keeperCount+c.survey.hostCount < target {
 		reasons = append(reasons, "too few other devices keep the project")
 	}
 	return strings.Join(reasons, "; ")

@@ -23,6 +23,8 @@ type CountOptions struct {
 	NeedsVerification bool
 	// PreferredDevices are asked before all others.
 	PreferredDevices []claim.DeviceID
+	// ExcludedDevices, which may include this one, are not counted by CountCopies.
+	ExcludedDevices []claim.DeviceID
 }
 
 // SavedVersion names the tree that a claim saved, by the ref of its root. Path only labels it in a report.
@@ -48,7 +50,7 @@ type counter struct {
 
 // CountCopies asks this device and the project's other subscribers which of the files at or below path they hold.
 func (s *Service) CountCopies(ctx context.Context, project claim.ProjectID, path string, options CountOptions) (apitype.Copies, error) {
-	c := s.newCounter(s.newSurvey(project, surveyOptions{asksAllFollowers: true, preferred: options.PreferredDevices}), project, options)
+	c := s.newCounter(s.newSurvey(project, surveyOptions{asksAllFollowers: true, preferred: options.PreferredDevices, excluded: options.ExcludedDevices}), project, options)
 	return c.finishReport(ctx, c.addFiles(ctx, path, func() bool { return false }))
 }
 
@@ -160,16 +162,28 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 	if err == nil && len(c.paths) > 0 {
 		err = c.countBatch(ctx)
 	}
+	s := c.survey.service
+	copyCount, _ := s.options.Catalog.GetCopyCount(c.batch.project)
+	c.report.MaxCopyCount = min(copyCount, c.survey.hostCount)
+	if project, _ := s.options.Catalog.GetProject(c.batch.project); project.IsHosted {
+		c.self.isHost = true
+	}
 	for _, device := range append([]*holder{c.self}, c.survey.devices...) {
 		if device != c.self && !device.isRelevant() {
 			continue
 		}
-		if c.report.MaxCopyCount++; device == c.self || device.hasAnswered || device.hasFailed {
+		if device == c.self || device.isKeeper || !device.isHost {
+			c.report.MaxCopyCount++
+		}
+		if device == c.self || device.hasAnswered || device.hasFailed {
+			described, _ := s.options.Catalog.GetDevice(device.id)
 			c.report.Devices = append(c.report.Devices, apitype.DeviceCopies{
-				DeviceID: device.id.String(), Name: c.survey.service.getDeviceName(device.id), FileCount: device.versionCount, ByteCount: device.byteCount, Reason: device.reason, Cause: device.cause,
+				DeviceID: device.id.String(), Name: described.Name, Member: described.MemberName, Host: device.isHost,
+				FileCount: device.versionCount, ByteCount: device.byteCount, Reason: device.reason, Cause: device.cause,
 			})
 		}
 	}
+	c.report.MaxCopyCount = max(c.report.MaxCopyCount, c.report.CopyCount)
 	return c.report, err
 }
 

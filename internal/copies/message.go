@@ -93,9 +93,16 @@ const (
 	StatusNotHeld
 	// StatusDiskFull is StatusMissing from a device that has no space for the version.
 	StatusDiskFull
+	// StatusPooled is StatusRequired for a copy that a host holds for the pool.
+	StatusPooled
+	// StatusReleasing is a copy that a host must release. It neither counts nor confirms.
+	StatusReleasing
+	maxStatus = StatusReleasing
 )
 
-func (s Status) isCopy() bool { return s == StatusRequired || s == StatusPinned }
+func (s Status) isCopy() bool { return s.canConfirm() || s == StatusPinned }
+
+func (s Status) canConfirm() bool { return s == StatusRequired || s == StatusPooled }
 
 // shortfall says why a device did not confirm a version. reason completes a sentence whose subject is the device.
 type shortfall struct {
@@ -103,15 +110,16 @@ type shortfall struct {
 	reason string
 }
 
-// describeShortfall returns the zero value for StatusRequired.
+// describeShortfall returns the zero value for a status that can confirm.
 func (s Status) describeShortfall() shortfall {
 	return [...]shortfall{
-		StatusMissing:  {apitype.CauseMissing, "has no complete copy"},
-		StatusPinned:   {apitype.CauseNotHeld, "has only a pinned copy"},
-		StatusEvicting: {apitype.CauseEvicted, "is giving up its copy"},
-		StatusEvicted:  {apitype.CauseEvicted, "has evicted its copy"},
-		StatusNotHeld:  {apitype.CauseNotHeld, "does not hold a copy"},
-		StatusDiskFull: {apitype.CauseDiskFull, "has no complete copy, and no space for it"},
+		StatusMissing:   {apitype.CauseMissing, "has no complete copy"},
+		StatusPinned:    {apitype.CauseNotHeld, "has only a pinned copy"},
+		StatusEvicting:  {apitype.CauseEvicted, "is giving up its copy"},
+		StatusEvicted:   {apitype.CauseEvicted, "has evicted its copy"},
+		StatusNotHeld:   {apitype.CauseNotHeld, "does not hold a copy"},
+		StatusDiskFull:  {apitype.CauseDiskFull, "has no complete copy, and no space for it"},
+		StatusReleasing: {apitype.CauseEvicted, "is handing its copy to other hosts"},
 	}[s]
 }
 
@@ -129,7 +137,7 @@ func decodeStatuses(data []byte, expectedCount int) ([]Status, error) {
 	}
 	decoder, statuses := codec.NewDecoder(data), make([]Status, expectedCount)
 	for index := range statuses {
-		statuses[index] = Status(decoder.ReadBounded(int64(StatusDiskFull)))
+		statuses[index] = Status(decoder.ReadBounded(int64(maxStatus)))
 	}
 	return statuses, decoder.Finish()
 }

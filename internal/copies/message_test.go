@@ -21,7 +21,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		}
 		if statuses, err := decodeStatuses(expected, len(expected)); err == nil {
 			for index, actual := range statuses {
-				if byte(actual) != expected[index] || (actual.describeShortfall() == shortfall{}) != (actual == StatusRequired) {
+				if byte(actual) != expected[index] || (actual.describeShortfall() == shortfall{}) != actual.canConfirm() {
 					t.Errorf("expected status %d, actual %d", expected[index], actual)
 				}
 			}

@@ -2,6 +2,8 @@
 package copies
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/sync/semaphore"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
@@ -47,6 +49,8 @@ type Options struct {
 type Service struct {
 	options       Options
 	verifications *semaphore.Weighted
+	// locator is nil until SetLocator.
+	locator atomic.Pointer[Locator]
 }
 
 // New returns a service and registers it with the transport.

@@ -33,8 +33,9 @@ const (
 
 // SummarizeProjects lists the projects that no device keeps, and the subscribed ones that have a listed file
 // of which fewer than MinCopies devices, this one included, confirm a copy now. Its time is bounded.
+// It leaves out the projects in the pool, whose health covers them.
 func (s *Service) SummarizeProjects(ctx context.Context) (apitype.CopiesSummary, error) {
-	projects := s.options.Catalog.ListProjects()
+	projects := slices.DeleteFunc(s.options.Catalog.ListProjects(), func(project catalog.Project) bool { return s.options.Catalog.GetPooledCopyCount(project.ID) > 0 })
 	results, outcomes := make([]apitype.ProjectCopies, len(projects)), make([]projectOutcome, len(projects))
 	var surveys errgroup.Group
 	surveys.SetLimit(summaryConcurrency)

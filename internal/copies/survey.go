@@ -18,9 +18,10 @@ const (
 
 // holder is what one device has answered during a survey.
 type holder struct {
-	id                      claim.DeviceID
-	isKeeper, hasAnswered   bool
-	versionCount, byteCount int64
+	id                                      claim.DeviceID
+	isKeeper, isHost, isLinked, isPreferred bool
+	hasAnswered                             bool
+	versionCount, byteCount                 int64
 	// shortfall says why the device last failed to confirm a version.
 	shortfall
 	// hasFailed is set once a query to the device has failed. It gets no further ones.
@@ -28,15 +29,21 @@ type holder struct {
 }
 
 // isRelevant reports whether a report names the device. Most followers hold nothing.
-func (h *holder) isRelevant() bool { return h.isKeeper || h.versionCount > 0 }
+func (h *holder) isRelevant() bool {
+	return h.isKeeper || h.versionCount > 0 || (h.isHost && h.hasFailed)
+}
 
 // surveyOptions selects the devices and the copies of a survey.
 type surveyOptions struct {
 	// asksAllFollowers includes those without an open link, each of which may take seconds to time out.
 	asksAllFollowers bool
-	// needsRequired counts only StatusRequired.
+	// needsRequired counts only the copies that can confirm an eviction.
 	needsRequired bool
 	preferred     []claim.DeviceID
+	// asksPreferredAlone gives the preferred devices a first round of their own.
+	asksPreferredAlone bool
+	// excluded devices are not asked.
+	excluded []claim.DeviceID
 }
 
 // survey queries a project's other subscribers for one command. A device id occurs in it once and never
@@ -44,13 +51,16 @@ type surveyOptions struct {
 type survey struct {
 	surveyOptions
 	service *Service
-	// devices has the preferred ones, then the keepers, then the followers, each starting with those that have an open link.
-	devices     []*holder
-	keeperCount int
+	// devices has the preferred ones, then the keepers and hosts, then the followers, each starting with those that have an open link.
+	devices []*holder
+	// hostCount counts the hosts that are not keepers.
+	keeperCount, hostCount int
 	// hasSeen records the statuses of all answers.
-	hasSeen [StatusDiskFull + 1]bool
+	hasSeen [maxStatus + 1]bool
 	// recordCopy gets each confirmation, with the index of its version.
 	recordCopy func(device *holder, index int)
+	// acceptCopy, if not nil, decides whether a confirmation counts.
+	acceptCopy func(device *holder, index int, status Status) bool
 }
 
 func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *survey {
@@ -64,13 +74,17 @@ func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *sur
 	}
 	v := &survey{surveyOptions: options, service: s, recordCopy: func(*holder, int) {}}
 	for _, subscriber := range s.options.Catalog.ListSubscribers(project) {
-		if subscriber.Device == s.options.Self {
+		if subscriber.Device == s.options.Self || slices.Contains(options.excluded, subscriber.Device) {
 			continue
 		}
-		device := &holder{id: subscriber.Device, isKeeper: subscriber.Mode == catalog.ModeKeep}
+		device := &holder{id: subscriber.Device, isKeeper: subscriber.Mode == catalog.ModeKeep, isHost: subscriber.IsHost}
+		device.isLinked, device.isPreferred = priorities[device.id]&linked != 0, priorities[device.id]&preferred != 0
 		if device.isKeeper {
 			priorities[device.id] |= keeper
 			v.keeperCount++
+		} else if device.isHost {
+			priorities[device.id] |= keeper
+			v.hostCount++
 		}
 		if priorities[device.id] != 0 || options.asksAllFollowers {
 			v.devices = append(v.devices, device)
@@ -90,7 +104,14 @@ func (v *survey) listUsableDevices(q query) []*holder {
 // addCopies adds the other devices' confirmations to counts, which has an element for each status of
 // q. It stops once every count has reached target.
 func (v *survey) addCopies(ctx context.Context, q query, counts []int, target int) error {
-	devices := v.listUsableDevices(q)
+	if slices.Min(counts) >= target {
+		return ctx.Err()
+	}
+	devices := v.selectHosts(ctx, q, v.listUsableDevices(q))
+	if preferredCount := min(countPreferred(devices), maxRoundSize); v.asksPreferredAlone {
+		v.runRound(ctx, devices[:preferredCount], q, counts, target)
+		devices = devices[preferredCount:]
+	}
 	for roundSize := minRoundSize; len(devices) > 0 && slices.Min(counts) < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
 		deviceCount := min(roundSize, len(devices))
 		if q.kind == queryVerified {
@@ -144,8 +165,11 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 func (v *survey) recordStatuses(device *holder, q query, statuses []Status, counts []int, getIndex func(position int) int) {
 	device.hasAnswered = true
 	for position, status := range statuses {
-		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && status != StatusRequired) {
+		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && !status.canConfirm()) {
 			device.shortfall = status.describeShortfall()
+			continue
+		}
+		if v.acceptCopy != nil && !v.acceptCopy(device, getIndex(position), status) {
 			continue
 		}
 		counts[getIndex(position)]++
@@ -164,6 +188,8 @@ func (v *survey) countCopies(ctx context.Context, self *holder, q query, target 
 		return nil, err
 	}
 	counts := make([]int, q.countStatuses())
-	v.recordStatuses(self, q, statuses, counts, func(position int) int { return position })
+	if !slices.Contains(v.excluded, v.service.options.Self) {
+		v.recordStatuses(self, q, statuses, counts, func(position int) int { return position })
+	}
 	return counts, v.addCopies(ctx, q, counts, target)
 }

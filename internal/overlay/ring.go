@@ -25,6 +25,8 @@ func computePosition(ringIndex int, device claim.DeviceID) uint64 {
 type Group struct {
 	Project claim.ProjectID
 	Devices []claim.DeviceID
+	// NeedsOneNeighbor selects a neighbor on the first ring only.
+	NeedsOneNeighbor bool
 }
 
 // ring is the other devices of one group, in clockwise order from the local device.
@@ -49,8 +51,25 @@ func (s *Selector) SetGroups(groups []Group) {
 				return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex])
 			})
 			s.rings = append(s.rings, ring{project: group.Project, successors: successors})
+			if group.NeedsOneNeighbor {
+				break
+			}
 		}
 	}
+}
+
+// SelectSuccessors returns the distinct first successors of self among devices, which do not include self, on all rings.
+func SelectSuccessors(self claim.DeviceID, devices []claim.DeviceID) (successors []claim.DeviceID) {
+	for ringIndex := 0; ringIndex < RingCount && len(devices) > 0; ringIndex++ {
+		origin := computePosition(ringIndex, self)
+		first := slices.MinFunc(devices, func(a, b claim.DeviceID) int {
+			return cmp.Compare(computePosition(ringIndex, a)-origin, computePosition(ringIndex, b)-origin)
+		})
+		if !slices.Contains(successors, first) {
+			successors = append(successors, first)
+		}
+	}
+	return successors
 }
 
 func (s *Selector) getCandidate(device claim.DeviceID) *candidate {

@@ -20,6 +20,10 @@ func (p *Peer) newRetentionPolicy() *retention.Policy {
 	self := p.DeviceID()
 	return retention.NewPolicy(retention.PolicyOptions{
 		Self: self, Store: p.store, Fold: p.fold, Logger: p.logger,
+		IsHosted: func(id claim.ProjectID) bool {
+			project, _ := p.catalog.GetProject(id)
+			return project.IsHosted && p.catalog.GetHosting(self).Accepted.Contains(project.Name)
+		},
 		GetMode: func(project claim.ProjectID) catalog.Mode { return p.catalog.GetMode(self, project) },
 	})
 }

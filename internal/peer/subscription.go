@@ -92,7 +92,7 @@ func (p *Peer) repeatOverriddenSubscriptionsLocked(ctx context.Context) error {
 		if !isRequested && p.catalog.IsSubscriptionAfter(project.ID, p.Now()) {
 			mode, isRequested = p.requests.unsynced.GetMode(project.Name)
 		}
-		if isRequested && mode != project.Mode {
+		if isRequested && mode != project.OwnMode {
 			overriddenNames[mode] = append(overriddenNames[mode], project.Name)
 		}
 	}

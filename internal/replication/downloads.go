@@ -39,6 +39,7 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 	if err := e.requestKeeperLinks(id); err != nil {
 		return err
 	}
+	e.findPoolHolders(id, version.Root)
 	return e.fetcher.FetchInBackground(ctx, id, version)
 }
 

@@ -47,6 +47,8 @@ type Engine struct {
 	fetcher        *fetch.Fetcher
 	topology       *topology
 	reconcileBytes atomic.Int64
+	// holderFinder is nil until SetHolderFinder.
+	holderFinder atomic.Pointer[HolderFinder]
 	// rememberedDevices lists some members that this device knew before it started.
 	rememberedDevices []claim.DeviceID
 	// readyModes has the modes of the ready projects, so that requests need not wait for mutex.

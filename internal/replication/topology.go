@@ -190,7 +190,8 @@ func (t *topology) refreshGroups() time.Time {
 	t.nextRegroupTime = now
 	for id, needsKeepers := range t.listKeeperNeeds(now) {
 		subscribers := t.excludeDeclined(id, e.listOtherSubscribers(id), now)
-		groups = append(groups, overlay.Group{Project: id, Devices: subscribers})
+		subscribers, hostGroups := e.separateHosts(id, subscribers)
+		groups = append(append(groups, hostGroups...), overlay.Group{Project: id, Devices: subscribers})
 		keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 			return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow
 		})

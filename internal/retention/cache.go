@@ -242,6 +242,9 @@ func (p *cachePass) newEntry(c *classifier, version completeness.Version) (entry
 		p.options.Downloads.HasWaitingReader(entry.project, version.Root) {
 		return entry, false, err
 	}
+	if isPooled, err := p.IsPooled(entry.project, version.Root); isPooled || err != nil {
+		return entry, false, err
+	}
 	entry.readTime, err = p.getReadTime(entry.project, version.Root)
 	return entry, err == nil, err
 }
@@ -310,7 +313,7 @@ func (p *cachePass) confirmVersions(ctx context.Context, project claim.ProjectID
 	}
 	confirmer, target := p.confirmers[project], cacheConfirmations
 	if isRequired {
-		target = p.options.MinCopies
+		target = p.getEvictionTarget(project)
 	}
 	for page := range slices.Chunk(versions, copies.MaxQueryVersions) {
 		for _, countCopies := range []countFunction{confirmer.CountStored, confirmer.CountVerified} {

@@ -152,7 +152,9 @@ func (p *Policy) ClassifyTrees(source *claim.Claim, roots []tree.Root) ([]copies
 		holdings[root] = holding{}
 	}
 	// One claim can give equal bytes to several files. The bytes are held as firmly as any of them.
+	isReferenced := map[tree.Root]bool{}
 	for _, reference := range source.ListReferences() {
+		isReferenced[reference.Root] = true
 		if merged, isRequested := holdings[reference.Root]; isRequested && merged.getClass() != ClassRequired {
 			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
 			if err != nil {
@@ -166,7 +168,12 @@ func (p *Policy) ClassifyTrees(source *claim.Claim, roots []tree.Root) ([]copies
 	}
 	statuses := make([]copies.Status, len(roots))
 	for index, root := range roots {
-		statuses[index] = selectStatus(holdings[root], hasIntent[index])
+		if statuses[index], err = p.applyPoolStatus(source.Project, root, selectStatus(holdings[root], hasIntent[index]), hasIntent[index]); err != nil {
+			return nil, err
+		}
+		if !isReferenced[root] && !root.IsEmpty() {
+			statuses[index] = copies.StatusNotHeld
+		}
 	}
 	return statuses, nil
 }

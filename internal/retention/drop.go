@@ -26,7 +26,20 @@ var errNewClaims = errors.New("claims were added during the confirmation")
 // Unless enough other devices verify every claim and every version that this device has, it changes
 // nothing and returns errcode.Conflict. Repeating an interrupted drop finishes it.
 func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
+	if known, _ := s.options.Catalog.GetProject(project); known.IsHosted {
+		return s.dropHostedProject(ctx, known)
+	}
 	return s.runEviction(ctx, project, true, func(e *eviction) error { return e.unsubscribeProject(ctx) }, func(e *eviction) error { return e.removeClaims(ctx) })
+}
+
+// dropHostedProject ends all reasons but the pool's, for which the device goes on following the project.
+func (s *Service) dropHostedProject(ctx context.Context, project catalog.Project) (apitype.Eviction, error) {
+	result, err := s.EvictPath(ctx, project.ID, "")
+	if err != nil || project.OwnMode == catalog.ModeNone {
+		return result, err
+	}
+	result.Notices = append(result.Notices, "kept the claims and the copies for the pool, because this device is a host of the project")
+	return result, s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err)
 }
 
 // unsubscribeProject confirms the whole project, ends the subscription and records the drop.

@@ -49,6 +49,8 @@ type eviction struct {
 	project claim.ProjectID
 	// isDrop is set if the device will not fetch the project again.
 	isDrop bool
+	// target is the number of confirmations that a complete copy needs.
+	target int
 	// confirmer is nil until the first query, which follows the wait for the catalog.
 	confirmer *copies.Confirmer
 	// candidates holds the added versions until confirmCandidates.
@@ -68,7 +70,7 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 	}
 	defer s.evictionLock.Release(1)
 	for attemptCount := 1; ; attemptCount++ {
-		e := &eviction{service: s, project: project, isDrop: isDrop}
+		e := &eviction{service: s, project: project, isDrop: isDrop, target: s.getEvictionTarget(project)}
 		result, err := e.runSteps(ctx, decide, finish)
 		if !errors.Is(err, errcode.Conflict) || e.confirmer == nil || !e.confirmer.HasSeenIntent() || attemptCount == maxAttemptCount {
 			return result, err
@@ -114,9 +116,12 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 }
 
 // freeVersions stops the downloads of confirmed versions, which would store their blobs again, and runs the collector.
+// It spares the trees that are held for the pool.
 func (s *Service) freeVersions(ctx context.Context, project claim.ProjectID, confirmed *versionSet) error {
+	s.poolMutex.Lock()
+	defer s.poolMutex.Unlock()
 	c, err := s.newClassifier(project)
-	if err != nil {
+	if err := errors.Join(err, s.excludePooled(project, confirmed)); err != nil {
 		return err
 	}
 	err = confirmed.visitPages(func(page []completeness.Version) (err error) {
@@ -223,10 +228,10 @@ func (e *eviction) selectTarget(root tree.Root, result holding) (int, error) {
 		return cacheConfirmations, nil
 	}
 	if root.Depth == 0 {
-		return s.options.MinCopies, nil
+		return e.target, nil
 	}
 	if isComplete, err := s.tracker.IsComplete(e.project, root); isComplete || (!e.isDrop && s.store.HasSpace(root.Size)) || err != nil {
-		return s.options.MinCopies, err
+		return e.target, err
 	}
 	return cacheConfirmations, nil
 }
@@ -237,7 +242,9 @@ func (e *eviction) newRefusal(version completeness.Version, count, target int) e
 		name = strconv.Quote(s.getProjectName(e.project) + "/" + path)
 	}
 	requirement := fmt.Sprint("min_copies is ", target)
-	if target != s.options.MinCopies {
+	if target > s.options.MinCopies {
+		requirement = fmt.Sprintf("the project has %d copies in the pool", target)
+	} else if target != s.options.MinCopies {
 		requirement = "a cached or partial copy can be the last one, so one other device must confirm it"
 	}
 	return errcode.Conflict.Errorf("nothing was removed: %s, but the number of other devices that confirmed %s is %d: %s",

@@ -23,6 +23,7 @@ const (
 	tableSettings     = 0x2c // settingCaching -> ; or settingPin, owner, path -> pin
 	tableReadTimes    = 0x2d // root -> Unix time of the last read in nanoseconds
 	tableVersionSets  = 0x2e // set number, root, permanode, claim -> author
+	tablePooled       = 0x28 // root -> ; the trees that are held for the pool. Storage format 1 may have left a row without a project.
 )
 
 // The kinds of rows in tableSettings.
@@ -79,6 +80,8 @@ func (p *Policy) IndexMark(update completeness.Update, mark store.Record) error 
 		return batch.Set(encodeSettingKey(project, settingCaching), nil, nil)
 	case actionStopCaching:
 		return batch.Delete(encodeSettingKey(project, settingCaching), nil)
+	case actionHoldPooled, actionReleasePooled:
+		return state.indexPooled(batch, decision)
 	case actionAddPin:
 		return batch.Set(decision.pin.encodeKey(project), decision.pin.appendTo(nil), nil)
 	case actionRemovePin:
@@ -89,6 +92,18 @@ func (p *Policy) IndexMark(update completeness.Update, mark store.Record) error 
 		roots[version.root], err = true, errors.Join(err, state.indexVersion(batch, decision.action, version))
 	}
 	return errors.Join(err, update.ReclassifyTrees(project, slices.SortedFunc(maps.Keys(roots), compareRoots)))
+}
+
+func (s *projectState) indexPooled(batch *pebble.Batch, decision record) (err error) {
+	s.mayHavePooled.Store(true)
+	for _, version := range decision.versions {
+		if key := encodeRootKey(tablePooled, s.id, version.root); decision.action == actionHoldPooled {
+			err = errors.Join(err, batch.Set(key, nil, nil))
+		} else {
+			err = errors.Join(err, batch.Delete(key, nil))
+		}
+	}
+	return err
 }
 
 func compareRoots(left, right tree.Root) int { return left.Ref.Compare(right.Ref) }

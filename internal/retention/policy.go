@@ -35,6 +35,8 @@ type PolicyOptions struct {
 	Fold  *fold.Fold
 	// GetMode returns this device's subscription to a project.
 	GetMode func(claim.ProjectID) catalog.Mode
+	// IsHosted reports whether this device takes copies of a project for the pool. It may be nil.
+	IsHosted func(claim.ProjectID) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -46,6 +48,8 @@ type Policy struct {
 	index   *pebble.DB
 	intents intentTable
 	reads   readTable
+	// releaseTest is nil until SetReleaseTest.
+	releaseTest atomic.Pointer[ReleaseTest]
 
 	projectsMutex sync.Mutex
 	projects      map[claim.ProjectID]*projectState
@@ -54,9 +58,9 @@ type Policy struct {
 // projectState caches the rows of a project.
 type projectState struct {
 	id claim.ProjectID
-	// Both rise before a row is committed, and save the lookups in the usual project without evictions.
-	mayHaveEvictions, mayHaveRootEvictions atomic.Bool
-	settings                               atomic.Pointer[projectSettings]
+	// These rise before a row is committed, and save the lookups in the usual project without evictions.
+	mayHaveEvictions, mayHaveRootEvictions, mayHavePooled atomic.Bool
+	settings                                              atomic.Pointer[projectSettings]
 }
 
 // projectSettings is immutable.
@@ -68,6 +72,9 @@ type projectSettings struct {
 // NewPolicy returns the policy to pass to completeness.New.
 func NewPolicy(options PolicyOptions) *Policy {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.IsHosted == nil {
+		options.IsHosted = func(claim.ProjectID) bool { return false }
+	}
 	return &Policy{options: options, index: options.Store.Index(), projects: map[claim.ProjectID]*projectState{}}
 }
 
@@ -79,13 +86,15 @@ func (p *Policy) loadProject(id claim.ProjectID) (*projectState, error) {
 	}
 	hasEvictions, evictedErr := indexrow.Exists(p.index, encodePrefix(tableEvicted, id))
 	hasRootEvictions, rootsErr := indexrow.Exists(p.index, encodePrefix(tableEvictedRoots, id))
+	hasPooled, pooledErr := indexrow.Exists(p.index, encodePrefix(tablePooled, id))
 	settings, err := p.readSettings(id)
-	if err := errors.Join(err, evictedErr, rootsErr); err != nil {
+	if err := errors.Join(err, evictedErr, rootsErr, pooledErr); err != nil {
 		return nil, err
 	}
 	state := &projectState{id: id}
 	state.mayHaveEvictions.Store(hasEvictions)
 	state.mayHaveRootEvictions.Store(hasRootEvictions)
+	state.mayHavePooled.Store(hasPooled)
 	state.settings.Store(settings)
 	p.projects[id] = state
 	return state, nil

@@ -44,6 +44,10 @@ const (
 
 	actionAddPin
 	actionRemovePin
+
+	// actionHoldPooled holds trees for the pool, and actionReleasePooled undoes that.
+	actionHoldPooled
+	actionReleasePooled
 )
 
 const (
@@ -76,13 +80,15 @@ func (k versionKey) appendTo(buffer []byte) []byte {
 type record struct {
 	action  action
 	project claim.ProjectID
-	// versions has only roots for actionEvictRoots and actionRetainRoots.
+	// versions has only roots if action.hasOnlyRoots.
 	versions []versionKey
 	// pin is set for actionAddPin and actionRemovePin.
 	pin pin
 }
 
-func (a action) hasOnlyRoots() bool { return a == actionEvictRoots || a == actionRetainRoots }
+func (a action) hasOnlyRoots() bool {
+	return a == actionEvictRoots || a == actionRetainRoots || a == actionHoldPooled || a == actionReleasePooled
+}
 
 func (a action) hasPin() bool { return a == actionAddPin || a == actionRemovePin }
 
@@ -95,7 +101,7 @@ func (a action) getMagic() string {
 
 // protectsData reports whether the loss of a record would let the device hold less.
 func (a action) protectsData() bool {
-	return slices.Contains([]action{actionRetainProject, actionEndRootEvictions, actionRetain, actionRequire, actionPinVersions, actionStopCaching, actionAddPin}, a)
+	return slices.Contains([]action{actionRetainProject, actionEndRootEvictions, actionRetain, actionRequire, actionPinVersions, actionStopCaching, actionAddPin, actionHoldPooled}, a)
 }
 
 func (r record) encode() []byte {
@@ -116,7 +122,7 @@ func (r record) encode() []byte {
 func decodeRecord(data []byte) (record, error) {
 	decoder := codec.NewDecoder(data)
 	magic := string(decoder.ReadFixed(len(recordMagic)))
-	decoded := record{action: action(decoder.ReadBounded(int64(actionRemovePin))), project: claim.ProjectID(decoder.ReadRef())}
+	decoded := record{action: action(decoder.ReadBounded(int64(actionReleasePooled))), project: claim.ProjectID(decoder.ReadRef())}
 	if magic != decoded.action.getMagic() {
 		decoder.Fail("unknown decision record header")
 	}

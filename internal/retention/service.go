@@ -50,6 +50,8 @@ type Service struct {
 	evictionLock *semaphore.Weighted
 	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
 	decisionMutex sync.Mutex
+	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
+	poolMutex sync.Mutex
 }
 
 // Start returns a service, and starts to fetch pinned files and to free the cache.

@@ -72,6 +72,13 @@ func (s *versionSet) addVersions(versions ...completeness.Version) (added []comp
 	return added, batch.Commit(pebble.NoSync)
 }
 
+func (s *versionSet) removeVersions(versions []completeness.Version) (err error) {
+	for _, version := range versions {
+		err = errors.Join(err, s.index.Delete(s.encodeKey(version), pebble.NoSync))
+	}
+	return err
+}
+
 func (s *versionSet) containsVersion(version completeness.Version) (bool, error) {
 	_, isPresent, err := indexrow.Read(s.index, s.encodeKey(version))
 	return isPresent, err
@@ -110,12 +117,7 @@ func (s *versionSet) deleteRows() error {
 	if s.versionCount > versionPageSize {
 		return indexrow.DeletePrefix(s.index, s.prefix)
 	}
-	return s.visitPages(func(versions []completeness.Version) (err error) {
-		for _, version := range versions {
-			err = errors.Join(err, s.index.Delete(s.encodeKey(version), pebble.NoSync))
-		}
-		return err
-	})
+	return s.visitPages(s.removeVersions)
 }
 
 // listRoots returns the trees of versions without consecutive repetitions.

@@ -1,0 +1,55 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/overlay"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// HolderFinder is told of each tree that a reader or a pin needs. It calls LinkDevices later, and does not block.
+type HolderFinder func(claim.ProjectID, tree.Root)
+
+// SetHolderFinder installs finder.
+func (e *Engine) SetHolderFinder(finder HolderFinder) { e.holderFinder.Store(&finder) }
+
+func (e *Engine) findPoolHolders(id claim.ProjectID, root tree.Root) {
+	if finder := e.holderFinder.Load(); finder != nil {
+		(*finder)(id, root)
+	}
+}
+
+// LinkDevices makes devices sources of a project's content for about ten seconds, and for as long as they deliver some.
+func (e *Engine) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
+	e.topology.leaseLinks(id, devices...)
+}
+
+// FetchForPool is fetch.Fetcher.FetchInBackground. The caller links to the holders.
+func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
+	return e.fetcher.FetchInBackground(ctx, id, version)
+}
+
+// separateHosts returns those of a project's other subscribers with which this device forms rings, and its group
+// of the project's hosts, if there are any. Members have rings without the hosts, and each links to one host. Hosts
+// have rings of their own, whose links all projects share.
+func (e *Engine) separateHosts(id claim.ProjectID, subscribers []claim.DeviceID) (members []claim.DeviceID, hostGroups []overlay.Group) {
+	if _, hostCount := e.options.Catalog.GetCopyCount(id); hostCount == 0 {
+		return subscribers, nil
+	}
+	isHostOnly := map[claim.DeviceID]bool{} // It has a key for each host.
+	for _, subscriber := range e.options.Catalog.ListSubscribers(id) {
+		if subscriber.IsHost {
+			isHostOnly[subscriber.Device] = subscriber.IsHostOnly
+		}
+	}
+	isSelfHostOnly, isSelfHost := isHostOnly[e.options.Self]
+	hosts := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
+		_, isHost := isHostOnly[device]
+		return !isHost
+	})
+	members = slices.DeleteFunc(subscribers, func(device claim.DeviceID) bool { return isSelfHostOnly || isHostOnly[device] })
+	return members, []overlay.Group{{Project: id, Devices: hosts, NeedsOneNeighbor: !isSelfHost}}
+}
