@@ -252,7 +252,7 @@ func (o *localObserver) selectName(localName string, occupant *plan.Node) string
 	}
 	isTaken := func(name string) bool {
 		return nil != o.trees.FindInGroup(plan.Location{Parent: o.parent.node, Name: name}, func(node *plan.Node) bool {
-			return node.Local != nil && node.Local.Parent == o.parent.node && node.Local.Name == name && !localname.IsSubstitute(node.Local.LocalName, name)
+			return node.Local != nil && node.Local.Parent == o.parent.node && node.Local.Name == name && !node.Local.HasSubstitute()
 		})
 	}
 	if utf8.ValidString(localName) && !isTaken(name) {

@@ -183,11 +183,13 @@ func (e *Engine) observeGroup(location plan.Location) {
 		return
 	}
 	e.remote.isObserved[location] = true
-	group, names := e.trees.ListGroup(location.GetSlot()), appendSourceNames(nil, location.Name)
+	slot, names := location.GetSlot(), appendSourceNames(nil, location.Name)
+	// A node can be in the slot on another side only.
+	group := slices.DeleteFunc(e.trees.ListGroup(slot), func(node *plan.Node) bool {
+		return node.Remote == nil || (node.Remote.Location != location && node.Remote.GetSlot() != slot)
+	})
 	for _, node := range group {
-		if node.Remote != nil && node.Remote.Parent == location.Parent {
-			names = appendSourceNames(names, node.Remote.Name)
-		}
+		names = appendSourceNames(names, node.Remote.Name)
 	}
 	slices.Sort(names)
 	e.matchEntries(location.Parent, slices.Compact(names), group)
@@ -272,11 +274,13 @@ func (e *Engine) identifyRemote(remote *plan.Remote, entry *namespace.MirrorEntr
 	}
 	isHere := func(node *plan.Node) bool { return node.Remote != nil && node.Remote.Location == remote.Location }
 	group := e.trees.ListGroup(remote.GetSlot())
+	isLocallyHere := func(node *plan.Node) bool { return node.Local != nil && node.Local.Location == remote.Location }
 	for _, isMatch := range []func(*plan.Node) bool{
 		func(node *plan.Node) bool {
-			return hasPermanode(node) && node.Local != nil && node.Local.Location == remote.Location
+			return hasPermanode(node) && isLocallyHere(node) && !node.Local.HasSubstitute()
 		},
-		func(node *plan.Node) bool { return hasPermanode(node) && isHere(node) },
+		func(node *plan.Node) bool { return hasPermanode(node) && isLocallyHere(node) && isHere(node) },
+		func(node *plan.Node) bool { return hasPermanode(node) && (isLocallyHere(node) || isHere(node)) },
 	} {
 		if node := plan.FindNode(group, isMatch); node != nil {
 			return node
@@ -293,7 +297,7 @@ func (e *Engine) identifyRemote(remote *plan.Remote, entry *namespace.MirrorEntr
 		return node
 	}
 	return plan.FindNode(group, func(node *plan.Node) bool {
-		return isAvailable(node) && node.Synced == nil && (isHere(node) || (node.Local != nil && node.Local.Location == remote.Location && !node.Local.IsSpecial()))
+		return isAvailable(node) && node.Synced == nil && (isHere(node) || (isLocallyHere(node) && !node.Local.IsSpecial()))
 	})
 }
 

@@ -131,7 +131,7 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 		version = e.findCopiedVersion(node, e.listOccupants(node, e.moves))
 	}
 	if node.IsIdentified = true; version == nil {
-		e.scheduler.enqueueNode(node)
+		e.scheduler.notifyChange(node)
 		return nil
 	}
 	e.recordNode(node, node.BuildRecord(*version))

@@ -126,13 +126,45 @@ func (p *Planner) planRemoteMove(node *Node) Operation {
 		}
 		return waitForNode(parent)
 	}
+	// The path of an unrecorded entry is what relates it to the project's history.
+	if node.IsDirectory && p.Header.Recovery != state.RecoveryNone {
+		if !p.IsScanComplete {
+			return waitForScan()
+		}
+		if unidentified := p.findUnidentified(node); unidentified != nil {
+			return waitForNode(unidentified)
+		}
+	}
 	return p.takeLocalName(node, KindRename)
+}
+
+// findUnidentified returns a local descendant of directory that may yet turn out to be a copy of a version, or nil.
+func (p *Planner) findUnidentified(directory *Node) *Node {
+	for _, child := range p.Trees.ListChildren(directory) {
+		if getLocalParent(child) != directory || child.Failure != nil || child.Obstacle != nil || child.Local.IsSpecial() {
+			continue
+		}
+		if (child.Synced == nil && !child.IsIdentified && !child.IsLive) || (child.Synced != nil && child.Synced.Doubt == state.DoubtContent) {
+			return child
+		}
+		if !child.IsDirectory {
+			continue
+		}
+		if unidentified := p.findUnidentified(child); unidentified != nil {
+			return unidentified
+		}
+	}
+	return nil
 }
 
 // takeLocalName returns an operation of kind once no other local entry is at the remote location of node.
 func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
 	location := node.Remote.Location
 	occupant := p.Trees.FindInGroup(location, func(other *Node) bool { return other != node && other.Local != nil && other.Local.Location == location })
+	// After a crash, the entry would be taken for a save of the one that a user has removed from there.
+	if missing := p.Trees.FindInGroup(location, func(other *Node) bool { return other.IsMissing() && other.GetSyncedLocation() == location }); missing != nil {
+		return waitForNode(missing)
+	}
 	switch deadline := node.ChangeTime.Add(localNameTimeout); {
 	case occupant == nil:
 		return Operation{Kind: kind}

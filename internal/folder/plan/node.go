@@ -7,6 +7,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
@@ -247,3 +248,6 @@ func HasEqualBytes(a, b claim.Content) bool {
 
 // IsSpecial reports whether the entry is a socket, a pipe or a device, or could not be described.
 func (l *Local) IsSpecial() bool { return l.Kind == localfs.KindSpecial }
+
+// HasSubstitute reports whether the entry has a substitute of its name on the disk.
+func (l *Local) HasSubstitute() bool { return localname.IsSubstitute(l.LocalName, l.Name) }

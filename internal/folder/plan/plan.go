@@ -15,7 +15,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
-	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -294,7 +293,7 @@ func (p *Planner) planLocalName(node *Node) Operation {
 		return p.planRemoteMove(node)
 	case hasPlainName(local):
 		return Operation{}
-	case !localname.IsSubstitute(local.LocalName, local.Name):
+	case !local.HasSubstitute():
 		return newNotice(fmt.Sprintf("stands for the local name %+q, which is not UTF-8 or clashes with another spelling", local.LocalName))
 	case node.IsNameTaken || node.Remote == nil:
 		return newNotice(fmt.Sprintf("is called %q here, because this disk cannot hold the name or it clashes with another", local.LocalName))

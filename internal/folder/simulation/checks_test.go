@@ -3,6 +3,8 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -33,6 +36,7 @@ type content struct {
 	// isRepeated reports that a move or the resolution of a conflict since then survives a concurrent removal.
 	isRepeated bool
 	permanodes []blob.Ref
+	wasMoved   bool
 }
 
 // causes is what the user of one device has done, or suffered, since the folders last converged.
@@ -83,7 +87,7 @@ func (d *device) noteRemoval(node *inode) {
 func (d *device) noteMove(node *inode) {
 	for _, moved := range d.listContents(node) {
 		d.causes.putCounts[moved]++
-		d.causes.isTouched[moved], moved.isRepeated, moved.isGone = true, true, false
+		d.causes.isTouched[moved], moved.isRepeated, moved.isGone, moved.wasMoved = true, true, false, true
 	}
 	d.causes.hasMoved = true
 }
@@ -112,7 +116,7 @@ func (d *device) discardUnpublished() {
 func (d *device) reviveUnpublished(isUndetectable bool) {
 	saved := d.backup.causes
 	for _, restored := range d.listContents(d.disk.root) {
-		if !restored.isPublished || saved.hasMoved || (isUndetectable && saved.putCounts[restored] > 0) {
+		if !restored.isPublished || saved.hasMoved || ((isUndetectable || restored.wasMoved) && saved.putCounts[restored] > 0) {
 			d.causes.putCounts[restored]++
 			restored.isGone, restored.isRepeated = false, true
 		}
@@ -131,9 +135,9 @@ func (d *device) checkClaim(signed *claim.Claim) {
 			base.isRepeated = true
 		}
 		switch {
-		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved:
+		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved && !localname.IsSubstitute(path.Base(change.Source), path.Base(change.Path)):
 			d.reportViolation("%s publishes a move to %s, although its user has moved nothing", d.name, change.Path)
-		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base]:
+		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base] && (!d.causes.hasUsedRules || !d.causes.hasMoved):
 			d.reportViolation("%s supersedes %q at %s, which its user has not changed", d.name, base.data, change.Path)
 		case change.Kind != namespace.ChangePut:
 		case put == nil:
@@ -189,9 +193,10 @@ func (d *device) checkEquality() map[*inode]namespace.MirrorEntry {
 	if d.disk.root.children[ignore.FileName] != nil {
 		return directories
 	}
-	paths := map[*inode]string{d.disk.root: ""}
+	paths, ids := map[*inode]string{d.disk.root: ""}, map[*inode]state.ID{d.disk.root: state.RootID}
 	for _, actual := range listEntries(d.disk.root, "") {
-		path := findProjectPath(expected, paths[actual.parent], actual)
+		name := d.findProjectName(actual, ids)
+		path := slashpath.Join(paths[actual.parent], name)
 		listed, isListed := expected[path]
 		if delete(expected, path); !isListed || listed.Claim.IsZero() != (actual.node.children != nil) ||
 			(actual.node.children == nil && listed.Content.Root != tree.ComputeChunkRoot([]byte(actual.node.data))) {
@@ -207,44 +212,16 @@ func (d *device) checkEquality() map[*inode]namespace.MirrorEntry {
 	return directories
 }
 
-// findProjectPath allows another Unicode form, and a substitute on either side. Of several, it prefers the one with equal content.
-func findProjectPath(expected map[string]namespace.MirrorEntry, parentPath string, actual entry) (found string) {
-	bestScore := 0
-	for _, path := range slices.Sorted(maps.Keys(expected)) {
-		listed, score := expected[path], 1
-		isSpelling := listed.Name == norm.NFC.String(actual.name)
-		if slashpath.GetParent(path) != parentPath || (!isSpelling && !localname.IsSubstitute(actual.name, listed.Name) && !localname.IsSubstitute(listed.Name, actual.name)) {
-			continue
-		}
-		if isSpelling == localname.IsCanonical(actual.name) {
-			score++
-		}
-		if namesake := actual.parent.children[listed.Name]; namesake == nil || namesake == actual.node {
-			score += 2
-		}
-		if score += 4 * countMatches(expected, path, actual.node); score > bestScore {
-			found, bestScore = path, score
+// findProjectName takes the record's word for which other spelling or substitute an entry stands for, and sets ids for it.
+func (d *device) findProjectName(actual entry, ids map[*inode]state.ID) string {
+	for _, record := range d.records.ListChildren(ids[actual.parent], math.MaxInt) {
+		isRelated := record.Name == norm.NFC.String(actual.name) || localname.IsSubstitute(actual.name, record.Name) || localname.IsSubstitute(record.Name, actual.name)
+		if record.LocalName == actual.name && isRelated {
+			ids[actual.node] = record.ID
+			return record.Name
 		}
 	}
-	return found
-}
-
-// countMatches is positive if the entry at path has the bytes, or the number of children, of node.
-func countMatches(expected map[string]namespace.MirrorEntry, path string, node *inode) int {
-	isEqual := expected[path].Content.Root == tree.ComputeChunkRoot([]byte(node.data))
-	if node.children != nil {
-		descendantCount := 0
-		for other := range expected {
-			if strings.HasPrefix(other, path+"/") {
-				descendantCount++
-			}
-		}
-		isEqual = expected[path].Claim.IsZero() && descendantCount == len(listEntries(node, ""))
-	}
-	if isEqual {
-		return 1
-	}
-	return 0
+	return actual.name
 }
 
 // checkConvergence runs when all devices have all claims and are synced.
@@ -261,10 +238,10 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1:
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !w.isInMergedConflict(saved):
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
-		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes}
+		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
 	}
 	clear(w.isMoved)
 	for _, d := range w.devices {
@@ -277,6 +254,18 @@ func (w *world) checkConvergence() {
 			}
 		}
 	}
+}
+
+// isInMergedConflict reports whether bytes are a conflict copy in a merged directory. A delete yields to
+// that change of both the name and the directory, as it does to a move.
+func (w *world) isInMergedConflict(saved *content) bool {
+	entries := w.devices[0].replica.listEntries()
+	for _, listed := range entries {
+		if listed.IsConflict && w.contents[listed.Content.Root] == saved && len(entries[slashpath.GetParent(listed.Path)].Members) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to

@@ -13,7 +13,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
-	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -40,7 +39,6 @@ type device struct {
 	// engine and records are nil while the peer is stopped.
 	engine   *engine.Engine
 	records  *state.Store
-	leaves   observedLeaves
 	jobs     []func()
 	nextTime time.Time
 	// interruption runs before the access with which accessCountdown reaches zero.
@@ -51,24 +49,6 @@ type device struct {
 	causes      causes
 	// status describes the engine when it was last stopped.
 	status string
-}
-
-// observedLeaves tells when the engine is between its last check of a file and the replacement or removal.
-type observedLeaves struct {
-	leaf.Files
-	isReplacing bool
-}
-
-func (l *observedLeaves) Install(at leaf.Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
-	l.isReplacing = replaced != nil
-	defer func() { l.isReplacing = false }()
-	return l.Files.Install(at, temporaryName, staged, replaced)
-}
-
-func (l *observedLeaves) Remove(at leaf.Location, expected localfs.Stamp) error {
-	l.isReplacing = true
-	defer func() { l.isReplacing = false }()
-	return l.Files.Remove(at, expected)
 }
 
 type backup struct {
@@ -121,7 +101,7 @@ func (d *device) startEngine() {
 	d.disk.remount()
 	d.runGuarded(func() (err error) {
 		d.engine, err = engine.New(context.Background(), engine.Options{
-			ID: folderID, State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: &d.leaves, Watcher: d.disk, Jobs: d,
+			ID: folderID, State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
 			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
 		})
 		return err

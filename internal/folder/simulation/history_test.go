@@ -149,12 +149,13 @@ func (w *world) runAction(next action) {
 // runRacingAction interrupts the engine. A user cannot have seen a file that is removed in the instant in
 // which it appears, so that delete may be undone.
 func (d *device) runRacingAction(random *rand.Rand) {
-	if d.disk.isFAT && d.leaves.isReplacing {
-		d.accessCountdown = 1 // No call replaces a file only if it is still the same one, and FAT cannot tell afterwards.
-		return
+	kind := actionKind(random.IntN(int(actionLastOfUser) + 1))
+	// No call replaces a file only if it is still the one that was read, and FAT cannot tell it from its twin.
+	if d.disk.isFAT && (kind == actionRenameOver || kind == actionSwap) {
+		kind = actionRename
 	}
 	d.causes.hasFault, d.causes.hasRaced = true, true
-	d.runUserAction(actionKind(random.IntN(int(actionLastOfUser)+1)), random)
+	d.runUserAction(kind, random)
 }
 
 // ruleText also ignores the file itself, so that the rules apply to one device.

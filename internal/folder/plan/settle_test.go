@@ -1,0 +1,49 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+)
+
+func TestFileWithAWriterIsReadOnlyIfItIsNoStalledSave(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	for name, test := range map[string]struct {
+		size     int64
+		age      time.Duration
+		expected bool
+	}{
+		"truncated":          {99, time.Minute, false},
+		"truncated long ago": {99, time.Hour, false},
+		"same size just now": {100, time.Second, false},
+		"same size":          {100, time.Minute, true},
+		"grown":              {101, time.Minute, false},
+		"grown long ago":     {101, time.Hour, true},
+	} {
+		stamp := localfs.Stamp{Size: test.size, ChangeTime: now.Add(-test.age).UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, stamp, 100))
+	}
+}
+
+func TestTimeZoneShiftOfAFATDiskIsNoNewModTime(t *testing.T) {
+	now, recordedTime := time.Unix(1_800_000_000, 0), time.Unix(1_700_000_000, 0)
+	for name, test := range map[string]struct {
+		inode    uint64
+		shift    time.Duration
+		expected bool
+	}{
+		"an hour on FAT":       {0, time.Hour, false},
+		"Nepal's zone on FAT":  {0, -(5*time.Hour + 45*time.Minute), false},
+		"rounding on FAT":      {0, time.Second, false},
+		"a correction on FAT":  {0, 7 * time.Minute, true},
+		"a year on FAT":        {0, 365 * 24 * time.Hour, true},
+		"an hour with a ctime": {1, time.Hour, true},
+	} {
+		recorded := localfs.Stamp{ModTime: recordedTime.UnixNano(), ChangeTime: 1, Inode: test.inode}
+		actual := recorded
+		actual.ModTime += int64(test.shift)
+		testutil.RequireIdentical(t, name, test.expected, isModTimeChange(now, recorded, actual))
+	}
+}
