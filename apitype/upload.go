@@ -20,6 +20,9 @@ type UploadDeclaration struct {
 	Replace bool `json:"replace,omitempty"`
 	// DryRun returns the collisions and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Placeholder records an original whose files are not declared yet, and creates no directory. No verdict at, above
+	// or below Path is safe until the record is deleted. It replaces a placeholder with the same Path and Source.
+	Placeholder bool `json:"placeholder,omitempty"`
 }
 
 // DeclaredFile is a file or symlink of an upload.
@@ -37,6 +40,8 @@ type DeclaredFile struct {
 	Ref string `json:"ref,omitempty"`
 	// Claim is the claim of the client's own put of Ref.
 	Claim string `json:"claim,omitempty"`
+	// Generated marks a file that the client made, such as a manifest. A later upload supersedes this one without it.
+	Generated bool `json:"generated,omitempty"`
 }
 
 // DeclarationResult is the response of POST /v1/uploads.
@@ -78,6 +83,8 @@ type VerdictState string
 
 // The verdict states, in the order of the conditions.
 const (
+	// VerdictPlaceholder means that the record is a placeholder, whose upload is running or has not succeeded.
+	VerdictPlaceholder VerdictState = "placeholder"
 	// VerdictEmpty means that no file was declared, as for a card that could not be read.
 	VerdictEmpty VerdictState = "empty"
 	// VerdictUnsaved means that a declared file has not been saved.

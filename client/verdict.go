@@ -64,7 +64,7 @@ func (c *Client) WaitForVerdict(ctx context.Context, id string, verify bool, rep
 		switch {
 		case err != nil || verdict.SafeToErase || (!verify && hasEnoughCopies(verdict)):
 			return verdict, err
-		case verdict.State == apitype.VerdictEmpty:
+		case verdict.State == apitype.VerdictEmpty || verdict.State == apitype.VerdictPlaceholder:
 			return verdict, errcode.Invalid.Errorf("%s", verdict.Reason)
 		case verdict.State == apitype.VerdictUnsaved || verdict.State == apitype.VerdictChanged:
 			return verdict, errcode.Conflict.Errorf("%s: %.200q", verdict.Reason, verdict.BlockingFiles)

@@ -56,9 +56,16 @@ type card struct {
 	peerNames []string
 }
 
-func scanCard(ctx context.Context, directory string) (*card, error) {
+func checkCardExists(directory string) error {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
-		return nil, errcode.NotFound.Errorf("card directory %q does not exist", directory)
+		return errcode.NotFound.Errorf("card directory %q does not exist", directory)
+	}
+	return nil
+}
+
+func scanCard(ctx context.Context, directory string) (*card, error) {
+	if err := checkCardExists(directory); err != nil {
+		return nil, err
 	}
 	if config.IsPeerDirectoryPath(directory) {
 		return nil, fmt.Errorf("skipped %q and saved nothing: %s", directory, localtree.PeerDirectoryReason)

@@ -69,6 +69,8 @@ type job struct {
 	options Options
 	creator mhl.Creator
 	card    *card
+	// source is the absolute path of the card, and placeholderID the id of the peer's record of this run.
+	source, placeholderID string
 	// storedEntries lists the descendants of RemotePath, by relative path, as of the last refreshListing.
 	storedEntries map[string]apitype.Entry
 	// scopes has the root and each nested history, parents first.
@@ -88,7 +90,7 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	options.RemotePath = norm.NFC.String(strings.TrimRight(options.RemotePath, "/"))
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
-		j.readCreator, j.loadCard, j.refreshListing, j.loadManifests, j.transferFiles, j.writeManifests,
+		j.readCreator, j.refreshListing, j.declarePlaceholder, j.loadCard, j.checkNoBundle, j.loadManifests, j.transferFiles, j.writeManifests,
 		j.checkMismatches, j.checkNoPeerDirectory, j.checkCardUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
 )
 
@@ -41,6 +42,29 @@ func (j *job) refreshListing(ctx context.Context) error {
 		return errcode.Conflict.Errorf("remote path %q is not a directory", j.options.RemotePath)
 	}
 	return j.listDirectory(ctx, ".")
+}
+
+// checkNoBundle refuses a remote path in a bundle, and a directory of the card that is stored as one. The members
+// of a bundle have no versions of their own, so the peer can give no verdict on them.
+func (j *job) checkNoBundle(ctx context.Context) error {
+	newError := func(remotePath string) error {
+		return errcode.Conflict.Errorf("%q is a bundle or part of one, which offload cannot write file by file; offload to another directory", remotePath)
+	}
+	for _, name := range j.card.directoryNames {
+		if j.storedEntries[name].Bundle {
+			return newError(j.getRemotePath(name))
+		}
+	}
+	for ancestor := j.options.RemotePath; ancestor != ""; ancestor = slashpath.GetParent(ancestor) {
+		entry, err := j.api.GetEntry(ctx, ancestor, client.ListOptions{Limit: 1})
+		if entry.Bundle || entry.BundlePath != "" {
+			return newError(ancestor)
+		}
+		if !errors.Is(err, errcode.NotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (j *job) listDirectory(ctx context.Context, directory string) error {

@@ -41,7 +41,15 @@ func (r *Registry) Declare(ctx context.Context, project claim.ProjectID, destina
 		return result, err
 	}
 	d.ID, d.Project, d.DeclaredAt = rand.Text(), blob.Ref(project), r.options.Now().UTC()
-	unfinished := r.listRecords(func(other *record) bool { return other.getProject() == project && !other.isSaved() })
+	if d.IsPlaceholder {
+		if err := r.addPlaceholder(d); err != nil {
+			return result, fmt.Errorf("record the placeholder: %w", err)
+		}
+		return apitype.DeclarationResult{ID: d.ID, Collisions: []apitype.UploadCollision{}}, nil
+	}
+	unfinished := r.listRecords(func(other *record) bool {
+		return other.getProject() == project && !other.IsPlaceholder && !other.isSaved()
+	})
 	err = r.options.Namespace.ReadLocator(project, func(locator namespace.Locator) {
 		result = d.findCollisions(locator, unfinished, request.Replace)
 	})
@@ -59,19 +67,25 @@ func (r *Registry) Declare(ctx context.Context, project claim.ProjectID, destina
 		return result, fmt.Errorf("record the upload: %w", err)
 	}
 	result.ID = added.ID
-	return result, r.adoptFiles(ctx, added, d.stored)
+	if err := r.adoptFiles(ctx, added, d.stored); err != nil {
+		return result, err
+	}
+	return result, r.forgetSuperseded(added)
 }
 
 func parseDeclaration(destination string, request apitype.UploadDeclaration) (d *draft, err error) {
 	switch {
 	case max(len(request.Files), len(request.Directories)) > MaxFileCount:
 		return nil, errcode.TooLarge.Errorf("the upload has %d files and %d directories; the limit is %d of each", len(request.Files), len(request.Directories), MaxFileCount)
+	case request.Placeholder && (len(request.Files)+len(request.Directories) > 0 || request.DryRun || request.Replace):
+		return nil, errcode.Invalid.Errorf("field placeholder excludes the fields files, directories, dry_run and replace")
 	case request.CopyCount < 0:
 		return nil, errcode.Invalid.Errorf("field copy_count is %d, which is negative", request.CopyCount)
 	case request.Source == "" || len(request.Source) > maxSourceSize:
 		return nil, errcode.Invalid.Errorf("field source has %d bytes, not 1 to %d", len(request.Source), maxSourceSize)
 	}
 	d = &draft{stored: map[string]storedFile{}}
+	d.IsPlaceholder = request.Placeholder
 	d.Source, d.CopyCount, d.Directories = request.Source, cmp.Or(request.CopyCount, apitype.DefaultUploadCopyCount), map[string]blob.Ref{"": {}}
 	if d.destination, err = namespace.NormalizePath(destination); err != nil {
 		return nil, err
@@ -112,7 +126,7 @@ func (d *draft) addFile(file apitype.DeclaredFile) error {
 	case !ref.IsZero():
 		d.stored[path] = storedFile{ref: ref, claim: claimRef}
 	}
-	d.Files = append(d.Files, declaredFile{Path: path, Size: file.Size, ModTime: file.ModTime, Replaces: replaces})
+	d.Files = append(d.Files, declaredFile{Path: path, Size: file.Size, ModTime: file.ModTime, Replaces: replaces, IsGenerated: file.Generated})
 	d.Directories[slashpath.GetParent(path)] = blob.Ref{}
 	return nil
 }

@@ -37,13 +37,17 @@ type declaration struct {
 	Directories map[string]blob.Ref `json:"directories"`
 	// Files is sorted by path.
 	Files []declaredFile `json:"files"`
+	// A placeholder has no Files. Its destination is Subpath below Directories[""], which is zero for the project's root.
+	IsPlaceholder bool   `json:"placeholder,omitempty"`
+	Subpath       string `json:"subpath,omitempty"`
 }
 
 type declaredFile struct {
-	Path     string    `json:"path"`
-	Size     int64     `json:"size"`
-	ModTime  time.Time `json:"mtime,omitzero"`
-	Replaces blob.Ref  `json:"replaces,omitzero"`
+	Path        string    `json:"path"`
+	Size        int64     `json:"size"`
+	ModTime     time.Time `json:"mtime,omitzero"`
+	Replaces    blob.Ref  `json:"replaces,omitzero"`
+	IsGenerated bool      `json:"generated,omitempty"`
 }
 
 // savedFile is the version that was saved for Files[Index]. Ref is zero for an unsaved file.
@@ -159,7 +163,7 @@ func (r *record) getSavedRef(index int) blob.Ref {
 func (r *record) isSaved() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.savedCount == len(r.saved)
+	return !r.IsPlaceholder && r.savedCount == len(r.saved)
 }
 
 func (d *declaration) getProject() claim.ProjectID { return claim.ProjectID(d.Project) }

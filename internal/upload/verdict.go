@@ -161,8 +161,7 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 	}
 	err = r.options.Namespace.ReadLocator(upload.getProject(), func(locator namespace.Locator) {
 		project, _ := r.options.Catalog.GetProject(upload.getProject())
-		destination, _ := locator.GetPath(upload.Directories[""])
-		if verdict.Path = slashpath.Join(project.Name, destination); len(unsavedPaths) > 0 {
+		if verdict.Path = slashpath.Join(project.Name, upload.locateDestination(locator)); len(unsavedPaths) > 0 {
 			return
 		}
 		for index, saved := range savedFiles {
@@ -176,6 +175,8 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 	})
 	total := english.Plural(verdict.FileCount, "file", "")
 	switch {
+	case upload.IsPlaceholder:
+		verdict.State, verdict.Reason = apitype.VerdictPlaceholder, "its upload or offload is still running, was canceled or has failed"
 	case verdict.FileCount == 0:
 		verdict.State, verdict.Reason = apitype.VerdictEmpty, "the upload has no files"
 	case len(unsavedPaths) > 0:
@@ -227,8 +228,12 @@ func (r *Registry) findUploads(project claim.ProjectID, path string) (uploads []
 }
 
 // hasFileAt reports whether a file was declared at or below path, with its directory where that is now,
-// or is the file that has since been moved to path.
+// or is the file that has since been moved to path. A placeholder may have any file below its destination.
 func (r *record) hasFileAt(locator namespace.Locator, path string) bool {
+	if r.IsPlaceholder {
+		destination := r.locateDestination(locator)
+		return slashpath.Contains(path, destination) || slashpath.Contains(destination, path)
+	}
 	directoryPaths := r.locateDirectories(locator)
 	listed, _ := locator.FindEntry(path)
 	for index, saved := range r.listSaved() {

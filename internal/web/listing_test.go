@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -157,4 +158,14 @@ func TestBundleIsBrowsedAsADirectoryAndRestoredAsAFile(t *testing.T) {
 	page.activateControls("Restore the version of ")
 	page.waitForText("#toasts", "Restored")
 	testutil.RequireEqual(t, "", server.ReadFile("film/cut.fcpbundle/events.txt"))
+}
+
+func TestTimeInTheFileTableHasTheExactTimeAsItsTooltip(t *testing.T) {
+	server := startPeers(t, 1)[0]
+	server.WriteFile("film/clip.bin", "clip")
+	page := openPage(t, server, "film")
+	page.waitForEntries("clip.bin")
+	actual, err := time.Parse(time.RFC3339Nano, page.evaluateScript(`() => document.querySelector('td.optional [title]')?.title`))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, getEntry(t, server, "film/clip.bin").ModTime.UnixNano(), actual.UnixNano())
 }

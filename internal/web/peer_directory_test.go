@@ -21,6 +21,6 @@ func TestDirectoryUploadSkipsAPeerDirectory(t *testing.T) {
 	page.activateControls("Upload the rest")
 	page.waitForText("#uploads", "1 file saved")
 	testutil.RequireEqual(t, "content", server.ReadFile("film/home/router/device.key"))
-	_, err := server.Client.GetEntry(t.Context(), "film/home/peer", client.ListOptions{})
+	_, err := server.GetEntry(t.Context(), "film/home/peer", client.ListOptions{})
 	testutil.RequireErrorText(t, "does not exist", err)
 }

@@ -210,3 +210,56 @@ func TestUploadIntoADeletedDirectoryFailsAndCanBeDismissed(t *testing.T) {
 	page.activateControls("Close", "Dismiss card", "Dismiss upload")
 	page.waitForUnsafeVerdict("has no such upload")
 }
+
+func TestCanceledSecondCardDoesNotGetTheVerdictOfTheFirst(t *testing.T) {
+	servers := startPeers(t, 3)
+	firstCard, _ := writeCard(t, 1, 1)
+	secondCard, _ := writeCard(t, 2, 1)
+	page := openPage(t, servers[0], "film", "Check copies")
+	page.chooseDirectory(firstCard)
+	page.waitForText("#details", "not verified yet")
+	page.activateControls("Verify copies")
+	page.waitForText("#uploads", safeTitle)
+
+	page.chooseDirectory(secondCard)
+	page.waitForText("dialog", "2 names are already in use")
+	page.activateControls("Cancel")
+	page.waitForUnsafeVerdict(unsafeTitle, "was canceled")
+	page.runActions(chromedp.Reload())
+	page.waitForUnsafeVerdict(unsafeTitle, "was canceled")
+	page.activateControls("Dismiss card", "Dismiss upload")
+	page.waitForText("#details", safeTitle)
+
+	page.chooseDirectory(secondCard)
+	page.activateControls("Keep both")
+	page.waitForText("#details", "not verified yet")
+	page.activateControls("Verify copies")
+	page.waitForText("#details", safeTitle, "the 2 uploads below")
+}
+
+func TestWaitForASilentDeviceDoesNotDelayTheNextVerdict(t *testing.T) {
+	servers := startPeers(t, 3)
+	card, _ := writeCard(t, 1, 0)
+	page := openPage(t, servers[0], "film")
+	servers[2].Stop()
+	page.chooseDirectory(card)
+	page.waitForText("#uploads", "peer2 is out of reach")
+	// On the page's replaced clock each verdict takes the 5 s of a silent device, and the clock stops 15 s later.
+	page.evaluateScript(`() => {
+		const getRealTime = performance.now.bind(performance);
+		const sendRequest = fetch;
+		let hasResponse = false;
+		window.fetch = async (url, options) => {
+			if (!String(url).includes('/v1/uploads/')) return sendRequest(url, options);
+			window.hasReloaded = hasResponse;
+			const startTime = performance.now();
+			const response = await sendRequest(url, options);
+			const body = await response.text();
+			const endTime = getRealTime();
+			performance.now = () => startTime + 5000 + Math.min(getRealTime() - endTime, 15000);
+			hasResponse = true;
+			return new Response(body, response);
+		};
+	}`)
+	page.waitForResult("true", `() => window.hasReloaded`)
+}

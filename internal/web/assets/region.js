@@ -4,6 +4,8 @@ import { state, updates } from './state.js';
 
 // After a load that took t, polls are ignored for idleFactor * t, so an expensive query cannot keep the peer busy.
 const idleFactor = 4;
+// The peer waits this long for a silent device. The wait is no work, so it does not delay the next load.
+const deviceTimeoutMs = 5000;
 // Data that expires is removed once a load that should confirm it has taken this long.
 const confirmationTimeoutMs = 2000;
 
@@ -64,7 +66,7 @@ class LiveRegion extends HTMLElement {
     this.#request = new AbortController();
     this.#nextLoadTime = Infinity;
     const { signal } = this.#request;
-    const { load, render, intervalMs = 0, unknownText, expires, onRender } = this.options;
+    const { load, render, intervalMs = 0, unknownText, expires, hasTimedOut, onRender } = this.options;
     const startTime = performance.now();
     const timer = setTimeout(() => this.#expireData(), confirmationTimeoutMs);
     let data, failure;
@@ -75,7 +77,8 @@ class LiveRegion extends HTMLElement {
     }
     clearTimeout(timer);
     if (signal.aborted) return;
-    this.#nextLoadTime = performance.now() + Math.max(intervalMs, idleFactor * (performance.now() - startTime));
+    const busyMs = performance.now() - startTime - (data && hasTimedOut?.(data) ? deviceTimeoutMs : 0);
+    this.#nextLoadTime = performance.now() + Math.max(intervalMs, idleFactor * busyMs);
     if (failure?.code === 'unreachable' && unknownText) return this.#showUnknownState();
     // The header reports a stopped peer, so other data stays.
     if (failure?.code === 'unreachable' && this.#renderedJson) return;
@@ -93,7 +96,7 @@ customElements.define('live-region', LiveRegion);
  * loadingText, or nothing if isQuiet is set.
  *
  * While the peer does not answer, it shows unknownText instead of its last data, if that is set. Data for which
- * expires(data) is true is shown only while loads keep confirming it.
+ * expires(data) is true is shown only while loads keep confirming it. hasTimedOut(data) says that a device did not answer.
  */
 export function createRegion(options) {
   const region = Object.assign(new LiveRegion(), { options });

@@ -26,7 +26,7 @@ function countFiles(items, counters = { fileCount: 0, byteCount: 0 }) {
   return counters;
 }
 
-/** Sends items, and dispatches "progress" and "idle". It only reports progress: the peer decides what is safe. */
+/** Sends items, and dispatches "progress", "idle" and "clear". It only reports progress: the peer decides what is safe. */
 class UploadQueue extends EventTarget {
   #queuedBatches = [];
   /** Maps each running batch to { sentBytes, controller }. */
@@ -44,6 +44,12 @@ class UploadQueue extends EventTarget {
     this.uploads = [];
     this.total = countFiles([]);
     this.saved = countFiles([]);
+    this.dispatchEvent(new Event('clear'));
+  }
+
+  /** Clears the results, unless an item is running or has failed. */
+  clearFinishedUploads() {
+    if (!this.isActive && this.failedItems.length === 0) this.clearResults();
   }
 
   get isActive() {
@@ -51,7 +57,7 @@ class UploadQueue extends EventTarget {
   }
 
   addUpload(upload, items) {
-    if (!this.isActive && this.failedItems.length === 0) this.clearResults();
+    this.clearFinishedUploads();
     this.uploads.push(upload);
     countFiles(items, this.total);
     this.#enqueueItems(items.map((item) => ({ ...item, upload })));

@@ -21,6 +21,8 @@ const adviceByCause = {
   unreachable: (name) => `${name} is out of reach: turn it on or connect it.`,
 };
 
+export const hasUnreachableDevice = (report) => report?.devices.some((device) => device.cause === 'unreachable');
+
 /** Says what would bring the copies in report up to requiredCount. */
 export function adviseOnCopies(report, requiredCount) {
   if (state.status?.revoked) return 'This device is revoked, so no other device takes a copy from it.';
@@ -66,6 +68,7 @@ export function renderCopies(path) {
     intervalMs: 3000,
     unknownText: 'The copies cannot be counted while pmesh is not answering.',
     load: (signal) => getJson(buildUrl('copies', path), signal),
+    hasTimedOut: hasUnreachableDevice,
     render: renderReport,
   });
 }

@@ -2,7 +2,7 @@
 
 import { renderBadge, renderTable } from '../components.js';
 import { html } from '../dom.js';
-import { formatSize, formatTime, getParentPath } from '../format.js';
+import { formatExactTime, formatSize, formatTime, getParentPath } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { getEntryKind } from '../media.js';
 import { describeAvailability } from '../messages.js';
@@ -78,7 +78,7 @@ export function renderEntries(entries, { order, selection, showsLocation = false
     selection?.buildColumn(),
     buildSortableColumn('Name', 'name', order, { render: (entry) => renderName(entry, showsLocation) }),
     buildSortableColumn('Size', 'size', order, { className: 'numeric', render: (entry) => entry.claim && formatSize(entry.size) }),
-    buildSortableColumn('Modified', 'mtime', order, { className: 'numeric optional', render: (entry) => formatTime(entry.mtime) }),
+    buildSortableColumn('Modified', 'mtime', order, { className: 'numeric optional', render: (entry) => html.span({ title: formatExactTime(entry.mtime) }, formatTime(entry.mtime)) }),
     { label: 'Actions', className: 'controls', render: renderAction },
   ];
   const table = renderTable('Files', columns.filter(Boolean), entries, (entry) => ({ 'data-path': entry.path, onclick: openRow }));

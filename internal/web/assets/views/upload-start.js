@@ -20,27 +20,39 @@ export function renderPathList(items) {
   return html.ul({ class: 'list' }, items.slice(0, maxListedPaths).map(({ path }) => renderListItem(path)), remainingCount > 0 && renderListItem(`and ${remainingCount.toLocaleString()} more`));
 }
 
+function describeSource(items) {
+  const names = [...new Set(items.map(getTopName))];
+  return names.length === 1 ? names[0] : `${names[0].slice(0, 200)} and ${names.length - 1} more`;
+}
+
+/** Keeps the verdict of the colliding names unsafe, because it describes another original. Returns the record's id. */
+async function declarePlaceholder(directory, items, collisions) {
+  const names = [...new Set(collisions.map(getTopName))];
+  const { id } = await sendJson('POST', '/v1/uploads', { path: names.length === 1 ? `${directory}/${names[0]}` : directory, source: describeSource(items), placeholder: true });
+  await announceMutation();
+  return id;
+}
+
 /** Each of items is { path, file, replaces }, without file for an empty directory. */
 function declareUpload(directory, items, isDryRun) {
-  const names = [...new Set(items.map(getTopName))];
   return sendJson('POST', '/v1/uploads', {
     path: directory,
-    source: names.length === 1 ? names[0] : `${names[0].slice(0, 200)} and ${names.length - 1} more`,
+    source: describeSource(items),
     files: items.filter((item) => item.file).map(({ path, file, replaces }) => ({ path, size: file.size, mtime: new Date(file.lastModified), replaces })),
     directories: items.filter((item) => !item.file).map((item) => item.path),
     dry_run: isDryRun,
   });
 }
 
-/** repeatedId is an unfinished upload of the same files. Its record goes only once the new one exists. */
-async function startUpload(directory, items, repeatedId) {
+/** repeatedId is an unfinished upload of the same files. Its record and the placeholder are deleted only once the new record exists. */
+async function startUpload(directory, items, { placeholderId, repeatedId } = {}) {
   const { id } = await declareUpload(directory, items, false);
   const files = items.filter((item) => item.file).map(({ path, file }) => ({ path, file }));
   uploadQueue.removeUpload(repeatedId);
   if (files.length === 0) showToast(`Created ${formatCount(items.length, 'empty folder')}. There were no files to upload.`, 'info');
   else uploadQueue.addUpload({ id, fileCount: files.length, byteCount: files.reduce((sum, { file }) => sum + file.size, 0) }, files);
   // If this fails, the old record only keeps the verdict of the directory unsafe.
-  if (repeatedId) await sendJson('DELETE', buildUrl('uploads', repeatedId)).catch(() => {});
+  for (const oldId of [repeatedId, placeholderId].filter(Boolean)) await sendJson('DELETE', buildUrl('uploads', oldId)).catch(() => {});
   await announceMutation();
 }
 
@@ -62,10 +74,11 @@ async function renameItems(directory, items, collisions) {
   }
 }
 
-function showCollisionDialog(directory, items, { collisions, unfinished_id: unfinishedId }) {
+async function showCollisionDialog(directory, items, { collisions, unfinished_id: unfinishedId }) {
+  const placeholderId = await declarePlaceholder(directory, items, collisions);
   const refs = new Map(collisions.map(({ path, ref }) => [path, ref]));
   const hasContent = collisions.some((collision) => collision.ref);
-  const replaceFiles = () => startUpload(directory, items.map((item) => ({ ...item, replaces: refs.get(item.path) })));
+  const replaceFiles = () => startUpload(directory, items.map((item) => ({ ...item, replaces: refs.get(item.path) })), { placeholderId });
   showDialog({
     title: `${formatCount(collisions.length, 'name is', 'names are')} already in use`,
     content: [
@@ -75,10 +88,10 @@ function showCollisionDialog(directory, items, { collisions, unfinished_id: unfi
       renderHint('If this is a different card, keep both: it gets a new name.', hasContent && !unfinishedId && ' Replaced files keep their earlier versions in the history.'),
     ],
     alternatives: [
-      unfinishedId ? { label: 'Continue upload', submit: () => startUpload(directory, items, unfinishedId) } : { label: hasContent ? 'Replace' : 'Upload anyway', submit: replaceFiles },
+      unfinishedId ? { label: 'Continue upload', submit: () => startUpload(directory, items, { placeholderId, repeatedId: unfinishedId }) } : { label: hasContent ? 'Replace' : 'Upload anyway', submit: replaceFiles },
     ],
     submitLabel: 'Keep both',
-    submit: async () => startUpload(directory, await renameItems(directory, items, collisions)),
+    submit: async () => startUpload(directory, await renameItems(directory, items, collisions), { placeholderId }),
   });
 }
 
@@ -93,6 +106,8 @@ function showPeerDirectoryDialog(directory, peerDirectories, otherItems) {
 
 /** Uploads items, whose paths are relative to directory, after asking if a name is in use. */
 async function uploadItems(directory, chosenItems) {
+  // The verdict of the previous upload must not appear to describe this selection.
+  uploadQueue.clearFinishedUploads();
   if (chosenItems.length === 0) throw new Error('the selection has no files');
   const { peerDirectories, otherItems } = splitPeerDirectories(chosenItems);
   if (otherItems.length === 0) throw new Error('the selection is the directory of a pmesh peer, which holds secret keys');
@@ -103,7 +118,7 @@ async function uploadItems(directory, chosenItems) {
   const items = chosenItems.map((item) => ({ ...item, path: item.path.normalize() }));
   const result = await declareUpload(directory, items, true);
   if (result.collisions.length === 0) await startUpload(directory, items);
-  else showCollisionDialog(directory, items, result);
+  else await showCollisionDialog(directory, items, result);
 }
 
 const reportFailure = (error) => showToast(`Nothing was uploaded. ${describeError(error)}`, 'danger');

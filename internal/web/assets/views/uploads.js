@@ -65,8 +65,8 @@ export function installUploads(panel) {
   const verdicts = html.div({ class: 'stack' });
   const cancelButton = createButton('Cancel upload', () => uploadQueue.cancelItems());
   const retryButton = createButton('Try again', retryFailures, { class: 'primary' });
-  const closeButton = createIconButton('close', 'Close', () => {
-    uploadQueue.clearResults();
+  const closeButton = createIconButton('close', 'Close', () => uploadQueue.clearResults());
+  uploadQueue.addEventListener('clear', () => {
     replaceContent(verdicts);
     panel.hidden = true;
   });

@@ -8,7 +8,7 @@ import { formatCopies, formatCount, formatFiles, formatTime } from '../format.js
 import { formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
 import { announceMutation } from '../state.js';
-import { adviseOnCopies, recommendedCopyCount } from './copies.js';
+import { adviseOnCopies, hasUnreachableDevice, recommendedCopyCount } from './copies.js';
 
 const maxListedUploads = 8;
 const maxListedFiles = 3;
@@ -19,6 +19,7 @@ const stateBadges = {
   unsaved: ['warning', 'Not finished'],
   changed: ['danger', 'Changed'],
   verification_failed: ['danger', 'Failed'],
+  placeholder: ['warning', 'Not finished'],
   unknown: ['neutral', 'Unknown'],
   too_few_copies: ['warning', 'Too few copies'],
   verifying: ['info', 'Verifying'],
@@ -30,6 +31,7 @@ const regionOptions = {
   loadingText: 'Asking the other devices…',
   unknownText: `${unsafeTitle}: its copies cannot be checked while pmesh is not answering.`,
   expires: (list) => list.safe_to_erase,
+  hasTimedOut: (list) => list.uploads.some((verdict) => hasUnreachableDevice(verdict.copies)),
 };
 
 const rankUrgency = (verdict) => Object.keys(stateBadges).indexOf(verdict.state);
@@ -39,6 +41,7 @@ function adviseOnVerdict(verdict) {
   const { state, blocking_files: paths = [] } = verdict;
   const examples = `${paths.slice(0, maxListedFiles).join(', ')}${paths.length > maxListedFiles ? ' and others' : ''}`;
   if (state === 'unsaved') return `Missing: ${examples}. If the upload has stopped, upload the same folder again.`;
+  if (state === 'placeholder') return 'If it has stopped, start it again or dismiss it.';
   if (state === 'changed') return `See the history of ${examples}, or upload the original again.`;
   if (state === 'too_few_copies') return adviseOnCopies(verdict.copies, verdict.required_copy_count);
   if (state === 'verification_failed') return 'Damaged copies are repaired from intact ones. Verify again later.';
@@ -73,10 +76,10 @@ function showDismissDialog(verdict) {
 }
 
 function renderUpload(verdict) {
-  const isDismissible = verdict.state === 'unsaved' || verdict.state === 'changed';
+  const isDismissible = ['placeholder', 'unsaved', 'changed'].includes(verdict.state);
   return renderListItem(
     verdict.source,
-    [formatFiles(verdict.file_count, verdict.byte_count), ' · ', html.span({ class: 'nowrap' }, formatTime(verdict.declared_at))],
+    [verdict.state !== 'placeholder' && `${formatFiles(verdict.file_count, verdict.byte_count)} · `, html.span({ class: 'nowrap' }, formatTime(verdict.declared_at))],
     renderBadge(...stateBadges[verdict.state]),
     isDismissible && createButton('Dismiss', () => showDismissDialog(verdict), { class: 'quiet', 'data-key': verdict.id, 'aria-label': `Dismiss ${verdict.source}` }),
   );
