@@ -141,14 +141,14 @@ func (a *attempt) requestBlobs(ctx context.Context, lane store.Lane, roots []tre
 	request := blobRequest{watchID: a.watchID, partIndex: a.unit.partIndex, priority: a.job.priority, maxSize: a.unit.size, refs: tree.ListRefs(roots)}
 	received := a.callSource(ctx, request.encode)
 	defer transport.ReleaseMessage(received.message) // Store.Write does not retain the records.
-	blobs := a.fetcher.hashBlobs(received.blobs)
+	blobs, err := a.fetcher.hashBlobs(received.blobs, int64(request.maxSize))
 	records := make([]store.Record, 0, len(blobs))
 	for _, ref := range request.refs {
-		if data, ok := blobs[ref]; ok {
-			records = append(records, store.Record{Kind: store.KindContent, Ref: ref, Data: data})
+		if record, ok := blobs[ref]; ok {
+			records = append(records, record)
 		}
 	}
-	if len(records) < len(received.blobs) || received.getContentSize() > request.maxSize {
+	if err != nil || len(records) < len(received.blobs) {
 		return a.rejectSource()
 	}
 	if err := a.storeRecords(ctx, lane, records); err != nil || len(records) == len(roots) {
@@ -172,7 +172,7 @@ func (a *attempt) storeRecords(ctx context.Context, lane store.Lane, records []s
 		return err
 	}
 	for _, record := range records {
-		a.storedBytes += len(record.Data)
+		a.storedBytes += record.Payload().PlainSize()
 	}
 	a.fetcher.options.Topology.RetainHolder(a.job.key.project, a.source.link.Remote())
 	return nil

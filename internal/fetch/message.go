@@ -2,11 +2,11 @@ package fetch
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -25,8 +25,27 @@ const (
 	typeOffer        byte = 0x16
 )
 
-// blobHeaderSize is the length of the big-endian size before each blob of a reply.
-const blobHeaderSize = 4
+const (
+	// blobHeaderSize is the length of the big-endian size before each blob of a reply.
+	blobHeaderSize = 4
+	// compressedFlag is set in that size if the blob is in the format of package compression.
+	compressedFlag = 1 << 31
+)
+
+func appendBlobHeader(message []byte, payload compression.Payload) []byte {
+	header := uint32(len(payload.Data))
+	if payload.IsCompressed {
+		header |= compressedFlag
+	}
+	return binary.BigEndian.AppendUint32(message, header)
+}
+
+func sumPlainSizes(payloads []compression.Payload) (total int64) {
+	for _, payload := range payloads {
+		total += int64(payload.PlainSize())
+	}
+	return total
+}
 
 // IsReply reports whether message answers a content request.
 func IsReply(message []byte) bool { return len(message) > 0 && message[0] == typeReply }
@@ -94,7 +113,7 @@ type blobRequest struct {
 	watchID   uint64
 	partIndex int
 	priority  priority
-	// maxSize bounds the total size of the blobs in the reply.
+	// maxSize bounds the total plain size of the blobs in the reply.
 	maxSize int
 	refs    []blob.Ref
 }
@@ -127,15 +146,16 @@ func readBlobRequest(decoder *codec.Decoder) blobRequest {
 	return request
 }
 
-// readReplyBlobs splits the body of a reply.
-func readReplyBlobs(body []byte) ([][]byte, error) {
-	var blobs [][]byte
+// readReplyBlobs splits the body of a reply. It decompresses nothing.
+func readReplyBlobs(body []byte) ([]compression.Payload, error) {
+	var blobs []compression.Payload
 	decoder := codec.NewDecoder(body)
 	for decoder.Len() > 0 {
 		if len(blobs) == maxReplyBlobCount {
 			decoder.Fail("too many blobs in a reply")
 		} else if header := decoder.ReadFixed(blobHeaderSize); header != nil {
-			blobs = append(blobs, decoder.ReadFixed(int(min(binary.BigEndian.Uint32(header), math.MaxInt32))))
+			field := binary.BigEndian.Uint32(header)
+			blobs = append(blobs, compression.Payload{Data: decoder.ReadFixed(int(field &^ compressedFlag)), IsCompressed: field&compressedFlag != 0})
 		}
 	}
 	return blobs, decoder.Finish()

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -29,8 +28,12 @@ func FuzzDecodeMessages(f *testing.F) {
 			}
 		}
 		blobs, err := readReplyBlobs(expected)
-		if received := (reply{body: expected, blobs: blobs}); err == nil && received.getContentSize() != len(slices.Concat(blobs...)) {
-			t.Fatalf("the blobs %x do not add up to the reply %x", blobs, expected)
+		var actual []byte
+		for _, payload := range blobs {
+			actual = append(appendBlobHeader(actual, payload), payload.Data...)
+		}
+		if err == nil && !bytes.Equal(expected, actual) {
+			t.Fatalf("reply: expected %x, actual %x", expected, actual)
 		}
 	})
 }

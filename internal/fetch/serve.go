@@ -1,13 +1,13 @@
 package fetch
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/transport"
@@ -266,7 +266,7 @@ func (s *Source) sendReplyLocked(id uint64, class transport.Class, message []byt
 	}
 }
 
-// replyBuilder reads blobs straight into a reply message.
+// replyBuilder reads blobs straight into a reply message, compressed if they are stored so.
 type replyBuilder struct {
 	fetcher       *Fetcher
 	message       []byte
@@ -277,9 +277,9 @@ type replyBuilder struct {
 // appendBlobs is appendBlob for each of refs. The length of each run limits how far the next one reads ahead.
 func (b *replyBuilder) appendBlobs(refs []blob.Ref) {
 	for count := len(refs); len(refs) > 0 && b.remainingSize > 0; refs = refs[count:] {
-		count = b.fetcher.options.Store.ReadRun(refs[:min(2*count, len(refs))], func(data []byte) {
-			if b.remainingSize -= len(data); b.remainingSize >= 0 {
-				b.message = append(binary.BigEndian.AppendUint32(b.message, uint32(len(data))), data...)
+		count = b.fetcher.options.Store.ReadRun(refs[:min(2*count, len(refs))], func(payload compression.Payload) {
+			if b.remainingSize -= payload.PlainSize(); b.remainingSize >= 0 {
+				b.message = append(appendBlobHeader(b.message, payload), payload.Data...)
 			}
 		})
 		if count == 0 {
@@ -289,21 +289,20 @@ func (b *replyBuilder) appendBlobs(refs []blob.Ref) {
 	}
 }
 
-// appendBlob adds a stored blob and returns its bytes. It returns nil and adds nothing if the blob
-// is absent or damaged, and from the first blob that exceeds the remaining size.
-func (b *replyBuilder) appendBlob(ref blob.Ref) []byte {
+// appendBlob adds a stored blob and returns its payload. It adds nothing if the blob is absent or damaged,
+// and from the first blob that exceeds the remaining size.
+func (b *replyBuilder) appendBlob(ref blob.Ref) (payload compression.Payload, isAdded bool) {
 	if b.remainingSize <= 0 {
-		return nil
+		return payload, false
 	}
-	start := len(b.message) + blobHeaderSize
-	extended, err := b.fetcher.options.Store.AppendNextBlob(append(b.message, make([]byte, blobHeaderSize)...), ref, &b.cursor)
+	extended, payload, err := b.fetcher.options.Store.AppendNextPayload(append(b.message, make([]byte, blobHeaderSize)...), ref, &b.cursor)
 	if err != nil {
-		return nil
+		return payload, false
 	}
-	if b.remainingSize -= len(extended) - start; b.remainingSize < 0 {
-		return nil
+	if b.remainingSize -= payload.PlainSize(); b.remainingSize < 0 {
+		return payload, false
 	}
-	binary.BigEndian.PutUint32(extended[len(b.message):], uint32(len(extended)-start))
+	appendBlobHeader(extended[:len(b.message)], payload)
 	b.message = extended
-	return extended[start:]
+	return payload, true
 }

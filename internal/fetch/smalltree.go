@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -12,13 +13,17 @@ import (
 var errUnrequestedBytes = errors.New("the remote sent content that is not part of the tree")
 
 // walkSmallTree calls readBlob once for each distinct blob of root that is reachable, parents
-// first. readBlob returns nil for an absent blob.
-func walkSmallTree(root tree.Root, readBlob func(tree.Root) []byte) error {
+// first. readBlob returns a verified payload, or false for an absent blob.
+func (f *Fetcher) walkSmallTree(root tree.Root, readBlob func(tree.Root) (compression.Payload, bool)) error {
 	isVisited := map[tree.Root]bool{}
 	for pending := []tree.Root{root}; len(pending) > 0; pending = pending[1:] {
-		data := readBlob(pending[0])
-		if data == nil || pending[0].Depth == 0 {
+		payload, isPresent := readBlob(pending[0])
+		if !isPresent || pending[0].Depth == 0 {
 			continue
+		}
+		data, err := f.options.Store.Codec().AppendPlain(nil, payload)
+		if err != nil {
+			return err
 		}
 		children, err := tree.DecodeNode(pending[0], data)
 		if err != nil {
@@ -42,10 +47,10 @@ func (f *Fetcher) AppendSmallTree(message []byte, root tree.Root) (extended []by
 	builder := replyBuilder{fetcher: f, message: message, remainingSize: maxSmallReplySize - maxReplyBlobCount*blobHeaderSize}
 	isWhole = true
 	// The receiver finds a malformed tree out for itself, from the blobs up to the error.
-	err := walkSmallTree(root, func(subtree tree.Root) []byte {
-		data := builder.appendBlob(subtree.Ref)
-		isWhole = isWhole && data != nil
-		return data
+	err := f.walkSmallTree(root, func(subtree tree.Root) (compression.Payload, bool) {
+		payload, isAdded := builder.appendBlob(subtree.Ref)
+		isWhole = isWhole && isAdded
+		return payload, isAdded
 	})
 	return builder.message, isWhole && err == nil
 }
@@ -63,15 +68,19 @@ func (f *Fetcher) VerifySmallTree(root tree.Root, body []byte) (SmallTree, error
 	if err != nil || len(body) > maxSmallReplySize || !fitsOneReply(root) {
 		return SmallTree{}, errUnrequestedBytes
 	}
-	blobs, result := f.hashBlobs(received), SmallTree{IsWhole: true, IsComplete: true}
-	err = walkSmallTree(root, func(subtree tree.Root) []byte {
-		if data, ok := blobs[subtree.Ref]; ok {
-			result.Records = append(result.Records, store.Record{Kind: store.KindContent, Ref: subtree.Ref, Data: data})
-			return data
+	blobs, err := f.hashBlobs(received, maxSmallReplySize)
+	if err != nil {
+		return SmallTree{}, err
+	}
+	result := SmallTree{IsWhole: true, IsComplete: true}
+	err = f.walkSmallTree(root, func(subtree tree.Root) (compression.Payload, bool) {
+		if record, ok := blobs[subtree.Ref]; ok {
+			result.Records = append(result.Records, record)
+			return record.Payload(), true
 		}
 		data, err := f.options.Store.Read(subtree.Ref)
 		result.IsWhole, result.IsComplete = false, result.IsComplete && err == nil
-		return data
+		return compression.Payload{Data: data}, err == nil
 	})
 	if err == nil && len(result.Records) != len(received) {
 		err = errUnrequestedBytes
@@ -79,10 +88,18 @@ func (f *Fetcher) VerifySmallTree(root tree.Root, body []byte) (SmallTree, error
 	return result, err
 }
 
-func (f *Fetcher) hashBlobs(received [][]byte) map[blob.Ref][]byte {
-	blobs := make(map[blob.Ref][]byte, len(received))
-	for index, ref := range f.hasher.ComputeRefs(received...) {
-		blobs[ref] = received[index]
+// hashBlobs returns the records of received by ref. The error is errUnrequestedBytes if a blob does not
+// decompress, or, before any is decompressed, if they state more than maxSize plain bytes in all.
+func (f *Fetcher) hashBlobs(received []compression.Payload, maxSize int64) (map[blob.Ref]store.Record, error) {
+	if sumPlainSizes(received) > maxSize {
+		return nil, errUnrequestedBytes
 	}
-	return blobs
+	blobs := make(map[blob.Ref]store.Record, len(received))
+	for index, ref := range f.options.Store.Codec().ComputeRefs(&f.hasher, received...) {
+		if ref.IsZero() {
+			return nil, errUnrequestedBytes
+		}
+		blobs[ref] = store.Record{Kind: store.KindContent, Ref: ref, Data: received[index].Data, IsCompressed: received[index].IsCompressed}
+	}
+	return blobs, nil
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/workqueue"
 )
@@ -65,7 +67,7 @@ type reply struct {
 	message []byte
 	// body is message after its id. blobs alias it.
 	body  []byte
-	blobs [][]byte
+	blobs []compression.Payload
 }
 
 func (r reply) getContentSize() int { return len(r.body) - blobHeaderSize*len(r.blobs) }
@@ -173,7 +175,8 @@ func (s *Source) handleReply(id uint64, message, body []byte) error {
 		return fmt.Errorf("reply to request %d, which is not open", id)
 	}
 	delete(s.calls, id)
-	s.recordDeliveryLocked(len(body), pending.sendTime)
+	// The window counts plain bytes, so the speed must too.
+	s.recordDeliveryLocked(int(min(sumPlainSizes(blobs), blob.MaxSize)), pending.sendTime)
 	pending.replies <- received
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/delta"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -207,15 +208,15 @@ func (f *Fetcher) decodeTreeDelta(root tree.Root, body []byte) (records []store.
 	items, err := readReplyBlobs(body)
 	if err == nil && len(items) == 1 {
 		return nil, errNoDelta
-	} else if err != nil || len(items) != 2 || len(items[1]) > maxUrgentSize {
+	} else if err != nil || len(items) != 2 || items[1].IsCompressed || len(items[1].Data) > maxUrgentSize {
 		return nil, errUnrequestedBytes
 	}
-	decoder := codec.NewDecoder(items[1])
+	decoder := codec.NewDecoder(items[1].Data)
 	sections := []deltaSection{readDeltaSection(decoder, maxDeltaBlobCount*maxNodeSize), readDeltaSection(decoder, min(root.Size, delta.MaxInputSize))}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
 	}
-	var received [][]byte
+	var received []compression.Payload
 	for _, section := range sections {
 		baseData, _, err := f.concatenateBlobs(section.baseRefs)
 		if err != nil {
@@ -230,25 +231,29 @@ func (f *Fetcher) decodeTreeDelta(root tree.Root, body []byte) (records []store.
 			return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
 		}
 		for _, size := range section.sizes {
-			received, target = append(received, target[:size:size]), target[size:]
+			received, target = append(received, compression.Payload{Data: target[:size:size]}), target[size:]
 		}
 	}
-	return listReachableRecords(root, f.hashBlobs(received))
+	blobs, err := f.hashBlobs(received, 2*delta.MaxInputSize)
+	if err != nil {
+		return nil, err
+	}
+	return listReachableRecords(root, blobs)
 }
 
-// listReachableRecords returns blobs as records, parents first. It fails unless they include root and each other one
+// listReachableRecords returns the plain blobs, parents first. It fails unless they include root and each other one
 // is a child of one of them. It takes ownership of blobs.
-func listReachableRecords(root tree.Root, blobs map[blob.Ref][]byte) (records []store.Record, err error) {
+func listReachableRecords(root tree.Root, blobs map[blob.Ref]store.Record) (records []store.Record, err error) {
 	for pending := []tree.Root{root}; len(pending) > 0; pending = pending[1:] {
-		data, ok := blobs[pending[0].Ref]
+		record, ok := blobs[pending[0].Ref]
 		if !ok {
 			continue
 		}
 		delete(blobs, pending[0].Ref)
-		if records = append(records, store.Record{Kind: store.KindContent, Ref: pending[0].Ref, Data: data}); pending[0].Depth == 0 {
+		if records = append(records, record); pending[0].Depth == 0 {
 			continue
 		}
-		children, err := tree.DecodeNode(pending[0], data)
+		children, err := tree.DecodeNode(pending[0], record.Data)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %v", errUnrequestedBytes, err) //nolint:errorlint // Its class would declare the tree malformed.
 		}

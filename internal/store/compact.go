@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -177,8 +176,7 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end 
 		if !current.isIntact() {
 			return nil
 		}
-		record := Record{current.header.kind, current.header.ref, bytes.Clone(current.payload)}
-		entries = append(entries, entry{Record: record, location: current.getLocation(replacement.source.id), needsReadBack: current.header.encoding == encodingPlain})
+		entries = append(entries, entry{Record: current.cloneRecord(), location: current.getLocation(replacement.source.id), needsReadBack: current.isVerifiable()})
 		if byteCount += current.header.size; byteCount < maxCopyBatchBytes && len(entries) < maxCopyBatchCount {
 			return ctx.Err()
 		}

@@ -12,13 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/uncached"
 )
 
 // packDirectory is the directory store/.
 type packDirectory struct {
-	fs   vfs.FS
-	path string
+	codec compression.Codec // for the payloads of its packs
+	fs    vfs.FS
+	path  string
 	// isReadOnly makes sync and the saving of the manifest do nothing.
 	isReadOnly   bool
 	lastSequence atomic.Uint32

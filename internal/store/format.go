@@ -12,6 +12,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 )
 
 const (
@@ -124,6 +125,7 @@ type encoding uint8
 
 const (
 	encodingPlain encoding = 0
+	encodingZstd  encoding = 1 // see package compression; only for KindContent
 	maxEncoding   encoding = 1<<(32-sizeBitCount) - 1
 
 	// sizeBitCount divides one 32-bit field of the record header: the encoding is above the payload size.
@@ -143,7 +145,16 @@ type recordHeader struct {
 
 // isOpaque reports whether a later release wrote the record with a kind or an encoding that this one does
 // not know. Such a record is not damage. It is not indexed, and compaction copies it as it is.
-func (h recordHeader) isOpaque() bool { return h.kind > KindMark || h.encoding != encodingPlain }
+func (h recordHeader) isOpaque() bool { return h.kind > KindMark || !h.encoding.isKnownFor(h.kind) }
+
+func (e encoding) isKnownFor(kind Kind) bool {
+	return e == encodingPlain || (e == encodingZstd && kind == KindContent)
+}
+
+// wrapPayload requires a known encoding.
+func (e encoding) wrapPayload(data []byte) compression.Payload {
+	return compression.Payload{Data: data, IsCompressed: e == encodingZstd}
+}
 
 // computeHeaderChecksum binds a header to its pack and offset. Pack data inside a payload, even a copy
 // of the same pack, therefore never passes for a record.

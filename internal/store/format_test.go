@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -46,7 +47,7 @@ func FuzzScanSpans(f *testing.F) {
 		pack := appendTestRecord(slices.Concat(prefix, inserted, make([]byte, zeroCount%(2*readAheadSize))), records[1], salt)
 		pack = append(pack, inserted...)
 		var actual []Record
-		window := packWindow{file: bytes.NewReader(pack), salt: salt, end: int64(len(pack))}
+		window := packWindow{codec: &compression.Codec{}, file: bytes.NewReader(pack), salt: salt, end: int64(len(pack))}
 		testutil.RequireNoError(t, window.scanSpans(packHeaderSize, func(current *span) error {
 			if current.isIntact() {
 				actual = append(actual, wrapData(current.header.kind, bytes.Clone(current.payload)))

@@ -171,7 +171,7 @@ func (s *Store) verifyDuplicates(g *group) error {
 		}
 		if state.isDamaged = isDeleted[state.stored.pack]; !state.isDamaged {
 			duplicates = append(duplicates, state)
-			byteCount += state.stored.size
+			byteCount += int64(state.stored.getPlainSize())
 		}
 	}
 	return pipeline.ProcessInParallel(duplicates, int(byteCount/hashBytesPerWorker), func(part []*groupBlob) error {

@@ -34,7 +34,7 @@ func TestAppendNextBlobVerifiesAFollowingRecord(t *testing.T) {
 	s.flipRecordBit(t, fs, records[4], recordHeaderSize+1)
 	var cursor ReadCursor
 	for _, i := range []int{0, 1, 3, 4, 5, 7, 2} {
-		actual, err := s.AppendNextBlob([]byte("head"), records[i].Ref, &cursor)
+		actual, _, err := s.AppendNextPayload([]byte("head"), records[i].Ref, &cursor)
 		if i == 4 {
 			testutil.RequireErrorIs(t, errcode.NotFound, err)
 			requireEqual(t, "buffer", "head", string(actual))

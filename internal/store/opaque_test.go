@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -16,7 +15,7 @@ func (f *fixture) listOpaqueRecords(t *testing.T) (entries []entry) {
 	for _, row := range f.locations.listPacks() {
 		testutil.RequireNoError(t, f.openWindow(row.name, row.cursor).scanSpans(packHeaderSize, func(current *span) error {
 			if header := current.header; header.isOpaque() {
-				entries = append(entries, entry{Record: Record{header.kind, header.ref, bytes.Clone(current.payload)}, location: location{encoding: header.encoding}})
+				entries = append(entries, entry{Record: current.cloneRecord(), location: location{encoding: header.encoding}})
 			}
 			return nil
 		}))
@@ -59,7 +58,7 @@ func TestBlobThatLaterReleaseEncodedAndIndexedIsKept(t *testing.T) {
 	f := openTestStore(t, fs)
 	dropped, record := makeRecord(KindContent, 0, 1000), makeRecord(KindContent, 1, 100)
 	f.writeEach(t, LaneBulk, dropped)
-	entries := []entry{{Record: Record{KindContent, record.Ref, record.Data[:50]}, location: location{encoding: 1}}}
+	entries := []entry{{Record: Record{Ref: record.Ref, Data: record.Data[:50]}, location: location{encoding: encodingZstd + 1}}}
 	testutil.RequireNoError(t, f.writers[LaneBulk].appendDurably(entries))
 	stored := entries[0].location
 	stored.plainSize = 100

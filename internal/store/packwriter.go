@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 )
 
 const (
@@ -33,6 +34,7 @@ type packWriter struct {
 	length        int64 // the end of the last record
 	durableLength int64
 	hasher        blob.Hasher
+	codec         *compression.Codec
 	paddedLength  int64 // the end of the zeros that this writer has written after the records
 	// identity is that of file, or nil for a simulated file system.
 	identity fs.FileInfo
@@ -44,7 +46,7 @@ func createPack(directory *packDirectory, pack packName) (*packWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &packWriter{pack: pack, file: file}
+	writer := &packWriter{pack: pack, file: file, codec: &directory.codec}
 	if err = writer.write(encodeEnvelope(packMagic, nil)); err == nil {
 		err = writer.sync()
 	}
@@ -125,7 +127,7 @@ func splitReadBackPart(entries []entry) (part []entry, readBack []*entry, isFull
 	for i := range entries {
 		if entries[i].needsReadBack {
 			readBack = append(readBack, &entries[i])
-			if byteCount += int64(len(entries[i].Data)); byteCount >= hashBytesPerWorker {
+			if byteCount += int64(entries[i].Payload().PlainSize()); byteCount >= hashBytesPerWorker {
 				return entries[:i+1], readBack, true
 			}
 		}
@@ -168,14 +170,17 @@ func (w *packWriter) appendEntries(entries []entry) error {
 // appendHeader appends the header of entry as the record at offset, and sets its location.
 func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []byte {
 	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), durableLength: w.durableLength, ref: entry.Ref}
-	entry.location = header.getLocation(position{w.pack.id, offset})
+	if entry.IsCompressed {
+		header.encoding = encodingZstd
+	}
+	entry.location = header.getLocation(position{w.pack.id, offset}, entry.Data)
 	return appendRecordHeader(buffer, header, w.pack.salt, offset)
 }
 
 // verifyEntries reads entries, which are in pack order, and checks them against their refs.
 func (w *packWriter) verifyEntries(entries []*entry) error {
 	last := entries[len(entries)-1].location
-	window := packWindow{file: w.file, hasher: &w.hasher, salt: w.pack.salt, end: last.offset + recordHeaderSize + last.size}
+	window := packWindow{file: w.file, hasher: &w.hasher, codec: w.codec, salt: w.pack.salt, end: last.offset + recordHeaderSize + last.size}
 	defer window.release()
 	for len(entries) > 0 {
 		count, err := window.verifyBufferedEntries(entries)

@@ -3,7 +3,6 @@ package store
 import (
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -80,7 +79,7 @@ func TestPackThatIsOlderThanTheIndexIsReportedAsClaimLoss(t *testing.T) {
 
 func TestLastRecordOfZerosIsNotTakenForPadding(t *testing.T) {
 	fs, zeros := faultfs.New(), make([]byte, 500)
-	records := append(makeRecords(KindClaim, 0, 39, 500), Record{KindContent, blob.ComputeRef(zeros), zeros})
+	records := append(makeRecords(KindClaim, 0, 39, 500), wrapData(KindContent, zeros))
 	f := openTestStore(t, fs)
 	f.writeEach(t, LaneSmall, records...)
 	requireEqual(t, "has padding", true, f.getPaddingSize(t, LaneSmall) > 0)

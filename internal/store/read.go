@@ -7,7 +7,10 @@ import (
 	"io/fs"
 	"slices"
 
+	pool "github.com/libp2p/go-buffer-pool"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
@@ -17,7 +20,7 @@ type Damage struct {
 	Kind Kind
 }
 
-// ReadCursor is the state of a sequence of calls of AppendNextBlob. The zero value starts one.
+// ReadCursor is the state of a sequence of calls of AppendNextPayload. The zero value starts one.
 type ReadCursor struct {
 	// Hasher, which may be nil, verifies the blobs.
 	Hasher *blob.Hasher
@@ -30,41 +33,62 @@ func (s *Store) Read(ref blob.Ref) ([]byte, error) { return s.AppendBlob(nil, re
 
 // AppendBlob is Read into the end of buffer. After an error it returns buffer with its original length.
 func (s *Store) AppendBlob(buffer []byte, ref blob.Ref) ([]byte, error) {
-	return s.AppendNextBlob(buffer, ref, &ReadCursor{})
-}
-
-// AppendNextBlob is AppendBlob for blobs that were probably written in the order in which they are
-// read. It needs no lookup for a blob that follows the last one of cursor in its pack. Such a blob is
-// verified but may have been dropped, so a success does not show that the store retains it.
-func (s *Store) AppendNextBlob(buffer []byte, ref blob.Ref, cursor *ReadCursor) ([]byte, error) {
-	if err := s.operations.begin(); err != nil {
+	extended := buffer
+	err := s.readBlob(ref, &ReadCursor{}, func(stored location) (err error) {
+		if stored.encoding == encodingZstd {
+			extended, err = s.appendDecompressed(buffer, ref, stored)
+		} else {
+			extended, err = s.appendPayload(buffer, ref, stored, nil)
+		}
+		return err
+	})
+	if err != nil {
 		return buffer, err
 	}
+	return extended, nil
+}
+
+// AppendNextPayload is AppendBlob for the blob as it is stored, and for blobs that were probably written in the
+// order in which they are read. It needs no lookup for a blob that follows the last one of cursor in its pack. Such
+// a blob is verified but may have been dropped, so a success does not show that the store retains it.
+func (s *Store) AppendNextPayload(buffer []byte, ref blob.Ref, cursor *ReadCursor) (extended []byte, payload compression.Payload, err error) {
+	err = s.readBlob(ref, cursor, func(stored location) (err error) {
+		extended, err = s.appendPayload(buffer, ref, stored, cursor.Hasher)
+		return err
+	})
+	if err != nil {
+		return buffer, payload, err
+	}
+	return extended, cursor.last.encoding.wrapPayload(extended[len(buffer):]), nil
+}
+
+// readBlob calls read with the location of ref until it succeeds, and leaves that location in cursor.
+func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) error) error {
+	if err := s.operations.begin(); err != nil {
+		return err
+	}
 	defer s.operations.end()
-	if cursor.last = s.findFollowingRecord(cursor.last, ref); cursor.last.isPresent() {
-		if extended, err := s.appendPayload(buffer, ref, cursor.last, cursor.Hasher); err == nil {
-			return extended, nil
-		}
+	if cursor.last = s.findFollowingRecord(cursor.last, ref); cursor.last.isPresent() && read(cursor.last) == nil {
+		return nil
 	}
 	// Each repetition follows a drop of the blob or its move by a compaction or a repair.
 	for {
 		stored, err := s.locations.findLocation(ref)
 		if err != nil {
-			return buffer, err
+			return err
 		}
 		if !stored.isPresent() {
-			return buffer, errcode.NotFound.Errorf("blob %s is not stored", ref)
+			return errcode.NotFound.Errorf("blob %s is not stored", ref)
 		}
-		extended, err := s.appendPayload(buffer, ref, stored, cursor.Hasher)
-		if err == nil {
+		if err = read(stored); err == nil {
 			cursor.last = stored
-			return extended, nil
+			return nil
 		}
 		if isDamage(err) {
 			_, err = s.dropDamagedBlob(ref, stored)
 		}
 		if err != nil {
-			return buffer, fmt.Errorf("read blob %s: %w", ref, err)
+			return fmt.Errorf("read blob %s: %w", ref, err)
 		}
 	}
 }
@@ -86,7 +110,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 		if !isValid {
 			break
 		}
-		if previous = header.getLocation(position{previous.pack, offset}); header.ref == ref {
+		if previous = header.getLocation(position{previous.pack, offset}, nil); header.ref == ref {
 			return previous
 		}
 	}
@@ -98,30 +122,45 @@ func (s *Store) appendPayload(buffer []byte, ref blob.Ref, stored location, hash
 	return extended, s.readPayload(s.handles, extended[len(buffer):], ref, stored, hasher)
 }
 
+func (s *Store) appendDecompressed(buffer []byte, ref blob.Ref, stored location) ([]byte, error) {
+	payload := pool.Get(int(stored.size))
+	defer pool.Put(payload)
+	if err := s.readUnverifiedPayload(s.handles, payload, stored); err != nil {
+		return nil, err
+	}
+	extended, err := s.Codec().AppendPlain(buffer, stored.encoding.wrapPayload(payload))
+	if err != nil || blob.ComputeRef(extended[len(buffer):]) != ref {
+		return nil, errDamaged
+	}
+	return extended, nil
+}
+
 // isDamage reports whether err shows that stored bytes are wrong or gone, rather than unreadable for now.
 func isDamage(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) readPayload(handles *handleCache, payload []byte, ref blob.Ref, stored location, hasher *blob.Hasher) error {
+	err := s.readUnverifiedPayload(handles, payload, stored)
+	if err == nil && s.Codec().ComputeRefs(hasher, stored.encoding.wrapPayload(payload))[0] != ref {
+		return errDamaged
+	}
+	return err
+}
+
+func (s *Store) readUnverifiedPayload(handles *handleCache, payload []byte, stored location) error {
 	row, isPresent := s.locations.getPack(stored.pack)
 	if !isPresent {
 		return fs.ErrNotExist
 	}
-	if stored.encoding != encodingPlain {
+	if !stored.encoding.isKnownFor(stored.kind) {
 		return fmt.Errorf("%w: the blob has encoding %d, which needs a later release", errUnsupportedVersion, stored.encoding)
 	}
-	if err := readFull(packReader{handles, row.name}, payload, stored.offset+recordHeaderSize); err != nil {
-		return err
-	}
-	if hasher.ComputeRefs(payload)[0] != ref {
-		return errDamaged
-	}
-	return nil
+	return readFull(packReader{handles, row.name}, payload, stored.offset+recordHeaderSize)
 }
 
 func (s *Store) openWindow(pack packName, end int64) *packWindow {
-	return &packWindow{file: packReader{s.handles, pack}, salt: pack.salt, end: end}
+	return &packWindow{codec: s.Codec(), file: packReader{s.handles, pack}, salt: pack.salt, end: end}
 }
 
 // verifyStoredRecord checks the header too, without which an index rebuild would not find the blob.
@@ -140,8 +179,9 @@ func (s *Store) verifyRecordIn(openWindow func(packName, int64) *packWindow, ref
 }
 
 // dropDamagedBlob removes ref from the index and reports it, unless its location is no longer damaged.
+// It compares only positions, because a scan takes the plain size from the damaged payload.
 func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool, err error) {
-	if current, err := s.locations.findLocation(ref); err != nil || current != damaged {
+	if current, err := s.locations.findLocation(ref); err != nil || current.position != damaged.position {
 		return false, err
 	}
 	if damaged.kind == KindClaim {
@@ -154,8 +194,8 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 	}
 	err = s.locations.commitUpdate(nil, func(update *locationUpdate) error {
 		current, err := s.locations.findLocation(ref)
-		if isDropped = current == damaged; isDropped {
-			update.setLocation(ref, damaged, location{})
+		if isDropped = current.position == damaged.position; isDropped {
+			update.setLocation(ref, current, location{})
 			update.hasClaimLoss = damaged.kind == KindClaim
 		}
 		return err

@@ -67,10 +67,10 @@ func (s *Store) visitNearbyRecords(refs []blob.Ref, found []location, order []in
 			data, err = window.peek(found[i].offset+recordHeaderSize, found[i].size)
 			isReadable = err == nil
 		}
-		if isReadable && blob.ComputeRef(data[:found[i].size]) == refs[i] {
+		if isReadable && found[i].encoding == encodingPlain && blob.ComputeRef(data[:found[i].size]) == refs[i] {
 			data = slices.Clip(data[:found[i].size])
 		} else {
-			data, err = s.AppendBlob(nil, refs[i]) // follows a move, or reports the damage
+			data, err = s.AppendBlob(nil, refs[i]) // decompresses, follows a move, or reports the damage
 		}
 		if err == nil && !visit(refs[i], data) {
 			return false

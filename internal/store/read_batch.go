@@ -7,7 +7,8 @@ import (
 // AppendBlobs appends a prefix of refs to buffer, verified, and returns the sizes of those blobs. It is
 // faster than AppendBlob for many small blobs, because it shares one index iterator and reads adjacent
 // records with one system call. It stops at the first blob that it cannot read so, or for which
-// buffer has no capacity; AppendBlob then follows a move or reports the cause. See journal/mount.md.
+// buffer has no capacity; AppendBlob then decompresses it, follows a move or reports the cause.
+// See journal/mount.md.
 func (s *Store) AppendBlobs(buffer []byte, refs []blob.Ref) (extended []byte, sizes []int) {
 	if s.operations.begin() != nil {
 		return buffer, nil
@@ -45,7 +46,7 @@ func (s *Store) readAdjacentRecords(space []byte, found []location) (adjacent []
 	for index, stored := range found {
 		start := stored.offset - first.offset
 		isAdjacent := index == 0 || (stored.pack == first.pack && start == int64(len(records))+recordHeaderSize)
-		if !stored.isPresent() || !isAdjacent || start+stored.size > int64(len(space)) {
+		if !stored.isPresent() || stored.encoding != encodingPlain || !isAdjacent || start+stored.size > int64(len(space)) {
 			break
 		}
 		adjacent, records = found[:index+1], space[:start+stored.size]

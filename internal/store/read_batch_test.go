@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -40,7 +41,7 @@ func TestReadRunVisitsOnlyAVerifiedPrefix(t *testing.T) {
 	requirePrefix := func(expectedCount int, requested []Record) {
 		t.Helper()
 		var actual [][]byte
-		count := f.ReadRun(listRefs(requested), func(data []byte) { actual = append(actual, bytes.Clone(data)) })
+		count := f.ReadRun(listRefs(requested), func(payload compression.Payload) { actual = append(actual, bytes.Clone(payload.Data)) })
 		requireEqual(t, "blob count", expectedCount, count)
 		requireEqual(t, "equality of the bytes", true, slices.EqualFunc(requested[:count], actual, func(expected Record, data []byte) bool {
 			return bytes.Equal(expected.Data, data)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -48,7 +47,7 @@ func (r *ownerRebuild) addSpan(current *span) error {
 		r.gaps = append(r.gaps, *current)
 	case header.kind == KindContent || header.isOpaque():
 	case current.isIntact():
-		return r.addRecord(Record{header.kind, header.ref, bytes.Clone(current.payload)}, current.getLocation(r.pack.id))
+		return r.addRecord(current.cloneRecord(), current.getLocation(r.pack.id))
 	case header.kind == KindMark:
 		r.store.recovery.report.addDamage(Damage{header.ref, KindMark})
 	default:
@@ -80,7 +79,7 @@ func (r *ownerRebuild) addClaimsInGaps() error {
 		if r.store.readPayload(r.store.handles, payload, ref, stored, nil) != nil {
 			return r.dropClaim(ref, stored)
 		}
-		return r.addRecord(Record{KindClaim, ref, payload}, stored)
+		return r.addRecord(Record{Kind: KindClaim, Ref: ref, Data: payload}, stored)
 	})
 }
 

@@ -143,7 +143,7 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 		} else if err != nil {
 			return err
 		}
-		s.writers[lane] = &packWriter{pack: row.name, file: file, length: row.cursor, durableLength: row.cursor}
+		s.writers[lane] = &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
 		if s.writers[lane].identity, err = s.directory.getPackIdentity(row.name); err != nil {
 			return err
 		}
@@ -339,7 +339,7 @@ func (b *replayBatch) add(record *span, data []byte) error {
 	}
 	b.refs[record.header.ref] = true
 	b.byteCount += len(data)
-	b.entries = append(b.entries, entry{Record: Record{record.header.kind, record.header.ref, data}, location: record.getLocation(b.cursor.pack)})
+	b.entries = append(b.entries, entry{Record: Record{Kind: record.header.kind, Ref: record.header.ref, Data: data}, location: record.getLocation(b.cursor.pack)})
 	return nil
 }
 

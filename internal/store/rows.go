@@ -45,8 +45,13 @@ type location struct {
 	plainSize uint32
 }
 
-func (h recordHeader) getLocation(start position) location {
-	return location{position: start, size: h.size, kind: h.kind, encoding: h.encoding}
+// getLocation takes the plain size from payload. Without one, the result is valid only for reading.
+func (h recordHeader) getLocation(start position, payload []byte) location {
+	result := location{position: start, size: h.size, kind: h.kind, encoding: h.encoding}
+	if h.encoding == encodingZstd {
+		result.plainSize = uint32(h.encoding.wrapPayload(payload).PlainSize())
+	}
+	return result
 }
 
 // getPlainSize returns the size of the bytes that the ref is the hash of.

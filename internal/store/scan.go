@@ -8,6 +8,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/compression"
 )
 
 const readAheadSize = 256 << 10
@@ -22,6 +23,7 @@ type packWindow struct {
 	start  int64 // the offset of buffer
 	buffer []byte
 	hasher *blob.Hasher // may be nil
+	codec  *compression.Codec
 	// readAheadSize, if larger than the constant of that name, replaces it.
 	readAheadSize int64
 }
@@ -70,7 +72,7 @@ func (w *packWindow) verifyRecord(ref blob.Ref, stored location) error {
 func (w *packWindow) verifyBufferedEntries(entries []*entry) (int, error) {
 	first := entries[0].location
 	data, err := w.peek(first.offset, recordHeaderSize+first.size)
-	var payloads [][]byte
+	var payloads []compression.Payload
 	var refs []blob.Ref
 	for _, entry := range entries {
 		start := entry.location.offset - first.offset
@@ -82,9 +84,9 @@ func (w *packWindow) verifyBufferedEntries(entries []*entry) (int, error) {
 			err = errDamaged
 			break
 		}
-		payloads, refs = append(payloads, data[start+recordHeaderSize:end]), append(refs, entry.Ref)
+		payloads, refs = append(payloads, entry.location.encoding.wrapPayload(data[start+recordHeaderSize:end])), append(refs, entry.Ref)
 	}
-	if count := blob.CountMatching(w.hasher.ComputeRefs(payloads...), refs); count < len(payloads) {
+	if count := blob.CountMatching(w.codec.ComputeRefs(w.hasher, payloads...), refs); count < len(payloads) {
 		return count, errDamaged
 	}
 	return len(payloads), err
@@ -97,15 +99,22 @@ type span struct {
 	isPadding  bool // a gap of zeros that reaches the end of the pack
 	header     recordHeader
 	payload    []byte // not verified; valid until the next span is read
+	codec      *compression.Codec
 }
 
 // isIntact trusts a payload in an unknown encoding, which cannot be verified.
 func (s *span) isIntact() bool {
-	return !s.isGap && (s.header.encoding != encodingPlain || blob.ComputeRef(s.payload) == s.header.ref)
+	return !s.isGap && (!s.isVerifiable() || s.codec.ComputeRefs(nil, s.header.encoding.wrapPayload(s.payload))[0] == s.header.ref)
+}
+
+func (s *span) isVerifiable() bool { return s.header.encoding.isKnownFor(s.header.kind) }
+
+func (s *span) cloneRecord() Record {
+	return Record{Kind: s.header.kind, Ref: s.header.ref, Data: bytes.Clone(s.payload), IsCompressed: s.header.encoding == encodingZstd}
 }
 
 func (s *span) getLocation(pack packID) location {
-	return s.header.getLocation(position{pack, s.start})
+	return s.header.getLocation(position{pack, s.start}, s.payload)
 }
 
 // scanSpans visits the spans from offset, which is the start of one, to w.end.
@@ -139,7 +148,7 @@ func (w *packWindow) readSpan(offset int64) (span, error) {
 	if data, err = w.peek(offset+recordHeaderSize, header.size); err != nil {
 		return span{}, err
 	}
-	return span{start: offset, end: end, header: header, payload: data[:header.size]}, nil
+	return span{start: offset, end: end, header: header, payload: data[:header.size], codec: w.codec}, nil
 }
 
 // readGap searches for the first valid header after start.

@@ -18,7 +18,7 @@ type history struct {
 }
 
 // scriptedRun covers creation, both lanes, pack rotation, deduplication, stored pack data, index
-// flushes, compaction, direct writes and a restart. It continues after errors.
+// flushes, compression, compaction, direct writes and a restart. It continues after errors.
 type scriptedRun struct {
 	fs    *faultfs.FS
 	store *fixture
@@ -81,6 +81,7 @@ func (r *scriptedRun) runSession(seed int) {
 	claims, marks := makeRecords(KindClaim, seed, 8, 700), makeRecords(KindMark, seed, 2, 40)
 	files, chunks := makeRecords(KindContent, seed, 2, 34_000), makeRecords(KindContent, seed+10, 4, 1500)
 	large := makeRecord(KindContent, seed+20, minUnbufferedSize)
+	texts := []Record{makeTextRecord(seed, 3000), makeTextRecord(seed+1, 20_000), makeTextRecord(seed+2, 3000)}
 	r.writeRecords(LaneSmall, claims[0], claims[1], marks[0], claims[2])
 	var smallPack []byte
 	if writer := r.store.writers[LaneSmall]; writer != nil {
@@ -88,11 +89,11 @@ func (r *scriptedRun) runSession(seed int) {
 	}
 	r.writeRecords(LaneSmall, wrapData(KindContent, smallPack[:min(len(smallPack), 3000)]), claims[3])
 	r.writeRecords(LaneBulk, large)
-	r.writeRecords(LaneSmall, files[0], claims[4], files[1])
+	r.writeRecords(LaneSmall, files[0], claims[4], files[1], texts[0])
 	r.err = errors.Join(r.err, r.store.index.flush())
-	r.writeRecords(LaneBulk, chunks[:3]...)
+	r.writeRecords(LaneBulk, chunks[0], texts[1], chunks[1], texts[2], chunks[2])
 	r.writeRecords(LaneSmall, chunks[0], marks[1], claims[5])
-	r.reclaimRecords(large, files[0], files[1], chunks[1])
+	r.reclaimRecords(large, files[0], files[1], chunks[1], texts[2])
 	r.writeRecords(LaneBulk, chunks[1], chunks[3])
 	r.writeRecords(LaneSmall, claims[6:]...)
 	r.writeRequest(WriteRequest{Lane: LaneBulk, Records: makeRecords(KindContent, seed+30, 2, directAlignment), IsLocal: true, BypassesCache: true})

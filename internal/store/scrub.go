@@ -161,7 +161,7 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 		return nil // a compaction has verified and moved its blobs
 	}
 	return p.store.locations.scanLocations(ctx, func(ref blob.Ref, stored location) error {
-		if stored.pack != pack || stored.encoding != encodingPlain || p.store.verifyRecordIn(p.store.openMediumWindow, ref, stored) == nil {
+		if stored.pack != pack || !stored.encoding.isKnownFor(stored.kind) || p.store.verifyRecordIn(p.store.openMediumWindow, ref, stored) == nil {
 			return nil
 		}
 		_, err := p.repairBlob(ref, stored)
@@ -178,7 +178,8 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 		return true, nil
 	} else if err == nil {
 		row, _ := p.store.locations.getPack(stored.pack)
-		return true, p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{{stored.kind, ref, payload}}})
+		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
+		return true, p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{record}})
 	}
 	if !isDamage(err) && !platform.IsMediumError(err) {
 		return false, err

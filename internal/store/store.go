@@ -44,11 +44,14 @@ const (
 	KindMark                // an opaque local record: replayed in order, never deduplicated, not readable by ref
 )
 
-// Record is one blob or mark. Ref is the hash of Data.
+// Record is one blob or mark. Ref is the hash of its plain bytes.
 type Record struct {
 	Kind Kind
 	Ref  blob.Ref
 	Data []byte
+	// IsCompressed is set for content whose Data is in the format of package compression. The store itself
+	// compresses other content.
+	IsCompressed bool
 }
 
 // WriteRequest is a list of records that become visible together.
@@ -97,7 +100,7 @@ type Options struct {
 	packSize int64 // overrides spacePolicy.packSize in tests
 }
 
-// Stats counts the indexed blobs and the sum of their sizes.
+// Stats counts the indexed blobs and the sum of their sizes as stored, after compression.
 type Stats struct {
 	BlobCount   int64
 	StoredBytes int64

@@ -62,7 +62,7 @@ func (s *Store) getSalvageReader(pack packName) *salvageReader {
 }
 
 func (s *Store) openReplayWindow(pack packName, end int64) *packWindow {
-	return &packWindow{file: s.getSalvageReader(pack), salt: pack.salt, end: end}
+	return &packWindow{codec: s.Codec(), file: s.getSalvageReader(pack), salt: pack.salt, end: end}
 }
 
 // checkReadable fails if every read has failed, which shows a fault of the file or the drive and not of sectors.

@@ -14,7 +14,7 @@ const mediumReadAheadSize = 2 << 20
 // openMediumWindow is openWindow past the page cache. The caller closes the pack's uncached handle before
 // each verification, because a handle is only as fresh as its opening.
 func (s *Store) openMediumWindow(pack packName, end int64) *packWindow {
-	return &packWindow{file: packReader{s.mediumHandles, pack}, salt: pack.salt, end: end, readAheadSize: mediumReadAheadSize}
+	return &packWindow{codec: s.Codec(), file: packReader{s.mediumHandles, pack}, salt: pack.salt, end: end, readAheadSize: mediumReadAheadSize}
 }
 
 // VerifyBlobs reads refs from the storage medium, past the page cache, and returns those that are absent or

@@ -85,6 +85,9 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 		if record.Kind > KindMark || (record.Kind != KindContent && request.Lane != LaneSmall) {
 			return nil, errcode.Invalid.Errorf("record kind %d is not allowed in the %s lane", record.Kind, request.Lane)
 		}
+		if record.IsCompressed && (record.Kind != KindContent || record.Payload().PlainSize() == 0) {
+			return nil, errcode.Invalid.Errorf("compressed record %s must be content and state a valid size", record.Ref)
+		}
 		write.byteCount += getEncodedSize(record)
 	}
 	if write.byteCount > maxRequestBytes {
@@ -95,7 +98,7 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 
 func getEncodedSize(record Record) int64 { return recordHeaderSize + int64(len(record.Data)) }
 
-// commitGroup deduplicates, appends, fsyncs and indexes the records of writes, and sets their results.
+// commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
 func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 	group := newGroup(writes)
 	s.activeGroups.register(lane, group)
@@ -105,7 +108,9 @@ func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 		err = s.selectEntries(group)
 	}
 	if err == nil && len(group.entries) > 0 {
+		release := s.compressEntries(group.entries)
 		err = s.appendGroup(lane, group)
+		release()
 	}
 	if platform.IsReadOnlyDisk(err) {
 		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
@@ -193,7 +198,7 @@ func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func(
 	var records []Record
 	var replayCost int64
 	for i := range entries {
-		replayCost += recordReplayCost + entries[i].location.size
+		replayCost += recordReplayCost + int64(entries[i].location.getPlainSize())
 		if entries[i].isForIndexer() {
 			records = append(records, entries[i].Record)
 			replayCost += indexerReplayCost
