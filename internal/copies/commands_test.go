@@ -39,6 +39,7 @@ func TestCommands(t *testing.T) {
 		{[]string{"pin"}, 0, "film/clip"},
 		{[]string{"unpin", "--json", "film"}, 0, `"pins"`},
 		{[]string{"fetch", "film"}, 0, "1 file, 1.0 MiB"},
+		{[]string{"reclaim"}, 0, "Freed 0 B"},
 		{[]string{"reclaim", "--cache"}, 0, "Freed 0 B"},
 		{[]string{"project", "drop", "film"}, 0, "Freed 1.0 MiB"},
 		{[]string{"project", "create", "solo"}, 0, ""},

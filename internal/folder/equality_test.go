@@ -14,7 +14,9 @@ import (
 )
 
 func TestStalledCopyIsNotPublishedWhileItIsOpen(t *testing.T) {
-	a, b := startPair(t, linux, snapshot{"held": "v1"})
+	a, b := startPair(t, linux, snapshot{"held": "v1", "truncated": "whole"})
+	truncated := a.openForWriting("truncated")
+	a.requireNoError(truncated.Truncate(2))
 	a.WriteFile("../clip", "")
 	stalled := a.openForWriting("../clip")
 	_, err := stalled.WriteString("first half")
@@ -27,12 +29,12 @@ func TestStalledCopyIsNotPublishedWhileItIsOpen(t *testing.T) {
 	b.node.WaitForFile(b.project, "later", []byte("v2"))
 	_, err = held.WriteString("v3")
 	a.requireNoError(err)
-	b.waitForFiles(snapshot{"held": "v3", "later": "v2"})
+	b.waitForFiles(snapshot{"held": "v3", "later": "v2", "truncated": "whole"})
 	a.waitForStatus(apitype.FolderSyncing, "clip", "open for writing")
 
 	_, err = stalled.WriteString(" and second")
-	a.requireNoError(errors.Join(err, stalled.Close()))
-	expectFiles(snapshot{"held": "v3", "later": "v2", "clip": "first half and second"}, a, b)
+	a.requireNoError(errors.Join(err, stalled.Close(), truncated.Close()))
+	expectFiles(snapshot{"held": "v3", "later": "v2", "truncated": "wh", "clip": "first half and second"}, a, b)
 	testutil.RequireEqual(t, []string{"first half and second"}, b.listHistory("clip"))
 }
 

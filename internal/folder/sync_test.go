@@ -293,6 +293,7 @@ func TestFollowerFetchesOnlyItsDirectory(t *testing.T) {
 
 	a.RemovePath("edit")
 	b.waitForStatus(apitype.FolderPaused, "was deleted")
+	b.requireNoError(b.Compare(snapshot{"notes": "v1", "cut": "v2"}))
 	_, err = a.node.Namespace().Restore(t.Context(), a.project, "edit", namespace.RestoreOptions{})
 	a.requireNoError(err)
 	b.waitForStatus(apitype.FolderSynced)

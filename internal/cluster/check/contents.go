@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
@@ -97,14 +96,7 @@ func (p *project) checkEntry(v *view, entry *apitype.Entry) {
 
 func (p *project) checkIncompleteEntry(v *view, entry *apitype.Entry) {
 	put := p.writesByClaim[entry.Claim]
-	if put != nil && put.Operation.HasContent() && (v == put || v.disk.evidence[put.writeIndex].complete.isBy(v.Start)) && !p.mayHaveFreedCache(v, put) {
+	if put != nil && put.Operation.HasContent() && (v == put || v.disk.evidence[put.writeIndex].complete.isBy(v.Start)) {
 		p.rejectRequest(Durability, v.Request, fmt.Sprintf("shows the version of %s as incomplete, although this peer or one that it has converged with had it complete", p.describeRequest(put.Request)))
 	}
-}
-
-// mayHaveFreedCache reports whether the peer of v only follows the project, did not write put, and was asked to reclaim space.
-func (p *project) mayHaveFreedCache(v, put *view) bool {
-	return !slices.Contains(p.keepers, v.Peer) && put.disk != v.disk && slices.ContainsFunc(p.history.Actions, func(action *history.Action) bool {
-		return action.Kind == history.ActionReclaim && action.Peer == v.Peer && action.Start <= v.End && mayHaveRun(action)
-	})
 }
