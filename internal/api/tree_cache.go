@@ -45,11 +45,8 @@ func (r *cacheReader) reserveSpace(entry namespace.Entry) (fits bool, err error)
 }
 
 // holdEntry waits for the content of entry while any arrives, and keeps the cache from freeing it until release
-// is called. The open that follows reports a failure. A nil receiver does nothing.
+// is called. The open that follows reports a failure.
 func (r *cacheReader) holdEntry(ctx context.Context, entry namespace.Entry) (release func()) {
-	if r == nil {
-		return func() {}
-	}
 	release = r.peer.Retention().BeginRead(r.project, entry.Content.Root)
 	if !entry.IsComplete {
 		r.peer.Retention().MakeRoom(ctx, entry.Content.GetSize())

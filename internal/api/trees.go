@@ -77,7 +77,7 @@ func (s *Server) getTree(call *call) error {
 				return submit(name, func() (tarstream.Member, error) { return tarstream.Member{}, err })
 			}
 			if entry.Content.IsBundle() {
-				return export.submitBundle(call.ctx, name, entry, submit)
+				return export.submitCachedBundle(call.ctx, name, entry, submit)
 			}
 			return submit(name, func() (tarstream.Member, error) { return export.openAhead(call.ctx, name, entry) })
 		})
@@ -86,9 +86,24 @@ func (s *Server) getTree(call *call) error {
 
 type submitFunc = func(name string, open tarstream.Opener) error
 
+// submitCachedBundle is submitBundle. The cache frees a bundle as a whole, so one that it serves is fetched
+// only after the earlier members are sent, and is held until its own are.
+func (e *treeExport) submitCachedBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
+	if e.cache == nil {
+		return e.submitBundle(ctx, name, entry, submit)
+	}
+	if err := submit(name, nil); err != nil {
+		return err
+	}
+	defer e.cache.holdEntry(ctx, entry)()
+	if err := e.submitBundle(ctx, name, entry, submit); err != nil {
+		return err
+	}
+	return submit(name, nil)
+}
+
 // submitBundle submits a bundle as a directory, and then the members of one complete version of it.
 func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
-	defer e.cache.holdEntry(ctx, entry)()
 	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
 	err := submit(name, func() (tarstream.Member, error) {
 		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious && e.isPartial}, listErr

@@ -119,11 +119,16 @@ func (v *View) OpenFile(ctx context.Context, project claim.ProjectID, path strin
 	if err != nil {
 		return nil, err
 	}
+	// The cache frees the members together with their bundle.
+	endRead := v.cache.BeginRead(project, at.bundle.Content.Root)
 	file, err := v.namespace.OpenEntry(ctx, project, describeMember(at.bundle, member), namespace.OpenOptions{Wait: cmp.Or(options.Wait, fetchTimeout)})
-	if err == nil {
-		file.IsPrevious = isPrevious
+	if err != nil {
+		endRead()
+		return nil, err
 	}
-	return file, err
+	file.IsPrevious = isPrevious
+	file.AddCloseHandler(endRead)
+	return file, nil
 }
 
 // selectCompleteVersion waits until at.bundle is complete, or replaces it by the previous version if options allow that.

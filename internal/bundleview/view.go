@@ -41,6 +41,8 @@ type Content interface {
 // Cache accounts for the parts of bundles that reads fetch.
 type Cache interface {
 	RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool)
+	// BeginRead keeps the cache from freeing the tree root until endRead is called.
+	BeginRead(project claim.ProjectID, root tree.Root) (endRead func())
 }
 
 // View is safe for concurrent use.

@@ -49,6 +49,15 @@ func (m *Manager) OpenReader(root tree.Root, onClose func()) *Reader {
 // Size returns the length of the file in bytes.
 func (r *Reader) Size() int64 { return r.root.Size }
 
+// AddCloseHandler makes each Close also call handler. It must precede any concurrent use of the reader.
+func (r *Reader) AddCloseHandler(handler func()) {
+	previous := r.onClose
+	r.onClose = func() {
+		previous()
+		handler()
+	}
+}
+
 // Close releases the cached chunks.
 func (r *Reader) Close() error {
 	r.discardChunks()

@@ -18,24 +18,34 @@ import (
 )
 
 // startSmallFollower returns a follower with a disk of 20 MiB, and the 30 MiB of files that its keeper has.
-func startSmallFollower(t *testing.T) (follower *device, files map[string]string) {
+func startSmallFollower(t *testing.T, nameFormat string) (follower *device, files map[string]string) {
 	devices := startMesh(t, 1, 1, 2, useSmallDisk(1, faultfs.New(), 20<<20))
 	files = map[string]string{}
 	for index := range byte(6) {
-		name := fmt.Sprint("clip", index)
+		name := fmt.Sprintf(nameFormat, index)
 		files[name] = apitest.GenerateContent(index, 5<<20)
-		devices[0].WriteFile("film/"+name, files[name])
+		_, err := devices[0].PutTree(t.Context(), "film", createArchive(t, name, files[name]))
+		testutil.RequireNoError(t, err)
 	}
 	syncAll(devices)
 	return devices[1], files
 }
 
 func TestTreeLargerThanTheDiskIsReadThroughTheCache(t *testing.T) {
-	follower, expected := startSmallFollower(t)
+	for name, nameFormat := range map[string]string{"files": "clip%d", "bundles": "%d.fcpbundle/clip"} {
+		t.Run(name, func(t *testing.T) { readOversizedTree(t, nameFormat) })
+	}
+}
+
+func readOversizedTree(t *testing.T, nameFormat string) {
+	follower, expected := startSmallFollower(t, nameFormat)
 	archive, err := follower.OpenTree(t.Context(), "film", client.ReadOptions{})
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
 	testutil.RequireNoError(t, tarstream.Read(archive, func(member tarstream.Member) error {
+		if member.IsDirectory {
+			return nil
+		}
 		actual, err := io.ReadAll(member.Content)
 		if string(actual) == expected[member.Name] {
 			delete(expected, member.Name)
@@ -48,8 +58,25 @@ func TestTreeLargerThanTheDiskIsReadThroughTheCache(t *testing.T) {
 	}
 }
 
+func TestCacheKeepsABundleWhileAMemberIsRead(t *testing.T) {
+	devices := startMesh(t, 1, 1, 2, nil)
+	follower, expected := devices[1], apitest.GenerateContent(1, 48<<20) // More than the sockets buffer.
+	_, err := devices[0].PutTree(t.Context(), "film", createArchive(t, "a.fcpbundle/clip", expected))
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	follower.fetch("film")
+	testutil.RequireNoError(t, follower.unpin("film"))
+	file, err := follower.OpenFile(t.Context(), "film/a.fcpbundle/clip", client.ReadOptions{})
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	follower.reclaimCache()
+	actual, err := io.ReadAll(file)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, true, string(actual) == expected)
+}
+
 func TestFetchOfMoreThanFitsFails(t *testing.T) {
-	follower, _ := startSmallFollower(t)
+	follower, _ := startSmallFollower(t, "clip%d")
 	_, err := follower.FetchPath(t.Context(), "film")
 	testutil.RequireErrorIs(t, errcode.DiskFull, err)
 	testutil.RequireNoError(t, errors.Join(follower.unpin("film"), follower.evict("film")))

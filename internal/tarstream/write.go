@@ -69,16 +69,37 @@ func Write(ctx context.Context, output io.Writer, addProgress func(int64), produ
 
 // WritePartial is Write, except that a member that cannot be opened or read does not end the stream. Its error
 // goes to onFailure and into the stream, for ReadPartial. If onFailure is nil, it is Write.
+// With a nil opener, submit returns once the earlier members are written.
 func WritePartial(ctx context.Context, output io.Writer, addProgress func(int64), onFailure func(*Failure),
 	produce func(submit func(name string, open Opener) error) error,
 ) error {
 	buffered := bufio.NewWriterSize(output, bufferSize)
 	writer := memberWriter{archive: tar.NewWriter(buffered), addProgress: addProgress, onFailure: onFailure, buffer: make([]byte, bufferSize)}
+	drained := make(chan struct{}, 1)
+	writing, stopWriting := context.WithCancel(ctx)
+	defer stopWriting()
 	err := pipeline.RunOrdered(ctx, func(submit func(pipeline.Job[namedOpener]) error) error {
 		return produce(func(name string, open Opener) error {
-			return submit(func() (namedOpener, error) { return namedOpener{name, readAhead(open)}, nil })
+			if open != nil {
+				return submit(func() (namedOpener, error) { return namedOpener{name, readAhead(open)}, nil })
+			}
+			if err := submit(func() (namedOpener, error) { return namedOpener{}, nil }); err != nil {
+				return err
+			}
+			select {
+			case <-drained:
+			case <-writing.Done():
+			}
+			return writing.Err()
 		})
-	}, writer.writeMember)
+	}, func(next namedOpener) (err error) {
+		if next.open == nil {
+			drained <- struct{}{}
+		} else if err = writer.writeMember(next); err != nil {
+			stopWriting()
+		}
+		return err
+	})
 	if err != nil {
 		// This fails in the middle of a member. The reader then sees only the abort.
 		_ = writer.archive.WriteHeader(encodeError("", err))
