@@ -240,7 +240,8 @@ func (e *Engine) extendKeeperLinksLocked(subscribed *project) {
 // catalog is catching up, every device that is remembered or has a cached address counts as its subscriber.
 func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
 	e.mutex.Lock()
-	isBootstrapping := id == e.catalog.id && e.catalog.isCatchingUp
+	// The fetcher can call this before New has set e.catalog.
+	isBootstrapping := id == e.options.Catalog.ProjectID() && e.projects[id] != nil && e.projects[id].isCatchingUp
 	e.mutex.Unlock()
 	var devices []claim.DeviceID
 	if isBootstrapping {
