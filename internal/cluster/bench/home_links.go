@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -41,6 +42,8 @@ type homeJob struct {
 	saveCount    int
 	saveInterval time.Duration
 	rateGoal     string
+	// congestionControl defaults to CUBIC, as on macOS, Windows and most Linux systems.
+	congestionControl string
 }
 
 func listHomeBenchmarks() []Benchmark {
@@ -57,7 +60,8 @@ func listHomeBenchmarks() []Benchmark {
 	return []Benchmark{
 		newBenchmark("home-idle", "saves to 12 keepers on home links", homeJob{label: "12 idle keepers"}),
 		newBenchmark("home-keepers", "the same beside a backlog of 1,000 clips", homeJob{label: "12 keepers, backlog", listBacklog: listClips}),
-		newBenchmark("home-followers", "the same to 12 followers", homeJob{label: "12 followers, backlog", hasFollowers: true, listBacklog: listClips}),
+		newBenchmark("home-bbr", "the same with BBR instead of CUBIC", homeJob{label: "12 keepers, backlog, BBR", listBacklog: listClips, congestionControl: "bbr"}),
+		newBenchmark("home-followers", "home-keepers with 12 followers", homeJob{label: "12 followers, backlog", hasFollowers: true, listBacklog: listClips}),
 		newBenchmark("home-offline-holder", "saves to followers that lack 5,000 files of an offline holder",
 			homeJob{label: "12 followers, offline holder", hasFollowers: true, absentFileCount: 5000}),
 		newBenchmark("home-frames", "saves while the sender's folder imports 10,000 frames",
@@ -103,7 +107,13 @@ func (j homeJob) newMeasurement(startMesh startHomeFunc) MeasureFunc {
 		if err != nil {
 			return err
 		}
-		t.lab = lab.NewHomeNetwork(0, homeUplink)
+		t.lab = lab.NewNetwork(func(int) (*netlab.Node, error) {
+			host, err := lab.AddHost()
+			if err != nil {
+				return nil, err
+			}
+			return host, cmp.Or(host.ConnectToInternet(homeUplink), host.SetRouteCongestionControl(cmp.Or(j.congestionControl, "cubic")))
+		})
 		mesh, err := startMesh(ctx, t, 1+min(t.ScaleCount(120, 2), 12))
 		if err != nil {
 			return err
