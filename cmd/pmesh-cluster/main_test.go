@@ -70,7 +70,7 @@ func TestUsageErrors(t *testing.T) {
 
 		"run - --output results --nat 101":                                  "--nat is 101",
 		"run - --output results --attach peers.txt --start-time 2200-01-01": "need --hosts",
-		"run - --output results --hosts 127.0.0.1 --start-time 01/02/2200":  `time "01/02/2200" is not an unambiguous date`,
+		"run - --output results --hosts 127.0.0.1 --start-time 01/02/2200":  `time "01/02/2200" does not show the order of day, month and year`,
 		"run - --output results --hosts 127.0.0.1 --start-time 2001-01-01":  "is in the past",
 	} {
 		var output strings.Builder

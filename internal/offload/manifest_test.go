@@ -140,7 +140,7 @@ func TestSealedCardsOfOtherProgramsMatch(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	rename := func(name string) string { return strings.ReplaceAll(clipHashes, "C001.mov", name) }
 	for expectedText, files := range map[string]fileMap{
-		"<md5 ":                         {"C001.mov": "abc", "card.mhl": utf16Manifest},
+		"<md5":                          {"C001.mov": "abc", "card.mhl": utf16Manifest},
 		"<previousPath>cafe\u0301.mov<": fileMap{"cafe\u0301.mov": "abc"}.addHistory("", rename("cafe\u0301.mov")),
 		">link.mov</path>":              fileMap{"C001.mov": "abc"}.addHistory("", rename("link.mov")),
 		">Thumbs.db</path>":             fileMap{"Thumbs.db": "abc"}.addHistory("", rename("Thumbs.db")),
