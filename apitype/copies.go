@@ -22,6 +22,8 @@ type Copies struct {
 	// BelowMinimumCount files have fewer than Minimum copies. BelowMinimum lists the first 100.
 	BelowMinimumCount int64        `json:"below_minimum_count"`
 	BelowMinimum      []FileCopies `json:"below_minimum"`
+	// NoCopyCount of them have no copy at all.
+	NoCopyCount int64 `json:"no_copy_count,omitempty"`
 	// Versions is set by POST /v1/copies, and is parallel to the request's versions.
 	Versions []VersionCopies `json:"versions,omitempty"`
 }
@@ -94,6 +96,8 @@ const (
 type FileCopies struct {
 	Path      string `json:"path"`
 	CopyCount int    `json:"copy_count"`
+	// Old marks a replaced or deleted version, which only the health of the pool lists.
+	Old bool `json:"old,omitempty"`
 }
 
 // CopiesSummary is the response of GET /v1/copies.

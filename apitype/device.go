@@ -14,6 +14,12 @@ type Device struct {
 	// AdmittedBy is the issuer's id, and AdmittedAt is by the issuer's clock. The founder has neither.
 	AdmittedBy string    `json:"admitted_by,omitempty"`
 	AdmittedAt time.Time `json:"admitted_at,omitzero"`
+	// The remaining fields are set only by GET /v1/devices. LastSeen is by the answering device's clock. It, Release
+	// and FreeBytes are absent while no status record of the device has arrived.
+	LastSeen  time.Time `json:"last_seen,omitzero"`
+	Release   string    `json:"release,omitempty"`
+	FreeBytes *int64    `json:"free_bytes,omitempty"`
+	Host      bool      `json:"host,omitempty"`
 }
 
 // DeviceList is the response of GET /v1/devices.

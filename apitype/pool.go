@@ -144,7 +144,7 @@ type ProjectHealth struct {
 	HostCount           int   `json:"host_count"`
 	MemberCount         int   `json:"member_count"`
 	KeeperCount         int   `json:"keeper_count"`
-	// Causes is empty for a healthy project. Reasons has a sentence for each cause, and for each unreachable host.
+	// A healthy project has no cause but too_few_members. Reasons has a sentence for each cause, and for each unreachable host.
 	Causes  []HealthCause `json:"causes"`
 	Reasons []string      `json:"reasons"`
 	// Short lists up to 100 of the short files, those with the fewest copies first.

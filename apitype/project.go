@@ -46,6 +46,12 @@ type Project struct {
 	// KeeperCount and FollowerCount count the subscribers in this peer's catalog, including itself.
 	KeeperCount   int `json:"keeper_count"`
 	FollowerCount int `json:"follower_count"`
+	// HostCount counts the project's hosts. One that subscribes only as a host is not in FollowerCount.
+	HostCount int `json:"host_count,omitempty"`
+	// Copies is the project's number of copies in the pool. It is absent for 0, and for the catalog.
+	Copies int `json:"copies,omitempty"`
+	// Hosted reports that this peer is a host of the project, and therefore at least follows it.
+	Hosted bool `json:"hosted,omitempty"`
 }
 
 // ProjectList is the response of GET /v1/projects.

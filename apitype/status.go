@@ -17,6 +17,8 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 	// Catalog describes the built-in project of members, devices, projects and subscriptions.
 	Catalog Project `json:"catalog"`
+	// Health is the recent health of the projects in the pool. It is absent if there are none.
+	Health *HealthSummary `json:"health,omitempty"`
 
 	// The remaining counters start at zero with the process.
 	SentBytes      int64 `json:"sent_bytes"`

@@ -11,8 +11,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/peer"
 )
 
-func (s *Server) listDevices(*call) (apitype.DeviceList, error) {
-	return apitype.DeviceList{Devices: s.describeDevices(s.peer.Catalog().ListDevices())}, nil
+func (s *Server) listDevices(call *call) (apitype.DeviceList, error) {
+	devices := s.peer.Catalog().ListDevices()
+	list := apitype.DeviceList{Devices: s.describeDevices(devices)}
+	return list, s.addDeviceStatuses(call.ctx, devices, list.Devices)
 }
 
 func (s *Server) revokeDevice(call *call, request apitype.RevokeRequest) (apitype.MembershipChange, error) {

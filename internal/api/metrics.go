@@ -21,6 +21,7 @@ func (s *Server) getMetrics(call *call) error {
 	registry := metricRegistry{prometheus.NewRegistry()}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.addStatus(status)
+	registry.addHealth(status.Health)
 	for _, project := range list.Projects {
 		registry.addProject(project)
 	}

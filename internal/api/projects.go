@@ -12,11 +12,14 @@ import (
 )
 
 func (s *Server) describeProject(project catalog.Project) (apitype.Project, error) {
-	described := apitype.Project{Name: project.Name, Mode: apitype.Mode(project.Mode.String())}
+	described := apitype.Project{Name: project.Name, Mode: apitype.Mode(project.Mode.String()), Hosted: project.IsHosted}
+	if project.ID != s.peer.Catalog().ProjectID() {
+		described.Copies, described.HostCount = s.peer.Catalog().GetCopyCount(project.ID)
+	}
 	for _, subscriber := range s.peer.Catalog().ListSubscribers(project.ID) {
 		if subscriber.Mode == catalog.ModeKeep {
 			described.KeeperCount++
-		} else {
+		} else if !subscriber.IsHostOnly {
 			described.FollowerCount++
 		}
 	}

@@ -58,6 +58,13 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/revoke", exchangeJSON(s.revokeDevice)},
 		{http.MethodPost, "/v1/recover", exchangeJSON(s.recoverMesh)},
 
+		{http.MethodGet, "/v1/pool", respondJSON(s.getPoolStatus)},
+		{http.MethodPost, "/v1/pool/join", exchangeJSON(s.joinPool)},
+		{http.MethodPost, "/v1/pool/leave", exchangeJSON(s.leavePool)},
+		{http.MethodPatch, "/v1/projects/", exchangeJSON(s.updateProject)},
+		{http.MethodGet, "/v1/health", respondJSON(s.getHealth).withRepeatable("project", "without")},
+		{http.MethodPost, "/v1/members/remove", exchangeJSON(s.removeMember)},
+
 		{http.MethodGet, "/v1/copies", respondJSON(s.summarizeCopies)},
 		{http.MethodPost, "/v1/copies", exchangeJSON(s.countVersionCopies)},
 		{http.MethodGet, "/v1/copies/", respondJSON(s.countCopies).withQuery("minimum", "verify")},

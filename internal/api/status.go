@@ -11,7 +11,7 @@ func (s *Server) isDiskFull() bool {
 	return s.peer.Replication().IsDiskFull() || !s.peer.Store().HasSpace(0)
 }
 
-func (s *Server) getStatus(*call) (apitype.Status, error) {
+func (s *Server) getStatus(call *call) (apitype.Status, error) {
 	storeStats, fetchStats := s.peer.Store().Stats(), s.peer.Replication().FetchStats()
 	catalogProject, err := s.describeProject(catalog.Project{ID: s.peer.Catalog().ProjectID(), Mode: catalog.ModeKeep})
 	status := apitype.Status{
@@ -27,6 +27,7 @@ func (s *Server) getStatus(*call) (apitype.Status, error) {
 		ReceivedContentBytes: fetchStats.ReceivedBytes,
 		SentContentBytes:     fetchStats.SentBytes,
 	}
+	status.Health = s.peer.Pool().GetSummary(call.ctx)
 	status.Revoked = s.peer.IsRevoked()
 	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings())...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {

@@ -16,6 +16,8 @@ type RevocationOptions struct {
 	Since time.Time
 	// IsRecursive also revokes all devices that Device admitted.
 	IsRecursive bool
+	// RemovedMember, if set, also ends the admissions that Device issued for that member.
+	RemovedMember string
 }
 
 // BuildRevocation returns the claim body that revokes a device, if this device is entitled to.
@@ -38,7 +40,7 @@ func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (cla
 	}
 	retained := c.listCopySettingsBefore(options.Device, options.Since)
 	for _, g := range c.orderedGrants {
-		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.isBefore(options.Since))) {
+		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.MemberName != options.RemovedMember && g.isBefore(options.Since))) {
 			retained = append(retained, g.ref)
 		}
 	}

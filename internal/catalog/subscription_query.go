@@ -16,6 +16,9 @@ type Subscriber struct {
 	IsHost, IsHostOnly bool
 }
 
+// IsKeeper reports whether the device keeps the project.
+func (s Subscriber) IsKeeper() bool { return s.Mode == ModeKeep }
+
 // Project describes a project. Mode is this device's subscription.
 type Project struct {
 	ID   claim.ProjectID

@@ -17,6 +17,7 @@ func addCommands(root *cobra.Command, app *application) {
 			newProjectFollowCommand(app),
 			newProjectDropCommand(app),
 			newProjectAcceptCommand(app),
+			newProjectSetCommand(app),
 			newProjectListCommand(app),
 		),
 		newParentCommand("device", "Manage the devices of the mesh",
@@ -25,6 +26,7 @@ func addCommands(root *cobra.Command, app *application) {
 			newDeviceRevertCommand(app),
 			newDeviceRenewCommand(app),
 		),
+		newParentCommand("member", "Manage the members of the mesh", newMemberRemoveCommand(app)),
 	)
 	addGroup(root, "Files",
 		newWebCommand(app),
@@ -56,6 +58,8 @@ func addCommands(root *cobra.Command, app *application) {
 	)
 	addGroup(root, "Replication and storage",
 		newStatusCommand(app),
+		newHealthCommand(app),
+		newPoolCommand(app),
 		newWaitCommand(app),
 		newVerifyCommand(app),
 		newCompareCommand(app),

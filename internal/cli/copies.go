@@ -20,7 +20,7 @@ func newCopiesCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "copies REMOTE",
 		Short: "Ask the project's devices which of them hold a file or directory",
-		Long: `Ask the project's keepers and followers, now, whether they hold a file, or every file in a directory, complete and
+		Long: `Ask the project's keepers, hosts and followers, now, whether they hold a file, or every file in a directory, complete and
 durable. The count includes this device. A directory has as many copies as its least copied file.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(app.completeRemotePath),
@@ -62,9 +62,9 @@ func addCopiesRows(rows table, remotePath string, copies apitype.Copies) {
 		headline += ", verified"
 	}
 	rows.addRow(headline)
-	rows.addRow("DEVICE", "FILES", "SIZE", "NOTE")
+	rows.addRow("DEVICE", "MEMBER", "FILES", "SIZE", "NOTE")
 	for _, device := range copies.Devices {
-		rows.addRow(device.Name, formatCount(device.FileCount), formatSize(device.ByteCount), device.Reason)
+		rows.addRow(device.Name, device.Member, formatCount(device.FileCount), formatSize(device.ByteCount), device.Reason)
 	}
 	if copies.BelowMinimumCount > 0 {
 		rows.addRow()

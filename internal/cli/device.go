@@ -30,9 +30,9 @@ func newDeviceListCommand(app *application) *cobra.Command {
 				return err
 			}
 			return printResult(app, apitype.DeviceList{Devices: devices}, func(rows table) {
-				addDeviceHeader(rows, "STATE")
+				addDeviceHeader(rows, "LAST SEEN", "RELEASE", "FREE", "STATE")
 				for _, device := range devices {
-					addDeviceRows(rows, formatDeviceState(device), device)
+					addDeviceRow(rows, device, append(formatDeviceStatus(device), formatDeviceState(device))...)
 				}
 			})
 		}),
@@ -121,18 +121,22 @@ func (a *application) printMembershipChange(change apitype.MembershipChange) err
 	})
 }
 
-func addDeviceHeader(rows table, lastTitle string) {
-	rows.addRow("DEVICE", "ID", "MEMBER", "ROLE", "ADMITTED", lastTitle)
+func addDeviceHeader(rows table, lastTitles ...string) {
+	rows.addRow(append([]string{"DEVICE", "ID", "MEMBER", "ROLE", "ADMITTED"}, lastTitles...)...)
 }
 
 func addDeviceRows(rows table, lastCell string, devices ...apitype.Device) {
 	for _, device := range devices {
-		admissionTime := "founder"
-		if !device.AdmittedAt.IsZero() {
-			admissionTime = formatTime(device.AdmittedAt)
-		}
-		rows.addRow(device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, formatRole(device.Admin), admissionTime, lastCell)
+		addDeviceRow(rows, device, lastCell)
 	}
+}
+
+func addDeviceRow(rows table, device apitype.Device, lastCells ...string) {
+	admissionTime := "founder"
+	if !device.AdmittedAt.IsZero() {
+		admissionTime = formatTime(device.AdmittedAt)
+	}
+	rows.addRow(append([]string{device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, formatRole(device.Admin), admissionTime}, lastCells...)...)
 }
 
 func formatRole(isAdministrator bool) string {
@@ -146,6 +150,9 @@ func formatDeviceState(device apitype.Device) string {
 	state := "active"
 	if device.Revoked {
 		state = "revoked"
+	}
+	if device.Host {
+		state += ", host"
 	}
 	if device.Self {
 		state += " (this device)"

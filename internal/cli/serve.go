@@ -60,7 +60,7 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 	defer background.Close()
 	background.Go(func() { releaseMemoryWhenIdle(background.Context()) })
 	for {
-		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger})
+		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger, Release: readBuildInfo().Version})
 		if err != nil {
 			return err
 		}

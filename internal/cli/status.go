@@ -59,6 +59,9 @@ func (r statusReport) addRows(rows table) {
 	rows.addRow("Links", formatCount(r.LinkCount))
 	rows.addRow("Stored", fmt.Sprintf("%s in %d blobs", formatSize(r.StoredBytes), r.BlobCount))
 	rows.addRow("Traffic", fmt.Sprintf("%s sent and %s received since start", formatSize(r.SentBytes), formatSize(r.ReceivedBytes)))
+	if r.Health != nil {
+		rows.addRow("Pool", describeHealth(*r.Health))
+	}
 	addWarningRows(rows, r.Warnings)
 	if r.DiskFull {
 		rows.addRow("Warning", "disk full: no content is fetched until space is freed")

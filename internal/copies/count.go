@@ -148,6 +148,9 @@ func (c *counter) countBatch(ctx context.Context) error {
 		if count >= report.Minimum {
 			continue
 		}
+		if count == 0 {
+			report.NoCopyCount++
+		}
 		if report.BelowMinimumCount++; len(report.BelowMinimum) < apitype.MaxListedCopies {
 			report.BelowMinimum = append(report.BelowMinimum, apitype.FileCopies{Path: c.paths[index], CopyCount: count})
 		}

@@ -31,6 +31,8 @@ type Options struct {
 	Directory string
 	// Logger may be nil, which discards the log.
 	Logger *slog.Logger
+	// Release is the version of the program, which other devices list.
+	Release string
 	// FS is the file system under store/ and index/. It is nil, the operating system's, except in tests.
 	FS vfs.FS
 	// ClockOffset is added to the peer's clock. It is 0 except in tests.
@@ -91,6 +93,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices,
 	})
 	p.startRetention()
+	p.startPool(options.Release)
 	p.startScrubber()
 	p.startMaintenance()
 	return p, false, nil

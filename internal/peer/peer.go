@@ -19,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/pool"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
@@ -51,6 +52,7 @@ type Peer struct {
 	copies       *copies.Service
 	fetchPlanner *retention.FetchPlanner
 	retention    *retention.Service
+	pool         *pool.Service
 	scrubber     *scrub.Scrubber
 	recovery     store.RecoveryReport
 	// commitMutex is shared by the commits of file commands, and exclusive while a project is dropped.

@@ -1,0 +1,123 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Copy is a tree that a host holds, in the view of its project.
+type Copy struct {
+	View *View
+	Tree
+}
+
+// IsSurplus reports whether, without the copy of giver, minHeldCount hosts of enough members hold the tree.
+func (c Copy) IsSurplus(giver HostKey, minHeldCount int) bool {
+	a := c.View.countHoldings(c.WithState(giver, Handing))
+	return a.HeldCount >= max(c.View.CopyCount, minHeldCount) && a.HeldMemberCount >= min(c.View.CopyCount, c.View.MemberCount)
+}
+
+// FindReceivers returns the hosts that would replace the copy of giver, if the tree then has minHeldCount copies on enough members.
+func (c Copy) FindReceivers(giver HostKey, minHeldCount int) (receivers []HostKey, canHand bool) {
+	a := c.View.Assess(c.WithState(giver, Handing))
+	return a.Takers, a.ReservedCount+a.HandingCount == 1 && a.HeldCount+len(a.Takers) >= max(c.View.CopyCount, minHeldCount) &&
+		len(a.members) >= min(c.View.CopyCount, c.View.MemberCount)
+}
+
+// MayGive reports whether host may make room for a stuck tree: it lacks the tree and could hold it.
+func (v *View) MayGive(t Tree, host HostKey) bool {
+	role, isHost := v.FindRole(host)
+	state := t.GetState(host)
+	return isHost && role.isWilling() && role.CapacityBytes >= t.Size && (state == None || state == Declined)
+}
+
+// KeepsReservation reports whether the reservation of host is needed. Several full hosts may reserve a stuck tree at once,
+// and those that chooseTakers would choose among them keep theirs.
+func (v *View) KeepsReservation(t Tree, host HostKey) bool {
+	var contenders []candidate
+	others := t
+	for _, holding := range t.Holdings {
+		if role, isHost := v.FindRole(holding.Host); isHost && holding.State == Reserved && role.isWilling() {
+			contenders, others = append(contenders, candidate{role.Host, 0, computeDistance(t.Permanode, role.Host)}), others.WithState(holding.Host, None)
+		}
+	}
+	a := v.countHoldings(others)
+	for copyCount := a.HeldCount; copyCount < v.CopyCount && len(contenders) > 0; copyCount++ {
+		best := findBest(contenders, func(c candidate) bool { return !slices.Contains(a.members, c.Member) })
+		if best < 0 {
+			best = findBest(contenders, func(candidate) bool { return true })
+		}
+		if contenders[best].Key == host {
+			return true
+		}
+		a.addMember(contenders[best].Member)
+		contenders = slices.Delete(contenders, best, best+1)
+	}
+	return false
+}
+
+// SelectVictims returns the indexes of those copies that giver should free to gain byteCount bytes, and the bytes that they
+// free, which are fewer if that is not possible. Surplus copies go first, because they cause no transfer. Then it takes the
+// largest copy that does not exceed the rest, or else the smallest.
+func SelectVictims(copies []Copy, giver HostKey, minHeldCount int, byteCount int64) (victims []int, freedBytes int64) {
+	var surplus, others []int
+	for index, c := range copies {
+		if c.IsSurplus(giver, minHeldCount) {
+			surplus = append(surplus, index)
+		} else {
+			others = append(others, index)
+		}
+	}
+	// The receivers' room is lowered during the selection, so that they are not promised more than fits.
+	promisedBytes := map[*Host]int64{}
+	defer func() {
+		for host, size := range promisedBytes {
+			host.RoomBytes += size
+		}
+	}()
+	bySize := func(index int, size int64) int { return cmp.Compare(copies[index].Size, size) }
+	for _, group := range [][]int{surplus, others} {
+		slices.SortStableFunc(group, func(left, right int) int { return bySize(left, copies[right].Size) })
+		for freedBytes < byteCount && len(group) > 0 {
+			position, _ := slices.BinarySearchFunc(group, byteCount-freedBytes+1, bySize)
+			position = max(position-1, 0)
+			index := group[position]
+			group = slices.Delete(group, position, position+1)
+			receivers, canHand := copies[index].FindReceivers(giver, minHeldCount)
+			if !canHand {
+				continue
+			}
+			for _, key := range receivers {
+				role, _ := copies[index].View.FindRole(key)
+				role.RoomBytes -= copies[index].Size
+				promisedBytes[role.Host] += copies[index].Size
+			}
+			victims, freedBytes = append(victims, index), freedBytes+copies[index].Size
+		}
+	}
+	return victims, freedBytes
+}
+
+// Demand adds up the copies that hosts are about to take.
+type Demand struct {
+	byteCount int64
+	// leastCopyCount is the least number of copies among the trees, if byteCount is positive.
+	leastCopyCount int
+}
+
+// AddTree counts a tree, unless it has no takers or a host has declined it.
+func (d *Demand) AddTree(size int64, a Assessment) {
+	if len(a.Takers) == 0 || a.DeclinedCount > 0 {
+		return
+	}
+	if d.byteCount == 0 || a.CountCopies() < d.leastCopyCount {
+		d.leastCopyCount = a.CountCopies()
+	}
+	d.byteCount += size * int64(len(a.Takers))
+}
+
+// Admits reports whether a host may make the copy that follows rank others, while all hosts together have roomBytes. If the
+// demand may not fit, every tree gets its first copy before any gets a second, and its second before any gets a third.
+func (d *Demand) Admits(rank int, roomBytes int64) bool {
+	return d.byteCount <= roomBytes/2 || rank <= d.leastCopyCount
+}

@@ -1,0 +1,268 @@
+// Package placement chooses the hosts of a tree. Its functions are pure, so hosts with equal records make equal
+// choices, and a simulation can run them through years of outages.
+package placement
+
+import (
+	"math"
+	"slices"
+)
+
+// HostKey is the first eight bytes of a host's device id.
+type HostKey uint64
+
+// State is what a host has announced about a tree. The values are stored and sent.
+type State uint8
+
+// The states.
+const (
+	None State = iota
+	// Held is a complete copy.
+	Held
+	// Reserved means that the host has set the space aside, and is fetching the tree.
+	Reserved
+	// Releasing is a copy that the host must free to get within its capacity. It does not count.
+	Releasing
+	// Handing is a copy that the host frees to make room for a repair. It does not count, but causes no further handoff.
+	Handing
+	// Declined means that the host was chosen, and found no source or made no progress.
+	Declined
+)
+
+// HasBytes reports whether a host in the state has a complete copy.
+func (s State) HasBytes() bool { return s == Held || s == Releasing || s == Handing }
+
+// Host is what an observer knows about one host.
+type Host struct {
+	Key                      HostKey
+	Member                   string
+	CapacityBytes, RoomBytes int64
+	// IsAbsent makes its copies stop counting. IsUnreachable only keeps it from being chosen, and voids its reservations.
+	IsAbsent, IsUnreachable bool
+}
+
+// Role is a host's relation to one project.
+type Role struct {
+	*Host
+	// IsLeaving is set if the host releases all of its copies of the project, and IsPaused if it cannot take any now.
+	IsLeaving, IsPaused bool
+}
+
+// IsStaying reports whether the host's copies count.
+func (r Role) IsStaying() bool { return !r.IsAbsent && !r.IsLeaving }
+
+func (r Role) isWilling() bool { return r.IsStaying() && !r.IsUnreachable && !r.IsPaused }
+
+// Holding is one host's state for a tree.
+type Holding struct {
+	Host  HostKey
+	State State
+}
+
+// Tree is the content of some versions.
+type Tree struct {
+	// Permanode is the first eight bytes of the least permanode that has the tree.
+	Permanode uint64
+	Size      int64
+	Holdings  []Holding
+	// ListRelatedHosts returns the holders of the permanode's other trees. It may be nil, and is called only if needed.
+	ListRelatedHosts func() []HostKey
+}
+
+// GetState returns the state of one host.
+func (t Tree) GetState(host HostKey) State {
+	for _, holding := range t.Holdings {
+		if holding.Host == host {
+			return holding.State
+		}
+	}
+	return None
+}
+
+// WithState returns the tree with another state of one host.
+func (t Tree) WithState(host HostKey, state State) Tree {
+	others := slices.DeleteFunc(slices.Clone(t.Holdings), func(holding Holding) bool { return holding.Host == host })
+	t.Holdings = append(others, Holding{host, state})
+	return t
+}
+
+// View is the hosts of one project, as one observer sees them.
+type View struct {
+	// CopyCount is the project's number of copies.
+	CopyCount int
+	Roles     []Role
+	// HostCount and MemberCount count the staying hosts.
+	HostCount, MemberCount int
+	indexes                map[HostKey]int
+}
+
+// NewView returns a view that shares the hosts of roles, so it sees later changes of their RoomBytes.
+func NewView(copyCount int, roles []Role) *View {
+	v := &View{CopyCount: copyCount, Roles: roles, indexes: make(map[HostKey]int, len(roles))}
+	members := map[string]bool{}
+	for index, role := range roles {
+		if v.indexes[role.Key] = index; role.IsStaying() {
+			v.HostCount, members[role.Member] = v.HostCount+1, true
+		}
+	}
+	v.MemberCount = len(members)
+	return v
+}
+
+// FindRole returns the role of a current host of the project.
+func (v *View) FindRole(host HostKey) (role Role, isHost bool) {
+	if index, isHost := v.indexes[host]; isHost {
+		return v.Roles[index], true
+	}
+	return Role{}, false
+}
+
+// Assessment is the placement of one tree.
+type Assessment struct {
+	// HeldCount copies on staying hosts belong to HeldMemberCount members.
+	HeldCount, HeldMemberCount int
+	// SourceCount counts the complete copies on all present hosts, leaving ones included.
+	SourceCount                                int
+	ReservedCount, HandingCount, DeclinedCount int
+	// Takers are the hosts that should take the tree now, best first.
+	Takers []HostKey
+	// UnplacedCount is the number of copies that no host has room for.
+	UnplacedCount int
+	// members has the distinct members of the held and reserved copies and of Takers.
+	members []string
+}
+
+// CountCopies returns the number of copies that exist or are being made.
+func (a Assessment) CountCopies() int { return a.HeldCount + a.ReservedCount }
+
+// IsSettled reports whether nothing is being done or can be done for the tree.
+func (a Assessment) IsSettled() bool { return len(a.Takers) == 0 && a.ReservedCount == 0 }
+
+// IsUnavailable reports whether no host has the tree, and those that tried have found no source.
+func (a Assessment) IsUnavailable() bool {
+	return a.SourceCount+a.ReservedCount == 0 && a.DeclinedCount > 0
+}
+
+// IsStuck reports whether the tree is short although no host with room can take it, so that a handoff may help.
+func (a Assessment) IsStuck() bool { return len(a.Takers) == 0 && a.UnplacedCount > a.HandingCount }
+
+func (a *Assessment) addMember(member string) {
+	if !slices.Contains(a.members, member) {
+		a.members = append(a.members, member)
+	}
+}
+
+// Assess counts the copies of a tree and chooses who takes the missing ones. Existing copies stay where they are.
+func (v *View) Assess(t Tree) Assessment {
+	a := v.countHoldings(t)
+	if len(a.members) < min(v.CopyCount, v.MemberCount) || a.CountCopies() < v.CopyCount {
+		v.chooseTakers(t, &a)
+	}
+	a.UnplacedCount = max(0, v.CopyCount-a.CountCopies()-len(a.Takers))
+	return a
+}
+
+func (v *View) countHoldings(t Tree) (a Assessment) {
+	a.members = make([]string, 0, v.CopyCount+1)
+	var reservedMembers []string
+	for _, holding := range t.Holdings {
+		role, isHost := v.FindRole(holding.Host)
+		if !isHost || role.IsAbsent {
+			continue
+		}
+		if holding.State.HasBytes() {
+			a.SourceCount++
+		}
+		switch {
+		case role.IsLeaving:
+		case holding.State == Held:
+			a.HeldCount++
+			a.addMember(role.Member)
+		case holding.State == Reserved && !role.IsUnreachable:
+			reservedMembers = append(reservedMembers, role.Member)
+		case holding.State == Handing:
+			a.HandingCount++
+		case holding.State == Declined:
+			a.DeclinedCount++
+		}
+	}
+	a.HeldMemberCount, a.ReservedCount = len(a.members), len(reservedMembers)
+	for _, member := range reservedMembers {
+		a.addMember(member)
+	}
+	return a
+}
+
+// candidate is a host with its rank for one tree.
+type candidate struct {
+	*Host
+	// tier orders before distance. It is lower for a holder of another version, and higher for a host that is passed over.
+	tier     int
+	distance float64
+}
+
+func (c candidate) precedes(other candidate) bool {
+	return c.tier < other.tier || (c.tier == other.tier && c.distance < other.distance)
+}
+
+// chooseTakers adds hosts of new members until the copies span CopyCount members, and then any until there are enough.
+func (v *View) chooseTakers(t Tree, a *Assessment) {
+	// If twice the number of copies have declined, the cause is not with them, and further hosts would only decline too.
+	passesOver := a.DeclinedCount < 2*v.CopyCount
+	isShort := a.CountCopies() < v.CopyCount
+	var candidates []candidate
+	for _, role := range v.Roles {
+		if role.RoomBytes < t.Size || !role.isWilling() || (!isShort && slices.Contains(a.members, role.Member)) {
+			continue
+		}
+		switch state := t.GetState(role.Key); {
+		case state == Declined && passesOver:
+			candidates = append(candidates, candidate{role.Host, 2, computeDistance(t.Permanode, role.Host)})
+		case state == Declined || state == None:
+			candidates = append(candidates, candidate{role.Host, 0, computeDistance(t.Permanode, role.Host)})
+		}
+	}
+	if len(candidates) > 1 && t.ListRelatedHosts != nil {
+		related := t.ListRelatedHosts()
+		for index := range candidates {
+			if slices.Contains(related, candidates[index].Key) {
+				candidates[index].tier--
+			}
+		}
+	}
+	for len(a.members) < v.CopyCount {
+		best := findBest(candidates, func(c candidate) bool { return !slices.Contains(a.members, c.Member) })
+		if best < 0 && a.CountCopies()+len(a.Takers) < v.CopyCount {
+			best = findBest(candidates, func(candidate) bool { return true })
+		}
+		if best < 0 {
+			return
+		}
+		a.Takers = append(a.Takers, candidates[best].Key)
+		a.addMember(candidates[best].Member)
+		candidates = slices.Delete(candidates, best, best+1)
+	}
+}
+
+// findBest returns the index of the first in rank among the accepted candidates, or -1.
+func findBest(candidates []candidate, accept func(candidate) bool) (best int) {
+	best = -1
+	for index, c := range candidates {
+		if (best < 0 || c.precedes(candidates[best])) && accept(c) {
+			best = index
+		}
+	}
+	return best
+}
+
+// computeDistance is weighted rendezvous hashing: a host has the least distance with a probability proportional to its capacity.
+func computeDistance(permanode uint64, host *Host) float64 {
+	hash := mixBits(permanode ^ mixBits(uint64(host.Key)))
+	return -math.Log((float64(hash>>11)+0.5)/(1<<53)) / float64(host.CapacityBytes)
+}
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}

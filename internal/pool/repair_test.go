@@ -1,0 +1,221 @@
+package pool_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+)
+
+func TestHostsShareAProjectThatFitsNone(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("aabcd", 18*fileSize)
+	f.writeFiles(20)
+	f.waitForCopies(hosts, 3, 3)
+	health := f.waitForHealth(f.addDevice("outsider"), apitype.HealthHealthy)
+	testutil.RequireEqual(t, int64(20), health.VersionCount)
+	for _, host := range hosts {
+		testutil.RequireEqual(t, true, f.sumHeldBytes(host) <= 18*fileSize)
+	}
+	counted, err := f.writer.CountCopies(t.Context(), apitest.Project, client.CopiesOptions{Verify: true})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 4, counted.CopyCount)
+	testutil.RequireEqual(t, true, slices.ContainsFunc(counted.Devices, func(device apitype.DeviceCopies) bool { return device.Host && device.Member == "b" }))
+	f.evictAll()
+	f.requireReadable()
+}
+
+func TestRevokedHostIsReplacedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcde", ample)
+	f.writeFiles(12)
+	f.waitForCopies(hosts, 3, 3)
+	f.evictAll()
+	for ; len(hosts) > 3; hosts = hosts[1:] {
+		f.revoke(hosts[0])
+		f.waitForCopies(hosts[1:], 3, 3)
+	}
+	f.waitForHealth(f.writer, apitype.HealthHealthy)
+	f.requireReadable()
+}
+
+func TestSilentHostIsReplacedAfterRepairAfterAndCountsAgainOnItsReturn(t *testing.T) {
+	f := newFixture(t)
+	f.repairAfter = 2 * time.Second
+	hosts := f.addHosts("abcd", ample)
+	f.writeFiles(12)
+	f.waitForCopies(hosts, 3, 3)
+	heldCount := f.countCopies(hosts[:1])
+	hosts[0].Stop()
+	f.waitForCopies(hosts[1:], 3, 3)
+	hosts[0] = hosts[0].Restart()
+	f.waitForHosts(hosts)
+	f.waitForHealth(hosts[0], apitype.HealthHealthy)
+	testutil.RequireEqual(t, 36+heldCount, f.countCopies(hosts))
+	health, err := hosts[1].GetHealth(t.Context(), apitype.HealthRequest{Without: []string{hosts[1].Node.DeviceName()}})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, int64(12-heldCount), health.ShortCount)
+}
+
+func TestJoiningOrBrieflyAbsentHostMovesNothing(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcd", ample)
+	f.writeFiles(12)
+	f.waitForCopies(hosts, 3, 3)
+	f.waitForHealth(f.writer, apitype.HealthHealthy)
+	expected, receivedBytes := f.describePlacement(hosts), sumReceivedBytes(hosts[1:])
+	hosts[0].Stop()
+	hosts = append(hosts, f.addHosts("e", ample)...)
+	for _, host := range hosts[1:] {
+		testutil.WaitUntil(t, func() error {
+			if reasons := fmt.Sprint(f.waitForHealth(host, apitype.HealthHealthy).Reasons); !strings.Contains(reasons, "does not answer") {
+				return fmt.Errorf("the reasons are %s", reasons)
+			}
+			return nil
+		})
+	}
+	hosts[0] = hosts[0].Restart()
+	f.waitForHosts(hosts)
+	f.waitForHealth(hosts[0], apitype.HealthHealthy)
+	testutil.RequireEqual(t, expected, f.describePlacement(hosts))
+	testutil.RequireEqual(t, receivedBytes, sumReceivedBytes(hosts))
+}
+
+func TestNewFilesPassOverAnUnreachableHost(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcd", ample)
+	hosts[0].Stop()
+	f.writeFiles(8)
+	f.waitForCopies(hosts[1:], 3, 3)
+}
+
+func TestWipedOrRestoredHostRetractsItsRecords(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcd", ample)
+	f.writeFiles(6)
+	f.waitForCopies(hosts, 3, 3)
+	hosts[0].Stop()
+	restore := hosts[0].Node.BackUpDirectory()
+	hosts[0] = apitest.StartServer(t, hosts[0].Node)
+	f.writeFiles(6)
+	f.waitForCopies(hosts, 3, 3)
+	f.evictAll()
+	hosts[0].Stop()
+	restore()
+	hosts[0] = apitest.StartServer(t, hosts[0].Node)
+	f.waitForCopies(hosts, 3, 3)
+	hosts[1].Stop()
+	hosts[1].Node.WipeStore()
+	hosts[1] = hosts[1].Restart()
+	f.waitForCopies(hosts, 3, 3)
+	f.waitForHealth(hosts[1], apitype.HealthHealthy)
+	f.requireReadable()
+}
+
+func TestDamagedCopyIsRepaired(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", ample)
+	f.writeFiles(2)
+	f.waitForCopies(hosts, 3, 3)
+	f.evictAll()
+	hosts[0].Node.FlipStoredBit(f.content["clip0"][:64], 0)
+	testutil.RequireEqual(t, 2, len(f.listHolders("clip0", hosts)))
+	f.waitForCopies(hosts, 3, 3)
+	f.waitForHealth(f.writer, apitype.HealthHealthy)
+}
+
+func TestFileOfASleepingAuthorBlocksNoSpaceAndIsCopiedOnItsReturn(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", 1)
+	f.writeFiles(1)
+	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthPoolFull)
+	for _, host := range hosts {
+		host.SyncProjects()
+	}
+	f.writer.Stop()
+	for _, host := range hosts {
+		f.join(host, fileSize+100)
+	}
+	testutil.RequireEqual(t, int64(1), f.waitForHealth(hosts[0], apitype.HealthShort, apitype.HealthUnavailable).NoCopyCount)
+	status, err := hosts[0].GetPoolStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, false, slices.ContainsFunc(status.Hosts, func(host apitype.PoolHost) bool { return host.ReservedBytes > 0 }))
+	f.writer = f.writer.Restart()
+	f.waitForCopies(hosts, 3, 3)
+}
+
+func TestFullPoolGivesEachFileOneCopyFirstAndRecoversWhenHostsJoin(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", 1)
+	f.writeFiles(12)
+	for _, host := range hosts {
+		f.join(host, 6*fileSize)
+	}
+	health := f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthPoolFull)
+	testutil.WaitUntil(t, func() error {
+		if copyCount := f.countCopies(hosts); copyCount != 18 {
+			return fmt.Errorf("the hosts have %d copies, and room for 18", copyCount)
+		}
+		return nil
+	})
+	for name := range f.files {
+		testutil.RequireEqual(t, true, slices.Contains([]int{1, 2}, len(f.listHolders(name, hosts))))
+	}
+	testutil.RequireEqual(t, int64(12), health.ShortCount)
+	hosts = append(hosts, f.addHosts("de", 12*fileSize)...)
+	f.waitForCopies(hosts, 3, 3)
+	f.waitForHealth(f.writer, apitype.HealthHealthy)
+}
+
+func TestTooFewHostsAndMembersAreReportedAndMadeUp(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("ab", ample)
+	f.writeFiles(4)
+	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewHosts)
+	hosts = append(hosts, f.addHosts("a", ample)...)
+	f.waitForCopies(hosts, 3, 2)
+	testutil.RequireEqual(t, int64(4), f.waitForHealth(f.writer, apitype.HealthHealthy, apitype.HealthTooFewMembers).SharedMemberCount)
+	hosts = append(hosts, f.addHosts("c", ample)...)
+	f.waitForCopies(hosts, 3, 3)
+	f.waitForHealth(f.writer, apitype.HealthHealthy)
+}
+
+func TestEditsGoToTheHoldersOfEarlierVersions(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", ample)
+	f.writeFiles(6)
+	f.waitForCopies(hosts, 3, 3)
+	newcomers := f.addHosts("de", 100*ample)
+	f.waitForHealth(newcomers[0], apitype.HealthHealthy)
+	for name, content := range f.content {
+		f.files[name] = f.writer.Node.PutFile(f.project, name, append(slices.Clone(content), 1))
+	}
+	f.waitForCopies(hosts, 3, 3)
+	testutil.RequireEqual(t, 0, f.countCopies(newcomers))
+}
+
+func TestHostOfNamedProjectsTakesOnlyThose(t *testing.T) {
+	f := newFixture(t)
+	f.mesh.CreateProject("other", f.writer.Node)
+	f.writer.WriteFile("other/file", apitest.GenerateContent(99, fileSize))
+	f.setCopies(1)
+	host := f.addDevice("a")
+	_, err := host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: ample, Projects: []string{"misspelled"}})
+	testutil.RequireErrorIs(t, errcode.NotFound, err)
+	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{})
+	testutil.RequireErrorIs(t, errcode.Invalid, err)
+	f.join(host, ample, apitest.Project)
+	f.writeFiles(2)
+	f.waitForCopies([]*apitest.Server{host}, 1, 1)
+	_, err = host.GetProject(t.Context(), "other")
+	testutil.RequireErrorIs(t, errcode.NotSubscribed, err)
+	_, err = host.SetProjectCopies(t.Context(), apitest.Project, 2)
+	testutil.RequireErrorText(t, "not an administrator", err)
+}

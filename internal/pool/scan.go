@@ -1,0 +1,227 @@
+package pool
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/pool/placement"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+const (
+	// A scan of all rows follows the previous one by at least minScanInterval, and by scanIdleRatio times its duration.
+	// One that only retries waits retryIdleRatio times its duration.
+	minScanInterval = 100 * time.Millisecond
+	scanIdleRatio   = 5
+	retryIdleRatio  = 100
+	// Declined trees are tried again after a delay that doubles within these bounds.
+	minRetryDelay = time.Second
+	maxRetryDelay = 30 * time.Second
+	// maxListedCount bounds each list of trees that the planner keeps. A later scan finds the rest.
+	maxListedCount = 4096
+)
+
+// scanState is what the planner knows about all trees together. A changed tree is examined at once, and a scan examines all.
+type scanState struct {
+	isRequested bool
+	endTime     time.Time
+	duration    time.Duration
+	// hasShortTrees is set if any tree waits for some host, so that a change of a host's room can matter.
+	hasShortTrees bool
+	// needsRetry is set if this host has declined a tree that it should take, or has failed to release one.
+	needsRetry    bool
+	retryTime     time.Time
+	retryCount    int
+	declinedCount int64
+	demand        placement.Demand
+}
+
+// examined is one tree with its placement.
+type examined struct {
+	key  treeKey
+	root tree.Root
+	placement.Copy
+	placement.Assessment
+	// own is this host's state.
+	own placement.State
+}
+
+func (p *planner) examineRow(key treeKey, row treeRow) examined {
+	view, described := p.hosts.getView(key.project), p.hosts.describeTree(key, row)
+	return examined{key: key, root: row.root, Copy: placement.Copy{View: view, Tree: described}, Assessment: view.Assess(described), own: described.GetState(p.key)}
+}
+
+// examineTree reads the current row. isKnown is false if the tree cannot be planned.
+func (p *planner) examineTree(key treeKey) (item examined, isKnown bool, err error) {
+	row, err := readRow(p.ledger.index, key)
+	if err != nil || !row.isClaimed() || !p.canPlan(key.project) {
+		return item, false, err
+	}
+	return p.examineRow(key, row), true, nil
+}
+
+// refreshRoom makes the snapshot show this host's room as it is now.
+func (p *planner) refreshRoom() { p.hosts.hosts[p.key].RoomBytes = p.getRoomBytes() }
+
+// examination is one run over some or all trees.
+type examination struct {
+	*planner
+	isRetry bool
+	awaited map[placement.HostKey]bool
+	// The remaining fields are filled only by a scan.
+	isScan         bool
+	releasingBytes int64
+	// held has some of this host's copies, if it may have to give some up.
+	held      []examined
+	needsHeld bool
+}
+
+// examineTrees examines the changed trees, or all if that is due.
+func (p *planner) examineTrees(ctx context.Context) error {
+	scan, changed := &p.scan, p.ledger.takeChanges()
+	p.hosts = p.takeSnapshot(nil) // It must not be older than the changes.
+	if p.hosts.hosts[p.key] == nil {
+		return context.Canceled
+	}
+	p.refreshRoom()
+	scan.isRequested = scan.isRequested || changed.needsScan || (changed.hasRecords && scan.hasShortTrees)
+	x, idleTime := &examination{planner: p, awaited: map[placement.HostKey]bool{}}, time.Since(scan.endTime)
+	x.isRetry = scan.needsRetry && time.Now().After(scan.retryTime) && idleTime >= retryIdleRatio*scan.duration/time.Duration(max(1, 8-scan.retryCount))
+	if x.isScan = x.isRetry || (scan.isRequested && idleTime >= max(minScanInterval, scanIdleRatio*scan.duration)); x.isScan {
+		return x.scanProjects(ctx)
+	}
+	for key, isNew := range changed.trees {
+		item, isKnown, err := p.examineTree(key)
+		if isKnown && isNew {
+			scan.demand.AddTree(item.Size, item.Assessment)
+		}
+		if isKnown {
+			err = x.addTree(item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	p.ledger.markAwaited(x.awaited, false)
+	return nil
+}
+
+func (x *examination) scanProjects(ctx context.Context) error {
+	scan, startTime := &x.scan, time.Now()
+	excessBytes := x.getUsedBytes() - x.hosting.CapacityBytes
+	x.needsHeld = excessBytes > 0 || len(x.handoff.stuck) > 0 || x.handoff.isActive()
+	x.handoff.stuck, x.taking.isTruncated = nil, false
+	*scan = scanState{retryTime: scan.retryTime, retryCount: scan.retryCount}
+	if x.isRetry {
+		delay := min(minRetryDelay<<min(scan.retryCount, 16), maxRetryDelay)
+		scan.retryCount, scan.retryTime = scan.retryCount+1, time.Now().Add(delay/2+rand.N(delay/2))
+	}
+	for _, project := range x.projects {
+		if !x.canPlan(project.ID) {
+			continue
+		}
+		err := scanRows(x.ledger.index, project.ID, func(key treeKey, row treeRow) error {
+			item := x.examineRow(key, row)
+			if scan.demand.AddTree(item.Size, item.Assessment); ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return x.addTree(item)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !scan.needsRetry {
+		scan.retryCount = 0
+	}
+	x.ledger.markAwaited(x.awaited, true)
+	x.announceExcess(excessBytes - x.releasingBytes)
+	x.handoff.held = x.held
+	scan.isRequested = len(x.handoff.stuck) > 0 && !x.needsHeld
+	scan.endTime, scan.duration = time.Now(), time.Since(startTime)
+	return nil
+}
+
+// addTree puts a tree in the lists of what this host has to do.
+func (x *examination) addTree(item examined) error {
+	scan := &x.scan
+	if !item.IsSettled() || item.UnplacedCount > 0 {
+		scan.hasShortTrees = true
+		for _, key := range item.Takers {
+			x.awaited[key] = true
+		}
+		for _, holding := range item.Holdings {
+			if holding.State == placement.Reserved {
+				x.awaited[holding.Host] = true
+			}
+		}
+	}
+	role, _ := item.View.FindRole(x.key)
+	isTaker := slices.Contains(item.Takers, x.key)
+	if item.own == placement.Declined && x.isScan {
+		scan.declinedCount++
+	}
+	switch {
+	case role.Host == nil:
+	case item.own.HasBytes():
+		x.addCopy(item, role.IsLeaving)
+	case item.own == placement.Declined && item.IsSettled() && (item.UnplacedCount == 0 || role.IsLeaving):
+		x.release.addTree(item.key)
+	case !isTaker && !(item.IsStuck() && item.View.MayGive(item.Tree, x.key)):
+	case item.own == placement.Declined && !x.isRetry && !x.taking.hasSource(item.key):
+		scan.needsRetry = true
+	case isTaker:
+		scan.needsRetry = scan.needsRetry || item.own == placement.Declined
+		return x.queueCandidate(item)
+	default:
+		scan.needsRetry = scan.needsRetry || item.own == placement.Declined
+		x.handoff.addStuck(item)
+	}
+	return nil
+}
+
+func (x *examination) addCopy(item examined, isLeaving bool) {
+	if isLeaving || item.own != placement.Held {
+		// While a host is about to take the copy over, no keeper is asked to stand in for it.
+		if x.releasingBytes += item.Size; item.IsSettled() {
+			x.release.addTree(item.key)
+		}
+		return
+	}
+	if !x.needsHeld {
+		return
+	}
+	// A random sample lets later scans find copies that can be handed over, if these cannot. Surplus copies always get in.
+	if len(x.held) < maxListedCount {
+		x.held = append(x.held, item)
+	} else if index := rand.Int64N(max(x.own.treeCount, maxListedCount)); index < maxListedCount || item.HeldCount > item.View.CopyCount {
+		x.held[index%maxListedCount] = item
+	}
+}
+
+// announceExcess marks copies as releasing until byteCount bytes are, first those that other hosts have or can take.
+func (x *examination) announceExcess(byteCount int64) {
+	if byteCount <= 0 {
+		return
+	}
+	victims, freedBytes := placement.SelectVictims(listCopies(x.held), x.key, 0, byteCount)
+	for index := 0; index < len(x.held) && freedBytes < byteCount; index++ {
+		if !slices.Contains(victims, index) {
+			victims, freedBytes = append(victims, index), freedBytes+x.held[index].Size
+		}
+	}
+	for _, index := range victims {
+		x.setState(x.held[index].key, x.held[index].Size, placement.Held, placement.Releasing)
+	}
+	x.held, x.scan.hasShortTrees = nil, true
+}
+
+func listCopies(items []examined) []placement.Copy {
+	copies := make([]placement.Copy, len(items))
+	for index, item := range items {
+		copies[index] = item.Copy
+	}
+	return copies
+}
