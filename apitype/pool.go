@@ -71,7 +71,7 @@ type HealthState string
 const (
 	HealthHealthy HealthState = "healthy"
 	HealthShort   HealthState = "short"
-	// HealthUnknown means that no device that has the project's claims answered.
+	// HealthUnknown means that no device that has the project's claims answered, or no host of some version did.
 	HealthUnknown HealthState = "unknown"
 )
 

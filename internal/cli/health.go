@@ -65,7 +65,7 @@ func addHealthRows(rows table, projects []apitype.ProjectHealth) {
 	}
 	rows.addRow("PROJECT", "STATE", "COPIES", "VERSIONS", "SIZE", "SHORT", "HOSTS", "KEEPERS")
 	for _, project := range projects {
-		if project.State == apitype.HealthUnknown {
+		if project.AnsweredBy == "" {
 			rows.addRow(project.Project, string(project.State), fmt.Sprint("? of ", project.Copies), "-", "-", "-", "-", formatCount(project.KeeperCount))
 			continue
 		}

@@ -128,6 +128,7 @@ type planner struct {
 
 func (h *host) runPlanner(ctx context.Context) {
 	p := &planner{host: h, key: h.ledger.self, results: make(chan func() error), unreadySince: map[claim.ProjectID]time.Time{}, stepTime: time.Now()}
+	p.scan.open = map[treeKey]bool{}
 	p.own.needsEpoch, p.taking, p.release = true, newTakingState(), newReleaseState()
 	completions := h.options.Bus.Subscribe(event.Filter{Types: []event.Type{event.TreeComplete}}, 1)
 	defer completions.Close()
@@ -158,8 +159,10 @@ func (h *host) runPlanner(ctx context.Context) {
 }
 
 func (p *planner) getStepInterval() time.Duration {
-	if len(p.taking.downloads)+len(p.taking.queue)+len(p.release.queue)+len(p.handoff.victims) > 0 || p.scan.isRequested || !p.wasInformed {
-		return busyInterval
+	if len(p.taking.downloads)+len(p.taking.queue)+len(p.release.queue)+len(p.handoff.victims) > 0 || p.scan.isRequested || p.scan.needsReview {
+		if p.wasInformed || len(p.options.Transport.ListLinks()) > 0 {
+			return busyInterval
+		}
 	}
 	return max(busyInterval, min(idleInterval, p.options.RepairAfter/8))
 }

@@ -127,7 +127,7 @@ func (p *planner) publishSummary() error {
 	current, previous := p.buildSummary(), p.own.published
 	difference := max(current.roomBytes-previous.roomBytes, previous.roomBytes-current.roomBytes)
 	// Other hosts may be waiting for this one to take a tree that no longer fits.
-	isAwaitedInVain := current.roomBytes < previous.roomBytes && p.scan.hasShortTrees && time.Since(p.own.recordTime) > p.ledger.getProbeDelay()
+	isAwaitedInVain := current.roomBytes < previous.roomBytes && len(p.scan.open) > 0 && time.Since(p.own.recordTime) > p.ledger.getProbeDelay()
 	if p.own.needsHeartbeat || time.Since(p.own.recordTime) >= heartbeatInterval || difference > previous.roomBytes/16 || isAwaitedInVain ||
 		!slices.Equal(current.pausedProjects, previous.pausedProjects) {
 		return p.appendRecord(nil, false)
@@ -163,9 +163,17 @@ func (p *planner) renewEpoch(ctx context.Context) error {
 			return ctx.Err()
 		})
 	}
+	var heldBytes, treeCount int64
 	for index := 0; index < len(projects) && err == nil; index++ {
-		err = p.options.Retention.ScanPooled(projects[index], func(root tree.Root) error { return errors.Join(p.addToSnapshot(projects[index], root), ctx.Err()) })
+		err = p.options.Retention.ScanPooled(projects[index], func(root tree.Root) error {
+			isComplete, err := p.addToSnapshot(projects[index], root)
+			if isComplete {
+				heldBytes, treeCount = heldBytes+root.Size, treeCount+1
+			}
+			return errors.Join(err, ctx.Err())
+		})
 	}
+	own.heldBytes, own.treeCount = heldBytes, treeCount
 	for key := range p.taking.downloads {
 		own.pending = append(own.pending, entry{key, placement.Reserved})
 	}
@@ -180,20 +188,19 @@ func (p *planner) renewEpoch(ctx context.Context) error {
 }
 
 // addToSnapshot announces a pooled tree if it is complete. A damaged one is fetched again here, since most of it is.
-func (p *planner) addToSnapshot(project claim.ProjectID, root tree.Root) error {
+func (p *planner) addToSnapshot(project claim.ProjectID, root tree.Root) (isComplete bool, err error) {
 	key, state := treeKey{project, computeTreeID(root)}, placement.Held
-	isComplete, err := p.options.Content.IsComplete(project, root)
-	if err != nil {
-		return err
+	if isComplete, err = p.options.Content.IsComplete(project, root); err != nil {
+		return false, err
 	}
 	if !isComplete {
-		p.own.heldBytes, p.own.treeCount, state = p.own.heldBytes-root.Size, p.own.treeCount-1, placement.Declined
+		state = placement.Declined
 		if versions, err := listVersions(p.ledger.index, key, root, 1); err == nil && p.taking.downloads[key] == nil && len(p.taking.downloads) < maxDownloadCount {
 			p.trackDownload(&candidate{key: key, version: versions[0].Version})
 		}
 	}
 	if p.own.pending = append(p.own.pending, entry{key, state}); len(p.own.pending) < maxRecordEntries {
-		return nil
+		return isComplete, nil
 	}
-	return p.publishEntries()
+	return isComplete, p.publishEntries()
 }

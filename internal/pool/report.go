@@ -49,6 +49,8 @@ type projectCounter struct {
 	view   *placement.View
 	health apitype.ProjectHealth
 	short  []shortTree
+	// isHypothetical is set if some hosts are left out on request.
+	isHypothetical bool
 	// causeCounts counts the trees of each cause.
 	causeCounts map[apitype.HealthCause]int
 }
@@ -68,7 +70,7 @@ func (h *host) reportProject(ctx context.Context, project catalog.Project, query
 	if isCached && query.isSummary && (cached.revision == hosts.revision || startTime.Before(cached.expiry)) {
 		return cached.health, nil
 	}
-	c := projectCounter{host: h, hosts: hosts, view: hosts.getView(project.ID), causeCounts: map[apitype.HealthCause]int{}}
+	c := projectCounter{host: h, hosts: hosts, view: hosts.getView(project.ID), causeCounts: map[apitype.HealthCause]int{}, isHypothetical: len(query.without) > 0}
 	c.health = apitype.ProjectHealth{
 		Pooled: true, Copies: c.view.CopyCount, LeastCopyCount: c.view.CopyCount, HostCount: c.view.HostCount, MemberCount: c.view.MemberCount,
 	}
@@ -112,6 +114,9 @@ func (c *projectCounter) addTree(key treeKey, row treeRow) error {
 		}
 	}
 	health.VersionCount, health.ByteCount = health.VersionCount+1, health.ByteCount+row.root.Size
+	if a.SourceCount > 0 && !slices.ContainsFunc(described.Holdings, c.isAnsweringHolder) {
+		c.causeCounts[apitype.HealthNoAnswer]++
+	}
 	// A copy that is being handed over stays until its replacement is confirmed.
 	copyCount := a.HeldCount + a.HandingCount
 	if copyCount >= health.Copies {
@@ -129,6 +134,11 @@ func (c *projectCounter) addTree(key treeKey, row treeRow) error {
 		c.truncateShort()
 	}
 	return nil
+}
+
+func (c *projectCounter) isAnsweringHolder(holding placement.Holding) bool {
+	known := c.hosts.hosts[holding.Host]
+	return holding.State.HasBytes() && !known.IsAbsent && !known.log.isSilent()
 }
 
 func (c *projectCounter) addCauses(described placement.Tree, a placement.Assessment) {
@@ -166,6 +176,12 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 	c.causeCounts[apitype.HealthTooFewMembers] = int(health.SharedMemberCount)
 	if health.State = apitype.HealthHealthy; health.ShortCount > 0 {
 		health.State = apitype.HealthShort
+	} else if c.causeCounts[apitype.HealthNoAnswer] > 0 {
+		health.State = apitype.HealthUnknown
+	}
+	repairing := "hosts are copying %s"
+	if c.isHypothetical {
+		repairing = "the other hosts have room for copies of %s"
 	}
 	hosts := english.Plural(health.HostCount, "host", "") + " of " + english.Plural(health.MemberCount, "member", "")
 	for _, item := range []struct {
@@ -173,10 +189,11 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 		format string
 	}{
 		{apitype.HealthUnavailable, "no reachable device has %s"},
+		{apitype.HealthNoAnswer, "none of the hosts that hold %s answers"},
 		{apitype.HealthPoolFull, "the pool is too full for the missing copies of %s: add a host or raise a capacity"},
 		{apitype.HealthTooFewHosts, "too few hosts can take copies of %s; the project has " + hosts},
 		{apitype.HealthTooFewMembers, "the copies of %s are on hosts of too few members; the project has " + hosts},
-		{apitype.HealthRepairing, "hosts are copying %s"},
+		{apitype.HealthRepairing, repairing},
 	} {
 		if count := c.causeCounts[item.cause]; count > 0 {
 			health.Causes, health.Reasons = append(health.Causes, item.cause), append(health.Reasons, fmt.Sprintf(item.format, english.Plural(count, "version", "")))

@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,7 +13,7 @@ import (
 )
 
 const (
-	// A scan of all rows follows the previous one by at least minScanInterval, and by scanIdleRatio times its duration.
+	// A review or scan follows the previous one by at least minScanInterval, and by scanIdleRatio times its duration.
 	// One that only retries waits retryIdleRatio times its duration.
 	minScanInterval = 100 * time.Millisecond
 	scanIdleRatio   = 5
@@ -23,19 +25,30 @@ const (
 	maxListedCount = 4096
 )
 
-// scanState is what the planner knows about all trees together. A changed tree is examined at once, and a scan examines all.
+// scanState is what the planner knows about all trees together. A changed tree is examined at once. A review examines the
+// open trees, and a scan all.
 type scanState struct {
-	isRequested bool
-	endTime     time.Time
-	duration    time.Duration
-	// hasShortTrees is set if any tree waits for some host, so that a change of a host's room can matter.
-	hasShortTrees bool
-	// needsRetry is set if this host has declined a tree that it should take, or has failed to release one.
+	isRequested, needsReview bool
+	endTime                  time.Time
+	// duration is that of the last scan or review.
+	duration time.Duration
+	// open has the trees for which some host has something to do, or would if it had room. If it lacks some, a review is a scan.
+	open          map[treeKey]bool
+	hasOverflowed bool
+	// needsRetry is set if this host has declined a tree that it should take.
 	needsRetry    bool
 	retryTime     time.Time
 	retryCount    int
 	declinedCount int64
 	demand        placement.Demand
+}
+
+func (s *scanState) addOpenTree(key treeKey) {
+	if len(s.open) < maxListedCount {
+		s.open[key] = true
+	} else if !s.open[key] {
+		s.hasOverflowed = true
+	}
 }
 
 // examined is one tree with its placement.
@@ -70,8 +83,8 @@ type examination struct {
 	*planner
 	isRetry bool
 	awaited map[placement.HostKey]bool
-	// The remaining fields are filled only by a scan.
-	isScan         bool
+	// The remaining fields are filled only by a review or a scan.
+	isReview       bool
 	releasingBytes int64
 	// held has some of this host's copies, if it may have to give some up.
 	held      []examined
@@ -86,21 +99,14 @@ func (p *planner) examineTrees(ctx context.Context) error {
 		return context.Canceled
 	}
 	p.refreshRoom()
-	scan.isRequested = scan.isRequested || changed.needsScan || (changed.hasRecords && scan.hasShortTrees)
+	scan.isRequested, scan.needsReview = scan.isRequested || changed.needsScan, scan.needsReview || (changed.hasRecords && len(scan.open) > 0)
 	x, idleTime := &examination{planner: p, awaited: map[placement.HostKey]bool{}}, time.Since(scan.endTime)
 	x.isRetry = scan.needsRetry && time.Now().After(scan.retryTime) && idleTime >= retryIdleRatio*scan.duration/time.Duration(max(1, 8-scan.retryCount))
-	if x.isScan = x.isRetry || (scan.isRequested && idleTime >= max(minScanInterval, scanIdleRatio*scan.duration)); x.isScan {
-		return x.scanProjects(ctx)
+	if x.isRetry || ((scan.isRequested || scan.needsReview) && idleTime >= max(minScanInterval, scanIdleRatio*scan.duration)) {
+		return x.reviewTrees(ctx, changed.trees)
 	}
 	for key, isNew := range changed.trees {
-		item, isKnown, err := p.examineTree(key)
-		if isKnown && isNew {
-			scan.demand.AddTree(item.Size, item.Assessment)
-		}
-		if isKnown {
-			err = x.addTree(item)
-		}
-		if err != nil {
+		if err := x.addKey(key, isNew); err != nil {
 			return err
 		}
 	}
@@ -108,30 +114,38 @@ func (p *planner) examineTrees(ctx context.Context) error {
 	return nil
 }
 
-func (x *examination) scanProjects(ctx context.Context) error {
-	scan, startTime := &x.scan, time.Now()
-	excessBytes := x.getUsedBytes() - x.hosting.CapacityBytes
+func (x *examination) addKey(key treeKey, addsDemand bool) error {
+	item, isKnown, err := x.examineTree(key)
+	if !isKnown {
+		return err
+	}
+	if addsDemand {
+		x.scan.demand.AddTree(item.Size, item.Assessment)
+	}
+	return x.addTree(item)
+}
+
+// reviewTrees computes the state anew from the open and the changed trees, or from all if those may not be enough.
+func (x *examination) reviewTrees(ctx context.Context, changed map[treeKey]bool) (err error) {
+	previous, startTime, excessBytes := x.scan, time.Now(), x.getUsedBytes()-x.hosting.CapacityBytes
 	x.needsHeld = excessBytes > 0 || len(x.handoff.stuck) > 0 || x.handoff.isActive()
-	x.handoff.stuck, x.taking.isTruncated = nil, false
-	*scan = scanState{retryTime: scan.retryTime, retryCount: scan.retryCount}
+	x.handoff.stuck, x.taking.isTruncated, x.isReview = nil, false, true
+	scan := &x.scan
+	*scan = scanState{open: map[treeKey]bool{}, retryTime: previous.retryTime, retryCount: previous.retryCount}
 	if x.isRetry {
 		delay := min(minRetryDelay<<min(scan.retryCount, 16), maxRetryDelay)
 		scan.retryCount, scan.retryTime = scan.retryCount+1, time.Now().Add(delay/2+rand.N(delay/2))
 	}
-	for _, project := range x.projects {
-		if !x.canPlan(project.ID) {
-			continue
+	if previous.isRequested || previous.hasOverflowed || x.needsHeld {
+		err = x.scanProjects(ctx)
+	} else {
+		maps.Copy(previous.open, changed)
+		for key := range previous.open {
+			err = cmp.Or(err, x.addKey(key, true))
 		}
-		err := scanRows(x.ledger.index, project.ID, func(key treeKey, row treeRow) error {
-			item := x.examineRow(key, row)
-			if scan.demand.AddTree(item.Size, item.Assessment); ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return x.addTree(item)
-		})
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	if !scan.needsRetry {
 		scan.retryCount = 0
@@ -144,11 +158,28 @@ func (x *examination) scanProjects(ctx context.Context) error {
 	return nil
 }
 
+func (x *examination) scanProjects(ctx context.Context) error {
+	for _, project := range x.projects {
+		if !x.canPlan(project.ID) {
+			continue
+		}
+		err := scanRows(x.ledger.index, project.ID, func(key treeKey, row treeRow) error {
+			item := x.examineRow(key, row)
+			x.scan.demand.AddTree(item.Size, item.Assessment)
+			return cmp.Or(ctx.Err(), x.addTree(item))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // addTree puts a tree in the lists of what this host has to do.
 func (x *examination) addTree(item examined) error {
 	scan := &x.scan
 	if !item.IsSettled() || item.UnplacedCount > 0 {
-		scan.hasShortTrees = true
+		scan.addOpenTree(item.key)
 		for _, key := range item.Takers {
 			x.awaited[key] = true
 		}
@@ -160,7 +191,7 @@ func (x *examination) addTree(item examined) error {
 	}
 	role, _ := item.View.FindRole(x.key)
 	isTaker := slices.Contains(item.Takers, x.key)
-	if item.own == placement.Declined && x.isScan {
+	if item.own == placement.Declined && x.isReview {
 		scan.declinedCount++
 	}
 	switch {
@@ -215,7 +246,7 @@ func (x *examination) announceExcess(byteCount int64) {
 	for _, index := range victims {
 		x.setState(x.held[index].key, x.held[index].Size, placement.Held, placement.Releasing)
 	}
-	x.held, x.scan.hasShortTrees = nil, true
+	x.held = nil
 }
 
 func listCopies(items []examined) []placement.Copy {

@@ -154,7 +154,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			continue
 		}
 		if !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
-			p.scan.isRequested = true
+			p.scan.needsReview = true
 			continue
 		}
 		item, isKnown, err := p.examineTree(next.key)
