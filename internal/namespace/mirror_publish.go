@@ -162,10 +162,6 @@ func (p *plan) moveMirrored(change Change) (*Entry, error) {
 // deleteMirrored treats a version that is already gone as deleted.
 func (p *plan) deleteMirrored(change Change) error {
 	if !change.Base.Claim.IsZero() {
-		// A conflict copy may have become the primary version.
-		if realPath, _ := p.view.GetPath(change.Base.Permanode); p.findItem(change.Path) == nil && isRealPathOf(realPath, change.Path) {
-			change.Path = realPath
-		}
 		_ = p.deletePath(change.Path, DeleteOptions{Base: change.Base}) // Its only refusal is that nothing is left to delete.
 		return nil
 	}

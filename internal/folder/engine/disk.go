@@ -9,7 +9,6 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
-	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 )
@@ -72,42 +71,6 @@ func (r *round) addDiskTask(added *task) {
 			r.byteCount += min(node.Remote.Content.Root.Size, r.options.MaxInlineSize)
 		}
 	}
-}
-
-// chooseLocalName returns the real name if the disk can hold it and no known entry has it, and else a substitute.
-func (r *round) chooseLocalName(planned *task) (string, error) {
-	node, parent, name := planned.Node, planned.destination, planned.getLocation().Name
-	for depth := 0; depth <= localname.MaxSubstituteDepth; depth, name = depth+1, localname.FormatSubstitute(name) {
-		if depth == 0 && (planned.UsesSubstitute || !canHoldName(parent.Directory, name)) {
-			continue
-		}
-		if node.Local != nil && node.Local.Parent == parent.node && depth > 0 && isConfusable(node.Local.LocalName, name) {
-			return node.Local.LocalName, nil
-		}
-		if _, err := parent.Stat(name); errors.Is(err, fs.ErrNotExist) {
-			return name, nil
-		} else if err != nil {
-			return "", err
-		}
-		if r.trees.FindInGroup(plan.Location{Parent: parent.node, Name: name}, func(other *plan.Node) bool {
-			return other.Local != nil && other.Local.Parent == parent.node && isConfusable(other.Local.LocalName, name)
-		}) == nil {
-			// A program has just created the name, in this spelling or another.
-			r.scanner.markDirectory(parent.node, false)
-			break
-		}
-	}
-	return "", localfs.ErrChanged
-}
-
-// canHoldName reports whether the disk's rules allow name, whatever else the directory contains.
-func canHoldName(parent localfs.Directory, name string) bool {
-	if len(name) > localname.MaxSize || localname.IsValidOnWindows(name) {
-		return len(name) <= localname.MaxSize
-	}
-	probeName := localfs.NewTemporaryName() + "?"
-	probe, err := parent.CreateFile(probeName, false)
-	return err == nil && errors.Join(probe.Close(), parent.Remove(probeName)) == nil
 }
 
 // removeSystemFiles empties a deleted directory that holds nothing else, or sets its KeptName.

@@ -31,7 +31,7 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 	if hasOccupant && o.isUnmoved(occupant, local) {
 		return occupant
 	}
-	if moved := o.findMovedNode(local); moved != nil {
+	if moved := o.findMovedNode(local, hasOccupant); moved != nil {
 		if moved.Synced.LocalName == local.LocalName {
 			local.Name = moved.Synced.Name
 		}
@@ -81,7 +81,7 @@ func (o *localObserver) isUnmoved(occupant *plan.Node, local *plan.Local) bool {
 
 // findMovedNode returns the recorded node that a program has renamed to the entry, or nil. The planner
 // finds a file without an inode number by its bytes.
-func (o *localObserver) findMovedNode(local *plan.Local) *plan.Node {
+func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan.Node {
 	switch {
 	case local.IsMountPoint || local.Kind == localfs.KindSpecial:
 		return nil
@@ -98,7 +98,9 @@ func (o *localObserver) findMovedNode(local *plan.Local) *plan.Node {
 	var found *plan.Node
 	o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
 		found = plan.FindNode(o.probeDirectory(opened, maxProbeDepth), func(node *plan.Node) bool {
-			return o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
+			// Against a directory that has the name already, files that may be twins are no evidence.
+			isAmbiguous := hasOccupant && slices.ContainsFunc(o.state.ListChildren(node.ID, probeSize), func(child *state.Record) bool { return o.state.HasTwins(child.Stamp) })
+			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.hasRecordedChildren(node, opened) })
 			})
 		})

@@ -372,7 +372,7 @@ func (e *Engine) resolveDisplaced() {
 				node.Absence = plan.AbsenceUnknown
 			case isListed && isInside:
 				e.observeProjectPath(path)
-				if parentPath, isListed := node.SyncedParent.GetRemotePath(); isListed && node.Remote == nil && !node.IsDirectory &&
+				if parentPath, isListed := node.SyncedParent.GetRemotePath(); isListed && node.Remote == nil && !node.IsDirectory && !node.Synced.IsConflict &&
 					!r.mirror.IsListedElsewhere(node.Synced.Permanode, e.getProjectPath(slashpath.Join(parentPath, node.Synced.Name))) {
 					node.Absence = plan.AbsenceRenamed
 				}

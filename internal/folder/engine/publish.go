@@ -202,7 +202,11 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	if path, _ := r.remote.mirror.Locate(entry.Permanode); node.IsDirectory && p.Kind == plan.KindPublishEntry && path != "" {
 		r.scanner.invalidateDirectory(node, false) // The project had it already.
 	}
-	r.trees.SetRemote(node, remote)
+	if r.trees.SetRemote(node, remote); p.UsesSubstitute && p.location.Name == node.Local.LocalName {
+		local := *node.Local
+		local.Name = local.LocalName
+		r.trees.SetLocal(node, &local)
+	}
 	node.Absence = plan.AbsenceRemoved
 	r.setSynced(node, r.buildPublishedRecord(p, entry))
 }

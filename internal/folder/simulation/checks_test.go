@@ -47,9 +47,20 @@ type causes struct {
 	isTouched map[*content]bool
 	hasMoved  bool
 	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
-	hasFault, wasRestored, hasUsedRules, hasLostEvents, hasRaced bool
+	hasFault, wasRestored, hasUsedRules, hasLostEvents bool
+	// hasRacedRenames is set by an operation during a step on a disk that replaces a file by several renames.
+	hasRacedRenames bool
+	// hasHiddenRestore is set by a restore that leaves the marker valid, because a crash came before the next one.
+	hasHiddenRestore, hasCrashed bool
+	restoredParts                int
 	// directories has the permanode that each directory on the disk stood for.
 	directories map[*inode]blob.Ref
+}
+
+// isUndecidable reports whether the disk may show a change that no user's operation accounts for. A move
+// to an ignored name is a delete, and one to a name that is absent for a moment replaces that file.
+func (c causes) isUndecidable() bool {
+	return c.hasHiddenRestore || (c.hasMoved && (c.hasUsedRules || c.hasRacedRenames))
 }
 
 func newCauses() causes {
@@ -135,16 +146,20 @@ func (d *device) checkClaim(signed *claim.Claim) {
 			base.isRepeated = true
 		}
 		switch {
+		case d.causes.isUndecidable():
+			if put != nil {
+				put.isPublished, put.isRepeated, put.isGone = true, true, false
+			}
+			if base != nil {
+				base.isLive = base.isLive && change.Kind == namespace.ChangeMove
+			}
 		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved && !localname.IsSubstitute(path.Base(change.Source), path.Base(change.Path)):
 			d.reportViolation("%s publishes a move to %s, although its user has moved nothing", d.name, change.Path)
-		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base] && (!d.causes.hasUsedRules || !d.causes.hasMoved):
+		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base]:
 			d.reportViolation("%s supersedes %q at %s, which its user has not changed", d.name, base.data, change.Path)
 		case change.Kind != namespace.ChangePut:
 		case put == nil:
 			d.reportViolation("%s publishes bytes at %s that nobody has saved", d.name, change.Path)
-		case d.causes.putCounts[put] == 0 && d.disk.isFAT && d.causes.hasRaced && d.causes.hasMoved:
-			// The user may have renamed a directory while the folder was writing this file into it.
-			put.isRepeated = true
 		case d.causes.putCounts[put] == 0:
 			d.reportViolation("%s publishes %q at %s without a save or a rename", d.name, put.data, change.Path)
 		default:
@@ -238,7 +253,7 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !w.isInMergedConflict(saved):
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !w.isContendedCopy(saved):
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
 		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
@@ -256,13 +271,12 @@ func (w *world) checkConvergence() {
 	}
 }
 
-// isInMergedConflict reports whether bytes are a conflict copy in a merged directory. A delete yields to
-// that change of both the name and the directory, as it does to a move.
-func (w *world) isInMergedConflict(saved *content) bool {
-	entries := w.devices[0].replica.listEntries()
-	for _, listed := range entries {
-		if listed.IsConflict && w.contents[listed.Content.Root] == saved && len(entries[slashpath.GetParent(listed.Path)].Members) > 1 {
-			return true
+// isContendedCopy reports whether removed bytes are now a conflict copy of what another device has moved to
+// their path. The removal yields to that, as it does to a move.
+func (w *world) isContendedCopy(saved *content) bool {
+	for _, listed := range w.devices[0].replica.listEntries() {
+		if listed.IsConflict && w.contents[listed.Content.Root] == saved {
+			return slices.ContainsFunc(w.devices, func(d *device) bool { return d != saved.remover && d.causes.hasMoved })
 		}
 	}
 	return false

@@ -84,7 +84,7 @@ func (d *device) runGuarded(run func() error) {
 	defer func() {
 		if cause := recover(); cause == any(errCrash) {
 			d.logEvent("%s crashes", d.name)
-			d.causes.hasFault = true
+			d.causes.hasFault, d.causes.hasCrashed = true, true
 			d.dropEngine()
 		} else if cause != nil {
 			panic(cause)
@@ -218,7 +218,10 @@ func (d *device) restoreBackup(parts int) string {
 	if parts&partFiles != 0 {
 		d.discardUnpublished()
 		d.disk.root = d.disk.copyTree(d.backup.files)
-		d.reviveUnpublished(parts == partState|partStore|partFiles)
+		d.causes.hasHiddenRestore = d.causes.hasHiddenRestore || (d.causes.hasCrashed && parts&partState == 0)
+	}
+	if d.causes.restoredParts |= parts; d.causes.restoredParts&partFiles != 0 {
+		d.reviveUnpublished(d.causes.restoredParts == partState|partStore|partFiles)
 	}
 	return fmt.Sprintf("restores state=%t store=%t files=%t", parts&partState != 0, parts&partStore != 0, parts&partFiles != 0)
 }

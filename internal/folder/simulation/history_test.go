@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
@@ -154,7 +155,7 @@ func (d *device) runRacingAction(random *rand.Rand) {
 	if d.disk.isFAT && (kind == actionRenameOver || kind == actionSwap) {
 		kind = actionRename
 	}
-	d.causes.hasFault, d.causes.hasRaced = true, true
+	d.causes.hasFault, d.causes.hasRacedRenames = true, d.disk.isWindows
 	d.runUserAction(kind, random)
 }
 
@@ -272,6 +273,12 @@ func (d *device) saveFile(target entry, random *rand.Rand) {
 func (d *device) deleteEntry(deleted entry) {
 	d.logEvent("%s: rm -r %s", d.name, deleted.path)
 	d.noteRemoval(deleted.node)
+	// The delete of a conflict copy is dropped once its version is the only one.
+	for _, removed := range append(listEntries(deleted.node, ""), deleted) {
+		if found := d.findContent(removed.node.data); found != nil && strings.Contains(removed.name, fold.ConflictMarker) {
+			found.isRepeated = true
+		}
+	}
 	d.disk.removeTree(deleted.parent, deleted.name)
 }
 
