@@ -177,7 +177,7 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 		return waitForNode(node)
 	case !node.IsDirectory && local.Content == nil:
 		return p.planRead(node)
-	case remote != nil && (node.IsDirectory || HasEqualBytes(*local.Content, remote.Content)):
+	case remote != nil && (node.IsDirectory || HasEqualBytes(*local.Content, remote.Content)) && !p.isRenamedConflictCopy(node):
 		return newRecord(node.BuildRecord(remote.Version))
 	}
 	// Without inode numbers, bytes decide what was renamed.
@@ -198,7 +198,16 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 	return p.planAddition(node)
 }
 
-// findRenameSource prefers a missing file that also has the mtime of node.
+// isRenamedConflictCopy reports whether node has the bytes of a missing conflict copy, whose delete would otherwise remove them.
+func (p *Planner) isRenamedConflictCopy(node *Node) bool {
+	if node.IsDirectory || node.Local.Inode != 0 {
+		return false
+	}
+	source := p.findRenameSource(node)
+	return source != nil && source.Synced.IsConflict
+}
+
+// findRenameSource returns a missing file with the bytes and the mtime of node, or nil.
 func (p *Planner) findRenameSource(node *Node) (source *Node) {
 	for _, candidate := range p.Trees.missing[node.Local.Content.Root] {
 		if HasEqualBytes(candidate.Synced.Content, *node.Local.Content) && candidate.Synced.Stamp.ModTime == node.Local.ModTime && (source == nil || candidate.ID < source.ID) {

@@ -95,6 +95,15 @@ func (d *device) noteRemoval(node *inode) {
 	}
 }
 
+// noteConflictCopyRemoval allows for the rule that removing a conflict copy has no effect once its version is the only one.
+func (d *device) noteConflictCopyRemoval(target entry) {
+	for _, removed := range append(listEntries(target.node, ""), target) {
+		if found := d.findContent(removed.node.data); found != nil && strings.Contains(removed.name, fold.ConflictMarker) {
+			found.isRepeated = true
+		}
+	}
+}
+
 func (d *device) noteMove(node *inode) {
 	for _, moved := range d.listContents(node) {
 		d.causes.putCounts[moved]++

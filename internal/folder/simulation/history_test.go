@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
@@ -264,6 +263,7 @@ func (d *device) saveFile(target entry, random *rand.Rand) {
 		target.node, _ = d.disk.createEntry(target.parent, target.name, false)
 	} else {
 		d.noteRemoval(target.node)
+		d.noteConflictCopyRemoval(target)
 	}
 	d.logEvent("%s: write %q to %s", d.name, data, target.path)
 	d.disk.writeData(target.parent, target.name, target.node, data)
@@ -273,12 +273,7 @@ func (d *device) saveFile(target entry, random *rand.Rand) {
 func (d *device) deleteEntry(deleted entry) {
 	d.logEvent("%s: rm -r %s", d.name, deleted.path)
 	d.noteRemoval(deleted.node)
-	// The delete of a conflict copy is dropped once its version is the only one.
-	for _, removed := range append(listEntries(deleted.node, ""), deleted) {
-		if found := d.findContent(removed.node.data); found != nil && strings.Contains(removed.name, fold.ConflictMarker) {
-			found.isRepeated = true
-		}
-	}
+	d.noteConflictCopyRemoval(deleted)
 	d.disk.removeTree(deleted.parent, deleted.name)
 }
 
