@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -16,9 +15,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
-
-// streamPartSize is the unit in which a range of incomplete content is awaited and sent.
-const streamPartSize = 1 << 20
 
 // contentRequest holds the parameters of GET /v1/content/PROJECT.
 type contentRequest struct {
@@ -76,7 +72,7 @@ func (s *Server) getContent(call *call) error {
 		return err
 	}
 	if request.isStreaming && !isComplete {
-		return s.streamRange(call, reader, request.RangeRequest)
+		return s.streamRange(call, reader, request.RangeRequest, 0)
 	}
 	_, err = reader.WriteRange(call, request.Length)
 	return err
@@ -113,26 +109,4 @@ func (s *Server) fetchRange(ctx context.Context, request fetch.RangeRequest) err
 			request.Root.Size, request.Root.Ref)
 	}
 	return err
-}
-
-// streamRange sends each part of a range as soon as it is stored, while the later parts are being fetched.
-func (s *Server) streamRange(call *call, reader io.Reader, request fetch.RangeRequest) error {
-	var prefetch sync.WaitGroup
-	defer prefetch.Wait()
-	ctx, cancel := context.WithCancel(call.ctx)
-	defer cancel()
-	prefetch.Go(func() { _ = s.peer.Replication().FetchRange(ctx, request) }) // The part that lacks content reports the error.
-	for part, end := request, request.Offset+request.Length; part.Offset < end; part.Offset += part.Length {
-		part.Length = min(streamPartSize, end-part.Offset)
-		if err := s.fetchRange(ctx, part); err != nil {
-			return err
-		}
-		if _, err := io.CopyN(call, reader, part.Length); err != nil {
-			return err
-		}
-		if err := http.NewResponseController(call.writer).Flush(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tarstream"
@@ -96,15 +97,42 @@ func (s *Server) getFile(call *call) error {
 	if err != nil {
 		return err
 	}
+	var project claim.ProjectID
+	var openOptions namespace.OpenOptions
 	file, err := readWhenCaughtUp(s, call, options.deadline, func(target location) (*namespace.File, error) {
-		return s.bundles.OpenFile(call.ctx, target.project.ID, target.path, options.buildOpenOptions())
+		project, openOptions = target.project.ID, options.buildOpenOptions()
+		// Only a fetch of the whole file can tell whether previous=true must fall back.
+		openOptions.AllowPartial = call.request.Method == http.MethodHead || (getSingleRange(call.request) != "" && !options.allowPrevious)
+		return s.bundles.OpenFile(call.ctx, project, target.path, openOptions)
 	})
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	setFileHeaders(call.writer.Header(), file, options.mediaType)
-	return sendContent(call, file)
+	offset, length, err := prepareContentResponse(call, file)
+	switch {
+	case err != nil:
+	case call.request.Method == http.MethodHead:
+		call.writer.WriteHeader(call.status)
+	case !file.Entry.IsComplete:
+		err = s.streamFileRange(call, project, file, offset, length, cmp.Or(openOptions.Wait, namespace.OnDemandTimeout))
+	case offset+length == file.Size():
+		_, err = file.WriteTo(call)
+	default:
+		_, err = io.CopyN(call, file, length)
+	}
+	return err
+}
+
+// getSingleRange returns the Range header if it applies, or "". RFC 9110 allows the whole file as the answer to
+// several ranges, and requires it for another method or unit.
+func getSingleRange(request *http.Request) string {
+	ranges := strings.ToLower(strings.Join(request.Header["Range"], ","))
+	if request.Method != http.MethodGet || !strings.HasPrefix(ranges, "bytes=") || strings.Contains(ranges, ",") {
+		return ""
+	}
+	return ranges
 }
 
 // setFileHeaders makes every file an attachment. Media elements ignore that, and a navigation cannot render the file.
@@ -124,17 +152,15 @@ func setFileHeaders(header http.Header, file *namespace.File, mediaType string) 
 	}
 }
 
-// sendContent answers a request for file, with its preconditions and Range. http.ServeContent evaluates the Range for
-// a HEAD request, and leaves file at the start of the range. The body is sent here, because ServeContent would
+// prepareContentResponse evaluates the preconditions and the Range of a request for file, sets the status and the
+// headers, and leaves file at the start of the range. http.ServeContent gets a HEAD request, because it would
 // hide a read error and would not use the file's parallel read-ahead.
-func sendContent(call *call, file *namespace.File) error {
+func prepareContentResponse(call *call, file *namespace.File) (offset, length int64, err error) {
 	if err := call.checkRead(getValidators(&file.Entry)); err != nil {
-		return err
+		return 0, 0, err
 	}
 	probe := &http.Request{Method: http.MethodHead, Header: http.Header{"If-Range": call.request.Header["If-Range"]}}
-	// RFC 9110 allows the whole file as the answer to several ranges, and requires it for another method or unit.
-	if ranges := strings.ToLower(strings.Join(call.request.Header["Range"], ",")); call.request.Method == http.MethodGet &&
-		strings.HasPrefix(ranges, "bytes=") && !strings.Contains(ranges, ",") {
+	if ranges := getSingleRange(call.request); ranges != "" {
 		probe.Header.Set("Range", ranges)
 	}
 	result := &headerRecorder{header: call.writer.Header()}
@@ -145,24 +171,13 @@ func sendContent(call *call, file *namespace.File) error {
 		result.header.Set("Content-Range", "bytes */"+strconv.FormatInt(file.Size(), 10))
 	}
 	if result.status >= http.StatusBadRequest {
-		return statusError{status: result.status, header: http.Header{"Content-Range": result.header["Content-Range"]}, error: errcode.Invalid.Errorf(
+		return 0, 0, statusError{status: result.status, header: http.Header{"Content-Range": result.header["Content-Range"]}, error: errcode.Invalid.Errorf(
 			"%s: the file has %d bytes and the ref %s", http.StatusText(result.status), file.Size(), file.Entry.Content.Root.Ref)}
 	}
-	if call.status = result.status; call.request.Method == http.MethodHead {
-		call.writer.WriteHeader(call.status)
-		return nil
-	}
+	call.status = result.status
 	length, lengthErr := strconv.ParseInt(result.header.Get("Content-Length"), 10, 64)
-	offset, err := file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(lengthErr, err); err != nil {
-		return err
-	}
-	if offset+length == file.Size() {
-		_, err = file.WriteTo(call)
-	} else {
-		_, err = io.CopyN(call, file, length)
-	}
-	return err
+	offset, err = file.Seek(0, io.SeekCurrent)
+	return offset, length, errors.Join(lengthErr, err)
 }
 
 // headerRecorder is an http.ResponseWriter that sends nothing.

@@ -36,6 +36,9 @@ type Server struct {
 	authority   *web.Authority
 	routes      []route
 	uploads     *upload.Registry
+	sequences   sequenceTable
+	// prefetches has the goroutines of streamRange, which end soon after their request.
+	prefetches sync.WaitGroup
 	// stopping is closed when the shutdown starts, which ends the event streams.
 	stopping <-chan struct{}
 }
@@ -81,6 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 	}
 	cancelRequests()
 	goroutines.Wait()
+	server.prefetches.Wait()
 	return serveErr
 }
 

@@ -147,9 +147,14 @@ func (t *Tracker) resolveIfMissing(project claim.ProjectID, root tree.Root) erro
 	return err
 }
 
+// OpenIncompleteTree returns a reader of the stored ranges of root. The cache frees none of them until its Close.
+func (t *Tracker) OpenIncompleteTree(project claim.ProjectID, root tree.Root) *content.Reader {
+	return t.OpenReader(root, t.policy.BeginRead(project, root))
+}
+
 // OpenTree returns a reader of root, or errcode.Incomplete.
 func (t *Tracker) OpenTree(project claim.ProjectID, root tree.Root) (*content.Reader, error) {
-	reader := t.OpenReader(root, t.policy.BeginRead(project, root))
+	reader := t.OpenIncompleteTree(project, root)
 	isComplete, err := t.IsComplete(project, root)
 	if err == nil && !isComplete {
 		err = errcode.Incomplete.Errorf("content %s is incomplete on this device", root.Ref)

@@ -21,6 +21,8 @@ type RangeRequest struct {
 	Offset, Length int64
 	// IdleTimeout is how long the transfer may receive nothing before FetchRange fails.
 	IdleTimeout time.Duration
+	// SkipsRest leaves the other chunks of Root unfetched.
+	SkipsRest bool
 }
 
 func (r RangeRequest) newJob(subtree tree.Root, priority priority) downloadJob {
@@ -33,7 +35,8 @@ func (r RangeRequest) newIdleError() error {
 }
 
 // FetchRange returns once the chunks of a byte range and the nodes above them are stored. It
-// transfers them ahead of background transfers, and then queues the rest of the tree as one of those.
+// transfers them ahead of background transfers, and then queues the rest of the tree as one of those,
+// unless request.SkipsRest is set.
 func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
 	subtrees, err := f.selectSubtrees(ctx, request, request.Root, 0)
 	if err != nil {
@@ -43,6 +46,10 @@ func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
 	defer f.releaseDownloads(downloads)
 	if err := f.waitForDownloads(ctx, request, downloads); err != nil || request.Length == request.Root.Size {
 		return err
+	}
+	// If the range was the last one missing, the job only resolves the tree.
+	if request.SkipsRest && !f.isComplete(treeKey{request.Project, request.Root}) {
+		return nil
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -57,7 +64,12 @@ func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subt
 	if overlap <= 0 || f.isComplete(treeKey{request.Project, subtree}) {
 		return nil, nil
 	}
-	if subtree.Depth == 0 || subtree.Size-overlap <= partSize {
+	// One download of a subtree is cheaper than one for each of its chunks, so a little excess is accepted.
+	maxExcess := int64(partSize)
+	if request.SkipsRest {
+		maxExcess = min(maxExcess, overlap/4)
+	}
+	if subtree.Depth == 0 || subtree.Size-overlap <= maxExcess {
 		return []tree.Root{subtree}, nil
 	}
 	children, err := f.fetchChildren(ctx, request, subtree)

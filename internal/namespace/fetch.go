@@ -45,9 +45,9 @@ func (c *contentCheck) getError() error {
 }
 
 // runFetchingCommand is runCommand for a build that may return a missingContentError before its first
-// operation. It holds no lock while it fetches. A zero timeout selects onDemandTimeout.
+// operation. It holds no lock while it fetches. A zero timeout selects OnDemandTimeout.
 func (n *Namespace) runFetchingCommand(ctx context.Context, project claim.ProjectID, paths []string, timeout time.Duration, build func(*plan) error) (Summary, error) {
-	for deadline := time.Now().Add(cmp.Or(timeout, onDemandTimeout)); ; {
+	for deadline := time.Now().Add(cmp.Or(timeout, OnDemandTimeout)); ; {
 		summary, err := n.runCommand(ctx, project, paths, build)
 		missing, isMissing := errors.AsType[*missingContentError](err)
 		if !isMissing {

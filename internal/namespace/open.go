@@ -13,9 +13,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
 
-// onDemandTimeout is how long a read without OpenOptions.Wait waits for content that nothing but
+// OnDemandTimeout is how long a read without OpenOptions.Wait waits for content that nothing but
 // a read fetches: that of a followed project or an evicted file.
-const onDemandTimeout = 30 * time.Second
+const OnDemandTimeout = 30 * time.Second
 
 // OpenFile opens a version of the file at path. The error is errcode.Incomplete if its tree is not
 // complete in time and no other version was allowed. The caller closes the file.
@@ -45,6 +45,14 @@ func (n *Namespace) OpenEntry(ctx context.Context, project claim.ProjectID, entr
 	file, err := n.openTree(project, entry)
 	if !errors.Is(err, errcode.Incomplete) {
 		return file, err
+	}
+	if root := entry.Content.Root; options.AllowPartial && !entry.Content.IsUnsupported {
+		if isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, root); err != nil {
+			return nil, err
+		} else if isOnDemand {
+			entry.IsComplete = false
+			return &File{Reader: n.options.Content.OpenIncompleteTree(project, root), Entry: entry}, nil
+		}
 	}
 	if err = n.fetchTree(ctx, project, entry, options.Wait); err == nil {
 		return n.openTree(project, entry)
@@ -78,7 +86,7 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 		return err
 	}
 	if timeout == 0 && isOnDemand {
-		timeout = onDemandTimeout
+		timeout = OnDemandTimeout
 	}
 	fetchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

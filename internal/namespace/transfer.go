@@ -259,7 +259,7 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 		})
 	}
 	if err == nil && needsCopy && !entry.IsComplete {
-		err = n.fetchTree(ctx, r.project, entry, cmp.Or(timeout, onDemandTimeout))
+		err = n.fetchTree(ctx, r.project, entry, cmp.Or(timeout, OnDemandTimeout))
 	}
 	if err == nil && needsCopy {
 		_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error { return batch.addCopy(ctx, destination, entry, base) })

@@ -93,6 +93,9 @@ type OpenOptions struct {
 	Wait time.Duration
 	// AllowPrevious returns the newest complete version if the current one is incomplete.
 	AllowPrevious bool
+	// AllowPartial opens an incomplete tree that only a read would fetch, and fetches none of it. The caller
+	// sees that from Entry.IsComplete, and fetches each range before it reads it.
+	AllowPartial bool
 	// Version, if not zero, is a Version.ID in the history of the path.
 	Version blob.Ref
 }
