@@ -98,6 +98,21 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return w.err
 }
 
+// TakeSmallFile returns the record of the writer's only file, if that is one small chunk that has not gone to the
+// store, or else nil. The caller then writes the record itself, in the request of its claim. The chunk stays pinned.
+func (w *Writer) TakeSmallFile() []store.Record {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	request := w.openRequests[store.LaneSmall]
+	if request == nil || len(request.Records) != 1 || len(w.roots) != 1 || w.roots[0].Depth > 0 || request.Records[0].Ref != w.roots[0].Ref {
+		return nil
+	}
+	delete(w.openRequests, store.LaneSmall)
+	delete(w.requests, request)
+	close(request.done)
+	return request.Records
+}
+
 // Close releases the pins.
 func (w *Writer) Close() {
 	w.mutex.Lock()

@@ -145,10 +145,14 @@ func (b *Batch) commitGroups(ctx context.Context) {
 }
 
 func (b *Batch) saveGroup(ctx context.Context, g *batchGroup) (err error) {
+	options := commandOptions{timestamp: g.timestamp, confirmsUnchanged: b.options.ConfirmUnchanged}
+	if b.options.WriteUnchanged && len(g.items) == 1 {
+		// The item writes a claim unless it is refused, so its content can share that claim's fsync.
+		options.pendingContent = g.writer.TakeSmallFile()
+	}
 	if err := g.writer.Flush(ctx); err != nil {
 		return err
 	}
-	options := commandOptions{timestamp: g.timestamp, confirmsUnchanged: b.options.ConfirmUnchanged}
 	if options.isCatchingUp, err = b.namespace.admitEarly(ctx, b.project); err != nil {
 		return err
 	}

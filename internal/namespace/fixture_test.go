@@ -84,6 +84,17 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	return p
 }
 
+func (p *testPeer) CommitWithContent(ctx context.Context, body claim.Body, content []store.Record) (*claim.Claim, error) {
+	if p.beforeCommit != nil {
+		p.beforeCommit()
+	}
+	signed, err := p.replica.CommitWithContent(ctx, body, content)
+	if err == nil {
+		p.recordClaims([]*claim.Claim{signed})
+	}
+	return signed, err
+}
+
 func (p *testPeer) CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
 	if p.beforeCommit != nil {
 		p.beforeCommit()

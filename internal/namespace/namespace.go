@@ -23,8 +23,8 @@ import (
 
 // Committer signs and saves claims.
 type Committer interface {
-	// CommitLocal returns once the claims are durable and visible in the fold.
-	CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error)
+	// CommitWithContent returns once the claim and content, which may be empty, are durable and visible in the fold.
+	CommitWithContent(ctx context.Context, body claim.Body, content []store.Record) (*claim.Claim, error)
 }
 
 // Syncer is the part of replication that requests depend on.

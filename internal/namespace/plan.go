@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/store"
 )
 
 const (
@@ -59,6 +60,8 @@ type commandOptions struct {
 	confirmsUnchanged bool
 	// timestamp is the write time of each claim, and its rank unless one of its operations needs a greater one.
 	timestamp int64
+	// pendingContent is stored with the first claim.
+	pendingContent []store.Record
 }
 
 // runCommand plans and commits a command on a ready project while it holds the subtrees at paths.
@@ -105,11 +108,9 @@ func (n *Namespace) runPlan(ctx context.Context, r *resolver, options commandOpt
 		if options.isCatchingUp {
 			n.markEarlyWrite(&body)
 		}
-		claims, err := n.options.Committer.CommitLocal(ctx, body)
-		if err != nil {
-			return nil, err
-		}
-		return claims[0], nil
+		content := p.pendingContent
+		p.pendingContent = nil
+		return n.options.Committer.CommitWithContent(ctx, body, content)
 	}
 	if err := build(p); err != nil {
 		return p.summary, cmp.Or(p.err, err)

@@ -6,26 +6,25 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/store"
 )
 
 // subscribedCommitter refuses a command that outlasted the drop of its project, such as a long
 // upload. Its claim would be acknowledged but never replicated.
 type subscribedCommitter struct{ peer *Peer }
 
-func (c subscribedCommitter) CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
+func (c subscribedCommitter) CommitWithContent(ctx context.Context, body claim.Body, content []store.Record) (*claim.Claim, error) {
 	c.peer.commitMutex.RLock()
 	defer c.peer.commitMutex.RUnlock()
-	for _, body := range bodies {
-		project, _ := c.peer.catalog.GetProject(body.Project)
-		if project.Mode == catalog.ModeNone {
-			return nil, errcode.NotSubscribed.Errorf("project %q was dropped during the request", project.Name)
-		}
-		// A write creates a provisional project, so that other devices can subscribe to it.
-		if project.IsProvisional {
-			if _, err := c.peer.commitRequest(ctx, []string{project.Name}, project.Mode, c.peer.catalog.BuildSubscriptions); err != nil {
-				return nil, err
-			}
+	project, _ := c.peer.catalog.GetProject(body.Project)
+	if project.Mode == catalog.ModeNone {
+		return nil, errcode.NotSubscribed.Errorf("project %q was dropped during the request", project.Name)
+	}
+	// A write creates a provisional project, so that other devices can subscribe to it.
+	if project.IsProvisional {
+		if _, err := c.peer.commitRequest(ctx, []string{project.Name}, project.Mode, c.peer.catalog.BuildSubscriptions); err != nil {
+			return nil, err
 		}
 	}
-	return c.peer.replica.CommitLocal(ctx, bodies...)
+	return c.peer.replica.CommitWithContent(ctx, body, content)
 }

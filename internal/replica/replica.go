@@ -69,20 +69,30 @@ func (r *Replica) SetPushHandler(handler func([]*claim.Claim)) { r.pushHandler.S
 
 // CommitLocal signs bodies with claim.SignBodies, and returns once all are durable and visible.
 func (r *Replica) CommitLocal(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
-	return r.commitBodies(ctx, bodies, false)
+	return r.commitBodies(ctx, bodies, nil, false)
+}
+
+// CommitWithContent is CommitLocal for one claim and the small content, possibly none, that it is the first to
+// reference. They share one fsync, and no failure or crash leaves the claim without the content.
+func (r *Replica) CommitWithContent(ctx context.Context, body claim.Body, content []store.Record) (*claim.Claim, error) {
+	claims, err := r.commitBodies(ctx, []claim.Body{body}, content, false)
+	if err != nil {
+		return nil, err
+	}
+	return claims[0], nil
 }
 
 // CommitUsingBallast is CommitLocal for a few small claims that a full disk must not refuse.
 func (r *Replica) CommitUsingBallast(ctx context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
-	return r.commitBodies(ctx, bodies, true)
+	return r.commitBodies(ctx, bodies, nil, true)
 }
 
-func (r *Replica) commitBodies(ctx context.Context, bodies []claim.Body, usesBallast bool) ([]*claim.Claim, error) {
+func (r *Replica) commitBodies(ctx context.Context, bodies []claim.Body, content []store.Record, usesBallast bool) ([]*claim.Claim, error) {
 	claims, err := claim.SignBodies(r.options.Key, bodies...)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.writeLocalClaims(ctx, claims, usesBallast); err != nil {
+	if err := r.writeLocalClaims(ctx, claims, content, usesBallast); err != nil {
 		return nil, err
 	}
 	return claims, nil
@@ -92,15 +102,15 @@ func (r *Replica) commitBodies(ctx context.Context, bodies []claim.Body, usesBal
 // ignores ctx, so a claim that becomes durable is always pushed, and the caller's locks and pins
 // outlast the write.
 func (r *Replica) ImportClaims(ctx context.Context, claims []*claim.Claim) error {
-	return r.writeLocalClaims(ctx, claims, false)
+	return r.writeLocalClaims(ctx, claims, nil, false)
 }
 
-func (r *Replica) writeLocalClaims(ctx context.Context, claims []*claim.Claim, usesBallast bool) error {
+func (r *Replica) writeLocalClaims(ctx context.Context, claims []*claim.Claim, content []store.Record, usesBallast bool) error {
 	if err := ctx.Err(); err != nil || len(claims) == 0 {
 		return err
 	}
 	request := r.prepareWrite(claims, true)
-	request.UsesBallast = usesBallast
+	request.Records, request.UsesBallast = slices.Concat(content, request.Records), usesBallast
 	err := r.options.Store.Write(context.WithoutCancel(ctx), request)
 	r.finishWrite(claims)
 	if handler := r.pushHandler.Load(); err == nil && handler != nil {

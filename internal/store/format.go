@@ -130,6 +130,8 @@ const (
 
 	// sizeBitCount divides one 32-bit field of the record header: the encoding is above the payload size.
 	sizeBitCount = 28
+	// dependentFlag is the top bit of that size, which no payload reaches.
+	dependentFlag = 1 << (sizeBitCount - 1)
 )
 
 // recordHeader precedes each payload. The ref is the checksum of the decoded payload.
@@ -137,6 +139,8 @@ type recordHeader struct {
 	kind     Kind
 	encoding encoding
 	size     int64 // of the payload as it is stored
+	// isDependent marks a local claim that shares its fsync with its content. See orphanDetector.
+	isDependent bool
 	// durableLength is the fsynced length of the pack when the record was written. It proves that
 	// damage below that offset is not a torn write.
 	durableLength int64
@@ -169,7 +173,11 @@ func computeHeaderChecksum(fields []byte, salt uint64, offset int64) uint64 {
 func appendRecordHeader(buffer []byte, header recordHeader, salt uint64, offset int64) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, recordMagic...), byte(header.kind))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.encoding)<<sizeBitCount|uint32(header.size))
+	sizeField := uint32(header.encoding)<<sizeBitCount | uint32(header.size)
+	if header.isDependent {
+		sizeField |= dependentFlag
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, sizeField)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.durableLength))
 	buffer = append(buffer, header.ref[:]...)
 	return binary.BigEndian.AppendUint64(buffer, computeHeaderChecksum(buffer[start:], salt, offset))
@@ -184,7 +192,8 @@ func decodeRecordHeader(data []byte, salt uint64, offset int64) (header recordHe
 	header = recordHeader{
 		encoding:      encoding(sizeField >> sizeBitCount),
 		kind:          Kind(data[3]),
-		size:          int64(sizeField & (1<<sizeBitCount - 1)),
+		size:          int64(sizeField & (dependentFlag - 1)),
+		isDependent:   sizeField&dependentFlag != 0,
 		durableLength: int64(binary.BigEndian.Uint32(data[8:])),
 		ref:           blob.Ref(data[12:recordFieldsSize]),
 	}

@@ -20,6 +20,7 @@ type entry struct {
 	previous      location // the indexed location of Ref, which location replaces
 	needsReadBack bool
 	bypassesCache bool
+	isDependent   bool // see recordHeader
 }
 
 func (e *entry) isOpaque() bool {
@@ -133,8 +134,12 @@ func (s *Store) selectEntries(g *group) error {
 			continue
 		}
 		freeBytes -= byteCount
+		followsNewContent := false
 		for _, record := range write.Records {
-			g.addRecord(record, write.BypassesCache)
+			g.addRecord(record, write.BypassesCache, record.Kind == KindClaim && followsNewContent)
+			if write.IsLocal && record.Kind == KindContent && g.blobs[g.blobIndexes[record.Ref]].hasEntry {
+				followsNewContent = true
+			}
 		}
 	}
 	g.removeReplacedEntries()
@@ -193,7 +198,7 @@ func (g *group) isNew(record Record) bool {
 	return state.isDamaged || !state.stored.satisfies(record.Kind)
 }
 
-func (g *group) addRecord(record Record, bypassesCache bool) {
+func (g *group) addRecord(record Record, bypassesCache, isDependent bool) {
 	if record.Kind == KindMark {
 		record.Ref = blob.ComputeRef(record.Data)
 		g.entries = append(g.entries, entry{Record: record, needsReadBack: true})
@@ -207,7 +212,7 @@ func (g *group) addRecord(record Record, bypassesCache bool) {
 		g.needsSecondLookup.Store(true) // the stored copy can be dropped or moved before the commit
 	}
 	state.hasEntry, state.entryIndex = true, len(g.entries)
-	g.entries = append(g.entries, entry{Record: record, previous: state.stored, needsReadBack: state.isLocal, bypassesCache: bypassesCache})
+	g.entries = append(g.entries, entry{Record: record, previous: state.stored, needsReadBack: state.isLocal, bypassesCache: bypassesCache, isDependent: isDependent})
 }
 
 // removeReplacedEntries removes content that a later claim with the same bytes made redundant.

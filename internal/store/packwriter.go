@@ -169,7 +169,7 @@ func (w *packWriter) appendEntries(entries []entry) error {
 
 // appendHeader appends the header of entry as the record at offset, and sets its location.
 func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []byte {
-	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), durableLength: w.durableLength, ref: entry.Ref}
+	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), isDependent: entry.isDependent, durableLength: w.durableLength, ref: entry.Ref}
 	if entry.IsCompressed {
 		header.encoding = encodingZstd
 	}

@@ -303,9 +303,13 @@ func (s *Store) replayClaims(row packRow, end int64) error {
 		return nil
 	}
 	batch := replayBatch{store: s, cursor: position{row.name.id, start}, maxCount: maxReplayClaimCount}
+	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name)}
 	err := s.openReplayWindow(row.name, end).scanSpans(start, func(current *span) error {
 		if isReplayedAsContent(current.header, LaneSmall) || !current.isIntact() {
 			return nil
+		}
+		if isOrphan, err := orphans.isOrphan(current); isOrphan || err != nil {
+			return err
 		}
 		batch.cursor.offset = current.start
 		return batch.add(current, bytes.Clone(current.payload))

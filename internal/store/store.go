@@ -54,7 +54,8 @@ type Record struct {
 	IsCompressed bool
 }
 
-// WriteRequest is a list of records that become visible together.
+// WriteRequest is a list of records that become visible together. A crash may keep only some of them, but it keeps
+// no local claim without the content that precedes it in Records.
 type WriteRequest struct {
 	Lane    Lane
 	Records []Record

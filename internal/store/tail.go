@@ -65,3 +65,29 @@ func (a *tailAnalysis) listDurableDamage() (damaged []Damage) {
 	}
 	return damaged
 }
+
+// orphanDetector finds the dependent claims that follow a torn record of their own group. Such a claim was never
+// acknowledged or sent, and its content may exist nowhere, so the replay skips it. The verdict depends only on
+// the pack and its manifest entry, so that a repeated replay or an index rebuild reaches the same one.
+type orphanDetector struct {
+	store  *Store
+	pack   packName
+	listed manifestEntry
+	// The scanned bytes end at scannedEnd. Only the last group of a pack can lie beyond listed.intactLength.
+	scannedEnd    int64
+	hasTornRecord bool
+}
+
+// isOrphan takes intact records in pack order.
+func (d *orphanDetector) isOrphan(record *span) (bool, error) {
+	if !record.header.isDependent || !d.listed.isClosed || record.start < d.listed.intactLength {
+		return false, nil
+	}
+	start := max(d.scannedEnd, record.header.durableLength)
+	d.scannedEnd = record.end
+	err := d.store.openReplayWindow(d.pack, record.start).scanSpans(start, func(earlier *span) error {
+		d.hasTornRecord = d.hasTornRecord || !earlier.isIntact()
+		return nil
+	})
+	return d.hasTornRecord, err
+}

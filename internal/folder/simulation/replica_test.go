@@ -120,8 +120,8 @@ func (r *replica) announceContent(root tree.Root) {
 
 func (r *replica) WaitUntilReady(context.Context, claim.ProjectID) error { return nil }
 
-func (r *replica) CommitLocal(_ context.Context, bodies ...claim.Body) ([]*claim.Claim, error) {
-	signed, err := claim.Sign(bodies[0], r.key)
+func (r *replica) CommitWithContent(_ context.Context, body claim.Body, _ []store.Record) (*claim.Claim, error) {
+	signed, err := claim.Sign(body, r.key)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (r *replica) CommitLocal(_ context.Context, bodies ...claim.Body) ([]*claim
 	r.applyClaim(signed)
 	r.device.checkClaim(signed)
 	r.device.disk.beforeAccess()
-	return []*claim.Claim{signed}, nil
+	return signed, nil
 }
 
 func (r *replica) DeviceID() claim.DeviceID { return r.id }
