@@ -58,6 +58,9 @@ func (c *checker) checkActions() {
 			group.checkSaves()
 		case schedule.FeatureVersions:
 			group.checkVersions()
+		case schedule.FeaturePool:
+			group.checkListedBytes()
+			group.checkPool()
 		case schedule.FeatureTheft:
 			group.checkTheft()
 		}
@@ -116,7 +119,11 @@ func (g *actionGroup) listSuccessful(kind history.ActionKind) []*history.Action 
 }
 
 func (g *actionGroup) checkResultsExist() {
+	revokedPeers, _ := g.listRemovedPeers()
 	for _, keep := range g.listSuccessful(history.ActionKeep) {
+		if g.actions[0].Feature == schedule.FeaturePool && slices.Contains(revokedPeers, keep.Peer) {
+			continue // It cannot catch up after the loss of its disk.
+		}
 		if result := g.results[keep.Peer]; result == nil && !g.faults.finalState.IsDown(keep.Peer) {
 			g.rejectAction(Convergence, keep, "has no audit")
 		} else if result != nil && result.Outcome != history.OutcomeOK && result.Code != apitype.CodeNotSubscribed {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -82,4 +85,31 @@ func (a *actor) hashRemoteFile(ctx context.Context, name string) (string, error)
 		return "", err
 	}
 	return hashBytes(content), nil
+}
+
+// generateUniqueContent returns bytes that share no chunk with those of another index.
+func (a *actor) generateUniqueContent(index int, size int64) []byte {
+	content := make([]byte, size)
+	seed := schedule.NewSeed(int64(a.groupSeed>>32)<<28 + int64(a.peer.Index)<<48 + int64(index))
+	_, _ = schedule.Content{Size: size, Seed: seed}.ReadAt(content, 0) // The buffer ends with the content.
+	return content
+}
+
+// listPossibleHolders calls read on all keepers at once, and leaves out those that answer that they lack the bytes.
+func (a *actor) listPossibleHolders(ctx context.Context, read func(context.Context, *client.Client) error) []int {
+	ctx, cancel := context.WithTimeout(ctx, tickInterval)
+	defer cancel()
+	group := a.listGroup()
+	holders := make([]int, len(group))
+	var readers sync.WaitGroup
+	for index, keeper := range group {
+		readers.Go(func() {
+			holders[index] = keeper.peer.Index
+			if err := read(ctx, keeper.peer.Client()); errors.Is(err, apitype.CodeNotFound) || errors.Is(err, apitype.CodeIncomplete) {
+				holders[index] = -1
+			}
+		})
+	}
+	readers.Wait()
+	return slices.DeleteFunc(holders, func(peer int) bool { return peer < 0 })
 }

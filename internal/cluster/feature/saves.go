@@ -9,7 +9,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -87,14 +86,6 @@ func (s *saver) runRandomAction(ctx context.Context, tick int) {
 
 func (s *saver) formatCardName(index int) string {
 	return fmt.Sprintf("card-%d.%d", s.peer.Index, index)
-}
-
-// generateUniqueContent returns bytes that share no chunk with those of another index.
-func (s *saver) generateUniqueContent(index int, size int64) []byte {
-	content := make([]byte, size)
-	seed := schedule.NewSeed(int64(s.groupSeed>>32)<<28 + int64(s.peer.Index)<<48 + int64(index))
-	_, _ = schedule.Content{Size: size, Seed: seed}.ReadAt(content, 0) // The buffer ends with the content.
-	return content
 }
 
 // runSaveCommand writes files below a new local directory, and runs a command that saves the local copy of action.Path.
@@ -177,23 +168,4 @@ func (s *saver) saveClip(ctx context.Context, tick int, other *actor) {
 		})
 		return nil
 	})
-}
-
-// listPossibleHolders calls read on all keepers at once, and leaves out those that answer that they lack the bytes.
-func (s *saver) listPossibleHolders(ctx context.Context, read func(context.Context, *client.Client) error) []int {
-	ctx, cancel := context.WithTimeout(ctx, tickInterval)
-	defer cancel()
-	group := s.listGroup()
-	holders := make([]int, len(group))
-	var readers sync.WaitGroup
-	for index, keeper := range group {
-		readers.Go(func() {
-			holders[index] = keeper.peer.Index
-			if err := read(ctx, keeper.peer.Client()); errors.Is(err, apitype.CodeNotFound) || errors.Is(err, apitype.CodeIncomplete) {
-				holders[index] = -1
-			}
-		})
-	}
-	readers.Wait()
-	return slices.DeleteFunc(holders, func(peer int) bool { return peer < 0 })
 }

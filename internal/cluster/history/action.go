@@ -78,6 +78,13 @@ const (
 	ActionListMembers ActionKind = "list_members"
 )
 
+// The requests of a host.
+const (
+	// ActionJoinPool lends the capacity ByteCount to the project.
+	ActionJoinPool  ActionKind = "join_pool"
+	ActionLeavePool ActionKind = "leave_pool"
+)
+
 // The file operations in a synced folder.
 const (
 	// ActionCreateLocal adds a file with SHA256, and ActionRemoveLocal removes the one that had SHA256.
@@ -109,6 +116,7 @@ type Action struct {
 	VersionCount int               `json:"version_count,omitempty"`
 	Devices      []int             `json:"devices,omitempty"`
 	CopyCount    int               `json:"copy_count,omitempty"`
+	ByteCount    int64             `json:"byte_count,omitempty"`
 	// IsFreed reports that Path was complete before an eviction and incomplete after it.
 	IsFreed bool `json:"freed,omitempty"`
 	// Ref is the version that the action made primary, and ReplacedRef the listed one that it was to supersede.

@@ -99,5 +99,10 @@ func (r *runner) subscribePeer(ctx context.Context, peer *launcher.Peer) error {
 			return err
 		}
 	}
+	if spec.Capacity > 0 {
+		if _, err := peer.Client().JoinPool(ctx, apitype.PoolJoinRequest{CapacityBytes: spec.Capacity}); err != nil {
+			return fmt.Errorf("make %s a host: %w", peer.Name, err)
+		}
+	}
 	return nil
 }

@@ -37,7 +37,8 @@ const (
 	FeatureRevocation Feature = "revocation"
 	FeatureSaves      Feature = "saves"
 	FeatureVersions   Feature = "versions"
-	// FeatureTheft revokes the schedule's peers for a while, so it excludes the other features.
+	// FeaturePool and FeatureTheft revoke some of the schedule's peers, so each excludes the other features.
+	FeaturePool  Feature = "pool"
 	FeatureTheft Feature = "theft"
 )
 
@@ -52,6 +53,8 @@ type Peer struct {
 	Keeps         Keeps    `json:"keeps"`
 	Follows       []string `json:"follows,omitempty"`
 	ClockOffsetMS float64  `json:"clock_offset_ms"`
+	// Capacity, in bytes, makes the peer a host of all projects unless it is 0.
+	Capacity int64 `json:"capacity,omitempty"`
 }
 
 // Keeps is a list of project names, or the string "all" in JSON.

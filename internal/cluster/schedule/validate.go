@@ -30,9 +30,9 @@ func (h *Header) Normalize() error {
 		return fmt.Errorf("peers has %d elements, expected 1 to %d", len(h.Peers), MaxPeerCount)
 	case len(projects) != len(h.Projects):
 		return errors.New("projects has a repeated name")
-	case slices.Equal(h.Features, []Feature{FeatureTheft}):
+	case slices.Equal(h.Features, []Feature{FeatureTheft}), slices.Equal(h.Features, []Feature{FeaturePool}):
 	case slices.ContainsFunc(h.Features, func(feature Feature) bool { return !slices.Contains(ListFeatures(), feature) }):
-		return fmt.Errorf("features is %q, expected some of %q, or only %q", h.Features, ListFeatures(), FeatureTheft)
+		return fmt.Errorf("features is %q, expected some of %q, or only %q or %q", h.Features, ListFeatures(), FeaturePool, FeatureTheft)
 	}
 	h.Features = slices.Compact(slices.Sorted(slices.Values(h.Features)))
 	slices.SortFunc(h.Peers, func(a, b Peer) int { return cmp.Compare(a.Peer, b.Peer) })
@@ -60,6 +60,9 @@ func (p *Peer) normalize(expectedIndex int, projects map[string]bool) error {
 		return fmt.Errorf("clock_offset_ms %v exceeds 200 years", p.ClockOffsetMS)
 	}
 	p.Keeps.Projects = slices.Compact(slices.Sorted(slices.Values(p.Keeps.Projects)))
+	if p.Capacity < 0 {
+		return fmt.Errorf("capacity is %d, expected at least 0", p.Capacity)
+	}
 	p.Follows = slices.Compact(slices.Sorted(slices.Values(p.Follows)))
 	for _, project := range slices.Concat(p.Keeps.Projects, p.Follows) {
 		if !projects[project] {
