@@ -184,7 +184,7 @@ func (b *Batch) reportItem(saved batchItem) {
 		result.Entry = *saved.entry
 	}
 	if saved.entry != nil && saved.err == nil && b.options.OnSaved != nil {
-		b.options.OnSaved(result.Entry)
+		b.options.OnSaved(*cmp.Or(saved.confirmation, saved.entry))
 	}
 	if saved.isUnchanged {
 		b.summary.UnchangedCount++

@@ -48,6 +48,8 @@ type planStep func(*plan) (outcome, error)
 type outcome struct {
 	entry       *Entry
 	isUnchanged bool
+	// confirmation is entry with the claim that protects an unchanged file from a concurrent delete, if one was written.
+	confirmation *Entry
 }
 
 func (g *batchGroup) isFull() bool {

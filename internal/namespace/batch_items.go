@@ -59,7 +59,8 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 			value.ModTime = listed.ModTime
 		}
 		if value == listed && p.confirmsUnchanged {
-			return outcome{entry: p.confirmItem(current), isUnchanged: true}, nil
+			entry := p.confirmItem(current)
+			return outcome{entry: entry, isUnchanged: true, confirmation: p.trackVersion(*entry, current.head.Value)}, nil
 		}
 		if value == listed {
 			return outcome{entry: new(p.describeItem(current)), isUnchanged: true}, nil

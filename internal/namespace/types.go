@@ -158,6 +158,7 @@ type BatchOptions struct {
 	// item then does not fail the batch. Without it, the first refusal is the batch's error.
 	OnResult func(ItemResult)
 	// OnSaved, if set, gets the entry of each item that produced one, once it is saved. It does not affect refusals.
+	// For a file that ConfirmUnchanged protects, its Claim is the one that does so.
 	OnSaved func(Entry)
 	// WriteUnchanged writes a new version even of a file whose bytes, type, executable bit and, if
 	// one is given, mtime equal those of the listed version.

@@ -198,3 +198,17 @@ func TestCacheFreesTheLeastRecentlyReadFiles(t *testing.T) {
 	// A write makes room too.
 	follower.WriteFile("film/large", apitest.GenerateContent(101, 10<<20))
 }
+
+// A device that has only the earlier claim would lose the file to a delete that the put had overridden.
+func TestUnchangedFileCountsOnlyWhereItsNewClaimIs(t *testing.T) {
+	devices := startMesh(t, 2, 0, 2, nil)
+	_, err := devices[0].PutTree(t.Context(), "film/card", createArchive(t, "clip", "footage"))
+	testutil.RequireNoError(t, err)
+	result, err := devices[0].ImportTree(t.Context(), "film/card", createArchive(t, "clip", "footage"), client.ImportOptions{ListsVersions: true})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, result.Claim, result.Versions[0].Claim)
+	syncAll(devices)
+	copies, err := devices[0].CountVersionCopies(t.Context(), apitype.VersionCopiesRequest{Project: "film", Versions: result.Versions})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 2, copies.CopyCount)
+}
