@@ -9,6 +9,7 @@ package simtest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -174,8 +175,13 @@ type network struct{ node *Node }
 func (n network) Connect(ctx context.Context, device claim.DeviceID) (*transport.Link, error) {
 	local, m := n.node, n.node.mesh
 	m.connectionMutex.Lock()
-	remote := m.Nodes[slices.IndexFunc(m.Nodes, func(node *Node) bool { return node.ID == device })]
+	nodes := m.Nodes
 	m.connectionMutex.Unlock()
+	index := slices.IndexFunc(nodes, func(node *Node) bool { return node.ID == device })
+	if index < 0 { // AddNode commits the admission before it lists the node.
+		return nil, fmt.Errorf("device %s has not started", device)
+	}
+	remote := nodes[index]
 	if err := timing.Sleep(ctx, 4*m.getConditions(local, remote).Delay); err != nil {
 		return nil, err
 	}
