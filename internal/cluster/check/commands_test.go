@@ -32,6 +32,14 @@ func TestCachedCopiesAndResubscriptions(t *testing.T) {
 	runActionScenarios(t, schedule.FeatureEviction, []int{0, 1, 2}, history.ActionPut, history.ActionList, []actionScenario{
 		{"cached copy is freed beside a holder", "", evictCachedCopy(), evicted},
 		{"cached copy is freed with nobody in reach", Copies, evictCachedCopy(schedule.Partition), evicted},
+		{"fetched copy is freed with one holder in reach", Copies, func(r *actionRecorder) {
+			r.addAction(history.ActionEvict, 0, "a")
+			r.addAction(history.ActionRead, 0, "a")
+			r.addAction(history.ActionFetch, 0, "a")
+			r.addFaults(1, schedule.Partition)
+			r.addAction(history.ActionEvict, 0, "a")
+			r.addFaults(1, schedule.Heal)
+		}, evicted},
 		{"peer catches up after it keeps the project again", "", func(r *actionRecorder) {
 			resubscribe(r)
 			r.addRefusal(history.ActionList, 2, apitype.CodeCatchingUp)

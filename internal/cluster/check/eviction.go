@@ -75,7 +75,14 @@ func (c copyCheck) countConfirmations(action *history.Action) int {
 // mayBeCached reports whether peer had read the file by a time, after it may have given up its copy.
 func (c copyCheck) mayBeCached(peer int, at history.Time) bool {
 	return slices.ContainsFunc(c.related, func(read *history.Action) bool {
-		return read.Kind == history.ActionRead && read.Peer == peer && read.Start <= at && c.mayHaveGivenUp(peer, read.End)
+		return read.Kind == history.ActionRead && read.Peer == peer && read.Start <= at && c.mayHaveGivenUp(peer, read.End) && !c.hasFetchedSince(read, at)
+	})
+}
+
+// hasFetchedSince reports whether a later fetch had made the copy of read required by a time, on the same disk.
+func (c copyCheck) hasFetchedSince(read *history.Action, at history.Time) bool {
+	return !c.hasLostDisk(read.Peer, read.Start, at) && slices.ContainsFunc(c.related, func(fetch *history.Action) bool {
+		return fetch.Kind == history.ActionFetch && fetch.Peer == read.Peer && fetch.Outcome == history.OutcomeOK && fetch.Start >= read.End && fetch.End <= at
 	})
 }
 
