@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -12,6 +13,9 @@ import (
 
 // orphanReason is part of the problem that a folder reports for a file whose claim is lost.
 const orphanReason = "its version is not in the store"
+
+// substituteFormat starts the problem that a folder reports for a file that has another name on its disk.
+const substituteFormat = "is called %q here"
 
 const missingContentReason = "waiting for its content"
 
@@ -82,6 +86,26 @@ func (g *actionGroup) isReportedOrphan(result *history.Action, filePath string) 
 		slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
 			return problem.Path == filePath && strings.Contains(problem.Reason, orphanReason)
 		})
+}
+
+// resolveSubstitutes returns result without each reported orphan whose path the project has given to another
+// file. That file, which the folder reports under a substitute name, is listed at the path instead.
+func (g *actionGroup) resolveSubstitutes(result *history.Action) *history.Action {
+	resolved := *result
+	resolved.Files, resolved.Problems = maps.Clone(result.Files), slices.Clone(result.Problems)
+	for _, problem := range result.Problems {
+		var name string
+		if _, err := fmt.Sscanf(problem.Reason, substituteFormat, &name); err != nil || !g.isReportedOrphan(result, problem.Path) {
+			continue
+		}
+		substitutePath := path.Join(path.Dir(problem.Path), name)
+		resolved.Files[problem.Path] = result.Files[substitutePath]
+		delete(resolved.Files, substitutePath)
+		resolved.Problems = slices.DeleteFunc(resolved.Problems, func(other apitype.FolderProblem) bool {
+			return other.Path == problem.Path && strings.Contains(other.Reason, orphanReason)
+		})
+	}
+	return &resolved
 }
 
 // listLostContents returns the creations whose claim may have outlived their content: they are not
@@ -160,9 +184,15 @@ func (g *actionGroup) isContended(creation *history.Action) bool {
 // checkEqualFolders returns the SHA-256 of every file that any folder has at the end.
 func (g *actionGroup) checkEqualFolders() map[string]bool {
 	union, hashes := map[string]string{}, map[string]bool{}
+	var results []*history.Action
 	for _, peer := range slices.Sorted(maps.Keys(g.results)) {
-		for filePath, hash := range g.results[peer].Files {
-			if hashes[hash] = true; !g.isReportedOrphan(g.results[peer], filePath) {
+		for _, hash := range g.results[peer].Files {
+			hashes[hash] = true
+		}
+		result := g.resolveSubstitutes(g.results[peer])
+		results = append(results, result)
+		for filePath, hash := range result.Files {
+			if !g.isReportedOrphan(result, filePath) {
 				union[filePath] = hash
 			}
 		}
@@ -178,7 +208,7 @@ func (g *actionGroup) checkEqualFolders() map[string]bool {
 			lostCreations = slices.Delete(lostCreations, index, index+1)
 		}
 	}
-	for _, result := range g.results {
+	for _, result := range results {
 		for filePath, expected := range union {
 			if actual := result.Files[filePath]; actual != expected && (actual == "" || !g.isReportedOrphan(result, filePath)) {
 				g.rejectAction(Convergence, result, fmt.Sprintf("has %q with SHA-256 %.12q, and another folder with %.12q", filePath, actual, expected))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -68,5 +69,37 @@ func TestOrphanMayTakeThePathOfLostContent(t *testing.T) {
 		result := r.addAction(history.ActionScanLocal, 2, "")
 		result.Files["a"], result.Problems = "orphan", []apitype.FolderProblem{{Path: "a", Reason: reason}}
 		testutil.RequireEqual(t, expectedCount, len(FindActionViolations(&r.History)))
+	}
+}
+
+func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
+	for _, test := range []struct {
+		name, reason, hash string
+		isValid            bool
+	}{
+		{"the substitute has the project's file", orphanReason, "a", true},
+		{"the substitute has another file", orphanReason, "orphan", false},
+		{"no orphan has the name", "permission denied", "a", false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := &actionRecorder{feature: schedule.FeatureFolders}
+			r.Peers = make([]schedule.Peer, revokedPeer)
+			for peer := range r.Peers {
+				r.addAction(history.ActionKeep, peer, "")
+			}
+			r.startPhase(history.PhaseLoad)
+			for _, hash := range []string{"a", "orphan"} {
+				r.addAction(history.ActionCreateLocal, 2, "a").SHA256 = hash
+			}
+			r.addFaults(0, schedule.WipeDisk, schedule.Restart)
+			r.addFaults(2, schedule.WipeDisk, schedule.Restart)
+			r.addAudit(history.ActionScanLocal, map[int]string{0: "a", 1: "a", 2: "a"})
+			result := r.Actions[slices.IndexFunc(r.Actions, func(action *history.Action) bool {
+				return action.Kind == history.ActionScanLocal && action.Peer == 2
+			})]
+			result.Files = map[string]string{"a": "orphan", "a~pm0": test.hash}
+			result.Problems = []apitype.FolderProblem{{Path: "a", Reason: test.reason}, {Path: "a", Reason: `is called "a~pm0" here, because`}}
+			testutil.RequireEqual(t, test.isValid, len(FindActionViolations(&r.History)) == 0)
+		})
 	}
 }
