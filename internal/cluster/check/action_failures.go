@@ -39,8 +39,9 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 			return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop)
 		})
 	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
-		// The listing came from one disk, and a read that follows it from another.
-		return g.hasLostDisk(action.Peer, action.Start, action.End)
+		// The listing came from one disk and a read that follows it from another, or a leaving host freed the file between them.
+		_, leavingPeers := g.listRemovedPeers()
+		return g.hasLostDisk(action.Peer, action.Start, action.End) || slices.Contains(leavingPeers, action.Peer)
 	}
 	return !isNewFile && action.Kind != history.ActionList &&
 		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)
