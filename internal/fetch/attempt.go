@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -102,12 +103,17 @@ func (a *attempt) fetchTree(ctx context.Context) error {
 // storeDelta verifies, forwards and stores a delta of the tree. The error is errNoDelta if it cannot be applied here.
 func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 	f := a.fetcher
+	semaphore := f.deltas.decodeSemaphore
+	if a.job.isUrgent() {
+		semaphore = f.deltas.urgentDecodeSemaphore
+	}
 	select {
-	case f.deltas.decodeSemaphore <- struct{}{}:
-		defer func() { <-f.deltas.decodeSemaphore }()
+	case semaphore <- struct{}{}:
 	case <-ctx.Done():
 		return errRefused
 	}
+	release := sync.OnceFunc(func() { <-semaphore })
+	defer release()
 	records, err := f.decodeTreeDelta(a.job.key.root, body)
 	switch {
 	case errors.Is(err, errNoDelta):
@@ -120,6 +126,9 @@ func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 	f.receivedBlobCount.Add(int64(len(records)))
 	f.forwardReply(a.download, body, a.job.base)
 	if a.job.key.root.Size <= maxUrgentSize {
+		if a.unit != nil {
+			release() // The unit's size covers the records, so many such writes may share an fsync.
+		}
 		return a.storeRecords(ctx, store.LaneSmall, records)
 	}
 	return a.storeRecords(ctx, store.LaneBulk, records)

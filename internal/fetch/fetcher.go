@@ -48,7 +48,7 @@ type Fetcher struct {
 	options Options
 	group   *workqueue.Group
 	hasher  blob.Hasher
-	deltas  deltaState
+	deltas  *deltaState
 
 	receivedBlobCount, receivedBytes, sentBytes atomic.Int64
 
@@ -96,7 +96,7 @@ func New(options Options) *Fetcher {
 		awaitedSources: map[*Source]struct{}{},
 		uploadedParts:  map[treeKey][]int{},
 		urgentBudget:   urgentBudget{},
-		deltas:         deltaState{encodeSemaphore: make(chan struct{}, maxConcurrentDeltaCount), decodeSemaphore: make(chan struct{}, maxConcurrentDeltaCount)},
+		deltas:         newDeltaState(),
 		nodeDownloads:  map[treeKey]*download{},
 		reservations:   map[blob.Ref]*download{},
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// maxDeltaBlobCount bounds the new and the replaced blobs of a section.
 	maxDeltaBlobCount = 1024
-	// maxConcurrentDeltaCount bounds the encodings, and also the decodings, each of which may hold
+	// maxConcurrentDeltaCount bounds the encodings, the urgent decodings and the others, each of which may hold
 	// several times delta.MaxInputSize.
 	maxConcurrentDeltaCount = 2
 	maxCachedDeltaCount     = 32
@@ -40,11 +40,16 @@ func IsDelta(body []byte) bool { return bytes.HasPrefix(body, deltaMarker) }
 
 // deltaState bounds and shares the work on deltas.
 type deltaState struct {
-	encodeSemaphore, decodeSemaphore chan struct{}
+	encodeSemaphore, decodeSemaphore, urgentDecodeSemaphore chan struct{}
 
 	mutex sync.Mutex
 	// recent lists the last encodings, oldest first.
 	recent []*cachedDelta
+}
+
+func newDeltaState() *deltaState {
+	newSemaphore := func() chan struct{} { return make(chan struct{}, maxConcurrentDeltaCount) }
+	return &deltaState{encodeSemaphore: newSemaphore(), decodeSemaphore: newSemaphore(), urgentDecodeSemaphore: newSemaphore()}
 }
 
 type cachedDelta struct {
@@ -54,7 +59,7 @@ type cachedDelta struct {
 
 // getDelta returns a reply's body with the blobs that root has beyond base, or nil. All requesters share one encoding.
 func (f *Fetcher) getDelta(root, base tree.Root) []byte {
-	d := &f.deltas
+	d := f.deltas
 	d.mutex.Lock()
 	index := slices.IndexFunc(d.recent, func(cached *cachedDelta) bool { return cached.root == root && cached.base == base })
 	if index < 0 {

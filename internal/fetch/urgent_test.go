@@ -51,7 +51,7 @@ func TestSavesOvertakeABacklog(t *testing.T) {
 }
 
 func TestSmallerFileOvertakesLargerOnes(t *testing.T) {
-	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+	simtest.Run(t, 2, func(_ *testing.T, mesh *simtest.Mesh) {
 		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
 		mesh.SetConditions(author, receiver, slowPath)
 		for index := range 8 {
@@ -65,7 +65,7 @@ func TestSmallerFileOvertakesLargerOnes(t *testing.T) {
 }
 
 func TestStreamOfSmallerFilesDoesNotStarveFootage(t *testing.T) {
-	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+	simtest.Run(t, 2, func(_ *testing.T, mesh *simtest.Mesh) {
 		author, receiver, project, clip := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film"), testutil.GenerateBytes(1, 3<<20)
 		mesh.SetConditions(author, receiver, slowPath)
 		author.PutFile(project, "clip", clip)

@@ -6,13 +6,14 @@ import (
 )
 
 // maxDuplicateDelay is how long a download yields to those that have no other source.
-const maxDuplicateDelay = 30 * time.Second
+const maxDuplicateDelay = time.Minute
 
 // waiter is the state of a holder whose download waits for room in the window of the holder's source.
 type waiter struct {
 	waitTime time.Time
-	// isSoleCopy is set if the source is the only known way to get the unit, and is not sending it to anyone yet.
-	isSoleCopy bool
+	// duplicateTime is zero while the source is the only known holder of the unit and is not sending it to anyone.
+	// Otherwise it is when that ended.
+	duplicateTime time.Time
 }
 
 // getWaiterClass puts readers first, and then the units that the source has to upload in any case. So the author
@@ -23,7 +24,7 @@ func (h *holder) getWaiterClass(now time.Time) int {
 		return 0
 	case h.download.priority == priorityOldVersion:
 		return 3
-	case h.waiter.isSoleCopy || now.Sub(h.waiter.waitTime) > maxDuplicateDelay:
+	case h.waiter.duplicateTime.IsZero() || now.Sub(h.waiter.duplicateTime) > maxDuplicateDelay:
 		return 1
 	}
 	return 2
@@ -73,13 +74,17 @@ func (s *Source) wakeWaiterLocked() {
 func (h *holder) takeTurnLocked(isSoleCopy bool) bool {
 	s := h.source
 	if _, isWaiting := s.waiters[h]; !isWaiting {
-		h.waiter.waitTime = time.Now()
+		h.waiter = waiter{waitTime: time.Now()}
 		s.waiters[h], s.fetcher.awaitedSources[s] = struct{}{}, struct{}{}
 	}
-	h.waiter.isSoleCopy = isSoleCopy
+	if isSoleCopy {
+		h.waiter.duplicateTime = time.Time{}
+	} else if h.waiter.duplicateTime.IsZero() {
+		h.waiter.duplicateTime = time.Now()
+	}
 	selected := s.selectWaiterLocked()
 	if selected == h {
-		h.waiter.waitTime = time.Now()
+		h.waiter = waiter{waitTime: time.Now()}
 		s.requestCount++
 	} else if selected != nil {
 		selected.download.changed.Notify()

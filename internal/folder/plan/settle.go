@@ -37,7 +37,7 @@ func selectSettleDelay(stamp localfs.Stamp) time.Duration {
 		return coarseSettleDelay
 	case stamp.Size > maxMediumSettleSize:
 		return largeSettleDelay
-	case stamp.Size > maxSmallSettleSize || stamp.Size == 0:
+	case stamp.Size == 0 || (stamp.Size > maxSmallSettleSize && !localfs.DetectsWriters): // Elsewhere no open file is read.
 		return mediumSettleDelay
 	}
 	return minSettleDelay
