@@ -34,3 +34,9 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		})
 	}
 }
+
+func TestPoolKeepsItsCopiesUnderFaults(t *testing.T) {
+	t.Parallel()
+	plan := runCluster(t, "", "generate", "pool", "--seed", "1", "--peers", "12", "--duration", "10")
+	runCluster(t, plan, "run", "-", "--output", t.ArtifactDir())
+}
