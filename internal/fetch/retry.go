@@ -59,13 +59,14 @@ const (
 	SearchNewContent
 )
 
-// IsSeekingHolders reports whether a download of project has found no source although it was retried.
+// IsSeekingHolders reports whether a download of project has found no source for about 7 s. A shorter stall is
+// usually a busy or restarting neighbor.
 func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
-			if key.project == project && download.retryCount > 0 && !download.isDiskFull {
+			if key.project == project && download.retryCount >= watchRepeatRetryCount && !download.isDiskFull {
 				return true
 			}
 		}

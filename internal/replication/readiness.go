@@ -128,8 +128,10 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 	defer e.mutex.Unlock()
 	remaining = slices.DeleteFunc(remaining, subscribed.wait.HasExchanged)
 	observed := e.observeLocked(subscribed, len(remaining))
+	// Without a reason to search, each further link would only be one more exchange to wait for.
+	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || !subscribed.wait.HasReadyExchange())
 	if subscribed.isCatchingUp && observed.IsCatalogReady && !now.Before(subscribed.nextSearchTime) &&
-		(!observed.IsProgressing || subscribed.minSearchWidth > searchWidth) {
+		(needsSource || subscribed.minSearchWidth > searchWidth) {
 		width := subscribed.minSearchWidth
 		if observed.HasMissingClaims {
 			width = max(width, len(remaining)/catchUpSearchRoundCount)
