@@ -112,6 +112,9 @@ func (v *survey) addCopies(ctx context.Context, q query, counts []int, target in
 		v.runRound(ctx, devices[:preferredCount], q, counts, target)
 		devices = devices[preferredCount:]
 	}
+	if len(devices) > minRoundSize && target-slices.Min(counts) >= len(devices) {
+		devices = v.connectDevices(ctx, devices)
+	}
 	for roundSize := minRoundSize; len(devices) > 0 && slices.Min(counts) < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
 		deviceCount := min(roundSize, len(devices))
 		if q.kind == queryVerified {
