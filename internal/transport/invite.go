@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/endpoint"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/platform"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
@@ -31,6 +33,9 @@ const (
 	maxInviteRequestSize = 16 << 10
 	// forwarderDelay is the lead of the issuer's own addresses over those of its relays.
 	forwarderDelay = 300 * time.Millisecond
+	// inviteRetryDelay bounds the delay before the first retry, and doubles for each further one.
+	inviteRetryDelay    = time.Second
+	maxInviteRetryCount = 3
 )
 
 // InviteRequest is what a device needs to redeem an invite before it has a Transport.
@@ -101,8 +106,19 @@ func parseInviteAddresses(issuer claim.DeviceID, texts []string) (map[claim.Devi
 	return targets, nil
 }
 
-// RedeemInvite returns the response of the issuer's Authenticator.RedeemInvite.
+// RedeemInvite returns the response of the issuer's Authenticator.RedeemInvite, which must be idempotent. An issuer
+// that many devices join at once misses deadlines, so a failure other than a refusal is retried after a random delay.
 func RedeemInvite(ctx context.Context, request InviteRequest) ([]byte, error) {
+	for retryCount := 0; ; retryCount++ {
+		response, err := sendInviteRequest(ctx, request)
+		isTransient := err != nil && errcode.Classify(err) == errcode.Internal && !platform.IsConnectionRefused(err) && !errors.Is(err, p2phost.ErrOutdatedPeer)
+		if !isTransient || retryCount == maxInviteRetryCount || timing.Sleep(ctx, rand.N(inviteRetryDelay<<retryCount)) != nil {
+			return response, err
+		}
+	}
+}
+
+func sendInviteRequest(ctx context.Context, request InviteRequest) ([]byte, error) {
 	sharedKey, err := deriveSharedKey(request.Key, request.Issuer)
 	if err != nil {
 		return nil, err
