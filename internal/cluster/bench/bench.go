@@ -39,6 +39,7 @@ func ListBenchmarks() []Benchmark {
 		listTransferBenchmarks(),
 		listClaimBenchmarks(),
 		listRejoinBenchmarks(),
+		listSleepingMeshBenchmarks(),
 		listFolderBenchmarks(),
 		listHomeBenchmarks(),
 		listGrowthBenchmarks(),
