@@ -63,6 +63,7 @@ func TestOnlyRetentionDecidesFromTheSubscriptionMode(t *testing.T) {
 		"copies/summary.go":            "counts keepers",
 		"copies/survey.go":             "orders the devices to ask",
 		"peer/subscription_state.go":   "remembers subscriptions across a wipe",
+		"replication/groups.go":        "selects neighbors",
 		"replication/holder_search.go": "orders the devices to ask",
 		"replication/topology.go":      "selects neighbors",
 	}

@@ -21,7 +21,8 @@ type Plan struct {
 // ComputePlan selects the neighbors and starts the dials that are due at now.
 func (s *Selector) ComputePlan(now time.Time) Plan {
 	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
-	for _, ring := range s.rings {
+	builder.absentCount = s.countAbsent()
+	for ring := range s.iterateRings {
 		builder.addRing(ring)
 	}
 	for neighbor, expiry := range s.leases {
@@ -41,7 +42,7 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 				member.attempts = &attemptHistory{firstStart: now}
 				builder.scheduleUpdate(now.Add(slowDialDelay))
 			}
-			member.isDialing, member.isHinted, member.attempts.lastStart = true, false, now
+			member.isDialing, member.isHinted, member.attempts.isExpedited, member.attempts.lastStart = true, false, false, now
 			s.dialCount++
 			builder.Dials = append(builder.Dials, member.device)
 		}
@@ -59,6 +60,8 @@ type planBuilder struct {
 	Plan
 	now      time.Time
 	dueDials []dueDial
+	// absentCount is the number of devices that share the budget of dials.
+	absentCount int
 }
 
 func (b *planBuilder) scheduleUpdate(deadline time.Time) {
@@ -77,7 +80,8 @@ func (b *planBuilder) isDue(deadline time.Time) bool {
 }
 
 // addRing selects the first connected successor and finds the due dials before it. Each skipped
-// successor allows one more first dial in parallel, so the search widens exponentially.
+// successor allows one more first dial in parallel, so the search widens exponentially. Once the first
+// successor has had slowDialDelay, the recent devices are dialed out of turn.
 func (b *planBuilder) addRing(ring ring) {
 	connectedIndex := ring.findFirstConnected()
 	isClosed := connectedIndex < len(ring.successors)
@@ -87,6 +91,9 @@ func (b *planBuilder) addRing(ring ring) {
 	firstDialBudget := 1
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
+		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
+			firstDialBudget = max(0, firstDialBudget-1)
+			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})
 		case firstDialBudget == 0:
 			if member.isHinted && !isClosed && ring.successors[0].hasFailed() {
 				b.dueDials = append(b.dueDials, dueDial{member, nearRank})
@@ -98,26 +105,26 @@ func (b *planBuilder) addRing(ring ring) {
 			firstDialBudget--
 		default:
 			firstDialBudget++
-			if !member.isDialing && (member.isHinted || b.isDue(computeRetryTime(member.attempts, rank))) {
+			if !member.isDialing && (member.isHinted || b.isDue(member.computeRetryTime(rank, b.absentCount))) {
 				b.addDial(member, rank)
 			}
 		}
 	}
 }
 
+// isOverdue reports whether the first dial of member started at least slowDialDelay ago.
+func (b *planBuilder) isOverdue(member *candidate) bool {
+	return member.attempts != nil && b.isDue(member.attempts.firstStart.Add(slowDialDelay))
+}
+
 // addDial orders far dials so that every device gets a first dial before any is retried.
 func (b *planBuilder) addDial(member *candidate, rank int) {
 	const retryPenalty = 1 << 20
 	switch {
-	case member.isHinted:
+	case member.isHinted || (member.isRecent && member.hasFailed() && member.attempts.isExpedited):
 		rank = min(rank, nearRank)
 	case rank >= nearRank && member.hasFailed():
 		rank += retryPenalty
 	}
 	b.dueDials = append(b.dueDials, dueDial{member, rank})
-}
-
-func computeRetryTime(attempts *attemptHistory, rank int) time.Time {
-	delay := min(max(attempts.lastFailure.Sub(attempts.firstStart)/20, minRetryDelay), maxRetryDelay)
-	return attempts.lastFailure.Add(delay * time.Duration(1+rank))
 }

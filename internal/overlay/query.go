@@ -6,10 +6,7 @@ import "github.com/permanode-mesh/pmesh/internal/claim"
 // and that is selected or may still be, because no dial to it has failed.
 func (s *Selector) HasPendingNeighbor(project claim.ProjectID, isDone func(claim.DeviceID) bool) bool {
 	isPending := func(member *candidate) bool { return !member.hasFailed() && !isDone(member.device) }
-	for _, ring := range s.rings {
-		if ring.project != project {
-			continue
-		}
+	for _, ring := range s.rings[project] {
 		for _, member := range ring.successors[:min(ring.findFirstConnected()+1, len(ring.successors))] {
 			if isPending(member) {
 				return true
@@ -26,10 +23,8 @@ func (s *Selector) HasPendingNeighbor(project claim.ProjectID, isDone func(claim
 
 // CountSkipped returns the most successors that a ring of project passes over before its first connected one.
 func (s *Selector) CountSkipped(project claim.ProjectID) (count int) {
-	for _, ring := range s.rings {
-		if ring.project == project {
-			count = max(count, ring.findFirstConnected())
-		}
+	for _, ring := range s.rings[project] {
+		count = max(count, ring.findFirstConnected())
 	}
 	return count
 }

@@ -35,9 +35,14 @@ type ring struct {
 	successors []*candidate
 }
 
-// SetGroups replaces the groups. The reachability of each device is retained.
+// RemoveProject removes the groups of project.
+func (s *Selector) RemoveProject(project claim.ProjectID) { delete(s.rings, project) }
+
+// SetGroups replaces the groups of the projects that occur in groups. The reachability of each device is retained.
 func (s *Selector) SetGroups(groups []Group) {
-	s.rings = make([]ring, 0, RingCount*len(groups))
+	for _, group := range groups {
+		s.RemoveProject(group.Project)
+	}
 	for _, group := range groups {
 		members := make([]*candidate, 0, len(group.Devices))
 		for _, device := range group.Devices {
@@ -50,9 +55,19 @@ func (s *Selector) SetGroups(groups []Group) {
 			slices.SortFunc(successors, func(a, b *candidate) int {
 				return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex])
 			})
-			s.rings = append(s.rings, ring{project: group.Project, successors: successors})
+			s.rings[group.Project] = append(s.rings[group.Project], ring{project: group.Project, successors: successors})
 			if group.NeedsOneNeighbor {
 				break
+			}
+		}
+	}
+}
+
+func (s *Selector) iterateRings(yield func(ring) bool) {
+	for _, rings := range s.rings {
+		for _, ring := range rings {
+			if !yield(ring) {
+				return
 			}
 		}
 	}

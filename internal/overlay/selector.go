@@ -10,9 +10,6 @@ import (
 const (
 	// slowDialDelay is how long a ring waits for a dial before it also dials later successors.
 	slowDialDelay = 400 * time.Millisecond
-	// The first successors of a ring are retried after a twentieth of their downtime, within these bounds.
-	minRetryDelay = 500 * time.Millisecond
-	maxRetryDelay = 15 * time.Second
 	// nearRank is the number of leading successors of a ring whose dials have priority. They alone
 	// merge the sides of a healed partition.
 	nearRank = 2
@@ -30,12 +27,16 @@ type candidate struct {
 	isConnected bool
 	isDialing   bool
 	isHinted    bool
+	// isRecent is set while Selector.recent lists the device.
+	isRecent bool
 }
 
 type attemptHistory struct {
 	firstStart, lastStart time.Time
 	// lastFailure is zero until a dial has failed.
 	lastFailure time.Time
+	// isExpedited shortens the delay before the next dial of a near or recent device.
+	isExpedited bool
 }
 
 func (c *candidate) hasFailed() bool { return c.attempts != nil && !c.attempts.lastFailure.IsZero() }
@@ -53,7 +54,9 @@ type Neighbor struct {
 type Selector struct {
 	self       claim.DeviceID
 	candidates map[claim.DeviceID]*candidate
-	rings      []ring
+	rings      map[claim.ProjectID][]ring
+	// recent lists the devices whose links closed last, the latest first.
+	recent []*candidate
 	// leases holds the expiry of each neighbor that is needed apart from the rings.
 	leases    map[Neighbor]time.Time
 	dialCount int
@@ -61,7 +64,7 @@ type Selector struct {
 
 // NewSelector returns the selector of the device self.
 func NewSelector(self claim.DeviceID) *Selector {
-	return &Selector{self: self, candidates: map[claim.DeviceID]*candidate{}, leases: map[Neighbor]time.Time{}}
+	return &Selector{self: self, candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{}}
 }
 
 // AddLease selects neighbor until expiry, whatever its ring positions.
@@ -81,6 +84,13 @@ func (s *Selector) RenewLease(neighbor Neighbor, expiry time.Time) {
 // MarkConnected records that a link to device is open.
 func (s *Selector) MarkConnected(device claim.DeviceID) {
 	member := s.getCandidate(device)
+	if member.isAbsent() { // A long partition may have healed.
+		for _, other := range s.candidates {
+			if other.isAbsent() {
+				other.attempts.isExpedited = true
+			}
+		}
+	}
 	member.isConnected, member.isHinted, member.attempts = true, false, nil
 }
 
@@ -89,6 +99,7 @@ func (s *Selector) MarkConnected(device claim.DeviceID) {
 func (s *Selector) MarkDisconnected(device claim.DeviceID, isFailure bool, now time.Time) {
 	member := s.getCandidate(device)
 	member.isConnected, member.isHinted = false, false
+	s.addRecent(member)
 	if isFailure {
 		member.attempts = &attemptHistory{firstStart: now, lastStart: now, lastFailure: now}
 	}
@@ -120,7 +131,7 @@ func (s *Selector) HintReachable(device claim.DeviceID) {
 // ListUnreachable returns the skipped successors whose last dial failed.
 func (s *Selector) ListUnreachable() []claim.DeviceID {
 	var devices []claim.DeviceID
-	for _, ring := range s.rings {
+	for ring := range s.iterateRings {
 		for _, member := range ring.successors[:ring.findFirstConnected()] {
 			if member.hasFailed() {
 				devices = append(devices, member.device)

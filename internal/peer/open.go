@@ -230,7 +230,7 @@ func (p *Peer) createEngine() (err error) {
 		return fmt.Errorf("PMESH_TUNING: %w", err)
 	}
 	p.replication, err = replication.New(replication.Options{
-		Self: p.DeviceID(), CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
+		Self: p.DeviceID(), Directory: p.directory, CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
 		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Retention: p.fetchPlanner, Tuning: tuning, Logger: p.logger,
 	})
 	p.claimLossHandler.Store(p.replication)

@@ -23,7 +23,9 @@ import (
 
 // Options holds the dependencies of an Engine.
 type Options struct {
-	Self      claim.DeviceID
+	Self claim.DeviceID
+	// Directory holds the list of recently reachable devices.
+	Directory string
 	CatchUp   *catchup.Tracker
 	Transport Network
 	Catalog   *catalog.Catalog
@@ -99,7 +101,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.catalog = e.projects[options.Catalog.ProjectID()]
 	options.Replica.SetPushHandler(e.pushLocalClaims)
-	options.Catalog.AddChangeHandler(func([]catalog.Change) { e.topology.invalidateGroups() })
+	options.Catalog.AddChangeHandler(e.topology.handleCatalogChanges)
 	return e, nil
 }
 
@@ -114,6 +116,7 @@ func (e *Engine) Start() {
 func (e *Engine) Close() {
 	e.group.Close()
 	e.fetcher.Close()
+	e.topology.recentFile.save(e)
 }
 
 // runLoop calls update at first, after each notification, and at the time that it returned, unless

@@ -97,7 +97,7 @@ func (e *Engine) updateSuspensionLocked(subscribed *project) {
 	for session := range e.iterateSessionsLocked {
 		session.updateChannelLocked(subscribed.id, true)
 	}
-	e.topology.invalidateGroups()
+	e.topology.invalidateProject(subscribed.id)
 	e.readinessChanged.Notify()
 }
 

@@ -23,6 +23,8 @@ type project struct {
 	storeFailure *storeFailure
 	// keeperLinkExpiry is until when a follower also links to keepers.
 	keeperLinkExpiry time.Time
+	// expediteTime is when local activity last expedited the dials of the project.
+	expediteTime time.Time
 
 	// inbound holds the claims that neighbors have announced or sent and that are not yet durable.
 	inbound          map[blob.Ref]*inboundClaim
@@ -73,6 +75,7 @@ func (e *Engine) applySubscriptions() error {
 	for id, subscribed := range e.projects {
 		if subscribed.mode != modes[id] {
 			subscribed.mode, changed = modes[id], append(changed, id)
+			e.topology.invalidateProject(id)
 		}
 		if subscribed.mode == catalog.ModeNone {
 			delete(e.projects, id)
@@ -112,6 +115,7 @@ func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
 	e.resetReadinessLocked(added)
 	e.updateSuspensionLocked(added)
 	e.projects[id] = added
+	e.topology.invalidateProject(id)
 	e.recent = recentClaims{} // A drop may have removed some of them.
 	for session := range e.iterateSessionsLocked {
 		session.updateChannelLocked(id, true)

@@ -2,11 +2,9 @@ package replication
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
@@ -26,36 +24,37 @@ const (
 	maxLinkedKeeperCount = 10
 	// keeperLinkDuration is how long a follower links to keepers after it read or wrote content.
 	keeperLinkDuration = 5 * time.Minute
-	// declineDuration is how long a subscriber is not selected for a project that it has declined.
-	declineDuration = 10 * time.Minute
-	// regroupCostPerDevice spaces the rebuilds of the rings while the catalog changes quickly.
-	regroupCostPerDevice = 250 * time.Microsecond
+	// expediteInterval keeps the scan of a project's rings out of most saves.
+	expediteInterval = time.Second
 	// dialTimeout bounds one Transport.Connect, which has its own shorter timeout for each path.
 	dialTimeout = 20 * time.Second
 )
 
 // topology applies the plans of the overlay's selector: it dials, and selects links for projects.
 type topology struct {
-	engine         *Engine
-	changed        workqueue.Signal
-	areGroupsStale atomic.Bool
-	// isRegrouping is set from before areGroupsStale is cleared until the selector has the new groups.
-	isRegrouping atomic.Bool
-	holders      holderSearches
-	// nextRegroupTime and groupExpiry belong to the goroutine of maintainLinks.
-	nextRegroupTime, groupExpiry time.Time
+	engine     *Engine
+	changed    workqueue.Signal
+	holders    holderSearches
+	recentFile recentFile
+	// nextScanTime belongs to the goroutine of maintainLinks.
+	nextScanTime time.Time
 
 	// mutex guards the fields below. No other lock is acquired while it is held.
 	mutex    sync.Mutex
 	selector *overlay.Selector
 	// declined holds until when each subscriber that has suspended a project is left out of its rings.
 	declined map[overlay.Neighbor]time.Time
+	// groupStates has an entry for each project whose rings were built or are being built.
+	groupStates map[claim.ProjectID]*groupState
+	// scanDeadline is when a project is next due for a rebuild of its rings. Zero means never.
+	scanDeadline time.Time
 }
 
 func newTopology(e *Engine) *topology {
 	t := &topology{engine: e, changed: workqueue.NewSignal(), selector: overlay.NewSelector(e.options.Self)}
 	t.declined, t.holders = map[overlay.Neighbor]time.Time{}, holderSearches{engine: e, searches: map[claim.ProjectID]*holderSearch{}}
-	t.areGroupsStale.Store(true)
+	t.groupStates, t.scanDeadline = map[claim.ProjectID]*groupState{}, time.Now()
+	t.selector.RestoreRecent(t.recentFile.load(e))
 	e.options.Transport.SetReachabilityHandler(func(device claim.DeviceID) {
 		t.updateSelector(func() { t.selector.HintReachable(device) })
 	})
@@ -71,16 +70,11 @@ func (t *topology) updateSelector(update func()) {
 
 func (t *topology) markConnected(device claim.DeviceID) {
 	t.updateSelector(func() { t.selector.MarkConnected(device) })
+	t.recentFile.scheduleSave(t.engine)
 }
 
 func (t *topology) markDisconnected(device claim.DeviceID, isFailure bool) {
 	t.updateSelector(func() { t.selector.MarkDisconnected(device, isFailure, time.Now()) })
-}
-
-func (t *topology) invalidateGroups() {
-	if !t.areGroupsStale.Swap(true) {
-		t.changed.Notify()
-	}
 }
 
 func (t *topology) leaseLinks(project claim.ProjectID, devices ...claim.DeviceID) {
@@ -99,37 +93,10 @@ func (t *topology) leaseRandomLinks(project claim.ProjectID, devices []claim.Dev
 
 // isAwaitingNeighbor reports whether project has, or may soon have, a neighbor for which isDone returns false.
 func (t *topology) isAwaitingNeighbor(project claim.ProjectID, isDone func(claim.DeviceID) bool) bool {
-	if t.areGroupsStale.Load() || t.isRegrouping.Load() {
-		return true
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.selector.HasPendingNeighbor(project, isDone)
-}
-
-func (t *topology) setDeclined(project claim.ProjectID, device claim.DeviceID, isDeclined bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	neighbor := overlay.Neighbor{Project: project, Device: device}
-	_, wasDeclined := t.declined[neighbor]
-	if delete(t.declined, neighbor); isDeclined {
-		t.declined[neighbor] = time.Now().Add(declineDuration)
-	}
-	if isDeclined != wasDeclined {
-		t.invalidateGroups()
-	}
-}
-
-// excludeDeclined removes the devices that have declined project, and lowers groupExpiry accordingly.
-func (t *topology) excludeDeclined(project claim.ProjectID, devices []claim.DeviceID, now time.Time) []claim.DeviceID {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.declined, func(_ overlay.Neighbor, expiry time.Time) bool { return !now.Before(expiry) })
-	return slices.DeleteFunc(devices, func(device claim.DeviceID) bool {
-		expiry, isDeclined := t.declined[overlay.Neighbor{Project: project, Device: device}]
-		t.groupExpiry = timing.SelectEarliest(t.groupExpiry, expiry)
-		return isDeclined
-	})
+	state := t.groupStates[project]
+	return state == nil || state.isStale || state.isRebuilding || t.selector.HasPendingNeighbor(project, isDone)
 }
 
 // FindHolders implements fetch.Topology.
@@ -172,65 +139,24 @@ func (t *topology) maintainLinks() {
 	})
 }
 
-// refreshGroups rebuilds the rings if they are stale and returns when to call it again.
-func (t *topology) refreshGroups() time.Time {
-	e, now := t.engine, time.Now()
-	if !t.areGroupsStale.Load() && (t.groupExpiry.IsZero() || now.Before(t.groupExpiry)) {
-		return t.groupExpiry
-	}
-	if now.Before(t.nextRegroupTime) {
-		return t.nextRegroupTime
-	}
-	t.isRegrouping.Store(true)
-	t.areGroupsStale.Store(false)
-	if err := e.applySubscriptions(); err != nil {
-		e.options.Logger.Error("recording the subscriptions failed", "error", err)
-	}
-	var groups []overlay.Group
-	t.nextRegroupTime = now
-	for id, needsKeepers := range t.listKeeperNeeds(now) {
-		subscribers := t.excludeDeclined(id, e.listOtherSubscribers(id), now)
-		subscribers, hostGroups := e.separateHosts(id, subscribers)
-		groups = append(append(groups, hostGroups...), overlay.Group{Project: id, Devices: subscribers})
-		keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
-			return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow
-		})
-		if needsKeepers && len(keepers) < len(subscribers) {
-			groups = append(groups, overlay.Group{Project: id, Devices: keepers})
-		}
-		t.nextRegroupTime = t.nextRegroupTime.Add(time.Duration(len(subscribers)) * regroupCostPerDevice)
-	}
+func (t *topology) expediteDials(project claim.ProjectID) {
 	t.mutex.Lock()
-	t.selector.SetGroups(groups)
-	t.mutex.Unlock()
-	t.isRegrouping.Store(false)
-	e.readinessChanged.Notify()
-	return t.groupExpiry
-}
-
-// listKeeperNeeds returns for each project whether it needs links to keepers, and sets groupExpiry.
-func (t *topology) listKeeperNeeds(now time.Time) map[claim.ProjectID]bool {
-	t.engine.mutex.Lock()
-	defer t.engine.mutex.Unlock()
-	needs := make(map[claim.ProjectID]bool, len(t.engine.projects))
-	t.groupExpiry = time.Time{}
-	for id, subscribed := range t.engine.projects {
-		if subscribed.isSuspended {
-			continue
-		}
-		needs[id] = subscribed.mode == catalog.ModeKeep || now.Before(subscribed.keeperLinkExpiry)
-		if needs[id] && subscribed.mode == catalog.ModeFollow {
-			t.groupExpiry = timing.SelectEarliest(t.groupExpiry, subscribed.keeperLinkExpiry)
-		}
+	defer t.mutex.Unlock()
+	if t.selector.ExpediteProject(project) {
+		t.changed.Notify()
 	}
-	return needs
 }
 
-// extendKeeperLinksLocked makes a follower link to keepers, because it needs or holds content.
+// extendKeeperLinksLocked follows a local save or a fetch. It retries the project's unreachable neighbors, and makes
+// a follower link to keepers, because it needs or holds content.
 func (e *Engine) extendKeeperLinksLocked(subscribed *project) {
+	if now := time.Now(); now.Sub(subscribed.expediteTime) >= expediteInterval {
+		subscribed.expediteTime = now
+		e.topology.expediteDials(subscribed.id)
+	}
 	if subscribed.mode == catalog.ModeFollow {
 		if time.Now().After(subscribed.keeperLinkExpiry) {
-			e.topology.invalidateGroups()
+			e.topology.invalidateProject(subscribed.id)
 		}
 		subscribed.keeperLinkExpiry = time.Now().Add(keeperLinkDuration)
 	}

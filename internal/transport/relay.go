@@ -33,6 +33,9 @@ const (
 	searchBurst      = 4
 	minSearchBackoff = 2 * time.Second
 	maxSearchBackoff = 2 * time.Minute
+	// The devices whose backoff has reached absentSearchBackoff share one search for each absentSearchInterval.
+	absentSearchBackoff  = 32 * time.Second
+	absentSearchInterval = time.Minute
 )
 
 // relaySearch is the state of the search for a relay to one device. Opening a link resets it.
@@ -74,8 +77,10 @@ func (t *Transport) callDirect(ctx context.Context, device claim.DeviceID, servi
 
 // chooseSearchCandidates returns random direct neighbors, or none if a search is not due.
 func (t *Transport) chooseSearchCandidates(device claim.DeviceID, excluded []claim.DeviceID) (candidates []claim.DeviceID) {
-	now, isDue := time.Now(), false
-	t.links.updateNeighbor(device, func(entry *neighbor) { isDue = now.After(entry.search.nextTime) })
+	now, isDue, isAbsent := time.Now(), false, false
+	t.links.updateNeighbor(device, func(entry *neighbor) {
+		isDue, isAbsent = now.After(entry.search.nextTime), entry.search.backoff >= absentSearchBackoff
+	})
 	// A device without a record has just joined. Its record arrives within seconds.
 	if !isDue || len(t.book.Lookup(device).Addresses) == 0 {
 		return nil
@@ -85,7 +90,7 @@ func (t *Transport) chooseSearchCandidates(device claim.DeviceID, excluded []cla
 			candidates = append(candidates, link.remote)
 		}
 	}
-	if len(candidates) == 0 || !t.searchLimiter.Allow() {
+	if len(candidates) == 0 || (isAbsent && !t.absentSearchLimiter.Allow()) || !t.searchLimiter.Allow() {
 		return nil
 	}
 	t.links.updateNeighbor(device, func(entry *neighbor) {

@@ -96,10 +96,11 @@ type Transport struct {
 	sweeper  *sweeper
 	clones   *cloneDetector
 
-	reachability     *reachability
-	discovered       discoveredAddresses
-	searchLimiter    *rate.Limiter
-	portMappingMutex sync.Mutex
+	reachability        *reachability
+	discovered          discoveredAddresses
+	searchLimiter       *rate.Limiter
+	absentSearchLimiter *rate.Limiter
+	portMappingMutex    sync.Mutex
 
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
@@ -142,6 +143,7 @@ func New(options Options) (*Transport, error) {
 		relayService: t.serveRelayRequest, reserveService: t.serveReserveRequest, punchService: t.servePunchRequest,
 		dialBackService: t.serveDialBack, inviteService: t.redeemSealedInvite, reportService: t.serveEndpointReport,
 	}
+	t.absentSearchLimiter = rate.NewLimiter(rate.Every(absentSearchInterval), searchBurst)
 	t.clones = &cloneDetector{transport: t, reportTimes: map[claim.DeviceID]time.Time{}}
 	t.reachability = &reachability{transport: t, signal: workqueue.NewSignal()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())

@@ -55,6 +55,14 @@ type Node struct {
 // AddNode admits and starts one more node. The founder must be running.
 func (m *Mesh) AddNode() *Node {
 	m.t.Helper()
+	node := m.AddStoppedNode()
+	node.Start()
+	return node
+}
+
+// AddStoppedNode is AddNode without starting the node.
+func (m *Mesh) AddStoppedNode() *Node {
+	m.t.Helper()
 	key := ed25519.NewKeyFromSeed(testutil.GenerateBytes(len(m.Nodes), ed25519.SeedSize))
 	node := &Node{
 		Name: fmt.Sprint("node", len(m.Nodes)), ID: claim.GetDeviceID(key), Key: key, Disk: faultfs.New(), Directory: m.t.TempDir(), mesh: m,
@@ -71,7 +79,6 @@ func (m *Mesh) AddNode() *Node {
 	m.Nodes = append(m.Nodes, node)
 	m.connectionMutex.Unlock()
 	m.t.Cleanup(node.Stop)
-	node.Start()
 	return node
 }
 
@@ -115,7 +122,7 @@ func (n *Node) Start() {
 	testutil.RequireNoError(t, err)
 	planner := retention.NewFetchPlanner(policy, n.Content, bus)
 	n.Engine, err = replication.New(replication.Options{
-		Self: n.ID, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
+		Self: n.ID, Directory: n.Directory, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
 		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Retention: planner, Tuning: tuning, Logger: logger,
 	})
 	testutil.RequireNoError(t, err)
