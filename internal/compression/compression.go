@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	pool "github.com/libp2p/go-buffer-pool"
@@ -49,10 +48,13 @@ func (p Payload) PlainSize() int {
 	return 0
 }
 
-// Codec holds encoders and decoders between calls, until the garbage collector frees the unused ones. The
-// zero value is ready, and it is safe for concurrent use. The pools are not global, because each coder has a
+// Codec holds encoders and decoders between calls, and drops those that are unused for a few seconds. The
+// zero value is ready, and it is safe for concurrent use. The caches are not global, because each coder has a
 // channel, which must not cross the bubbles of testing/synctest.
-type Codec struct{ fastEncoders, defaultEncoders, decoders sync.Pool }
+type Codec struct {
+	fastEncoders, defaultEncoders coderCache[zstd.Encoder]
+	decoders                      coderCache[zstd.Decoder]
+}
 
 // Compress returns the compressed payload of plain, or nil if plain should stay as it is. The caller may pass
 // the result to Release.
@@ -64,13 +66,13 @@ func (c *Codec) Compress(plain []byte) []byte {
 	if len(plain) <= maxFastLevelSize {
 		encoders, level = &c.fastEncoders, zstd.SpeedFastest
 	}
-	encoder, isPooled := encoders.Get().(*zstd.Encoder)
-	if !isPooled {
+	encoder := encoders.takeCoder()
+	if encoder == nil {
 		// Audio and camera frames have few matches, and shrink only by the entropy coding of their literals.
 		encoder = requireValidOptions(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithAllLitEntropyCompression(true),
 			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(windowSize), zstd.WithLowerEncoderMem(true)))
 	}
-	defer encoders.Put(encoder)
+	defer encoders.putCoder(encoder)
 	compressed := encoder.EncodeAll(plain, binary.BigEndian.AppendUint32(pool.Get(len(plain))[:0], uint32(len(plain))))
 	if len(compressed) > len(plain)-len(plain)/minSavingDivisor {
 		Release(compressed)
@@ -92,11 +94,11 @@ func (c *Codec) AppendPlain(buffer []byte, payload Payload) ([]byte, error) {
 	if size == 0 {
 		return buffer, fmt.Errorf("%w: a compressed blob of %d bytes must state a greater size of at most %d", codec.ErrMalformed, len(payload.Data), blob.MaxSize)
 	}
-	decoder, isPooled := c.decoders.Get().(*zstd.Decoder)
-	if !isPooled {
+	decoder := c.decoders.takeCoder()
+	if decoder == nil {
 		decoder = requireValidOptions(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(blob.MaxSize)))
 	}
-	defer c.decoders.Put(decoder)
+	defer c.decoders.putCoder(decoder)
 	extended := slices.Grow(buffer, size)[:len(buffer)+size]
 	target := extended[len(buffer):]
 	decoded, err := decoder.DecodeAll(payload.Data[headerSize:], target[:0:size])

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/codec"
@@ -98,6 +100,25 @@ func TestWrongSizeIsRefusedInBoundedMemory(t *testing.T) {
 		}
 		testutil.RequireEqual(t, []blob.Ref{{}}, c.ComputeRefs(nil, Payload{data, true}))
 	}
+}
+
+func TestCodersAreDroppedOnceUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache coderCache[int]
+		busy := new(int)
+		cache.putCoder(new(int))
+		cache.putCoder(busy)
+		for range 5 {
+			time.Sleep(idleTimeout / 2)
+			testutil.RequireEqual(t, true, cache.takeCoder() == busy)
+			cache.putCoder(busy)
+		}
+		actual := []*int{cache.takeCoder(), cache.takeCoder()}
+		testutil.RequireEqual(t, true, actual[0] == busy && actual[1] == nil)
+		cache.putCoder(busy)
+		time.Sleep(3 * idleTimeout)
+		testutil.RequireEqual(t, true, cache.takeCoder() == nil)
+	})
 }
 
 func FuzzAppendPlain(f *testing.F) {
