@@ -179,6 +179,9 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 			c.report.MaxCopyCount++
 		}
 		if device == c.self || device.hasAnswered || device.hasFailed {
+			if device.isHost && device.cause == apitype.CauseNotHeld && device.versionCount > 0 {
+				device.reason = "holds a share of the files for the pool"
+			}
 			described, _ := s.options.Catalog.GetDevice(device.id)
 			c.report.Devices = append(c.report.Devices, apitype.DeviceCopies{
 				DeviceID: device.id.String(), Name: described.Name, Member: described.MemberName, Host: device.isHost,

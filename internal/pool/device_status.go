@@ -72,6 +72,11 @@ func decodeStatus(data []byte) (statusRecord, error) {
 	return r, decoder.Finish()
 }
 
+// readAge reads a duration in milliseconds.
+func readAge(decoder *codec.Decoder) time.Duration {
+	return time.Duration(decoder.ReadBounded(maxStatusAge.Milliseconds())) * time.Millisecond
+}
+
 func encodeStatusKey(device claim.DeviceID) []byte {
 	return append([]byte{tableStatuses}, device[:]...)
 }
@@ -155,7 +160,7 @@ func (s *Service) pullStatuses(ctx context.Context, device claim.DeviceID, isLis
 	}
 	response, err := s.options.Transport.Call(ctx, device, serviceName, request)
 	for decoder := codec.NewDecoder(response); decoder.Len() > 0 && err == nil; {
-		age := time.Duration(decoder.ReadBounded(maxStatusAge.Milliseconds())) * time.Millisecond
+		age := readAge(decoder)
 		err = s.addStatus(decoder.ReadBytes(), age)
 	}
 	return err

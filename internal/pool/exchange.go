@@ -145,7 +145,8 @@ func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, accept fu
 		hasAnswered = true
 		hasProgress, decoder := false, codec.NewDecoder(response)
 		for decoder.Len() > 0 {
-			isApplied, err := h.ledger.applyRecord(decoder.ReadBytes(), false)
+			silence := readAge(decoder)
+			isApplied, err := h.ledger.applyRecord(decoder.ReadBytes(), silence, false)
 			if hasProgress = hasProgress || isApplied; err != nil {
 				h.options.Logger.Warn("refusing a holding record", "sender", device, "error", err)
 				return true, err

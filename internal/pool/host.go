@@ -269,7 +269,7 @@ func (p *planner) readCatalog() error {
 // updateInformed keeps a host that has just joined or returned from taking what only seems short for lack of records.
 func (p *planner) updateInformed(elapsed time.Duration, hasLinks bool) {
 	unknown, _ := p.ledger.listPositions(func(key placement.HostKey, log *hostLog) bool {
-		return key != p.key && log.completeEpoch == 0 && !log.isUnreachable
+		return key != p.key && !log.isUnreachable && (log.completeEpoch == 0 || log.silence >= p.options.RepairAfter)
 	})
 	others, _ := p.ledger.listPositions(func(key placement.HostKey, _ *hostLog) bool { return key != p.key })
 	isCatalogReady := p.isReady(p.options.Catalog.ProjectID())

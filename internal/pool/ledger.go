@@ -139,8 +139,9 @@ func (l *ledger) getLog(host placement.HostKey) (log hostLog, isHost bool) {
 	return *l.logs[host], true
 }
 
-// applyRecord appends a signed record if it is the next one of a current host, and reports whether it did.
-func (l *ledger) applyRecord(data []byte, isOwn bool) (isApplied bool, err error) {
+// applyRecord appends a signed record if it is the next one of a current host, and reports whether it did. silence is
+// that of the host at the record's sender, so that a newcomer does not take the last records of a lost host for news.
+func (l *ledger) applyRecord(data []byte, silence time.Duration, isOwn bool) (isApplied bool, err error) {
 	r, err := decodeRecord(data)
 	if err != nil {
 		return false, err
@@ -169,7 +170,7 @@ func (l *ledger) applyRecord(data []byte, isOwn bool) (isApplied bool, err error
 	if r.endsSnapshot {
 		log.completeEpoch = r.epoch
 	}
-	log.position, log.summary, log.silence, log.lastSeen = r.position, r.summary, 0, time.Now()
+	log.position, log.summary, log.silence, log.lastSeen = r.position, r.summary, silence, time.Now().Add(-silence)
 	if err := l.writeRecord(r, data, &log); err != nil {
 		return false, err
 	}
@@ -178,7 +179,11 @@ func (l *ledger) applyRecord(data []byte, isOwn bool) (isApplied bool, err error
 	l.revision++
 	current := l.logs[host]
 	current.position, current.completeEpoch, current.summary, current.revision = log.position, log.completeEpoch, log.summary, l.revision
-	l.recordNewsLocked(current)
+	if silence < baseProbeDelay {
+		l.recordNewsLocked(current)
+	} else {
+		current.silence, current.lastSeen = log.silence, log.lastSeen
+	}
 	for _, item := range r.entries {
 		l.addChangedLocked(item.treeKey, false)
 	}
@@ -255,7 +260,7 @@ func (l *ledger) listPositions(accept func(placement.HostKey, *hostLog) bool) (e
 	return ends, l.revision
 }
 
-// appendRecordsAfter appends the records that follow starts, each with its length, until buffer has maxSize bytes.
+// appendRecordsAfter appends the records that follow starts, each with its host's silence and its length, until buffer has maxSize bytes.
 func (l *ledger) appendRecordsAfter(buffer []byte, starts positions, maxSize int) ([]byte, error) {
 	l.writeMutex.Lock() // A new epoch must not replace a log while it is read.
 	defer l.writeMutex.Unlock()
@@ -272,7 +277,7 @@ func (l *ledger) appendRecordsAfter(buffer []byte, starts positions, maxSize int
 			if err != nil {
 				return nil, err
 			}
-			buffer = codec.AppendBytes(buffer, data)
+			buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(log.silence.Milliseconds())), data)
 		}
 	}
 	return buffer, nil

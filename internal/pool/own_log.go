@@ -96,7 +96,7 @@ func (p *planner) appendRecord(entries []entry, endsSnapshot bool) error {
 	own.published, own.recordTime, own.needsHeartbeat = p.buildSummary(), time.Now(), false
 	own.weight += recordWeight + int64(len(entries))
 	data := record{host: p.self, position: own.position, endsSnapshot: endsSnapshot, summary: own.published, entries: entries}.sign(p.options.Key)
-	isApplied, err := p.ledger.applyRecord(data, true)
+	isApplied, err := p.ledger.applyRecord(data, 0, true)
 	if !isApplied && err == nil {
 		return errors.New("the log of this host did not accept its next record")
 	}

@@ -1,7 +1,9 @@
 package pool_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -218,4 +221,47 @@ func TestHostOfNamedProjectsTakesOnlyThose(t *testing.T) {
 	testutil.RequireErrorIs(t, errcode.NotSubscribed, err)
 	_, err = host.SetProjectCopies(t.Context(), apitest.Project, 2)
 	testutil.RequireErrorText(t, "not an administrator", err)
+}
+
+func TestHostThatJoinsAfterALossRepairsItWithoutWaitingAgain(t *testing.T) {
+	f := newFixture(t)
+	f.repairAfter = 6 * time.Second
+	hosts := f.addHosts("abc", ample)
+	f.writeFiles(2)
+	f.waitForCopies(hosts, 3, 3)
+	hosts[0].Stop()
+	for _, host := range hosts[1:] {
+		f.waitForHealth(host, apitype.HealthShort, apitype.HealthTooFewHosts)
+	}
+	newcomer := f.addHosts("d", 1)[0]
+	testutil.WaitUntil(t, func() error {
+		health, err := newcomer.GetHealth(t.Context(), apitype.HealthRequest{})
+		testutil.RequireEqual(t, false, health.State == apitype.HealthHealthy)
+		if err == nil && health.Projects[0].AnsweredBy != newcomer.Node.DeviceName() {
+			err = fmt.Errorf("the newcomer has not counted: %+v", health)
+		}
+		return err
+	})
+	f.waitForCopies(append(hosts[1:], f.join(newcomer, ample)), 3, 3)
+}
+
+func TestClonedHostTakesNoCopies(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcd", ample)
+	clone := peertest.NewNode(t, "clone")
+	hosts[0].Stop()
+	testutil.RequireNoError(t, os.CopyFS(clone.Options.Directory, os.DirFS(hosts[0].Node.Options.Directory)))
+	hosts[0] = hosts[0].Restart()
+	clone.Start()
+	for _, node := range []*peertest.Node{hosts[0].Node, clone} {
+		testutil.WaitUntil(t, func() error {
+			if !slices.Contains(node.Transport().ListClonedDevices(), node.DeviceID()) {
+				return errors.New("the clone is not detected")
+			}
+			return nil
+		})
+	}
+	f.writeFiles(8)
+	f.waitForCopies(hosts[1:], 3, 3)
+	testutil.RequireEqual(t, 0, f.countCopies([]*apitest.Server{hosts[0], {Node: clone}}))
 }
