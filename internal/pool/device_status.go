@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -122,7 +123,7 @@ func (s *Service) publishStatus(lifetime time.Duration) error {
 	r = statusRecord{DeviceStatus: s.getOwnStatus(), device: s.self, counter: r.counter + 1}
 	data := binary.AppendUvarint(binary.AppendUvarint(append([]byte(statusMagic), s.self[:]...), r.counter), uint64(r.FreeBytes))
 	data = codec.AppendBytes(data, r.Release)
-	r.data, s.statuses.hasPublished = append(data, ed25519.Sign(s.options.Key, data)...), true
+	r.data, s.statuses.hasPublished = slices.Concat(data, ed25519.Sign(s.options.Key, data)), true
 	return s.writeStatus(r)
 }
 

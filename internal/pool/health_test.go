@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -111,7 +112,7 @@ func TestDeviceListRemembersTheStatusOfAStoppedDevice(t *testing.T) {
 				listed = devices[index]
 				return nil
 			}
-			return fmt.Errorf("the devices are %+v, %v", devices, err)
+			return cmp.Or(err, fmt.Errorf("the devices are %+v", devices))
 		})
 	}
 	waitForRelease(f.writer, "v9.1")

@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,7 +83,7 @@ func (f *fixture) waitForHosts(hosts []*apitest.Server) {
 				if !slices.ContainsFunc(status.Hosts, func(listed apitype.PoolHost) bool {
 					return listed.DeviceID == host.Node.DeviceID().String() && listed.State == apitype.HostOnline && !listed.LastSeen.IsZero()
 				}) {
-					return fmt.Errorf("%s does not list %s: %+v, %v", observer.Node.DeviceName(), host.Node.DeviceName(), status, err)
+					return cmp.Or(err, fmt.Errorf("%s does not list %s: %+v", observer.Node.DeviceName(), host.Node.DeviceName(), status))
 				}
 			}
 			return err

@@ -148,8 +148,10 @@ func TestProjectOutsideThePoolIsFreedOnlyDownToMinCopies(t *testing.T) {
 	f.waitForCopies(hosts, 3, 3)
 	f.setCopies(0)
 	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewKeepers)
-	testutil.RequireErrorIs(t, errcode.Incomplete, f.leave(hosts[0], "1s"))
-	testutil.RequireEqual(t, 9, f.countCopies(hosts))
+	// A host that does not have the setting yet still confirms, so some copies may go, but not the last beside the keeper's.
+	holder := f.listHolders("clip0", hosts)[0]
+	testutil.RequireErrorIs(t, errcode.Incomplete, f.leave(holder, "1s"))
+	f.waitForCopies(hosts, 1, 1)
 	f.mesh.CreateProject(apitest.Project, f.writer.Node, f.addDevice("keeper").Node)
 	testutil.WaitUntil(t, func() error {
 		if copyCount := f.countCopies(hosts); copyCount > 0 {

@@ -87,8 +87,12 @@ func (s *snapshot) listHoldings(row treeRow) []placement.Holding {
 
 // describeTree returns a row as the input of placement. An index error costs only the preference for related hosts.
 func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
+	described := placement.Tree{Permanode: row.permanode, Size: row.root.Size, Holdings: s.listHoldings(row)}
+	if !row.hasRelated {
+		return described
+	}
 	permanode := row.permanode
-	return placement.Tree{Permanode: permanode, Size: row.root.Size, Holdings: s.listHoldings(row), ListRelatedHosts: func() (hosts []placement.HostKey) {
+	described.ListRelatedHosts = func() (hosts []placement.HostKey) {
 		related, _ := listRelatedTrees(s.index, key, permanode)
 		for _, other := range related {
 			otherRow, _ := readRow(s.index, other)
@@ -99,7 +103,8 @@ func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
 			}
 		}
 		return hosts
-	}}
+	}
+	return described
 }
 
 // listDevices returns the reachable hosts whose state accept selects.

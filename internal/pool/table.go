@@ -40,7 +40,9 @@ type treeRow struct {
 	// root is zero while only records name the tree, and no claim here does.
 	root      tree.Root
 	permanode uint64
-	holdings  []epochHolding
+	// hasRelated is set if a permanode of the tree also has another. It spares most trees a lookup.
+	hasRelated bool
+	holdings   []epochHolding
 }
 
 func (r treeRow) isClaimed() bool { return r.root.Size > 0 }
@@ -48,7 +50,7 @@ func (r treeRow) isClaimed() bool { return r.root.Size > 0 }
 func (r treeRow) encode() []byte {
 	value := codec.AppendBool(make([]byte, 0, 128), r.isClaimed())
 	if r.isClaimed() {
-		value = binary.BigEndian.AppendUint64(tree.AppendRoot(value, r.root), r.permanode)
+		value = codec.AppendBool(binary.BigEndian.AppendUint64(tree.AppendRoot(value, r.root), r.permanode), r.hasRelated)
 	}
 	for _, holding := range r.holdings {
 		value = binary.AppendUvarint(append(binary.BigEndian.AppendUint64(value, uint64(holding.Host)), byte(holding.State)), holding.epoch)
@@ -60,7 +62,7 @@ func (r treeRow) encode() []byte {
 func (r *treeRow) decode(value []byte) {
 	decoder := codec.NewDecoder(value)
 	if *r = (treeRow{holdings: r.holdings[:0]}); decoder.ReadBool() {
-		r.root, r.permanode = tree.ReadRoot(decoder), decoder.ReadUint64()
+		r.root, r.permanode, r.hasRelated = tree.ReadRoot(decoder), decoder.ReadUint64(), decoder.ReadBool()
 	}
 	for decoder.Len() > 0 {
 		holding := placement.Holding{Host: placement.HostKey(decoder.ReadUint64()), State: placement.State(decoder.ReadUint8())}
@@ -127,7 +129,13 @@ func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersio
 	if isNewTree = !row.isClaimed(); isNewTree || permanode < row.permanode {
 		row.root, row.permanode = version.Root, permanode
 	}
-	return isNewTree, errors.Join(err, writeRow(batch, key, row), batch.Set(versionKey, version.Author[:], nil),
+	related, relatedErr := listRelatedTrees(batch, key, permanode)
+	if row.hasRelated = row.hasRelated || len(related) > 0; len(related) == 1 {
+		first, firstErr := readRow(batch, related[0])
+		first.hasRelated = true
+		err = errors.Join(err, firstErr, writeRow(batch, related[0], first))
+	}
+	return isNewTree, errors.Join(err, relatedErr, writeRow(batch, key, row), batch.Set(versionKey, version.Author[:], nil),
 		batch.Set(append(encodeRelatedPrefix(key.project, permanode), key.id[:]...), nil, nil))
 }
 

@@ -78,17 +78,21 @@ type foundSource struct {
 type takingState struct {
 	queue map[treeKey]*candidate
 	// isTruncated is set if the queue lacks candidates, which the next scan finds.
-	isTruncated   bool
+	isTruncated bool
+	// cutoff is nil, or the last candidate that was kept at a truncation in this step.
+	cutoff        *candidate
 	downloads     map[treeKey]*download
 	reservedBytes int64
 	largeCount    int
 	sources       map[treeKey]foundSource
+	// deliveryTimes has when each author last confirmed or delivered a tree.
+	deliveryTimes map[claim.DeviceID]time.Time
 	searchCount   int
 	relinkTime    time.Time
 }
 
 func newTakingState() takingState {
-	return takingState{queue: map[treeKey]*candidate{}, downloads: map[treeKey]*download{}, sources: map[treeKey]foundSource{}}
+	return takingState{queue: map[treeKey]*candidate{}, downloads: map[treeKey]*download{}, sources: map[treeKey]foundSource{}, deliveryTimes: map[claim.DeviceID]time.Time{}}
 }
 
 func (t *takingState) hasSource(key treeKey) bool { return len(t.sources[key].devices) > 0 }
@@ -122,10 +126,14 @@ func (p *planner) queueCandidate(item examined) error {
 		return nil
 	}
 	if len(t.queue) == 2*maxListedCount {
-		for _, dropped := range slices.SortedFunc(maps.Values(t.queue), compareCandidates)[maxListedCount:] {
+		sorted := slices.SortedFunc(maps.Values(t.queue), compareCandidates)
+		for _, dropped := range sorted[maxListedCount:] {
 			delete(t.queue, dropped.key)
 		}
-		t.isTruncated = true
+		t.isTruncated, t.cutoff = true, sorted[maxListedCount-1]
+	}
+	if t.cutoff != nil && !t.cutoff.isOld && !t.cutoff.isDeclined && rank >= t.cutoff.rank {
+		return nil
 	}
 	added, err := p.newCandidate(item)
 	if err == nil {
@@ -137,6 +145,7 @@ func (p *planner) queueCandidate(item examined) error {
 // startDownloads reserves the best candidates that have a reachable source, and searches sources for the others.
 func (p *planner) startDownloads(ctx context.Context) error {
 	t := &p.taking
+	t.cutoff = nil
 	maps.DeleteFunc(t.sources, func(_ treeKey, found foundSource) bool {
 		return found.devices != nil && time.Since(found.time) > sourceLifetime
 	})
@@ -146,7 +155,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 	p.refreshRoom()
 	var unsourced []*candidate
 	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
-		if len(t.downloads) >= maxDownloadCount {
+		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
 			break
 		}
 		found, isSearched := t.sources[next.key]
@@ -164,6 +173,10 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if !isKnown || !slices.Contains(item.Takers, p.key) {
 			delete(t.queue, next.key)
 			continue
+		}
+		// A search costs more than a small tree, so an author that has just had others is taken to have this one.
+		if author := next.version.Author; !next.isDeclined && item.Size <= smallTreeSize && item.SourceCount == 0 && time.Since(t.deliveryTimes[author]) < relinkInterval {
+			t.sources[next.key] = foundSource{[]claim.DeviceID{author}, time.Now()}
 		}
 		if !p.hasSource(item) {
 			unsourced = append(unsourced, next)
@@ -218,6 +231,9 @@ func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) e
 		delete(t.sources, searched.key)
 	}
 	for index, searched := range group {
+		if slices.Contains(sources[index], searched.version.Author) {
+			t.deliveryTimes[searched.version.Author] = time.Now()
+		}
 		if len(sources[index]) > 0 {
 			if t.sources[searched.key] = (foundSource{sources[index], time.Now()}); searched.isDeclined {
 				p.scan.retryCount, p.scan.retryTime = 0, time.Time{}
@@ -252,6 +268,9 @@ func (p *planner) trackDownload(next *candidate) *download {
 func (p *planner) endDownload(d *download, state placement.State) {
 	t, root := &p.taking, d.version.Root
 	delete(t.downloads, d.key)
+	if state == placement.Held && slices.Contains(t.sources[d.key].devices, d.version.Author) {
+		t.deliveryTimes[d.version.Author] = time.Now()
+	}
 	delete(t.sources, d.key)
 	if t.reservedBytes -= root.Size; root.Size > smallTreeSize {
 		t.largeCount--

@@ -3,12 +3,17 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/overlay"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
+
+// hostBatchInterval is the least pause before a device that is only a host processes claims. It keeps the hosts, which
+// have no content to send with a claim, from overtaking the members' rings.
+const hostBatchInterval = 100 * time.Millisecond
 
 // HolderFinder is told of each tree that a reader or a pin needs. It calls LinkDevices later, and does not block.
 type HolderFinder func(claim.ProjectID, tree.Root)
@@ -37,6 +42,7 @@ func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version c
 // have rings of their own, whose links all projects share.
 func (e *Engine) separateHosts(id claim.ProjectID, subscribers []claim.DeviceID) (members []claim.DeviceID, hostGroups []overlay.Group) {
 	if _, hostCount := e.options.Catalog.GetCopyCount(id); hostCount == 0 {
+		e.setHostOnly(id, nil)
 		return subscribers, nil
 	}
 	isHostOnly := map[claim.DeviceID]bool{} // It has a key for each host.
@@ -45,6 +51,7 @@ func (e *Engine) separateHosts(id claim.ProjectID, subscribers []claim.DeviceID)
 			isHostOnly[subscriber.Device] = subscriber.IsHostOnly
 		}
 	}
+	e.setHostOnly(id, isHostOnly)
 	isSelfHostOnly, isSelfHost := isHostOnly[e.options.Self]
 	hosts := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 		_, isHost := isHostOnly[device]
@@ -52,4 +59,21 @@ func (e *Engine) separateHosts(id claim.ProjectID, subscribers []claim.DeviceID)
 	})
 	members = slices.DeleteFunc(subscribers, func(device claim.DeviceID) bool { return isSelfHostOnly || isHostOnly[device] })
 	return members, []overlay.Group{{Project: id, Devices: hosts, NeedsOneNeighbor: !isSelfHost}}
+}
+
+func (e *Engine) setHostOnly(id claim.ProjectID, isHostOnly map[claim.DeviceID]bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if subscribed := e.projects[id]; subscribed != nil {
+		subscribed.isHostOnly = isHostOnly
+	}
+}
+
+// isToHostLocked reports whether the remote subscribes only as a host.
+func (c *channel) isToHostLocked() bool { return c.project.isHostOnly[c.session.link.Remote()] }
+
+// isAnnouncedLocked reports whether a claim goes to a host or is forwarded by one. The receiver gets such a claim from many
+// neighbors, so it is only announced.
+func (c *channel) isAnnouncedLocked(entry *inboundClaim) bool {
+	return c.isToHostLocked() || (entry.sender != nil && c.project.isHostOnly[c.session.engine.options.Self])
 }

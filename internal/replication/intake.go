@@ -34,6 +34,9 @@ func (e *Engine) activateIntakeLocked(subscribed *project, mayRunInline bool) bo
 		if delay = e.options.Tuning.BatchInterval; delay < 0 {
 			delay = subscribed.pacer.reserveBatch(time.Now())
 		}
+		if subscribed.isHostOnly[e.options.Self] {
+			delay = max(delay, hostBatchInterval)
+		}
 	}
 	if delay == 0 && mayRunInline {
 		return true

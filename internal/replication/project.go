@@ -19,6 +19,8 @@ type project struct {
 	readiness
 	// isSuspended is set while the project needs a feature that this device lacks. It is guarded like readiness.
 	isSuspended bool
+	// isHostOnly says which subscribers, this device included, follow the project only as its hosts. It is immutable.
+	isHostOnly map[claim.DeviceID]bool
 	// storeFailure is nil unless received claims wait to be stored again.
 	storeFailure *storeFailure
 	// keeperLinkExpiry is until when a follower also links to keepers.

@@ -56,7 +56,9 @@ func (p *project) expectRequestsLocked(batch []*inboundClaim) {
 		return
 	}
 	for _, channel := range p.channels {
-		channel.session.source.ExpectRequest()
+		if !channel.isToHostLocked() {
+			channel.session.source.ExpectRequest()
+		}
 	}
 }
 
@@ -76,7 +78,7 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		case len(unknown) == 0:
 		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
 			channel.requestExchangeLocked(0)
-		case batchSize > maxEagerBytes+int(channel.session.engine.options.Tuning.InlineSize) || channel.isLazy:
+		case batchSize > maxEagerBytes+int(channel.session.engine.options.Tuning.InlineSize) || channel.isLazy || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
 			message := startClaims(true, batchSize)

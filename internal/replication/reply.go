@@ -32,8 +32,8 @@ func (s *session) sendRequestedClaims(subscribed *project, refs []blob.Ref) erro
 		}
 		return entry != nil && entry.isVerified
 	})
+	sender := claimSender{session: s, omitsContent: subscribed.isHostOnly[s.link.Remote()]}
 	s.engine.mutex.Unlock()
-	sender := claimSender{session: s}
 	// The store reports a damaged claim, and the requester turns to another neighbor.
 	err := s.engine.options.Store.ReadByArrival(refs, func(ref blob.Ref, data []byte) bool {
 		stored, err := claim.DecodeWithRef(data, ref)
@@ -53,10 +53,15 @@ func (s *session) sendRequestedClaims(subscribed *project, refs []blob.Ref) erro
 type claimSender struct {
 	session *session
 	message []byte
+	// omitsContent is set for a host, which takes few of the files.
+	omitsContent bool
 }
 
 // addClaim reports whether the link is still open.
 func (c *claimSender) addClaim(data, content []byte) bool {
+	if c.omitsContent {
+		content = nil
+	}
 	if c.message == nil {
 		c.message = startClaims(false, 0)
 	}

@@ -80,8 +80,8 @@ func (t Tree) GetState(host HostKey) State {
 
 // WithState returns the tree with another state of one host.
 func (t Tree) WithState(host HostKey, state State) Tree {
-	others := slices.DeleteFunc(slices.Clone(t.Holdings), func(holding Holding) bool { return holding.Host == host })
-	t.Holdings = append(others, Holding{host, state})
+	t.Holdings = slices.DeleteFunc(slices.Clone(t.Holdings), func(holding Holding) bool { return holding.Host == host })
+	t.Holdings = append(t.Holdings, Holding{host, state})
 	return t
 }
 
