@@ -41,7 +41,7 @@ func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 	isLive := arrival.IsLive && len(references) <= MaxLiveReferenceCount
 	for _, reference := range references {
 		job := downloadJob{key: treeKey{arrival.Claim.Project, reference.Root}, priority: prioritySmallFile, author: arrival.Claim.Author, sender: arrival.Sender}
-		if (!isLive && !isSmall(reference.Root)) || (arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode)) || (isLive && f.isComplete(job.key)) {
+		if ((!isLive || reference.IsMove) && !isSmall(reference.Root)) || (arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode)) || (isLive && f.isComplete(job.key)) {
 			continue
 		}
 		if isLive {
@@ -100,8 +100,8 @@ func listSuperseded(source *claim.Claim, permanode blob.Ref) []blob.Ref {
 	return nil
 }
 
-// maxBaseCandidateCount bounds the versions whose completeness is checked in the search for a base.
-const maxBaseCandidateCount = 64
+// The search for a base reads at most maxScannedVersionCount versions, and checks the completeness of maxBaseCandidateCount.
+const maxScannedVersionCount, maxBaseCandidateCount = 1024, 64
 
 // findSupersededBase is findBase for a reference of a claim. It prefers a version that the claim supersedes, so
 // that all peers choose the same one.
@@ -113,15 +113,18 @@ func (f *Fetcher) findSupersededBase(source *claim.Claim, reference claim.Refere
 	if len(superseded) == 0 {
 		return tree.Root{}
 	}
+	isUnchanged := false
 	base := f.selectBase(key, func(view *fold.View) (versions []fold.Head) {
 		for _, ref := range superseded[:min(len(superseded), maxBaseCandidateCount)] {
 			if version, ok := view.GetOperation(reference.Permanode, claim.KeyContent, ref); ok {
-				versions = append(versions, version)
+				versions, isUnchanged = append(versions, version), isUnchanged || version.Content().Root == key.root
 			}
 		}
 		return versions
 	})
-	if base.Size == 0 {
+	if isUnchanged {
+		return tree.Root{} // The claim brings no new content, and this device may have evicted the old.
+	} else if base.Size == 0 {
 		return f.findBase(key, reference.Permanode, true)
 	}
 	return base
@@ -137,7 +140,14 @@ func (f *Fetcher) findBase(key treeKey, permanode blob.Ref, isCurrent bool) tree
 		if !isCurrent {
 			return view.ListGreatestVersions(permanode, 1)
 		}
-		return slices.SortedFunc(view.ScanHistory(permanode, claim.KeyContent), func(left, right fold.Head) int { return right.Compare(&left) })
+		var versions []fold.Head
+		for version := range view.ScanHistory(permanode, claim.KeyContent) {
+			if versions = append(versions, version); len(versions) == maxScannedVersionCount {
+				break
+			}
+		}
+		slices.SortFunc(versions, func(left, right fold.Head) int { return right.Compare(&left) })
+		return versions
 	})
 }
 
