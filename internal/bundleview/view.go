@@ -228,3 +228,10 @@ func newNotFoundError(at *location) error {
 func newIsDirectoryError(path string) error {
 	return errcode.Conflict.Errorf("path %.200q is a directory", path)
 }
+
+// FetchManifest returns the manifest of a version of a bundle, and waits for it until ctx ends, at most for fetchTimeout.
+func (v *View) FetchManifest(ctx context.Context, project claim.ProjectID, version namespace.Version) (bundle.Manifest, error) {
+	return v.fetchManifest(ctx, project, namespace.Entry{
+		Type: apitype.TypeFile, Permanode: version.Permanode, Content: version.Content, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp,
+	}, 0)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -71,7 +72,7 @@ func (s *databaseSet) deleteSidecars(ctx context.Context, api *client.Client) er
 	for remotePath := range s.paths {
 		for _, suffix := range sqlitefile.ListSuffixes() {
 			entry, err := statEntry(ctx, api, remotePath+suffix)
-			if err == nil && entry.Type == apitype.TypeFile {
+			if err == nil && entry.Type == apitype.TypeFile && sqlitefile.MayBeSidecar(readHeader(ctx, api, remotePath+suffix)) {
 				_, err = api.Delete(ctx, remotePath+suffix, client.DeleteOptions{Base: entry.Claim})
 			}
 			if errors.Is(err, apitype.CodeCatchingUp) {
@@ -83,4 +84,15 @@ func (s *databaseSet) deleteSidecars(ctx context.Context, api *client.Client) er
 		}
 	}
 	return nil
+}
+
+// readHeader returns the first bytes of the file at remotePath, or nothing if they are unavailable.
+func readHeader(ctx context.Context, api *client.Client, remotePath string) []byte {
+	file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Length: int64(sqlitefile.HeaderSize)})
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	header, _ := io.ReadAll(file)
+	return header
 }

@@ -123,6 +123,9 @@ func (f *Folder) prepareRemote(ctx context.Context) (err error) {
 	if f.KeepsAfterScan {
 		_, err = f.peer.Subscribe(ctx, []string{f.ProjectName}, catalog.ModeFollow)
 	}
+	if err == nil {
+		err = f.checkOutsideBundles(ctx)
+	}
 	if err == nil && f.RemotePath != "" {
 		_, err = f.peer.Namespace().CreateDirectory(ctx, f.Project, f.RemotePath)
 	}

@@ -2,10 +2,14 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/unit"
 )
@@ -34,4 +38,18 @@ func (s *session) loadPatterns(ctx context.Context) error {
 		s.engine.RequestScan()
 	}
 	return nil
+}
+
+// checkOutsideBundles refuses a remote directory that is, or would become, a bundle or a part of one. The folder
+// would sync its members one by one.
+func (f *Folder) checkOutsideBundles(ctx context.Context) error {
+	patterns, err := bundleview.New(f.peer.Namespace(), f.peer.Content(), f.peer.Retention()).GetPatterns(ctx, f.Project)
+	if err != nil && !errors.Is(err, errcode.CatchingUp) {
+		return err
+	}
+	isInBundle, err := f.peer.Namespace().IsInBundle(f.Project, f.RemotePath)
+	if f.RemotePath != "" && (isInBundle || slices.ContainsFunc(strings.Split(f.RemotePath, "/"), patterns.MatchName)) {
+		return errcode.Conflict.Errorf("remote path %.200q is a bundle or a part of one, which syncs only as a whole; add a directory that contains the bundle", f.RemotePath)
+	}
+	return err
 }

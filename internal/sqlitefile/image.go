@@ -222,7 +222,7 @@ func MergeSidecars(directory Directory, name string) (err error) {
 		err = errors.Join(err, next.file.Close())
 	}
 	for _, suffix := range ListSuffixes() {
-		if err == nil {
+		if header, _ := ReadHeader(directory, name+suffix); err == nil && MayBeSidecar(header) {
 			err = ignoreAbsence(directory.Remove(name + suffix))
 		}
 	}

@@ -117,20 +117,31 @@ func IsDatabase(directory Directory, name string) bool {
 	return HasSidecarHeader(journalHeader)
 }
 
-// IsSidecar reports whether the file called name, which need not exist, is a sidecar file. It is one
-// if it has the header of one, if the file whose name it extends is a database, or if neither has a header yet.
+// isBlankHeader reports whether a file that starts with data may be a sidecar file whose header SQLite has
+// not written yet, or has cleared.
+func isBlankHeader(data []byte) bool {
+	return len(bytes.TrimLeft(data[:min(len(data), len(journalMagic))], "\x00")) == 0
+}
+
+// MayBeSidecar reports whether a file that starts with data is a sidecar file if it is named after a database.
+func MayBeSidecar(data []byte) bool { return isBlankHeader(data) || HasSidecarHeader(data) }
+
+// IsSidecar reports whether the file called name, which need not exist, is a sidecar file. It is one if it has
+// the header of one, or if it has a blank header and the file whose name it extends is a database or is empty.
 func IsSidecar(directory Directory, name string) (bool, error) {
 	databaseName, hasSuffix := CutSuffix(name)
 	if !hasSuffix {
 		return false, nil
 	}
-	databaseHeader, databaseErr := ReadHeader(directory, databaseName)
+	header, err := ReadHeader(directory, name)
+	if !isBlankHeader(header) {
+		return HasSidecarHeader(header), nil
+	}
 	if IsDatabase(directory, databaseName) {
 		return true, nil
 	}
-	header, err := ReadHeader(directory, name)
-	isUnwritten := databaseErr == nil && len(databaseHeader) == 0 && len(bytes.TrimLeft(header[:min(len(header), len(journalMagic))], "\x00")) == 0
-	return isUnwritten || HasSidecarHeader(header), errors.Join(ignoreAbsence(databaseErr), ignoreAbsence(err))
+	databaseHeader, databaseErr := ReadHeader(directory, databaseName)
+	return databaseErr == nil && len(databaseHeader) == 0, errors.Join(ignoreAbsence(databaseErr), ignoreAbsence(err))
 }
 
 func ignoreAbsence(err error) error {

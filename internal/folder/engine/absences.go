@@ -154,7 +154,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node) {
 	fileCount := 0
 	for _, node := range nodes {
 		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil {
-			fileCount++
+			fileCount += e.countFiles(node.Synced.Content)
 		}
 	}
 	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount); header.IsDeleteHeld {
@@ -170,7 +170,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node) {
 			t.scheduleReview(e.now)
 		default:
 			if !node.IsDirectory && isDelete(node) && !t.isConfirmed {
-				t.burstCount, t.burstEndTime = t.burstCount+1, e.now.Add(burstGap)
+				t.burstCount, t.burstEndTime = t.burstCount+e.countFiles(node.Synced.Content), e.now.Add(burstGap)
 			}
 			node.IsAbsenceFinal = true
 			delete(t.nodes, node)
@@ -214,7 +214,7 @@ func (e *Engine) isMassDelete(fileCount int) bool {
 	}
 	for record := range e.state.ScanRecords {
 		if node := e.trees.GetNode(record.ID); !record.Stamp.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
-			if keptCount++; keptCount >= deletedCount {
+			if keptCount += e.countFiles(record.Content); keptCount >= deletedCount {
 				return false
 			}
 		}

@@ -193,7 +193,7 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 
 func (r *round) describeDescendants(directory *plan.Node, path string, conversion *unit.Conversion, attempt *conversionAttempt) {
 	for _, node := range r.trees.ListChildren(directory) {
-		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil {
+		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) {
 			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), Stamp: local.Stamp, Content: *local.Content})
 		}
 		if node.SyncedParent != directory {

@@ -55,7 +55,7 @@ func describeNode(node *plan.Node) (location leaf.Location) {
 		return location
 	}
 	if location.Known = node.GetKnownContent(); node.Remote != nil {
-		location.Remote = node.Remote.Content
+		location.Remote, location.Sidecar = node.Remote.Content, node.Remote.Sidecar.Content
 	}
 	location.IsDirectory = node.IsDirectory && (node.Synced != nil || node.Remote != nil)
 	return location

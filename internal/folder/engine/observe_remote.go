@@ -39,6 +39,8 @@ func (e *Engine) resolveBinding() error {
 	members := mirror.FindDirectory(binding.Path)
 	if err := mirror.Err(); err != nil {
 		return err
+	} else if members == nil && e.isBindingInBundle(binding.Path) {
+		return fmt.Errorf("the remote directory %.200q has become a bundle or a part of one, which syncs only as a whole; remove the folder and add a directory that contains the bundle", binding.Path)
 	} else if members == nil {
 		return fmt.Errorf("the remote directory %.200q was deleted; restore it or remove the folder", binding.Path)
 	}
@@ -220,6 +222,7 @@ func (e *Engine) matchEntries(parent *plan.Node, realNames []string, nodes []*pl
 	for index := range entries {
 		entry := &entries[index]
 		if e.isStoredSidecar(&entry.Entry) {
+			e.markDatabase(parent, entry.RealName)
 			continue
 		}
 		remote := e.convertEntry(parent, entry)
@@ -252,6 +255,7 @@ func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *
 	if len(entry.Members) > 1 {
 		remote.Members = entry.Members
 	}
+	remote.Sidecar = e.findStoredSidecar(&entry.Entry)
 	// Claims that arrive out of order cause conflict copies and orphans that soon disappear.
 	if entry.IsConflict {
 		remote.IsProvisional = slices.ContainsFunc(e.remote.mirror.ListUnappliedPredecessors(entry.Permanode), func(claimRef blob.Ref) bool {
@@ -305,7 +309,7 @@ func (e *Engine) placeRemote(node *plan.Node, remote *plan.Remote) {
 	previous := node.Remote
 	isMoved := previous == nil || previous.Location != remote.Location
 	hasNewMembers := previous == nil || previous.Permanode != remote.Permanode || !slices.Equal(previous.Members, remote.Members)
-	if !isMoved && !hasNewMembers && previous.Version == remote.Version && previous.IsProvisional == remote.IsProvisional {
+	if !isMoved && !hasNewMembers && previous.Version == remote.Version && previous.Sidecar == remote.Sidecar && previous.IsProvisional == remote.IsProvisional {
 		return
 	}
 	e.trees.SetRemote(node, remote)

@@ -191,7 +191,7 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 		return
 	}
 	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
-		r.absences.burstCount = max(r.absences.burstCount-1, 0)
+		r.absences.burstCount = max(r.absences.burstCount-r.countFiles(entry.Content), 0)
 	}
 	remote := &plan.Remote{Location: p.location, Version: r.convertVersion(entry)}
 	if previous != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fold"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
@@ -138,6 +139,10 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 	if node.IsDirectory {
 		return nil
 	}
+	if !plan.HasEqualBytes(version.Content, *node.Local.Content) {
+		e.invalidateContent(node) // A bundle that is read as a change of its version has that version's mtimes.
+		return nil
+	}
 	return e.options.Project.OfferContent(version.Content.Root)
 }
 
@@ -175,15 +180,21 @@ func (e *Engine) findCopiedVersion(node *plan.Node, permanodes []blob.Ref) *stat
 		}
 		return nil
 	}
-	for _, version := range mirror.ListVersions(permanodes) {
-		if (!isReplay || e.isLaterVersion(version)) && plan.HasEqualBytes(version.Content, *node.Local.Content) && !plan.IsSavedAgain(e.state.Header, node.Local.Stamp, version.Content.ModTime) {
-			return new(e.convertVersion(&namespace.Entry{
-				Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content,
-				IsConflict: strings.Contains(node.Local.Name, fold.ConflictMarker),
-			}))
-		}
+	versions := slices.DeleteFunc(mirror.ListVersions(permanodes), func(version namespace.Version) bool {
+		return (isReplay && !e.isLaterVersion(version)) || plan.IsSavedAgain(e.state.Header, node.Local.Stamp, version.Content.ModTime)
+	})
+	index := slices.IndexFunc(versions, func(version namespace.Version) bool { return plan.HasEqualBytes(version.Content, *node.Local.Content) })
+	if index < 0 {
+		index = e.findCopiedBundle(node, versions)
 	}
-	return nil
+	if index < 0 {
+		return nil
+	}
+	version := versions[index]
+	return new(e.convertVersion(&namespace.Entry{
+		Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content,
+		IsConflict: strings.Contains(node.Local.Name, fold.ConflictMarker),
+	}))
 }
 
 // HadLocation also accepts the substitutes and derived names of a location.
@@ -230,7 +241,7 @@ func (e *Engine) detectReplay() {
 		record := *node.Synced
 		record.Doubt = max(record.Doubt, state.DoubtLocation)
 		if slices.ContainsFunc(mirror.ListVersions([]blob.Ref{record.Permanode}), func(version namespace.Version) bool {
-			return e.isLaterVersion(version) && version.Claim != record.Claim && version.Content.Root.Size == node.Local.Size && plan.HasModTime(node.Local.Stamp, version.Content.ModTime)
+			return e.isLaterVersion(version) && version.Claim != record.Claim && cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == node.Local.Size && plan.HasModTime(node.Local.Stamp, version.Content.ModTime)
 		}) {
 			record.Doubt = state.DoubtContent
 		}
@@ -261,7 +272,9 @@ func (e *Engine) isRolledBack(node *plan.Node) bool {
 		return isKnown && info.Inode != 0 && info.ModTime < info.ChangeTime && info.ModTime < synced.Stamp.ChangeTime
 	case node.IsDirectory || local.IsSpecial() || !node.IsOnDisk():
 		return false
-	case synced != nil && local.ModTime == synced.Stamp.ModTime:
+	case e.isUnitRolledBack(node):
+		return true
+	case synced != nil && (local.Kind == localfs.KindUnit || local.ModTime == synced.Stamp.ModTime):
 		return false
 	case synced != nil:
 		permanodes = []blob.Ref{synced.Permanode}
@@ -271,7 +284,7 @@ func (e *Engine) isRolledBack(node *plan.Node) bool {
 		permanodes = e.listOccupants(node, nil)
 	}
 	return slices.ContainsFunc(e.remote.mirror.ListVersions(permanodes), func(version namespace.Version) bool {
-		return version.Content.Root.Size == local.Size && version.Content.ModTime < e.getLastSessionTime() &&
+		return cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == local.Size && version.Content.ModTime < e.getLastSessionTime() &&
 			plan.HasModTime(local.Stamp, version.Content.ModTime) && !e.isLaterVersion(version) && !e.remote.mirror.IsCurrent(version) && (synced == nil || version.Claim != synced.Claim)
 	})
 }

@@ -141,7 +141,7 @@ func (r *round) planNode(planned *plan.Node) {
 		r.scheduler.setWait(node, &operation.Wait)
 	case operation.Kind == plan.KindFetch:
 		wait := &plan.Wait{Cause: plan.CauseIncomplete, Reason: "waiting for its content"}
-		if err := r.options.Project.RequestContent(node.Remote.Version); err != nil {
+		if err := r.requestContent(node.Remote); err != nil {
 			wait = r.classifyError(err, 0)
 		}
 		r.scheduler.setWait(node, wait)

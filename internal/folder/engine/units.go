@@ -2,19 +2,30 @@ package engine
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/folder/unit"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/sqlitefile"
 )
 
-// Units is the part of unit.Handler that concerns what the project stores file by file, although it belongs to one unit.
+// manifestFetchTimeout bounds the time for which the identification of one bundle waits for other devices.
+const manifestFetchTimeout = 10 * time.Second
+
+// Units is the part of unit.Handler that concerns how the project stores bundles and databases.
 type Units interface {
 	HasBundleName(path string) bool
 	IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool
+	IsStoredDatabase(value claim.Content) bool
+	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
+	CountFiles(value claim.Content) int
 	ConvertDirectory(ctx context.Context, at leaf.Location, conversion unit.Conversion, writer leaf.Writer) (unit.ConversionResult, error)
 }
 
@@ -25,6 +36,91 @@ func (e *Engine) isStoredSidecar(entry *namespace.Entry) bool {
 			value = siblings[0].Content
 		}
 		return value
+	})
+}
+
+// findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version.
+// SQLite cannot tell whose a sidecar file is, and one of another version corrupts the database. It therefore
+// counts only if one claim stored both, or if it is a log by the same device that is not older than the database.
+func (e *Engine) findStoredSidecar(database *namespace.Entry) state.Version {
+	if e.options.Units == nil || database.IsConflict || !sqlitefile.IsDatabaseSize(database.Content.Root.Size) {
+		return state.Version{}
+	}
+	names := []string{database.RealName + sqlitefile.SuffixJournal, database.RealName + sqlitefile.SuffixWAL}
+	for _, entry := range e.remote.mirror.ListChildren(slashpath.GetParent(database.Path), names) {
+		isLaterLog := entry.RealName == names[1] && entry.Author == database.Author && entry.Content.ModTime >= database.Content.ModTime
+		if (entry.Claim == database.Claim || isLaterLog) && entry.Content.Root.Size > 0 && e.isStoredSidecar(&entry.Entry) && e.options.Units.IsStoredDatabase(database.Content) {
+			return e.convertVersion(&entry.Entry)
+		}
+	}
+	return state.Version{}
+}
+
+func hasStoredSidecar(node *plan.Node) bool {
+	return node.Remote != nil && node.Remote.Sidecar != state.Version{}
+}
+
+// markDatabase schedules the database in parent whose stored sidecar file may have changed or arrived.
+func (e *Engine) markDatabase(parent *plan.Node, sidecarName string) {
+	name, _ := sqlitefile.CutSuffix(sidecarName)
+	location := plan.Location{Parent: parent, Name: name}
+	e.scanner.markRemote(location)
+	if node := e.trees.FindInGroup(location, hasStoredSidecar); node != nil {
+		e.scheduler.enqueueNode(node)
+	}
+}
+
+func (e *Engine) requestContent(remote *plan.Remote) error {
+	err := e.options.Project.RequestContent(remote.Version)
+	if err == nil && remote.Sidecar != (state.Version{}) {
+		err = e.options.Project.RequestContent(remote.Sidecar)
+	}
+	return err
+}
+
+// isBindingInBundle reports whether a listed bundle contains or is the directory at path.
+func (e *Engine) isBindingInBundle(path string) bool {
+	for ; path != ""; path = slashpath.GetParent(path) {
+		parentPath, name := slashpath.Split(path)
+		if entries := e.remote.mirror.ListChildren(parentPath, []string{name}); len(entries) > 0 {
+			return entries[0].Content.IsBundle()
+		}
+	}
+	return false
+}
+
+// countFiles returns the number of files that value stands for.
+func (e *Engine) countFiles(value claim.Content) int {
+	if e.options.Units == nil || !value.IsBundle() {
+		return 1
+	}
+	return max(1, e.options.Units.CountFiles(value))
+}
+
+// isUnitRolledBack reports whether a bundle or a database has changed without any entry of it getting a new mtime.
+// Their sizes and mtimes need not equal those of a version, because a checkpoint or a reader changes them.
+func (e *Engine) isUnitRolledBack(node *plan.Node) bool {
+	synced, local := node.Synced, node.Local
+	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.Stamp.ChangeTime {
+		return false
+	}
+	hasChanged := local.Size != synced.Stamp.Size || !plan.HasModTime(local.Stamp, synced.Stamp.ModTime)
+	if local.Kind == localfs.KindUnit {
+		return hasChanged
+	}
+	return (hasChanged || local.Signature != synced.Stamp.Signature) && e.options.Units.IsStoredDatabase(synced.Content)
+}
+
+// findCopiedBundle returns the index of a version whose members differ from those of the local bundle at most
+// in what a copy changes, or -1.
+func (e *Engine) findCopiedBundle(node *plan.Node, versions []namespace.Version) int {
+	if e.options.Units == nil || !node.Local.Content.IsBundle() {
+		return -1
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, manifestFetchTimeout)
+	defer cancel()
+	return slices.IndexFunc(versions, func(version namespace.Version) bool {
+		return e.options.Units.IsBundleCopy(ctx, node.GetPath(), *node.Local.Content, version)
 	})
 }
 

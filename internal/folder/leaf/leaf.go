@@ -25,6 +25,8 @@ type Location struct {
 	Known claim.Content
 	// Remote is the project's value at this name. It is zero if there is none.
 	Remote claim.Content
+	// Sidecar is the log or journal that the project stores with Remote, a database. It is zero if there is none.
+	Sidecar claim.Content
 	// IsDirectory reports that the record at this name, or else the project, has a plain directory.
 	IsDirectory bool
 }

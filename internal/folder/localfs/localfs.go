@@ -54,6 +54,10 @@ type Info struct {
 	HasHardLinks bool
 	// IsMountRoot is set where the system reports it, which includes a bind mount of the parent's device.
 	IsMountRoot bool
+	// WriteTime is the newest mtime of a leaf that consists of several entries, directories included. It is zero for others.
+	WriteTime int64
+	// IsOutdated marks a leaf that has to be written again, because it lacks a part of its value that was ignored.
+	IsOutdated bool
 }
 
 // Directory is an open directory. It is safe for concurrent use.

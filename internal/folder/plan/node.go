@@ -36,6 +36,8 @@ type Remote struct {
 	state.Version
 	// Members are the permanodes that the entry merges. It is nil if there is only Permanode.
 	Members []blob.Ref
+	// Sidecar is the log or journal of a database, if the project stores that as a file. The disk gets the two as one.
+	Sidecar state.Version
 	// IsProvisional marks an entry that a claim which has not arrived may remove or move.
 	IsProvisional bool
 }
@@ -176,6 +178,14 @@ func (n *Node) HasLocalChange() bool {
 		return n.Local != nil || n.IsMissing()
 	}
 	return n.Local.Location != n.GetSyncedLocation() || (!n.IsDirectory && (n.Local.Stamp != n.Synced.Stamp || n.Local.Content == nil))
+}
+
+// IsOutdated reports whether the local leaf of a node with all three sides lacks a part of its remote value, although
+// it has the recorded one. A database that was written without its sidecar file still has its own mtime.
+func (n *Node) IsOutdated() bool {
+	local, ownTime, sidecarTime := n.Local, n.Remote.Content.ModTime, n.Remote.Sidecar.Content.ModTime
+	return local.IsOutdated || (n.Remote.Sidecar.Content.Root.Size > 0 && sidecarTime > ownTime && local.Signature == 0 &&
+		HasModTime(local.Stamp, ownTime) && !HasModTime(local.Stamp, sidecarTime))
 }
 
 // GetKnownContent returns the synced value, or else the remote one.

@@ -115,7 +115,7 @@ func (p *Planner) IsSynced(node *Node) bool {
 	if node.IsDirectory {
 		return !isReplacedDirectory(node)
 	}
-	return HasEqualBytes(*local.Content, synced.Content) && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
+	return HasEqualBytes(*local.Content, synced.Content) && !node.IsOutdated() && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
 }
 
 func hasPlainName(local *Local) bool {
@@ -161,10 +161,14 @@ func (p *Planner) planIncoming(node *Node) Operation {
 	if node.IsDirectory {
 		return p.takeLocalName(node, KindCreateDirectory)
 	}
-	if !p.Store.IsComplete(node.Remote.Content.Root) {
+	if !p.isComplete(node.Remote) {
 		return Operation{Kind: KindFetch}
 	}
 	return p.takeLocalName(node, KindInstall)
+}
+
+func (p *Planner) isComplete(remote *Remote) bool {
+	return p.Store.IsComplete(remote.Content.Root) && (remote.Sidecar.Content.Root.Size == 0 || p.Store.IsComplete(remote.Sidecar.Content.Root))
 }
 
 // planUnrecorded handles a local entry without a record.

@@ -32,7 +32,7 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planEdit(node)
 	case local.Stamp != synced.Stamp:
 		return p.planMetadataEdit(node, isRemoteEqual)
-	case !isRemoteEqual:
+	case !isRemoteEqual || node.IsOutdated():
 		return p.planReplacement(node)
 	case remote.Claim != synced.Claim && remote.Content != synced.Content && local.Kind == localfs.KindFile && local.Signature == 0:
 		return Operation{Kind: KindSetMetadata}
@@ -156,7 +156,7 @@ func (p *Planner) planReplacement(node *Node) Operation {
 		return newWait(Wait{Cause: CauseIncomplete, Reason: orphanReason})
 	case !p.Store.HasClaim(synced.Version):
 		return p.planLostVersion(node)
-	case remote != nil && !p.Store.IsComplete(remote.Content.Root):
+	case remote != nil && !p.isComplete(remote):
 		return Operation{Kind: KindFetch}
 	case !node.IsStored && (node.Local.Inode == 0 || !p.Store.IsComplete(synced.Content.Root)):
 		// The stamp may hide a change, or the file may be the last copy of an evicted version.

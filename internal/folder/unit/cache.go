@@ -62,23 +62,33 @@ func readCache(path string) cache {
 	return members
 }
 
-// writeCache does not fsync, because the checksum detects a partial file.
-func writeCache(path string, members cache) {
+func (c cache) encode() []byte {
 	data := []byte(cacheMagic)
-	for memberPath, member := range members {
+	for memberPath, member := range c {
 		stamp := member.stamp
 		data = codec.AppendBool(append(codec.AppendBytes(data, memberPath), byte(stamp.Kind)), stamp.IsExecutable)
 		data = codec.AppendBytes(appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature)), member.content.Encode())
 	}
+	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+// writeCache does not fsync, because the checksum detects a partial file.
+func writeCache(path string, members cache) {
 	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
-		_ = os.WriteFile(path, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)), 0o600)
+		_ = os.WriteFile(path, members.encode(), 0o600)
 	}
+}
+
+// removeCache is for a bundle that is gone. What it fails to remove only takes space.
+func removeCache(path string) {
+	_ = os.Remove(path)
+	_ = os.Remove(path + skippedSuffix)
 }
 
 func pruneCaches(directory string) {
 	files, _ := os.ReadDir(directory)
 	for _, file := range files {
-		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > maxCacheAge {
+		if info, err := file.Info(); err == nil && filepath.Ext(file.Name()) != skippedSuffix && time.Since(info.ModTime()) > maxCacheAge {
 			_ = os.Remove(filepath.Join(directory, file.Name()))
 		}
 	}

@@ -77,7 +77,16 @@ func (h *Handler) FindOwner(at leaf.Location) string {
 // version than the database beside it.
 func (h *Handler) IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool {
 	databaseName, hasSuffix := sqlitefile.CutSuffix(name)
-	return hasSuffix && !value.IsBundle() && (sqlitefile.HasSidecarHeader(h.readStoredHeader(value)) || sqlitefile.HasHeader(h.readStoredHeader(findSibling(databaseName))))
+	if !hasSuffix || value.IsBundle() {
+		return false
+	}
+	header := h.readStoredHeader(value)
+	return sqlitefile.HasSidecarHeader(header) || (sqlitefile.MayBeSidecar(header) && h.IsStoredDatabase(findSibling(databaseName)))
+}
+
+// IsStoredDatabase reports whether a file of the project is known to be a database.
+func (h *Handler) IsStoredDatabase(value claim.Content) bool {
+	return !value.IsBundle() && sqlitefile.IsDatabaseSize(value.Root.Size) && sqlitefile.HasHeader(h.readStoredHeader(value))
 }
 
 // readStoredHeader returns nothing while the start of value has not arrived.
@@ -95,15 +104,19 @@ func addSidecars(directory localfs.Directory, name string, info localfs.Info) lo
 		return info
 	}
 	var states []byte
-	changeTime := info.ChangeTime
+	changeTime, writeTime := info.ChangeTime, info.ModTime
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
 		if sidecar, err := directory.Stat(name + suffix); err == nil && sidecar.Kind == localfs.KindFile && sidecar.Size > 0 {
+			if header, _ := sqlitefile.ReadHeader(databaseDirectory{directory}, name+suffix); !sqlitefile.MayBeSidecar(header) {
+				continue
+			}
+			writeTime = max(writeTime, sidecar.ModTime)
 			// The ctime is left out, because SQLite sets the owner of the log whenever root opens it.
 			states, changeTime = fmt.Append(states, suffix, sidecar.Size, sidecar.ModTime, sidecar.Inode), max(changeTime, sidecar.ModTime)
 		}
 	}
 	if states != nil && isDatabase(directory, name, info.Stamp) {
-		info.Signature, info.ChangeTime = xxhash.Sum64(states)|1, changeTime
+		info.Signature, info.ChangeTime, info.WriteTime = xxhash.Sum64(states)|1, changeTime, writeTime
 	}
 	return info
 }

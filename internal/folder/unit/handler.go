@@ -108,6 +108,9 @@ func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName str
 	if value.IsBundle() {
 		return h.stageBundle(ctx, at, temporaryName, value, open)
 	}
+	if at.Sidecar.Root.Size > 0 && value == at.Remote {
+		return h.stageImage(ctx, at, temporaryName, value)
+	}
 	return h.files.Stage(ctx, at, temporaryName, value, open)
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"time"
@@ -22,7 +21,12 @@ import (
 )
 
 // removalDebounceInterval lets a recursive delete finish, so that no half of a bundle is published.
-const removalDebounceInterval = 250 * time.Millisecond
+// pureRemovalDebounceInterval applies while no file has been added or changed. The removal of one large
+// file can take seconds.
+const (
+	removalDebounceInterval     = 250 * time.Millisecond
+	pureRemovalDebounceInterval = 3 * time.Second
+)
 
 // bundleRead is one read of a bundle on the disk.
 type bundleRead struct {
@@ -46,6 +50,9 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 		return claim.Content{}, localfs.ErrChanged
 	}
 	r := &bundleRead{Handler: h, scan: scanned, at: at, writer: writer, members: cached.selectCurrent(scanned)}
+	if err := r.recordSkipped(cached); err != nil {
+		return claim.Content{}, err
+	}
 	err = r.readMembers(ctx, options.AllowsWriter)
 	// What was read counts even if the bundle has changed, so that a long copy into it is not read again and again.
 	if writeCache(cachePath, r.members); err != nil {
@@ -60,15 +67,19 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 // isBeingEmptied reports whether files are gone and a directory has only just changed. The engine waits
 // for the newest file to settle, but nothing in the stamp dates a removal.
 func (s *scan) isBeingEmptied(cached cache) bool {
-	remainingCount, changeTime := 0, s.root.ChangeTime
+	remainingCount, changeTime, interval := 0, s.root.ChangeTime, pureRemovalDebounceInterval
 	for _, next := range s.entries {
-		if _, isCached := cached[next.path]; isCached {
+		member, isCached := cached[next.path]
+		if isCached {
 			remainingCount++
-		} else if next.role == roleMember && next.stamp.IsDirectory() {
+		}
+		if next.role == roleMember && next.stamp.IsDirectory() {
 			changeTime = max(changeTime, next.stamp.ChangeTime)
+		} else if next.role == roleMember && !member.stamp.EqualsAfterRename(next.stamp) {
+			interval = removalDebounceInterval
 		}
 	}
-	return remainingCount < len(cached) && time.Since(time.Unix(0, changeTime)).Abs() < removalDebounceInterval
+	return remainingCount < len(cached) && time.Since(time.Unix(0, changeTime)).Abs() < interval
 }
 
 // readMembers stores the files that r.members lacks, or whose trees the store lacks, and adds them.
@@ -207,6 +218,7 @@ func (r *bundleRead) buildManifest(previous bundle.Manifest) (bundle.Manifest, e
 			draft[member.Path] = member
 		}
 	}
+	r.restoreSkipped(draft, previous)
 	return draft.BuildManifest(), nil
 }
 
@@ -227,11 +239,9 @@ func (r *bundleRead) isRefreshedGitIndex(file entry, known tree.Root) bool {
 	if r.bundleName != bundle.GitDirectoryName || !bundle.MayBeGitIndex(file.path) || known.Size == 0 || max(known.Size, file.stamp.Size) > bundle.MaxGitIndexSize {
 		return false
 	}
-	reader := r.options.Store.OpenPartialTree(known)
-	defer reader.Close()
-	previous, err := io.ReadAll(reader)
+	previous := r.readGitIndex(known)
 	var current string
-	return err == nil && useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) (err error) {
+	return previous != nil && useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) (err error) {
 		current, err = localfs.ReadOptionalFile(directory, name, bundle.MaxGitIndexSize)
 		return cmp.Or(err, checkStamp(directory, name, file.stamp))
 	}) == nil && bundle.AreGitIndexesEquivalent(previous, []byte(current))

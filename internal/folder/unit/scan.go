@@ -43,7 +43,9 @@ type entry struct {
 	path, localPath string
 	stamp           localfs.Stamp
 	fileID          uint64
-	role            role
+	// writeTime is localfs.Info.WriteTime.
+	writeTime int64
+	role      role
 }
 
 // filter decides which paths of one bundle are synced.
@@ -107,11 +109,17 @@ type scan struct {
 	root      localfs.Info
 	// entries has parents before their children.
 	entries []entry
+	// skipped has the skipped members that are still ignored, and outdated the others.
+	skipped, outdated cache
 }
 
 func (h *Handler) scanBundle(at leaf.Location, options scanOptions) (*scan, error) {
 	options.sessionID = h.sessionID
-	return scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
+	s, err := scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
+	if err == nil && at.Known.IsBundle() {
+		s.loadSkipped(h.getSkippedPath(at.Path, s.root.Inode))
+	}
+	return s, err
 }
 
 // scanRaw lists all descendants of the directory called name.
@@ -187,7 +195,8 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 		if err != nil {
 			return err
 		}
-		if added.stamp = addSidecars(directory, name, info).Stamp; isSidecar {
+		unitInfo := addSidecars(directory, name, info)
+		if added.stamp, added.writeTime = unitInfo.Stamp, unitInfo.WriteTime; isSidecar {
 			added.role = roleSidecar
 		}
 	}
@@ -220,7 +229,7 @@ func findTwins(stamps iter.Seq[localfs.Stamp]) func(localfs.Stamp) bool {
 // that are not members change too.
 func (s *scan) getInfo() localfs.Info {
 	info, digest := s.root, xxhash.New()
-	info.Stamp = localfs.Stamp{Kind: localfs.KindUnit, Inode: s.root.Inode}
+	info.Stamp, info.WriteTime, info.IsOutdated = localfs.Stamp{Kind: localfs.KindUnit, Inode: s.root.Inode}, s.root.ModTime, len(s.outdated) > 0
 	isTwin := findTwins(func(yield func(localfs.Stamp) bool) {
 		for index := 0; index < len(s.entries) && yield(s.entries[index].stamp); {
 			index++
@@ -231,6 +240,7 @@ func (s *scan) getInfo() localfs.Info {
 		if next.role != roleMember {
 			continue
 		}
+		info.WriteTime = max(info.WriteTime, next.stamp.ModTime, next.writeTime)
 		data = append(append(data[:0], next.localPath...), 0, byte(next.stamp.Kind))
 		if stamp := next.stamp; !stamp.IsDirectory() {
 			data = appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ type staging struct {
 	// members has all files of the new version.
 	members     cache
 	directories map[string]bool
+	// skipped has the members that the bundle will not receive.
+	skipped cache
 }
 
 func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.Stamp, error) {
@@ -34,15 +37,17 @@ func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryNa
 	if err != nil {
 		return localfs.Stamp{}, err
 	}
-	manifest, _ = h.newFilter(at).splitManifest(manifest)
-	plan := &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}}
+	manifest, ignored := h.newFilter(at).splitManifest(manifest)
+	plan := &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}}
 	if info, err := at.Parent.Stat(at.Name); err == nil && info.IsDirectory() && at.Known.IsBundle() {
 		local, err := h.scanBundle(at, scanOptions{})
 		if err != nil {
 			return localfs.Stamp{}, err
 		}
 		plan.selectReused(local, readCache(h.getCachePath(at.Path, local.root.Inode)).selectCurrent(local), manifest)
+		maps.Copy(plan.skipped, local.skipped)
 	}
+	plan.skipped.addSkipped(ignored, nil)
 	if err := at.Parent.CreateDirectory(temporaryName); err != nil {
 		return localfs.Stamp{}, err
 	}

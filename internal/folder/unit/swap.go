@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -155,7 +154,19 @@ func (h *Handler) addBundle(at leaf.Location, temporaryName string, plan *stagin
 		return err
 	}
 	h.stagings.Delete(temporaryName)
+	return h.finishInstall(at, plan)
+}
+
+// finishInstall saves what is known about the members of a bundle that has just been installed.
+func (h *Handler) finishInstall(at leaf.Location, plan *staging) error {
 	h.updateCache(at, plan.members)
+	info, err := at.Parent.Stat(at.Name)
+	if err == nil {
+		err = writeSkipped(h.getSkippedPath(at.Path, info.Inode), plan.skipped)
+	}
+	if err != nil {
+		return fmt.Errorf("record the ignored members of the bundle: %s", err.Error()) // The install has had an effect, so it must not be of a class that is retried.
+	}
 	return nil
 }
 
@@ -204,9 +215,8 @@ func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *st
 		h.updateCache(at, previous)
 		return err
 	}
-	_ = os.Remove(cachePath) // pruneCaches removes it otherwise.
-	h.updateCache(at, plan.members)
-	return nil
+	removeCache(cachePath)
+	return h.finishInstall(at, plan)
 }
 
 // prepareDirectories adds the entries that are not members to r.carried, and copies the permissions and extended
@@ -354,6 +364,6 @@ func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
 	if err != nil {
 		return err
 	}
-	_ = os.Remove(h.getCachePath(at.Path, local.root.Inode)) // pruneCaches removes it otherwise.
+	removeCache(h.getCachePath(at.Path, local.root.Inode))
 	return discardTree(at.Parent, displacedName)
 }
