@@ -31,8 +31,8 @@ type treeExport struct {
 	options   readOptions
 	// includes, if not empty, limits the export to the entries at and below these paths, which are relative to root.
 	includes []string
-	// isBundle is set by a walk whose root is a bundle.
-	isBundle bool
+	// rootEntry is set by a walk without includes.
+	rootEntry namespace.Entry
 	// isPartial reports the entries that cannot be read in the stream, instead of failing.
 	isPartial bool
 	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
@@ -58,9 +58,17 @@ func (s *Server) getTree(call *call) error {
 	if err != nil {
 		return err
 	}
+	// A directory that is stored file by file must not be merged with another state of its bundle either.
+	patterns, err := s.bundles.GetPatterns(call.ctx, export.root.project.ID)
+	if err != nil && !errors.Is(err, errcode.CatchingUp) {
+		return err
+	}
+	hasBundleName := func(entry namespace.Entry) bool {
+		return entry.Type == apitype.TypeDirectory && entry.BundlePath == "" && entry.Path != "" && len(export.includes) == 0 && patterns.MatchName(entry.RealName)
+	}
 	call.writer.Header().Set("Content-Type", "application/x-tar")
 	call.writer.Header().Set(apitype.HeaderTreeSize, strconv.FormatInt(byteCount, 10))
-	if export.isBundle {
+	if export.rootEntry.Content.IsBundle() || hasBundleName(export.rootEntry) {
 		call.writer.Header().Set(apitype.HeaderBundle, "true")
 	}
 	if options.allowPrevious && options.version.IsZero() && s.bundles.IsInIncompleteBundle(call.ctx, export.root.project.ID, export.root.path) {
@@ -79,7 +87,11 @@ func (s *Server) getTree(call *call) error {
 			if entry.Content.IsBundle() {
 				return export.submitCachedBundle(call.ctx, name, entry, submit)
 			}
-			return submit(name, func() (tarstream.Member, error) { return export.openAhead(call.ctx, name, entry) })
+			return submit(name, func() (tarstream.Member, error) {
+				member, err := export.openAhead(call.ctx, name, entry)
+				member.IsBundle = hasBundleName(entry)
+				return member, err
+			})
 		})
 	})
 }
@@ -163,7 +175,7 @@ func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string
 		if !isRoot {
 			return visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry)
 		}
-		if isRoot, rootPath, e.isBundle = false, entry.Path, entry.Content.IsBundle(); !bundleview.IsDirectory(entry) {
+		if isRoot, rootPath, e.rootEntry = false, entry.Path, entry; !bundleview.IsDirectory(entry) {
 			return errcode.Invalid.Errorf("%q is not a directory", entry.Path)
 		}
 		return nil

@@ -41,6 +41,9 @@ type Import struct {
 	bundles      map[string]*importedBundle
 	isPlain      map[string]bool
 
+	// unmatched has, for each of TaggedDirectories, the listed descendants that the tree has not had so far.
+	unmatched map[string]map[string]namespace.Entry
+
 	// TaggedDirectories has the paths that stay plain for ErrHasMetadata.
 	TaggedDirectories []string
 }
@@ -68,6 +71,7 @@ func (v *View) StartImport(ctx context.Context, project claim.ProjectID, options
 	return &Import{
 		view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil,
 		writer: v.content.NewWriter(project), bundles: map[string]*importedBundle{}, isPlain: map[string]bool{},
+		unmatched: map[string]map[string]namespace.Entry{},
 	}, nil
 }
 
@@ -80,7 +84,7 @@ func (i *Import) AddDirectory(ctx context.Context, path string) (isAdded bool, e
 		return false, err
 	}
 	owner, err := i.findOwner(ctx, path)
-	if owner == nil || owner.path == path {
+	if i.matchPath(path); owner == nil || owner.path == path {
 		return owner != nil, err
 	}
 	return true, owner.draft.PutMember(bundle.Member{Path: path[len(owner.path)+1:], IsDirectory: true})
@@ -92,7 +96,7 @@ func (i *Import) AddFile(ctx context.Context, path string, source io.Reader, opt
 		return false, err
 	}
 	owner, err := i.findOwner(ctx, slashpath.GetParent(path))
-	if owner == nil {
+	if i.matchPath(path); owner == nil {
 		return false, err
 	}
 	member, err := writeMember(ctx, i.writer, path[len(owner.path)+1:], source, options)
@@ -112,6 +116,9 @@ func (i *Import) RejectOwner(ctx context.Context, path string) error {
 	if owner != nil {
 		owner.isRejected = true
 	}
+	maps.DeleteFunc(i.unmatched, func(directory string, _ map[string]namespace.Entry) bool {
+		return slashpath.Contains(directory, path)
+	})
 	return err
 }
 
@@ -171,8 +178,13 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 	}
 	directory, descendants, err := i.view.ListPlainEntries(ctx, i.project, path)
 	if errors.Is(err, ErrHasMetadata) {
-		i.TaggedDirectories = append(i.TaggedDirectories, path)
-		return nil, nil
+		i.TaggedDirectories, i.unmatched[path] = append(i.TaggedDirectories, path), map[string]namespace.Entry{}
+		return nil, i.view.namespace.Walk(ctx, i.project, path, func(entry namespace.Entry) error {
+			if entry.Path != path {
+				i.unmatched[path][entry.Path] = entry
+			}
+			return nil
+		})
 	}
 	if err == nil {
 		started.plain, err = i.view.NewPlainDirectory(ctx, i.project, directory, descendants)
@@ -191,6 +203,34 @@ func (i *Import) Commit(ctx context.Context, onSaved func(namespace.Entry)) erro
 			return err
 		}
 		onSaved(saved)
+	}
+	return i.deleteUnmatched(ctx)
+}
+
+// matchPath keeps the entry at path, and its ancestors, in a directory that stays plain.
+func (i *Import) matchPath(path string) {
+	for _, entries := range i.unmatched {
+		for ancestor := path; ancestor != ""; ancestor = slashpath.GetParent(ancestor) {
+			delete(entries, ancestor)
+		}
+	}
+}
+
+// deleteUnmatched makes each directory that stays plain equal to the saved one. It leaves the conflict
+// copies, and what has changed since the import began.
+func (i *Import) deleteUnmatched(ctx context.Context) error {
+	for _, entries := range i.unmatched {
+		for _, path := range slices.Backward(slices.Sorted(maps.Keys(entries))) {
+			options := namespace.DeleteOptions{}
+			if entry := entries[path]; entry.IsConflict {
+				continue
+			} else if entry.Type != apitype.TypeDirectory {
+				options.Base = getBase(entry)
+			}
+			if _, err := i.view.namespace.Delete(ctx, i.project, path, options); err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Conflict) {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -236,7 +236,7 @@ func TestDirectoryWithTaggedMembersStaysPlain(t *testing.T) {
 
 func TestPutAndGetTreatADatabaseAndItsLogAsOneFile(t *testing.T) {
 	runner := startRunners(t, 1)[0]
-	runner.server.WriteFile("film/takes.db-wal", "the log of an earlier version")
+	runner.server.WriteFile("film/takes.db-wal", "\x37\x7f\x06\x82 the log of an earlier version")
 	source, destination := filepath.Join(t.TempDir(), "takes.db"), filepath.Join(t.TempDir(), "takes.db")
 	sqlitetest.Open(t, source).Execute("PRAGMA journal_mode=WAL;" + sqlitetest.Schema + sqlitetest.Insert("saved") + "BEGIN;" + sqlitetest.Insert("open"))
 	runner.requireSuccess("put", filepath.Dir(source), "film")
@@ -251,5 +251,42 @@ func TestPutAndGetTreatADatabaseAndItsLogAsOneFile(t *testing.T) {
 		connection.Kill()
 		runner.requireSuccess(arguments...)
 		testutil.RequireEqual(t, "ok\nsaved", sqlitetest.Run(t, destination, "PRAGMA integrity_check; SELECT label FROM takes;"))
+	}
+}
+
+func TestPutKeepsAFileThatIsOnlyNamedLikeAJournal(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	source := filepath.Join(t.TempDir(), "shoot")
+	sqlitetest.Run(t, source, sqlitetest.Schema)
+	testutil.RequireNoError(t, os.WriteFile(source+"-journal", []byte("Monday: rain"), 0o644))
+	runner.requireSuccess("put", filepath.Dir(source), "film")
+	runner.requireOutput("Monday: rain", "cat", "film/shoot-journal")
+}
+
+func TestPutOfADirectoryThatStaysPlainLeavesNoMemberOfAnotherState(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	for _, name := range []string{"event/data", "removed/data", "settings"} {
+		runner.server.WriteFile(libraryPath+"/"+name, "0")
+	}
+	runner.requireSuccess("tag", "add", libraryPath+"/event/data", "final")
+	expected := map[string]string{"event/data": "1", "added": "1"}
+	runner.requireSuccess("put", createLibrary(t, expected), libraryPath)
+	testutil.RequireEqual(t, expected, runner.readLibrary(libraryPath))
+	runner.requireOutput("added\nevent/\n", "ls", libraryPath)
+}
+
+func TestGetDoesNotMergeAPlainDirectoryWithAnotherStateOfItsBundle(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	runner.server.WriteFile(libraryPath+"/event", "new")
+	for _, isParent := range []bool{false, true} {
+		destination := createLibrary(t, map[string]string{"event": "old", "unsaved": "local"})
+		if isParent {
+			runner.requireSuccess("get", "film", filepath.Dir(destination))
+		} else {
+			runner.requireSuccess("get", libraryPath, destination)
+		}
+		members, _ := os.ReadDir(destination)
+		kept, _ := filepath.Glob(filepath.Join(filepath.Dir(destination), "Cut.replaced-*", "unsaved"))
+		testutil.RequireEqual(t, []int{1, 1}, []int{len(members), len(kept)})
 	}
 }
