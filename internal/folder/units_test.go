@@ -122,6 +122,9 @@ func TestReaderOfADatabaseMakesNoVersionWhileAnotherDeviceWrites(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"notes": "text"})
 	writer, expected := sqlitetest.Open(t, a.GetPath("takes.db")), "ok"
 	writer.Execute("PRAGMA journal_mode=WAL; PRAGMA wal_autocheckpoint=12;" + sqlitetest.Schema)
+	// The state before the schema can be a version too, in which the query below would fail.
+	a.scanFolder()
+	syncDevices(a, b)
 	for index := range 5 {
 		writer.Execute(sqlitetest.Insert(fmt.Sprint(index)))
 		expected += fmt.Sprint(" ", index)
