@@ -185,6 +185,7 @@ func (e *Engine) observeGroup(location plan.Location) {
 		return
 	}
 	e.remote.isObserved[location] = true
+	e.markDatabase(location)
 	slot, names := location.GetSlot(), appendSourceNames(nil, location.Name)
 	// A node can be in the slot on another side only.
 	group := slices.DeleteFunc(e.trees.ListGroup(slot), func(node *plan.Node) bool {
@@ -222,7 +223,6 @@ func (e *Engine) matchEntries(parent *plan.Node, realNames []string, nodes []*pl
 	for index := range entries {
 		entry := &entries[index]
 		if e.isStoredSidecar(&entry.Entry) {
-			e.markDatabase(parent, entry.RealName)
 			continue
 		}
 		remote := e.convertEntry(parent, entry)

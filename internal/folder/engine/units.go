@@ -60,10 +60,13 @@ func hasStoredSidecar(node *plan.Node) bool {
 	return node.Remote != nil && node.Remote.Sidecar != state.Version{}
 }
 
-// markDatabase schedules the database in parent whose stored sidecar file may have changed or arrived.
-func (e *Engine) markDatabase(parent *plan.Node, sidecarName string) {
-	name, _ := sqlitefile.CutSuffix(sidecarName)
-	location := plan.Location{Parent: parent, Name: name}
+// markDatabase schedules the database, if there is one, whose sidecar file would be at a location that has changed.
+func (e *Engine) markDatabase(sidecar plan.Location) {
+	name, hasSuffix := sqlitefile.CutSuffix(sidecar.Name)
+	if !hasSuffix {
+		return
+	}
+	location := plan.Location{Parent: sidecar.Parent, Name: name}
 	e.scanner.markRemote(location)
 	if node := e.trees.FindInGroup(location, hasStoredSidecar); node != nil {
 		e.scheduler.enqueueNode(node)
