@@ -1,5 +1,6 @@
 // Formats numbers, times and remote paths.
 
+const secondsPerDay = 86_400;
 const sizeUnits = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
 const sizeFormat = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 3 });
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: 'medium', timeStyle: 'short' });
@@ -36,6 +37,14 @@ export function formatDuration(seconds) {
   const minuteCount = Math.round(seconds / 60);
   if (minuteCount < 1) return 'less than a minute';
   return minuteCount < 120 ? formatCount(minuteCount, 'minute') : formatCount(Math.round(minuteCount / 60), 'hour');
+}
+
+/** Returns the time since timestamp, or "Unknown" without one. */
+export function formatAge(timestamp) {
+  if (!timestamp) return 'Unknown';
+  const seconds = (Date.now() - new Date(timestamp)) / 1000;
+  if (seconds < 60) return 'Just now';
+  return `${seconds < 2 * secondsPerDay ? formatDuration(seconds) : formatCount(Math.round(seconds / secondsPerDay), 'day')} ago`;
 }
 
 export const formatFiles = (fileCount, byteCount) => `${formatCount(fileCount, 'file')} (${formatSize(byteCount)})`;

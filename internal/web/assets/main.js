@@ -12,6 +12,8 @@ import { renderDetails } from './views/details.js';
 import { renderDevices } from './views/devices.js';
 import { markSelectedEntry } from './views/entries.js';
 import { renderFiles } from './views/files.js';
+import { renderHealth } from './views/health.js';
+import { renderPool } from './views/pool.js';
 import { renderProjects } from './views/projects.js';
 import { renderSearch } from './views/search.js';
 import { renderHeader, renderSidebar } from './views/shell.js';
@@ -23,6 +25,8 @@ const views = new Map([
   ['conflicts', renderConflicts],
   ['devices', renderDevices],
   ['files', renderFiles],
+  ['health', renderHealth],
+  ['pool', renderPool],
   ['projects', renderProjects],
   ['search', renderSearch],
 ]);

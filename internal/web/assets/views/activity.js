@@ -10,7 +10,7 @@ import { renderBars, renderPlot } from '../plot.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
-import { assessRisk } from './risk.js';
+import { assessRisk, isPooled, loadCopiesSummary } from './risk.js';
 import { renderTransfers } from './transfers.js';
 
 const maxPlottedProjects = 6;
@@ -62,9 +62,11 @@ function renderCopiesSummary({ risks, minimum }) {
 }
 
 async function loadRisks(signal) {
-  const summary = await getJson('/v1/copies', signal);
-  const risks = state.projects.filter((project) => project.mode !== 'none' || project.keeper_count === 0).map((project) => ({ name: project.name, ...assessRisk(project, summary) }));
-  return { risks: risks.filter((risk) => risk.label), minimum: summary.min_copies };
+  const summary = await loadCopiesSummary(signal);
+  const projects = state.projects.filter((project) => project.mode !== 'none' || project.keeper_count === 0);
+  const minimum = Math.min(summary.min_copies, ...projects.filter(isPooled).map((project) => project.copies));
+  const risks = projects.map((project) => ({ name: project.name, ...assessRisk(project, summary) }));
+  return { risks: risks.filter((risk) => risk.label), minimum };
 }
 
 function renderSavings(usage) {

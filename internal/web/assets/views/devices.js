@@ -4,8 +4,7 @@ import { createButton, showDialog } from '../actions.js';
 import { getJson, sendJson } from '../api.js';
 import { renderBadge, renderField, renderHeading, renderHint, renderNotice, renderSelect, renderTable } from '../components.js';
 import { html } from '../dom.js';
-import { formatExactTime } from '../format.js';
-import { renderIcon } from '../icons.js';
+import { formatAge, formatExactTime, formatSize } from '../format.js';
 import { createRegion } from '../region.js';
 
 const lifetimes = { '1h': '1 hour', '24h': '1 day', '7d': '1 week' };
@@ -54,10 +53,19 @@ function renderRole(device) {
   return device.admin ? 'Administrator' : 'Member';
 }
 
+const renderCell = (text, detail) => [html.div(text), html.small({ class: 'muted' }, detail)];
+
+function renderName(device) {
+  const title = [html.strong(device.name), ' ', device.self && renderBadge('success', 'This device'), ' ', device.host && renderBadge('info', 'Host')];
+  return renderCell(title, device.release ? `pmesh ${device.release}` : 'Release unknown');
+}
+
+const formatFreeSpace = (device) => (device.free_bytes === undefined ? '' : `${formatSize(device.free_bytes)} free`);
+
 const columns = [
-  { label: 'Device', render: (device) => html.div({ class: 'entry' }, renderIcon('device'), html.div(html.strong(device.name), device.self && renderBadge('success', 'This device'))) },
-  { label: 'Member', render: (device) => device.member },
-  { label: 'Role', className: 'nowrap', render: renderRole },
+  { label: 'Device', render: renderName },
+  { label: 'Member', render: (device) => renderCell(device.member, renderRole(device)) },
+  { label: 'Last seen', className: 'nowrap', render: (device) => renderCell(device.last_seen, formatFreeSpace(device)) },
   { label: 'Joined', className: 'numeric optional', render: (device) => formatExactTime(device.admitted_at) || 'Founder' },
 ];
 
@@ -66,8 +74,8 @@ export function renderDevices() {
     renderHeading('Devices', 'Every computer that has joined this mesh.', createButton('Invite a device', showInviteDialog, { icon: 'plus', class: 'primary' })),
     createRegion({
       intervalMs: 3000,
-      load: (signal) => getJson('/v1/devices', signal),
-      render: ({ devices }) => html.div({ class: 'card flush' }, renderTable('Devices', columns, devices)),
+      load: async (signal) => (await getJson('/v1/devices', signal)).devices.map((device) => ({ ...device, last_seen: formatAge(device.last_seen) })),
+      render: (devices) => html.div({ class: 'card flush' }, renderTable('Devices', columns, devices)),
     }),
   ];
 }

@@ -1,7 +1,7 @@
 // Lists, creates, keeps and follows projects.
 
 import { commitChange, createButton, explainErrors, showDialog } from '../actions.js';
-import { getJson, sendJson } from '../api.js';
+import { sendJson } from '../api.js';
 import { renderEmptyState, renderField, renderHeading, renderHint, renderNotice, renderStateBadge } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount } from '../format.js';
@@ -9,7 +9,7 @@ import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
-import { assessRisk } from './risk.js';
+import { assessRisk, isPooled, loadCopiesSummary } from './risk.js';
 
 const modeExplanations = {
   keep: 'This device stores every file, and counts as a copy.',
@@ -57,10 +57,10 @@ function renderProject({ risk, ...project }) {
     { class: 'card stack' },
     html.div({ class: 'row' }, renderIcon('directory'), html.h2({ class: 'grow' }, title), !(risk && project.state === 'synced') && renderStateBadge(project.state)),
     risk && renderNotice(risk.tone, html.strong(risk.label), html.p(risk.advice)),
-    html.p({ class: 'muted grow' }, modeExplanations[project.mode]),
+    html.p({ class: 'muted grow' }, modeExplanations[project.mode], project.isHosted && project.mode === 'follow' && ' It also holds a share for the pool.'),
     html.div(
       { class: 'row' },
-      html.small({ class: 'grow' }, `Kept by ${formatCount(project.keeperCount, 'device')}`),
+      html.small({ class: 'grow' }, `Kept by ${formatCount(project.keeperCount, 'device')}`, project.hostCount > 0 && `, pooled on ${formatCount(project.hostCount, 'host')}`),
       html.div({ class: 'segmented' }, createModeButton(project, 'keep', 'Keep'), createModeButton(project, 'follow', 'Follow')),
     ),
   );
@@ -70,7 +70,7 @@ export function renderProjects() {
   // The count asks other devices, so the list does not wait for it.
   let summary;
   const loadSummary = async (signal) => {
-    summary = await getJson('/v1/copies', signal).catch(() => summary);
+    summary = await loadCopiesSummary(signal).catch(() => summary);
     list.reloadData();
   };
   const describeProject = (project) => ({
@@ -78,6 +78,8 @@ export function renderProjects() {
     mode: project.mode,
     state: state.error ? 'unknown' : project.state,
     keeperCount: project.keeper_count,
+    hostCount: isPooled(project) ? project.host_count : 0,
+    isHosted: project.hosted,
     risk: assessRisk(project, summary),
   });
   const list = createRegion({

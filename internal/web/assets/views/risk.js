@@ -1,12 +1,43 @@
 // Tells which projects have too few copies.
 
+import { buildUrl, getJson } from '../api.js';
 import { formatCopies } from '../format.js';
+import { formatSentence } from '../messages.js';
+import { state } from '../state.js';
+
+export const isPooled = (project) => project.copies > 0 && project.host_count > 0;
+const isPoolHealthy = () => state.status?.health?.state === 'healthy';
+
+/** Returns the tone and label for a project of GET /v1/health. Only the state "healthy" can have the tone "success". */
+export function describeHealth(health) {
+  const copies = `${health.least_copy_count} of ${formatCopies(health.copies)}`;
+  if (health.state === 'short') return { tone: health.least_copy_count <= 1 ? 'danger' : 'warning', label: copies };
+  if (health.state !== 'healthy') return { tone: 'warning', label: 'Copies unknown' };
+  if (health.version_count === 0) return { tone: 'neutral', label: 'No files' };
+  if (health.copies === 1) return { tone: 'warning', label: copies };
+  return { tone: health.shared_member_count > 0 ? 'info' : 'success', label: copies };
+}
+
+/** Returns the summary for assessRisk. It counts the pooled projects one by one only if the pool is not healthy. */
+export async function loadCopiesSummary(signal) {
+  const names = isPoolHealthy() ? [] : state.projects.filter(isPooled).map((project) => project.name);
+  const [summary, health] = await Promise.all([getJson('/v1/copies', signal), names.length > 0 ? getJson(buildUrl('health', '', { project: names }), signal) : undefined]);
+  return { ...summary, pooledProjects: health?.projects };
+}
+
+function assessPooledRisk(project, summary) {
+  const health = summary?.pooledProjects?.find((item) => item.project === project.name);
+  if (health && health.state !== 'healthy') return { ...describeHealth(health), advice: health.reasons.map(formatSentence).join(' ') };
+  if (project.copies === 1 && project.keeper_count === 0) return { tone: 'danger', label: 'Only one copy', advice: 'One failed disk could lose files. Keep this project, or ask an administrator to raise its number of copies.' };
+  return health || isPoolHealthy() ? null : { tone: 'neutral', label: 'Copies not confirmed', advice: 'Some project in the pool is short of copies or not counted yet. See Health.' };
+}
 
 /**
- * Returns the tone, label and advice for a project at risk, or null. summary is the response of GET /v1/copies.
- * Without it only the number of keepers counts.
+ * Returns the tone, label and advice for a project at risk, or null. summary is the result of loadCopiesSummary.
+ * Without it only the number of keepers and the health of the whole pool count.
  */
 export function assessRisk(project, summary) {
+  if (isPooled(project)) return assessPooledRisk(project, summary);
   const shortage = summary?.below_min_copies.find((item) => item.project === project.name);
   if (project.keeper_count === 0) return { tone: 'danger', label: 'No keeper', advice: 'No device keeps this project, so it may have no full copy. Keep it here, or ask another member to.' };
   if (project.keeper_count === 1) return { tone: 'danger', label: 'Only one keeper', advice: 'One failed disk could lose this project. A second device should keep it.' };

@@ -18,6 +18,8 @@ const sections = [
   { view: 'search', label: 'Search', icon: 'search' },
   { view: 'conflicts', label: 'Conflicts', icon: 'conflict' },
   { view: 'activity', label: 'Activity', icon: 'activity' },
+  { view: 'health', label: 'Health', icon: 'health' },
+  { view: 'pool', label: 'Pool', icon: 'pool' },
   { view: 'devices', label: 'Devices', icon: 'device' },
 ];
 
