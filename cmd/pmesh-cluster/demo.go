@@ -10,7 +10,7 @@ import (
 func newDemoCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Show replication, deduplication and the merge of offline edits on five peers",
+		Short: "Show replication, deduplication, the merge of offline edits and the repair of a pool",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := flags.requireEmptyDirectory(); err != nil {

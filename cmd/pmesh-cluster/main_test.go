@@ -53,8 +53,11 @@ func runCluster(t *testing.T, stdin string, arguments ...string) string {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	if expected, actual := "match the expected files byte for byte", runCluster(t, "", "demo"); !strings.Contains(actual, expected) {
-		t.Errorf("expected output with %q, actual:\n%s", expected, actual)
+	actual := runCluster(t, "", "demo")
+	for _, expected := range []string{"match the expected files byte for byte", "read all 20 clips from the pool, byte for byte"} {
+		if !strings.Contains(actual, expected) {
+			t.Errorf("expected output with %q, actual:\n%s", expected, actual)
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package demo shows replication, deduplication and the merge of offline edits on five real peers.
+// Package demo shows replication, deduplication, the merge of offline edits and the repair of a pool on real peers.
 package demo
 
 import (
@@ -41,8 +41,10 @@ const (
 )
 
 type demo struct {
-	output io.Writer
-	peers  []*launcher.Peer
+	output  io.Writer
+	cluster *launcher.Cluster
+	// peers keep the first project, and hosts share the second.
+	peers, hosts []*launcher.Peer
 	// clip is the sample footage, and revisedClip the same with bytes inserted in the middle.
 	clip, revisedClip []byte
 }
@@ -61,7 +63,7 @@ func Run(ctx context.Context, options launcher.Options, output io.Writer) (err e
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 
-	d := &demo{output: output, peers: cluster.Peers()}
+	d := &demo{output: output, cluster: cluster, peers: cluster.Peers()}
 	if d.clip, err = io.ReadAll(schedule.Content{Size: clipSize, Seed: schedule.NewSeed(1)}.NewReader()); err != nil {
 		return err
 	}
@@ -76,6 +78,9 @@ func Run(ctx context.Context, options launcher.Options, output io.Writer) (err e
 		{"Separated peers change the same files", d.editSeparately},
 		{"They reconnect and merge", d.reconnectPeers},
 		{"Every peer has the same result", d.verifyPeers},
+		{"Five more members lend space to a pool", d.startHosts},
+		{"The pool holds a project that fits on no host", d.fillPool},
+		{"A host is lost, and the others replace its copies", d.replaceHost},
 	} {
 		fmt.Fprintf(output, "\n%d. %s\n\n", index+1, step.title)
 		if err := step.run(ctx); err != nil {
@@ -86,7 +91,11 @@ func Run(ctx context.Context, options launcher.Options, output io.Writer) (err e
 }
 
 func (d *demo) printAction(peer int, description string) {
-	fmt.Fprintf(d.output, "   %-11s %s\n", d.peers[peer].Name, description)
+	d.printPeerLine(d.peers[peer].Name, description)
+}
+
+func (d *demo) printPeerLine(name, description string) {
+	fmt.Fprintf(d.output, "   %-11s %s\n", name, description)
 }
 
 func (d *demo) printResult(description string) { fmt.Fprintf(d.output, "   -> %s\n", description) }
