@@ -26,6 +26,8 @@ type Pin struct {
 // PinList is the response of GET /v1/pins and POST /v1/unpin.
 type PinList struct {
 	Pins []Pin `json:"pins"`
+	// Unchanged is set by POST /v1/unpin if it ended no pin and no hold of a fetch.
+	Unchanged bool `json:"unchanged,omitempty"`
 }
 
 // PinResult is the response of POST /v1/pin. It counts the current files at or below the path.

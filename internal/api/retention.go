@@ -52,13 +52,16 @@ func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinRe
 
 func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.PinList, error) {
 	target, err := s.resolvePath(call.ctx, request.Path)
-	if err == nil {
-		err = s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
-	}
 	if err != nil {
 		return apitype.PinList{}, err
 	}
-	return s.listPins(call)
+	hasChanged, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
+	if err != nil {
+		return apitype.PinList{}, err
+	}
+	list, err := s.listPins(call)
+	list.Unchanged = !hasChanged
+	return list, err
 }
 
 func (s *Server) listPins(*call) (apitype.PinList, error) { return s.peer.Retention().ListPins() }

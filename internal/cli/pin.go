@@ -63,7 +63,11 @@ they stay until space is short. "pmesh evict" frees them now.`,
 			if err != nil {
 				return err
 			}
-			return printResult(app, list, func(rows table) { rows.addRow("Unpinned " + paths[0]) })
+			message := "Unpinned " + paths[0]
+			if list.Unchanged {
+				message = "Nothing to unpin at or below " + paths[0]
+			}
+			return printResult(app, list, func(rows table) { rows.addRow(message) })
 		}),
 	}
 }

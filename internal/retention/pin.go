@@ -128,46 +128,50 @@ func (s *Service) addPinLocked(ctx context.Context, project claim.ProjectID, add
 
 // UnpinPath ends the user's pins at or below path, and those of FetchPath. The files become cached unless
 // something else holds them. The error is errcode.Conflict if only a pin of a parent directory covers path.
-func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path string) (err error) {
+// hasChanged is false if there was nothing to end.
+func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path string) (hasChanged bool, err error) {
 	if path, err = namespace.NormalizePath(path); err != nil {
-		return err
+		return false, err
 	}
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
 	pins := s.getSettings(project).pins
 	paths, err := s.resolvePins(project, pins)
 	if err != nil {
-		return err
+		return false, err
 	}
 	hasPin := slices.ContainsFunc(paths, func(pinned string) bool { return slashpath.Contains(path, pinned) })
 	for index, pinned := range paths {
+		hasChanged = hasChanged || (pins[index].owner == "" && slashpath.Contains(path, pinned))
 		if !hasPin && pins[index].owner == "" && slashpath.Contains(pinned, path) {
-			return errcode.Conflict.Errorf("%q is pinned as part of %q; unpin that instead", path, slashpath.Join(s.getProjectName(project), pinned))
+			return false, errcode.Conflict.Errorf("%q is pinned as part of %q; unpin that instead", path, slashpath.Join(s.getProjectName(project), pinned))
 		}
 	}
-	if err := s.releaseFetchedLocked(ctx, project, path); err != nil && (!hasPin || !errors.Is(err, errcode.NotFound)) {
-		return err
+	hasReleased, err := s.releaseFetchedLocked(ctx, project, path)
+	if err != nil && (!hasPin || !errors.Is(err, errcode.NotFound)) {
+		return false, err
 	}
-	return s.removeUserPinsLocked(ctx, project, path)
+	return hasReleased || hasChanged, s.removeUserPinsLocked(ctx, project, path)
 }
 
-func (s *Service) releaseFetchedLocked(ctx context.Context, project claim.ProjectID, path string) error {
+func (s *Service) releaseFetchedLocked(ctx context.Context, project claim.ProjectID, path string) (hasReleased bool, err error) {
 	if hasHolds, err := indexrow.Exists(s.index, encodePrefix(tableHolds, project)); !hasHolds {
 		_, entryErr := s.options.Namespace.GetEntry(ctx, project, path)
-		return cmp.Or(err, entryErr)
+		return false, cmp.Or(err, entryErr)
 	}
 	c, err := s.newClassifier(project)
 	if err != nil {
-		return err
+		return false, err
 	}
 	released := s.newRecordWriter(project, actionRelease)
 	err = s.walkVersions(ctx, project, path, false, func(item fileVersion) error {
 		if result, err := c.classifyVersion(item.Version, item.isMove); result.reasons&reasonFetched == 0 || err != nil {
 			return err
 		}
+		hasReleased = true
 		return released.addVersion(ctx, item.Version)
 	})
-	return errors.Join(err, released.flushVersions(ctx))
+	return hasReleased, errors.Join(err, released.flushVersions(ctx))
 }
 
 func (s *Service) removeUserPinsLocked(ctx context.Context, project claim.ProjectID, path string) error {
