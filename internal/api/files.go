@@ -31,6 +31,9 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 		IsSymlink:    parseOption(query, "symlink", units.ParseBool),
 		Condition:    call.buildCondition(false),
 	}
+	if strings.HasSuffix(call.operand, "/") {
+		return apitype.Entry{}, errcode.Invalid.Errorf("remote path %.200q ends with a slash, so it has no file name", call.operand)
+	}
 	if err := checkFileSize(call.operand, call.request.ContentLength); err != nil {
 		return apitype.Entry{}, err
 	}

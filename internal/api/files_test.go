@@ -131,3 +131,13 @@ func TestEveryKindOfBlobIsServedByItsRef(t *testing.T) {
 	}
 	sendRaw(t, server, "GET /v1/blobs/"+strings.Repeat("1", 64), "").requireError(404, "not_found", "")
 }
+
+func TestPutToAPathWithATrailingSlashChangesNothing(t *testing.T) {
+	server := startPeer(t)
+	server.WriteFile("film/notes", "original")
+	for _, path := range []string{"film/notes/", "film/notes%2F", "film/new/"} {
+		sendRaw(t, server, "PUT /v1/files/"+path, "replacement").requireError(400, "invalid", "ends with a slash")
+	}
+	testutil.RequireEqual(t, "original", server.ReadFile("film/notes"))
+	sendRaw(t, server, "GET /v1/files/film/new", "").requireStatus(404)
+}
