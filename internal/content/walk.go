@@ -87,7 +87,8 @@ func (m *Manager) FindBlobs(ctx context.Context, root tree.Root, limit int, isMa
 	return refs, err
 }
 
-// CountStoredBytes returns how many of the bytes of root are stored. It reads the stored nodes.
+// CountStoredBytes returns how many of the bytes of root are stored. It reads the stored nodes, and counts
+// nothing below one that is unreadable or malformed, as below an absent one.
 func (m *Manager) CountStoredBytes(ctx context.Context, root tree.Root) (int64, error) {
 	return m.sumStoredBytes(ctx, []tree.Root{root}, map[tree.Root]int64{})
 }
@@ -103,8 +104,7 @@ func (m *Manager) sumStoredBytes(ctx context.Context, subtrees []tree.Root, byte
 		case subtree.Depth == 0:
 			byteCount = subtree.Size
 		default:
-			var children []tree.Root
-			if children, err = m.ReadChildren(subtree); err == nil {
+			if children, readErr := m.ReadChildren(subtree); readErr == nil {
 				byteCount, err = m.sumStoredBytes(ctx, children, byteCounts)
 			}
 			byteCounts[subtree] = byteCount
