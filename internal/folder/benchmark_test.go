@@ -18,11 +18,12 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
+// startBenchmarkDevices does not use foldertest.Disk, whose Sync lists the directory.
 func startBenchmarkDevices(b *testing.B, deviceCount int, files snapshot) (devices []*device) {
 	mesh := peertest.NewMesh(b, deviceCount)
 	project := mesh.CreateProject(projectName)
 	for index, node := range mesh.Nodes {
-		d := &device{Tree: foldertest.Tree{Root: filepath.Join(b.TempDir(), "folder"), T: b}, node: node, project: project, disk: &foldertest.Disk{}}
+		d := &device{Tree: foldertest.Tree{Root: filepath.Join(b.TempDir(), "folder"), T: b}, node: node, project: project}
 		if index == 0 {
 			d.WriteFiles(files)
 		}

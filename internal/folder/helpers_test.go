@@ -94,10 +94,12 @@ func (d *device) startSync() {
 		d.node.Start()
 	}
 	d.T.Cleanup(d.stopSync) // It must run before the cleanups of Start, which close the peer.
+	options := folder.Options{Peer: d.node.Peer, Logger: d.node.Options.Logger, WatchLimits: d.limits, ClaimTimeout: d.claimTimeout}
+	if d.disk != nil {
+		options.OpenRoot = d.disk.OpenRoot
+	}
 	var err error
-	d.manager, err = folder.Open(folder.Options{
-		Peer: d.node.Peer, Logger: d.node.Options.Logger, OpenRoot: d.disk.OpenRoot, WatchLimits: d.limits, ClaimTimeout: d.claimTimeout,
-	})
+	d.manager, err = folder.Open(options)
 	d.requireNoError(err)
 }
 
