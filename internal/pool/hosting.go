@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -96,7 +97,7 @@ func (s *Service) describeLeaving() string {
 		return "it is dropping the projects"
 	}
 	log, _ := h.ledger.getLog(h.ledger.self)
-	description := fmt.Sprintf("it holds %d versions of %s", log.treeCount, humanize.IBytes(uint64(log.usedBytes)))
+	description := fmt.Sprintf("it holds %s of %s", english.Plural(int(log.treeCount), "version", ""), humanize.IBytes(uint64(log.usedBytes)))
 	if reason := h.releaseReason.Load(); reason != nil {
 		description += "; " + *reason
 	}
@@ -191,6 +192,9 @@ func (s *Service) GetStatus(ctx context.Context) apitype.PoolStatus {
 			DeviceID: listed.ID.String(), Name: listed.Name, Member: listed.MemberName, Self: listed.ID == s.self, State: report.State,
 			Leaving: listed.Accepted.IsEmpty(), Projects: append([]string{}, listed.Accepted.Names...), CapacityBytes: listed.CapacityBytes,
 			UsedBytes: report.UsedBytes, ReservedBytes: report.ReservedBytes, VersionCount: report.TreeCount,
+		}
+		if described.Self && described.Leaving {
+			status.Notices = append(status.Notices, "this device is leaving the pool: "+s.describeLeaving())
 		}
 		if !isReported {
 			described.State = apitype.HostUnknown

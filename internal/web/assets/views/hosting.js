@@ -52,9 +52,9 @@ async function showJoinDialog(title, self) {
 function leavePool() {
   const request = sendJson('POST', '/v1/pool/leave', { timeout: leaveTimeout }).catch((error) => {
     if (error.code !== 'incomplete') throw error;
-    return { progress: error.message };
+    return null;
   });
-  return commitChange(request, (result) => (result.progress ? [formatSentence(result.progress), 'warning'] : describeOutcome('This device has left the pool.', result)));
+  return commitChange(request, (result) => (result ? describeOutcome('This device has left the pool.', result) : ['This device goes on leaving in the background.', 'info']));
 }
 
 function showLeaveDialog() {
