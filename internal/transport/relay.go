@@ -33,15 +33,16 @@ const (
 	searchBurst      = 4
 	minSearchBackoff = 2 * time.Second
 	maxSearchBackoff = 2 * time.Minute
-	// The devices whose backoff has reached absentSearchBackoff share one search for each absentSearchInterval.
-	absentSearchBackoff  = 32 * time.Second
+	// The devices that have been unreachable for absenceThreshold share one search for each absentSearchInterval.
+	absenceThreshold     = 2 * time.Minute
 	absentSearchInterval = time.Minute
 )
 
 // relaySearch is the state of the search for a relay to one device. Opening a link resets it.
 type relaySearch struct {
-	nextTime time.Time
-	backoff  time.Duration
+	// firstTime is when a direct dial first failed or was slow.
+	firstTime, nextTime time.Time
+	backoff             time.Duration
 }
 
 // dialRelayed returns a connection through one of candidates, or errSkipped if there are none.
@@ -79,7 +80,10 @@ func (t *Transport) callDirect(ctx context.Context, device claim.DeviceID, servi
 func (t *Transport) chooseSearchCandidates(device claim.DeviceID, excluded []claim.DeviceID) (candidates []claim.DeviceID) {
 	now, isDue, isAbsent := time.Now(), false, false
 	t.links.updateNeighbor(device, func(entry *neighbor) {
-		isDue, isAbsent = now.After(entry.search.nextTime), entry.search.backoff >= absentSearchBackoff
+		if entry.search.firstTime.IsZero() {
+			entry.search.firstTime = now
+		}
+		isDue, isAbsent = now.After(entry.search.nextTime), now.Sub(entry.search.firstTime) >= absenceThreshold
 	})
 	// A device without a record has just joined. Its record arrives within seconds.
 	if !isDue || len(t.book.Lookup(device).Addresses) == 0 {
@@ -95,9 +99,22 @@ func (t *Transport) chooseSearchCandidates(device claim.DeviceID, excluded []cla
 	}
 	t.links.updateNeighbor(device, func(entry *neighbor) {
 		backoff := min(max(2*entry.search.backoff, minSearchBackoff), maxSearchBackoff)
-		entry.search = relaySearch{nextTime: now.Add(backoff), backoff: backoff}
+		entry.search.nextTime, entry.search.backoff = now.Add(backoff), backoff
 	})
 	return shuffleDevices(candidates)[:min(len(candidates), searchWidth)]
+}
+
+// resetAbsence takes device, or all devices for the zero id, out of the shared budget of searches.
+func (t *Transport) resetAbsence(device claim.DeviceID) {
+	t.links.mutex.Lock()
+	defer t.links.mutex.Unlock()
+	if device == (claim.DeviceID{}) {
+		for _, entry := range t.links.neighbors {
+			entry.search.firstTime = time.Time{}
+		}
+	} else if entry := t.links.neighbors[device]; entry != nil {
+		entry.search.firstTime = time.Time{}
+	}
 }
 
 func shuffleDevices(devices []claim.DeviceID) []claim.DeviceID {

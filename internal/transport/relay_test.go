@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"golang.org/x/time/rate"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -39,6 +40,21 @@ func TestRelayedLinkIsUpgradedByTheOtherSide(t *testing.T) {
 	link = a.waitForLink(t, b)
 	testutil.RequireIdentical(t, "path", apitype.PathLAN, link.Path())
 	requireDelivery(t, link, b)
+}
+
+func TestAbsentDevicesShareTheSearchesForARelay(t *testing.T) {
+	t.Parallel()
+	a, absent, relay := startPeer(t, 0), startPeer(t, 1), startPeer(t, 2)
+	a.connectTo(t, relay)
+	a.learnAddress(t, absent)
+	a.searchLimiter.SetLimit(rate.Inf)
+	setAbsent := func(entry *neighbor) { entry.search = relaySearch{firstTime: time.Now().Add(-absenceThreshold)} }
+	for index := range searchBurst + 1 {
+		a.links.updateNeighbor(absent.self, setAbsent)
+		testutil.RequireIdentical(t, "search is allowed", index < searchBurst, len(a.chooseSearchCandidates(absent.self, nil)) > 0)
+	}
+	a.handleNetworkChange()
+	testutil.RequireIdentical(t, "candidates after a network change", 1, len(a.chooseSearchCandidates(absent.self, nil)))
 }
 
 func TestDeadRelayIsReplaced(t *testing.T) {

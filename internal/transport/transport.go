@@ -245,6 +245,7 @@ func (t *Transport) SetReachabilityHandler(handler func(claim.DeviceID)) {
 }
 
 func (t *Transport) reportReachability(device claim.DeviceID) {
+	t.resetAbsence(device)
 	t.links.wakeWaiters(device)
 	if link := t.links.findLink(device, (*Link).isOpen); link != nil {
 		link.upgradeSignal.Notify()
