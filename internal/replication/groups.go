@@ -175,7 +175,7 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 func (t *topology) buildGroups(rebuild *groupRebuild) {
 	e, id := t.engine, rebuild.project
 	subscribers, hostGroups := e.separateHosts(id, t.excludeDeclined(rebuild, e.listOtherSubscribers(id)))
-	rebuild.groups, rebuild.subscriberCount = append(hostGroups, overlay.Group{Project: id, Devices: subscribers}), len(subscribers)
+	rebuild.groups, rebuild.subscriberCount = slices.Concat(hostGroups, []overlay.Group{{Project: id, Devices: subscribers}}), len(subscribers)
 	keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 		return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow
 	})

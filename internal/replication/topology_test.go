@@ -12,7 +12,7 @@ import (
 )
 
 func TestRestartedDevicesFindEachOtherInASilentMesh(t *testing.T) {
-	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+	simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
 		running, catalogID := mesh.Nodes, mesh.Nodes[0].Catalog.ProjectID()
 		for range 200 {
 			mesh.AddStoppedNode()
