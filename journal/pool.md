@@ -38,7 +38,8 @@ each start. Old entries stay valid until the snapshot has ended, so that a resta
 - **A host that finds no source announces that it declines.** Without that, the others cannot tell an unavailable file from one that waits
   its turn, and `health` could not say `unavailable`. After twice the number of copies have declined, no further host is recruited.
 - **Use is the lesser of the copies' sizes and the store's size.** Counting each version in full would fill a host with 200 versions of one
-  file that share their chunks. Charging only new chunks undercounts once the first version is released.
+  file that share their chunks. Charging only new chunks undercounts once the first version is released. The bound is a
+  ratchet that only a new copy raises, because the store also grows by cached files and partial downloads, which would otherwise displace copies.
 - **Several full hosts may start a handoff.** To elect one in advance, each would have to know what the others can free. They reserve the
   stuck tree, wait half a second, and all but the best ranked withdraw before anything moves.
 - **A host that must shrink leaves its own member out** of the members that the confirmers span. Otherwise the only host of a third member could

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -87,7 +88,11 @@ func (a *application) printPoolStatus(status apitype.PoolStatus, err error) erro
 		for _, host := range status.Hosts {
 			addHostRow(rows, host)
 		}
-		rows.addRow("Total", "", formatSize(status.CapacityBytes), formatSize(status.UsedBytes))
+		used := formatSize(status.UsedBytes)
+		if slices.ContainsFunc(status.Hosts, func(host apitype.PoolHost) bool { return host.State == apitype.HostUnknown }) {
+			used = "-"
+		}
+		rows.addRow("Total", "", formatSize(status.CapacityBytes), used)
 	})
 }
 

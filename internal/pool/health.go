@@ -111,8 +111,8 @@ func (s *Service) surveyProject(ctx context.Context, q healthQuery) (apitype.Pro
 	}
 	if health.ShortCount > health.NoCopyCount {
 		health.Causes = append(health.Causes, apitype.HealthTooFewKeepers)
-		health.Reasons = append(health.Reasons, fmt.Sprintf("the project is not in the pool, and fewer than %d devices confirm %s",
-			q.minimum, english.Plural(int(health.ShortCount-health.NoCopyCount), "file", "")))
+		health.Reasons = append(health.Reasons, fmt.Sprintf("%s fewer than %d copies on reachable devices: add a keeper or hosts",
+			english.Plural(int(health.ShortCount-health.NoCopyCount), "file has", "files have"), q.minimum))
 	}
 	if health.ShortCount > 0 {
 		health.State = apitype.HealthShort

@@ -56,6 +56,9 @@ func (s *Service) commitHosting(ctx context.Context, hosting catalog.Hosting) er
 // Leave stops taking copies, and returns once other devices have taken over all of them and their space is free. If ctx
 // ends first, the error is errcode.Incomplete, and the device goes on leaving. It does nothing on a device that is no host.
 func (s *Service) Leave(ctx context.Context) (notices []string, err error) {
+	if s.options.Catalog.GetHosting(s.self).Served.IsEmpty() {
+		return []string{"this device is not a host"}, nil
+	}
 	if err := s.beginLeaving(ctx); err != nil {
 		return nil, err
 	}
@@ -185,6 +188,9 @@ func (s *Service) GetStatus(ctx context.Context) apitype.PoolStatus {
 	reports, err := s.fetchHostReports(ctx, hosts)
 	if err != nil {
 		status.Notices = append(status.Notices, "no host answered, so their use and last contact are unknown: "+err.Error())
+	}
+	if own := s.options.Catalog.GetHosting(s.self); own.Accepted.IsEmpty() && !own.Served.IsEmpty() && s.host.Load() != nil {
+		status.Notices = append(status.Notices, "this device is still leaving the pool: "+s.describeLeaving())
 	}
 	for _, listed := range hosts {
 		report, isReported := reports[listed.ID.String()]

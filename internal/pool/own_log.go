@@ -35,17 +35,21 @@ type ownLog struct {
 	weight       int64
 	// heldBytes and treeCount cover the complete copies, whether or not they are being released.
 	heldBytes, treeCount int64
-	pending              []entry
-	published            summary
+	// chargedBytes is an upper bound of their space that only a new copy raises.
+	chargedBytes int64
+	pending      []entry
+	published    summary
 }
 
 func (p *planner) isCloned() bool {
 	return slices.Contains(p.options.Transport.ListClonedDevices(), p.self)
 }
 
-// getUsedBytes returns the lesser of two upper bounds of the space of the copies. Versions that share chunks make the first too high.
+// getUsedBytes returns the least known upper bound of the space of the copies. Shared chunks and compression make the sum
+// of their sizes too high, and the store also has claims, cached files and partial downloads, which must displace no copy.
 func (p *planner) getUsedBytes() int64 {
-	return min(p.own.heldBytes, p.options.Store.Stats().StoredBytes)
+	p.own.chargedBytes = min(p.own.chargedBytes, p.own.heldBytes, p.options.Store.Stats().StoredBytes)
+	return p.own.chargedBytes
 }
 
 // getSpareBytes is negative if the copies and the reservations exceed the capacity.
@@ -83,7 +87,7 @@ func (p *planner) setState(key treeKey, size int64, previous, state placement.St
 	case previous == state:
 		return
 	case state.HasBytes() && !previous.HasBytes():
-		p.own.heldBytes, p.own.treeCount = p.own.heldBytes+size, p.own.treeCount+1
+		p.own.heldBytes, p.own.chargedBytes, p.own.treeCount = p.own.heldBytes+size, p.own.chargedBytes+size, p.own.treeCount+1
 	case previous.HasBytes() && !state.HasBytes():
 		p.own.heldBytes, p.own.treeCount = p.own.heldBytes-size, p.own.treeCount-1
 	}
@@ -162,6 +166,10 @@ func (p *planner) renewEpoch(ctx context.Context) error {
 			own.heldBytes, own.treeCount = own.heldBytes+root.Size, own.treeCount+1
 			return ctx.Err()
 		})
+	}
+	if own.chargedBytes = own.heldBytes; own.treeCount == previous.treeCount {
+		// The last record probably covers the same copies. That is enough to keep them, but not to take more.
+		own.chargedBytes = max(previous.usedBytes, p.hosting.CapacityBytes)
 	}
 	var heldBytes, treeCount int64
 	for index := 0; index < len(projects) && err == nil; index++ {

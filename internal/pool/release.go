@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/copies"
@@ -151,6 +153,7 @@ func (p *planner) runRelease(ctx context.Context, batch *releaseBatch) (apply fu
 		}
 		if len(released) == len(batch.trees) {
 			r.failureCount = 0
+			p.releaseReason.Store(nil)
 		} else {
 			p.recordReleaseFailure(batch, len(released), reason)
 		}
@@ -166,10 +169,15 @@ func (p *planner) recordReleaseFailure(batch *releaseBatch, releasedCount int, r
 	}
 	r.nextTime = r.nextTime.Add(rand.N(min(minRetryDelay<<min(r.failureCount-1, 16), maxRetryDelay)))
 	project, _ := p.options.Catalog.GetProject(batch.project)
-	description := fmt.Sprintf("%d versions of project %q need %d other devices of %d members to confirm them, and fewer did",
-		len(batch.trees)-releasedCount, project.Name, max(batch.rule.CopyCount, p.options.MinCopies), max(1, batch.rule.MemberCount))
+	description := fmt.Sprintf("to free %s of project %q, it needs confirmations from %s of at least %s",
+		english.Plural(len(batch.trees)-releasedCount, "version", ""), project.Name,
+		english.Plural(max(batch.rule.CopyCount, p.options.MinCopies), "other device", ""), english.Plural(max(1, batch.rule.MemberCount), "member", ""))
+	if p.options.MinCopies > batch.rule.CopyCount {
+		description += ", because of min_copies"
+	}
+	description += "; add a host or a keeper"
 	if reason != "" {
-		description += ": " + reason
+		description += " (" + reason + ")"
 	}
 	p.releaseReason.Store(&description)
 	for _, item := range batch.trees {

@@ -16,7 +16,7 @@ import (
 
 func (f *fixture) leave(host *apitest.Server, timeout string) error {
 	status, err := host.LeavePool(f.t.Context(), apitype.PoolLeaveRequest{Timeout: timeout})
-	if err == nil && len(status.Notices) > 0 {
+	if err == nil && slices.ContainsFunc(status.Notices, func(notice string) bool { return strings.Contains(notice, "still follows") }) {
 		return fmt.Errorf("notices: %v", status.Notices)
 	}
 	return err
@@ -84,11 +84,14 @@ func TestRecordsOfAStoppedHostJustifyNoFree(t *testing.T) {
 	testutil.WaitUntil(t, func() error {
 		err := f.leave(hosts[0], "200ms")
 		testutil.RequireErrorIs(t, errcode.Incomplete, err)
-		if !strings.Contains(err.Error(), "need 3 other devices") {
+		if !strings.Contains(err.Error(), "from 3 other devices") {
 			return err
 		}
 		return nil
 	})
+	status, err := hosts[0].GetPoolStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireContains(t, fmt.Sprint(status.Notices), "still leaving", "3 versions")
 	testutil.RequireEqual(t, 3, f.countCopies(hosts[:1]))
 	hosts[1] = hosts[1].Restart()
 	testutil.RequireNoError(t, f.leave(hosts[0], "1m"))
@@ -194,4 +197,29 @@ func TestFullHostFreesASurplusCopyForARepair(t *testing.T) {
 	f.writeFiles(1)
 	f.waitForCopies(hosts, 2, 2)
 	testutil.RequireEqual(t, 4, f.countCopies(hosts))
+}
+
+func TestFilesReadOnAFullHostDisplaceNoCopy(t *testing.T) {
+	f := newFixture(t)
+	f.setCopies(1)
+	host := f.addHosts("a", 3*fileSize)[0]
+	f.mesh.CreateProject(apitest.Project, f.writer.Node, f.addDevice("keeper").Node)
+	// The sizes of these add up to twice the capacity, but they share nearly all chunks.
+	base := testutil.GenerateBytes(99, fileSize)
+	for index := range byte(6) {
+		name := fmt.Sprint("take", index)
+		f.files[name] = f.writer.Node.PutFile(f.project, name, append(slices.Clone(base), index))
+		f.waitForCopies([]*apitest.Server{host}, 1, 1)
+	}
+	expected := apitest.GenerateContent(7, 4*fileSize)
+	f.writer.WriteFile("film/large", expected)
+	host.Node.WaitForFile(f.project, "take5", append(slices.Clone(base), 5))
+	f.waitForHealth(host, apitype.HealthShort, apitype.HealthPoolFull)
+	_, err := host.FetchPath(t.Context(), "film/large")
+	testutil.RequireNoError(t, err)
+	host = host.Restart()
+	testutil.RequireEqual(t, int64(1), f.waitForHealth(host, apitype.HealthShort, apitype.HealthPoolFull).ShortCount)
+	status, err := host.GetPoolStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, true, status.UsedBytes <= 3*fileSize && status.Hosts[0].VersionCount == 6)
 }

@@ -237,7 +237,7 @@ func (s *Service) askAny(ctx context.Context, devices []claim.DeviceID, request 
 			calls.Go(func() {
 				data, err := s.options.Transport.Call(ctx, device, serviceName, request)
 				if described, _ := s.options.Catalog.GetDevice(device); err != nil {
-					err = fmt.Errorf("%q: %.200s", described.Name, err.Error())
+					err = fmt.Errorf("%q did not answer (%.200s)", described.Name, err.Error())
 				}
 				answers <- answer{data, err}
 			})
