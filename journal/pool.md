@@ -56,6 +56,8 @@ each start. Old entries stay valid until the snapshot has ended, so that a resta
   looking for other versions of files that had none, which a flag in the row now spares. The import was not timed again.
 - *The list of copies to hand over can be dropped once nothing is stuck.* A host's own reservation ends that state, so it withdrew again, and
   the next host did the same, forever. `TestFullHostFreesASurplusCopyForARepair` found it.
+- *Taking first copies first is enough in a pool that is too small.* Three hosts that gained room at the same moment each saw only their own, took
+  overlapping files, and left others with none. While space is scarce, a host now announces new room and waits a second before it uses it.
 
 ## Measurements
 

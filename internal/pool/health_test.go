@@ -36,7 +36,12 @@ func TestHealthIsUnknownWhileNoHostOrNoHolderAnswers(t *testing.T) {
 	hosts = append(hosts, f.addHosts("b", ample)...)
 	f.waitForHealth(hosts[1], apitype.HealthHealthy)
 	hosts[0].Stop()
-	testutil.RequireEqual(t, hosts[1].Node.DeviceName(), f.waitForHealth(f.writer, apitype.HealthUnknown, apitype.HealthNoAnswer).AnsweredBy)
+	testutil.WaitUntil(t, func() error {
+		if health := f.waitForHealth(f.writer, apitype.HealthUnknown, apitype.HealthNoAnswer); health.AnsweredBy != hosts[1].Node.DeviceName() {
+			return fmt.Errorf("the remaining host has not counted: %+v", health)
+		}
+		return nil
+	})
 	hosts[1].Stop()
 	testutil.RequireEqual(t, "", f.waitForHealth(f.writer, apitype.HealthUnknown, apitype.HealthNoAnswer).AnsweredBy)
 	f.waitForSummary(f.writer, apitype.HealthUnknown)

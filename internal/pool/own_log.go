@@ -191,7 +191,7 @@ func (p *planner) renewEpoch(ctx context.Context) error {
 	if err == nil {
 		err = p.appendRecord(nil, true)
 	}
-	p.hosts, p.scan.isRequested = p.takeSnapshot(nil), true
+	p.hosts, p.scan.isRequested, p.scan.isDemandStale = p.takeSnapshot(nil), true, true
 	return err
 }
 

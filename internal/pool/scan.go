@@ -30,6 +30,8 @@ const (
 type scanState struct {
 	isRequested, needsReview bool
 	endTime                  time.Time
+	// isDemandStale is set from a change of the hosts until the next scan.
+	isDemandStale bool
 	// duration is that of the last scan or review.
 	duration time.Duration
 	// open has the trees for which some host has something to do, or would if it had room. If it lacks some, a review is a scan.
@@ -100,6 +102,7 @@ func (p *planner) examineTrees(ctx context.Context) error {
 	}
 	p.refreshRoom()
 	scan.isRequested, scan.needsReview = scan.isRequested || changed.needsScan, scan.needsReview || (changed.hasRecords && len(scan.open) > 0)
+	scan.isDemandStale = scan.isDemandStale || changed.needsScan
 	x, idleTime := &examination{planner: p, awaited: map[placement.HostKey]bool{}}, time.Since(scan.endTime)
 	x.isRetry = scan.needsRetry && time.Now().After(scan.retryTime) && idleTime >= retryIdleRatio*scan.duration/time.Duration(max(1, 8-scan.retryCount))
 	if x.isRetry || ((scan.isRequested || scan.needsReview) && idleTime >= max(minScanInterval, scanIdleRatio*scan.duration)) {

@@ -153,6 +153,11 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		p.scan.isRequested = true
 	}
 	p.refreshRoom()
+	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
+	isUnannounced := p.scan.demand.IsScarce(p.hosts.sumRoom()) && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
+	if p.scan.isDemandStale || isUnannounced {
+		return p.requestDownloads(ctx)
+	}
 	var unsourced []*candidate
 	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
 		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
@@ -172,6 +177,9 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		}
 		if !isKnown || !slices.Contains(item.Takers, p.key) {
 			delete(t.queue, next.key)
+			continue
+		}
+		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
 			continue
 		}
 		// A search costs more than a small tree, so an author that has just had others is taken to have this one.

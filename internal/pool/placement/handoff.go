@@ -119,5 +119,8 @@ func (d *Demand) AddTree(size int64, a Assessment) {
 // Admits reports whether a host may make the copy that follows rank others, while all hosts together have roomBytes. If the
 // demand may not fit, every tree gets its first copy before any gets a second, and its second before any gets a third.
 func (d *Demand) Admits(rank int, roomBytes int64) bool {
-	return d.byteCount <= roomBytes/2 || rank <= d.leastCopyCount
+	return !d.IsScarce(roomBytes) || rank <= d.leastCopyCount
 }
+
+// IsScarce reports whether the demand may not fit in roomBytes.
+func (d *Demand) IsScarce(roomBytes int64) bool { return d.byteCount > roomBytes/2 }
