@@ -78,7 +78,18 @@ and stored 58% and received 14% of the rate.
 
 Before the shorter settle delay, with BBR and at load averages near 90, the p99 of the two kinds were 1,539 and 792 ms to followers, 993 and 489 ms to followers that lacked 500 files of an offline
 holder, and 1,341 and 591 ms during an import of 1,000 frames. With 5,000 absent files, at a load of 335, the medians were 1.2 and 1.1 s and nothing was missing.
-So **the XML edit met its target in the quieter runs, and the new file did not,** on this machine. [Performance](../docs/performance.md) is the place for figures from an idle one.
+
+The last runs, one each at `--scale 0.1` and load averages of 150 to 360, had no arrival missing. All but the first had a draft of the bulk pacer.
+
+| | 100 kB | XML | Backlog |
+| --- | --- | --- | --- |
+| Keepers, without the pacer | 661, 934 | 314, 891 | 49% |
+| Keepers, two runs | 626, 901 and 712, 1,180 | 284, 409 and 407, 807 | 48% and 62% |
+| Followers | 675, 1,118 | 500, 1,020 | 48% |
+| Followers with an offline holder | 693, 1,015 | 627, 966 | |
+| Import of frames | 1,028, 2,570 | 813, 4,152 | 63% |
+
+So **the p99 of the new file is near 1 s, and above it in most runs on this loaded machine.** The XML edit was below it in most. No run was at full scale on an idle machine.
 
 ## The limit
 
