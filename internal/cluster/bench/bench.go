@@ -42,6 +42,7 @@ func ListBenchmarks() []Benchmark {
 		listSleepingMeshBenchmarks(),
 		listFolderBenchmarks(),
 		listHomeBenchmarks(),
+		listSharedLinkBenchmarks(),
 		listGrowthBenchmarks(),
 		listCommandBenchmarks(),
 	)

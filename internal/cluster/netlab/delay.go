@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"time"
 )
@@ -59,7 +60,9 @@ func (l *Lab) delayPackets(source, destination *os.File, uplink Uplink) {
 				idleTime = sendTime.Add(queueDelay + time.Duration(8*int64(size)*int64(time.Second)/uplink.BitsPerSecond))
 				sendTime = idleTime
 			}
-			packets <- packet{data: bytes.Clone(buffer[:size]), dueTime: sendTime.Add(uplink.Delay)}
+			if rand.Float64() >= uplink.LossRate {
+				packets <- packet{data: bytes.Clone(buffer[:size]), dueTime: sendTime.Add(uplink.Delay + rand.N(uplink.Jitter+1))}
+			}
 		}
 	})
 	l.tasks.Go(func() {

@@ -43,6 +43,10 @@ type Uplink struct {
 	// HasModem moves the buffer out of the node, whose kernel would otherwise see it fill and hold its
 	// sockets back. It needs a Delay.
 	HasModem bool
+	// Jitter is the upper bound of a random extra delay for each uploaded packet. Packets stay in order.
+	// LossRate is the fraction of uploaded packets that is dropped. Both need a Delay.
+	Jitter   time.Duration
+	LossRate float64
 }
 
 // Flow is the traffic from one public address to another.
