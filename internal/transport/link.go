@@ -98,6 +98,9 @@ func newLink(h *handshake) *Link {
 		{link: l, class: ClassControl, stream: h.stream, window: sendWindow{size: controlWindow, minSize: controlWindow}},
 		{link: l, class: ClassBulk, window: sendWindow{size: max(h.minWindow, initialWindow), minSize: h.minWindow}},
 	}
+	if l.isSlow() {
+		l.senders[ClassBulk].window.pacer = &h.transport.pacer
+	}
 	l.receivers = [classCount]receiver{
 		{link: l, class: ClassControl, ackInterval: controlWindow / acksPerWindow},
 		{link: l, class: ClassBulk, ackInterval: h.accepted.minWindow / acksPerWindow},

@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
 )
 
@@ -137,6 +138,10 @@ func (s *sender) writeBytes(data []byte) (err error) {
 
 // reserveBulk waits until some of byteCount bytes may be sent, and returns how many.
 func (s *sender) reserveBulk(byteCount int) (count int, err error) {
+	// Only this goroutine changes resumeTime.
+	if delay := time.Until(s.window.resumeTime); delay > 0 {
+		_ = timing.Sleep(s.link.ctx, delay) // waitUntil fails once the link has closed.
+	}
 	err = s.waitUntil(s.link.ctx, func() bool {
 		if count = s.window.reserveBytes(byteCount, time.Now()); count > 0 && s.hasCapacityLocked() {
 			s.signalProgressLocked()

@@ -105,6 +105,7 @@ type Transport struct {
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
 	bulkPause                  bulkPause
+	pacer                      pacer
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc

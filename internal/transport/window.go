@@ -16,7 +16,8 @@ const (
 	// controlWindow is the fixed window of the control class. It only affects QueuedBytes.
 	controlWindow = 512 << 10
 	// acksPerWindow is the number of acknowledgments that a receiver sends for a minimal window.
-	acksPerWindow = 4
+	acksPerWindow  = 4
+	wanAckInterval = minWANWindow / acksPerWindow
 
 	targetQueueDelay = 60 * time.Millisecond
 	windowIncrement  = 16 << 10
@@ -52,6 +53,14 @@ type sendWindow struct {
 	roundAckedBytes int64
 	// lastRoundDuration is the round trip of bulk data, queues included.
 	lastRoundDuration time.Duration
+
+	// pacer is nil on a fast link. timedWrites holds the unacknowledged writes that it times.
+	pacer       *pacer
+	timedWrites []pacedWrite
+	// resumeTime is when the pacer allows the next write.
+	resumeTime time.Time
+	// minWriteRoundTrip corrects a minimal round trip that the link's probes have measured only under load.
+	minWriteRoundTrip time.Duration
 }
 
 // reserveBytes returns how many of byteCount bytes may be sent now, and counts them as sent.
@@ -60,12 +69,21 @@ func (w *sendWindow) reserveBytes(byteCount int, now time.Time) int {
 	if inFlight < w.minSize/acksPerWindow && now.Sub(w.lastSendTime) > windowIdleTimeout {
 		w.size = max(w.minSize, min(w.size, initialWindow))
 	}
+	if w.pacer != nil {
+		byteCount = w.pacer.getSliceSize(byteCount)
+	}
 	count := min(int64(byteCount), w.size/acksPerWindow, p2phost.MaxWriteSize)
 	if inFlight+count > w.size {
 		if w.roundEnd == 0 {
 			w.roundStart, w.roundEnd, w.roundAckedBytes = now, w.sentBytes, w.ackedBytes
 		}
 		return 0
+	}
+	if w.pacer != nil {
+		var write pacedWrite
+		if write, w.resumeTime = w.pacer.recordWrite(w.sentBytes, int(count), now); count >= wanAckInterval {
+			w.timedWrites = append(w.timedWrites, write)
+		}
 	}
 	w.sentBytes += count
 	w.lastSendTime = now
@@ -74,6 +92,9 @@ func (w *sendWindow) reserveBytes(byteCount int, now time.Time) int {
 
 // recordAck takes the receiver's total of bytes read. minRoundTrip is the path's time without queues.
 func (w *sendWindow) recordAck(ackedBytes int64, minRoundTrip time.Duration, now time.Time) {
+	if w.pacer != nil {
+		minRoundTrip = w.reportAck(ackedBytes, minRoundTrip, now)
+	}
 	w.ackedBytes = ackedBytes
 	// The receiver delays its acknowledgment of the last minSize/acksPerWindow bytes.
 	if w.roundEnd == 0 || ackedBytes+w.minSize/acksPerWindow <= w.roundEnd {
@@ -83,4 +104,22 @@ func (w *sendWindow) recordAck(ackedBytes int64, minRoundTrip time.Duration, now
 	bytesPerSecond := float64(ackedBytes-w.roundAckedBytes) / w.lastRoundDuration.Seconds()
 	target := int64(bytesPerSecond*(2*minRoundTrip+targetQueueDelay).Seconds()) + windowIncrement
 	w.size = min(max(target, w.size/2, w.minSize), 2*w.size, p2phost.MaxSendWindow)
+}
+
+// reportAck gives an acknowledgment to the pacer. It returns the round trip without this device's own queue.
+func (w *sendWindow) reportAck(ackedBytes int64, minRoundTrip time.Duration, now time.Time) time.Duration {
+	ambientDelay := w.pacer.recordDelivery(ackedBytes - w.ackedBytes)
+	var lastWrite pacedWrite
+	for len(w.timedWrites) > 0 && w.timedWrites[0].endOffset <= ackedBytes {
+		lastWrite, w.timedWrites = w.timedWrites[0], w.timedWrites[1:]
+	}
+	if w.minWriteRoundTrip > 0 {
+		minRoundTrip = min(minRoundTrip, w.minWriteRoundTrip)
+	}
+	if lastWrite.endOffset > 0 {
+		minRoundTrip = min(minRoundTrip, now.Sub(lastWrite.sendTime))
+		w.minWriteRoundTrip = minRoundTrip
+		w.pacer.recordSample(lastWrite, ackedBytes-w.ackedBytes, minRoundTrip, now)
+	}
+	return minRoundTrip + ambientDelay
 }

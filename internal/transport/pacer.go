@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
+)
+
+const (
+	// Bulk data may add targetUplinkDelay, and an eighth of the round trip, to the uplink's queue.
+	targetUplinkDelay = 15 * time.Millisecond
+	// minPacingRate is in bytes per second. Below it, only the links' windows bound the queue.
+	minPacingRate = 48 << 10
+
+	// The rate changes once in an epoch, which lasts for a round trip without queues and at least minEpochDuration.
+	minEpochDuration = 100 * time.Millisecond
+	// minEpochSampleCount keeps one delayed acknowledgment from counting as a queue.
+	minEpochSampleCount = 3
+	// maxRateReduction is the factor by which the rate can fall in one epoch.
+	maxRateReduction = 0.7
+	// minGain and maxGain bound the ratio of a new rate to the delivery rate.
+	minGain, maxGain = 0.5, 2
+	// Pacing starts once the delivery rate grows by less than minRampUpGrowth in an epoch.
+	minRampUpGrowth = 1.1
+
+	// One write takes sliceDuration at the pacing rate. maxPacingCredit makes up for timers that fire late.
+	sliceDuration   = 4 * time.Millisecond
+	maxPacingCredit = 15 * time.Millisecond
+
+	// A drain starts at each multiple of drainInterval on the wall clock, so peers that share a queue drain it together.
+	drainInterval = 5 * time.Second
+	// maxDrainDuration is less than windowIdleTimeout.
+	minDrainDuration, maxDrainDuration = 20 * time.Millisecond, 800 * time.Millisecond
+	// pacerIdleTimeout is the time without a completed epoch after which the pacer forgets the uplink.
+	pacerIdleTimeout = 10 * time.Second
+)
+
+// pacer spaces the bulk writes of all slow links, which share the uplink, so that the router's queue stays short.
+//
+// The queue delay is the least excess of any link's round trip over its minimum during an epoch. A queue
+// that all links see is on the uplink; a link's own queue is left to its sendWindow. The rate is the
+// total delivery rate, corrected in proportion to the distance from the target delay.
+//
+// Jitter and other programs' queues are delays that sending less does not remove. A periodic drain
+// measures them as ambientDelay, and the target lies above that by a third, which takes about a fifth
+// of a link that another upload has filled. The zero value does not pace until it sees a queue.
+// journal/shared-links.md has the alternatives.
+type pacer struct {
+	mutex sync.Mutex
+	// rate is in bytes per second, or 0 for no limit. nextSendTime is when the writes so far have been paid for.
+	rate         float64
+	nextSendTime time.Time
+	// deliveredBytes counts the acknowledged bulk bytes of all slow links.
+	deliveredBytes int64
+
+	epoch        pacerEpoch
+	lastEpochEnd time.Time
+	// queueDelay is that of the last epoch, and emptyDuration sums the consecutive epochs without a queue.
+	queueDelay, emptyDuration time.Duration
+	lastDeliveryRate          float64
+
+	ambientDelay time.Duration
+	// isAfterDrain is set until an epoch of writes from drainEnd on has measured ambientDelay.
+	isAfterDrain  bool
+	drainEnd      time.Time
+	nextDrainTime time.Time
+}
+
+// pacerEpoch sums the samples of one epoch.
+type pacerEpoch struct {
+	startTime      time.Time
+	sampleCount    int
+	queueDelay     time.Duration
+	minRoundTrip   time.Duration
+	roundTripSum   time.Duration
+	deliveredBytes int64
+}
+
+// pacedWrite is a write that is timed until endOffset of its link's bulk stream is acknowledged.
+type pacedWrite struct {
+	endOffset int64
+	sendTime  time.Time
+	// deliveredBytes is the pacer's total at sendTime.
+	deliveredBytes int64
+}
+
+// getSliceSize returns how many of byteCount bytes to write at once.
+func (p *pacer) getSliceSize(byteCount int) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.rate == 0 {
+		return byteCount
+	}
+	return min(byteCount, max(int(p.rate*sliceDuration.Seconds()), wanAckInterval), p2phost.MaxWriteSize)
+}
+
+// recordWrite charges the byteCount bytes at offset of a link's bulk stream. It returns when the link may write again.
+func (p *pacer) recordWrite(offset int64, byteCount int, now time.Time) (write pacedWrite, resumeTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The receiver acknowledges the first wanAckInterval bytes at once, but may hold back a write's remainder.
+	write = pacedWrite{endOffset: offset + wanAckInterval, sendTime: now, deliveredBytes: p.deliveredBytes}
+	if now.Sub(p.lastEpochEnd) > pacerIdleTimeout {
+		p.rate, p.ambientDelay, p.isAfterDrain = 0, 0, false
+	}
+	if p.rate == 0 {
+		return write, now
+	}
+	if earliest := now.Add(-maxPacingCredit); p.nextSendTime.Before(earliest) {
+		p.nextSendTime = earliest
+	}
+	p.nextSendTime = p.nextSendTime.Add(time.Duration(float64(byteCount) / p.rate * float64(time.Second)))
+	if !now.Before(p.nextDrainTime) && !p.isAfterDrain {
+		p.nextSendTime = p.nextSendTime.Add(min(p.queueDelay*5/4+minDrainDuration, maxDrainDuration))
+		p.drainEnd, p.isAfterDrain, p.epoch = p.nextSendTime, true, pacerEpoch{}
+		p.scheduleDrainLocked(now)
+	}
+	return write, p.nextSendTime
+}
+
+func (p *pacer) scheduleDrainLocked(now time.Time) {
+	// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
+	p.nextDrainTime = now.Add(drainInterval - now.Sub(now.Truncate(drainInterval)))
+}
+
+// recordDelivery counts acknowledged bytes, and returns the ambient delay.
+func (p *pacer) recordDelivery(byteCount int64) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.deliveredBytes += byteCount
+	return p.ambientDelay
+}
+
+// recordSample takes a write that an acknowledgment of ackSize bytes covered at now, on a link whose shortest
+// round trip is minRoundTrip.
+func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip time.Duration, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if write.sendTime.Before(p.drainEnd) {
+		return
+	}
+	epoch, roundTrip := &p.epoch, max(now.Sub(write.sendTime), time.Microsecond)
+	if epoch.sampleCount == 0 {
+		epoch.startTime, epoch.queueDelay, epoch.minRoundTrip = now, roundTrip, minRoundTrip
+	}
+	epoch.sampleCount++
+	epoch.queueDelay = min(epoch.queueDelay, max(roundTrip-minRoundTrip, 0))
+	epoch.minRoundTrip = min(epoch.minRoundTrip, minRoundTrip)
+	epoch.roundTripSum += roundTrip
+	// A period that ends with an acknowledgment contains half of one more than the rate accounts for.
+	epoch.deliveredBytes += p.deliveredBytes - write.deliveredBytes - ackSize/2
+	if epoch.sampleCount >= minEpochSampleCount && now.Sub(epoch.startTime) >= max(minEpochDuration, minRoundTrip) {
+		p.updateRateLocked(now)
+		p.epoch, p.lastEpochEnd = pacerEpoch{}, now
+	}
+}
+
+func (p *pacer) updateRateLocked(now time.Time) {
+	epoch := p.epoch
+	p.queueDelay = epoch.queueDelay
+	if p.isAfterDrain {
+		// The delivery rate of this epoch includes the drain.
+		p.ambientDelay, p.isAfterDrain = epoch.queueDelay, false
+		return
+	}
+	p.ambientDelay = min(p.ambientDelay, epoch.queueDelay)
+	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(epoch.sampleCount), epoch.queueDelay-p.ambientDelay
+	allowance := targetUplinkDelay + epoch.minRoundTrip/8 + p.ambientDelay/3
+	deliveryRate := float64(epoch.deliveredBytes) / epoch.roundTripSum.Seconds()
+	// A change of the rate shows after a round trip and an epoch. Correcting over twice that time does not oscillate.
+	correctionTime := 2 * (meanRoundTrip + now.Sub(epoch.startTime))
+	if p.emptyDuration += now.Sub(epoch.startTime); ownDelay > allowance/3 {
+		p.emptyDuration = 0
+	}
+	// While there is no queue, the correction doubles repeatedly, so a rate far below the uplink's does not last.
+	correction := (allowance - ownDelay).Seconds() / correctionTime.Seconds() * math.Exp2(2*p.emptyDuration.Seconds()/correctionTime.Seconds())
+	targetRate := deliveryRate * min(max(1+correction, minGain), maxGain)
+	switch {
+	case p.rate == 0:
+		// While the windows and TCP ramp up, their bursts queue although the path is not full.
+		if ownDelay > max(allowance, meanRoundTrip/4) && deliveryRate < p.lastDeliveryRate*minRampUpGrowth {
+			p.rate = max(targetRate, minPacingRate)
+			p.scheduleDrainLocked(now)
+		}
+	case ownDelay > allowance:
+		p.rate = max(targetRate, p.rate*maxRateReduction, minPacingRate)
+	default:
+		// A sender that had little to send has not measured the uplink, so its rate must not fall.
+		p.rate = max(p.rate, targetRate)
+	}
+	p.lastDeliveryRate = deliveryRate
+}
