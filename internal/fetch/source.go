@@ -17,6 +17,8 @@ const (
 	windowDuration = 500 * time.Millisecond
 	minWindowSize  = 256 << 10
 	maxWindowSize  = 48 << 20
+	// The window grows by one reply, but at most by what the source delivers in maxIdleRatio round trips.
+	maxIdleRatio = 16
 	// initialRate is the assumed speed of a new source in bytes per second.
 	initialRate = 2 << 20
 	// silenceTimeout is how long a source may deliver nothing while a request is open.
@@ -51,6 +53,7 @@ type Source struct {
 	// deliveredBytes and deliverySeconds are decaying sums whose ratio is the source's speed.
 	deliveredBytes, deliverySeconds float64
 	lastReplyTime                   time.Time
+	lastReplySize                   int
 	// remoteCalls holds the ids of the remote's unanswered requests, and remoteWatches its watches.
 	remoteCalls   map[uint64]struct{}
 	remoteWatches map[uint64]treeKey
@@ -188,14 +191,17 @@ func (s *Source) recordDeliveryLocked(byteCount int, sendTime time.Time) {
 		return
 	}
 	duration := min(time.Since(sendTime), time.Since(s.lastReplyTime))
-	s.lastReplyTime = time.Now()
+	s.lastReplyTime, s.lastReplySize = time.Now(), byteCount
 	s.deliveredBytes = s.deliveredBytes*decay + float64(byteCount)
 	s.deliverySeconds = s.deliverySeconds*decay + max(duration, time.Microsecond).Seconds()
 }
 
 // getWindowLocked returns the requested bytes below which another request may be sent.
 func (s *Source) getWindowLocked() int {
-	size := s.deliveredBytes / s.deliverySeconds * (windowDuration + s.link.RoundTrip()).Seconds()
+	rate, roundTrip := s.deliveredBytes/s.deliverySeconds, s.link.RoundTrip()
+	// A request counts until its whole reply has arrived, so the source would idle for a round trip after each
+	// chunk that exceeds the window. A slow source gets less than a chunk more, since it loses little by that.
+	size := rate*(windowDuration+roundTrip).Seconds() + min(float64(s.lastReplySize), rate*maxIdleRatio*roundTrip.Seconds())
 	return int(min(max(size, minWindowSize), maxWindowSize))
 }
 

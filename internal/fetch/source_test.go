@@ -1,0 +1,36 @@
+package fetch
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type distantLink struct {
+	Link
+	roundTrip time.Duration
+}
+
+func (l distantLink) RoundTrip() time.Duration { return l.roundTrip }
+
+func TestNextChunkIsRequestedEarlyOnlyIfTheSourceWouldIdleLong(t *testing.T) {
+	const chunkSize = 3 << 20
+	for name, test := range map[string]struct {
+		roundTrip, chunkDuration time.Duration
+		expected                 bool
+	}{
+		"distant":       {150 * time.Millisecond, 1300 * time.Millisecond, true},
+		"very distant":  {600 * time.Millisecond, 1300 * time.Millisecond, true},
+		"near and slow": {40 * time.Millisecond, 10 * time.Second, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := &Source{fetcher: &Fetcher{}, link: distantLink{roundTrip: test.roundTrip}, requestedBytes: chunkSize}
+			sendTime := time.Now()
+			time.Sleep(test.chunkDuration)
+			source.recordDeliveryLocked(chunkSize, sendTime)
+			if actual := source.hasCapacityLocked(priorityOldVersion); actual != test.expected {
+				t.Errorf("%s: expected capacity %v beside one open chunk, actual %v", name, test.expected, actual)
+			}
+		})
+	}
+}
