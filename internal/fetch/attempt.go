@@ -41,13 +41,18 @@ type attempt struct {
 }
 
 // isOverdueLocked reports whether the unit should also be requested elsewhere: the source is silent,
-// or alternative, if not nil, would have delivered it several times over.
+// or alternative, if not nil, would have delivered it several times over. A repeat through the same relay would
+// only slow the first request, and a source that stays silent loses its link.
 func (a *attempt) isOverdueLocked(alternative *Source) bool {
 	timeout, elapsed := a.job.getHedgeDelay()+4*a.source.link.RoundTrip(), time.Since(a.startTime)
 	switch {
 	case a.isAnswered || elapsed < timeout:
 		return false
-	case a.job.isUrgent() || time.Since(a.source.link.LastReceived(transport.ClassBulk)) > timeout:
+	case a.job.isUrgent():
+		return true
+	case alternative != nil && a.source.sharesUplink(alternative):
+		return false
+	case time.Since(a.source.link.LastReceived(transport.ClassBulk)) > timeout:
 		return true
 	}
 	return alternative != nil && elapsed > timeout+4*alternative.estimateDurationLocked(a.unit.size)

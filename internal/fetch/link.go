@@ -11,6 +11,7 @@ import (
 // Link is the part of transport.Link that the content protocol uses, with the same contracts.
 type Link interface {
 	Remote() claim.DeviceID
+	Relay() claim.DeviceID
 	RoundTrip() time.Duration
 	LastReceived(class transport.Class) time.Time
 	QueuedBytes(class transport.Class) int

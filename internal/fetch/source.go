@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/compression"
 	"github.com/permanode-mesh/pmesh/internal/transport"
@@ -203,6 +204,12 @@ func (s *Source) getWindowLocked() int {
 	// chunk that exceeds the window. A slow source gets less than a chunk more, since it loses little by that.
 	size := rate*(windowDuration+roundTrip).Seconds() + min(float64(s.lastReplySize), rate*maxIdleRatio*roundTrip.Seconds())
 	return int(min(max(size, minWindowSize), maxWindowSize))
+}
+
+// sharesUplink reports whether the replies of both sources leave through the uplink of one relay.
+func (s *Source) sharesUplink(other *Source) bool {
+	relay, otherRelay := s.link.Relay(), other.link.Relay()
+	return (relay != claim.DeviceID{} && relay == otherRelay) || relay == other.link.Remote() || otherRelay == s.link.Remote()
 }
 
 // estimateDurationLocked returns how long the source would take to deliver byteCount more bytes.

@@ -27,6 +27,8 @@ type Conditions struct {
 	Delay time.Duration
 	// BytesPerSecond limits each class of messages. 0 means no limit.
 	BytesPerSecond int
+	// Relay is the device that the destination sees as the relay of the path.
+	Relay claim.DeviceID
 	// Filter, if set, returns the message to deliver instead, or nil to drop it. It may modify message.
 	Filter func(message []byte) []byte
 }
@@ -200,6 +202,8 @@ func (l *link) SetNeeded(isNeeded bool) {
 	defer l.mutex.Unlock()
 	l.isNeeded, l.neededTime = isNeeded, time.Now()
 }
+
+func (l *link) Relay() claim.DeviceID { return l.local.mesh.getConditions(l.remote, l.local).Relay }
 
 func (l *link) RoundTrip() time.Duration {
 	return l.local.mesh.getConditions(l.local, l.remote).Delay + l.local.mesh.getConditions(l.remote, l.local).Delay
