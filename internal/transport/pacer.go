@@ -26,7 +26,7 @@ const (
 	minRampUpGrowth = 1.1
 
 	// One write takes sliceDuration at the pacing rate. maxPacingCredit makes up for timers that fire late.
-	sliceDuration   = 4 * time.Millisecond
+	sliceDuration   = 8 * time.Millisecond
 	maxPacingCredit = 15 * time.Millisecond
 
 	// A drain starts at each multiple of drainInterval on the wall clock, so peers that share a queue drain it together.
@@ -134,8 +134,8 @@ func (p *pacer) recordDelivery(byteCount int64) time.Duration {
 }
 
 // recordSample takes a write that an acknowledgment of ackSize bytes covered at now, on a link whose shortest
-// round trip is minRoundTrip.
-func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip time.Duration, now time.Time) {
+// round trip is minRoundTrip. kernelRoundTrip is TCP's own estimate, or 0.
+func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kernelRoundTrip time.Duration, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if write.sendTime.Before(p.drainEnd) {
@@ -147,6 +147,10 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip time.
 	}
 	epoch.sampleCount++
 	epoch.queueDelay = min(epoch.queueDelay, max(roundTrip-minRoundTrip, 0))
+	if p.rate == 0 && kernelRoundTrip > 0 {
+		// If packet loss limits TCP, the queue is in the send buffer, and pacing would only slow TCP further.
+		epoch.queueDelay = min(epoch.queueDelay, max(kernelRoundTrip-minRoundTrip, 0))
+	}
 	epoch.minRoundTrip = min(epoch.minRoundTrip, minRoundTrip)
 	epoch.roundTripSum += roundTrip
 	// A period that ends with an acknowledgment contains half of one more than the rate accounts for.
@@ -180,7 +184,7 @@ func (p *pacer) updateRateLocked(now time.Time) {
 	switch {
 	case p.rate == 0:
 		// While the windows and TCP ramp up, their bursts queue although the path is not full.
-		if ownDelay > max(allowance, meanRoundTrip/4) && deliveryRate < p.lastDeliveryRate*minRampUpGrowth {
+		if ownDelay > max(allowance, epoch.minRoundTrip/3) && deliveryRate < p.lastDeliveryRate*minRampUpGrowth {
 			p.rate = max(targetRate, minPacingRate)
 			p.scheduleDrainLocked(now)
 		}

@@ -72,7 +72,7 @@ func (u simulatedUplink) runSimulation() (share float64, queueDelay time.Duratio
 			link, window := &links[index], &links[index].window
 			for ; len(link.acks) > 0 && !link.acks[0].arrivalTime.After(now); link.acks = link.acks[1:] {
 				if byteCount := link.acks[0].endOffset - window.ackedBytes; byteCount >= wanAckInterval {
-					window.recordAck(link.acks[0].endOffset, u.roundTrips[index]+u.initialQueueDelay, now)
+					window.recordAck(link.acks[0].endOffset, u.roundTrips[index]+u.initialQueueDelay, 0, now)
 					deliveredBytes += byteCount * int64(2*step/stepCount)
 				}
 			}
@@ -139,5 +139,21 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 				t.Errorf("expected a share of %.2f to %.2f and a queue delay of at most %s", test.minShare, test.maxShare, test.maxQueueDelay)
 			}
 		})
+	}
+}
+
+func TestPacingStartsOnlyForAQueueBeyondTheSendBuffer(t *testing.T) {
+	const minRoundTrip, roundTrip = 40 * time.Millisecond, 200 * time.Millisecond
+	for kernelRoundTrip, expected := range map[time.Duration]bool{0: true, roundTrip: true, minRoundTrip: false} {
+		var subject pacer
+		for step := range 100 {
+			now := time.Unix(1e9, 0).Add(time.Duration(step) * 10 * time.Millisecond)
+			write := pacedWrite{sendTime: now.Add(-roundTrip), deliveredBytes: subject.deliveredBytes - 20*wanAckInterval}
+			subject.recordDelivery(wanAckInterval)
+			subject.recordSample(write, wanAckInterval, minRoundTrip, kernelRoundTrip, now)
+		}
+		if actual := subject.rate > 0; actual != expected {
+			t.Errorf("kernel round trip %s: expected pacing %v, actual %v", kernelRoundTrip, expected, actual)
+		}
 	}
 }

@@ -199,7 +199,11 @@ func (s *sender) recordAck(ackedBytes int64, minRoundTrip time.Duration) error {
 			codec.ErrMalformed, ackedBytes, s.window.ackedBytes, s.window.sentBytes)
 	}
 	if ackedBytes > s.window.ackedBytes {
-		s.window.recordAck(ackedBytes, minRoundTrip, time.Now())
+		var kernelRoundTrip time.Duration
+		if s.window.pacer != nil {
+			kernelRoundTrip = s.link.socket.ReadKernelRoundTrip()
+		}
+		s.window.recordAck(ackedBytes, minRoundTrip, kernelRoundTrip, time.Now())
 		s.signalProgressLocked()
 	}
 	return nil

@@ -90,10 +90,11 @@ func (w *sendWindow) reserveBytes(byteCount int, now time.Time) int {
 	return int(count)
 }
 
-// recordAck takes the receiver's total of bytes read. minRoundTrip is the path's time without queues.
-func (w *sendWindow) recordAck(ackedBytes int64, minRoundTrip time.Duration, now time.Time) {
+// recordAck takes the receiver's total of bytes read. minRoundTrip is the path's time without queues, and
+// kernelRoundTrip is TCP's current estimate or 0.
+func (w *sendWindow) recordAck(ackedBytes int64, minRoundTrip, kernelRoundTrip time.Duration, now time.Time) {
 	if w.pacer != nil {
-		minRoundTrip = w.reportAck(ackedBytes, minRoundTrip, now)
+		minRoundTrip = w.reportAck(ackedBytes, minRoundTrip, kernelRoundTrip, now)
 	}
 	w.ackedBytes = ackedBytes
 	// The receiver delays its acknowledgment of the last minSize/acksPerWindow bytes.
@@ -107,7 +108,7 @@ func (w *sendWindow) recordAck(ackedBytes int64, minRoundTrip time.Duration, now
 }
 
 // reportAck gives an acknowledgment to the pacer. It returns the round trip without this device's own queue.
-func (w *sendWindow) reportAck(ackedBytes int64, minRoundTrip time.Duration, now time.Time) time.Duration {
+func (w *sendWindow) reportAck(ackedBytes int64, minRoundTrip, kernelRoundTrip time.Duration, now time.Time) time.Duration {
 	ambientDelay := w.pacer.recordDelivery(ackedBytes - w.ackedBytes)
 	var lastWrite pacedWrite
 	for len(w.timedWrites) > 0 && w.timedWrites[0].endOffset <= ackedBytes {
@@ -119,7 +120,7 @@ func (w *sendWindow) reportAck(ackedBytes int64, minRoundTrip time.Duration, now
 	if lastWrite.endOffset > 0 {
 		minRoundTrip = min(minRoundTrip, now.Sub(lastWrite.sendTime))
 		w.minWriteRoundTrip = minRoundTrip
-		w.pacer.recordSample(lastWrite, ackedBytes-w.ackedBytes, minRoundTrip, now)
+		w.pacer.recordSample(lastWrite, ackedBytes-w.ackedBytes, minRoundTrip, kernelRoundTrip, now)
 	}
 	return minRoundTrip + ambientDelay
 }

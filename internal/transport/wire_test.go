@@ -85,7 +85,7 @@ func simulatePath(bytesPerMillisecond int64, roundTrip time.Duration) (utilizati
 	for step := 1; step <= stepCount; step++ {
 		now := time.UnixMilli(int64(step))
 		if visible := deliveredBytes[max(step-int(roundTrip.Milliseconds()), 0)]; visible-window.ackedBytes >= minWANWindow/acksPerWindow {
-			window.recordAck(visible, roundTrip, now)
+			window.recordAck(visible, roundTrip, 0, now)
 		}
 		for count := 1; count > 0; {
 			count = window.reserveBytes(p2phost.MaxWriteSize, now)
