@@ -62,9 +62,9 @@ type pacer struct {
 	lastDeliveryRate          float64
 
 	ambientDelay time.Duration
-	// isAfterDrain is set until an epoch of writes from drainEnd on has measured ambientDelay.
+	// isAfterDrain is set until an epoch has measured ambientDelay. Writes before sampleStart are not sampled.
 	isAfterDrain  bool
-	drainEnd      time.Time
+	sampleStart   time.Time
 	nextDrainTime time.Time
 }
 
@@ -114,7 +114,7 @@ func (p *pacer) recordWrite(offset int64, byteCount int, now time.Time) (write p
 	p.nextSendTime = p.nextSendTime.Add(time.Duration(float64(byteCount) / p.rate * float64(time.Second)))
 	if !now.Before(p.nextDrainTime) && !p.isAfterDrain {
 		p.nextSendTime = p.nextSendTime.Add(min(p.queueDelay*5/4+minDrainDuration, maxDrainDuration))
-		p.drainEnd, p.isAfterDrain, p.epoch = p.nextSendTime, true, pacerEpoch{}
+		p.sampleStart, p.isAfterDrain, p.epoch = p.nextSendTime, true, pacerEpoch{}
 		p.scheduleDrainLocked(now)
 	}
 	return write, p.nextSendTime
@@ -123,6 +123,15 @@ func (p *pacer) recordWrite(offset int64, byteCount int, now time.Time) (write p
 func (p *pacer) scheduleDrainLocked(now time.Time) {
 	// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
 	p.nextDrainTime = now.Add(drainInterval - now.Sub(now.Truncate(drainInterval)))
+}
+
+// discardSamples ignores the writes so far, because a burst of urgent messages is about to delay them.
+func (p *pacer) discardSamples(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.After(p.sampleStart) {
+		p.sampleStart, p.epoch = now, pacerEpoch{}
+	}
 }
 
 // recordDelivery counts acknowledged bytes, and returns the ambient delay.
@@ -138,7 +147,7 @@ func (p *pacer) recordDelivery(byteCount int64) time.Duration {
 func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kernelRoundTrip time.Duration, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if write.sendTime.Before(p.drainEnd) {
+	if write.sendTime.Before(p.sampleStart) {
 		return
 	}
 	epoch, roundTrip := &p.epoch, max(now.Sub(write.sendTime), time.Microsecond)

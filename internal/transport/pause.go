@@ -35,6 +35,7 @@ func (l *Link) PauseBulk() (resume func()) {
 	if !l.isSlow() {
 		return func() {}
 	}
+	l.transport.pacer.discardSamples(time.Now())
 	return l.transport.bulkPause.acquire()
 }
 
