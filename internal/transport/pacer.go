@@ -20,6 +20,11 @@ const (
 	minEpochSampleCount = 3
 	// maxRateReduction is the factor by which the rate can fall in one epoch.
 	maxRateReduction = 0.7
+	// A delay below maxNoiseDelay may have another cause, so it leaves the rate at minPeakShare of the peak delivery
+	// rate. That rate is smoothed over rateSmoothingTime, and its peak decays with the time constant peakDecayTime.
+	maxNoiseDelay                    = 150 * time.Millisecond
+	minPeakShare                     = 0.9
+	rateSmoothingTime, peakDecayTime = time.Second, 10 * time.Second
 	// minGain and maxGain bound the ratio of a new rate to the delivery rate.
 	minGain, maxGain = 0.5, 2
 	// Pacing starts once the delivery rate grows by less than minRampUpGrowth in an epoch.
@@ -58,8 +63,8 @@ type pacer struct {
 	epoch        pacerEpoch
 	lastEpochEnd time.Time
 	// queueDelay is that of the last epoch, and emptyDuration sums the consecutive epochs without a queue.
-	queueDelay, emptyDuration time.Duration
-	lastDeliveryRate          float64
+	queueDelay, emptyDuration                time.Duration
+	lastDeliveryRate, smoothedRate, peakRate float64
 
 	ambientDelay time.Duration
 	// isAfterDrain is set until an epoch has measured ambientDelay. Writes before sampleStart are not sampled.
@@ -103,7 +108,7 @@ func (p *pacer) recordWrite(offset int64, byteCount int, now time.Time) (write p
 	// The receiver acknowledges the first wanAckInterval bytes at once, but may hold back a write's remainder.
 	write = pacedWrite{endOffset: offset + wanAckInterval, sendTime: now, deliveredBytes: p.deliveredBytes}
 	if now.Sub(p.lastEpochEnd) > pacerIdleTimeout {
-		p.rate, p.ambientDelay, p.isAfterDrain = 0, 0, false
+		p.rate, p.smoothedRate, p.peakRate, p.ambientDelay, p.isAfterDrain = 0, 0, 0, 0, false
 	}
 	if p.rate == 0 {
 		return write, now
@@ -171,11 +176,15 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 }
 
 func (p *pacer) updateRateLocked(now time.Time) {
-	epoch := p.epoch
-	p.queueDelay = epoch.queueDelay
+	epoch, duration := p.epoch, now.Sub(p.epoch.startTime)
+	if duration < 2*minEpochDuration {
+		// A queue lasts for two short epochs, but the stall of a process or a wireless link rarely does.
+		epoch.queueDelay = min(epoch.queueDelay, p.queueDelay)
+	}
+	p.queueDelay = p.epoch.queueDelay
 	if p.isAfterDrain {
 		// The delivery rate of this epoch includes the drain.
-		p.ambientDelay, p.isAfterDrain = epoch.queueDelay, false
+		p.ambientDelay, p.isAfterDrain = p.queueDelay, false
 		return
 	}
 	p.ambientDelay = min(p.ambientDelay, epoch.queueDelay)
@@ -183,25 +192,31 @@ func (p *pacer) updateRateLocked(now time.Time) {
 	allowance := targetUplinkDelay + epoch.minRoundTrip/8 + p.ambientDelay/3
 	deliveryRate := float64(epoch.deliveredBytes) / epoch.roundTripSum.Seconds()
 	// A change of the rate shows after a round trip and an epoch. Correcting over twice that time does not oscillate.
-	correctionTime := 2 * (meanRoundTrip + now.Sub(epoch.startTime))
-	if p.emptyDuration += now.Sub(epoch.startTime); ownDelay > allowance/3 {
+	correctionTime := 2 * (meanRoundTrip + duration)
+	if p.emptyDuration += duration; ownDelay > allowance/3 {
 		p.emptyDuration = 0
 	}
 	// While there is no queue, the correction doubles repeatedly, so a rate far below the uplink's does not last.
 	correction := (allowance - ownDelay).Seconds() / correctionTime.Seconds() * math.Exp2(2*p.emptyDuration.Seconds()/correctionTime.Seconds())
 	targetRate := deliveryRate * min(max(1+correction, minGain), maxGain)
+	floorRate := float64(minPacingRate)
+	if epoch.queueDelay < maxNoiseDelay {
+		floorRate = max(floorRate, p.peakRate*minPeakShare)
+	}
 	switch {
 	case p.rate == 0:
 		// While the windows and TCP ramp up, their bursts queue although the path is not full.
 		if ownDelay > max(allowance, epoch.minRoundTrip/3) && deliveryRate < p.lastDeliveryRate*minRampUpGrowth {
-			p.rate = max(targetRate, minPacingRate)
+			p.rate = max(targetRate, floorRate)
 			p.scheduleDrainLocked(now)
 		}
 	case ownDelay > allowance:
-		p.rate = max(targetRate, p.rate*maxRateReduction, minPacingRate)
+		p.rate = max(targetRate, p.rate*maxRateReduction, floorRate)
 	default:
 		// A sender that had little to send has not measured the uplink, so its rate must not fall.
 		p.rate = max(p.rate, targetRate)
 	}
 	p.lastDeliveryRate = deliveryRate
+	p.smoothedRate += (deliveryRate - p.smoothedRate) * min(duration.Seconds()/rateSmoothingTime.Seconds(), 0.5)
+	p.peakRate = max(p.smoothedRate, p.peakRate*math.Exp(-duration.Seconds()/peakDecayTime.Seconds()))
 }

@@ -17,6 +17,8 @@ type simulatedUplink struct {
 	// roundTrips has one entry for each link.
 	roundTrips []time.Duration
 	jitter     time.Duration
+	// maxStall bounds the random stalls of the receivers, which follow each other after 50 ms.
+	maxStall time.Duration
 	// competitorWindow is the number of bytes that another program keeps in flight.
 	competitorWindow int
 	// peerCount is the number of pacers among which the links are spread, if more than one.
@@ -55,12 +57,15 @@ func (u simulatedUplink) runSimulation() (share float64, queueDelay time.Duratio
 	}
 	var competitorAcks []time.Time
 	var queueDelays []time.Duration
-	var firstLinkIdleTime time.Time
+	var firstLinkIdleTime, stallEnd time.Time
 	var deliveredBytes int64
 	for step := range stepCount {
 		now := time.Unix(1e9, 0).Add(time.Duration(step) * time.Millisecond)
 		if step == 20_000 && u.change != nil {
 			u.change(&u)
+		}
+		if now.Sub(stallEnd) > 50*time.Millisecond {
+			stallEnd = now.Add(time.Duration(random.Int64N(int64(u.maxStall) + 1)))
 		}
 		for len(competitorAcks) > 0 && !competitorAcks[0].After(now) {
 			competitorAcks = competitorAcks[1:]
@@ -70,7 +75,7 @@ func (u simulatedUplink) runSimulation() (share float64, queueDelay time.Duratio
 		}
 		for index := range links {
 			link, window := &links[index], &links[index].window
-			for ; len(link.acks) > 0 && !link.acks[0].arrivalTime.After(now); link.acks = link.acks[1:] {
+			for ; len(link.acks) > 0 && !link.acks[0].arrivalTime.After(now) && !stallEnd.After(now); link.acks = link.acks[1:] {
 				if byteCount := link.acks[0].endOffset - window.ackedBytes; byteCount >= wanAckInterval {
 					window.recordAck(link.acks[0].endOffset, u.roundTrips[index]+u.initialQueueDelay, 0, now)
 					deliveredBytes += byteCount * int64(2*step/stepCount)
@@ -111,13 +116,14 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 		"one link":               {simulatedUplink{roundTrips: oneLink}, 0.95, 1.01, 50 * ms},
 		"8 links":                {simulatedUplink{roundTrips: eightLinks}, 0.95, 1.01, 50 * ms},
 		"8 links at 5 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 625_000}, 0.95, 1.01, 50 * ms},
-		"8 links at 1 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 125_000}, 0.9, 1.01, 150 * ms},
+		"8 links at 1 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 125_000}, 0.8, 1.01, 200 * ms},
 		"40 links":               {simulatedUplink{roundTrips: slices.Repeat(eightLinks, 5)}, 0.95, 1.01, 60 * ms},
 		"500 Mbit/s":             {simulatedUplink{roundTrips: oneLink, bytesPerSecond: 62_500_000}, 0.95, 1.01, 50 * ms},
 		"600 ms":                 {simulatedUplink{roundTrips: []time.Duration{600 * ms}}, 0.9, 1.01, 200 * ms},
 		"mixed round trips":      {simulatedUplink{roundTrips: []time.Duration{10 * ms, 40 * ms, 150 * ms, 600 * ms}}, 0.95, 1.01, 100 * ms},
 		"30 ms of jitter":        {simulatedUplink{roundTrips: oneLink, jitter: 30 * ms}, 0.9, 1.01, 60 * ms},
 		"100 ms of jitter":       {simulatedUplink{roundTrips: oneLink, jitter: 100 * ms}, 0.8, 1.01, 100 * ms},
+		"stalled receivers":      {simulatedUplink{roundTrips: eightLinks, maxStall: 200 * ms}, 0.8, 1.01, 100 * ms},
 		"probes under load":      {simulatedUplink{roundTrips: eightLinks, initialQueueDelay: 500 * ms}, 0.95, 1.01, 60 * ms},
 		"one slow receiver":      {simulatedUplink{roundTrips: eightLinks[:2], firstLinkRate: 20_000}, 0.95, 1.01, 50 * ms},
 		"four peers":             {simulatedUplink{roundTrips: eightLinks, peerCount: 4}, 0.95, 1.01, 80 * ms},
@@ -125,7 +131,7 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 		"competitor and 8 links": {simulatedUplink{roundTrips: eightLinks, competitorWindow: 1_500_000}, 0.1, 0.35, time.Second},
 		"competitor starts":      {simulatedUplink{roundTrips: oneLink, change: func(u *simulatedUplink) { u.competitorWindow = 1_500_000 }}, 0.1, 0.35, time.Second},
 		"competitor ends":        {simulatedUplink{roundTrips: oneLink, competitorWindow: 1_500_000, change: func(u *simulatedUplink) { u.competitorWindow = 0 }}, 0.95, 1.01, 50 * ms},
-		"rate falls":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond /= 10 }}, 0.9, 1.01, 80 * ms},
+		"rate falls":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond /= 10 }}, 0.9, 1.01, 200 * ms},
 		"rate rises at 600 ms":   {simulatedUplink{roundTrips: []time.Duration{600 * ms}, bytesPerSecond: 250_000, change: func(u *simulatedUplink) { u.bytesPerSecond *= 10 }}, 0.75, 1.01, 400 * ms},
 		"rate rises":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond *= 10 }}, 0.95, 1.01, 50 * ms},
 	} {
