@@ -53,7 +53,7 @@ func listSharedLinkBenchmarks() (benchmarks []Benchmark) {
 		{name: "link-fast", target: "T31", description: "100 Mbit/s", bitsPerSecond: 100_000_000},
 	} {
 		job.keeperCount, job.bitsPerSecond = cmp.Or(job.keeperCount, 1), cmp.Or(job.bitsPerSecond, homeBitsPerSecond)
-		for _, algorithm := range []string{"reno", "bbr"} {
+		for _, algorithm := range []string{"cubic", "reno", "bbr"} {
 			variant := job
 			variant.congestionControl, variant.description = algorithm, job.description+", "+algorithm
 			benchmarks = append(benchmarks, Benchmark{
@@ -73,7 +73,7 @@ func (j linkJob) addHost(lab *netlab.Lab, isSender bool) (*netlab.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return host, cmp.Or(host.ConnectToInternet(uplink), host.SetCongestionControl(j.congestionControl))
+	return host, cmp.Or(host.ConnectToInternet(uplink), host.SetRouteCongestionControl(j.congestionControl))
 }
 
 func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {

@@ -10,11 +10,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
-// SetCongestionControl selects the algorithm, such as "reno", of the node's future TCP connections.
-func (n *Node) SetCongestionControl(name string) error {
-	return n.SetParameter("ipv4/tcp_congestion_control", name)
-}
-
 // StartUpload sends on one TCP connection to a public host until ctx ends or the lab closes. It returns the
 // counter of the bytes that have arrived.
 func (n *Node) StartUpload(ctx context.Context, destination *Node) (*atomic.Int64, error) {
