@@ -25,10 +25,8 @@ To see whether the checks can fail, I removed four fixes in turn, by temporary e
 | --- | --- | --- |
 | D1, files on exFAT are confused after a remount | No check of the bytes of files with equal size and mtime | 106 |
 | D3, a crash during a rename publishes it | No intent is recorded before a disk operation | 108 |
-| D6, a new directory takes the identity of the one that had its name | A directory's name outranks its inode | 27 |
+| D6, a new directory takes the identity of the one that had its name | A directory's name outranks its inode | 109 |
 | D9, a file that was ignored for a while is published as new | The record is dropped, and the history is not consulted | 17 |
-
-The oracle got a few more exemptions after these runs.
 
 The simulation found about twenty faults in the new engine, among them a conflict copy that stayed in a `synced` folder, a stale
 index of moves, a reused inode taken for a rename, a directory moved into its successor, and several cycles of waits. Of the last
