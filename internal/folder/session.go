@@ -142,7 +142,7 @@ func (s *session) runStep(ctx context.Context) error {
 		if err := s.retainFiles(ctx); err != nil && ctx.Err() == nil {
 			s.manager.options.Logger.Warn("cannot keep or pin the files of a folder", "path", s.LocalPath, "error", err)
 		}
-		s.hasRetainedFiles = true
+		s.runLocked(func() { s.hasRetainedFiles = true })
 	}
 	s.runLocked(func() {
 		if s.session, s.fault = s, nil; progress.IsIdle {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 )
 
 // Status describes a folder at one moment.
@@ -31,7 +32,8 @@ func (f *Folder) GetStatus() Status {
 		return Status{State: apitype.FolderSyncing}
 	}
 	progress := f.session.engine.GetStatus()
-	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans
+	isRetaining := !f.session.hasRetainedFiles && progress.WaitCounts[plan.CauseBusy] == 0
+	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans && !isRetaining
 	status := Status{HeldDeleteCount: progress.HeldDeleteCount, Problems: progress.Problems, ProblemCount: progress.ProblemCount}
 	status.State, status.Reason = progress.GetState()
 	if err := f.session.watcher.Err(); err != nil {
