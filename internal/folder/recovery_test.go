@@ -3,13 +3,17 @@
 package folder_test
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/folder"
 	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -189,4 +193,47 @@ func TestRootThatBecomesUnreachableWithoutAnEventPausesTheFolder(t *testing.T) {
 	a, _ := startPair(t, windows, snapshot{"x": "v1"})
 	a.failOperation("Stat", "", syscall.ENOENT)
 	a.waitForStatus(apitype.FolderPaused, "drive")
+}
+
+// Files with an mtime before the backup could be held as a rollback, and later ones published as edits.
+func TestFilesOfAnInterruptedRoundAreNoChangesAfterARestoreOfTheState(t *testing.T) {
+	t.Parallel()
+	for _, fileAge := range []time.Duration{0, time.Hour} {
+		t.Run(fileAge.String(), func(t *testing.T) { restoreStateAfterInterruptedRound(t, fileAge) })
+	}
+}
+
+func restoreStateAfterInterruptedRound(t *testing.T, fileAge time.Duration) {
+	a, b := startPair(t, linux, snapshot{"x": "v1"})
+	b.stopSync()
+	restoreState := b.backUpDirectory(b.getPeerPath("folders"))
+	a.WriteFiles(snapshot{"x": "v2", "added": "v3"})
+	for _, path := range []string{"x", "added"} {
+		a.requireNoError(os.Chtimes(a.GetPath(path), time.Time{}, time.Now().Add(-fileAge)))
+	}
+	a.scanFolder()
+	b.requireNoError(b.node.Replication().SyncProject(t.Context(), b.project))
+	testutil.WaitUntil(t, func() error {
+		if count := b.node.Content().CountMissing(b.project); count != 0 {
+			return fmt.Errorf("expected no missing tree, actual %d", count)
+		}
+		return nil
+	})
+	b.disk.SetHook(func(operation, path string) error {
+		if operation == "Sync" && !strings.Contains(path, localfs.ReservedPrefix) {
+			return syscall.EIO // The round ends between its renames and its commit.
+		}
+		return nil
+	})
+	b.startSync()
+	b.waitForFiles(a.readFiles())
+	b.stopSync()
+	b.disk.SetHook(nil)
+	restoreState()
+	a.WriteFiles(snapshot{"x": "v4", "added": "v5"})
+	a.scanFolder()
+	b.requireNoError(b.node.Replication().SyncProject(t.Context(), b.project))
+	b.WriteFile("offline", "v6")
+	b.startSync()
+	expectFiles(snapshot{"x": "v4", "added": "v5", "offline": "v6"}, a, b)
 }

@@ -115,7 +115,8 @@ func (r *round) changeDisk() error {
 	installs := interleaveDirectories(r.diskTasks)
 	err := r.runInParallel(len(installs)+1, func(index int) error {
 		if index == 0 {
-			return r.commitIntents()
+			// The new marker reveals a backup of the state that lacks these intents, even if the round is interrupted.
+			return r.commitRecords()
 		}
 		r.stageLeaf(installs[index-1])
 		return nil
