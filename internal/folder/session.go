@@ -39,7 +39,8 @@ type session struct {
 	// patterns is read by the jobs too.
 	patterns atomic.Pointer[bundle.Patterns]
 	// startedScans is the value of requestedScans that the engine has been told of.
-	startedScans     int
+	startedScans int
+	// hasRetainedFiles is written under the folder's mutex, because GetStatus reads it.
 	hasRetainedFiles bool
 }
 

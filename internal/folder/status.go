@@ -36,6 +36,9 @@ func (f *Folder) GetStatus() Status {
 	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans && !isRetaining
 	status := Status{HeldDeleteCount: progress.HeldDeleteCount, Problems: progress.Problems, ProblemCount: progress.ProblemCount}
 	status.State, status.Reason = progress.GetState()
+	if status.State == apitype.FolderSynced && !f.session.hasRetainedFiles {
+		status.State = apitype.FolderSyncing // The subscription and the pin follow the engine's first idle step.
+	}
 	if err := f.session.watcher.Err(); err != nil {
 		status.WatchWarning = fmt.Sprintf("watching is degraded, so changes are found by scanning: %v", err)
 	}
