@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/content"
@@ -39,6 +41,8 @@ type collector struct {
 type collection struct {
 	*collector
 	live *liveSet
+	// unreadableCount counts the tree nodes that the marking could not read.
+	unreadableCount atomic.Int64
 }
 
 // runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
@@ -139,15 +143,42 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 // markClaims marks every version of a project, whatever its class.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	lostCount, err := c.tracker.ScanClaims(ctx, project, func(source *claim.Claim) (err error) {
+		unreadableCount := c.unreadableCount.Load()
 		for references := source.ListReferences(); len(references) > 0 && err == nil; references = references[1:] {
 			err = c.markTrees(ctx, references[0].Root)
 		}
-		return err
+		if err != nil || c.unreadableCount.Load() == unreadableCount {
+			return err
+		}
+		return c.markMembers(ctx, source)
 	})
 	if lostCount > 0 {
 		return errcode.CatchingUp.Errorf("%d damaged claims of project %s have to be fetched again", lostCount, project)
 	}
 	return err
+}
+
+// markMembers marks the manifest of each bundle in source and the members that it lists. They are fetched
+// independently of the tree nodes that connect them to the claim.
+func (c *collection) markMembers(ctx context.Context, source *claim.Claim) error {
+	var roots []tree.Root
+	for _, operation := range source.Operations {
+		if operation.Key != claim.KeyContent && operation.Key != claim.KeyMovedContent {
+			continue
+		}
+		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.
+		if !value.IsBundle() {
+			continue
+		}
+		roots = append(roots, value.Bundle.Manifest)
+		manifest, _ := bundle.ReadManifest(c.tracker.OpenPartialTree, value.Bundle) // No member is fetched without a readable manifest.
+		for _, member := range manifest {
+			if !member.IsDirectory {
+				roots = append(roots, member.Content.Root)
+			}
+		}
+	}
+	return c.markTrees(ctx, roots...)
 }
 
 // markMissing marks the stored parts of the missing versions that are not in excluded, which may be nil.
@@ -192,6 +223,7 @@ func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
 			return nil
 		},
 		VisitUnreadable: func(node tree.Root, _ error) error {
+			c.unreadableCount.Add(1)
 			c.live.AddBlob(deriveAbsenceKey(node.Ref))
 			// The node may have arrived, and been checked, just before that.
 			children, _ := c.tracker.ReadChildren(node)

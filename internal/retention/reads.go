@@ -69,7 +69,7 @@ func (p *Policy) deleteReadTime(project claim.ProjectID, root tree.Root) error {
 
 // RecordBundleRead counts a read of a part of the bundle entry as one of the bundle. If that has just fetched the manifest,
 // it fetches the nodes of the bundle's tree in the background. They make the members that are read a partial download of
-// that version, which the cache and evict can find, and which reclaim does not take for an aborted write.
+// that version, which the cache and evict can find.
 func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool) {
 	s.BeginRead(project, entry.Content.Root)()
 	if !hasFetchedManifest || !s.mayHaveCache(project) {
