@@ -47,9 +47,9 @@ The chosen version and the previous code, side by side so that both had the same
 | Run | Ping, new and old | Stored | Edit p99 |
 | --- | --- | --- | --- |
 | 8 keepers, CUBIC | 98, 330 ms | 97, 90% | 434, 713 ms |
-| 8 keepers, Reno | 91, 309; 100, 306 | 87, 86; 93, 85 | 1,489, 1,563; 464, 625 |
-| 5 Mbit/s, Reno | 189, 455; 122, 463 | | 1,900, 1,862; 705, 1,157 |
-| 100 Mbit/s, Reno | 92, 129; 101, 129 | 99, 100; 98, 98 | 535, 553; 282, 316 |
+| 8 keepers, Reno | 91, 309; 100, 306; 109, 252 | 87, 86; 93, 85; 86, 79 | 1,489, 1,563; 464, 625; 458, 506 |
+| 5 Mbit/s, Reno | 189, 455; 122, 463; 163, 572 | | 1,900, 1,862; 705, 1,157; 438, 784 |
+| 100 Mbit/s, Reno | 92, 129; 101, 129; 104, 131 | 99, 100; 98, 98; 88, 88 | 535, 553; 282, 316; 413, 489 |
 | 600 ms, CUBIC | 663, 619 | 91, 48 | 1,418, 1,247 |
 | 1% loss, CUBIC | 46, 46 | 73, 64 | 575, 706 |
 | Beside a CUBIC upload | 932, 934 | 3.2, 1.2 (sent) | 1,793, 1,139 |
