@@ -179,6 +179,17 @@ func (f *fixture) waitForHealth(observer *apitest.Server, state apitype.HealthSt
 	return project
 }
 
+// waitForOwnCount waits until the records of host itself show all copies.
+func (f *fixture) waitForOwnCount(host *apitest.Server) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, func() error {
+		if health := f.waitForHealth(host, apitype.HealthHealthy); health.AnsweredBy != host.Node.DeviceName() || health.VersionCount != int64(len(f.files)) {
+			return fmt.Errorf("%s has not counted all files: %+v", host.Node.DeviceName(), health)
+		}
+		return nil
+	})
+}
+
 // evictAll leaves the hosts with the only copies.
 func (f *fixture) evictAll() {
 	f.t.Helper()

@@ -72,7 +72,10 @@ func TestJoiningOrBrieflyAbsentHostMovesNothing(t *testing.T) {
 	hosts := f.addHosts("abcd", ample)
 	f.writeFiles(12)
 	f.waitForCopies(hosts, 3, 3)
-	f.waitForHealth(f.writer, apitype.HealthHealthy)
+	// A copy whose record no other host has yet is only a reservation to them, which a stop voids.
+	for _, host := range hosts {
+		f.waitForOwnCount(host)
+	}
 	expected, receivedBytes := f.describePlacement(hosts), sumReceivedBytes(hosts[1:])
 	hosts[0].Stop()
 	hosts = append(hosts, f.addHosts("e", ample)...)
