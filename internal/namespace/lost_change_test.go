@@ -146,6 +146,33 @@ func TestChangesDuringMoveToAnotherProjectAreReportedAndFollowIt(t *testing.T) {
 	}
 }
 
+func TestMoveToAnotherProjectRefusesToHideALosingChange(t *testing.T) {
+	a, b := newPair(t, fileMap{"day/cut.mov": "v1", "day/take": "v2", "single": "v3"})
+	source, archive := a.project, claim.ProjectID{2}
+	for peer, name := range map[*testPeer]string{a: "a", b: "b"} {
+		peer.setAttribute("day/cut.mov", "release", name)
+		peer.movePath("day/take", "day/take-"+name)
+		peer.movePath("single", "single-"+name)
+	}
+	mergePeers(a, b)
+	for _, conflictPath := range []string{"day/cut.mov", "day/take-b"} {
+		expectedConflicts := a.collectConflicts()
+		err := a.tryTransfer("day", archive, "day")
+		testutil.RequireErrorIs(t, errcode.Conflict, err)
+		testutil.RequireContains(t, err.Error(), conflictPath, "pmesh conflicts")
+		testutil.RequireEqual(t, expectedConflicts, a.collectConflicts())
+		a.project = archive
+		a.expectFiles(fileMap{})
+		a.project = source
+		a.resolvePath(conflictPath, apitype.ResolutionDiscard)
+	}
+	for _, path := range []string{"day", "single-b"} {
+		testutil.RequireNoError(t, a.tryTransfer(path, archive, path))
+	}
+	a.project = archive
+	a.expectFiles(fileMap{"day/cut.mov": "v1", "day/take-b": "v2", "single-b": "v3"})
+}
+
 func TestRestoreAfterMoveToAnotherProjectIsNoConflict(t *testing.T) {
 	a, _ := newPair(t, fileMap{"day/x": "v1", "day/y": "v2"})
 	testutil.RequireNoError(t, a.tryTransfer("day", claim.ProjectID{2}, "day"))

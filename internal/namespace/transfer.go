@@ -3,7 +3,9 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +34,9 @@ func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath s
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := r.checkTransferConflicts(ctx, source); err != nil {
+		return Summary{}, err
+	}
 	copies, err := n.copySubtree(ctx, r, source, project, destination)
 	if err != nil {
 		return Summary{}, err
@@ -52,6 +57,21 @@ func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath s
 			return err
 		}
 		return p.deletePath(sourcePath, DeleteOptions{IsRecursive: true})
+	})
+}
+
+// checkTransferConflicts refuses a transfer of source that would hide a losing attribute value or move, because
+// the copies get only the primary values. A losing move of source itself is resolved by the transfer, as by any move.
+func (r *resolver) checkTransferConflicts(ctx context.Context, source *item) error {
+	const format = "nothing was moved: %.200q has an unresolved conflict of %s, which cannot move to another project; resolve it with `pmesh conflicts` first"
+	return r.walkItems(ctx, source, func(next *item) error {
+		if names := slices.Sorted(maps.Keys(r.describeItem(next).AttributeConflicts)); len(names) > 0 {
+			return errcode.Conflict.Errorf(format, next.path, "the attribute "+strconv.Quote(names[0]))
+		}
+		if next.path != source.path && len(r.listLostMoves(next)) > 0 {
+			return errcode.Conflict.Errorf(format, next.path, "its location")
+		}
+		return nil
 	})
 }
 
