@@ -24,7 +24,8 @@ var errNewClaims = errors.New("claims were added during the confirmation")
 
 // DropProject ends this device's subscription to a project and frees the space of its content and claims.
 // Unless enough other devices verify every claim and every version that this device has, it changes
-// nothing and returns errcode.Conflict. Repeating an interrupted drop finishes it.
+// nothing and returns errcode.Conflict. It keeps the blobs of the versions that partialVersions excludes.
+// Repeating an interrupted drop finishes it.
 func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
 	if known, _ := s.options.Catalog.GetProject(project); known.IsHosted {
 		return s.dropHostedProject(ctx, known)
@@ -108,13 +109,16 @@ func (e *eviction) confirmNewClaims(ctx context.Context) error {
 			if item.Root.IsEmpty() {
 				return nil
 			}
-			return e.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove})
+			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove})
 		})
 		if err != nil {
 			return err
 		}
 		return e.addCandidate(ctx, candidate{Version: completeness.Version{Claim: source.Ref, Root: tree.GetEmptyRoot()}})
 	})
+	if err == nil {
+		err = e.partial.flushCandidates(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
-	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 // EvictPath ends all reasons to hold the files at or below path and their earlier versions, and frees the
@@ -22,17 +21,15 @@ func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	var partial *partialVersions
-	result, err := s.runEviction(ctx, project, false, func(e *eviction) error {
-		partial = &partialVersions{eviction: e, isKept: map[tree.Root]bool{}}
+	return s.runEviction(ctx, project, false, func(e *eviction) error {
 		err := s.walkVersions(ctx, project, path, true, func(item fileVersion) error {
 			if item.Root.IsEmpty() {
 				return nil
 			}
-			return partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
+			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
 		})
 		if err == nil {
-			err = partial.flushCandidates(ctx)
+			err = e.partial.flushCandidates(ctx)
 		}
 		if err == nil {
 			err = e.confirmCandidates(ctx)
@@ -42,11 +39,6 @@ func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path s
 		}
 		return e.recordDecision(func() error { return s.recordEviction(ctx, project, path, e.versions) })
 	}, func(*eviction) error { return nil })
-	if err == nil && len(partial.isKept) > 0 {
-		result.Notices = append(result.Notices, fmt.Sprintf("kept what has arrived of %s that no reachable device has whole",
-			english.Plural(len(partial.isKept), "replaced or deleted file version", "")))
-	}
-	return result, err
 }
 
 func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet) error {

@@ -55,6 +55,8 @@ type eviction struct {
 	confirmer *copies.Confirmer
 	// candidates holds the added versions until confirmCandidates.
 	candidates []candidate
+	// partial filters the candidates that are file versions.
+	partial *partialVersions
 	// versions holds what is confirmed or being confirmed, and claims the refs of a drop's claims as roots.
 	versions, claims *versionSet
 	// releasedCount counts the versions that had not been evicted before.
@@ -71,6 +73,7 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 	defer s.evictionLock.Release(1)
 	for attemptCount := 1; ; attemptCount++ {
 		e := &eviction{service: s, project: project, isDrop: isDrop, target: s.getEvictionTarget(project)}
+		e.partial = newPartialVersions(e)
 		result, err := e.runSteps(ctx, decide, finish)
 		if !errors.Is(err, errcode.Conflict) || e.confirmer == nil || !e.confirmer.HasSeenIntent() || attemptCount == maxAttemptCount {
 			return result, err
@@ -108,7 +111,7 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 	}
 	s.cache.watchSpace()
 	freedBytes, compactErr := s.compactStore(ctx)
-	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: freedBytes}
+	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: freedBytes, Notices: e.partial.listNotices()}
 	if err := cmp.Or(freeErr, compactErr); err != nil {
 		result.ReclaimError = err.Error()
 	}

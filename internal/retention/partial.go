@@ -2,18 +2,38 @@ package retention
 
 import (
 	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 // partialVersions keeps out of an eviction the partial downloads of replaced or deleted versions that no other
-// device has. If their only copy is lost, they could never be confirmed, and would refuse every eviction of their file.
+// device has. If their only copy is lost, they could never be confirmed, and would refuse every eviction of their file
+// and every drop of their project.
 type partialVersions struct {
 	eviction *eviction
 	// pending holds the partial downloads until flushCandidates.
 	pending []candidate
 	isKept  map[tree.Root]bool
+}
+
+func newPartialVersions(e *eviction) *partialVersions {
+	return &partialVersions{eviction: e, isKept: map[tree.Root]bool{}}
+}
+
+// listNotices describes the kept versions, if there are any.
+func (p *partialVersions) listNotices() []string {
+	if len(p.isKept) == 0 {
+		return nil
+	}
+	notice := fmt.Sprintf("kept what has arrived of %s that no reachable device has whole", english.Plural(len(p.isKept), "replaced or deleted file version", ""))
+	if p.eviction.isDrop {
+		notice += "; `pmesh reclaim` frees it"
+	}
+	return []string{notice}
 }
 
 // addCandidate passes item to the eviction, unless it may have to be kept.

@@ -49,7 +49,8 @@ func TestEvictionOfADeletedDirectoryFreesItsFiles(t *testing.T) {
 	keeper.expectCopies("film/moved", 2)
 }
 
-func TestLostEarlierVersionDoesNotRefuseAnEviction(t *testing.T) {
+// startMeshWithLostVersion returns two keepers. The first has a part of film/clip, whose only whole copy is lost.
+func startMeshWithLostVersion(t *testing.T) []*device {
 	disk := faultfs.New()
 	devices := startMesh(t, 2, 0, 1, useSmallDisk(0, disk, 16<<20))
 	keeper, author := devices[0], devices[1]
@@ -64,6 +65,33 @@ func TestLostEarlierVersionDoesNotRefuseAnEviction(t *testing.T) {
 	author.Node.Options.FS = faultfs.New() // The only whole copy is lost.
 	author.restart()
 	disk.SetCapacity(64 << 20)
+	return devices
+}
+
+func TestLostEarlierVersionDoesNotRefuseADrop(t *testing.T) {
+	devices := startMeshWithLostVersion(t)
+	keeper := devices[0]
+	_, err := keeper.DropProject(t.Context(), "film")
+	expectRefusal(t, err, "film/clip")
+	keeper.WriteFile("film/clip", apitest.GenerateContent(2, 2<<20))
+	syncAll(devices)
+	storedBytes := keeper.Node.Store().Stats().StoredBytes
+	result, err := keeper.DropProject(t.Context(), "film")
+	if err != nil || result.VersionCount != 1 || len(result.Notices) != 1 || result.ReclaimError != "" {
+		t.Fatalf("expected one freed version and one notice, actual %+v, error %v", result, err)
+	}
+	if actual := keeper.Node.Store().Stats().StoredBytes; actual < storedBytes-3<<20 {
+		t.Fatalf("expected the partial download to stay, actual %d of %d bytes", actual, storedBytes)
+	}
+	keeper.reclaim()
+	if actual := keeper.Node.Store().Stats().StoredBytes; actual > storedBytes/2 {
+		t.Fatalf("expected reclaim to free the partial download, actual %d of %d bytes", actual, storedBytes)
+	}
+}
+
+func TestLostEarlierVersionDoesNotRefuseAnEviction(t *testing.T) {
+	devices := startMeshWithLostVersion(t)
+	keeper := devices[0]
 	expectRefusal(t, keeper.evict("film/clip"), "film/clip")
 	keeper.WriteFile("film/clip", apitest.GenerateContent(2, 2<<20))
 	syncAll(devices)
