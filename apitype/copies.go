@@ -74,6 +74,8 @@ type DeviceCopies struct {
 	Reason string `json:"reason,omitempty"`
 	// Cause is the class of Reason.
 	Cause CopyCause `json:"cause,omitempty"`
+	// Incarnation changes when the device's store is wiped or may have lost claims. Only the peer that asked has it.
+	Incarnation [16]byte `json:"-"`
 }
 
 // CopyCause says why a device did not confirm a copy.

@@ -38,15 +38,22 @@ func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, request []by
 		}
 		defer s.verifications.Release(1)
 	}
-	statuses, err := s.answerQuery(ctx, decoded)
+	response, err := s.answerQuery(ctx, decoded)
 	// A drop that has finished during the query has no intent any more, and is removing the claims.
 	if !s.isSubscribed(decoded.project) {
 		return nil, errcode.NotSubscribed
 	}
-	return encodeStatuses(statuses), err
+	return response.encode(), err
 }
 
-func (s *Service) answerQuery(ctx context.Context, q query) ([]Status, error) {
+// answerQuery reads the incarnation first, so a verification is never attributed to a later one.
+func (s *Service) answerQuery(ctx context.Context, q query) (response answer, err error) {
+	response.incarnation = s.options.CatchUp.Incarnation()
+	response.statuses, err = s.computeStatuses(ctx, q)
+	return response, err
+}
+
+func (s *Service) computeStatuses(ctx context.Context, q query) ([]Status, error) {
 	if q.kind == queryProject {
 		status, err := s.checkProject(q)
 		return []Status{status}, err

@@ -34,7 +34,7 @@ func computeQueryTimeout(q query) time.Duration {
 	return baseQueryTimeout + min(time.Duration(byteCount/minBytesPerSecond), maxQueryTimeout/time.Second)*time.Second
 }
 
-func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query) ([]Status, error) {
+func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query) (answer, error) {
 	ctx, cancelTimeout := context.WithTimeout(ctx, computeQueryTimeout(q))
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -48,9 +48,9 @@ func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query)
 		response, err = s.options.Transport.Call(ctx, device, serviceName, q.encode())
 	}
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return answer{}, cmp.Or(context.Cause(ctx), err)
 	}
-	return decodeStatuses(response, q.countStatuses())
+	return decodeAnswer(response, q.countStatuses())
 }
 
 // probeDevice returns once ctx ends or device fails to answer a probe.

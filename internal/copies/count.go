@@ -186,6 +186,7 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 			c.report.Devices = append(c.report.Devices, apitype.DeviceCopies{
 				DeviceID: device.id.String(), Name: described.Name, Member: described.MemberName, Host: device.isHost,
 				FileCount: device.versionCount, ByteCount: device.byteCount, Reason: device.reason, Cause: device.cause,
+				Incarnation: device.incarnation,
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -121,6 +122,22 @@ func (s Status) describeShortfall() shortfall {
 		StatusDiskFull:  {apitype.CauseDiskFull, "has no complete copy, and no space for it"},
 		StatusReleasing: {apitype.CauseEvicted, "is handing its copy to other hosts"},
 	}[s]
+}
+
+// answer is the response to a query: the incarnation of the device's store, and then the statuses.
+type answer struct {
+	incarnation catchup.Incarnation
+	statuses    []Status
+}
+
+func (a answer) encode() []byte { return append(a.incarnation[:], encodeStatuses(a.statuses)...) }
+
+func decodeAnswer(data []byte, expectedCount int) (decoded answer, err error) {
+	if len(data) < len(decoded.incarnation) {
+		return answer{}, fmt.Errorf("response of %d bytes has no incarnation", len(data))
+	}
+	decoded.statuses, err = decodeStatuses(data[copy(decoded.incarnation[:], data):], expectedCount)
+	return decoded, err
 }
 
 func encodeStatuses(statuses []Status) []byte {

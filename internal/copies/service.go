@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
@@ -36,6 +37,7 @@ type Options struct {
 	// MinCopies is the number of copies below which a count warns.
 	MinCopies int
 	Catalog   *catalog.Catalog
+	CatchUp   *catchup.Tracker
 	Content   *completeness.Tracker
 	Holdings  Holdings
 	Namespace *namespace.Namespace

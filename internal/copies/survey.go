@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
@@ -22,6 +23,8 @@ type holder struct {
 	isKeeper, isHost, isLinked, isPreferred bool
 	hasAnswered                             bool
 	versionCount, byteCount                 int64
+	// incarnation is that of the first answer.
+	incarnation catchup.Incarnation
 	// shortfall says why the device last failed to confirm a version.
 	shortfall
 	// hasFailed is set once a query to the device has failed. It gets no further ones.
@@ -146,7 +149,7 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 	var mutex sync.Mutex
 	for _, device := range devices {
 		calls.Go(func() {
-			statuses, err := v.service.sendQuery(ctx, device.id, pending)
+			response, err := v.service.sendQuery(ctx, device.id, pending)
 			if err != nil {
 				if ctx.Err() != context.Canceled {
 					device.hasFailed, device.shortfall = true, describeFailure(err)
@@ -155,7 +158,7 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			v.recordStatuses(device, pending, statuses, counts, func(position int) int { return pendingIndexes[position] })
+			v.recordStatuses(device, pending, response, counts, func(position int) int { return pendingIndexes[position] })
 			if slices.Min(counts) >= target {
 				cancel()
 			}
@@ -164,10 +167,10 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 	calls.Wait()
 }
 
-// recordStatuses adds the answer of device to counts. getIndex maps a position in statuses to one in counts.
-func (v *survey) recordStatuses(device *holder, q query, statuses []Status, counts []int, getIndex func(position int) int) {
-	device.hasAnswered = true
-	for position, status := range statuses {
+// recordStatuses adds the answer of device to counts. getIndex maps a position in response to one in counts.
+func (v *survey) recordStatuses(device *holder, q query, response answer, counts []int, getIndex func(position int) int) {
+	device.hasAnswered, device.incarnation = true, cmp.Or(device.incarnation, response.incarnation)
+	for position, status := range response.statuses {
 		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && !status.canConfirm()) {
 			device.shortfall = status.describeShortfall()
 			continue
@@ -186,13 +189,13 @@ func (v *survey) recordStatuses(device *holder, q query, statuses []Status, coun
 
 // countCopies returns the number of copies for each status of q, on this device, which self records, and on the others.
 func (v *survey) countCopies(ctx context.Context, self *holder, q query, target int) ([]int, error) {
-	statuses, err := v.service.answerQuery(ctx, q)
+	response, err := v.service.answerQuery(ctx, q)
 	if err != nil {
 		return nil, err
 	}
 	counts := make([]int, q.countStatuses())
 	if !slices.Contains(v.excluded, v.service.options.Self) {
-		v.recordStatuses(self, q, statuses, counts, func(position int) int { return position })
+		v.recordStatuses(self, q, response, counts, func(position int) int { return position })
 	}
 	return counts, v.addCopies(ctx, q, counts, target)
 }

@@ -9,11 +9,18 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
+
+// encodeAnswer returns a copies response for one version.
+func encodeAnswer(status copies.Status) []byte {
+	incarnation := catchup.Incarnation{1}
+	return append(incarnation[:], byte(status))
+}
 
 // pauseConfirmations makes confirmer hold back its answers to asker until resume, and then confirm one version.
 // It tells every other device that it has evicted the version. The channel is closed at the first query of asker.
@@ -22,14 +29,14 @@ func pauseConfirmations(confirmer, asker *device) (isAsked <-chan struct{}, resu
 	reportQuery := sync.OnceFunc(func() { close(asked) })
 	confirmer.Node.Transport().HandleCalls("copies/2", func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 		if len(request) == 0 || remote != askerID {
-			return []byte{byte(copies.StatusEvicted)}, nil
+			return encodeAnswer(copies.StatusEvicted), nil
 		}
 		reportQuery()
 		select {
 		case <-resumed:
 		case <-ctx.Done():
 		}
-		return []byte{byte(copies.StatusRequired)}, nil
+		return encodeAnswer(copies.StatusRequired), nil
 	})
 	return asked, func() { close(resumed) }
 }

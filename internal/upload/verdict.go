@@ -130,6 +130,18 @@ func includesDevices(report, earlier apitype.Copies) bool {
 	return true
 }
 
+// hasNewIncarnation reports whether a device that confirmed a version in earlier has another store incarnation in report.
+func hasNewIncarnation(report, earlier apitype.Copies) bool {
+	for _, verifier := range earlier.Devices {
+		if verifier.FileCount > 0 && slices.ContainsFunc(report.Devices, func(device apitype.DeviceCopies) bool {
+			return device.DeviceID == verifier.DeviceID && device.Incarnation != verifier.Incarnation
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func classifyCopies(report apitype.Copies, verified verification, now time.Time) (apitype.VerdictState, string) {
 	required := english.Plural(report.Minimum, "copy", "copies")
 	switch age := now.Sub(verified.endTime); {
@@ -143,6 +155,8 @@ func classifyCopies(report apitype.Copies, verified verification, now time.Time)
 		return apitype.VerdictVerificationFailed, fmt.Sprintf("only %d of %s passed the last verification", verified.report.CopyCount, required)
 	case !includesDevices(report, verified.report):
 		return apitype.VerdictUnverified, "a device that verified its copy no longer confirms it"
+	case hasNewIncarnation(report, verified.report):
+		return apitype.VerdictUnverified, "a device may have lost data since it verified its copy"
 	}
 	return apitype.VerdictSafe, required + " of every file verified"
 }

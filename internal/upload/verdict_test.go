@@ -91,6 +91,32 @@ func TestVerdictEndsWithAChangeAFailedVerificationOrAStoppedVerifier(t *testing.
 	}
 }
 
+func TestVerificationSurvivesARestartOfAVerifierButNotAWipe(t *testing.T) {
+	t.Parallel()
+	servers := apitest.StartMesh(t, 2)
+	server, verifier := servers[0], servers[1]
+	id := newCard("first").uploadFiles(t, server, "film", 2)
+	waitUntilSafe(t, server, id)
+	restartVerifier := func() {
+		verifier = verifier.Restart()
+		testutil.WaitUntil(t, func() error {
+			verdict, err := server.GetVerdict(t.Context(), id, false)
+			if err == nil && verdict.Copies.CopyCount < 2 {
+				err = fmt.Errorf("expected 2 copies, actual %d", verdict.Copies.CopyCount)
+			}
+			return err
+		})
+	}
+	restartVerifier()
+	requireState(t, server, id, false, apitype.VerdictSafe)
+
+	verifier.Stop()
+	verifier.Node.WipeStore()
+	restartVerifier()
+	requireState(t, server, id, false, apitype.VerdictUnverified)
+	requireState(t, server, id, true, apitype.VerdictSafe)
+}
+
 func TestSecondCardWithEqualNamesReplacesOnlyWhatItsDeclarationNames(t *testing.T) {
 	t.Parallel()
 	server, first, second := apitest.StartMesh(t, 1)[0], newCard("first"), newCard("other")
