@@ -39,8 +39,10 @@ func (q *resolveQueue) takeTrees() (roots map[claim.ProjectID][]tree.Root) {
 }
 
 // ResolveQueuedTrees resolves the missing trees whose root node was stored when they were recorded. It runs in
-// the background; a caller that needs the outcome calls it directly.
+// the background; a caller that needs the outcome calls it directly, and then also waits for a running call.
 func (t *Tracker) ResolveQueuedTrees(ctx context.Context) (lastErr error) {
+	t.resolveMutex.Lock()
+	defer t.resolveMutex.Unlock()
 	for project, roots := range t.resolveQueue.takeTrees() {
 		resolve := func(missing MissingTree) bool {
 			if _, err := t.resolveTree(ctx, project, missing.Root); err != nil && !errors.Is(err, errcode.Invalid) {

@@ -59,7 +59,10 @@ type Tracker struct {
 	missingHandler        atomic.Pointer[func(claim.ProjectID)]
 	damageHandler         atomic.Pointer[func(store.Damage)]
 
-	resolveQueue                 resolveQueue
+	resolveQueue resolveQueue
+	// resolveMutex serializes the calls of ResolveQueuedTrees.
+	resolveMutex sync.Mutex
+
 	resolver, refresher, auditor *workqueue.Worker
 	auditMutex                   sync.Mutex
 	// runningWalks maps the mark key of a tree to a channel that is closed when its walk ends.

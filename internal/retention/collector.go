@@ -81,7 +81,9 @@ func (c *collector) runCollection(ctx context.Context, markProject func(*collect
 // plus one sequential row for each missing version. Missing claims cannot make it lose data, because other
 // devices have every blob that it removes.
 func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, confirmed *versionSet) error {
-	// An audit that is due would give the versions their root rows again.
+	// A queued tree or an audit that is due would give the versions their root rows again. A tree that
+	// cannot be resolved stays queued, and must not prevent an eviction on a full disk.
+	_ = c.tracker.ResolveQueuedTrees(ctx)
 	if err := c.tracker.AuditProjects(ctx); err != nil {
 		return err
 	}

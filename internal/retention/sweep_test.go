@@ -174,3 +174,13 @@ func TestReclaimFreesAResolvedTreeWithoutAClaim(t *testing.T) {
 	f.reclaimSpace()
 	testutil.RequireEqual(t, 0, int(f.Store.Stats().BlobCount)+f.CountContent(f.Project))
 }
+
+func TestEvictionFreesATreeThatIsStillQueuedForTheResolver(t *testing.T) {
+	f := newFixture(t, 256)
+	f.StopBackgroundWork()
+	root := f.PutFile(f.Project, testutil.GenerateBytes(1, 10_000))
+	f.evictTrees(f.Project, root)
+	runResolver := func() { testutil.RequireNoError(t, f.ResolveQueuedTrees(t.Context())) }
+	testutil.RequireNoError(t, f.freeWithCallback(t.Context(), runResolver, f.Project, f.listVersions(f.Project, root)))
+	f.ExpectComplete(f.Project, root, false)
+}
