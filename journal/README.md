@@ -16,6 +16,9 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Index versions for each owner, and storage format 2](index-owners-and-format-2.md)
 - [One owner for what a device holds](retention.md)
 - [Verifying the medium](verifying-the-medium.md)
+- [Compressing blobs once](compression.md)
+- [Holding records, placement and repair in the pool](pool.md)
+- [One fsync for a small put](shared-fsync.md)
 
 ## Claims and commands
 
@@ -46,6 +49,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Seeking content from all subscribers](holder-search.md)
 - [Projects that require a feature](required-features.md)
 - [Catching up by store incarnation](store-incarnation.md)
+- [Placeholders for cards that are not declared yet](upload-placeholders.md)
 
 ## Content transfer
 
@@ -54,6 +58,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [A 2 GiB file to a second peer](large-file-transfer.md)
 - [Many small files in one request](small-file-batches.md)
 - [One large file over slow uplinks (T14)](slow-uplinks.md)
+- [One order for all transfers (T15)](transfer-order.md)
+- [The urgent path and deltas (T15, T16)](urgent-path.md)
 
 ## Transport
 
@@ -64,6 +70,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Finding a server whose address changed](changed-server-address.md)
 - [Limits that strangers and forgers cannot turn against members](connection-and-record-limits.md)
 - [Protocol 2, and a certificate without a clock](protocol-2.md)
+- [Shared, distant and relayed links (T30 to T32)](shared-links.md)
 
 ## User interfaces
 
@@ -79,6 +86,9 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Continuing past a failed entry in put and get](put-and-get-failures.md)
 - [One verdict on erasing an original](upload-verdict.md)
 - [Whole requests and exact times](whole-requests-and-exact-times.md)
+- [A folder engine with three trees](folder-engine.md)
+- [Dialing in a mesh that is mostly asleep](sleeping-mesh.md)
+- [Recovery rules for bundles and databases](unit-recovery.md)
 
 ## Checking
 
@@ -93,6 +103,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Review against the libraries and the operating systems](library-review.md)
 - [Checking the recovery from a theft](theft-workload.md)
 - [Checking the commands that lose data](wider-checker.md)
+- [Simulating folders](folder-simulation.md)
+- [What a trial from the manual found](user-trial.md)
 
 ## Measurements
 
