@@ -57,15 +57,15 @@ func (n *node) getTransfer() (transfer Transfer, isTransferred bool) {
 	return transfer, isTransferred
 }
 
-// isChangedDuringTransfer reports whether the node was moved to another project, and is still listed or
-// has other tags or attributes than were copied.
+// isChangedDuringTransfer reports whether the node was moved to another project, and is still listed,
+// has other tags or attributes than were copied, or has an attribute with several heads.
 func (n *node) isChangedDuringTransfer() bool {
 	transfer, isTransferred := n.getTransfer()
 	difference := n.metadataDigest
 	for _, hash := range transfer.MetadataHashes {
 		difference ^= hash
 	}
-	return isTransferred && (n.isListed() || difference != 0)
+	return isTransferred && (n.isListed() || difference != 0 || n.contestedAttributeCount > 0)
 }
 
 // GetTransfer returns the record of the move of permanode to another project, if there is one.
@@ -73,7 +73,8 @@ func (v *View) GetTransfer(permanode blob.Ref) (transfer Transfer, isTransferred
 	return v.loadNode(permanode).getTransfer()
 }
 
-// IsChangedDuringTransfer reports whether permanode has a change that its move to another project did not see.
+// IsChangedDuringTransfer reports whether permanode may have a change that its move to another project did not see.
+// The only false positive is an attribute whose heads all have the copied value.
 func (v *View) IsChangedDuringTransfer(permanode blob.Ref) bool {
 	return v.loadNode(permanode).isChangedDuringTransfer()
 }

@@ -173,6 +173,33 @@ func TestMoveToAnotherProjectRefusesToHideALosingChange(t *testing.T) {
 	a.expectFiles(fileMap{"day/cut.mov": "v1", "day/take-b": "v2", "single-b": "v3"})
 }
 
+func TestAttributeValueThatLosesAfterMoveToAnotherProjectIsReported(t *testing.T) {
+	for resolution, expected := range map[apitype.Resolution]string{apitype.ResolutionKeep: "a", apitype.ResolutionDiscard: "b"} {
+		a, b := newPair(t, fileMap{"day/cut.mov": "v1", "day/agreed": "v2"})
+		source, archive := b.project, claim.ProjectID{2}
+		contestedPaths := []string{"day/cut.mov", "day"}
+		for _, path := range contestedPaths {
+			a.setAttribute(path, "release", "a")
+			b.setAttribute(path, "release", "b")
+		}
+		a.setAttribute("day/agreed", "release", "equal")
+		b.setAttribute("day/agreed", "release", "equal")
+		testutil.RequireNoError(t, b.tryTransfer("day", archive, "day"))
+		mergePeers(a, b)
+		testutil.RequireEqual(t, conflictMap{"day": "moved", "day/cut.mov": "moved"}, b.collectConflicts())
+
+		b.resolvePath("day", resolution)
+		b.project = archive
+		for _, path := range contestedPaths {
+			testutil.RequireEqual(t, expected, b.requireEntry(path).Attributes["release"])
+		}
+		b.project = source
+		mergePeers(a, b)
+		testutil.RequireEqual(t, 1, len(a.collectEntries()))
+		testutil.RequireEqual(t, conflictMap{}, a.collectConflicts())
+	}
+}
+
 func TestRestoreAfterMoveToAnotherProjectIsNoConflict(t *testing.T) {
 	a, _ := newPair(t, fileMap{"day/x": "v1", "day/y": "v2"})
 	testutil.RequireNoError(t, a.tryTransfer("day", claim.ProjectID{2}, "day"))

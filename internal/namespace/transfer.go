@@ -146,13 +146,13 @@ func (r *resolver) visitStrandedChanges(permanode blob.Ref, visit func(strandedC
 		return nil
 	case child.IsFile():
 		last := r.findNewest(own.members, hasValue)
-		if last == nil {
+		if last == nil || !r.hasStrandedMetadata(child, transfer) {
 			return nil
 		}
 		own.head = last.Head
 		return visit(strandedChange{item: own, transfer: transfer})
 	}
-	if r.isPresent(child) || r.hasStrandedMetadata(permanode, transfer) {
+	if r.isPresent(child) || r.hasStrandedMetadata(child, transfer) {
 		if err := visit(strandedChange{item: own, transfer: transfer}); err != nil {
 			return err
 		}
@@ -162,12 +162,19 @@ func (r *resolver) visitStrandedChanges(permanode blob.Ref, visit func(strandedC
 	})
 }
 
-func (r *resolver) hasStrandedMetadata(permanode blob.Ref, transfer fold.Transfer) bool {
+func (r *resolver) hasStrandedMetadata(member fold.Child, transfer fold.Transfer) bool {
 	var hashes []uint64
-	for key, primary := range r.view.ScanMetadata(permanode) {
+	for key, primary := range r.view.ScanMetadata(member.Permanode) {
 		hashes = append(hashes, fold.HashMetadata(key, primary.Value))
 	}
-	return !slices.Equal(hashes, transfer.MetadataHashes)
+	return !slices.Equal(hashes, transfer.MetadataHashes) || len(r.describeMetadata(member).AttributeConflicts) > 0
+}
+
+// describeMetadata returns an entry with only the tags, attributes and attribute conflicts of member.
+func (r *resolver) describeMetadata(member fold.Child) Entry {
+	entry := Entry{Attributes: map[string]string{}}
+	r.mergeMetadata(&entry, []fold.Child{member})
+	return entry
 }
 
 // visitAddedItems visits the descendants of directory that no transfer has covered, parents first.
@@ -245,6 +252,7 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 			isRecorded[member.Permanode] = true
 			if transfer, isTransferred := p.view.GetTransfer(member.Permanode); isTransferred {
 				p.recordTransfer(member.Permanode, transfer)
+				p.discardLosingAttributes(member)
 			}
 			if change.isDirectory() && p.isPresent(member) {
 				p.removeDirectory(member.Permanode)
@@ -252,6 +260,13 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 		}
 	}
 	p.removeVersions(versions...)
+}
+
+func (p *plan) discardLosingAttributes(member fold.Child) {
+	entry := p.describeMetadata(member)
+	for name := range entry.AttributeConflicts {
+		p.addOperations(p.replaceHeads(member.Permanode, claim.KeyPrefixAttribute+claim.Key(name), append([]byte{}, entry.Attributes[name]...)))
+	}
 }
 
 // applyStrandedChange saves a version as an edit of the copy, so it conflicts with an edit made there since.
@@ -291,12 +306,16 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 }
 
 // computeStrandedUpdate returns the changes of tags and attributes in source since the transfer copied them.
+// An attribute value that lost to the copied one is such a change.
 func computeStrandedUpdate(source, destination *resolver, change strandedChange) MetadataUpdate {
 	update, wasCopied, isSet := MetadataUpdate{Attributes: map[string]*string{}}, map[uint64]bool{}, map[claim.Key]bool{}
 	for _, hash := range change.transfer.MetadataHashes {
 		wasCopied[hash] = true
 	}
 	for _, member := range change.members {
+		for name, losers := range source.describeMetadata(member).AttributeConflicts {
+			update.Attributes[name] = losers[0].Value
+		}
 		for key, primary := range source.view.ScanMetadata(member.Permanode) {
 			if isSet[key] = true; !wasCopied[fold.HashMetadata(key, primary.Value)] {
 				update.addValue(key, primary.Value)
