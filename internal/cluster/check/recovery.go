@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 )
 
 // recordRecoveries gives each restored disk the evidence of its snapshot, and each wiped or restored
@@ -38,6 +39,11 @@ func (p *project) recordRecoveries() {
 
 func (p *project) findCaughtUpAnswers() {
 	ownPaths := map[*disk][]string{}
+	for _, v := range p.views { // Another peer can have moved a file that this disk wrote.
+		if put := p.writesByClaim[v.Claim]; v.Operation == schedule.Read && put != nil && put.disk == v.disk && put.path != v.path {
+			ownPaths[v.disk] = append(ownPaths[v.disk], v.path)
+		}
+	}
 	for _, v := range p.views {
 		d := v.disk
 		switch {

@@ -29,6 +29,17 @@ func TestRecovery(t *testing.T) {
 			r.readEntry(1, "a", r.putFile(1, "a").Entry)
 			r.refuseRead(1, "", apitype.CodeCatchingUp)
 		}},
+		{"wiped peer serves its own write after another peer has moved it", "", func(r *recorder) {
+			r.putEverywhere("a")
+			r.addFaults(1, schedule.WipeDisk, schedule.Restart)
+			put := r.putFile(1, "b")
+			r.applyClaims(0, put)
+			move := r.movePath(0, "b", "c")
+			r.applyClaims(1, move)
+			read := r.readBytes(1, put)
+			read.Path, read.Claim = "c", put.Claim
+			r.refuseRead(1, "", apitype.CodeCatchingUp)
+		}},
 		{"wiped peer catches up with a peer that lacks a write", "", func(r *recorder) {
 			r.applyClaims(1, r.putFile(0, "a"))
 			r.addFaults(1, schedule.WipeDisk, schedule.Restart)
