@@ -18,13 +18,20 @@ import (
 // is looked up in the same snapshot, so a move is never mistaken for a delete.
 type remoteObserver struct {
 	mirror *namespace.Mirror
-	// isObserved has the locations, and isVerified the directories whose path, the remote tree has as the snapshot does.
+	// isObserved has the locations that the remote tree has as the snapshot does.
 	isObserved map[plan.Location]bool
-	isVerified map[*plan.Node]bool
+	// isVerified has the paths that were observed from the root on for each directory.
+	isVerified map[directoryPath]bool
+}
+
+// directoryPath is a directory and a path that it has had in the remote tree.
+type directoryPath struct {
+	directory *plan.Node
+	path      string
 }
 
 func newRemoteObserver(mirror *namespace.Mirror) *remoteObserver {
-	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[*plan.Node]bool{}}
+	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}}
 }
 
 // resolveBinding finds the remote directory by its permanode. If that is not listed, the folder takes the directory at its last path.
@@ -151,15 +158,19 @@ func (e *Engine) observeRemote(location plan.Location) {
 	}
 }
 
-// verifyRemotePath reports whether directory is in the remote tree once its ancestors are up to date.
+// verifyRemotePath reports whether directory is in the remote tree. If it is, its path there is the one in the snapshot.
+// An observation that finds an ancestor moved ends at that ancestor, so the resulting path is observed in turn.
 func (e *Engine) verifyRemotePath(directory *plan.Node) bool {
-	if path, isListed := directory.GetRemotePath(); isListed && path != "" && !e.remote.isVerified[directory] {
-		e.remote.isVerified[directory] = true
+	for {
+		path, isListed := directory.GetRemotePath()
+		key := directoryPath{directory: directory, path: path}
+		if !isListed || path == "" || e.remote.isVerified[key] {
+			return isListed
+		}
+		e.remote.isVerified[key] = true
 		e.observeProjectPath(e.getProjectPath(path))
 		e.resolveDisplaced()
 	}
-	_, isListed := directory.GetRemotePath()
-	return isListed
 }
 
 // observeProjectPath observes each name of projectPath from the root on. It returns the last location,

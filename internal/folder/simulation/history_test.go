@@ -63,6 +63,8 @@ type history struct {
 	seed        uint64
 	fileSystems []fileSystem
 	actions     []action
+	// script, if set, runs before the actions.
+	script func(*world)
 }
 
 // generateHistory leaves out a random third of the kinds, so that the others meet more often.

@@ -37,6 +37,12 @@ type runner struct {
 	indexes        [maxDeviceCount]index
 }
 
+func (r *runner) closeIndexes() {
+	for number := range r.indexes {
+		r.indexes[number].close(r.t)
+	}
+}
+
 // world is the state of one history.
 type world struct {
 	t        *testing.T
@@ -68,6 +74,9 @@ func (r *runner) runHistory(played history) *world {
 		d.addFolder()
 		w.devices = append(w.devices, d)
 		defer d.dropEngine()
+	}
+	if played.script != nil {
+		played.script(w)
 	}
 	for _, next := range append(slices.Clip(played.actions), action{kind: actionConverge}) {
 		if w.runAction(next); w.violation != nil {
@@ -155,11 +164,7 @@ func TestHistoriesKeepThePromises(t *testing.T) {
 	_, err := fmt.Sscanf(cmp.Or(os.Getenv("PMESH_SIMULATION_SEEDS"), defaultSeeds), "%d-%d", &first, &last)
 	testutil.RequireNoError(t, err)
 	r := &runner{t: t, stateDirectory: t.TempDir()}
-	defer func() {
-		for number := range r.indexes {
-			r.indexes[number].close(t)
-		}
-	}()
+	defer r.closeIndexes()
 	for seed, failureCount := first, 0; seed <= last && failureCount < maxFailureCount; seed++ {
 		if generated := generateHistory(seed); r.runHistory(generated).violation != nil {
 			failureCount++

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
+)
+
+// findEntry returns the entry at path. It has no node if the name is free. The parent of path must exist.
+func (d *device) findEntry(path string) entry {
+	found := entry{node: d.disk.root, path: path}
+	for name := range strings.SplitSeq(path, "/") {
+		found.parent, found.node, found.name = found.node, found.node.children[name], name
+	}
+	return found
+}
+
+func (d *device) createDirectories(path string) {
+	if parentPath := slashpath.GetParent(path); parentPath != "" {
+		d.createDirectories(parentPath)
+	}
+	if target := d.findEntry(path); target.node == nil {
+		d.createDirectory(target)
+	}
+}
+
+func (d *device) savePath(path string) { d.saveFile(d.findEntry(path), rand.New(rand.NewPCG(0, 0))) }
+
+func (d *device) movePath(source, destination string) {
+	d.moveEntry(d.findEntry(source), d.findEntry(destination))
+}
+
+// runScript calls script with two devices that have synced directories, and requires that they converge afterwards.
+func runScript(t *testing.T, directories []string, script func(first, second *device)) {
+	t.Helper()
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	w := r.runHistory(history{fileSystems: []fileSystem{fileSystems[0], fileSystems[0]}, script: func(w *world) {
+		for _, path := range directories {
+			w.devices[0].createDirectories(path)
+		}
+		w.converge()
+		script(w.devices[0], w.devices[1])
+	}})
+	if w.violation != nil {
+		t.Error(w.describe())
+	}
+}
+
+func TestNewFileArrivesInDirectoryThatMovedWithItsAncestor(t *testing.T) {
+	runScript(t, []string{"a/b/c"}, func(first, second *device) {
+		first.movePath("a/b/c", "a/b/remote")
+		first.movePath("a/b", "a/moved")
+		first.savePath("a/moved/remote/file")
+		first.runFor(3 * time.Second)
+		second.stopEngine()
+		second.movePath("a/b/c", "local")
+		second.movePath("a", "a2")
+		second.receiveAll(first)
+	})
+}
