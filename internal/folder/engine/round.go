@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,7 @@ type round struct {
 	planner *plan.Planner
 	// owners has the node whose operation uses each slot. No second operation of the round may use it.
 	owners map[plan.Slot]*plan.Node
-	// isMoving has the directories that get another parent, and isAnchored the synced ancestors of those parents.
+	// isMoving has the directories that get another parent in the synced or the remote tree, and isAnchored the ancestors of those parents there.
 	isMoving, isAnchored map[*plan.Node]bool
 	directories          map[*plan.Node]*directory
 	// unsynced has the directories whose entries a record of the round describes.
@@ -200,22 +201,32 @@ func (r *round) claimSlots(operation plan.Operation) bool {
 	return true
 }
 
-// claimAncestors keeps two moves of one round from closing a cycle in the synced tree.
+// claimAncestors keeps two moves of one round from closing a cycle in the synced or the remote tree.
 func (r *round) claimAncestors(node *plan.Node, operation plan.Operation) bool {
 	parent := node.Local.Parent
 	if operation.Kind == plan.KindRename {
 		parent = node.Remote.Parent
 	}
-	if parent == node.SyncedParent {
-		return true
-	}
-	for ancestor := parent; ancestor != nil; ancestor = ancestor.SyncedParent {
-		if r.isMoving[ancestor] || r.isAnchored[node] {
-			return false
+	var ancestors []*plan.Node
+	if parent != node.SyncedParent {
+		for ancestor := parent; ancestor != nil; ancestor = ancestor.SyncedParent {
+			ancestors = append(ancestors, ancestor)
 		}
 	}
-	for r.isMoving[node] = true; parent != nil; parent = parent.SyncedParent {
-		r.isAnchored[parent] = true
+	if operation.Kind == plan.KindPublishMove && parent != node.Remote.Parent {
+		for ancestor := parent; ancestor != nil && ancestor.Remote != nil; ancestor = ancestor.Remote.Parent {
+			ancestors = append(ancestors, ancestor)
+		}
+	}
+	if len(ancestors) == 0 {
+		return true
+	}
+	if r.isAnchored[node] || slices.ContainsFunc(ancestors, func(ancestor *plan.Node) bool { return r.isMoving[ancestor] }) {
+		return false
+	}
+	r.isMoving[node] = true
+	for _, ancestor := range ancestors {
+		r.isAnchored[ancestor] = true
 	}
 	return true
 }

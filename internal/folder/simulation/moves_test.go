@@ -62,3 +62,15 @@ func TestNewFileArrivesInDirectoryThatMovedWithItsAncestor(t *testing.T) {
 		second.receiveAll(first)
 	})
 }
+
+// The local moves close no cycle in the synced tree. In the remote tree, where c is below b, they do together.
+func TestTwoLocalMovesDoNotCloseRemoteCycle(t *testing.T) {
+	runScript(t, []string{"a/b", "c"}, func(first, second *device) {
+		first.movePath("c", "a/b/c")
+		first.movePath("a/b", "b")
+		first.runFor(time.Second)
+		second.movePath("a/b", "a/renamed")
+		second.movePath("a", "c/a")
+		second.receiveAll(first)
+	})
+}
