@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -152,8 +153,11 @@ func TestProjectOutsideThePoolIsFreedOnlyDownToMinCopies(t *testing.T) {
 	f.setCopies(0)
 	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewKeepers)
 	// A host that does not have the setting yet still confirms, so some copies may go, but not the last beside the keeper's.
-	holder := f.listHolders("clip0", hosts)[0]
-	testutil.RequireErrorIs(t, errcode.Incomplete, f.leave(holder, "1s"))
+	var leaveErr error
+	for _, host := range hosts {
+		leaveErr = errors.Join(leaveErr, f.leave(host, "1s"))
+	}
+	testutil.RequireErrorIs(t, errcode.Incomplete, leaveErr)
 	f.waitForCopies(hosts, 1, 1)
 	f.mesh.CreateProject(apitest.Project, f.writer.Node, f.addDevice("keeper").Node)
 	testutil.WaitUntil(t, func() error {

@@ -40,8 +40,7 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 		})
 	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
 		// The listing came from one disk and a read that follows it from another, or a leaving host freed the file between them.
-		_, leavingPeers := g.listRemovedPeers()
-		return g.hasLostDisk(action.Peer, action.Start, action.End) || slices.Contains(leavingPeers, action.Peer)
+		return g.hasLostDisk(action.Peer, action.Start, action.End) || g.mayBeLeaving(action.Peer, action.End)
 	}
 	return !isNewFile && action.Kind != history.ActionList &&
 		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)

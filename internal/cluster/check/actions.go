@@ -119,7 +119,7 @@ func (g *actionGroup) listSuccessful(kind history.ActionKind) []*history.Action 
 }
 
 func (g *actionGroup) checkResultsExist() {
-	revokedPeers, _ := g.listRemovedPeers()
+	revokedPeers := g.listRevokedPeers()
 	for _, keep := range g.listSuccessful(history.ActionKeep) {
 		if g.actions[0].Feature == schedule.FeaturePool && slices.Contains(revokedPeers, keep.Peer) {
 			continue // It cannot catch up after the loss of its disk.

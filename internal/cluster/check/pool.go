@@ -11,23 +11,26 @@ import (
 // poolCopyCount is the default number of a project's copies on hosts.
 const poolCopyCount = 3
 
-// listRemovedPeers returns the peers of the project that may have been revoked, and those that may be leaving the pool.
-func (g *actionGroup) listRemovedPeers() (revokedPeers, leavingPeers []int) {
+// listRevokedPeers returns the peers of the project that may have been revoked.
+func (g *actionGroup) listRevokedPeers() (revokedPeers []int) {
 	for _, action := range g.actions {
-		switch {
-		case action.Outcome == history.OutcomeUnsent:
-		case action.Kind == history.ActionRevoke && mayHaveRun(action):
+		if action.Kind == history.ActionRevoke && mayHaveRun(action) {
 			revokedPeers = append(revokedPeers, action.Devices...)
-		case action.Kind == history.ActionLeavePool:
-			leavingPeers = append(leavingPeers, action.Peer)
 		}
 	}
-	return revokedPeers, leavingPeers
+	return revokedPeers
+}
+
+// mayBeLeaving reports whether host can have started to leave the pool by the time end.
+func (g *actionGroup) mayBeLeaving(host int, end history.Time) bool {
+	return slices.ContainsFunc(g.actions, func(action *history.Action) bool {
+		return action.Kind == history.ActionLeavePool && action.Peer == host && action.Outcome != history.OutcomeUnsent && action.Start <= end
+	})
 }
 
 // checkPool judges a project without keepers by the bytes that its peers return, not by the hosts' records.
 func (g *actionGroup) checkPool() {
-	revokedPeers, leavingPeers := g.listRemovedPeers()
+	revokedPeers := g.listRevokedPeers()
 	capacities, sizes := map[int]int64{}, map[string]int64{}
 	for _, join := range g.listSuccessful(history.ActionJoinPool) {
 		capacities[join.Peer] = join.ByteCount
@@ -41,7 +44,7 @@ func (g *actionGroup) checkPool() {
 	for _, eviction := range g.listSuccessful(history.ActionEvict) {
 		holders := slices.DeleteFunc(slices.Collect(maps.Keys(capacities)), func(host int) bool {
 			// A leaving host can hand its copy over between two probes.
-			return !slices.Contains(eviction.Devices, host) && !slices.Contains(leavingPeers, host) && !g.hasLostDisk(host, eviction.Start, eviction.End)
+			return !slices.Contains(eviction.Devices, host) && !g.mayBeLeaving(host, eviction.End) && !g.hasLostDisk(host, eviction.Start, eviction.End)
 		})
 		if isEviction(eviction) && len(holders) < poolCopyCount {
 			g.rejectAction(Copies, eviction, fmt.Sprintf("succeeded, although only the hosts %v can have had a copy", holders))
@@ -82,7 +85,11 @@ func (g *actionGroup) checkPooledFile(put *history.Action, capacities map[int]in
 		return action.Kind == history.ActionEvict && action.Path == put.Path && mayHaveRun(action)
 	})
 	lostCount := g.countLostDisks(put.Start) + min(1, len(revokedPeers))
-	if !isOnAnyPeer && put.Outcome == history.OutcomeOK && g.survivesFrom(put.Peer, put.Start) && (!isEvicted || lostCount < poolCopyCount) {
+	isConfirmed := slices.ContainsFunc(g.listSuccessful(history.ActionEvict), func(action *history.Action) bool {
+		return action.Path == put.Path && isEviction(action)
+	})
+	hasSource := isConfirmed || g.survivesFrom(put.Peer, put.Start)
+	if !isOnAnyPeer && put.Outcome == history.OutcomeOK && hasSource && (!isEvicted || lostCount < poolCopyCount) {
 		g.rejectAction(Durability, put, "saved a file that no peer has at the end")
 	}
 }

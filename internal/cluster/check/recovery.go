@@ -39,9 +39,10 @@ func (p *project) recordRecoveries() {
 
 func (p *project) findCaughtUpAnswers() {
 	ownPaths := map[*disk][]string{}
-	for _, v := range p.views { // Another peer can have moved a file that this disk wrote.
-		if put := p.writesByClaim[v.Claim]; v.Operation == schedule.Read && put != nil && put.disk == v.disk && put.path != v.path {
-			ownPaths[v.disk] = append(ownPaths[v.disk], v.path)
+	readPaths := map[*view][]string{} // Another peer can have moved a file that a disk wrote.
+	for _, v := range p.views {
+		if put := p.writesByClaim[v.Claim]; v.Operation == schedule.Read && put != nil && put.disk == v.disk {
+			readPaths[put] = append(readPaths[put], v.path)
 		}
 	}
 	for _, v := range p.views {
@@ -49,7 +50,7 @@ func (p *project) findCaughtUpAnswers() {
 		switch {
 		case d.origin == "" || d.caughtUp != nil:
 		case v.Operation.HasContent():
-			ownPaths[d] = append(ownPaths[d], v.path)
+			ownPaths[d] = append(append(ownPaths[d], v.path), readPaths[v]...)
 		case v.Outcome != history.OutcomeOK && v.Code != apitype.CodeNotFound:
 		case !d.hasOwnPath(ownPaths, v.path): // A peer that is catching up serves its own new writes.
 			d.caughtUp = v
