@@ -87,3 +87,8 @@ delaying the end of a file.
 ## Not done
 
 T33, a ring for each LAN. Comparisons with Syncthing. Three runs of each row on a quiet machine. T15 with a 1 s queue or with loss.
+
+## On idle machines
+
+Three runs of commit `7ec6c07` on idle 8-core VMs gave the figures in [Performance](../docs/performance.md#shared-and-distant-links). The edits' p99
+and the rate with 1% loss, both missed under load, were met there. The ping at 5 Mbit/s and the share beside a CUBIC upload were still missed.

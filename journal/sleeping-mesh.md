@@ -56,3 +56,8 @@ is within the noise. Whether this recovers the loss at 1,000 peers was not measu
 
 Each of these failed on the commit before the changes: `TestRestartedDevicesFindEachOtherInASilentMesh`, `TestSaveDialsAnAbsentNeighborAtOnce`,
 `TestNewProjectDoesNotWaitForTheRingsOfOthers`, `TestSubscriberWithAReadyNeighborSeeksNoOthers` and `TestInviteIsRetriedAfterTheIssuerDropsAConnection`.
+
+## On idle machines
+
+On idle 8-core VMs, commit `7ec6c07` took 1.75 and 1.82 s for T19's edit, 1.61 s for T22, and 44 MB a day for T34, so the misses above came with the load.
+At 1,000 peers the mean link count in `shoot-week` is still above that of `60c0230`: 25.8, 25.9 and 31.4 against 23.6, 24.0 and 22.3.

@@ -114,3 +114,14 @@ through folders or, where marked, from the push until the content was durable.
 | Asking other holders 390 ms later | 700, durable | 650, durable | No duplicate requests, and a longer tail |
 | Links among all 12 keepers | 822, durable | 700, durable | Smaller shares of each uplink |
 | No budget for the pause | 578, durable | 616, durable | The backlog fell from 59 to 51% |
+
+## On idle machines
+
+Three runs at full scale on idle 8-core VMs. The p99 in seconds, for the new file and then the XML file:
+
+| Case | `92dce55`, with a settle delay of 250 ms | `7ec6c07`, with 50 ms and the pacer |
+| --- | --- | --- |
+| Keepers | 1.32-1.39; 0.72-0.88 | 1.00-1.28; 0.37-0.87 |
+| Followers | 1.25-1.41; 0.57-0.82 | 0.91-1.00; 0.36-0.45 |
+| Offline holder | 1.36-1.82; 0.62-0.91 | 1.01-1.71; 0.42-1.00 |
+| Import of frames | 1.44-1.58; 0.90-1.07 | 1.24-1.67; 0.84-2.69 |
