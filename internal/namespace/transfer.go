@@ -167,14 +167,12 @@ func (r *resolver) hasStrandedMetadata(member fold.Child, transfer fold.Transfer
 	for key, primary := range r.view.ScanMetadata(member.Permanode) {
 		hashes = append(hashes, fold.HashMetadata(key, primary.Value))
 	}
-	return !slices.Equal(hashes, transfer.MetadataHashes) || len(r.describeMetadata(member).AttributeConflicts) > 0
+	return !slices.Equal(hashes, transfer.MetadataHashes) || len(r.describeItem(newMetadataItem(member)).AttributeConflicts) > 0
 }
 
-// describeMetadata returns an entry with only the tags, attributes and attribute conflicts of member.
-func (r *resolver) describeMetadata(member fold.Child) Entry {
-	entry := Entry{Attributes: map[string]string{}}
-	r.mergeMetadata(&entry, []fold.Child{member})
-	return entry
+// newMetadataItem returns an item that has only the tags and attributes of member.
+func newMetadataItem(member fold.Child) *item {
+	return &item{version: version{members: []fold.Child{member}}}
 }
 
 // visitAddedItems visits the descendants of directory that no transfer has covered, parents first.
@@ -252,7 +250,7 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 			isRecorded[member.Permanode] = true
 			if transfer, isTransferred := p.view.GetTransfer(member.Permanode); isTransferred {
 				p.recordTransfer(member.Permanode, transfer)
-				p.discardLosingAttributes(member)
+				_ = p.resolveAttributes(newMetadataItem(member), "", false) // The only error is that no attribute has a conflict.
 			}
 			if change.isDirectory() && p.isPresent(member) {
 				p.removeDirectory(member.Permanode)
@@ -260,13 +258,6 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 		}
 	}
 	p.removeVersions(versions...)
-}
-
-func (p *plan) discardLosingAttributes(member fold.Child) {
-	entry := p.describeMetadata(member)
-	for name := range entry.AttributeConflicts {
-		p.addOperations(p.replaceHeads(member.Permanode, claim.KeyPrefixAttribute+claim.Key(name), append([]byte{}, entry.Attributes[name]...)))
-	}
 }
 
 // applyStrandedChange saves a version as an edit of the copy, so it conflicts with an edit made there since.
@@ -313,7 +304,7 @@ func computeStrandedUpdate(source, destination *resolver, change strandedChange)
 		wasCopied[hash] = true
 	}
 	for _, member := range change.members {
-		for name, losers := range source.describeMetadata(member).AttributeConflicts {
+		for name, losers := range source.describeItem(newMetadataItem(member)).AttributeConflicts {
 			update.Attributes[name] = losers[0].Value
 		}
 		for key, primary := range source.view.ScanMetadata(member.Permanode) {
