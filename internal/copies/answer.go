@@ -69,7 +69,11 @@ func (s *Service) computeStatuses(ctx context.Context, q query) ([]Status, error
 	// An eviction or a change of the subscription may have begun during the verification.
 	current, err := s.lookUpVersions(ctx, q)
 	for index, status := range current {
-		if status.isCopy() && !isIntact[index] {
+		switch {
+		case !status.isCopy():
+		case !statuses[index].isCopy(): // It was not verified, so the earlier status gives the cause.
+			current[index] = statuses[index]
+		case !isIntact[index]:
 			current[index] = StatusMissing
 		}
 	}
