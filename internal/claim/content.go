@@ -20,7 +20,7 @@ var ErrLaterVersion = errors.New("written by a later release of pmesh")
 // with an even number, and cannot interpret a value that has an unknown field with an odd number.
 const fieldBundle protowire.Number = 1
 
-// Content is the value of a KeyContent or KeyMovedContent register.
+// Content is the value of a KeyContent, KeyMovedContent or KeyMerge register.
 type Content struct {
 	// Root is the tree of the file's bytes, of the symlink's target, or of all blobs of the bundle.
 	Root         tree.Root
@@ -129,6 +129,24 @@ func (b *Body) IgnoresContent(value []byte) bool {
 	return decoder.Finish() != nil
 }
 
+// MaxMergeInputCount is the maximum number of inputs of a merge record.
+const MaxMergeInputCount = 1000
+
+// IgnoresMerge reports whether an operation of this claim on KeyMerge has no effect. A merge record needs format
+// version 2 and a Rank, and has from 2 to MaxMergeInputCount inputs in Repeats, in strictly ascending order.
+func (b *Body) IgnoresMerge(operation *Operation) bool {
+	inputs := operation.Repeats
+	if b.IsVersion1 || operation.Value == nil {
+		return b.IsVersion1
+	}
+	for index := 1; index < len(inputs); index++ {
+		if inputs[index-1].Compare(inputs[index]) >= 0 {
+			return true
+		}
+	}
+	return operation.Rank == nil || len(inputs) < 2 || len(inputs) > MaxMergeInputCount
+}
+
 // Reference is a tree that a claim assigns to a permanode.
 type Reference struct {
 	Permanode blob.Ref
@@ -141,7 +159,7 @@ type Reference struct {
 func (c *Claim) ListReferences() []Reference {
 	var references []Reference
 	for _, operation := range c.Operations {
-		if operation.Value == nil || (operation.Key != KeyContent && operation.Key != KeyMovedContent) || c.IgnoresContent(operation.Value) {
+		if operation.Value == nil || !operation.Key.HasContentValue() || c.IgnoresContent(operation.Value) || (operation.Key == KeyMerge && c.IgnoresMerge(&operation)) {
 			continue
 		}
 		content, _ := DecodeContent(operation.Value) // An unsupported value references its placeholder.

@@ -53,7 +53,7 @@ func (c *Claim) ListRequiredFeatures() (features []string) {
 			if name != "" && len(name) <= maxFeatureNameSize && strings.Trim(name, featureNameAlphabet) == "" {
 				features = append(features, name)
 			}
-		} else if operation.Value != nil && (operation.Key == KeyContent || operation.Key == KeyMovedContent) {
+		} else if operation.Value != nil && operation.Key.HasContentValue() {
 			if _, err := DecodeContent(operation.Value); errors.Is(err, ErrLaterVersion) {
 				features = append(features, featureLaterContent)
 			}

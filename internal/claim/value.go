@@ -16,10 +16,14 @@ const (
 	KeyLocation        Key = "location"
 	KeyContent         Key = "content"
 	KeyMovedContent    Key = "moved_content"
+	KeyMerge           Key = "merge"
 	KeyDirectory       Key = "directory"
 	KeyPrefixTag       Key = "tag:"
 	KeyPrefixAttribute Key = "attribute:"
 )
+
+// HasContentValue reports whether the values of the register are encoded Content values.
+func (k Key) HasContentValue() bool { return k == KeyContent || k == KeyMovedContent || k == KeyMerge }
 
 // Location is the value of a KeyLocation register. The zero Parent is the project's root directory.
 type Location struct {

@@ -27,7 +27,7 @@ const (
 // Operation is an operation in the history of a register, with the claims that it names.
 type Operation struct {
 	Head
-	// Repeats is claim.Operation.ListRepeated. Supersedes is sorted.
+	// Repeats is claim.Operation.ListRepeated, or nil for a merge record. Supersedes is sorted.
 	Repeats, Supersedes []blob.Ref
 }
 
@@ -55,6 +55,9 @@ func (r *reader) splitAncestry(ancestry []byte) (repeats, supersedes []byte) {
 // writeAncestry stores the ancestry of operation in head or in a row.
 func (t *transaction) writeAncestry(id registerID, r *register, head *Head, operation *claim.Operation) {
 	repeats, supersedes := operation.ListRepeated(), operation.Supersedes
+	if head.IsMerge() {
+		repeats = nil // The head has them as its inputs.
+	}
 	if len(repeats)+len(supersedes) == 0 {
 		return
 	}

@@ -65,8 +65,8 @@ type rowState struct {
 	tags         tagList
 	location     claim.Location
 	primaryClaim blob.Ref
-	// isMovedContent tells which operation of primaryClaim is the primary version.
-	isMovedContent bool
+	// isMovedContent and isMerge tell which operation of primaryClaim is the primary version.
+	isMovedContent, isMerge bool
 }
 
 func (n *node) computeRowState() (state rowState) {
@@ -87,11 +87,11 @@ func (n *node) computeRowState() (state rowState) {
 	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer()
 	state.location, state.tags = n.getListedLocation(), n.tags
 	if primary != nil {
-		state.primaryClaim, state.isMovedContent = primary.Claim, !n.content.hasHeads()
+		state.primaryClaim, state.isMovedContent, state.isMerge = primary.Claim, !n.content.hasHeads(), primary.IsMerge()
 	}
 	hasOneHead := n.content.countHeads() == 1 && !n.movedContent.hasHeads() && !n.directory.hasHeads()
 	state.flags = selectFlag(childIsFile, isFile) | selectFlag(childHasOneHead, hasOneHead) |
-		selectFlag(childHasOtherVersions, n.content.countHeads() > 1) | selectFlag(childHasChildren, n.listedChildCount > 0) |
+		selectFlag(childHasOtherVersions, n.hasSeveralVersions()) | selectFlag(childHasChildren, n.listedChildCount > 0) |
 		selectFlag(childHasMetadata, n.metadataCount > 0) | selectFlag(childIsOrphan, !n.location.hasHeads()) |
 		selectFlag(childIsBreaker, n.isBreaker) | selectFlag(childIsDeleted, state.table == tableDeletedChildren)
 	return state
@@ -104,7 +104,7 @@ func (s *rowState) hasSameKey(other *rowState) bool {
 func (s *rowState) hasSameSearchRow(other *rowState) bool {
 	const mask = childIsFile | childHasOtherVersions
 	return s.table == other.table && s.location.Name == other.location.Name && s.primaryClaim == other.primaryClaim &&
-		s.isMovedContent == other.isMovedContent && s.flags&mask == other.flags&mask
+		s.isMovedContent == other.isMovedContent && s.isMerge == other.isMerge && s.flags&mask == other.flags&mask
 }
 
 // buildChildKey omits the permanode for the first listed node at a location. One point lookup, which

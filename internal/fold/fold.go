@@ -2,6 +2,7 @@
 //
 // All state is in Pebble, and every value that a View returns is a function of the set of applied
 // claims. Applying a claim costs O(operations x path depth + superseded refs) and reads no history.
+// A batch also reads all content heads of each changed file that has several of them and a merge record.
 // docs/claims.md has the rules, and keys.go the index layout.
 package fold
 

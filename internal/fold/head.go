@@ -19,6 +19,8 @@ type Head struct {
 	Rank claim.Rank
 	// Value is nil for a tombstone, which occurs only in a history.
 	Value []byte
+	// Inputs has the content heads that a merge record stands for, in ascending order. It is nil for other operations.
+	Inputs []blob.Ref
 	// ancestry is nil if the operation names no claim, and empty if tableAncestry has it. Child rows omit it.
 	ancestry []byte
 }
@@ -30,6 +32,9 @@ func (h *Head) Compare(other *Head) int {
 	}
 	return h.Claim.Compare(other.Claim)
 }
+
+// IsMerge reports whether the operation is a merge record.
+func (h *Head) IsMerge() bool { return h.Inputs != nil }
 
 // Content returns the value of a content register, or the zero value for a tombstone.
 func (h *Head) Content() claim.Content {
@@ -45,6 +50,7 @@ const (
 	headHasValue
 	headHasWriteTime
 	headHasAncestry
+	headHasInputs
 )
 
 const minHeadSize = 1 + 2*blob.RefSize + 8
@@ -64,7 +70,7 @@ func appendHead(buffer []byte, head *Head) []byte {
 func appendHeadBody(buffer []byte, head *Head) []byte {
 	hasRank := head.Rank != claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
 	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil)|
-		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil))
+		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil)|selectFlag(headHasInputs, head.IsMerge()))
 	buffer = append(buffer, head.Author[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.Timestamp))
 	if head.WriteTime != head.Timestamp {
@@ -78,6 +84,9 @@ func appendHeadBody(buffer []byte, head *Head) []byte {
 	}
 	if head.ancestry != nil {
 		buffer = codec.AppendBytes(buffer, head.ancestry)
+	}
+	if head.IsMerge() {
+		buffer = appendRefs(binary.AppendUvarint(buffer, uint64(len(head.Inputs))), head.Inputs)
 	}
 	return buffer
 }
@@ -100,6 +109,9 @@ func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 	}
 	if flags&headHasAncestry != 0 {
 		head.ancestry = decoder.ReadBytes()
+	}
+	if flags&headHasInputs != 0 {
+		head.Inputs = decodeRefs(decoder.ReadFixed(blob.RefSize * decoder.ReadCount(blob.RefSize)))
 	}
 	return head
 }

@@ -14,7 +14,9 @@ import (
 type node struct {
 	ref blob.Ref
 
-	location, content, movedContent, directory, deletedFrom, movedTo register
+	location, content, movedContent, directory, deletedFrom, movedTo, merge register
+	// derived is nil while each content head is a listed version.
+	derived *derivedVersions
 
 	// nonce is nil until the claim that creates the permanode arrives.
 	nonce []byte
@@ -44,6 +46,8 @@ type node struct {
 	// stored is what the derived rows said when the transaction loaded the node.
 	stored  rowState
 	isDirty bool
+	// hasVersionChange is set while derived may be out of date.
+	hasVersionChange bool
 }
 
 const (
@@ -51,10 +55,11 @@ const (
 	nodeIsBreaker
 	nodeWasParent
 	nodeIsSecondary
+	nodeHasDerivedVersions
 )
 
-func (n *node) listRegisters() [6]*register {
-	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom, &n.movedTo}
+func (n *node) listRegisters() [7]*register {
+	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom, &n.movedTo, &n.merge}
 }
 
 // findRegister returns nil for a tag or an attribute.
@@ -72,19 +77,32 @@ func (n *node) findRegister(key claim.Key) *register {
 		return &n.deletedFrom
 	case KeyMovedTo:
 		return &n.movedTo
+	case claim.KeyMerge:
+		return &n.merge
 	}
 	return nil
 }
 
 // getPrimaryVersion returns nil unless the node is a listed file.
 func (n *node) getPrimaryVersion() *Head {
-	if n.content.hasHeads() {
+	switch {
+	case n.derived != nil && n.derived.count == 0:
+		return nil
+	case n.derived != nil:
+		return &n.derived.primary
+	case n.content.hasHeads():
 		return &n.content.inline[0]
-	}
-	if n.movedContent.hasHeads() {
+	case n.movedContent.hasHeads():
 		return &n.movedContent.inline[0]
 	}
 	return nil
+}
+
+func (n *node) hasSeveralVersions() bool {
+	if n.derived != nil {
+		return n.derived.count > 1
+	}
+	return n.content.countHeads() > 1
 }
 
 func (n *node) isListed() bool {
@@ -118,13 +136,16 @@ func (n *node) getListedLocation() claim.Location {
 
 func appendNode(buffer []byte, n *node) []byte {
 	buffer = append(buffer, selectFlag(nodeHasNonce, n.nonce != nil)|selectFlag(nodeIsBreaker, n.isBreaker)|
-		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary))
+		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary)|selectFlag(nodeHasDerivedVersions, n.derived != nil))
 	buffer = binary.AppendUvarint(append(buffer, n.nonce...), uint64(n.listedChildCount))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(n.metadataCount)), n.searchRow)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, n.metadataDigest), uint64(n.contestedAttributeCount))
 	buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(n.height)), n.tags)
 	for _, r := range n.listRegisters() {
 		buffer = appendRegister(buffer, r)
+	}
+	if n.derived != nil {
+		buffer = appendHead(binary.AppendUvarint(buffer, uint64(n.derived.count)), &n.derived.primary)
 	}
 	return buffer
 }
@@ -142,6 +163,9 @@ func decodeNode(n *node, encoded []byte) error {
 	n.height, n.tags = decoder.ReadBounded(MaxDepth), tagList(decoder.ReadBytes())
 	for _, r := range n.listRegisters() {
 		*r = readRegister(decoder)
+	}
+	if flags&nodeHasDerivedVersions != 0 {
+		n.derived = &derivedVersions{count: int(decoder.ReadBounded(math.MaxInt32)), primary: readHead(decoder)}
 	}
 	if n.location.hasHeads() && len(n.location.getPrimaryValue()) <= blob.RefSize {
 		decoder.Fail("location has no name")

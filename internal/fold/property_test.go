@@ -1,11 +1,13 @@
 package fold
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -49,7 +51,38 @@ func generateClaims(random *rand.Rand, permanodes []blob.Ref, claimCount int) (c
 		}
 		claims = append(claims, c)
 	}
-	return claims
+	return append(claims, generateMerges(random, permanodes, claims)...)
+}
+
+// generateMerges returns merge records of nearby content operations, some of them void or with a wrong rank.
+func generateMerges(random *rand.Rand, permanodes []blob.Ref, claims []*claim.Claim) (records []*claim.Claim) {
+	versions := map[blob.Ref][]Head{}
+	for _, c := range claims {
+		for _, operation := range c.Operations {
+			if operation.Key == claim.KeyContent && operation.Value != nil {
+				versions[operation.Permanode] = append(versions[operation.Permanode], Head{Claim: c.Ref, Rank: *cmp.Or(operation.Rank, new(c.Rank()))})
+			}
+		}
+	}
+	for _, permanode := range permanodes {
+		for index := 2; index <= len(versions[permanode]); index += random.IntN(2) {
+			inputs := slices.Clone(versions[permanode][max(0, index-4):index])
+			random.Shuffle(len(inputs), reflect.Swapper(inputs))
+			inputs = inputs[:2+random.IntN(len(inputs)-1)]
+			operation := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: encodeContent(random.IntN(5)), Rank: &inputs[0].Rank}
+			for _, input := range inputs {
+				if operation.Repeats = append(operation.Repeats, input.Claim); input.Rank.Compare(*operation.Rank) > 0 && random.IntN(10) > 0 {
+					operation.Rank = &input.Rank
+				}
+			}
+			if slices.SortFunc(operation.Repeats, blob.Ref.Compare); len(records) > 0 && random.IntN(8) == 0 {
+				operation = claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Supersedes: []blob.Ref{records[len(records)-1].Ref}}
+			}
+			record := newClaim(len(claims)+len(records), operation)
+			record.IsVersion1, records = false, append(records, record)
+		}
+	}
+	return records
 }
 
 func generateOperation(random *rand.Rand, permanodes []blob.Ref) claim.Operation {
@@ -100,7 +133,7 @@ func TestLongHistoryEqualsReference(t *testing.T) {
 	random, f := rand.New(rand.NewPCG(1, 0)), newMemoryFixture(t)
 	permanodes, delivered := generatePermanodes(40), map[blob.Ref]*claim.Claim{}
 	claims := generateClaims(random, permanodes, 8000)
-	for part := range slices.Chunk(shuffleClaims(random, append(claims, claims[:4000]...)), 6000) {
+	for part := range slices.Chunk(shuffleClaims(random, append(claims, claims[:4000]...)), (len(claims)+4001)/2) {
 		for group := range slices.Chunk(part, 50) {
 			f.commitClaims(group...)
 			f.cache.currentSize += cacheGenerationSize / 10 // Forces evictions.
@@ -141,6 +174,7 @@ func compareWithReference(t *testing.T, view *View, permanodes []blob.Ref, claim
 			compareRegister(t, view, id, state[permanode][key], histories[id])
 			compareAncestries(t, operations[id], view.ListOperations(permanode, key))
 		}
+		compareVersions(t, state.ListVersions(permanode), view.ListVersions(permanode))
 		if len(state[permanode][testTag]) > 0 {
 			tagged = append(tagged, permanode)
 		}
@@ -172,6 +206,12 @@ func compareRegister(t *testing.T, view *View, id registerID, heads []foldtest.H
 		actualHistory = append(actualHistory, head.Claim)
 	}
 	expectRefs(t, "history of "+string(id.key), slices.Values(history), slices.Values(actualHistory))
+}
+
+func compareVersions(t *testing.T, expected []foldtest.Head, actual []Head) {
+	if !slices.EqualFunc(expected, actual, func(a foldtest.Head, b Head) bool { return a.Claim == b.Claim }) {
+		t.Fatalf("versions: expected %v, actual %v", expected, actual)
+	}
 }
 
 func compareAncestries(t *testing.T, expected, actual []Operation) {

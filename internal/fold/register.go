@@ -130,6 +130,9 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	if operation.Rank != nil {
 		head.Rank = *operation.Rank
 	}
+	if id.key == claim.KeyMerge && head.Value != nil {
+		head.Inputs = operation.Repeats
+	}
 	if r.overflowCount > 0 {
 		t.modifyOverflow(id, r)
 	}

@@ -44,7 +44,7 @@ type SearchRow struct {
 
 func appendSearchRow(buffer []byte, n *node, name string) []byte {
 	primary := n.getPrimaryVersion()
-	if len(name) > maxSearchNameSize || n.content.countHeads() > 1 {
+	if len(name) > maxSearchNameSize || n.hasSeveralVersions() {
 		return codec.AppendBytes(append(buffer, searchIsInexact), "")
 	}
 	if primary == nil {

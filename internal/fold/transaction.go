@@ -84,6 +84,7 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 		}
 	}
 	t.writeMetadata()
+	t.deriveVersions()
 	t.writeNodes()
 	t.writeQueuedRows(batch)
 	t.writeAddedOverflow(batch)
@@ -108,6 +109,7 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 		return
 	}
 	wasListed := n.isListed()
+	n.hasVersionChange = n.hasVersionChange || id.key.HasContentValue()
 	t.assignRegister(id, n.findRegister(id.key), c, operation)
 	if n.isListed() != wasListed {
 		t.countListedChild(n.parent, !wasListed)
@@ -136,6 +138,10 @@ func isValidNodeOperation(c *claim.Claim, operation *claim.Operation) bool {
 		}
 	case claim.KeyContent, claim.KeyMovedContent:
 		if operation.Value != nil && c.IgnoresContent(operation.Value) {
+			return false
+		}
+	case claim.KeyMerge:
+		if c.IgnoresMerge(operation) {
 			return false
 		}
 	case KeyMovedTo:

@@ -85,20 +85,6 @@ func (v *View) ListGreatestHeads(permanode blob.Ref, key claim.Key, limit int) [
 	return v.appendOverflow(append(make([]Head, 0, count), r.inline...), id, &r.inline[len(r.inline)-1], count-len(r.inline))
 }
 
-// ListVersions returns a file's listed versions, primary first: its content heads or, if a delete
-// has removed them all, what a concurrent move saw.
-func (v *View) ListVersions(permanode blob.Ref) []Head {
-	return v.ListGreatestVersions(permanode, math.MaxInt)
-}
-
-// ListGreatestVersions returns the first limit results of ListVersions.
-func (v *View) ListGreatestVersions(permanode blob.Ref, limit int) []Head {
-	if n := v.loadNode(permanode); !n.content.hasHeads() && n.movedContent.hasHeads() {
-		return n.movedContent.inline[:1:1]
-	}
-	return v.ListGreatestHeads(permanode, claim.KeyContent, limit)
-}
-
 // GetOperation returns the operation of a claim on a register, whether or not it is a head.
 func (v *View) GetOperation(permanode blob.Ref, key claim.Key, claimRef blob.Ref) (Head, bool) {
 	id := registerID{permanode: permanode, key: key}
@@ -201,7 +187,7 @@ func (v *View) ScanMetadataKeys() iter.Seq[claim.Key] {
 // on the arrival order.
 func (v *View) GetHeightBound(permanode blob.Ref) int { return int(v.loadNode(permanode).height) }
 
-// ScanConflictCandidates yields every orphan and breaker, every listed permanode with several versions,
+// ScanConflictCandidates yields every orphan and breaker, every listed permanode with several content heads,
 // locations or values of an attribute, every permanode that was deleted during a move or changed during
 // a transfer, every child of the root with a descendant below MaxDepth, and at least one of the listed
 // permanodes that share a parent and a name. It may yield others, which depend on the arrival order.

@@ -18,6 +18,17 @@ import (
 type revision struct {
 	fold.Head
 	owner fold.Child
+	// newestInput orders a merge record in a history. It is nil elsewhere.
+	newestInput *fold.Head
+}
+
+// compareRevisions is compareTimes, except that a merge directly follows its newest input.
+func compareRevisions(a, b *revision) int {
+	order := compareTimes(cmp.Or(a.newestInput, &a.Head), cmp.Or(b.newestInput, &b.Head))
+	if order == 0 && (a.IsMerge() || b.IsMerge()) {
+		return fold.CompareMerges(b.Head, a.Head)
+	}
+	return order
 }
 
 func (v *revision) toVersion() version { return version{head: v.Head, members: []fold.Child{v.owner}} }
@@ -50,11 +61,12 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 		if current := r.findItem(path); current != nil {
 			moveToFront(revisions, current.head.Claim)
 		}
+		revisions = removeDuplicateMerges(revisions)
 		ids := r.listVersionIDs(owners, revisions)
 		for index, next := range revisions {
 			version := Version{
 				ID: ids[index], Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
-				IsDeleted: next.Value == nil,
+				IsDeleted: next.Value == nil, MergeInputs: next.Inputs,
 			}
 			if next.owner.IsFile() {
 				version.Content = next.Content()
@@ -124,15 +136,13 @@ func (r *resolver) findFileOwners(path string) []fold.Child {
 func (r *resolver) listRevisions(owners []fold.Child) []revision {
 	var revisions []revision
 	for _, owner := range owners {
-		if owner.Primary.Value != nil {
+		if owner.Primary.Value != nil && !owner.Primary.IsMerge() {
 			revisions = append(revisions, revision{Head: owner.Primary, owner: owner})
 		}
-		for head := range r.view.ScanHistory(owner.Permanode, getExistenceKey(&owner)) {
-			revisions = append(revisions, revision{Head: head, owner: owner})
-		}
+		revisions = r.appendHistory(revisions, owner)
 	}
 	slices.SortFunc(revisions, func(a, b revision) int {
-		return cmp.Or(compareTimes(&b.Head, &a.Head), a.owner.Permanode.Compare(b.owner.Permanode))
+		return cmp.Or(compareRevisions(&b, &a), a.owner.Permanode.Compare(b.owner.Permanode))
 	})
 	// A resolution repeats one owner's version and deletes another's, which is no delete of the path.
 	return slices.CompactFunc(revisions, func(a, b revision) bool {
@@ -140,10 +150,19 @@ func (r *resolver) listRevisions(owners []fold.Child) []revision {
 	})
 }
 
+// appendHistory appends the operations on the content or directory register of owner, and its merges.
+func (r *resolver) appendHistory(revisions []revision, owner fold.Child) []revision {
+	start := len(revisions)
+	for head := range r.view.ScanHistory(owner.Permanode, getExistenceKey(&owner)) {
+		revisions = append(revisions, revision{Head: head, owner: owner})
+	}
+	return append(revisions, r.listMergeRevisions(owner, revisions[start:])...)
+}
+
 // findRevision returns the content that a claim assigned to one of the owners, or nil.
 func (r *resolver) findRevision(owners []fold.Child, claimRef blob.Ref) *revision {
 	for _, owner := range owners {
-		for _, key := range []claim.Key{claim.KeyContent, claim.KeyMovedContent} {
+		for _, key := range []claim.Key{claim.KeyContent, claim.KeyMovedContent, claim.KeyMerge} {
 			if head, _ := r.view.GetOperation(owner.Permanode, key, claimRef); head.Value != nil {
 				return &revision{Head: head, owner: owner}
 			}
@@ -159,13 +178,13 @@ func (r *resolver) requireRevision(path string, claimRef blob.Ref) (*revision, e
 	return nil, errcode.NotFound.Errorf("version %s is not in the history of %.200q", claimRef, path)
 }
 
-// findNewest returns the newest operation on the owners' content or directory registers that accept
-// selects, or nil.
+// findNewest returns the newest revision in the owners' histories that accept selects, or nil.
 func (r *resolver) findNewest(owners []fold.Child, accept func(*fold.Head) bool) (newest *revision) {
 	for _, owner := range owners {
-		for head := range r.view.ScanHistory(owner.Permanode, getExistenceKey(&owner)) {
-			if accept(&head) && (newest == nil || compareTimes(&head, &newest.Head) > 0) {
-				newest = &revision{Head: head, owner: owner}
+		history := r.appendHistory(nil, owner)
+		for index := range history {
+			if next := &history[index]; accept(&next.Head) && (newest == nil || compareRevisions(next, newest) > 0) {
+				newest = next
 			}
 		}
 	}

@@ -114,6 +114,7 @@ func (m *Mirror) ListVersions(permanodes []blob.Ref) (versions []Version) {
 		if next.Value != nil {
 			versions = append(versions, Version{
 				Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime, Content: next.Content(),
+				MergeInputs: next.Inputs,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"math"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -59,7 +60,7 @@ func (r *resolver) listRevisionsAt(children []fold.Child, writeTime int64) (revi
 		}
 		for _, key := range listExistenceKeys(&child) {
 			heads := listSurvivors(r.view.ListOperations(child.Permanode, key), func(operation *fold.Operation) bool { return operation.WriteTime <= writeTime })
-			if revisions = appendRevisions(revisions, child, key, heads); len(heads) > 0 {
+			if revisions = r.appendRevisions(revisions, child, key, heads, writeTime); len(heads) > 0 {
 				break
 			}
 		}
@@ -67,8 +68,12 @@ func (r *resolver) listRevisionsAt(children []fold.Child, writeTime int64) (revi
 	return sortRevisions(revisions)
 }
 
-// appendRevisions appends those of the sorted heads of a register that a listing would show.
-func appendRevisions(revisions []revision, owner fold.Child, key claim.Key, heads []fold.Head) []revision {
+// appendRevisions appends those of the sorted heads of a register that a listing would show, given the
+// merge records that were written by writeTime.
+func (r *resolver) appendRevisions(revisions []revision, owner fold.Child, key claim.Key, heads []fold.Head, writeTime int64) []revision {
+	if key == claim.KeyContent {
+		heads = r.applyMergesAt(owner.Permanode, heads, writeTime)
+	}
 	for index, head := range heads {
 		if index == 0 || key == claim.KeyContent {
 			revisions = append(revisions, revision{Head: head, owner: owner})
@@ -116,7 +121,7 @@ func (r *resolver) findDeletion(child fold.Child, accept func(tombstone *fold.He
 				}
 			}
 			if len(removed) > 0 || !child.IsFile() {
-				last = &deletion{tombstone: operation.Head, owner: child, versions: appendRevisions(nil, child, key, sortHeads(removed))}
+				last = &deletion{tombstone: operation.Head, owner: child, versions: r.appendRevisions(nil, child, key, sortHeads(removed), math.MaxInt64)}
 			}
 		}
 	}

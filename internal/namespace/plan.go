@@ -181,9 +181,19 @@ func newOperation(permanode blob.Ref, key claim.Key, value []byte, heads []fold.
 	return claim.Operation{Permanode: permanode, Key: key, Value: value, Supersedes: listClaims(heads)}
 }
 
+// listClaims returns the claims that an operation names to supersede or repeat heads. A merge record stands for its inputs.
 func listClaims(heads []fold.Head) (claims []blob.Ref) {
+	hasMerge := false
 	for index := range heads {
-		claims = append(claims, heads[index].Claim)
+		if head := &heads[index]; head.IsMerge() {
+			claims, hasMerge = append(claims, head.Inputs...), true
+		} else {
+			claims = append(claims, head.Claim)
+		}
+	}
+	if hasMerge {
+		slices.SortFunc(claims, blob.Ref.Compare)
+		return slices.Compact(claims)
 	}
 	return claims
 }

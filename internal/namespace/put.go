@@ -125,11 +125,12 @@ func (p *plan) overwriteItem(target *item, value []byte, removed ...*version) (e
 }
 
 func (p *plan) overwriteMember(permanode blob.Ref, target *item, value []byte) {
-	included, others := partitionHeads(p.view.ListHeads(permanode, claim.KeyContent), &target.version)
+	included, others := partitionHeads(p.view.ListContentVersions(permanode), &target.version)
 	_, isOwnVersion := p.view.GetOperation(permanode, claim.KeyContent, target.head.Claim)
-	if len(included) == 0 || (isOwnVersion && !slices.Contains(listClaims(included), target.head.Claim)) {
-		// The base is superseded, or is listed by a move. The put still descends from it.
-		included, _ = partitionHeads(slices.Collect(p.view.ScanHistory(permanode, claim.KeyContent)), &target.version)
+	isBaseListed := slices.ContainsFunc(included, func(head fold.Head) bool { return head.Claim == target.head.Claim })
+	if len(included) == 0 || ((isOwnVersion || target.head.IsMerge()) && !isBaseListed) {
+		// The base is superseded, is an input of a merge, or is listed by a move. The put still descends from it.
+		included, _ = partitionHeads(slices.AppendSeq(p.listMergeRecords(permanode), p.view.ScanHistory(permanode, claim.KeyContent)), &target.version)
 	}
 	p.addOperations(newOperation(permanode, claim.KeyContent, value, included))
 	p.exceedTimestamp(max(target.primaryTimestamp, target.head.Rank.Timestamp, target.head.Timestamp))

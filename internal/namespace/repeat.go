@@ -13,13 +13,14 @@ import (
 // its author saw, so it cannot remove a concurrent repeat. Every removal of one side of a conflict therefore
 // repeats another side, and concurrent removals leave at least one version.
 
-// maxRepeatedCount bounds the equal heads that an operation names as repeated.
-const maxRepeatedCount = 1000
+// maxRepeatedCount bounds the equal or merged heads that an operation names as repeated.
+const maxRepeatedCount = claim.MaxMergeInputCount
 
 // repeatHeads returns an operation with the value and the rank of the first of kept, which have equal contents.
 func repeatHeads(permanode blob.Ref, key claim.Key, kept, superseded []fold.Head) claim.Operation {
 	operation := newOperation(permanode, key, kept[0].Value, superseded)
-	operation.Rank, operation.Repeats = new(kept[0].Rank), listClaims(kept[:min(len(kept), maxRepeatedCount)])
+	repeated := listClaims(kept)
+	operation.Rank, operation.Repeats = new(kept[0].Rank), repeated[:min(len(repeated), maxRepeatedCount)]
 	return operation
 }
 
@@ -91,7 +92,7 @@ func (p *plan) keepCopy(conflictCopy, primary *item) *Entry {
 		both.addMember(member)
 	}
 	for _, member := range both.members {
-		superseded, _ := partitionHeads(p.view.ListHeads(member.Permanode, claim.KeyContent), &conflictCopy.version, &primary.version)
+		superseded, _ := partitionHeads(p.view.ListContentVersions(member.Permanode), &conflictCopy.version, &primary.version)
 		operation := repeatHeads(member.Permanode, claim.KeyContent, kept, superseded)
 		// The rank of the claim itself makes the version primary.
 		operation.Value, operation.Rank = conflictCopy.head.Value, nil

@@ -147,7 +147,7 @@ func (r *resolver) describeItem(source *item) Entry {
 
 func (e *Entry) setVersion(head *fold.Head) {
 	e.Type, e.Content, e.Claim, e.Author, e.Timestamp = apitype.TypeFile, head.Content(), head.Claim, head.Author, head.Timestamp
-	if e.Content.IsSymlink {
+	if e.IsMerged = head.IsMerge(); e.Content.IsSymlink {
 		e.Type = apitype.TypeSymlink
 	}
 }

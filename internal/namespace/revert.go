@@ -100,6 +100,9 @@ type registerChange struct {
 }
 
 func (r *reversion) computeChange(id registerID) registerChange {
+	if id.key == claim.KeyMerge {
+		return r.computeMergeChange(id)
+	}
 	operations := r.view.ListOperations(id.permanode, id.key)
 	sources := operations
 	if id.key == claim.KeyMovedContent && len(operations) > 0 {
@@ -134,11 +137,15 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	return change
 }
 
+func (r *reversion) isCovered(head *fold.Head) bool {
+	return slices.ContainsFunc(r.windows, func(window revertWindow) bool { return window.coversHead(head) })
+}
+
 func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref]bool {
 	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
 	var pending []blob.Ref
 	for _, operation := range operations {
-		if slices.ContainsFunc(r.windows, func(window revertWindow) bool { return window.coversHead(&operation.Head) }) {
+		if r.isCovered(&operation.Head) {
 			pending = append(pending, operation.Claim)
 		}
 		for _, source := range operation.Repeats {

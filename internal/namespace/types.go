@@ -30,6 +30,8 @@ type Entry struct {
 	Author    claim.DeviceID
 	Timestamp int64
 
+	// IsMerged reports that the version is the result of a text merge. Claim is then the merge record.
+	IsMerged   bool
 	IsConflict bool
 	// IsComplete reports that the whole tree is on this peer. It is true for a directory.
 	IsComplete bool
@@ -150,6 +152,8 @@ type Version struct {
 	// Content is zero if IsDeleted is set, and for a directory.
 	Content   claim.Content
 	IsDeleted bool
+	// MergeInputs has the claims of the versions that a merge combines, and is nil for other versions.
+	MergeInputs []blob.Ref
 }
 
 // BatchOptions configures a Batch.

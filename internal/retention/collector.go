@@ -165,7 +165,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 func (c *collection) markMembers(ctx context.Context, source *claim.Claim) error {
 	var roots []tree.Root
 	for _, operation := range source.Operations {
-		if operation.Key != claim.KeyContent && operation.Key != claim.KeyMovedContent {
+		if !operation.Key.HasContentValue() {
 			continue
 		}
 		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.

@@ -155,8 +155,10 @@ func appendVersions(versions []fileVersion, view *fold.View, permanode blob.Ref,
 			})
 		}
 	}
-	for head := range view.ScanHistory(permanode, claim.KeyContent) {
-		add(head, false)
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyMerge} {
+		for head := range view.ScanHistory(permanode, key) {
+			add(head, false)
+		}
 	}
 	// A move is listed instead of the version that it saw if that was deleted concurrently.
 	if head, isFound := view.GetOperation(permanode, claim.KeyMovedContent, entry.Claim); isFound {

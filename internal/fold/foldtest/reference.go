@@ -16,6 +16,8 @@ type Head struct {
 	Rank  claim.Rank
 	Claim blob.Ref
 	Value []byte
+	// Repeats has the inputs of a merge record.
+	Repeats []blob.Ref
 }
 
 func compareHeads(a, b Head) int { return cmp.Or(a.Rank.Compare(b.Rank), a.Claim.Compare(b.Claim)) }
@@ -41,7 +43,7 @@ func FoldClaims(claims map[blob.Ref]*claim.Claim) State {
 	for _, c := range claims {
 		for _, operation := range c.Operations {
 			if operation.Value != nil && !isSuperseded[operationID{operation.Permanode, c.Ref, operation.Key}] {
-				state.addHead(operation, Head{Rank: *cmp.Or(operation.Rank, new(c.Rank())), Claim: c.Ref, Value: operation.Value})
+				state.addHead(operation, Head{Rank: *cmp.Or(operation.Rank, new(c.Rank())), Claim: c.Ref, Value: operation.Value, Repeats: operation.Repeats})
 			}
 		}
 	}
@@ -62,7 +64,17 @@ func (s State) ListVersions(permanode blob.Ref) []Head {
 	if moved := s[permanode][claim.KeyMovedContent]; len(s[permanode][claim.KeyContent]) == 0 && len(moved) > 0 {
 		return moved[:1]
 	}
-	return s[permanode][claim.KeyContent]
+	versions, records := slices.Clone(s[permanode][claim.KeyContent]), slices.Clone(s[permanode][claim.KeyMerge])
+	slices.SortFunc(records, func(a, b Head) int { return cmp.Or(len(b.Repeats)-len(a.Repeats), a.Claim.Compare(b.Claim)) })
+	var applied []Head
+	for _, record := range records {
+		isInput := func(head Head) bool { return slices.Contains(record.Repeats, head.Claim) }
+		others := slices.DeleteFunc(slices.Clone(versions), isInput)
+		if len(versions)-len(others) == len(record.Repeats) && versions[slices.IndexFunc(versions, isInput)].Rank == record.Rank {
+			versions, applied = others, append(applied, record)
+		}
+	}
+	return slices.SortedFunc(slices.Values(append(versions, applied...)), func(a, b Head) int { return compareHeads(b, a) })
 }
 
 func (s State) getClaimedLocation(permanode blob.Ref) (claim.Location, bool) {
