@@ -1,0 +1,162 @@
+package textmerge
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+)
+
+// ErrConflict is the class of every error of Merge.
+var ErrConflict = errors.New("the versions do not merge")
+
+// Merge returns a document with the changes that first and second each made to base. Where both added rows to a table
+// at one index, those of first precede. The result may share memory with an argument.
+func Merge(format Format, base, first, second []byte) ([]byte, error) {
+	merged, err := mergeDocuments(format, base, first, second)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	return merged, nil
+}
+
+func mergeDocuments(format Format, base, first, second []byte) ([]byte, error) {
+	lines := lineTable{}
+	var documents [3]*document
+	for index, data := range [][]byte{base, first, second} {
+		var err error
+		if documents[index], err = lines.parseDocument(format, data); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case bytes.Equal(base, first):
+		return second, nil
+	case bytes.Equal(base, second), bytes.Equal(first, second):
+		return first, nil
+	}
+	m := merger{format: format, base: documents[0], first: documents[1], second: documents[2]}
+	if !haveSameEncoding(m.first, m.second) {
+		return nil, errors.New("their encodings differ")
+	}
+	m.lineEnding = chooseChanged(m.base.lineEnding, cmp.Or(m.first.lineEnding, m.base.lineEnding), cmp.Or(m.second.lineEnding, m.base.lineEnding))
+	if err := m.applyEdits(findEdits(m.base, m.first, len(lines)), findEdits(m.base, m.second, len(lines))); err != nil {
+		return nil, err
+	}
+	if m.last.text == "" || !chooseChanged(m.base.lacksFinalEnding(), m.first.lacksFinalEnding(), m.second.lacksFinalEnding()) {
+		m.output = append(m.output, m.last.ending...)
+	}
+	merged, err := encodeText(m.output, chooseChanged(m.base.mark, m.first.mark, m.second.mark))
+	if err != nil {
+		return nil, err
+	}
+	// The checks read the result as a program will, so they also see lines that only break in combination.
+	result, err := lines.parseDocument(format, merged)
+	if err != nil {
+		return nil, err
+	}
+	return merged, m.checkResult(result, len(lines))
+}
+
+// chooseChanged merges one value: it returns that of the side that changed it, and first if both did.
+func chooseChanged[Value comparable](base, first, second Value) Value {
+	if first == base {
+		return second
+	}
+	return first
+}
+
+// merger writes the result of a merge.
+type merger struct {
+	format              Format
+	base, first, second *document
+	// lineEnding is that of the result. With mixedEndings, each line keeps its own.
+	lineEnding string
+	// output lacks the ending of last, the line that was written last.
+	output    []byte
+	last      line
+	lineCount int
+	// baseIndex is the first base line that is neither written nor replaced. Adding an offset gives its index in a side.
+	baseIndex, firstOffset, secondOffset int
+}
+
+func (m *merger) applyEdits(firstEdits, secondEdits []edit) error {
+	if err := m.checkEdits(firstEdits, secondEdits); err != nil {
+		return err
+	}
+	m.output = make([]byte, 0, max(len(m.first.text), len(m.second.text)))
+	for len(firstEdits) > 0 || len(secondEdits) > 0 {
+		order := len(secondEdits) - len(firstEdits)
+		if len(firstEdits) > 0 && len(secondEdits) > 0 {
+			first, second := firstEdits[0].from, secondEdits[0].from
+			order = cmp.Or(cmp.Compare(first.start, second.start), cmp.Compare(first.end, second.end))
+		}
+		var written []lineID
+		if order <= 0 {
+			m.applyEdit(firstEdits[0], nil)
+			m.firstOffset = firstEdits[0].to.end - m.baseIndex
+			written, firstEdits = firstEdits[0].getNewIDs(), firstEdits[1:]
+		}
+		if order >= 0 {
+			m.applyEdit(secondEdits[0], written)
+			m.secondOffset = secondEdits[0].to.end - m.baseIndex
+			secondEdits = secondEdits[1:]
+		}
+	}
+	m.writeUnchanged(len(m.base.ids))
+	return nil
+}
+
+// checkEdits returns an error for the first pair of edits that cannot both apply.
+func (m *merger) checkEdits(firstEdits, secondEdits []edit) error {
+	for _, first := range firstEdits {
+		for len(secondEdits) > 0 && secondEdits[0].extent.end < first.extent.start {
+			secondEdits = secondEdits[1:]
+		}
+		for _, second := range secondEdits {
+			if second.extent.start > first.extent.end {
+				break
+			}
+			areAddedRows := m.format != FormatLines && first.isInsertion() && second.isInsertion()
+			if !areAddedRows && !first.equals(second) && first.conflictsWith(second) {
+				return fmt.Errorf("both change line %d of their common version", max(first.from.start, second.from.start)+1)
+			}
+		}
+	}
+	return nil
+}
+
+// applyEdit writes the lines up to the end of e, except for those in written, which the other side put in its place.
+func (m *merger) applyEdit(e edit, written []lineID) {
+	m.writeUnchanged(e.from.start)
+	m.baseIndex = e.from.end
+	writtenCounts := make(map[lineID]int, len(written))
+	for _, id := range written {
+		writtenCounts[id]++
+	}
+	for index := e.to.start; index < e.to.end; index++ {
+		if id := e.side.ids[index]; writtenCounts[id] > 0 {
+			writtenCounts[id]--
+		} else {
+			m.writeLine(e.side.getLine(index))
+		}
+	}
+}
+
+// writeUnchanged writes the base lines before end, each with the quoting and ending of a side that rewrote those.
+func (m *merger) writeUnchanged(end int) {
+	for ; m.baseIndex < end; m.baseIndex++ {
+		base, first, second := m.base.getLine(m.baseIndex), m.first.getLine(m.baseIndex+m.firstOffset), m.second.getLine(m.baseIndex+m.secondOffset)
+		m.writeLine(line{chooseChanged(base.text, first.text, second.text), chooseChanged(base.ending, first.ending, second.ending)})
+	}
+}
+
+func (m *merger) writeLine(next line) {
+	if m.lineEnding != mixedEndings {
+		next.ending = m.lineEnding
+	}
+	next.ending = cmp.Or(next.ending, m.last.ending, "\n")
+	m.output = append(append(m.output, m.last.ending...), next.text...)
+	m.last = next
+	m.lineCount++
+}

@@ -1,0 +1,232 @@
+package textmerge
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type mergeCase struct {
+	name                string
+	format              Format
+	base, first, second string
+	// expected is the result, or a part of the error's text.
+	expected string
+}
+
+const aleHeading = "Heading\nFIELD_DELIM\tTABS\nFPS\t24\n\nColumn\n"
+
+var cleanCases = []mergeCase{
+	{"distant lines", FormatLines, "a\nb\nc\nd\n", "é\nb\nc\nd\n", "a\nb\nc\n🎬\n", "é\nb\nc\n🎬\n"},
+	{"neighboring lines", FormatLines, "a\nb\nc\n", "A\nb\nc\n", "a\nB\nc\n", "A\nB\nc\n"},
+	{"insertion before an edit", FormatLines, "a\nb\n", "a\nB\n", "a\nx\nb\n", "a\nx\nB\n"},
+	{"deletion beside an edit", FormatLines, "a\nb\nc\n", "a\nc\n", "a\nb\nC\n", "a\nC\n"},
+	{"append after an edit of the last line", FormatLines, "a\nb\n", "a\nB\n", "a\nb\nc\n", "a\nB\nc\n"},
+	{"equal edit beside another", FormatLines, "one 1\ntwo 2\nsix 6\n", "one A\ntwo B\nsix 6\n", "one 1\ntwo B\nsix C\n", "one A\ntwo B\nsix C\n"},
+	{"equal deletion among equal lines", FormatLines, "a\nb\nx\nx\nc\nd\n", "A\nb\nx\nc\nd\n", "a\nb\nx\nc\nD\n", "A\nb\nx\nc\nD\n"},
+	{"appended rows", FormatTable, "id,v\n1,a\n", "id,v\n1,a\n2,b\n3,c\n", "id,v\n1,a\n3,c\n4,d\n", "id,v\n1,a\n2,b\n3,c\n4,d\n"},
+	{"equal row after an edited one", FormatTable, "id,v\n1,a\n", "id,v\n1,x\n2,b\n", "id,v\n1,a\n2,b\n3,c\n", "id,v\n1,x\n2,b\n3,c\n"},
+	{"row among edited rows", FormatTable, "id,v\n1,\n3,\n", "id,v\n1,ok\n3,ok\n", "id,v\n1,\n2,\n3,\n", "id,v\n1,ok\n2,\n3,ok\n"},
+	{"semicolons", FormatTable, "1,5;a\n1,6;b\n", "1,5;a\n1,6;b\n1,7;c, d\n", "1,5;a\n1,6;b\n2;e\n", "1,5;a\n1,6;b\n1,7;c, d\n2;e\n"},
+	{"quoted line breaks", FormatTable, "id,v\n1,\"a\nb\"\n2,c\n", "id,v\n1,\"a\n\"\"B\"\"\"\n2,c\n", "id,v\n1,\"a\nb\"\n2,C\n", "id,v\n1,\"a\n\"\"B\"\"\"\n2,C\n"},
+	{"rewritten quoting", FormatTable, "\"id\",\"v\"\n1,\"a\"\n2,\"b\"\n", "id,v\n1,A\n2,b\n", "\"id\",\"v\"\n1,\"a\"\n2,\"B\"\n", "id,v\n1,A\n2,\"B\"\n"},
+	{"inch signs", FormatTable, "id;v\n1;7\" monitor\n2;b\n", "id;v\n1;9\" monitor\n2;b\n", "id;v\n1;7\" monitor\n2;5\"\n", "id;v\n1;9\" monitor\n2;5\"\n"},
+	{"deleted first row without a header", FormatTable, "1,2\n2,1\n", "2,1\n", "1,2\n2,1\n3,1\n", "2,1\n3,1\n"},
+	{"first column that repeats", FormatTable, "s,t\n1,a\n1,b\n", "s,t\n1,a\n1,b\n2,a\n", "s,t\n1,a\n1,b\n2,b\n", "s,t\n1,a\n1,b\n2,a\n2,b\n"},
+	{
+		"ALE", FormatALE, aleHeading + "Name\tTape\tNote\n\nData\nA\t1\t\"x\n",
+		aleHeading + "Name\tTape\tNote\n\nData\nA\t1\t\"x\nB\t1\t\"y\n", aleHeading + "Name\tTape\tNote\n\nData\nA\t2\t\"x\nC\t1\t\n",
+		aleHeading + "Name\tTape\tNote\n\nData\nA\t2\t\"x\nB\t1\t\"y\nC\t1\t\n",
+	},
+}
+
+var conflictCases = []mergeCase{
+	{"one line", FormatLines, "a\nb\n", "a\nx\n", "a\ny\n", "line 2"},
+	{"edit of a deleted line", FormatLines, "a\nb\nc\n", "a\nc\n", "a\nB\nc\n", "line 2"},
+	{"insertion into a deleted block", FormatLines, "a\nb\nc\nd\n", "a\nd\n", "a\nb\nx\nc\nd\n", "line 3"},
+	{"insertions at one index", FormatLines, "a\nb\n", "a\nx\nb\n", "a\ny\nb\n", "line 2"},
+	{"one addition that would appear twice", FormatLines, "a\nb\n", "A\nx\nb\n", "a\nx\nb\n", "line 2"},
+	{"one deletion that would apply twice", FormatLines, "a\nx\nx\nb\n", "A\nx\nb\n", "a\nx\nb\n", "line 3"},
+	{"edit of a line whose twin was inserted", FormatLines, "a\nANN\nhi\n", "a\nANN\nwait\nANN\nhi\n", "a\nBO\nhi\n", "line 3"},
+	{"move and deletion", FormatLines, "a\nb\nc\nd\n", "b\nc\nd\na\n", "b\nc\nd\n", "moves line 1"},
+	{"two moves", FormatLines, "a\nb\nc\nd\ne\nf\n", "b\nc\nd\na\ne\nf\n", "b\nc\nd\ne\nf\na\n", "moves line 1"},
+	{"two lines of one record", FormatTable, "id,v\n1,\"a\nb\nc\"\n", "id,v\n1,\"A\nb\nc\"\n", "id,v\n1,\"a\nb\nC\"\n", "line 2"},
+	{"new column and new row", FormatTable, "id,v\n1,a\n", "id,v,w\n1,a,b\n", "id,v\n1,a\n2,c\n", "columns differ"},
+	{"swapped columns and new row", FormatTable, "id,v,w\n1,a,b\n", "id,w,v\n1,b,a\n", "id,v,w\n1,a,b\n2,c,d\n", "columns differ"},
+	{"repeated key", FormatTable, "id;v\n1;a\n", "id;v\n1;a\n2;b\n", "id;v\n1;a\n\"2\";c\n", `"2" in the first column`},
+	{"changed delimiter", FormatTable, "id,v\n1,a\n", "id;v\n1;a\n", "id,v\n1,a\n2,b\n", "delimiters differ"},
+	{"quotes that pair up", FormatTable, "id,v\n1,a\n2,b\n", "id,v\n1,\"a\n2,b\n", "id,v\n1,a\n2,b\"\n", "unclosed quote"},
+	{
+		"swapped ALE columns", FormatALE, aleHeading + "Name\tIn\tOut\nData\nA\t1\t2\n",
+		aleHeading + "Name\tOut\tIn\nData\nA\t2\t1\n", aleHeading + "Name\tIn\tOut\nData\nA\t1\t2\nB\t3\t4\n", "columns differ",
+	},
+}
+
+// forEachSpelling runs check with each way in which programs save a text that is given with LF.
+func forEachSpelling(t *testing.T, check func(spell func(string) []byte)) {
+	t.Helper()
+	for _, mark := range []byteOrderMark{"", markUTF8, markUTF16LE, markUTF16BE} {
+		for _, ending := range []string{"\n", "\r\n", "\r"} {
+			for _, removedSuffix := range []string{"", "\n"} {
+				check(func(text string) []byte {
+					data, err := encodeText([]byte(strings.ReplaceAll(strings.TrimSuffix(text, removedSuffix), "\n", ending)), mark)
+					if err != nil {
+						t.Fatal(err)
+					}
+					return data
+				})
+			}
+		}
+	}
+}
+
+func TestIndependentChangesMergeInEverySpelling(t *testing.T) {
+	for _, c := range cleanCases {
+		forEachSpelling(t, func(spell func(string) []byte) {
+			actual, err := Merge(c.format, spell(c.base), spell(c.first), spell(c.second))
+			if expected := spell(c.expected); err != nil || !slices.Equal(actual, expected) {
+				t.Errorf("%s: expected %q, actual %q, error %v", c.name, expected, actual, err)
+			}
+		})
+	}
+}
+
+func TestContradictoryChangesConflictInEverySpelling(t *testing.T) {
+	for _, c := range conflictCases {
+		forEachSpelling(t, func(spell func(string) []byte) {
+			for _, sides := range [][2]string{{c.first, c.second}, {c.second, c.first}} {
+				actual, err := Merge(c.format, spell(c.base), spell(sides[0]), spell(sides[1]))
+				if !errors.Is(err, ErrConflict) || !strings.Contains(err.Error(), c.expected) {
+					t.Errorf("%s: expected a conflict with %q, actual %q, error %v", c.name, c.expected, actual, err)
+				}
+			}
+		})
+	}
+}
+
+func TestSpellingThatOneSideChangedIsKept(t *testing.T) {
+	for _, c := range []mergeCase{
+		{"CRLF", FormatLines, "a\nb\n", "A\r\nb\r\n", "a\nb\nc\n", "A\r\nb\r\nc\r\n"},
+		{"mixed endings", FormatLines, "a\r\nb\nc\r\n", "A\r\nb\nc\r\n", "a\r\nB\nc\r\n", "A\r\nB\nc\r\n"},
+		{"byte order mark", FormatLines, "a\nb\n", "\ufeffA\nb\n", "a\né\n", "\ufeffA\né\n"},
+		{"final newline", FormatLines, "a\nb", "A\nb\n", "a\nB", "A\nB\n"},
+		{"Latin-1", FormatLines, "a\nb\n", "\xe9\nb\n", "a\nB\n", "\xe9\nB\n"},
+	} {
+		for _, sides := range [][2]string{{c.first, c.second}, {c.second, c.first}} {
+			actual, err := Merge(c.format, []byte(c.base), []byte(sides[0]), []byte(sides[1]))
+			if err != nil || string(actual) != c.expected {
+				t.Errorf("%s: expected %q, actual %q, error %v", c.name, c.expected, actual, err)
+			}
+		}
+	}
+}
+
+func TestUnmergeableContentIsAConflict(t *testing.T) {
+	half := strings.Repeat("x", MaxSize/2)
+	for _, c := range []mergeCase{
+		{"Latin-1 and UTF-8", FormatLines, "a\nb\n", "\xe9\nb\n", "a\né\n", "encodings differ"},
+		{"Latin-1 and a byte order mark", FormatLines, "a\nb\n", "\xe9\nb\n", "\ufeffa\nB\n", "encodings differ"},
+		{"UTF-16 and UTF-8", FormatLines, "a\nb\n", "\xff\xfeA\x00\n\x00b\x00\n\x00", "a\nB\n", "encodings differ"},
+		{"unpaired surrogate", FormatLines, "a\nb\n", "\xff\xfe\x00\xd8\n\x00", "a\nB\n", "not valid UTF-16"},
+		{"binary", FormatLines, "a\nb\n", "\x00\nb\n", "a\nB\n", "NUL"},
+		{"large side", FormatLines, "a\nb\n", half + half + "\nb\n", "a\nB\n", "limit"},
+		{"large result", FormatLines, "a\nb\n", half + "\nb\n", "a\ny" + half + "\n", "limit"},
+	} {
+		_, err := Merge(c.format, []byte(c.base), []byte(c.first), []byte(c.second))
+		if !errors.Is(err, ErrConflict) || !strings.Contains(err.Error(), c.expected) {
+			t.Errorf("%s: expected a conflict with %q, actual error %v", c.name, c.expected, err)
+		}
+	}
+}
+
+// Each row is edited or deleted by at most one side, so the only right result is known without a diff.
+func TestChangesToDifferentRowsAlwaysMerge(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var base, expected strings.Builder
+		var sides [2]strings.Builder
+		for index := range 1 + random.IntN(60) {
+			row := fmt.Sprintf("%d,take,v%d\n", index, random.IntN(3))
+			changed := []string{row, row, "", fmt.Sprintf("%d,take,done\n", index)}[random.IntN(4)]
+			author := random.IntN(2)
+			base.WriteString(row)
+			sides[1-author].WriteString(row)
+			sides[author].WriteString(changed)
+			expected.WriteString(changed)
+		}
+		actual, err := Merge(Format(seed%2), []byte(base.String()), []byte(sides[0].String()), []byte(sides[1].String()))
+		if err != nil || string(actual) != expected.String() {
+			t.Fatalf("seed %d: expected %q, actual %q, error %v", seed, expected.String(), actual, err)
+		}
+	}
+}
+
+// FuzzMerge checks that a result has every line that a side added, and no line that neither side has.
+func FuzzMerge(f *testing.F) {
+	for _, c := range slices.Concat(cleanCases, conflictCases) {
+		f.Add(uint8(c.format), []byte(c.base), []byte(c.first), []byte(c.second))
+	}
+	f.Fuzz(func(t *testing.T, formatNumber uint8, base, first, second []byte) {
+		format := Format(formatNumber % 3)
+		merged, err := Merge(format, base, first, second)
+		if err != nil {
+			return
+		}
+		lines := lineTable{}
+		var ids [4][]lineID
+		for index, data := range [][]byte{base, first, second, merged} {
+			parsed, err := lines.parseDocument(format, data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ids[index] = parsed.ids
+		}
+		for text, id := range lines {
+			isInSide, isInResult := slices.Contains(ids[1], id) || slices.Contains(ids[2], id), slices.Contains(ids[3], id)
+			if isInResult && !isInSide || isInSide && !isInResult && !slices.Contains(ids[0], id) {
+				t.Fatalf("line %q is in a side: %t, and in the result %q: %t", text, isInSide, merged, isInResult)
+			}
+		}
+	})
+}
+
+func BenchmarkMerge(b *testing.B) {
+	for _, shape := range []struct {
+		name      string
+		format    Format
+		lineCount int
+		makeLine  func(random *rand.Rand, side, index int) string
+	}{
+		{"rows=5000", FormatTable, 5000, makeRow},
+		{"rows=300000", FormatTable, 300_000, makeRow},
+		{"random-digits=4000000", FormatLines, 4_000_000, func(random *rand.Rand, _, _ int) string { return fmt.Sprintln(random.IntN(10)) }},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			random := rand.New(rand.NewPCG(1, 0))
+			var versions [3][]byte
+			for side := range versions {
+				for index := range shape.lineCount {
+					versions[side] = append(versions[side], shape.makeLine(random, side, index)...)
+				}
+			}
+			b.SetBytes(int64(len(versions[0])))
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, err := Merge(shape.format, versions[0], versions[1], versions[2]); (err == nil) != (shape.format == FormatTable) {
+					b.Fatalf("expected only the tables to merge, actual error %v", err)
+				}
+			}
+		})
+	}
+}
+
+// makeRow returns a row of the base (side 0), or of a side that changes a tenth of the rows.
+func makeRow(_ *rand.Rand, side, index int) string {
+	if index%10 != side {
+		side = 0
+	}
+	return fmt.Sprintf("%d,A%03dC%03d,\"wide, handheld\",take %d\n", index, index/100, index%100, side)
+}
