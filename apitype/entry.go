@@ -47,6 +47,8 @@ type Entry struct {
 	Depth uint8 `json:"depth,omitempty"`
 	// Conflict marks a conflict copy, whose name is derived.
 	Conflict bool `json:"conflict"`
+	// Merged marks the result of a text merge. Claim and Author are then those of the merge record.
+	Merged bool `json:"merged,omitempty"`
 	// Complete reports that all of the content is on this peer. It is true for a directory.
 	Complete bool `json:"complete"`
 	// Availability is set for a file that is not complete.
@@ -131,6 +133,9 @@ type Version struct {
 	Size       int64     `json:"size"`
 	Deleted    bool      `json:"deleted,omitempty"`
 	Bundle     bool      `json:"bundle,omitempty"`
+	// Merged marks the result of a text merge, and Inputs has the claims of the versions that it combines.
+	Merged bool     `json:"merged,omitempty"`
+	Inputs []string `json:"inputs,omitempty"`
 }
 
 // History is the response of GET /v1/history.

@@ -35,6 +35,7 @@ func describeEntry(entry namespace.Entry) apitype.Entry {
 		Tags:       append([]string{}, entry.Tags...),
 		Attributes: entry.Attributes,
 		Conflict:   entry.IsConflict,
+		Merged:     entry.IsMerged,
 		Complete:   entry.IsComplete,
 		Deleted:    entry.IsDeleted,
 	}

@@ -1,14 +1,9 @@
 package bundle
 
 import (
-	"path"
-	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
-	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/units"
+	"github.com/permanode-mesh/pmesh/internal/namepattern"
 )
 
 // AttributePrefix starts the name of a project attribute that adds or removes the pattern that follows it.
@@ -18,59 +13,18 @@ const defaultPatterns = ".git .hg .svn *.fcpbundle *.fcpxmld *.imovielibrary *.t
 	"*.musiclibrary *.tvlibrary *.scriv *.rtfd *.pages *.numbers *.key *.sparsebundle *.app"
 
 // Patterns selects the names of the directories that are bundles. Letter case is ignored.
-type Patterns struct{ included, excluded []string }
+type Patterns = namepattern.Patterns
 
-// NewPatterns returns the default patterns as changed by the attributes of a project's root. It skips the
-// attributes that ValidateAttribute refuses.
+func getPatternSetting() namepattern.Setting {
+	return namepattern.Setting{AttributePrefix: AttributePrefix, Defaults: strings.Fields(defaultPatterns), Description: "one directory name, such as *.fcpbundle"}
+}
+
+// NewPatterns returns the default patterns as changed by the attributes of a project's root.
 func NewPatterns(attributes map[string]string) Patterns {
-	patterns := Patterns{included: strings.Fields(defaultPatterns)}
-	for name, value := range attributes {
-		pattern, isIncluded, err := parseAttribute(name, value)
-		if pattern != "" && err == nil && isIncluded {
-			patterns.included = append(patterns.included, pattern)
-		} else if pattern != "" && err == nil {
-			patterns.excluded = append(patterns.excluded, pattern)
-		}
-	}
-	return patterns
+	return getPatternSetting().NewPatterns(attributes)
 }
 
 // ValidateAttribute refuses a project attribute with AttributePrefix whose pattern or value is malformed.
 func ValidateAttribute(name, value string) error {
-	_, _, err := parseAttribute(name, value)
-	return err
-}
-
-// parseAttribute returns the empty pattern for an attribute without AttributePrefix.
-func parseAttribute(name, value string) (pattern string, isIncluded bool, err error) {
-	pattern, hasPrefix := strings.CutPrefix(name, AttributePrefix)
-	if !hasPrefix {
-		return "", false, nil
-	}
-	pattern = foldName(strings.TrimSuffix(strings.TrimSpace(pattern), "/"))
-	if _, err := path.Match(pattern, ""); err != nil || pattern == "" || strings.Contains(pattern, "/") {
-		return "", false, errcode.Invalid.Errorf("attribute %.200q does not end with a pattern for one directory name, such as *.fcpbundle", name)
-	}
-	if isIncluded, err = units.ParseBool(value); err != nil {
-		return "", false, errcode.Invalid.Errorf("value of attribute %.200q: %w", name, err)
-	}
-	return pattern, isIncluded, nil
-}
-
-func foldName(name string) string { return strings.ToLower(norm.NFC.String(name)) }
-
-// MatchName reports whether a directory called name is a bundle.
-func (p Patterns) MatchName(name string) bool {
-	name = foldName(name)
-	isMatch := func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, name) // parseAttribute has checked the syntax.
-		return isMatch
-	}
-	return slices.ContainsFunc(p.included, isMatch) && !slices.ContainsFunc(p.excluded, isMatch)
-}
-
-// Equal reports whether both have the same patterns.
-func (p Patterns) Equal(other Patterns) bool {
-	sort := func(patterns []string) []string { return slices.Sorted(slices.Values(patterns)) }
-	return slices.Equal(sort(p.included), sort(other.included)) && slices.Equal(sort(p.excluded), sort(other.excluded))
+	return getPatternSetting().ValidateAttribute(name, value)
 }

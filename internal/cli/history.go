@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -25,11 +27,40 @@ func newHistoryCommand(app *application) *cobra.Command {
 			return printResult(app, history, func(rows table) {
 				rows.addRow("TIME", "AUTHOR", "SIZE", "CLAIM")
 				for _, version := range history.Versions {
-					rows.addRow(formatTime(version.Timestamp), version.AuthorName, formatVersionSize(version), version.Claim)
+					rows.addRow(formatTime(version.Timestamp), version.AuthorName, formatVersionSize(version), version.Claim+formatMergeMark(version))
 				}
+				addMergeInputs(rows, history.Versions)
 				addAttributeHistory(rows, history.Attributes)
 			})
 		}),
+	}
+}
+
+func formatMergeMark(version apitype.Version) string {
+	if !version.Merged {
+		return ""
+	}
+	return fmt.Sprintf("  (merge of %d versions)", len(version.Inputs))
+}
+
+// addMergeInputs lists the versions that each merge combines.
+func addMergeInputs(rows table, versions []apitype.Version) {
+	indexes := make(map[string]int, len(versions))
+	for index, version := range versions {
+		indexes[version.Claim] = index
+	}
+	for _, merge := range versions {
+		if merge.Merged {
+			rows.addRow()
+			rows.addRow("Merge " + merge.Claim + " combines:")
+		}
+		for _, claim := range slices.SortedFunc(slices.Values(merge.Inputs), func(a, b string) int { return indexes[a] - indexes[b] }) {
+			if index, isListed := indexes[claim]; isListed {
+				rows.addRow("  "+formatTime(versions[index].Timestamp), versions[index].AuthorName, claim)
+			} else {
+				rows.addRow("", "", claim)
+			}
+		}
 	}
 }
 

@@ -56,6 +56,9 @@ func (f *entryFormat) formatLine(entry apitype.Entry) string {
 	if entry.Bundle {
 		line += "  (bundle)"
 	}
+	if entry.Merged {
+		line += "  (merged)"
+	}
 	if entry.Conflict {
 		line += "  (conflict)"
 	}
@@ -108,6 +111,9 @@ func addEntryRows(rows table, entry apitype.Entry) {
 		rows.addRow("claim", entry.Claim)
 		rows.addRow("author", entry.Author)
 		rows.addRow("conflict", strconv.FormatBool(entry.Conflict))
+		if entry.Merged {
+			rows.addRow("merged", "true")
+		}
 		rows.addRow("complete", strconv.FormatBool(entry.Complete))
 		if entry.Availability != "" {
 			rows.addRow("availability", string(entry.Availability))

@@ -57,6 +57,23 @@ func CompareMerges(a, b Head) int {
 	return cmp.Or(len(b.Inputs)-len(a.Inputs), a.Claim.Compare(b.Claim))
 }
 
+// ListClaims returns the claims that an operation names to supersede or repeat heads. A merge record stands for its inputs.
+func ListClaims(heads ...Head) (claims []blob.Ref) {
+	hasMerge := false
+	for index := range heads {
+		if head := &heads[index]; head.IsMerge() {
+			claims, hasMerge = append(claims, head.Inputs...), true
+		} else {
+			claims = append(claims, head.Claim)
+		}
+	}
+	if hasMerge {
+		slices.SortFunc(claims, blob.Ref.Compare)
+		return slices.Compact(claims)
+	}
+	return claims
+}
+
 func isApplicable(record *Head, headRanks map[blob.Ref]claim.Rank) (hasEqualRank bool) {
 	for _, input := range record.Inputs {
 		rank, isHead := headRanks[input]

@@ -30,7 +30,7 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 	for index := range inputs {
 		value.ModTime = max(value.ModTime, inputs[index].Content().ModTime+mergeModTimeOffset)
 	}
-	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: value.Encode(), Rank: new(inputs[0].Rank), Repeats: listClaims(inputs)}
+	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: value.Encode(), Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...)}
 	slices.SortFunc(record.Repeats, blob.Ref.Compare)
 	// A record supersedes nothing, so it needs no lock: after a concurrent command it merely does not apply.
 	return n.readSnapshot(project, func(r *resolver) error {
@@ -106,10 +106,26 @@ func (r *resolver) applyMergesAt(permanode blob.Ref, heads []fold.Head, writeTim
 	return fold.ApplyMerges(heads, slices.DeleteFunc(records, func(record fold.Head) bool { return record.WriteTime > writeTime }))
 }
 
+// listRepeatedMerges returns the operations that repeat several versions with different contents.
+func listRepeatedMerges(operations []fold.Operation) (claims []blob.Ref) {
+	heads := make(map[blob.Ref]*fold.Head, len(operations))
+	for index := range operations {
+		heads[operations[index].Claim] = &operations[index].Head
+	}
+	for _, operation := range operations {
+		if len(operation.Repeats) > 1 && slices.ContainsFunc(operation.Repeats, func(source blob.Ref) bool {
+			return heads[source] != nil && getContentID(heads[source]) != getContentID(&operation.Head)
+		}) {
+			claims = append(claims, operation.Claim)
+		}
+	}
+	return claims
+}
+
 // computeMergeChange returns the change that voids the reverted merge records of a register. It omits
 // those with a superseded input, which can never apply again. Another device then merges the inputs anew.
 func (r *reversion) computeMergeChange(id registerID) registerChange {
-	change, heads := registerChange{registerID: id}, listClaims(r.view.ListHeads(id.permanode, claim.KeyContent))
+	change, heads := registerChange{registerID: id}, fold.ListClaims(r.view.ListHeads(id.permanode, claim.KeyContent)...)
 	isSuperseded := func(input blob.Ref) bool {
 		_, hasArrived := r.view.GetOperation(id.permanode, claim.KeyContent, input)
 		return hasArrived && !slices.Contains(heads, input)

@@ -178,24 +178,7 @@ func (p *plan) exceedHeads(heads ...fold.Head) {
 
 // newOperation returns an operation that supersedes heads.
 func newOperation(permanode blob.Ref, key claim.Key, value []byte, heads []fold.Head) claim.Operation {
-	return claim.Operation{Permanode: permanode, Key: key, Value: value, Supersedes: listClaims(heads)}
-}
-
-// listClaims returns the claims that an operation names to supersede or repeat heads. A merge record stands for its inputs.
-func listClaims(heads []fold.Head) (claims []blob.Ref) {
-	hasMerge := false
-	for index := range heads {
-		if head := &heads[index]; head.IsMerge() {
-			claims, hasMerge = append(claims, head.Inputs...), true
-		} else {
-			claims = append(claims, head.Claim)
-		}
-	}
-	if hasMerge {
-		slices.SortFunc(claims, blob.Ref.Compare)
-		return slices.Compact(claims)
-	}
-	return claims
+	return claim.Operation{Permanode: permanode, Key: key, Value: value, Supersedes: fold.ListClaims(heads...)}
 }
 
 // replaceHeads returns an operation that supersedes all heads of a register.

@@ -19,7 +19,7 @@ const maxRepeatedCount = claim.MaxMergeInputCount
 // repeatHeads returns an operation with the value and the rank of the first of kept, which have equal contents.
 func repeatHeads(permanode blob.Ref, key claim.Key, kept, superseded []fold.Head) claim.Operation {
 	operation := newOperation(permanode, key, kept[0].Value, superseded)
-	repeated := listClaims(kept)
+	repeated := fold.ListClaims(kept...)
 	operation.Rank, operation.Repeats = new(kept[0].Rank), repeated[:min(len(repeated), maxRepeatedCount)]
 	return operation
 }

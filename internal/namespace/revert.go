@@ -13,8 +13,9 @@ import (
 )
 
 // reversion gives registers the heads that they would have without the reverted operations. An operation
-// is reverted if a window covers it, or if it only repeats reverted operations. The windows include those of
-// earlier reverts, so the order in which devices are reverted does not matter.
+// is reverted if a window covers it, if it only repeats reverted operations, or if it repeats a merge with a
+// reverted input. The windows include those of earlier reverts, so the order in which devices
+// are reverted does not matter.
 type reversion struct {
 	*resolver
 	windows []revertWindow
@@ -127,6 +128,11 @@ func (r *reversion) computeChange(id registerID) registerChange {
 			change.repeated = append(change.repeated, head)
 		}
 	}
+	if id.key == claim.KeyContent && len(change.repeated) > 1 {
+		// Separate repeats of a merge's inputs would discard each other, and stay a conflict.
+		records := slices.DeleteFunc(slices.Clone(r.view.ListHeads(id.permanode, claim.KeyMerge)), func(record fold.Head) bool { return r.isCovered(&record) })
+		change.repeated = fold.ApplyMerges(change.repeated, records)
+	}
 	if index := slices.IndexFunc(expected, func(head fold.Head) bool { return isHead[head.Claim] }); index >= 0 && len(change.repeated) == 0 && len(change.superseded) > 0 {
 		change.repeated = expected[index : index+1]
 	}
@@ -153,6 +159,9 @@ func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref
 			unrevertedCounts[operation.Claim]++
 		}
 	}
+	for _, repeater := range listRepeatedMerges(operations) {
+		unrevertedCounts[repeater] = 1
+	}
 	for index := 0; index < len(pending); index++ {
 		if source := pending[index]; !isReverted[source] {
 			isReverted[source] = true
@@ -173,7 +182,7 @@ func (p *plan) applyChange(change registerChange) {
 		// Naming a head as repeated makes the tombstone count as reverted, unlike a member's delete. A later
 		// revert can then bring back a version that the heads superseded and that had not arrived yet.
 		tombstone := newOperation(change.permanode, change.key, nil, change.superseded)
-		tombstone.Repeats = listClaims(change.superseded[:1])
+		tombstone.Repeats = fold.ListClaims(change.superseded[:1]...)
 		p.addOperations(tombstone)
 		p.exceedHeads(change.superseded...)
 	}

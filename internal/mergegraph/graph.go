@@ -1,0 +1,147 @@
+// Package mergegraph decides, from the ancestry of a file's versions, which of them merge and against which bases.
+//
+// It reads no clock and does no I/O of its own, so every device with the same claims and bytes gets the
+// same result. docs/documents.md has the rules.
+package mergegraph
+
+import (
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fold"
+)
+
+// Graph is the ancestry of the versions of one permanode.
+type Graph struct {
+	operations map[blob.Ref]*fold.Operation
+	// records are the merge records that are not void.
+	records []fold.Head
+}
+
+type claimSet map[blob.Ref]struct{}
+
+func (s claimSet) contains(claimRef blob.Ref) bool {
+	_, isMember := s[claimRef]
+	return isMember
+}
+
+func intersectSets(a, b claimSet) claimSet {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	common := claimSet{}
+	for claimRef := range a {
+		if b.contains(claimRef) {
+			common[claimRef] = struct{}{}
+		}
+	}
+	return common
+}
+
+// New returns the graph of the operations on a content register, and of its merge records.
+func New(operations []fold.Operation, records []fold.Head) *Graph {
+	g := &Graph{operations: make(map[blob.Ref]*fold.Operation, len(operations)), records: slices.SortedFunc(slices.Values(records), fold.CompareMerges)}
+	for index := range operations {
+		g.operations[operations[index].Claim] = &operations[index]
+	}
+	return g
+}
+
+// Load returns the graph of permanode, which stays valid after the view is closed.
+func Load(view *fold.View, permanode blob.Ref) *Graph {
+	// A resolution can repeat a version that is listed by a move. A move discards nothing.
+	moves := view.ListOperations(permanode, claim.KeyMovedContent)
+	for index := range moves {
+		moves[index].Supersedes = nil
+	}
+	return New(append(moves, view.ListOperations(permanode, claim.KeyContent)...), view.ListHeads(permanode, claim.KeyMerge))
+}
+
+// AddForeignClaims adds, as versions without content or ancestors, the absent claims for which isForeign is
+// true. Keeping one of two files that were added under one name repeats a claim of the other permanode.
+func (g *Graph) AddForeignClaims(isForeign func(blob.Ref) bool) {
+	for _, operation := range g.operations {
+		for _, claimRef := range operation.Repeats {
+			if g.operations[claimRef] == nil && isForeign(claimRef) {
+				g.operations[claimRef] = &fold.Operation{Head: fold.Head{Claim: claimRef}}
+			}
+		}
+	}
+}
+
+// listParents returns what an operation descends from: the versions that it repeats or, for an edit, supersedes.
+func listParents(operation *fold.Operation) []blob.Ref {
+	if len(operation.Repeats) > 0 {
+		return operation.Repeats
+	}
+	return operation.Supersedes
+}
+
+func listNamedClaims(operation *fold.Operation) []blob.Ref {
+	return append(slices.Clip(operation.Supersedes), operation.Repeats...)
+}
+
+// computeClosure returns starts and all claims that listNext leads to. isComplete is false if one of them is absent.
+func (g *Graph) computeClosure(listNext func(*fold.Operation) []blob.Ref, starts ...blob.Ref) (closure claimSet, isComplete bool) {
+	closure, isComplete = claimSet{}, true
+	for pending := slices.Clone(starts); len(pending) > 0; {
+		next := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; closure.contains(next) {
+			continue
+		}
+		closure[next] = struct{}{}
+		if operation := g.operations[next]; operation != nil {
+			pending = append(pending, listNext(operation)...)
+		} else {
+			isComplete = false
+		}
+	}
+	return closure, isComplete
+}
+
+// findNearest returns the members of an ancestor-closed set that are no other member's ancestor.
+func (g *Graph) findNearest(ancestors claimSet) (nearest []blob.Ref) {
+	parents := claimSet{}
+	for claimRef := range ancestors {
+		for _, parent := range listParents(g.operations[claimRef]) {
+			parents[parent] = struct{}{}
+		}
+	}
+	for claimRef := range ancestors {
+		if !parents.contains(claimRef) {
+			nearest = append(nearest, claimRef)
+		}
+	}
+	slices.SortFunc(nearest, blob.Ref.Compare)
+	return nearest
+}
+
+// ListEditsBetween returns the edits that later descends from or is, and that earlier does not, newest first.
+func (g *Graph) ListEditsBetween(earlier, later fold.Head) (edits []fold.Head) {
+	excluded, _ := g.computeClosure(listParents, fold.ListClaims(earlier)...)
+	included, _ := g.computeClosure(listParents, fold.ListClaims(later)...)
+	for claimRef := range included {
+		if operation := g.operations[claimRef]; operation != nil && operation.Value != nil && len(operation.Repeats) == 0 && !excluded.contains(claimRef) {
+			edits = append(edits, operation.Head)
+		}
+	}
+	return sortByRank(edits)
+}
+
+// ListEarlierVersions returns the edits that version descends from, and the merges of those, newest first.
+func (g *Graph) ListEarlierVersions(version fold.Head) []fold.Head {
+	ancestors, _ := g.computeClosure(listParents, fold.ListClaims(version)...)
+	versions := g.ListEditsBetween(fold.Head{}, version)
+	for _, record := range g.records {
+		if !slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return !ancestors.contains(input) }) {
+			versions = append(versions, record)
+		}
+	}
+	return sortByRank(slices.DeleteFunc(versions, func(other fold.Head) bool { return other.Claim == version.Claim }))
+}
+
+func sortByRank(versions []fold.Head) []fold.Head {
+	slices.SortFunc(versions, func(a, b fold.Head) int { return b.Compare(&a) })
+	return versions
+}
