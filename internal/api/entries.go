@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/merger"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
@@ -117,7 +119,7 @@ func (s *Server) updateMetadata(call *call, update apitype.MetadataUpdate) (apit
 	expected.Condition = call.buildCondition(true)
 	for name, value := range update.Attributes {
 		if value != nil && strings.Trim(target.path, "/") == "" {
-			if err := bundle.ValidateAttribute(name, *value); err != nil {
+			if err := cmp.Or(bundle.ValidateAttribute(name, *value), merger.ValidateAttribute(name, *value)); err != nil {
 				return apitype.Mutation{}, err
 			}
 		}

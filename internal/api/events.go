@@ -29,6 +29,9 @@ func (s *Server) parseEventFilter(call *call) (filter event.Filter, err error) {
 		}
 		filter.Types = append(filter.Types, event.Type(name))
 	}
+	if filter.Types == nil {
+		filter.Types = knownTypes
+	}
 	if options.values.Has("project") {
 		filter.Project, err = s.peer.ResolveProject(call.ctx, options.values.Get("project"))
 	}

@@ -1,12 +1,17 @@
 package api
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
 
-func describeFolder(synced *folder.Folder) apitype.Folder {
+func (s *Server) describeFolder(synced *folder.Folder) apitype.Folder {
 	status := synced.GetStatus()
 	described := apitype.Folder{
 		Local: synced.LocalPath, Remote: slashpath.Join(synced.ProjectName, synced.GetRemotePath()), State: status.State,
@@ -16,13 +21,27 @@ func describeFolder(synced *folder.Folder) apitype.Folder {
 	for index, problem := range status.Problems {
 		described.Problems[index] = apitype.FolderProblem{Path: problem.Path, Reason: problem.Reason}
 	}
+	for _, save := range synced.ListStaleSaves() {
+		described.StaleSaves = append(described.StaleSaves, s.describeStaleSave(slashpath.Join(synced.ProjectName, save.Path), save.StaleSave, save.Time))
+	}
+	return described
+}
+
+func (s *Server) describeStaleSave(remotePath string, save claim.StaleSave, saveTime time.Time) apitype.StaleSave {
+	described := apitype.StaleSave{Path: remotePath, Replaced: save.Replaced.String(), Members: []string{}, Time: saveTime.UTC()}
+	for _, author := range save.Authors {
+		device, _ := s.peer.Catalog().GetDevice(author)
+		if name := cmp.Or(device.MemberName, author.String()); !slices.Contains(described.Members, name) {
+			described.Members = append(described.Members, name)
+		}
+	}
 	return described
 }
 
 func (s *Server) listFolders(*call) (apitype.FolderList, error) {
 	list := apitype.FolderList{Folders: []apitype.Folder{}}
 	for _, synced := range s.folders.ListFolders() {
-		list.Folders = append(list.Folders, describeFolder(synced))
+		list.Folders = append(list.Folders, s.describeFolder(synced))
 	}
 	return list, nil
 }
@@ -36,7 +55,7 @@ func (s *Server) addFolder(call *call, request apitype.AddFolderRequest) (apityp
 	if err != nil {
 		return apitype.Folder{}, err
 	}
-	described := describeFolder(added)
+	described := s.describeFolder(added)
 	described.Storage, err = added.PlanStorage(call.ctx)
 	return described, err
 }
@@ -50,7 +69,7 @@ func (s *Server) changeFolder(localPath string, change func(*folder.Folder) erro
 	if err != nil {
 		return apitype.Folder{}, err
 	}
-	return describeFolder(found), nil
+	return s.describeFolder(found), nil
 }
 
 func (s *Server) removeFolder(_ *call, request apitype.FolderRequest) (apitype.Folder, error) {

@@ -34,14 +34,28 @@ func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apity
 		return apitype.ProjectList{}, err
 	}
 	for _, project := range projects {
-		if err = s.waitForProject(ctx, project); err == nil {
-			err = s.waitForFolders(ctx, project)
-		}
-		if err != nil {
+		if err := s.waitForProjectAndFolders(ctx, project); err != nil {
 			return apitype.ProjectList{}, err
 		}
 	}
 	return s.describeProjects(projects)
+}
+
+// waitForProjectAndFolders waits a second time after a merge, so that the others have its record and the folders its result.
+func (s *Server) waitForProjectAndFolders(ctx context.Context, project catalog.Project) error {
+	if err := s.waitForProject(ctx, project); err != nil {
+		return err
+	}
+	hasWaited, err := s.peer.Merger().WaitForMerges(ctx, project.ID)
+	if err != nil {
+		return errcode.Incomplete.Errorf("timed out: concurrent edits in project %q are still being merged", project.Name)
+	}
+	if hasWaited {
+		if err := s.waitForProject(ctx, project); err != nil {
+			return err
+		}
+	}
+	return s.waitForFolders(ctx, project)
 }
 
 func (s *Server) waitForProject(ctx context.Context, project catalog.Project) error {

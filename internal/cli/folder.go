@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -121,6 +123,9 @@ func addFolderRows(rows table, folders []apitype.Folder, maxProblems int) {
 	}
 	for _, synced := range folders {
 		lines := []string{synced.Reason, synced.WatchWarning}
+		for _, save := range synced.StaleSaves {
+			lines = append(lines, save.Path+": "+formatStaleSave(save))
+		}
 		problems := synced.Problems[:min(len(synced.Problems), maxProblems)]
 		for _, problem := range problems {
 			lines = append(lines, problem.Path+": "+problem.Reason)
@@ -137,3 +142,12 @@ func addFolderRows(rows table, folders []apitype.Folder, maxProblems int) {
 		}
 	}
 }
+
+func formatStaleSave(save apitype.StaleSave) string {
+	arguments := quoteArgument(save.Path) + " --version " + save.Replaced
+	return fmt.Sprintf("the save of %s removed changes by %s, probably because the editor had older text open; see them with `pmesh diff %s`, and bring them back with `pmesh restore %[3]s`",
+		formatTime(save.Time), strings.Join(save.Members, ", "), arguments)
+}
+
+// quoteArgument returns text as one word of a POSIX shell.
+func quoteArgument(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -23,6 +23,8 @@ const (
 	Readable Type = "readable"
 	// TreeComplete means that Root, which was missing, is complete. Permanodes are those it is assigned to.
 	TreeComplete Type = "tree_complete"
+	// MergeEnded means that a merge of Permanodes may have ceased to be pending. The HTTP event stream omits it.
+	MergeEnded Type = "merge_ended"
 )
 
 // Event is one state change of Project.

@@ -169,6 +169,16 @@ func (v *View) ListGreatestVersions(permanode blob.Ref, limit int) []Head {
 	return v.ListGreatestHeads(permanode, claim.KeyContent, limit)
 }
 
+// GetVersion returns the present or past version that a claim gave to permanode, by a put, a move or a merge.
+func (v *View) GetVersion(permanode, claimRef blob.Ref) (Head, bool) {
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyMovedContent, claim.KeyMerge} {
+		if head, _ := v.GetOperation(permanode, key, claimRef); head.Value != nil {
+			return head, true
+		}
+	}
+	return Head{}, false
+}
+
 // WouldApplyMerge reports whether a new merge record of inputs, primary first, would be listed even if it
 // lost every tie with the present records.
 func (v *View) WouldApplyMerge(permanode blob.Ref, inputs []Head) bool {

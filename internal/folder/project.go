@@ -27,6 +27,7 @@ const (
 // peerProject implements engine.Project on a running peer.
 type peerProject struct {
 	peer         *peer.Peer
+	folder       *Folder
 	id           claim.ProjectID
 	subscription *event.Subscription
 	// requests hands versions to the fetcher, which waits while its own queue is full.
@@ -36,8 +37,8 @@ type peerProject struct {
 }
 
 func newPeerProject(f *Folder) *peerProject {
-	p := &peerProject{peer: f.peer, id: f.Project, group: workqueue.NewGroup()}
-	p.subscription = f.peer.Bus().Subscribe(event.Filter{Project: p.id, Types: []event.Type{event.Applied, event.TreeComplete}}, maxQueuedEvents)
+	p := &peerProject{peer: f.peer, folder: f, id: f.Project, group: workqueue.NewGroup()}
+	p.subscription = f.peer.Bus().Subscribe(event.Filter{Project: p.id, Types: []event.Type{event.Applied, event.TreeComplete, event.MergeEnded}}, maxQueuedEvents)
 	p.requests = p.group.NewQueue()
 	return p
 }
@@ -54,7 +55,11 @@ func (p *peerProject) ReadMirror(ctx context.Context, read func(*namespace.Mirro
 }
 
 func (p *peerProject) PublishChanges(ctx context.Context, changes []namespace.Change, options namespace.PublishOptions) ([]namespace.ChangeResult, error) {
-	return p.peer.Namespace().PublishChanges(ctx, p.id, changes, options)
+	return p.folder.publishChanges(ctx, changes, options)
+}
+
+func (p *peerProject) isMergePending(mirror *namespace.Mirror, permanode blob.Ref) bool {
+	return p.peer.Merger().IsPending(p.id, mirror.View(), permanode)
 }
 
 func (p *peerProject) TakeEvents() (events []event.Event, hasOverflowed bool) {

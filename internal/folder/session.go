@@ -73,7 +73,7 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	s.engine, err = engine.New(ctx, engine.Options{
 		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
-		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata,
+		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
 		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {

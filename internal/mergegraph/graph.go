@@ -100,6 +100,12 @@ func (g *Graph) computeClosure(listNext func(*fold.Operation) []blob.Ref, starts
 	return closure, isComplete
 }
 
+// HasAncestry reports whether every claim that the versions supersede or repeat, directly or not, has arrived.
+func (g *Graph) HasAncestry(versions []fold.Head) bool {
+	_, isComplete := g.computeClosure(listNamedClaims, fold.ListClaims(versions...)...)
+	return isComplete
+}
+
 // findNearest returns the members of an ancestor-closed set that are no other member's ancestor.
 func (g *Graph) findNearest(ancestors claimSet) (nearest []blob.Ref) {
 	parents := claimSet{}

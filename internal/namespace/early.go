@@ -32,7 +32,7 @@ func (n *Namespace) isEarlyWrite(r *resolver, found *item) bool {
 		heads = append(heads, found.head)
 	}
 	return slices.ContainsFunc(heads, func(head fold.Head) bool {
-		written, err := n.readClaim(head.Claim)
+		written, err := n.ReadClaim(head.Claim)
 		return err == nil && slices.ContainsFunc(written.Operations, func(operation claim.Operation) bool {
 			return operation.Key == keyEarlyToken && bytes.Equal(operation.Value, n.options.Syncer.GetWriteToken(written.Project))
 		})

@@ -20,6 +20,8 @@ type MirrorEntry struct {
 	Entry
 	// Members are the merged permanodes in ascending order. The first is Entry.Permanode.
 	Members []blob.Ref
+	// HasOtherVersions reports that a member has several listed versions.
+	HasOtherVersions bool
 }
 
 // ReadMirror calls read with a snapshot once the project is ready.
@@ -29,6 +31,9 @@ func (n *Namespace) ReadMirror(ctx context.Context, project claim.ProjectID, rea
 
 // Err returns the first index error.
 func (m *Mirror) Err() error { return m.resolver.view.Err() }
+
+// View returns the snapshot.
+func (m *Mirror) View() *fold.View { return m.resolver.view }
 
 // FindDirectory returns the members of the directory that is listed at path, or nil.
 func (m *Mirror) FindDirectory(path string) []blob.Ref {
@@ -47,7 +52,8 @@ func (m *Mirror) ListChildren(path string, realNames []string) (entries []Mirror
 		return nil
 	}
 	appendItem := func(_ int, child *item) bool {
-		entries = append(entries, MirrorEntry{Entry: r.describeItem(child), Members: listPermanodes(child.members)})
+		hasOtherVersions := slices.ContainsFunc(child.members, func(member fold.Child) bool { return member.HasOtherVersions() })
+		entries = append(entries, MirrorEntry{Entry: r.describeItem(child), Members: listPermanodes(child.members), HasOtherVersions: hasOtherVersions})
 		return true
 	}
 	if realNames == nil {

@@ -41,6 +41,8 @@ type Change struct {
 	Content claim.Content
 	// Template has the tags and attributes of a new entry.
 	Template Entry
+	// StaleSave, if set, is recorded in the claim of a put.
+	StaleSave *claim.StaleSave
 }
 
 // ChangeResult is the outcome of a Change.
@@ -134,7 +136,11 @@ func (p *plan) putMirrored(change Change, current *item) (*Entry, error) {
 	if current != nil && current.isDirectory() {
 		current = nil
 	}
-	return p.putFile(change.Path, current, change.Content.Encode(), change.Base, change.Template)
+	entry, err := p.putFile(change.Path, current, change.Content.Encode(), change.Base, change.Template)
+	if err == nil && change.StaleSave != nil {
+		p.addOperations(newOperation(entry.Permanode, claim.KeyStaleSave, change.StaleSave.Encode(), nil))
+	}
+	return entry, err
 }
 
 // isRealPathOf reports whether an entry whose real path is realPath can be listed at path.

@@ -61,6 +61,8 @@ type Options struct {
 	IsRevoked func(claim.DeviceID) bool
 	// ListAccomplices, if set, returns the devices whose changes are conflicts until they have been reverted.
 	ListAccomplices func() []claim.DeviceID
+	// RequestMergeResult, if set, is called when a request waits for the bytes of a merge record.
+	RequestMergeResult func(project claim.ProjectID, permanode, record blob.Ref)
 }
 
 // Namespace has the file commands and queries of all projects. It is safe for concurrent use.

@@ -46,7 +46,7 @@ func (n *Namespace) OpenEntry(ctx context.Context, project claim.ProjectID, entr
 	if !errors.Is(err, errcode.Incomplete) {
 		return file, err
 	}
-	if root := entry.Content.Root; options.AllowPartial && !entry.Content.IsUnsupported {
+	if root := entry.Content.Root; options.AllowPartial && !entry.Content.IsUnsupported && !entry.IsMerged {
 		if isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, root); err != nil {
 			return nil, err
 		} else if isOnDemand {
@@ -87,6 +87,9 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 	}
 	if timeout == 0 && isOnDemand {
 		timeout = OnDemandTimeout
+	}
+	if entry.IsMerged && n.options.RequestMergeResult != nil {
+		n.options.RequestMergeResult(project, entry.Permanode, entry.Claim)
 	}
 	fetchContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -94,7 +94,7 @@ func (r *restoration) collectSteps(n *Namespace, path string) error {
 	case !hasPoint:
 		return errcode.Invalid.Errorf("directory %.200q is not deleted; restoring it needs a time or a version", path)
 	}
-	named, err := n.readClaim(r.options.Version)
+	named, err := n.ReadClaim(r.options.Version)
 	if err != nil || named.Project != r.project {
 		return errors.Join(errcode.NotFound.Errorf("version %s is not a claim of this project", r.options.Version), err)
 	}

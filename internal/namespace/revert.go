@@ -52,7 +52,8 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 	})
 }
 
-func (n *Namespace) readClaim(ref blob.Ref) (*claim.Claim, error) {
+// ReadClaim returns a stored claim.
+func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
 	data, err := n.options.Store.Read(ref)
 	if err != nil {
 		return nil, err
@@ -64,7 +65,7 @@ func (n *Namespace) readClaim(ref blob.Ref) (*claim.Claim, error) {
 func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, window revertWindow, visit func([]registerChange) error) error {
 	isVisited := map[registerID]bool{}
 	for _, claimRef := range window.scanClaims(r.view) {
-		reverted, err := n.readClaim(claimRef)
+		reverted, err := n.ReadClaim(claimRef)
 		if err != nil {
 			return err
 		}

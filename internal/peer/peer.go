@@ -18,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fold"
+	"github.com/permanode-mesh/pmesh/internal/merger"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/pool"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
@@ -53,6 +54,7 @@ type Peer struct {
 	fetchPlanner *retention.FetchPlanner
 	retention    *retention.Service
 	pool         *pool.Service
+	merger       atomic.Pointer[merger.Service]
 	scrubber     *scrub.Scrubber
 	recovery     store.RecoveryReport
 	// commitMutex is shared by the commits of file commands, and exclusive while a project is dropped.

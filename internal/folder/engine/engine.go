@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -53,6 +54,8 @@ type Options struct {
 	SaveBinding func(Binding) error
 	// FindMetadata, if set, returns the tags and attributes that a new local entry had in another folder.
 	FindMetadata func(localfs.Info) namespace.Entry
+	// IsMergePending, if set, reports whether the versions of permanode may be about to merge. An event for permanode follows when that ends.
+	IsMergePending func(mirror *namespace.Mirror, permanode blob.Ref) bool
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines and the open directories of a step. With 1, a step starts no goroutine.

@@ -22,6 +22,8 @@ type remoteObserver struct {
 	isObserved map[plan.Location]bool
 	// isVerified has the paths that were observed from the root on for each directory.
 	isVerified map[directoryPath]bool
+	// pendingMerges caches Options.IsMergePending, so that all versions of a file get one answer.
+	pendingMerges map[blob.Ref]bool
 }
 
 // directoryPath is a directory and a path that it has had in the remote tree.
@@ -31,7 +33,7 @@ type directoryPath struct {
 }
 
 func newRemoteObserver(mirror *namespace.Mirror) *remoteObserver {
-	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}}
+	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}, pendingMerges: map[blob.Ref]bool{}}
 }
 
 // resolveBinding finds the remote directory by its permanode. If that is not listed, the folder takes the directory at its last path.
@@ -267,6 +269,7 @@ func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *
 		remote.Members = entry.Members
 	}
 	remote.Sidecar = e.findStoredSidecar(&entry.Entry)
+	remote.IsMergePending = entry.HasOtherVersions && e.options.IsMergePending != nil && slices.ContainsFunc(entry.Members, e.isMergePending)
 	// Claims that arrive out of order cause conflict copies and orphans that soon disappear.
 	if entry.IsConflict {
 		remote.IsProvisional = slices.ContainsFunc(e.remote.mirror.ListUnappliedPredecessors(entry.Permanode), func(claimRef blob.Ref) bool {
@@ -276,6 +279,15 @@ func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *
 		remote.IsProvisional = entry.IsProvisional && entry.Path == entry.Name
 	}
 	return remote
+}
+
+func (e *Engine) isMergePending(permanode blob.Ref) bool {
+	isPending, isCached := e.remote.pendingMerges[permanode]
+	if !isCached {
+		isPending = e.options.IsMergePending(e.remote.mirror, permanode)
+		e.remote.pendingMerges[permanode] = isPending
+	}
+	return isPending
 }
 
 // identifyRemote decides which node a remote entry is, or returns nil for a new one. A recorded permanode
@@ -320,7 +332,8 @@ func (e *Engine) placeRemote(node *plan.Node, remote *plan.Remote) {
 	previous := node.Remote
 	isMoved := previous == nil || previous.Location != remote.Location
 	hasNewMembers := previous == nil || previous.Permanode != remote.Permanode || !slices.Equal(previous.Members, remote.Members)
-	if !isMoved && !hasNewMembers && previous.Version == remote.Version && previous.Sidecar == remote.Sidecar && previous.IsProvisional == remote.IsProvisional {
+	if !isMoved && !hasNewMembers && previous.Version == remote.Version && previous.Sidecar == remote.Sidecar &&
+		previous.IsProvisional == remote.IsProvisional && previous.IsMergePending == remote.IsMergePending {
 		return
 	}
 	e.trees.SetRemote(node, remote)

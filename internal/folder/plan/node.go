@@ -40,6 +40,8 @@ type Remote struct {
 	Sidecar state.Version
 	// IsProvisional marks an entry that a claim which has not arrived may remove or move.
 	IsProvisional bool
+	// IsMergePending marks a version that may be about to merge with the file's other versions.
+	IsMergePending bool
 }
 
 // HasMember reports whether the entry is, or merges, permanode.

@@ -149,6 +149,9 @@ func FindUnverifiedAncestor(node *Node) *Node {
 
 // planIncoming handles a node that only the project has.
 func (p *Planner) planIncoming(node *Node) Operation {
+	if node.Remote.IsConflict && node.Remote.IsMergePending {
+		return newWait(Wait{Cause: CauseIncomplete})
+	}
 	if node.Remote.IsProvisional {
 		timeout, reason := p.ClaimTimeout, "not written: a claim that has not arrived may end this conflict"
 		if !node.Remote.IsConflict {

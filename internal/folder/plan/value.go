@@ -156,6 +156,8 @@ func (p *Planner) planReplacement(node *Node) Operation {
 		return newWait(Wait{Cause: CauseIncomplete, Reason: orphanReason})
 	case !p.Store.HasClaim(synced.Version):
 		return p.planLostVersion(node)
+	case remote != nil && remote.IsMergePending:
+		return newWait(Wait{Cause: CauseIncomplete, Reason: "kept while concurrent edits are being merged"})
 	case remote != nil && !p.isComplete(remote):
 		return Operation{Kind: KindFetch}
 	case !node.IsStored && (node.Local.Inode == 0 || !p.Store.IsComplete(synced.Content.Root)):
