@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/mergegraph"
@@ -162,8 +161,7 @@ func (a *attempt) run() error {
 		return err
 	}
 	subscription, _ := a.options.Catalog.GetProject(project)
-	a.mayFetch = a.mayFetch || subscription.Mode == catalog.ModeKeep || subscription.IsHosted ||
-		slices.ContainsFunc(heads, func(head fold.Head) bool { return head.Author == a.options.Self })
+	a.mayFetch = a.mayFetch || subscription.IsHosted || slices.ContainsFunc(heads, func(head fold.Head) bool { return head.Author == a.options.Self })
 	result := a.mergeVersions(heads)
 	a.isIncomplete = result.Err != nil && (len(a.missing) > 0 || !a.graph.HasAncestry(heads))
 	if result.Err != nil && a.ctx.Err() == nil {
