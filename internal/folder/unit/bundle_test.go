@@ -86,8 +86,8 @@ type fixture struct {
 }
 
 // createFixtures returns two directories on one store. The second ignores "Render Files".
+// The tests are not parallel: until its exec, a program that one starts has the files of all others open.
 func createFixtures(t *testing.T) (first, second *fixture) {
-	t.Parallel()
 	mesh := peertest.NewMesh(t, 1)
 	project, trees := mesh.CreateProject("film"), mesh.Nodes[0].Content()
 	create := func(rules *ignore.Rules) *fixture {
@@ -226,6 +226,25 @@ func TestBundleIsNotReplacedWhileAProgramUsesOrChangesIt(t *testing.T) {
 			second.writeFiles(fileMap{"event/data": expected["event/data"]})
 		}
 		return nil
+	}
+	testutil.RequireErrorIs(t, localfs.ErrChanged, second.installVersion(value))
+	testutil.RequireEqual(t, expected, readTree(t, second.path))
+}
+
+func TestSaveDuringASwapKeepsTheNameWhileAnUnchangedMemberIsOpen(t *testing.T) {
+	first, second := createFixtures(t)
+	value := prepareUpdate(first, second)
+	expected := readTree(t, second.path)
+	expected["event/data"] = "saved during the swap"
+	second.parent.hook = func(operation string) error {
+		if operation != "Exchange" {
+			return nil
+		}
+		second.parent.hook = nil
+		second.writeFiles(fileMap{"event/data": expected["event/data"]})
+		reader, err := os.Open(second.getPath("media/clip"))
+		t.Cleanup(func() { reader.Close() })
+		return err
 	}
 	testutil.RequireErrorIs(t, localfs.ErrChanged, second.installVersion(value))
 	testutil.RequireEqual(t, expected, readTree(t, second.path))

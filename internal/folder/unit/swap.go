@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -301,11 +302,18 @@ func (r *replacement) swapLinked() error {
 			return err
 		}
 		return discardTree(parent, displacedName)
-	case staged.checkUnchanged(parent, r.at.Name, nil) == nil:
+	case staged.checkUnchanged(parent, r.at.Name, r.listSharedFiles()) == nil:
 		return errors.Join(changeErr, localfs.SwapEntries(parent, displacedName, r.at.Name), cleanUpDisplaced(parent, displacedName))
 	}
 	// A program already uses the new bundle, so that stays. The old one is kept if it has changed.
 	return cmp.Or(parent.Sync(), cleanUpDisplaced(parent, displacedName))
+}
+
+// listSharedFiles returns the part of r.carried that has one path in both bundles. A program that has such a file open can be using either.
+func (r *replacement) listSharedFiles() map[string]string {
+	shared := maps.Clone(r.carried)
+	maps.DeleteFunc(shared, func(localPath, path string) bool { return localPath != path })
+	return shared
 }
 
 // swapByMoves is for a disk without hard links. The name is absent while the carried files move, and after a
