@@ -43,6 +43,8 @@ type Change struct {
 	Template Entry
 	// StaleSave, if set, is recorded in the claim of a put.
 	StaleSave *claim.StaleSave
+	// IsConcurrent makes a put add a new file that ranks by its write time alone, so it need not become primary.
+	IsConcurrent bool
 }
 
 // ChangeResult is the outcome of a Change.
@@ -133,7 +135,7 @@ func (p *plan) putMirrored(change Change, current *item) (*Entry, error) {
 		}
 		change.Base = Base{IsNone: true}
 	}
-	if current != nil && current.isDirectory() {
+	if current != nil && (current.isDirectory() || change.IsConcurrent) {
 		current = nil
 	}
 	entry, err := p.putFile(change.Path, current, change.Content.Encode(), change.Base, change.Template)

@@ -18,6 +18,8 @@ import (
 // Its first local change publishes it as a bundle, and a bundle that arrives at its name takes it over. Either way
 // its records become the one record of a leaf. After a crash before that, the bundle has arrived and takes it over.
 
+var taggedMembersReason = bundleview.ErrHasMetadata.Error() + "; until they are removed, concurrent saves are merged file by file"
+
 // conversions is what one round has learned about such directories.
 type conversions struct {
 	// owners maps a directory to the outermost convertible one that contains or is it, or to nil.
@@ -31,6 +33,8 @@ type conversionAttempt struct {
 	unit.ConversionResult
 	// incoming is the node of the bundle that the project has at the directory's name, or nil.
 	incoming *plan.Node
+	// location is where the bundle is published.
+	location plan.Location
 	// member is the recorded version of any file in the directory. It is zero if there is none.
 	member state.Version
 	// wait is set if the attempt has to be repeated.
@@ -47,6 +51,9 @@ func (r *round) guardBundle(operation plan.Operation) plan.Operation {
 	node := operation.Node
 	if reason, isPlain := r.plainReasons[node]; isPlain && operation.Kind == plan.KindNone {
 		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseNotice, Reason: reason}}
+	}
+	if renamed := r.findRenamedOwner(operation); renamed != nil {
+		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Blocker: renamed}}
 	}
 	directory := r.findConvertible(operation)
 	if directory == nil {
@@ -77,6 +84,22 @@ func (r *round) guardBundle(operation plan.Operation) plan.Operation {
 		return plan.Operation{Kind: plan.KindRecord, Node: node, Record: node.BuildRecord(node.Synced.Version)}
 	}
 	return wait
+}
+
+// reviewPlainDirectory reports a directory with a bundle's name that cannot convert, before anybody saves it.
+func (e *Engine) reviewPlainDirectory(directory *plan.Node) {
+	path, isListed := directory.GetRemotePath()
+	if e.options.Units == nil || directory.IsRoot() {
+		return
+	}
+	_, wasReported := e.plainReasons[directory]
+	isReported := isListed && e.options.Units.HasBundleName(path) && errors.Is(e.options.Units.CheckConvertible(e.ctx, e.getProjectPath(path)), bundleview.ErrHasMetadata)
+	if delete(e.plainReasons, directory); isReported {
+		e.plainReasons[directory] = taggedMembersReason
+	}
+	if isReported != wasReported {
+		e.scheduler.enqueueNode(directory)
+	}
 }
 
 // findConvertible returns the directory with a bundle's name that operation would change a part of, or nil.
@@ -114,7 +137,8 @@ func (r *round) findOwner(directory *plan.Node) *plan.Node {
 		return owner
 	}
 	isSettled := directory.Synced != nil && directory.GetSyncedLocation() == directory.Local.Location && !directory.Local.IsMountPoint
-	if owner = r.findOwner(directory.Local.Parent); owner == nil && isSettled && (r.options.Units.HasBundleName(directory.Local.Name) || r.findIncomingBundle(directory) != nil) {
+	if owner = r.findOwner(directory.Local.Parent); owner == nil && isSettled &&
+		(r.options.Units.HasBundleName(directory.Local.Name) || r.findIncomingBundle(directory) != nil || r.findRenamedBundle(directory) != nil) {
 		owner = directory
 	}
 	r.conversions.owners[directory] = owner
@@ -147,12 +171,12 @@ func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
 	if attempt != nil {
 		return attempt
 	}
-	attempt = &conversionAttempt{incoming: r.findIncomingBundle(directory)}
+	attempt = &conversionAttempt{incoming: r.findIncomingBundle(directory), location: directory.Local.Location}
 	r.conversions.attempts[directory] = attempt
 	delete(r.plainReasons, directory)
 	switch err := r.convertDirectory(directory, attempt); {
 	case errors.Is(err, bundleview.ErrHasMetadata):
-		attempt.isPlain, r.plainReasons[directory] = true, err.Error()
+		attempt.isPlain, r.plainReasons[directory] = true, taggedMembersReason
 		r.scheduler.enqueueNode(directory)
 	case err != nil:
 		attempt.wait = r.classifyError(err, 0)
@@ -166,16 +190,20 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 		return err
 	}
 	at, conversion := parent.getLocation(directory.Local.LocalName, directory.Local.Name, nil), unit.Conversion{}
+	renamed := r.findRenamedBundle(directory)
 	switch _, isParentListed := directory.Local.Parent.GetRemotePath(); {
 	case attempt.incoming != nil:
 		at.Known = attempt.incoming.Remote.Content
 	case directory.Remote != nil:
-		conversion.ProjectPath = r.getRemotePath(directory.Remote.Location)
-	case isParentListed:
-		conversion.ProjectPath = r.getRemotePath(directory.Local.Location)
-	default:
+		attempt.location = directory.Remote.Location
+	case renamed != nil:
+		at.Known, attempt.location = renamed.Content, renamed.Location
+	case !isParentListed:
 		attempt.isPlain = true // Publishing a change first restores the parent.
 		return nil
+	}
+	if attempt.incoming == nil {
+		conversion.ProjectPath = r.getRemotePath(attempt.location)
 	}
 	info, err := r.statEntry(at)
 	if err != nil || info.Kind != localfs.KindUnit || plan.GetSettleDelay(r.now, info.Stamp) > 0 {
@@ -221,16 +249,12 @@ func (r *round) finishConversions() error {
 	for _, directory := range plan.SortNodes(directories) {
 		attempt := r.conversions.attempts[directory]
 		local := &plan.Local{Location: directory.Local.Location, LocalName: directory.Local.LocalName, Info: attempt.Info, Content: &attempt.Content}
-		remoteLocation := local.Location
-		if directory.Remote != nil && attempt.incoming == nil {
-			remoteLocation = directory.Remote.Location
-		}
 		r.dropNodes(directory)
 		r.dropSides(directory, local.Parent, true)
 		node := attempt.incoming
 		if node == nil {
 			node = r.trees.NewNode(false)
-			r.trees.SetRemote(node, &plan.Remote{Location: remoteLocation, Version: r.convertVersion(attempt.Published)})
+			r.trees.SetRemote(node, &plan.Remote{Location: attempt.location, Version: r.convertVersion(attempt.Published)})
 		}
 		r.trees.SetLocal(node, local)
 		switch version := node.Remote.Version; {

@@ -126,6 +126,7 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 		}
 		return o.observeAbsence(occupant, hint)
 	}
+	at.IsDirectory = at.IsDirectory || o.isRenamedPlainDirectory(at, name)
 	info, err := o.options.Leaves.Stat(at, func(localPath string, info localfs.Info) {
 		o.options.Watcher.Add(slashpath.Join(parent.localPath, localPath), formatLabel(parent.node, localName), info)
 	})

@@ -46,6 +46,10 @@ func (r *round) publishChanges() error {
 	if err := r.syncDirectories(); err != nil {
 		return err
 	}
+	changes, err := r.commitFoundBundles(changes)
+	if err != nil {
+		return err
+	}
 	if err := r.commitPublications(changes, new(int64)); err != nil {
 		return err
 	}

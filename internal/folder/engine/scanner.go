@@ -288,6 +288,9 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	e.reviewIgnored(opened)
 	e.observeRemoteChildren(node)
 	e.observeListing(opened, names, isRecursive && e.hasNewListing(opened, names))
+	if isRecursive {
+		e.reviewPlainDirectory(node)
+	}
 	wasListed, planner := node.IsListed, e.newPlanner()
 	if node.IsListed, node.KeptName = true, ""; !wasListed || node.Remote == nil {
 		e.scheduler.notifyChange(node)
