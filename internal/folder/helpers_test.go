@@ -47,6 +47,8 @@ type device struct {
 	limits  watch.Limits
 	// claimTimeout is Options.ClaimTimeout for the next start.
 	claimTimeout time.Duration
+	// getRemovalAge is Options.GetRemovalAge for the next start.
+	getRemovalAge func(time.Time) time.Duration
 	// manager is nil while folder sync is stopped.
 	manager *folder.Manager
 }
@@ -94,7 +96,7 @@ func (d *device) startSync() {
 		d.node.Start()
 	}
 	d.T.Cleanup(d.stopSync) // It must run before the cleanups of Start, which close the peer.
-	options := folder.Options{Peer: d.node.Peer, Logger: d.node.Options.Logger, WatchLimits: d.limits, ClaimTimeout: d.claimTimeout}
+	options := folder.Options{Peer: d.node.Peer, Logger: d.node.Options.Logger, WatchLimits: d.limits, ClaimTimeout: d.claimTimeout, GetRemovalAge: d.getRemovalAge}
 	if d.disk != nil {
 		options.OpenRoot = d.disk.OpenRoot
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	WatchLimits watch.Limits
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it. The default is 2 s.
 	ClaimTimeout time.Duration
+	// GetRemovalAge is that of unit.Options.
+	GetRemovalAge func(changeTime time.Time) time.Duration
 }
 
 // Definition is the saved configuration of a folder.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,12 +88,7 @@ func TestOldCopyOfABundleWithOtherTimesIsBroughtUpToDate(t *testing.T) {
 			expected, expectedClaims := a.readFiles(), a.summarizeClaims()
 			b.WriteFiles(old)
 			if isSubscribed {
-				testutil.WaitUntil(t, func() error {
-					if actual := b.summarizeClaims(); actual != expectedClaims {
-						return fmt.Errorf("expected the claims %v, actual %v", expectedClaims, actual)
-					}
-					return nil
-				})
+				b.waitForClaimsOf(a)
 			}
 			b.addFolder("")
 			expectFiles(expected, a, b)
@@ -191,12 +187,28 @@ func TestMassDeleteGuardCountsTheMembersOfABundle(t *testing.T) {
 }
 
 func TestSlowDeleteOfABundlePublishesNoPartOfIt(t *testing.T) {
-	const memberCount, removalDuration = 3, 500 * time.Millisecond
+	const memberCount, removalDuration = 3, 2900 * time.Millisecond
 	a, b := startPair(t, linux, createMembers(memberCount))
 	versionCount := a.countVersions(library)
+	var readCount atomic.Int64
+	a.stopSync()
+	a.getRemovalAge = func(time.Time) time.Duration {
+		readCount.Add(1)
+		return removalDuration
+	}
+	a.startSync()
+	a.scanFolder()
 	for index := range memberCount {
 		a.RemovePath(fmt.Sprintf("%s/event%d", library, index))
-		time.Sleep(removalDuration)
+		// The next read may have scanned the bundle before this removal.
+		expectedCount := readCount.Load() + 2
+		testutil.WaitUntil(t, func() error {
+			testutil.RequireEqual(t, versionCount, a.countVersions(library))
+			if actual := readCount.Load(); actual < expectedCount {
+				return fmt.Errorf("expected %d reads of the bundle, actual %d", expectedCount, actual)
+			}
+			return nil
+		})
 	}
 	a.RemovePath(library)
 	expectFiles(snapshot{}, a, b)

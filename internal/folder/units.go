@@ -24,7 +24,7 @@ func (s *session) newUnitHandler() *unit.Handler {
 	return unit.NewHandler(unit.Options{
 		Project: s.Project, Store: s.peer.Content(), Bundles: s.bundles, CacheDirectory: s.getCachePath(),
 		GetPatterns: func() bundle.Patterns { return *s.patterns.Load() },
-		GetRules:    func() *ignore.Rules { return s.engine.GetRules() },
+		GetRules:    func() *ignore.Rules { return s.engine.GetRules() }, GetRemovalAge: s.manager.options.GetRemovalAge,
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/bundleview"
@@ -39,6 +40,8 @@ type Options struct {
 	CacheDirectory string
 	GetPatterns    func() bundle.Patterns
 	GetRules       func() *ignore.Rules
+	// GetRemovalAge returns the time since members were removed at changeTime. The default is time.Since.
+	GetRemovalAge func(changeTime time.Time) time.Duration
 }
 
 // Handler is the leaf.Handler of all kinds of leaves.
@@ -55,6 +58,9 @@ var _ leaf.Handler = (*Handler)(nil)
 
 // NewHandler returns a handler.
 func NewHandler(options Options) *Handler {
+	if options.GetRemovalAge == nil {
+		options.GetRemovalAge = time.Since
+	}
 	pruneCaches(options.CacheDirectory)
 	return &Handler{options: options, sessionID: rand.Int64()}
 }

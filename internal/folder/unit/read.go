@@ -46,7 +46,7 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 	}
 	cachePath := h.getCachePath(at.Path, scanned.root.Inode)
 	cached := readCache(cachePath)
-	if scanned.isBeingEmptied(cached) {
+	if scanned.isBeingEmptied(cached, h.options.GetRemovalAge) {
 		return claim.Content{}, localfs.ErrChanged
 	}
 	r := &bundleRead{Handler: h, scan: scanned, at: at, writer: writer, members: cached.selectCurrent(scanned)}
@@ -66,7 +66,7 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 
 // isBeingEmptied reports whether files are gone and a directory has only just changed. The engine waits
 // for the newest file to settle, but nothing in the stamp dates a removal.
-func (s *scan) isBeingEmptied(cached cache) bool {
+func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration) bool {
 	remainingCount, changeTime, interval := 0, s.root.ChangeTime, pureRemovalDebounceInterval
 	for _, next := range s.entries {
 		member, isCached := cached[next.path]
@@ -79,7 +79,7 @@ func (s *scan) isBeingEmptied(cached cache) bool {
 			interval = removalDebounceInterval
 		}
 	}
-	return remainingCount < len(cached) && time.Since(time.Unix(0, changeTime)).Abs() < interval
+	return remainingCount < len(cached) && getAge(time.Unix(0, changeTime)).Abs() < interval
 }
 
 // readMembers stores the files that r.members lacks, or whose trees the store lacks, and adds them.
