@@ -5,8 +5,10 @@ package folder_test
 import (
 	"fmt"
 	"path"
+	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -141,5 +143,36 @@ func TestEveryFolderReportsTaggedMembersUntilTheTagsAreRemoved(t *testing.T) {
 	syncDevices(a, b)
 	for _, d := range []*device{a, b} {
 		testutil.RequireEqual(t, 0, len(d.getFolder().GetStatus().Problems))
+	}
+}
+
+func TestPartialCopyOfAPlainLibraryDoesNotConvertIt(t *testing.T) {
+	t.Parallel()
+	for name, partial := range map[string]snapshot{
+		"absent member":    {"settings": "v1"},
+		"truncated member": {"settings": "v1", "event/data": "da"},
+		"large member":     {"media/clip": strings.Repeat("x", largeSize)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startCarriedPair(t, true)
+			complete := snapshot{"settings": "v1", "event/data": "data", "media/clip": strings.Repeat("x", largeSize)}
+			for member, content := range complete {
+				a.putFile(path.Join(library, member), content)
+			}
+			b.waitForClaimsOf(a)
+			for member, content := range partial {
+				b.WriteFile(path.Join(library, member), content)
+			}
+			b.addFolder("")
+			syncDevices(a, b)
+			for _, d := range []*device{a, b} {
+				d.requireNoError(foldertest.Tree{Root: d.GetPath(library)}.Compare(complete))
+			}
+			expectedCopies := []snapshot{}
+			if name == "truncated member" {
+				expectedCopies = append(expectedCopies, partial)
+			}
+			testutil.RequireEqual(t, expectedCopies, a.listLibraries()[1:])
+		})
 	}
 }

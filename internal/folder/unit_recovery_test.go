@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder"
+	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/sqlitefile/sqlitetest"
@@ -184,6 +185,33 @@ func TestMassDeleteGuardCountsTheMembersOfABundle(t *testing.T) {
 	a.waitForStatus(apitype.FolderBlocked, "120")
 	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
 	expectFiles(expected, a, b)
+}
+
+func TestInterruptedDeleteOfABundleIsHeld(t *testing.T) {
+	kept := snapshot{library + "/settings": "0"}
+	complete := foldertest.MergeSnapshots(kept, foldertest.GenerateFiles(library+"/media/clip", 101))
+	a, b := startPair(t, linux, complete)
+	expectedClaims := b.summarizeClaims()
+	a.RemovePath(library + "/media")
+	a.waitForStatus(apitype.FolderBlocked, "101 of its files")
+	a.stopSync()
+	a.startSync()
+	a.waitForStatus(apitype.FolderBlocked, "101 of its files")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
+	expectFiles(complete, a, b)
+	testutil.RequireEqual(t, expectedClaims, b.summarizeClaims())
+
+	a.RemovePath(library + "/media")
+	a.waitForStatus(apitype.FolderBlocked, "101 of its files")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionDelete))
+	expectFiles(kept, a, b)
+}
+
+func TestRemovalOfPackedGitObjectsIsNotHeld(t *testing.T) {
+	const pack = "script/.git/objects/pack/pack-1.pack"
+	a, b := startPair(t, linux, foldertest.MergeSnapshots(snapshot{pack: "all"}, foldertest.GenerateFiles("script/.git/objects/00/", 101)))
+	a.RemovePath("script/.git/objects/00")
+	expectFiles(snapshot{pack: "all"}, a, b)
 }
 
 func TestSlowDeleteOfABundlePublishesNoPartOfIt(t *testing.T) {

@@ -40,10 +40,14 @@ type conversionAttempt struct {
 	// wait is set if the attempt has to be repeated.
 	wait    *plan.Wait
 	isPlain bool
+	found   foundMembers
+	// isPartialCopy reports that the directory may be an interrupted copy of the project's, which then stays as it is.
+	isPartialCopy bool
+	conflictName  string
 }
 
 func (a *conversionAttempt) isConverted() bool {
-	return a.wait == nil && !a.isPlain && (a.Published != nil || a.incoming != nil)
+	return a.wait == nil && !a.isPlain && (a.Published != nil || a.incoming != nil || (a.isPartialCopy && !a.IsUnchanged))
 }
 
 // guardBundle returns operation, unless that would change one file of a directory that has to be synced as a whole.
@@ -178,6 +182,8 @@ func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
 	case errors.Is(err, bundleview.ErrHasMetadata):
 		attempt.isPlain, r.plainReasons[directory] = true, taggedMembersReason
 		r.scheduler.enqueueNode(directory)
+	case attempt.found.unidentified != nil:
+		attempt.wait = &plan.Wait{Cause: plan.CauseBusy, Blocker: attempt.found.unidentified}
 	case err != nil:
 		attempt.wait = r.classifyError(err, 0)
 	}
@@ -210,17 +216,24 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 		return errors.Join(err, localfs.ErrChanged)
 	}
 	r.describeDescendants(directory, "", &conversion, attempt)
-	if err := r.getQueryError(); err != nil {
+	if err := r.getQueryError(); err != nil || attempt.found.unidentified != nil {
 		return err
+	}
+	if attempt.isPartialCopy = attempt.incoming == nil && attempt.found.hasUnknown && attempt.found.lacksListed; attempt.isPartialCopy {
+		conversion.ProjectPath = ""
 	}
 	writer := r.options.Project.NewWriter()
 	defer writer.Close()
 	attempt.ConversionResult, err = r.options.Units.ConvertDirectory(r.ctx, at, conversion, writer)
+	if err == nil && attempt.isPartialCopy && !attempt.IsUnchanged {
+		return r.prepareRename(at, attempt)
+	}
 	return err
 }
 
 func (r *round) describeDescendants(directory *plan.Node, path string, conversion *unit.Conversion, attempt *conversionAttempt) {
 	for _, node := range r.trees.ListChildren(directory) {
+		attempt.found.addNode(node, r.state.Header.Recovery)
 		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) {
 			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), Stamp: local.Stamp, Content: *local.Content})
 		}
@@ -248,6 +261,12 @@ func (r *round) finishConversions() error {
 	}
 	for _, directory := range plan.SortNodes(directories) {
 		attempt := r.conversions.attempts[directory]
+		if attempt.isPartialCopy {
+			if err := r.renamePartialCopy(directory, attempt); err != nil {
+				return err
+			}
+			continue
+		}
 		local := &plan.Local{Location: directory.Local.Location, LocalName: directory.Local.LocalName, Info: attempt.Info, Content: &attempt.Content}
 		r.dropNodes(directory)
 		r.dropSides(directory, local.Parent, true)

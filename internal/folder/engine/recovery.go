@@ -42,6 +42,7 @@ func (e *Engine) applyDecision() error {
 		for _, node := range e.scheduler.listWaiting(plan.CauseMissingMount, plan.CauseLostVersion) {
 			e.decideNode(node, decision)
 		}
+		e.decideRemovedMembers(decision)
 		return nil
 	}
 	switch {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -27,6 +26,7 @@ type Units interface {
 	IsStoredDatabase(value claim.Content) bool
 	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
 	CountFiles(value claim.Content) int
+	CountRemovedFiles(path string, previous, current claim.Content) (removedCount, keptCount int)
 	CheckConvertible(ctx context.Context, projectPath string) error
 	ConvertDirectory(ctx context.Context, at leaf.Location, conversion unit.Conversion, writer leaf.Writer) (unit.ConversionResult, error)
 }
@@ -127,34 +127,6 @@ func (e *Engine) findCopiedBundle(node *plan.Node, versions []namespace.Version)
 	return slices.IndexFunc(versions, func(version namespace.Version) bool {
 		return e.options.Units.IsBundleCopy(ctx, node.GetPath(), *node.Local.Content, version)
 	})
-}
-
-// commitFoundBundles publishes each bundle that was found without a record at the name of a listed one, and returns
-// the other publications. Nothing tells such a bundle from an interrupted copy, so it is dated before the listed
-// version, which keeps the name.
-func (r *round) commitFoundBundles(publications []*publication) (others []*publication, err error) {
-	for _, p := range publications {
-		node := p.Node
-		if node.Synced != nil || node.IsLive || !p.Content.IsBundle() || node.Remote == nil || !node.Remote.Content.IsBundle() {
-			others = append(others, p)
-			continue
-		}
-		p.change.IsConcurrent = true
-		// The resolution of a conflict repeats a version, which keeps the rank of its first claim.
-		writeTime := min(r.now.UnixNano(), node.Remote.Timestamp-1)
-		for _, version := range r.remote.mirror.ListVersions([]blob.Ref{node.Remote.Permanode}) {
-			if plan.HasEqualBytes(version.Content, node.Remote.Content) {
-				writeTime = min(writeTime, version.Timestamp-1)
-			}
-		}
-		if err := r.getQueryError(); err != nil {
-			return nil, err
-		}
-		if err := r.commitPublications([]*publication{p}, &writeTime); err != nil {
-			return nil, err
-		}
-	}
-	return others, nil
 }
 
 // deleteStoredSidecars deletes the sidecar files beside each database that publications have replaced or

@@ -105,7 +105,7 @@ type Facts struct {
 	IsNameTaken bool
 	// IsDisowned reports that the directory at the recorded name is another one, because it contains this one.
 	IsDisowned bool
-	// IsConfirmed reports that the user wants a file published whose recorded version is lost.
+	// IsConfirmed reports that the user wants a file published whose recorded version is lost, or a bundle without most of its members.
 	IsConfirmed bool
 	// KeptName is an ignored entry that prevents the removal of a directory.
 	KeptName string

@@ -82,6 +82,8 @@ const (
 	CauseMissingMount
 	// CauseLostVersion blocks the folder, and "folder confirm" can end it.
 	CauseLostVersion
+	// CauseRemovedMembers blocks the folder, and "folder confirm" can end it.
+	CauseRemovedMembers
 	// CauseHeld waits for "folder confirm".
 	CauseHeld
 	// CauseCount is the number of causes.
