@@ -46,8 +46,8 @@ type Folder struct {
 	requestedScans, finishedScans int
 	decision                      Decision
 	// session is nil between two sessions. fault then says why the last one ended or did not start.
-	session    *session
-	fault      error
+	session *session
+	fault   error
 
 	staleSaves []StaleSave
 }
