@@ -45,6 +45,7 @@ func ListBenchmarks() []Benchmark {
 		listSharedLinkBenchmarks(),
 		listGrowthBenchmarks(),
 		listCommandBenchmarks(),
+		listMergeBenchmarks(),
 	)
 }
 

@@ -54,6 +54,8 @@ func (c *checker) checkActions() {
 			group.checkLeaks(knowledge)
 		case schedule.FeatureFolders:
 			group.checkFolders()
+		case schedule.FeatureDocuments:
+			group.checkDocuments()
 		case schedule.FeatureSaves:
 			group.checkSaves()
 		case schedule.FeatureVersions:

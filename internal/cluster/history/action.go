@@ -122,6 +122,8 @@ type Action struct {
 	// Ref is the version that the action made primary, and ReplacedRef the listed one that it was to supersede.
 	Ref         string `json:"ref,omitempty"`
 	ReplacedRef string `json:"replaced_ref,omitempty"`
+	// IsMerged reports that the version which was read is marked as a merge.
+	IsMerged bool `json:"merged,omitempty"`
 	// IsExact reports that no other claim arrived from the listing until the end of the action.
 	IsExact bool `json:"exact,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.

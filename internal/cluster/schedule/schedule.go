@@ -32,6 +32,7 @@ type Feature string
 
 // The features.
 const (
+	FeatureDocuments  Feature = "documents"
 	FeatureEviction   Feature = "eviction"
 	FeatureFolders    Feature = "folders"
 	FeatureRevocation Feature = "revocation"
@@ -44,7 +45,7 @@ const (
 
 // ListFeatures returns the features that can be combined.
 func ListFeatures() []Feature {
-	return []Feature{FeatureEviction, FeatureFolders, FeatureRevocation, FeatureSaves, FeatureVersions}
+	return []Feature{FeatureDocuments, FeatureEviction, FeatureFolders, FeatureRevocation, FeatureSaves, FeatureVersions}
 }
 
 // Peer describes one peer's subscriptions and clock.
