@@ -47,7 +47,7 @@ type Entry struct {
 	Depth uint8 `json:"depth,omitempty"`
 	// Conflict marks a conflict copy, whose name is derived.
 	Conflict bool `json:"conflict"`
-	// Merged marks the result of a text merge. Claim and Author are then those of the merge record.
+	// Merged marks the result of a text merge. Author is then the device that computed or last repeated it.
 	Merged bool `json:"merged,omitempty"`
 	// Complete reports that all of the content is on this peer. It is true for a directory.
 	Complete bool `json:"complete"`

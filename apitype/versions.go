@@ -49,6 +49,12 @@ const (
 	ConflictMoved ConflictKind = "moved"
 	// ConflictReverted is a change by a reverted device that arrived after the revert.
 	ConflictReverted ConflictKind = "reverted"
+	// ConflictLostDelete is a file that stayed because it was edited or moved concurrently with its delete.
+	ConflictLostDelete ConflictKind = "lost_delete"
+	// ConflictLostUntag is a tag that stayed because it was set again concurrently with its removal.
+	ConflictLostUntag ConflictKind = "lost_untag"
+	// ConflictLostMetadata is a deleted file with a tag or an attribute that its delete did not see.
+	ConflictLostMetadata ConflictKind = "lost_metadata"
 	// ConflictDepth is a directory whose children concurrent moves have put below the limit on path components.
 	ConflictDepth ConflictKind = "depth"
 )
@@ -66,6 +72,8 @@ type Conflict struct {
 	// Attribute and OtherValues are the name and the losing values of a ConflictAttribute.
 	Attribute   string           `json:"attribute,omitempty"`
 	OtherValues []AttributeValue `json:"other_values,omitempty"`
+	// Tag is that of a ConflictLostUntag. A ConflictLostMetadata has either Tag or Attribute.
+	Tag string `json:"tag,omitempty"`
 	// OtherPath is the remote path at which ResolutionKeep applies a ConflictLocation or a ConflictMoved. It is
 	// only the project's name if this device does not subscribe to that.
 	OtherPath string `json:"other_path,omitempty"`
@@ -97,6 +105,8 @@ type ResolveRequest struct {
 	Kind ConflictKind `json:"kind,omitempty"`
 	// Attribute selects one attribute of a ConflictAttribute. The default is all.
 	Attribute string `json:"attribute,omitempty"`
+	// Tag selects one ConflictLostUntag. The default is all of the path.
+	Tag string `json:"tag,omitempty"`
 	// PrimaryBase is the Claim that the caller saw under the real name of a conflict copy.
 	PrimaryBase string `json:"primary_base,omitempty"`
 	// Wait is as in RestoreRequest.

@@ -25,7 +25,7 @@ func (s *Server) listConflicts(call *call, emit func(apitype.Conflict) error) er
 			}
 			described := apitype.Conflict{
 				Entry: describeEntryWithPath(scope.project, entry), Kind: conflict.Kind, RealPath: formatRemotePath(scope.project, realPath),
-				Resolutions: append([]apitype.Resolution{}, conflict.Resolutions...), Attribute: conflict.Attribute,
+				Resolutions: append([]apitype.Resolution{}, conflict.Resolutions...), Attribute: conflict.Attribute, Tag: conflict.Tag,
 				OtherValues: describeAttributeValues(entry.AttributeConflicts[conflict.Attribute], s.getDeviceName),
 			}
 			if conflict.Author != (claim.DeviceID{}) {
@@ -52,7 +52,7 @@ func (s *Server) resolveConflict(call *call, request apitype.ResolveRequest) (ap
 	}
 	realTarget := s.findRealLocation(call.ctx, target)
 	claimRef, err := s.peer.Namespace().ResolveConflict(call.ctx, target.project.ID, target.path, namespace.ResolveOptions{
-		Resolution: request.Resolution, Kind: request.Kind, Attribute: request.Attribute,
+		Resolution: request.Resolution, Kind: request.Kind, Attribute: request.Attribute, Tag: request.Tag,
 		Expected: expected, ExpectedPrimary: namespace.Precondition{Claim: primaryBase}, Wait: wait,
 	})
 	return s.describeOutcome(call.ctx, realTarget, claimRef, err)

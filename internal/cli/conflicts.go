@@ -68,6 +68,12 @@ func formatConflict(conflict apitype.Conflict) string {
 		cause = fmt.Sprintf("changed while another device moved it to %s; --keep applies the change there", conflict.OtherPath)
 	case apitype.ConflictReverted:
 		cause = fmt.Sprintf("changed by the revoked or reverted device %s, and not undone yet; --discard reverts it", conflict.AuthorName)
+	case apitype.ConflictLostDelete:
+		cause = fmt.Sprintf("%s deleted it while another device changed it; --keep deletes it, --discard leaves it", conflict.AuthorName)
+	case apitype.ConflictLostUntag:
+		cause = fmt.Sprintf("%s removed the tag %s while another device set it; --keep removes it, --discard leaves it", conflict.AuthorName, conflict.Tag)
+	case apitype.ConflictLostMetadata:
+		cause = fmt.Sprintf("deleted while %s set its tag or attribute %s; --keep restores it, --discard leaves it deleted", conflict.AuthorName, conflict.Tag+conflict.Attribute)
 	case apitype.ConflictDepth:
 		cause = "concurrent moves nested its entries too deeply; move it up"
 	}

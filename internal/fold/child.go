@@ -76,15 +76,15 @@ func (n *node) computeRowState() (state rowState) {
 	case n.isListed():
 		state.table = tableChildren
 		state.isCandidate = n.isSecondary || n.isBreaker || !n.location.hasHeads() || n.content.countHeads() > 1 ||
-			n.location.countHeads() > 1 || n.contestedAttributeCount > 0 || (n.parent.IsZero() && n.height == MaxDepth)
+			n.location.countHeads() > 1 || n.contestedMetadataCount > 0 || (n.parent.IsZero() && n.height == MaxDepth)
 	case n.location.hasHeads():
 		state.table = tableDeletedChildren
 		isFile = n.content.hasRecords || n.movedContent.hasRecords
 	default:
-		state.isCandidate = n.ref.IsZero() && n.contestedAttributeCount > 0
+		state.isCandidate = n.ref.IsZero() && n.contestedMetadataCount > 0
 		return state
 	}
-	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer()
+	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer() || n.mayHaveLostDelete() || n.mayHaveUnseenMetadata()
 	state.location, state.tags = n.getListedLocation(), n.tags
 	if primary != nil {
 		state.primaryClaim, state.isMovedContent, state.isMerge = primary.Claim, !n.content.hasHeads(), primary.IsMerge()

@@ -19,6 +19,8 @@ type Head struct {
 	Rank claim.Rank
 	// Value is nil for a tombstone, which occurs only in a history.
 	Value []byte
+	// IsRepeat reports that the operation repeats earlier ones.
+	IsRepeat bool
 	// Inputs has the content heads that a merge record stands for, in ascending order. It is nil for other operations.
 	Inputs []blob.Ref
 	// ancestry is nil if the operation names no claim, and empty if tableAncestry has it. Child rows omit it.
@@ -51,6 +53,7 @@ const (
 	headHasWriteTime
 	headHasAncestry
 	headHasInputs
+	headIsRepeat
 )
 
 const minHeadSize = 1 + 2*blob.RefSize + 8
@@ -70,7 +73,8 @@ func appendHead(buffer []byte, head *Head) []byte {
 func appendHeadBody(buffer []byte, head *Head) []byte {
 	hasRank := head.Rank != claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
 	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil)|
-		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil)|selectFlag(headHasInputs, head.IsMerge()))
+		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil)|
+		selectFlag(headHasInputs, head.IsMerge())|selectFlag(headIsRepeat, head.IsRepeat))
 	buffer = append(buffer, head.Author[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.Timestamp))
 	if head.WriteTime != head.Timestamp {
@@ -96,7 +100,7 @@ func readHead(decoder *codec.Decoder) Head { return readHeadBody(decoder, decode
 
 func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 	flags := decoder.ReadUint8()
-	head := Head{Claim: claimRef, Author: claim.DeviceID(decoder.ReadRef()), Timestamp: int64(decoder.ReadUint64())}
+	head := Head{Claim: claimRef, Author: claim.DeviceID(decoder.ReadRef()), Timestamp: int64(decoder.ReadUint64()), IsRepeat: flags&headIsRepeat != 0}
 	head.WriteTime, head.Rank = head.Timestamp, claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
 	if flags&headHasWriteTime != 0 {
 		head.WriteTime = int64(decoder.ReadUint64())

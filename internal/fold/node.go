@@ -14,7 +14,7 @@ import (
 type node struct {
 	ref blob.Ref
 
-	location, content, movedContent, directory, deletedFrom, movedTo, merge register
+	location, content, movedContent, directory, deletedFrom, movedTo, merge, deletedWith register
 	// derived is nil while each content head is a listed version.
 	derived *derivedVersions
 
@@ -26,8 +26,8 @@ type node struct {
 	metadataCount int64
 	// metadataDigest is the XOR of HashMetadata over those registers.
 	metadataDigest uint64
-	// contestedAttributeCount counts the attribute registers that have several heads.
-	contestedAttributeCount int64
+	// contestedMetadataCount counts the attribute registers that have several heads, and the tags that may have outlived an untag.
+	contestedMetadataCount int64
 	// height is at least the number of levels below the node, up to MaxDepth. It never decreases.
 	height int64
 	tags   tagList
@@ -58,8 +58,8 @@ const (
 	nodeHasDerivedVersions
 )
 
-func (n *node) listRegisters() [7]*register {
-	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom, &n.movedTo, &n.merge}
+func (n *node) listRegisters() [8]*register {
+	return [...]*register{&n.location, &n.content, &n.movedContent, &n.directory, &n.deletedFrom, &n.movedTo, &n.merge, &n.deletedWith}
 }
 
 // findRegister returns nil for a tag or an attribute.
@@ -75,6 +75,8 @@ func (n *node) findRegister(key claim.Key) *register {
 		return &n.directory
 	case KeyDeletedFrom:
 		return &n.deletedFrom
+	case KeyDeletedWith:
+		return &n.deletedWith
 	case KeyMovedTo:
 		return &n.movedTo
 	case claim.KeyMerge:
@@ -139,7 +141,7 @@ func appendNode(buffer []byte, n *node) []byte {
 		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary)|selectFlag(nodeHasDerivedVersions, n.derived != nil))
 	buffer = binary.AppendUvarint(append(buffer, n.nonce...), uint64(n.listedChildCount))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(n.metadataCount)), n.searchRow)
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, n.metadataDigest), uint64(n.contestedAttributeCount))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, n.metadataDigest), uint64(n.contestedMetadataCount))
 	buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(n.height)), n.tags)
 	for _, r := range n.listRegisters() {
 		buffer = appendRegister(buffer, r)
@@ -159,7 +161,7 @@ func decodeNode(n *node, encoded []byte) error {
 		n.nonce = decoder.ReadFixed(len(claim.Nonce{}))
 	}
 	n.listedChildCount, n.metadataCount = decoder.ReadBounded(math.MaxInt64), decoder.ReadBounded(math.MaxInt64)
-	n.searchRow, n.metadataDigest, n.contestedAttributeCount = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBounded(math.MaxInt64)
+	n.searchRow, n.metadataDigest, n.contestedMetadataCount = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadBounded(math.MaxInt64)
 	n.height, n.tags = decoder.ReadBounded(MaxDepth), tagList(decoder.ReadBytes())
 	for _, r := range n.listRegisters() {
 		*r = readRegister(decoder)

@@ -40,11 +40,14 @@ type register struct {
 	hasRecords bool
 	// lacksRecords is set once a claim above claim.MaxWork has superseded operations of the register.
 	lacksRecords bool
+	// hasRemovals is set once isRemoval has held for an operation.
+	hasRemovals bool
 }
 
 const (
 	registerHasRecords = 1 << iota
 	registerLacksRecords
+	registerHasRemovals
 )
 
 func (r *register) hasHeads() bool { return len(r.inline) > 0 }
@@ -69,7 +72,7 @@ func (r *register) findInline(claimRef blob.Ref) int {
 }
 
 func appendRegister(buffer []byte, r *register) []byte {
-	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords))
+	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords)|selectFlag(registerHasRemovals, r.hasRemovals))
 	buffer = binary.AppendUvarint(buffer, uint64(r.overflowCount))
 	buffer = append(buffer, byte(len(r.inline)))
 	for index := range r.inline {
@@ -81,7 +84,8 @@ func appendRegister(buffer []byte, r *register) []byte {
 // readRegisterHeader returns a register without its inline heads, and their number.
 func readRegisterHeader(decoder *codec.Decoder) (register, int) {
 	flags := decoder.ReadUint8()
-	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, overflowCount: int(decoder.ReadBounded(math.MaxInt32))}
+	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, hasRemovals: flags&registerHasRemovals != 0}
+	r.overflowCount = int(decoder.ReadBounded(math.MaxInt32))
 	return r, decoder.ReadCount(minHeadSize)
 }
 
@@ -133,6 +137,8 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	if id.key == claim.KeyMerge && head.Value != nil {
 		head.Inputs = operation.Repeats
 	}
+	head.IsRepeat = !head.IsMerge() && (operation.Rank != nil || len(operation.Repeats) > 0)
+	r.hasRemovals = r.hasRemovals || isRemoval(c, operation)
 	if r.overflowCount > 0 {
 		t.modifyOverflow(id, r)
 	}

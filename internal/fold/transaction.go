@@ -52,8 +52,15 @@ type transaction struct {
 // metadataRegister is a tag or attribute register and the primary value that the index has for it.
 type metadataRegister struct {
 	register
-	storedValue     []byte
-	hadSeveralHeads bool
+	storedValue  []byte
+	wasContested bool
+}
+
+func (r *metadataRegister) isContested(key claim.Key) bool {
+	if strings.HasPrefix(string(key), string(claim.KeyPrefixTag)) {
+		return r.mayHaveLostRemoval()
+	}
+	return r.countHeads() > 1
 }
 
 func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) error {
@@ -144,6 +151,10 @@ func isValidNodeOperation(c *claim.Claim, operation *claim.Operation) bool {
 		if c.IgnoresMerge(operation) {
 			return false
 		}
+	case KeyDeletedWith:
+		if c.IsVersion1 || len(operation.Value)%metadataHashSize != 0 {
+			return false
+		}
 	case KeyMovedTo:
 		if c.IsVersion1 {
 			return false
@@ -182,7 +193,7 @@ func (t *transaction) loadMetadata(id registerID) *metadataRegister {
 	r := t.metadata[id]
 	if r == nil {
 		r = &metadataRegister{register: t.decodeRegister(t.readStoredRow(t.buildMetadataKey(id)))}
-		r.storedValue, r.hadSeveralHeads = r.getPrimaryValue(), r.countHeads() > 1
+		r.storedValue, r.wasContested = r.getPrimaryValue(), r.isContested(id.key)
 		t.metadata[id] = r
 	}
 	return r
@@ -193,11 +204,11 @@ func (t *transaction) loadMetadata(id registerID) *metadataRegister {
 func (t *transaction) writeMetadata() {
 	for id, r := range t.metadata {
 		t.queueRow(t.buildMetadataKey(id), appendRegister(t.valueBuffer[:0], &r.register))
-		if hasSeveralHeads := r.countHeads() > 1; hasSeveralHeads != r.hadSeveralHeads && strings.HasPrefix(string(id.key), string(claim.KeyPrefixAttribute)) {
-			if n := t.modifyNode(id.permanode); hasSeveralHeads {
-				n.contestedAttributeCount++
+		if isContested := r.isContested(id.key); isContested != r.wasContested {
+			if n := t.modifyNode(id.permanode); isContested {
+				n.contestedMetadataCount++
 			} else {
-				n.contestedAttributeCount--
+				n.contestedMetadataCount--
 			}
 		}
 		oldValue, newValue := r.storedValue, r.getPrimaryValue()

@@ -65,7 +65,7 @@ func (n *node) isChangedDuringTransfer() bool {
 	for _, hash := range transfer.MetadataHashes {
 		difference ^= hash
 	}
-	return isTransferred && (n.isListed() || difference != 0 || n.contestedAttributeCount > 0)
+	return isTransferred && (n.isListed() || difference != 0 || n.contestedMetadataCount > 0)
 }
 
 // GetTransfer returns the record of the move of permanode to another project, if there is one.
@@ -74,7 +74,7 @@ func (v *View) GetTransfer(permanode blob.Ref) (transfer Transfer, isTransferred
 }
 
 // IsChangedDuringTransfer reports whether permanode may have a change that its move to another project did not see.
-// The only false positive is an attribute whose heads all have the copied value.
+// The false positives are an attribute whose heads all have the copied value, and a tag that was removed and set again.
 func (v *View) IsChangedDuringTransfer(permanode blob.Ref) bool {
 	return v.loadNode(permanode).isChangedDuringTransfer()
 }

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -177,6 +178,16 @@ func (v *View) GetVersion(permanode, claimRef blob.Ref) (Head, bool) {
 		}
 	}
 	return Head{}, false
+}
+
+// FindMerge returns the first merge record of permanode, in the order of CompareMerges, that has value. It may be void.
+func (v *View) FindMerge(permanode blob.Ref, value []byte) (first Head, isFound bool) {
+	for record := range v.ScanHistory(permanode, claim.KeyMerge) {
+		if record.IsMerge() && bytes.Equal(record.Value, value) && (!isFound || CompareMerges(record, first) < 0) {
+			first, isFound = record, true
+		}
+	}
+	return first, isFound
 }
 
 // WouldApplyMerge reports whether a new merge record of inputs, primary first, would be listed even if it

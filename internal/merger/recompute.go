@@ -19,7 +19,7 @@ type recordID struct {
 	claim blob.Ref
 }
 
-// RequestResult computes the bytes of a merge record from its inputs, unless they arrive soon. It does not block.
+// RequestResult computes the bytes of a merge record, or of a repeat of one, from its inputs, unless they arrive soon. It does not block.
 func (s *Service) RequestResult(project claim.ProjectID, permanode, record blob.Ref) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -59,7 +59,8 @@ func (s *Service) recomputeResult(id recordID) error {
 	var root tree.Root
 	var inputs []fold.Head
 	err := s.options.Fold.Read(id.project, func(view *fold.View) error {
-		record, _ := view.GetOperation(id.permanode, claim.KeyMerge, id.claim)
+		version, _ := view.GetVersion(id.permanode, id.claim)
+		record, _ := view.FindMerge(id.permanode, version.Value)
 		if root = record.Content().Root; s.isComplete(id.project, root) {
 			return nil
 		}

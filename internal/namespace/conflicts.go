@@ -55,7 +55,7 @@ func (s *conflictScan) startExamination(kind apitype.ConflictKind, path string) 
 
 func (s *conflictScan) visitCandidate(permanode blob.Ref) (err error) {
 	if permanode.IsZero() {
-		return s.reportAttributes(s.root)
+		return s.reportRegisters(s.root)
 	}
 	path, isListed := s.view.GetPath(permanode)
 	if isListed && !s.isExamined[examination{apitype.ConflictCopy, path}] {
@@ -63,6 +63,9 @@ func (s *conflictScan) visitCandidate(permanode blob.Ref) (err error) {
 	}
 	if err == nil && path != "" && s.view.IsDeletedDuringMove(permanode) && s.startExamination(apitype.ConflictDeleted, path) {
 		err = s.visitDeletedDirectory(path)
+	}
+	if err == nil && path != "" {
+		err = s.reportLostMetadata(permanode, path)
 	}
 	if err == nil && s.view.IsChangedDuringTransfer(permanode) {
 		err = s.visitStrandedChanges(permanode, s.reportStrandedChange)
@@ -138,13 +141,16 @@ func (s *conflictScan) visitRealItem(listed *item) (err error) {
 	return err
 }
 
-// reportRegisters reports the moves and attribute values of an item that lost to concurrent ones.
+// reportRegisters reports the moves, removals and attribute values of an item that lost to concurrent ones.
 func (s *conflictScan) reportRegisters(listed *item) error {
 	if lost := s.listLostMoves(listed); len(lost) > 0 {
 		conflict := Conflict{Kind: apitype.ConflictLocation, Resolutions: listBothResolutions(), Author: lost[0].author, OtherProject: s.project, OtherPath: lost[0].path}
 		if err := s.reportItem(listed, conflict); err != nil {
 			return err
 		}
+	}
+	if err := s.reportLostRemovals(listed); err != nil {
+		return err
 	}
 	return s.reportAttributes(listed)
 }

@@ -54,6 +54,7 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 func (p *plan) removeFile(permanode blob.Ref) {
 	p.clearRegisters(permanode, claim.KeyContent, claim.KeyMovedContent, claim.KeyDirectory)
 	p.exceedHeads(p.view.ListVersions(permanode)...)
+	p.recordDeletedMetadata(p.view.GetChild(permanode))
 }
 
 func (p *plan) deleteDirectory(directory *item, isRecursive bool) error {
@@ -77,6 +78,7 @@ func (p *plan) removeSubtrees(children []fold.Child) {
 			// The child row suffices, which saves a random read for each file.
 			p.addOperations(newOperation(child.Permanode, claim.KeyContent, nil, []fold.Head{child.Primary}))
 			p.exceedHeads(child.Primary)
+			p.recordDeletedMetadata(child)
 			continue
 		}
 		if child.IsFile() {

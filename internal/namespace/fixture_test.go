@@ -262,7 +262,10 @@ func (p *testPeer) expectReferenceListing() {
 	testutil.RequireEqual(p.t, foldtest.FoldClaims(p.claims).ListEntries(), actual)
 	actualCopies := p.collectConflicts()
 	for path, kinds := range actualCopies {
-		actualCopies[path] = apitype.ConflictKind(strings.TrimSuffix(string(kinds), "location"))
+		for _, other := range []apitype.ConflictKind{apitype.ConflictLostMetadata, apitype.ConflictLostUntag, apitype.ConflictLostDelete, apitype.ConflictLocation} {
+			kinds = apitype.ConflictKind(strings.Replace(string(kinds), string(other), "", 1))
+		}
+		actualCopies[path] = kinds
 	}
 	maps.DeleteFunc(actualCopies, func(_ string, kind apitype.ConflictKind) bool { return kind != apitype.ConflictCopy })
 	testutil.RequireEqual(p.t, expectedCopies, actualCopies)

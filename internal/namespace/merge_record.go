@@ -55,6 +55,15 @@ func (r *resolver) listMergeRecords(permanode blob.Ref) []fold.Head {
 	return slices.DeleteFunc(slices.Collect(r.view.ScanHistory(permanode, claim.KeyMerge)), func(head fold.Head) bool { return !head.IsMerge() })
 }
 
+// findMergeInputs returns the inputs of version if it is a merge, or the repeat of one by a resolution, a move or a revert.
+func (r *resolver) findMergeInputs(permanode blob.Ref, version *fold.Head) []blob.Ref {
+	if !version.IsRepeat || version.Value == nil {
+		return version.Inputs
+	}
+	record, _ := r.view.FindMerge(permanode, version.Value)
+	return record.Inputs
+}
+
 // listMergeRevisions returns a revision for each merge record of owner whose inputs are all among versions.
 // It is ordered directly after its newest input, so a late record does not appear to follow later edits.
 func (r *resolver) listMergeRevisions(owner fold.Child, versions []revision) (merges []revision) {

@@ -44,7 +44,7 @@ func (n *Namespace) ResolveConflict(ctx context.Context, project claim.ProjectID
 func (n *Namespace) selectKind(ctx context.Context, r *resolver, path string, options ResolveOptions) (apitype.ConflictKind, error) {
 	current := r.findItem(path)
 	if current != nil || trimConflictMarkers(path) != path {
-		if err := options.Expected.checkItem(path, current); err != nil && options.Kind != apitype.ConflictDeleted {
+		if err := options.Expected.checkItem(path, current); err != nil && options.Kind != apitype.ConflictDeleted && options.Kind != apitype.ConflictLostMetadata {
 			return "", err
 		}
 	}
@@ -81,6 +81,8 @@ func (n *Namespace) planResolution(ctx context.Context, p *plan, path string, op
 	switch options.Kind {
 	case apitype.ConflictDeleted:
 		return n.resolveDelete(p, path, isKept)
+	case apitype.ConflictLostMetadata:
+		return n.resolveLostMetadata(p, path, isKept)
 	case apitype.ConflictReverted:
 		return n.resolveLateChange(ctx, p, path, isKept)
 	}
@@ -92,6 +94,10 @@ func (n *Namespace) planResolution(ctx context.Context, p *plan, path string, op
 		return p.resolveCopy(current, options.ExpectedPrimary, isKept)
 	case options.Kind == apitype.ConflictAttribute:
 		return p.resolveAttributes(current, options.Attribute, isKept)
+	case options.Kind == apitype.ConflictLostDelete:
+		return n.resolveLostDelete(p, current, isKept)
+	case options.Kind == apitype.ConflictLostUntag:
+		return n.resolveLostUntags(p, current, options.Tag, isKept)
 	case options.Kind == apitype.ConflictLocation:
 		return p.resolveLocation(current, isKept)
 	}

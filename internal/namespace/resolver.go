@@ -141,6 +141,7 @@ func (r *resolver) describeItem(source *item) Entry {
 	r.mergeMetadata(&entry, source.members)
 	if !source.isDirectory() {
 		entry.setVersion(&source.head)
+		entry.IsMerged = r.findMergeInputs(source.members[0].Permanode, &source.head) != nil
 	}
 	return entry
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -36,13 +37,17 @@ func newDocumentSimulation(t *testing.T, seed uint64) *documentSimulation {
 }
 
 func (s *documentSimulation) getRemoved(p *testPeer, entry Entry) (values string) {
-	if !entry.IsMerged {
+	if !p.isMergeRecord(entry) {
 		return s.removed[entry.Claim]
 	}
 	for _, input := range p.claims[entry.Claim].Operations[0].Repeats {
 		values += subtractValues(s.removed[input], values)
 	}
 	return values
+}
+
+func (p *testPeer) isMergeRecord(entry Entry) bool {
+	return p.claims[entry.Claim].Operations[0].Key == claim.KeyMerge
 }
 
 func subtractValues(values, excluded string) string {
@@ -94,7 +99,7 @@ func (s *documentSimulation) checkNothingIsUndone(p *testPeer) {
 			p.t.Fatalf("the version %q has one of the removed values %q", documents[index], removed)
 		}
 		for _, other := range p.claims {
-			if entry.IsMerged && slices.ContainsFunc(other.Operations[0].Supersedes, func(ref blob.Ref) bool { return slices.Contains(p.claims[entry.Claim].Operations[0].Repeats, ref) }) {
+			if p.isMergeRecord(entry) && slices.ContainsFunc(other.Operations[0].Supersedes, func(ref blob.Ref) bool { return slices.Contains(p.claims[entry.Claim].Operations[0].Repeats, ref) }) {
 				p.t.Fatalf("the merge %q is listed although claim %s supersedes an input", documents[index], other.Ref)
 			}
 		}

@@ -174,6 +174,13 @@ func TestHistoryListsAMergeOnceWithItsInputs(t *testing.T) {
 	p.expectDocuments("120")
 }
 
+func TestMergeKeepsItsLabelWhenAConflictCopyIsDiscarded(t *testing.T) {
+	p := runHistory(t, "0 put 100", "0 put 200", "0 put 030", "0123 merge", "01234 delete 100")
+	p.expectDocuments("230")
+	testutil.RequireEqual(t, true, p.requireEntry(documentPath).IsMerged)
+	testutil.RequireEqual(t, 2, len(p.listHistory(documentPath)[0].MergeInputs))
+}
+
 func TestBaseCanBeAMergeOrOneOfItsInputs(t *testing.T) {
 	p := runHistory(t, "0 put 100", "0 put 020")
 	history := p.listHistory(documentPath)

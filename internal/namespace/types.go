@@ -30,7 +30,7 @@ type Entry struct {
 	Author    claim.DeviceID
 	Timestamp int64
 
-	// IsMerged reports that the version is the result of a text merge. Claim is then the merge record.
+	// IsMerged reports that the version is the result of a text merge. Claim is then the merge record, or a repeat of its value.
 	IsMerged   bool
 	IsConflict bool
 	// IsComplete reports that the whole tree is on this peer. It is true for a directory.
@@ -235,8 +235,8 @@ type Conflict struct {
 	Resolutions []apitype.Resolution
 	// Author wrote the losing change. It is zero if that is not known.
 	Author claim.DeviceID
-	// Attribute is set for apitype.ConflictAttribute.
-	Attribute string
+	// Attribute is set for apitype.ConflictAttribute, Tag for ConflictLostUntag, and one of them for ConflictLostMetadata.
+	Attribute, Tag string
 	// OtherProject and OtherPath are the destination for apitype.ConflictLocation and ConflictMoved.
 	// OtherPath is empty if this peer does not have the claims of that project.
 	OtherProject claim.ProjectID
@@ -248,8 +248,8 @@ type ResolveOptions struct {
 	Resolution apitype.Resolution
 	// Kind may be empty for a conflict copy, and if the path has conflicts of one kind.
 	Kind apitype.ConflictKind
-	// Attribute selects one contested attribute. The default is all.
-	Attribute string
+	// Attribute selects one contested attribute, and Tag one lost untag. The default is all.
+	Attribute, Tag string
 	// Expected applies to the entry at the path, and ExpectedPrimary to the real name of a conflict copy.
 	Expected, ExpectedPrimary Precondition
 	// Wait is RestoreOptions.Wait.

@@ -245,6 +245,10 @@ func (t *theft) inspectProjects(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
+				// These kinds report a change that had no effect, so they excuse no difference.
+				if slices.Contains([]apitype.ConflictKind{apitype.ConflictLostDelete, apitype.ConflictLostUntag, apitype.ConflictLostMetadata}, conflict.Kind) {
+					continue
+				}
 				action.ConflictPaths = append(action.ConflictPaths, conflict.Path[min(len(project)+1, len(conflict.Path)):])
 			}
 			return a.listTaggedFiles(ctx, action)

@@ -29,6 +29,13 @@ const kinds = {
   deleted: { explain: () => 'One device deleted this while another moved its folder.', keep: 'Restore', discard: 'Leave deleted' },
   depth: { explain: () => 'Moves on two devices have put this deeper than a path can be. Move it to a higher folder.' },
   location: { explain: (conflict) => `Two devices moved this at the same time. The other one moved it to “${conflict.other_path}”.`, keep: 'Move there', discard: 'Leave here' },
+  lost_delete: { explain: (conflict) => `This was deleted on ${conflict.author_name} while another device changed it, so it is still here.`, keep: 'Delete it', discard: 'Keep the file' },
+  lost_metadata: {
+    explain: (conflict) => `This was deleted while “${conflict.tag ?? conflict.attribute}” was set on ${conflict.author_name}.`,
+    keep: 'Restore',
+    discard: 'Leave deleted',
+  },
+  lost_untag: { explain: (conflict) => `The tag “${conflict.tag}” was removed on ${conflict.author_name} while another device set it.`, keep: 'Remove the tag', discard: 'Keep the tag' },
   moved: { explain: (conflict) => `This was changed here while another device moved it to “${conflict.other_path}”.`, keep: 'Apply there', discard: 'Drop the change' },
   orphan: { explain: () => 'The folder that this belongs in has not arrived yet. That usually resolves itself once the other devices are online.' },
   reverted: { explain: () => 'This change arrived after the changes of its device had been reverted.', keep: 'Keep the change', discard: 'Revert it too' },
@@ -51,15 +58,15 @@ async function loadPage(signal) {
 }
 
 function createResolveButton(conflict, resolution) {
-  const { path, kind, attribute, primary } = conflict;
+  const { path, kind, attribute, tag, primary } = conflict;
   const label = kinds[kind]?.[resolution];
   const name = getBaseName(conflict.real_path);
   const resolveConflict = () => {
-    const request = sendJson('POST', '/v1/resolve', { path, kind, attribute, resolution, primary_base: primary?.claim, ...getPreconditions(conflict) });
+    const request = sendJson('POST', '/v1/resolve', { path, kind, attribute, tag, resolution, primary_base: primary?.claim, ...getPreconditions(conflict) });
     return commitChange(request.catch(explainStaleEntry({ name })), ({ claim }) => (claim ? `Resolved the conflict of “${name}”.` : ['This conflict was already resolved.', 'info']));
   };
   // With its own key, the focus does not pass to the same button of the next conflict.
-  return label && conflict.resolutions?.includes(resolution) && createButton(label, resolveConflict, { 'data-key': [path, kind, attribute, resolution].join(' ') });
+  return label && conflict.resolutions?.includes(resolution) && createButton(label, resolveConflict, { 'data-key': [path, kind, attribute ?? tag, resolution].join(' ') });
 }
 
 function renderCandidate(entry, button) {
