@@ -18,12 +18,15 @@ import (
 )
 
 const (
-	// debounceInterval is how long no head must have arrived before a merge. A stream of heads delays it by at most maxDebounceDuration.
+	// debounceInterval is how long nothing of a file must have arrived before a merge. Only the author of the primary
+	// version limits that wait, to maxDebounceDuration: while another device still receives, the author probably does too.
 	debounceInterval    = 500 * time.Millisecond
 	maxDebounceDuration = 10 * time.Second
-	// turnInterval separates the turns of the author and of the first two subscribers that step in.
-	turnInterval = 3 * time.Second
-	maxTurnDelay = 24 * time.Second
+	// The turns of the author and of the first two subscribers that step in are minTurnInterval apart, plus
+	// turnDurationPerByte for the versions that a merge has to fetch and read.
+	minTurnInterval = 3 * time.Second
+	turnDurationPerByte = 100 * time.Nanosecond
+	maxTurnCount = 8
 	// pendingTimeout is how long a merge counts as pending without progress.
 	pendingTimeout = 30 * time.Second
 	// A failed attempt is repeated after a delay that doubles from minRetryDelay to maxRetryDelay.
@@ -79,8 +82,11 @@ func (s *Service) updateFileLocked(id fileID, versions []fold.Head) {
 		s.files[id] = file
 	}
 	digest := computeDigest(versions)
-	if file.hasNewEvent = true; digest == file.digest && digest != file.settledDigest {
-		return
+	if file.hasNewEvent = true; digest != file.digest {
+		file.turnDelay = s.computeTurnDelay(id, versions)
+		if file.turnDelay > 0 && file.cancelAttempt != nil {
+			file.cancelAttempt()
+		}
 	}
 	for _, version := range versions {
 		if len(version.Inputs) > file.mergedCount {
@@ -92,8 +98,9 @@ func (s *Service) updateFileLocked(id fileID, versions []fold.Head) {
 		file.pendingTime, file.timeoutTimer = now, s.group.RunAfter(pendingTimeout, func() { s.publishEnd(id) })
 	}
 	file.digest, file.debounceTime = digest, cmp.Or(file.debounceTime, now)
-	file.readyTime = timing.SelectEarliest(now.Add(debounceInterval), file.debounceTime.Add(maxDebounceDuration))
-	file.turnDelay = s.computeTurnDelay(id, versions[0].Author)
+	if file.readyTime = now.Add(debounceInterval); file.turnDelay == 0 {
+		file.readyTime = timing.SelectEarliest(file.readyTime, file.debounceTime.Add(maxDebounceDuration))
+	}
 	s.scheduleAttemptLocked(id, file)
 }
 
@@ -118,10 +125,16 @@ func (s *Service) publishEnd(id fileID) {
 // is first. The keepers, the hosts and the followers come next, each in the order of a hash.
 //
 // No device knows exactly which others are online. So it skips those that it has failed to dial, and each
-// turnInterval admits twice as many devices as the one before.
-func (s *Service) computeTurnDelay(id fileID, author claim.DeviceID) time.Duration {
+// turn admits twice as many devices as the one before.
+func (s *Service) computeTurnDelay(id fileID, versions []fold.Head) time.Duration {
+	author, turnInterval := versions[0].Author, minTurnInterval
 	if author == s.options.Self {
 		return 0
+	}
+	for _, version := range versions {
+		if value := version.Content(); isMergeableContent(value) {
+			turnInterval += time.Duration(value.Root.Size) * time.Duration(max(1, len(version.Inputs))) * turnDurationPerByte
+		}
 	}
 	subscribers := s.options.Catalog.ListSubscribers(id.project)
 	ownIndex := slices.IndexFunc(subscribers, func(subscriber catalog.Subscriber) bool { return subscriber.Device == s.options.Self })
@@ -134,7 +147,7 @@ func (s *Service) computeTurnDelay(id fileID, author claim.DeviceID) time.Durati
 			earlierCount++
 		}
 	}
-	return min(time.Duration(float64(turnInterval)*(1+math.Log2(float64(1+earlierCount)))), maxTurnDelay)
+	return time.Duration(float64(turnInterval) * min(1+math.Log2(float64(1+earlierCount)), maxTurnCount))
 }
 
 func computeTurnKey(subscriber catalog.Subscriber, permanode blob.Ref) blob.Ref {
@@ -192,8 +205,9 @@ func (s *Service) finishAttempt(file *fileState, finished *attempt, err error) {
 	file.cancelAttempt()
 	file.cancelAttempt = nil
 	switch {
-	case isCanceled:
+	case s.files[id] != file:
 		return
+	case isCanceled:
 	case errors.Is(err, errcode.NotSubscribed) || (err == nil && finished.digest.IsZero()):
 		s.removeFileLocked(id)
 		return
