@@ -53,6 +53,8 @@ func BenchmarkGitHistory(b *testing.B) {
 			b.Logf("%s %s: %v", merge, name, err)
 		case gitErr != nil && bytes.Equal(actual, committed):
 			counts["only-pmesh-as-committed"]++
+		case gitErr != nil && slices.Equal(slices.Sorted(strings.FieldsSeq(string(actual))), slices.Sorted(strings.FieldsSeq(string(committed)))):
+			counts["only-pmesh-in-other-order"]++
 		case gitErr != nil:
 			counts["only-pmesh-not-as-committed"]++
 			b.Logf("%s %s: differs from the manual resolution", merge, name)
