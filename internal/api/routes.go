@@ -41,6 +41,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/verdicts/", respondJSON(s.listVerdicts)},
 
 		{http.MethodGet, "/v1/history/", respondJSON(s.listHistory)},
+		{http.MethodGet, "/v1/log/", respondJSON(s.getLog).withQuery("since", "until", "member", "limit", "cursor")},
+		{http.MethodGet, "/v1/diff/", respondJSON(s.getDiff).withQuery("version", "new_version", "limit", "wait")},
 		{http.MethodPost, "/v1/restore", exchangeJSON(s.restoreEntry)},
 		{http.MethodPost, "/v1/revert", exchangeJSON(s.revertDevice)},
 		{http.MethodGet, "/v1/conflicts/", streamJSON("conflicts", s.listConflicts)},

@@ -52,7 +52,9 @@ func addCommands(root *cobra.Command, app *application) {
 		newAttributeCommand(app),
 	)
 	addGroup(root, "Versions",
+		newLogCommand(app),
 		newHistoryCommand(app),
+		newDiffCommand(app),
 		newRestoreCommand(app),
 		newConflictsCommand(app),
 	)

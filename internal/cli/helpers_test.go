@@ -18,11 +18,15 @@ type commandRunner struct {
 	server    *apitest.Server
 }
 
+func newRunner(t *testing.T, server *apitest.Server) commandRunner {
+	return commandRunner{t: t, directory: server.Node.Directory(), server: server}
+}
+
 // startRunners marks the test as parallel and starts peers that keep the project "film".
 func startRunners(t *testing.T, peerCount int) (runners []commandRunner) {
 	t.Parallel()
 	for _, server := range apitest.StartMesh(t, peerCount) {
-		runners = append(runners, commandRunner{t: t, directory: server.Node.Directory(), server: server})
+		runners = append(runners, newRunner(t, server))
 	}
 	return runners
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
 type statusReport struct {
@@ -18,6 +20,8 @@ type statusReport struct {
 	Projects []apitype.Project        `json:"projects"`
 	Pending  []apitype.PendingProject `json:"pending"`
 	Folders  []apitype.Folder         `json:"folders"`
+	// ConflictCount omits the projects that cannot answer.
+	ConflictCount int `json:"conflict_count"`
 	apitype.CopiesSummary
 }
 
@@ -50,8 +54,29 @@ func fetchStatusReport(ctx context.Context, api *client.Client) (report statusRe
 	if report.Folders, err = api.ListFolders(ctx); err != nil {
 		return report, err
 	}
+	if report.ConflictCount, err = countConflicts(ctx, api, report.Projects); err != nil {
+		return report, err
+	}
 	report.Pending, err = api.ListPending(ctx)
 	return report, err
+}
+
+// countConflicts does not ask a project that is catching up, because that request would wait.
+func countConflicts(ctx context.Context, api *client.Client, projects []apitype.Project) (count int, _ error) {
+	for _, project := range projects {
+		if project.State == apitype.StateCatchingUp || project.State == apitype.StateUpgradeRequired {
+			continue
+		}
+		for _, err := range api.ListConflicts(ctx, project.Name) {
+			// The project's state may have changed since it was listed.
+			if err == nil {
+				count++
+			} else if !errors.Is(err, errcode.CatchingUp) && !errors.Is(err, errcode.UpgradeRequired) && !errors.Is(err, errcode.NotSubscribed) {
+				return 0, err
+			}
+		}
+	}
+	return count, nil
 }
 
 func (r statusReport) addRows(rows table) {
@@ -61,6 +86,9 @@ func (r statusReport) addRows(rows table) {
 	rows.addRow("Traffic", fmt.Sprintf("%s sent and %s received since start", formatSize(r.SentBytes), formatSize(r.ReceivedBytes)))
 	if r.Health != nil {
 		rows.addRow("Pool", describeHealth(*r.Health))
+	}
+	if r.ConflictCount > 0 {
+		rows.addRow("Conflicts", formatCount(r.ConflictCount)+` open; see "pmesh conflicts"`)
 	}
 	addWarningRows(rows, r.Warnings)
 	if r.DiskFull {

@@ -160,7 +160,7 @@ func isValidNodeOperation(c *claim.Claim, operation *claim.Operation) bool {
 			return false
 		}
 		if operation.Value != nil {
-			_, err = decodeTransfer(operation.Value)
+			_, err = DecodeTransfer(operation.Value)
 		}
 	case claim.KeyDirectory:
 	default:

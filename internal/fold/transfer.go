@@ -41,7 +41,8 @@ func (t Transfer) Encode() []byte {
 	return value
 }
 
-func decodeTransfer(value []byte) (Transfer, error) {
+// DecodeTransfer decodes a register value.
+func DecodeTransfer(value []byte) (Transfer, error) {
 	decoder := codec.NewDecoder(value)
 	transfer := Transfer{Project: claim.ProjectID(decoder.ReadRef()), Permanode: decoder.ReadRef(), Claim: decoder.ReadRef()}
 	for decoder.Len() > 0 {
@@ -52,7 +53,7 @@ func decodeTransfer(value []byte) (Transfer, error) {
 
 func (n *node) getTransfer() (transfer Transfer, isTransferred bool) {
 	if isTransferred = n.movedTo.hasHeads(); isTransferred {
-		transfer, _ = decodeTransfer(n.movedTo.getPrimaryValue()) // The fold stores only valid values.
+		transfer, _ = DecodeTransfer(n.movedTo.getPrimaryValue()) // The fold stores only valid values.
 	}
 	return transfer, isTransferred
 }

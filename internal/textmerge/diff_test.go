@@ -73,3 +73,39 @@ func TestHunksHaveContextAndALimit(t *testing.T) {
 		t.Errorf("expected %v and truncation, actual %v, truncated: %t", expected[:1], actual, isTruncated)
 	}
 }
+
+// Anchors trade a shortest result for a readable one, so only inputs without a unique common line are compared.
+func TestChangesAmongRepeatedLinesAreAShortestEditScript(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	const idCount = 4
+	for range 5000 {
+		oldIDs, newIDs := make([]lineID, random.IntN(16)), make([]lineID, random.IntN(16))
+		for index := range newIDs {
+			newIDs[index] = lineID(random.IntN(idCount))
+		}
+		for index := range oldIDs {
+			oldIDs[index] = lineID(random.IntN(idCount))
+		}
+		for id, count := range countIDs(oldIDs, idCount) {
+			if count == 1 {
+				oldIDs = append(oldIDs, lineID(id))
+			}
+		}
+		commonLengths := make([]int, len(newIDs)+1)
+		for _, id := range oldIDs {
+			previous := slices.Clone(commonLengths)
+			for index, other := range newIDs {
+				if commonLengths[index+1] = max(commonLengths[index], previous[index+1]); id == other {
+					commonLengths[index+1] = previous[index] + 1
+				}
+			}
+		}
+		actual := len(oldIDs)
+		for _, current := range findChanges(oldIDs, newIDs, idCount) {
+			actual -= current.from.length()
+		}
+		if expected := commonLengths[len(newIDs)]; actual != expected {
+			t.Fatalf("%v and %v: expected %d unchanged lines, actual %d", oldIDs, newIDs, expected, actual)
+		}
+	}
+}

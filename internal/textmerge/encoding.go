@@ -37,10 +37,18 @@ func (m byteOrderMark) getEncoding() encoding.Encoding {
 	}
 }
 
+// CheckSize returns an error of the class ErrNotText if size exceeds MaxSize.
+func CheckSize(size int64) error {
+	if size > MaxSize {
+		return fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrNotText, size, MaxSize)
+	}
+	return nil
+}
+
 // decodeText returns a text and a mark from which encodeText reproduces data exactly.
 func decodeText(data []byte) (string, byteOrderMark, error) {
-	if len(data) > MaxSize {
-		return "", "", fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrNotText, len(data), MaxSize)
+	if err := CheckSize(int64(len(data))); err != nil {
+		return "", "", err
 	}
 	var mark byteOrderMark
 	for _, candidate := range []byteOrderMark{markUTF8, markUTF16LE, markUTF16BE} {

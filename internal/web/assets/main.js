@@ -13,6 +13,7 @@ import { renderDevices } from './views/devices.js';
 import { markSelectedEntry } from './views/entries.js';
 import { renderFiles } from './views/files.js';
 import { renderHealth } from './views/health.js';
+import { renderLog } from './views/log.js';
 import { renderPool } from './views/pool.js';
 import { renderProjects } from './views/projects.js';
 import { renderSearch } from './views/search.js';
@@ -26,6 +27,7 @@ const views = new Map([
   ['devices', renderDevices],
   ['files', renderFiles],
   ['health', renderHealth],
+  ['log', renderLog],
   ['pool', renderPool],
   ['projects', renderProjects],
   ['search', renderSearch],

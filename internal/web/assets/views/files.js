@@ -28,6 +28,7 @@ function renderDirectoryHeading(path) {
       createButton('New folder', () => showCreateDirectoryDialog(path), { icon: 'plus', class: 'quiet' }),
       renderRouteLink({ item: path }, { class: 'button quiet' }, renderIcon('check'), 'Check copies'),
       html.a({ class: 'button quiet', href: formatRoute('search', { path }) }, renderIcon('search'), 'Search this folder'),
+      html.a({ class: 'button quiet', href: formatRoute('log', { path }) }, renderIcon('restore'), 'Recent changes'),
       html.a({ class: 'button quiet', href: formatRoute('files', { path, deleted: true }) }, renderIcon('trash'), 'Deleted files'),
     ),
   ];

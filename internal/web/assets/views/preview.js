@@ -46,7 +46,7 @@ function renderIncomplete(entry) {
 }
 
 /** Returns up to maxBytes of a version, decoded as UTF-16 if it starts with that byte order mark and else as UTF-8. */
-export async function readText(entry, maxBytes = Infinity) {
+async function readText(entry, maxBytes) {
   const response = await sendRequest(buildVersionUrl(entry), { headers: entry.size > maxBytes ? { Range: `bytes=0-${maxBytes - 1}` } : {} });
   const bytes = new Uint8Array(await response.arrayBuffer());
   return new TextDecoder(encodingsByMark[bytes.subarray(0, 2).join()]).decode(bytes);

@@ -16,6 +16,7 @@ import { assessRisk } from './risk.js';
 const sections = [
   { view: 'projects', label: 'Projects', icon: 'projects' },
   { view: 'search', label: 'Search', icon: 'search' },
+  { view: 'log', label: 'Changes', icon: 'restore' },
   { view: 'conflicts', label: 'Conflicts', icon: 'conflict' },
   { view: 'activity', label: 'Activity', icon: 'activity' },
   { view: 'health', label: 'Health', icon: 'health' },
