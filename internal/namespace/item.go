@@ -224,13 +224,22 @@ func (r *resolver) listConflictCopies(parent *item, group []fold.Child, headLimi
 }
 
 // getConflictItem derives the name of one conflict copy. It derives again for as long as the result
-// is a real name or belongs to an earlier copy.
+// is a real name, or belongs to a copy of that name or to an earlier copy.
 func (r *resolver) getConflictItem(copies conflictCopies, index int) *item {
 	v := copies.versions[index]
 	name, ref := v.members[0].Name, copies.markers[index].ref
 	for freeCount := 0; freeCount <= copies.markers[index].ordinal; {
-		if name = fold.FormatConflictName(name, ref); !copies.mayClash || len(r.view.LookUpChildren(copies.parent.listParents(), fold.Listed, name)) == 0 {
+		var group []fold.Child
+		if name = fold.FormatConflictName(name, ref); copies.mayClash {
+			group = r.view.LookUpChildren(copies.parent.listParents(), fold.Listed, name)
+		}
+		if len(group) == 0 {
 			freeCount++
+		}
+		for _, marker := range r.listConflictCopies(copies.parent, group, math.MaxInt).markers {
+			if [fold.ConflictRefSize]byte(marker.ref[:]) == [fold.ConflictRefSize]byte(ref[:]) {
+				freeCount--
+			}
 		}
 	}
 	conflictCopy := copies.parent.newChild(name, v)

@@ -33,3 +33,15 @@ func TestListingByPrefix(t *testing.T) {
 		testutil.RequireEqual(t, testCase.expected, actual)
 	}
 }
+
+func TestConflictCopiesOfANameAndOfItsDerivedNameAreDistinct(t *testing.T) {
+	a, b := newPair(t, nil)
+	once := getConflictName("x", "v1")
+	twice := getConflictName(once, "v1")
+	for _, name := range []string{"x", once} {
+		a.putText(name+"/inner", "v2")
+		b.putText(name, "v1")
+	}
+	mergePeers(a, b)
+	a.expectFiles(fileMap{"x/inner": "v2", once + "/inner": "v2", twice: "v1", getConflictName(twice, "v1"): "v1"})
+}
