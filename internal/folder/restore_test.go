@@ -108,7 +108,8 @@ func TestEditWhoseClaimWasWipedIsPublishedAgain(t *testing.T) {
 	a.node.WipeStore()
 	b.setConnected(true)
 	a.startSync()
-	expectFiles(snapshot{"x": "v2", formatConflictName("x", "v1"): "v1", "y": "v3"}, a, b)
+	expectFiles(snapshot{"x": "v2", "y": "v3"}, a, b)
+	testutil.RequireEqual(t, []string{"v2", "v1"}, b.listHistory("x"))
 }
 
 func TestEditsOnAClonedDeviceSurvive(t *testing.T) {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -162,6 +164,13 @@ func (p *plan) moveMirrored(change Change) (*Entry, error) {
 	moved := p.describeItem(source)
 	if moved.setPath(change.Path); !source.isDirectory() {
 		return p.moveFile(source, moved), nil
+	}
+	// Each move at or below the breaker of a cycle assigns its location, and a second assignment would start another claim.
+	topName, _, _ := strings.Cut(change.Source, "/")
+	if _, group := p.findGroup(topName); slices.ContainsFunc(group, func(member fold.Child) bool {
+		return member.IsBreaker() && p.isAssigned[registerID{permanode: member.Permanode, key: claim.KeyLocation}]
+	}) {
+		return nil, ErrStale
 	}
 	p.moveDirectory(source, change.Path)
 	return &moved, nil

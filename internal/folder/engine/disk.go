@@ -385,7 +385,8 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	node, record := done.Node, *done.intent
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
-		record.Version, record.Stamp = node.Remote.Version, cmp.Or(done.before, local.Stamp)
+		record.SetVersion(node.Remote.Version)
+		record.Stamp = cmp.Or(done.before, local.Stamp)
 	}
 	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.Stamp && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
 	case node.IsDirectory:

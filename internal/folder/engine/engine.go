@@ -80,9 +80,10 @@ type Engine struct {
 	remote *remoteObserver
 	now    time.Time
 	// marker is the one on the disk.
-	marker     string
-	rules      atomic.Pointer[ignore.Rules]
-	rulesStamp localfs.Stamp
+	marker          string
+	isMarkerDurable bool
+	rules           atomic.Pointer[ignore.Rules]
+	rulesStamp      localfs.Stamp
 
 	scanner   scanner
 	scheduler *scheduler
@@ -203,6 +204,10 @@ func (e *Engine) finishStep() error {
 		if err := e.commitRecords(); err != nil {
 			return err
 		}
+	}
+	// The next change then need not wait for it.
+	if !e.hasWork() {
+		e.syncMarker()
 	}
 	planner := e.newPlanner()
 	e.trees.Unload(e.scheduler.takeIdleNodes(), func(node *plan.Node) bool {

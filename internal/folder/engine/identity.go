@@ -98,8 +98,10 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 	var found *plan.Node
 	o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
 		found = plan.FindNode(o.probeDirectory(opened, maxProbeDepth), func(node *plan.Node) bool {
-			// Against a directory that has the name already, files that may be twins are no evidence.
-			isAmbiguous := hasOccupant && slices.ContainsFunc(o.state.ListChildren(node.ID, probeSize), func(child *state.Record) bool { return o.state.HasTwins(child.Stamp) })
+			// Children that the folder may have moved one by one are no evidence. Nor are twins, against a directory that has the name already.
+			isAmbiguous := slices.ContainsFunc(o.state.ListChildren(node.ID, probeSize), func(child *state.Record) bool {
+				return child.Doubt != state.DoubtNone || (hasOccupant && o.state.HasTwins(child.Stamp))
+			})
 			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.hasRecordedChildren(node, opened) })
 			})
@@ -134,7 +136,8 @@ func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
 		return false
 	case !node.IsDirectory:
 		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone
-		return !isRebound && recorded.EqualsAfterRename(local.Stamp) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)
+		isOlder := local.BirthTime != 0 && local.BirthTime <= recorded.ChangeTime && recorded.Kind == local.Kind && local.Kind == localfs.KindFile
+		return !isRebound && (isOlder || (recorded.EqualsAfterRename(local.Stamp) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)))
 	case local.BirthTime != 0:
 		return local.BirthTime <= recorded.ChangeTime
 	}

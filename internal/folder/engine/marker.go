@@ -134,6 +134,7 @@ func hasEntryOfSize(parent localfs.Directory, record *state.Record) bool {
 
 // commitRecords commits the state with a new marker.
 func (e *Engine) commitRecords() error {
+	e.syncMarker()
 	header := &e.state.Header
 	header.PreviousMarker, header.Marker = e.marker, newMarker(e.options.ID, max(e.options.Now().UnixNano(), parseMarkerTime(header.Marker)+1))
 	if err := e.commitIntents(); err != nil {
@@ -141,9 +142,16 @@ func (e *Engine) commitRecords() error {
 	}
 	// On a full or read-only disk the previous marker stays, and stays valid.
 	if localfs.WriteMarker(e.root.Directory, localfs.FolderMarker, header.Marker) == nil {
-		e.marker = header.Marker
+		e.marker, e.isMarkerDurable = header.Marker, false
 	}
 	return nil
+}
+
+// syncMarker precedes a commit that makes the marker before the present one invalid. If a power cut brought
+// that one back, the files would be taken for a backup.
+func (e *Engine) syncMarker() {
+	// Like a marker that cannot be written, a failure stops nothing.
+	e.isMarkerDurable = e.isMarkerDurable || e.root.Sync() == nil
 }
 
 // commitIntents commits the state with the present marker.
@@ -158,6 +166,12 @@ func (e *Engine) commitIntents(intents ...state.Intent) error {
 func (e *Engine) retirePreviousMarker() error {
 	if isClean := !e.state.HasChanges() && e.state.Err() == nil; !isClean || e.state.Header.PreviousMarker == "" {
 		return nil
+	}
+	if !e.isMarkerDurable {
+		root, err := e.openMarkedRoot()
+		if err != nil || errors.Join(root.Sync(), root.Directory.Close()) != nil {
+			return nil //nolint:nilerr // Both markers stay valid.
+		}
 	}
 	e.state.Header.Marker, e.state.Header.PreviousMarker = e.marker, ""
 	return e.state.Commit()

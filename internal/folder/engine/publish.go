@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
@@ -16,6 +17,8 @@ type publication struct {
 	change namespace.Change
 	// location is that of the remote entry which results.
 	location plan.Location
+	// ancestry is that of the version which an edit creates.
+	ancestry state.Ancestry
 }
 
 // publishChanges commits the deletes apart, because all of one review share a write time. Restore then sees them as one command.
@@ -89,13 +92,10 @@ func (r *round) buildPublication(planned *task) *publication {
 		p.change.Kind, p.change.Source = namespace.ChangeMove, r.getRemotePath(source.Location)
 		p.change.Base = namespace.Base{Claim: source.Claim, Permanode: source.Permanode}
 	case plan.KindPublishContent:
-		base := node.Synced.Version
-		if node.Remote != nil && plan.HasEqualBytes(node.Remote.Content, base.Content) {
-			base = node.Remote.Version
-		}
+		base := r.selectEditBase(node)
 		// A version that has left the folder is not superseded: the edit becomes a new file.
 		if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
-			p.change.Base = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}
+			p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, extendAncestry(node, base)
 		}
 	default:
 		if node.IsDirectory {
@@ -106,6 +106,34 @@ func (r *round) buildPublication(planned *task) *publication {
 		}
 	}
 	return p
+}
+
+// selectEditBase returns the version that an edit supersedes. If the store has lost the recorded one, that is
+// the newest of its ancestors that the store has.
+func (r *round) selectEditBase(node *plan.Node) state.Version {
+	synced := node.Synced
+	if node.Remote != nil && plan.HasEqualBytes(node.Remote.Content, synced.Content) {
+		return node.Remote.Version
+	}
+	if !synced.Ancestry.Base.IsZero() && !r.store.HasClaim(synced.Version) {
+		for _, stored := range r.remote.mirror.ListVersions([]blob.Ref{synced.Permanode}) {
+			if version := r.convertStoredVersion(stored); synced.DescendsFrom(version) {
+				return version
+			}
+		}
+	}
+	return synced.Version
+}
+
+// extendAncestry returns the ancestry of an edit of node that supersedes base. A concurrent version starts a new series.
+func extendAncestry(node *plan.Node, base state.Version) state.Ancestry {
+	switch synced, remote := node.Synced, node.Remote; {
+	case remote == nil:
+		return state.Ancestry{Base: base.Claim, Timestamp: base.Timestamp}
+	case remote.Claim != synced.Claim || synced.Ancestry.Base.IsZero():
+		return state.Ancestry{Base: base.Claim, Timestamp: max(base.Timestamp, remote.Timestamp)}
+	}
+	return node.Synced.Ancestry
 }
 
 // selectMoveSource returns the entry with the version that the user has moved, if a conflict has since given that another name.
@@ -176,6 +204,7 @@ func (r *round) buildPublishedRecord(p *publication, entry *namespace.Entry) (re
 	node := p.Node
 	if p.Kind != plan.KindPublishMove {
 		record = node.BuildRecord(r.convertVersion(entry))
+		record.Ancestry = p.ancestry
 	} else if record = node.BuildMovedRecord(node.Local.Location, node.Local.LocalName); entry.Content == record.Content {
 		record.Version = r.convertVersion(entry)
 	}

@@ -191,11 +191,13 @@ func (e *Engine) findCopiedVersion(node *plan.Node, permanodes []blob.Ref) *stat
 	if index < 0 {
 		return nil
 	}
-	version := versions[index]
-	return new(e.convertVersion(&namespace.Entry{
-		Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content,
-		IsConflict: strings.Contains(node.Local.Name, fold.ConflictMarker),
-	}))
+	version := e.convertStoredVersion(versions[index])
+	version.IsConflict = strings.Contains(node.Local.Name, fold.ConflictMarker)
+	return &version
+}
+
+func (e *Engine) convertStoredVersion(version namespace.Version) state.Version {
+	return e.convertVersion(&namespace.Entry{Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content})
 }
 
 // HadLocation also accepts the substitutes and derived names of a location.

@@ -346,6 +346,12 @@ func (r *round) markUnsynced(node *plan.Node) {
 
 // syncDirectories precedes each commit of the state. It skips a directory that has moved, which the next listing finds.
 func (r *round) syncDirectories() error {
+	if len(r.unsynced) == 0 {
+		return nil
+	}
+	if !r.isMarkerDurable {
+		r.unsynced[r.trees.Root] = struct{}{} // In parallel with the others it takes no time.
+	}
 	for nodes := r.unsynced.listNodes(); len(nodes) > 0; {
 		batch := nodes[:min(len(nodes), r.options.WorkerCount)]
 		nodes = nodes[len(batch):]
@@ -369,5 +375,6 @@ func (r *round) syncDirectories() error {
 		}
 	}
 	clear(r.unsynced)
+	r.isMarkerDurable = true
 	return nil
 }

@@ -103,9 +103,17 @@ func (s *scheduler) reportWait(node *plan.Node, previous, wait *plan.Wait) {
 			return
 		}
 		if status.WaitCounts[wait.Cause]++; wait.Reason != "" {
-			s.problems[node] = Problem{Path: node.GetPath(), Reason: wait.Reason, cause: wait.Cause}
+			s.problems[node] = Problem{Path: getReportedPath(node, wait.Cause), Reason: wait.Reason, cause: wait.Cause}
 		}
 	})
+}
+
+// getReportedPath names a lost version as the disk does, because it exists nowhere else.
+func getReportedPath(node *plan.Node, cause plan.Cause) string {
+	if cause == plan.CauseLostVersion && node.IsOnDisk() {
+		return node.GetLocalPath()
+	}
+	return node.GetPath()
 }
 
 func (e *Engine) reportProgress() {

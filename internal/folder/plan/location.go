@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -97,7 +98,8 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 
 // planRevival publishes a directory again that the project has removed, because a local change needs it.
 func (p *Planner) planRevival(directory *Node) Operation {
-	if directory.Remote != nil || directory.Failure != nil {
+	// A move is recorded first, because only planLocalMove keeps it from closing a cycle in the synced tree.
+	if directory.Remote != nil || directory.Failure != nil || directory.HasLocalChange() {
 		return waitForNode(directory)
 	}
 	operation := p.takeRemoteName(directory, KindPublishEntry)
@@ -175,6 +177,9 @@ func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
 		return newWait(Wait{Cause: CauseFault, Reason: "not written: a socket, a pipe or a device has its name", Blocker: occupant})
 	case occupant.Obstacle != nil && occupant.Obstacle.Cause == CauseNotice:
 		return newWait(Wait{Cause: CauseFault, Reason: "not written: a directory that is not synced has its name", Blocker: occupant})
+	case node.IsDirectory && occupant.GetSyncedLocation() == location && occupant.IsDirectory && p.isRetained(occupant):
+		// The occupant becomes the project's directory, so the children of node move into it.
+		return Operation{Kind: KindRecord, Node: occupant, Record: occupant.BuildRecord(node.Remote.Version)}
 	case occupant.KeptName != "":
 	case occupant.GetSyncedLocation() != location || occupant.Synced.Doubt != state.DoubtNone || kind == KindInstall:
 		// An entry that a user has put there is published first, and the fold decides which one has the name.
@@ -183,4 +188,16 @@ func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
 		return newWait(Wait{Cause: CauseIncomplete, Blocker: occupant, Deadline: deadline})
 	}
 	return Operation{Kind: kind, UsesSubstitute: true}
+}
+
+// isRetained reports whether an entry that the project does not list will stay on the disk, because it is or
+// contains a lost version or an ignored entry.
+func (p *Planner) isRetained(node *Node) bool {
+	switch {
+	case node.Remote != nil || node.Synced == nil || node.Local == nil || node.Synced.Doubt != state.DoubtNone || isReplacedDirectory(node):
+		return false
+	case !node.IsDirectory:
+		return !p.Store.HasClaim(node.Synced.Version)
+	}
+	return node.KeptName != "" || slices.ContainsFunc(p.Trees.ListChildren(node), func(child *Node) bool { return getLocalParent(child) == node && p.isRetained(child) })
 }

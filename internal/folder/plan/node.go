@@ -155,6 +155,14 @@ func (n *Node) GetPath() string {
 	return path
 }
 
+// GetLocalPath returns the path with the names on the disk. It requires IsOnDisk.
+func (n *Node) GetLocalPath() string {
+	if n.IsRoot() {
+		return ""
+	}
+	return slashpath.Join(n.Local.Parent.GetLocalPath(), n.Local.LocalName)
+}
+
 // GetRemotePath returns the path in the remote tree, relative to the folder.
 func (n *Node) GetRemotePath() (path string, isListed bool) {
 	if n.IsRoot() || n.Remote == nil {
@@ -204,10 +212,14 @@ func (n *Node) GetKnownContent() claim.Content {
 // BuildRecord returns the record which states that the local entry is version.
 func (n *Node) BuildRecord(version state.Version) *state.Record {
 	local := n.Local
-	return &state.Record{
+	record := &state.Record{
 		ID: n.ID, Parent: local.Parent.ID, Name: local.Name, LocalName: local.LocalName, Version: version,
 		Stamp: local.Stamp, IsMountPoint: local.IsMountPoint, Volume: local.Volume,
 	}
+	if n.Synced != nil && n.Synced.Claim == version.Claim {
+		record.Ancestry = n.Synced.Ancestry
+	}
+	return record
 }
 
 // BuildMovedRecord returns the node's record with another location.

@@ -276,7 +276,8 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	case HasEqualBytes(*local.Content, synced.Content) && !IsSavedAgain(p.Header, local.Stamp, synced.Stamp.ModTime):
 		record.Stamp = local.Stamp
 	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
-		record.Stamp, record.Version = local.Stamp, *synced.Intended
+		record.SetVersion(*synced.Intended)
+		record.Stamp = local.Stamp
 	default:
 		// The file may be unrelated to the recorded version, so it must not supersede it.
 		return Operation{Kind: KindForget}

@@ -184,6 +184,11 @@ func (t *Trees) SetSynced(node *Node, record *state.Record) {
 	if node.Synced, node.SyncedParent = record, nil; record != nil {
 		node.SyncedParent = t.nodes[record.Parent]
 	}
+	if node.IsDirectory && node.contains(node.SyncedParent, getSyncedParent) {
+		// A cycle would make each walk to the root endless. The next session rebuilds the state.
+		node.SyncedParent = t.Root
+		t.records.ReportDamage(record.Name + " would be below itself")
+	}
 	t.records.SetRecord(node.ID, record)
 	t.reindex(node)
 }

@@ -208,6 +208,8 @@ func (p *Planner) planLostVersion(node *Node) Operation {
 	switch {
 	case !p.IsReconciled:
 		return waitForReconciliation(restoredReason)
+	case !node.Synced.Ancestry.Base.IsZero():
+		return p.planEdit(node)
 	case node.Synced.IsOwn || node.IsConfirmed:
 		return p.planAddition(node)
 	}

@@ -46,21 +46,13 @@ type causes struct {
 	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
 	isTouched map[*content]bool
 	hasMoved  bool
+	// movedPermanodes are those whose move the folder has published.
+	movedPermanodes []blob.Ref
 	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
 	hasFault, wasRestored, hasUsedRules, hasLostEvents bool
-	// hasRacedRenames is set by an operation during a step on a disk that replaces a file by several renames.
-	hasRacedRenames bool
-	// hasHiddenRestore is set by a restore that leaves the marker valid, because a crash came before the next one.
-	hasHiddenRestore, hasCrashed bool
-	restoredParts                int
+	restoredParts                                      int
 	// directories has the permanode that each directory on the disk stood for.
 	directories map[*inode]blob.Ref
-}
-
-// isUndecidable reports whether the disk may show a change that no user's operation accounts for. A move
-// to an ignored name is a delete, and one to a name that is absent for a moment replaces that file.
-func (c causes) isUndecidable() bool {
-	return c.hasHiddenRestore || (c.hasMoved && (c.hasUsedRules || c.hasRacedRenames))
 }
 
 func newCauses() causes {
@@ -106,10 +98,14 @@ func (d *device) noteConflictCopyRemoval(target entry) {
 
 func (d *device) noteMove(node *inode) {
 	for _, moved := range d.listContents(node) {
-		d.causes.putCounts[moved]++
-		d.causes.isTouched[moved], moved.isRepeated, moved.isGone, moved.wasMoved = true, true, false, true
+		d.noteMovedContent(moved)
 	}
 	d.causes.hasMoved = true
+}
+
+func (d *device) noteMovedContent(moved *content) {
+	d.causes.putCounts[moved]++
+	d.causes.isTouched[moved], moved.isRepeated, moved.isGone, moved.wasMoved = true, true, false, true
 }
 
 // noteStateLoss allows copies of the files whose path the lost state alone could relate to the project:
@@ -121,6 +117,27 @@ func (d *device) noteStateLoss() {
 			d.causes.putCounts[copied]++
 			copied.isRepeated, d.causes.isTouched[copied] = true, true
 		}
+	}
+}
+
+// noteClaimLoss lets each folder publish again the files whose recorded version is lost. Lost deletes are undone.
+func (w *world) noteClaimLoss() {
+	isStored, isOnDisk := map[*content]bool{}, map[*content]bool{}
+	for _, stored := range w.devices[0].replica.claims {
+		for _, reference := range stored.ListReferences() {
+			isStored[w.contents[reference.Root]] = true
+		}
+	}
+	for _, d := range w.devices {
+		d.causes.hasFault = true
+		for _, present := range d.listContents(d.disk.root) {
+			if isOnDisk[present] = true; !isStored[present] || present.isRepeated {
+				d.causes.putCounts[present]++
+			}
+		}
+	}
+	for _, saved := range w.contents {
+		saved.isPublished, saved.isLive = isStored[saved], saved.isLive && (isStored[saved] || isOnDisk[saved])
 	}
 }
 
@@ -147,21 +164,21 @@ func (d *device) reviveUnpublished(isUndetectable bool) {
 
 // checkClaim requires a user's operation on this device for each change that its folder publishes.
 func (d *device) checkClaim(signed *claim.Claim) {
-	for _, change := range d.uncommitted {
+	changes := d.uncommitted
+	if d.uncommitted = nil; len(changes) == 0 {
+		d.reportViolation("%s commits a claim without saving its intent", d.name)
+	}
+	for _, change := range changes {
 		put, base := d.contents[change.Content.Root], d.findVersion(change.Base)
 		d.logEvent("%s publishes %s", d.name, describeChange(change, put, base))
 		// A move survives a concurrent delete. An edit of a conflict copy leaves its version alone once that has become the primary one.
 		if base != nil && (change.Kind == namespace.ChangeMove || (change.Kind == namespace.ChangePut && strings.Contains(change.Path, fold.ConflictMarker))) {
 			base.isRepeated = true
 		}
+		if change.Kind == namespace.ChangeMove {
+			d.causes.movedPermanodes = append(d.causes.movedPermanodes, change.Base.Permanode)
+		}
 		switch {
-		case d.causes.isUndecidable():
-			if put != nil {
-				put.isPublished, put.isRepeated, put.isGone = true, true, false
-			}
-			if base != nil {
-				base.isLive = base.isLive && change.Kind == namespace.ChangeMove
-			}
 		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved && !localname.IsSubstitute(path.Base(change.Source), path.Base(change.Path)):
 			d.reportViolation("%s publishes a move to %s, although its user has moved nothing", d.name, change.Path)
 		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base]:
@@ -262,33 +279,28 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !w.isContendedCopy(saved):
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1:
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
 		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
 	}
 	clear(w.isMoved)
+	directories := map[*device]map[*inode]namespace.MirrorEntry{}
+	w.convergedClaims = slices.Clone(w.devices[0].replica.claims)
 	for _, d := range w.devices {
-		directories := d.checkEquality()
-		d.checkDirectoryIdentities(directories)
+		directories[d] = d.checkEquality()
+		d.checkDirectoryNames()
+		d.checkDirectoryIdentities(directories[d])
+	}
+	for _, d := range w.devices {
+		d.disk.syncAll()
 		d.causes = newCauses()
-		for node, listed := range directories {
+		for node, listed := range directories[d] {
 			if len(listed.Members) == 1 {
 				d.causes.directories[node] = listed.Permanode
 			}
 		}
 	}
-}
-
-// isContendedCopy reports whether removed bytes are now a conflict copy of what another device has moved to
-// their path. The removal yields to that, as it does to a move.
-func (w *world) isContendedCopy(saved *content) bool {
-	for _, listed := range w.devices[0].replica.listEntries() {
-		if listed.IsConflict && w.contents[listed.Content.Root] == saved {
-			return slices.ContainsFunc(w.devices, func(d *device) bool { return d != saved.remover && d.causes.hasMoved })
-		}
-	}
-	return false
 }
 
 // mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to
@@ -299,6 +311,24 @@ func (w *world) mayBeInHistoryOnly(moved *content) bool {
 	})
 }
 
+// checkDirectoryNames requires that no directory has a substitute name because another one stands for the same path.
+func (d *device) checkDirectoryNames() {
+	records := d.records.ListDirectories()
+	for index, record := range records {
+		if slices.ContainsFunc(records[:index], func(other *state.Record) bool { return other.Parent == record.Parent && other.Name == record.Name }) {
+			d.reportViolation("%s has two directories for the name %q", d.name, record.Name)
+		}
+	}
+}
+
+// mayHaveMerged reports whether another device has moved a directory while this one's user made changes. Those
+// can keep a directory at the destination, into which the moved one merges.
+func (d *device) mayHaveMerged(permanode blob.Ref) bool {
+	return (d.causes.hasMoved || len(d.causes.putCounts) > 0) && slices.ContainsFunc(d.devices, func(other *device) bool {
+		return other != d && slices.Contains(other.causes.movedPermanodes, permanode)
+	})
+}
+
 // checkDirectoryIdentities requires that no other directory on the disk has taken the permanode of one that is still there.
 func (d *device) checkDirectoryIdentities(directories map[*inode]namespace.MirrorEntry) {
 	if d.disk.isFAT || d.causes.wasRestored || d.causes.hasUsedRules || d.causes.hasLostEvents {
@@ -306,7 +336,7 @@ func (d *device) checkDirectoryIdentities(directories map[*inode]namespace.Mirro
 	}
 	for _, actual := range listEntries(d.disk.root, "") {
 		permanode, wasPresent := d.causes.directories[actual.node]
-		if !wasPresent || slices.Contains(directories[actual.node].Members, permanode) {
+		if !wasPresent || slices.Contains(directories[actual.node].Members, permanode) || d.mayHaveMerged(permanode) {
 			continue
 		}
 		for _, other := range listEntries(d.disk.root, "") {

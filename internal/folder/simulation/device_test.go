@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -84,10 +85,10 @@ func (d *device) runGuarded(run func() error) {
 	defer func() {
 		if cause := recover(); cause == any(errCrash) {
 			d.logEvent("%s crashes", d.name)
-			d.causes.hasFault, d.causes.hasCrashed = true, true
-			d.dropEngine()
+			d.killEngine()
 		} else if cause != nil {
-			panic(cause)
+			d.reportViolation("%s panics: %v\n%s", d.name, cause, debug.Stack())
+			d.dropEngine()
 		}
 	}()
 	if err := run(); err != nil {
@@ -104,6 +105,9 @@ func (d *device) startEngine() {
 			ID: folderID, State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
 			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
 		})
+		if d.records.Header.Recovery == state.RecoveryRestored && !d.causes.wasRestored {
+			d.reportViolation("%s takes its disk or its state for a backup", d.name)
+		}
 		return err
 	})
 }
@@ -116,6 +120,11 @@ func (d *device) dropEngine() {
 		testutil.RequireNoError(d.t, d.records.Close())
 	}
 	d.engine, d.records, d.jobs, d.nextTime, d.accessCountdown = nil, nil, nil, time.Time{}, 0
+}
+
+func (d *device) killEngine() {
+	d.causes.hasFault = true
+	d.dropEngine()
 }
 
 func (d *device) stopEngine() {
@@ -181,6 +190,7 @@ func (d *device) isSynced() bool {
 
 func (d *device) takeBackup() {
 	d.stopEngine()
+	d.disk.syncAll()
 	data, err := os.ReadFile(d.statePath)
 	if !errors.Is(err, os.ErrNotExist) {
 		testutil.RequireNoError(d.t, err)
@@ -206,24 +216,31 @@ func (d *device) restoreBackup(parts int) string {
 		testutil.RequireNoError(d.t, os.WriteFile(d.statePath, d.backup.state, 0o600))
 	}
 	if parts&partStore != 0 {
-		// What only this store had is covered by the tests of lost claims.
+		// loseClaims covers the loss of what only this store had.
 		d.devices[(slices.Index(d.devices, d)+1)%len(d.devices)].receiveAll(d)
-		contents := d.replica.contents
-		d.replica.reset()
-		for _, stored := range d.backup.claims {
-			d.replica.applyClaim(stored)
-		}
-		d.replica.fetchContent(&replica{contents: contents})
+		d.replica.restoreClaims(d.backup.claims)
 	}
 	if parts&partFiles != 0 {
 		d.discardUnpublished()
+		d.disk.syncAll()
 		d.disk.root = d.disk.copyTree(d.backup.files)
-		d.causes.hasHiddenRestore = d.causes.hasHiddenRestore || (d.causes.hasCrashed && parts&partState == 0)
 	}
 	if d.causes.restoredParts |= parts; d.causes.restoredParts&partFiles != 0 {
 		d.reviveUnpublished(d.causes.restoredParts == partState|partStore|partFiles)
 	}
 	return fmt.Sprintf("restores state=%t store=%t files=%t", parts&partState != 0, parts&partStore != 0, parts&partFiles != 0)
+}
+
+// loseClaims takes from all stores and backups the claims since the last convergence, except for survivors. The folders stay.
+func (w *world) loseClaims(survivors []*claim.Claim) {
+	survivors = slices.Concat(w.convergedClaims, survivors)
+	for _, d := range w.devices {
+		d.stopEngine()
+		d.replica.restoreClaims(survivors)
+		d.backup = nil
+	}
+	w.logEvent("all devices stop, and their stores keep only %d claims", len(w.devices[0].replica.claims))
+	w.noteClaimLoss()
 }
 
 func (d *device) receiveAll(source *device) {

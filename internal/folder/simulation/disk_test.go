@@ -44,6 +44,8 @@ type inode struct {
 	// label is that of the directory's watch, or empty.
 	label     string
 	isRemoved bool
+	// hasUnsyncedData reports that data has changed since the last fsync of the file.
+	hasUnsyncedData bool
 	// isSuccessor marks a directory that a user has created under the name of one that was just renamed.
 	isSuccessor bool
 	// openCount keeps the file id of a removed directory from being reused.
@@ -61,6 +63,9 @@ type disk struct {
 	freeFileIDs []uint64
 	// beforeAccess runs before each operation of the engine.
 	beforeAccess func()
+	// writes has the changes that a power cut may undo.
+	writes     []write
+	renameLock inode
 
 	events map[watch.Event]struct{}
 	// dropsEvents loses events without notice, and hasOverflowed reports a loss.
@@ -191,12 +196,14 @@ func (d *disk) createEntry(parent *inode, name string, isDirectory bool) (*inode
 		return nil, err
 	}
 	created := d.newInode(isDirectory)
+	d.logWrite(parent, created)
 	d.setEntry(parent, name, created)
 	return created, nil
 }
 
 func (d *disk) writeData(parent *inode, name string, file *inode, data string) {
-	file.data, file.modTime = data, d.getTime()
+	d.logWrite(file)
+	file.data, file.modTime, file.hasUnsyncedData = data, d.getTime(), true
 	file.changeTime = file.modTime
 	d.raiseEvent(parent, name, true)
 }
@@ -206,6 +213,7 @@ func (d *disk) removeTree(parent *inode, name string) {
 	for _, childName := range removed.listNames() {
 		d.removeTree(removed, childName)
 	}
+	d.logWrite(parent, removed)
 	d.setEntry(parent, name, nil)
 	if removed.isRemoved = true; removed.openCount == 0 {
 		d.freeFileIDs = append(d.freeFileIDs, removed.fileID)
@@ -226,6 +234,10 @@ func (d *disk) renameEntry(source *inode, name string, destination *inode, newNa
 	}
 	if err := d.checkFree(destination, newName); err != nil {
 		return err
+	}
+	// A move to another directory follows the earlier moves of directories, or the tree could get a cycle.
+	if d.logWrite(source, destination, moved); moved.children != nil && source != destination {
+		d.writes[len(d.writes)-1].previous[&d.renameLock] = inode{}
 	}
 	d.setEntry(source, name, nil)
 	if d.setEntry(destination, newName, moved); d.isFAT && moved.children == nil {
@@ -330,6 +342,7 @@ func (o *openDirectory) CreateDirectory(name string) error {
 func (o *openDirectory) SetModTime(name string, modTime time.Time) error {
 	name, found, err := o.lookUp(name)
 	if err == nil {
+		o.disk.logWrite(found)
 		found.modTime, found.changeTime = modTime.UnixNano(), o.disk.getTime()
 		o.disk.raiseEvent(o.node, name, true)
 	}
@@ -349,6 +362,7 @@ func (o *openDirectory) Exchange(name, otherName string) error {
 	}
 	otherName, other, err := o.lookUp(otherName)
 	if first := o.node.children[name]; err == nil && first != nil {
+		o.disk.logWrite(o.node, first, other)
 		o.disk.setEntry(o.node, name, other)
 		o.disk.setEntry(o.node, otherName, first)
 		return nil
@@ -374,7 +388,7 @@ func (o *openDirectory) Remove(name string) error          { return o.removeEntr
 func (o *openDirectory) RemoveDirectory(name string) error { return o.removeEntry(name, true) }
 
 func (o *openDirectory) Sync() error {
-	o.disk.beforeAccess()
+	o.disk.syncInode(o.node)
 	return nil
 }
 
@@ -390,6 +404,7 @@ func (o *openDirectory) SetAttribute(name, value string) error {
 		return errors.ErrUnsupported
 	}
 	o.disk.beforeAccess()
+	o.disk.logWrite(o.node)
 	o.node.attributes[name] = value
 	return nil
 }
@@ -403,9 +418,13 @@ type openFile struct {
 }
 
 func (f *openFile) Close() error                { return nil }
-func (f *openFile) Sync() error                 { return nil }
 func (f *openFile) HasWriter() bool             { return false }
 func (f *openFile) Stat() (localfs.Info, error) { return f.disk.describe(f.node), nil }
+
+func (f *openFile) Sync() error {
+	f.disk.syncInode(f.node)
+	return nil
+}
 
 func (f *openFile) Read(buffer []byte) (int, error) {
 	if f.disk.beforeAccess(); f.offset >= len(f.node.data) {
@@ -418,6 +437,7 @@ func (f *openFile) Read(buffer []byte) (int, error) {
 
 func (f *openFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.beforeAccess()
-	f.node.data, f.node.modTime = f.node.data[:offset]+string(data), f.disk.getTime()
+	f.disk.logWrite(f.node)
+	f.node.data, f.node.modTime, f.node.hasUnsyncedData = f.node.data[:offset]+string(data), f.disk.getTime(), true
 	return len(data), nil
 }

@@ -26,6 +26,7 @@ const (
 	actionRenameOver
 	actionSwap
 	actionRotate
+	actionMoveDirectory
 	actionDelete
 	actionRun
 	actionDeliverAll
@@ -33,12 +34,15 @@ const (
 	actionConverge
 	actionStop
 	actionCrash
+	actionCutPower
 	actionRace
 	actionLoseEvents
 	actionBackUp
 	actionRestore
 	actionLoseState
+	actionLoseClaims
 	actionToggleRules
+	actionCreateTree
 
 	actionLastOfUser = actionDelete
 )
@@ -47,10 +51,17 @@ var actionWeights = [...]int{
 	actionCreateFile: 8, actionCreateDirectory: 4, actionEdit: 4, actionSaveByRename: 2, actionRename: 7, actionRenameOver: 2, actionSwap: 2,
 	actionRotate: 2, actionDelete: 4, actionRun: 12, actionDeliverAll: 8, actionDeliverSome: 2, actionConverge: 4, actionStop: 2, actionCrash: 6,
 	actionRace: 3, actionLoseEvents: 1, actionBackUp: 2, actionRestore: 2, actionLoseState: 1, actionToggleRules: 1,
+	actionMoveDirectory: 3, actionCutPower: 4, actionLoseClaims: 1,
 }
 
 // The names clash in letter case and in Unicode form, Windows refuses one, and the ignore rule covers "c".
 var names = []string{"a", "b", "c", "a", "b", "c", "d", "A", "why?", "\u00e9", "e\u0301"}
+
+const (
+	treeSize = 6
+	// nestedRootOdds makes deep trees.
+	nestedRootOdds = 5
+)
 
 // action is valid in every state, so any subset of a history is one too. Its choices come from seed.
 type action struct {
@@ -81,6 +92,11 @@ func generateHistory(seed uint64) history {
 	}
 	addAction := func(kind actionKind, device int) {
 		generated.actions = append(generated.actions, action{kind: kind, device: device, seed: random.Uint64()})
+	}
+	// A third of the histories mostly move the directories of a deep tree into each other.
+	if random.IntN(3) == 0 {
+		addAction(actionCreateTree, 0)
+		kinds = append(kinds, slices.Repeat([]actionKind{actionMoveDirectory}, len(kinds)/2)...)
 	}
 	for _, kind := range []actionKind{actionCreateDirectory, actionCreateFile, actionCreateFile, actionCreateFile, actionCreateFile, actionConverge} {
 		addAction(kind, 0)
@@ -117,7 +133,7 @@ func (w *world) runAction(next action) {
 	case actionStop:
 		w.logEvent("%s stops", d.name)
 		d.stopEngine()
-	case actionCrash, actionRace:
+	case actionCrash, actionCutPower, actionRace:
 		w.logEvent("%s receives all from %s, and runs until it is interrupted", d.name, source.name)
 		d.receiveAll(source)
 		if d.interruption = func() { panic(errCrash) }; next.kind == actionRace {
@@ -125,7 +141,10 @@ func (w *world) runAction(next action) {
 		}
 		d.accessCountdown = 1 + random.IntN(10<<random.IntN(5))
 		d.runFor(3 * time.Second)
-		d.accessCountdown = 0
+		if d.accessCountdown = 0; next.kind == actionCutPower {
+			d.killEngine()
+			d.cutPower(random)
+		}
 	case actionLoseEvents:
 		d.disk.dropsEvents, d.causes.hasLostEvents = true, true
 		d.runUserAction(actionKind(random.IntN(int(actionLastOfUser)+1)), random)
@@ -141,6 +160,14 @@ func (w *world) runAction(next action) {
 		d.stopEngine()
 		d.noteStateLoss()
 		testutil.RequireNoError(w.t, os.RemoveAll(d.statePath))
+	case actionLoseClaims:
+		w.loseClaims(source.replica.claims[:random.IntN(len(source.replica.claims)+1)])
+	case actionCreateTree:
+		for range treeSize {
+			if free := d.chooseFreeName(random, nestedRootOdds); free.parent != nil {
+				d.createDirectory(free)
+			}
+		}
 	case actionToggleRules:
 		d.toggleRules()
 	default:
@@ -156,7 +183,7 @@ func (d *device) runRacingAction(random *rand.Rand) {
 	if d.disk.isFAT && (kind == actionRenameOver || kind == actionSwap) {
 		kind = actionRename
 	}
-	d.causes.hasFault, d.causes.hasRacedRenames = true, d.disk.isWindows
+	d.causes.hasFault = true
 	d.runUserAction(kind, random)
 }
 
@@ -164,6 +191,7 @@ func (d *device) runRacingAction(random *rand.Rand) {
 const ruleText = "c\n" + ignore.FileName + "\n"
 
 func (d *device) toggleRules() {
+	defer d.disk.syncAll()
 	d.causes.hasFault, d.causes.hasUsedRules = true, true
 	if d.disk.root.children[ignore.FileName] != nil {
 		d.logEvent("%s ends its ignore rule", d.name)
@@ -181,14 +209,21 @@ type entry struct {
 	name, path   string
 }
 
-func listEntries(directory *inode, path string) (entries []entry) {
+func (e entry) isDirectory() bool { return e.node.children != nil }
+
+func listAllEntries(directory *inode, path string) (entries []entry) {
 	for _, name := range directory.listNames() {
-		if child := directory.children[name]; !strings.HasPrefix(name, localfs.ReservedPrefix) && name != ignore.FileName {
-			entries = append(entries, entry{parent: directory, node: child, name: name, path: slashpath.Join(path, name)})
-			entries = append(entries, listEntries(child, slashpath.Join(path, name))...)
-		}
+		child := entry{parent: directory, node: directory.children[name], name: name, path: slashpath.Join(path, name)}
+		entries = append(append(entries, child), listAllEntries(child.node, child.path)...)
 	}
 	return entries
+}
+
+// listEntries leaves out the folder's own files and the ignore rules.
+func listEntries(directory *inode, path string) []entry {
+	return slices.DeleteFunc(listAllEntries(directory, path), func(listed entry) bool {
+		return strings.HasPrefix(listed.name, localfs.ReservedPrefix) || listed.name == ignore.FileName
+	})
 }
 
 // chooseEntry returns an entry without a node if isMatch accepts none.
@@ -200,10 +235,10 @@ func (d *device) chooseEntry(random *rand.Rand, isMatch func(entry) bool) entry 
 	return entry{}
 }
 
-// chooseFreeName returns an entry without a parent if its choice is taken or invalid.
-func (d *device) chooseFreeName(random *rand.Rand) entry {
-	parent := d.chooseEntry(random, func(candidate entry) bool { return candidate.node.children != nil })
-	if random.IntN(2) == 0 || parent.node == nil {
+// chooseFreeName returns an entry without a parent if its choice is taken or invalid. One choice in rootOdds is in the root.
+func (d *device) chooseFreeName(random *rand.Rand, rootOdds int) entry {
+	parent := d.chooseEntry(random, entry.isDirectory)
+	if random.IntN(rootOdds) == 0 || parent.node == nil {
 		parent = entry{node: d.disk.root}
 	}
 	for range 3 {
@@ -216,7 +251,7 @@ func (d *device) chooseFreeName(random *rand.Rand) entry {
 
 func (d *device) runUserAction(kind actionKind, random *rand.Rand) {
 	isFile := func(candidate entry) bool { return candidate.node.children == nil }
-	free, file, first := d.chooseFreeName(random), d.chooseEntry(random, isFile), d.chooseEntry(random, func(entry) bool { return true })
+	free, file, first := d.chooseFreeName(random, 2), d.chooseEntry(random, isFile), d.chooseEntry(random, func(entry) bool { return true })
 	second := d.chooseEntry(random, func(other entry) bool {
 		return first.node != nil && !containsInode(first.node, other.node) && !containsInode(other.node, first.node)
 	})
@@ -250,17 +285,25 @@ func (d *device) runUserAction(kind actionKind, random *rand.Rand) {
 		} else {
 			d.createDirectory(first).isSuccessor = true
 		}
+	case kind == actionMoveDirectory:
+		if source, destination := d.chooseEntry(random, entry.isDirectory), d.chooseFreeName(random, nestedRootOdds); source.node != nil && destination.parent != nil {
+			d.moveEntry(source, destination)
+		}
 	case kind == actionDelete && first.node != nil:
 		d.deleteEntry(first)
 	}
 }
 
-// saveFile writes new content of one of two sizes, so that stamps are often equal on a disk with coarse times.
-func (d *device) saveFile(target entry, random *rand.Rand) {
-	data := fmt.Sprintf("save %03d", len(d.contents))
-	if random.IntN(4) == 0 {
-		data += " in a job"
+// formatSave returns new content of one of two sizes, so that stamps are often equal on a disk with coarse times.
+func (w *world) formatSave(isLarge bool) string {
+	if isLarge {
+		return w.formatSave(false) + " in a job"
 	}
+	return fmt.Sprintf("save %03d", len(w.contents))
+}
+
+func (d *device) saveFile(target entry, random *rand.Rand) {
+	data := d.formatSave(random.IntN(4) == 0)
 	if target.node == nil {
 		target.node, _ = d.disk.createEntry(target.parent, target.name, false)
 	} else {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
 // findEntry returns the entry at path. It has no node if the name is free. The parent of path must exist.
@@ -72,5 +73,48 @@ func TestTwoLocalMovesDoNotCloseRemoteCycle(t *testing.T) {
 		second.movePath("a/b", "a/renamed")
 		second.movePath("a", "c/a")
 		second.receiveAll(first)
+	})
+}
+
+func TestDeletedDirectoriesThatTradePlacesCloseNoSyncedCycle(t *testing.T) {
+	runScript(t, []string{"a/b"}, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		first.movePath("a/b", "b")
+		first.deleteEntry(first.findEntry("a"))
+		first.runFor(settleDuration)
+		second.movePath("a/b", "c")
+		second.movePath("a", "c/a")
+		second.movePath("file", "c/a/file")
+		second.movePath("c", "file")
+		second.receiveAll(first)
+	})
+}
+
+func TestMovesBelowTheBreakerOfACycleSaveTheirIntents(t *testing.T) {
+	runScript(t, []string{"a/c", "a/d", "b"}, func(first, second *device) {
+		first.movePath("a", "b/a")
+		second.movePath("b", "a/b")
+		first.runFor(settleDuration)
+		second.runFor(settleDuration)
+		first.converge()
+		for _, present := range listEntries(first.disk.root, "") {
+			if present.name == "c" || present.name == "d" {
+				first.movePath(present.path, present.path+"2")
+			}
+		}
+	})
+}
+
+func TestFileThatIsRenamedAndEditedKeepsItsPermanode(t *testing.T) {
+	runScript(t, []string{"a"}, func(first, _ *device) {
+		first.savePath("draft")
+		first.converge()
+		expected := first.replica.listEntries()["draft"].Permanode
+		first.stopEngine()
+		first.movePath("draft", "a/final")
+		first.savePath("a/final")
+		first.converge()
+		testutil.RequireEqual(t, expected, first.replica.listEntries()["a/final"].Permanode)
 	})
 }

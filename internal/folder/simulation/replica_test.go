@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,7 +78,20 @@ type replica struct {
 // reset empties the store.
 func (r *replica) reset() {
 	r.fold, r.claims, r.byRef, r.contents, r.events = r.index.openFold(r.device.t), nil, map[blob.Ref]*claim.Claim{}, map[tree.Root]string{}, nil
+	// Only some resets open a store, which draws random bytes.
+	r.device.resetCount++
+	cryptotest.SetGlobalRandom(r.device.t, r.device.seed<<8+r.device.resetCount)
 	r.namespace = namespace.New(namespace.Options{Fold: r.fold, Committer: r, Syncer: r, Now: r.device.getTime})
+}
+
+// restoreClaims leaves the store with only claims and their content.
+func (r *replica) restoreClaims(claims []*claim.Claim) {
+	contents := r.contents
+	r.reset()
+	for _, stored := range claims {
+		r.applyClaim(stored)
+	}
+	r.fetchContent(&replica{contents: contents})
 }
 
 func (r *replica) applyClaim(applied *claim.Claim) {

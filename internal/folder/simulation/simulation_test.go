@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -27,7 +26,9 @@ const (
 	maxStepCount   = 2000
 	// convergenceTimeout is simulated time. It exceeds the longest wait, that of an orphan.
 	convergenceTimeout = 2 * time.Minute
-	maxFailureCount    = 3
+	// confirmInterval lets a blocked folder do all that it can before its user answers.
+	confirmInterval = 8 * time.Second
+	maxFailureCount = 3
 )
 
 // runner holds what histories share.
@@ -45,14 +46,18 @@ func (r *runner) closeIndexes() {
 
 // world is the state of one history.
 type world struct {
-	t        *testing.T
-	clock    time.Time
-	devices  []*device
-	contents map[tree.Root]*content
+	t *testing.T
+	// seed and resetCount, the number of emptied stores, determine all random bytes.
+	seed, resetCount uint64
+	clock            time.Time
+	devices          []*device
+	contents         map[tree.Root]*content
 	// isMoved has the files that a claim has moved since the folders last converged.
-	isMoved   map[blob.Ref]bool
-	log       []string
-	violation error
+	isMoved map[blob.Ref]bool
+	// convergedClaims are those that every store had then.
+	convergedClaims []*claim.Claim
+	log             []string
+	violation       error
 }
 
 func (w *world) logEvent(format string, arguments ...any) {
@@ -64,8 +69,7 @@ func (w *world) reportViolation(format string, arguments ...any) {
 }
 
 func (r *runner) runHistory(played history) *world {
-	cryptotest.SetGlobalRandom(r.t, played.seed)
-	w := &world{t: r.t, clock: time.Unix(1_800_000_000, 1), contents: map[tree.Root]*content{}, isMoved: map[blob.Ref]bool{}}
+	w := &world{t: r.t, seed: played.seed, clock: time.Unix(1_800_000_000, 1), contents: map[tree.Root]*content{}, isMoved: map[blob.Ref]bool{}}
 	for number, rules := range played.fileSystems {
 		d := &device{world: w, name: fmt.Sprintf("%c(%s)", 'A'+number, rules.name), disk: newDisk(rules, &w.clock), causes: newCauses()}
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize))
@@ -98,7 +102,7 @@ func (w *world) converge() {
 			d.nextTime = time.Time{}
 		}
 	}
-	deadline := w.clock.Add(convergenceTimeout)
+	deadline, confirmTime := w.clock.Add(convergenceTimeout), w.clock.Add(confirmInterval)
 	for stepCount := 0; w.violation == nil; stepCount++ {
 		isSynced, hasRun, nextTime := true, false, deadline
 		for _, d := range w.devices {
@@ -108,10 +112,6 @@ func (w *world) converge() {
 			if d.hasInput() {
 				d.runStep()
 				hasRun = true
-			} else if d.engine.GetProgress().AwaitsDecision() {
-				w.logEvent("%s confirms", d.name)
-				d.engine.Decide(engine.DecisionPublish)
-				d.nextTime = w.clock.Add(time.Second)
 			}
 			if isSynced = isSynced && d.isSynced(); d.nextTime.Before(nextTime) {
 				nextTime = d.nextTime
@@ -123,8 +123,26 @@ func (w *world) converge() {
 			return
 		case !w.clock.Before(deadline) || stepCount == maxStepCount:
 			w.reportViolation("the folders do not converge")
+		case !hasRun && w.clock.After(confirmTime):
+			confirmTime = w.clock.Add(confirmInterval)
+			w.confirmHeldChanges()
 		case !hasRun:
 			w.clock = nextTime
+		}
+	}
+}
+
+// confirmHeldChanges answers the first folder that waits for its user.
+func (w *world) confirmHeldChanges() {
+	for _, d := range w.devices {
+		if status := d.engine.GetProgress(); status.AwaitsDecision() {
+			if !status.IsRollbackHeld {
+				d.checkDirectoryNames()
+			}
+			w.logEvent("%s confirms %v", d.name, d.engine.GetStatus().Problems)
+			d.engine.Decide(engine.DecisionPublish)
+			d.nextTime = time.Time{}
+			return
 		}
 	}
 }
@@ -150,13 +168,20 @@ func (r *runner) shrinkHistory(failing history) history {
 func (w *world) describe() string {
 	lines := append(slices.Clone(w.log), "violation: "+w.violation.Error())
 	for _, d := range w.devices {
-		line := d.name + " has"
-		for _, present := range listEntries(d.disk.root, "") {
-			line += fmt.Sprintf(" %s=%q", present.path, present.node.data)
-		}
-		lines = append(lines, line, d.status)
+		lines = append(lines, d.name+" has"+d.describeFiles(), d.status)
 	}
 	return strings.Join(lines, "\n")
+}
+
+func (d *device) describeFiles() (description string) {
+	for _, present := range listEntries(d.disk.root, "") {
+		if description += " " + present.path; present.isDirectory() {
+			description += "/"
+		} else {
+			description += fmt.Sprintf("=%q", present.node.data)
+		}
+	}
+	return description
 }
 
 func TestHistoriesKeepThePromises(t *testing.T) {

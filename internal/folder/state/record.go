@@ -33,6 +33,15 @@ type Version struct {
 	IsOwn bool
 }
 
+// Ancestry is what a version that the folder has published as an edit is known to supersede, directly or
+// not. The project has that in claims, but they are lost if the store is wiped before they are sent.
+type Ancestry struct {
+	// Base is the claim of the version on which an unbroken series of the folder's edits began, or zero.
+	Base blob.Ref
+	// Timestamp precedes those of the series. This device has written no other version of the file since then.
+	Timestamp int64
+}
+
 // Doubt says which differences between a record and the disk may not be a user's. Each value includes the lesser ones.
 type Doubt uint8
 
@@ -53,6 +62,7 @@ type Record struct {
 	// Name is the project's name, and LocalName the one on the disk.
 	Name, LocalName string
 	Version
+	Ancestry     Ancestry
 	Stamp        localfs.Stamp
 	IsMountPoint bool
 	// Volume is the marker of the volume that is mounted here, or empty if it could not be marked.
@@ -62,6 +72,19 @@ type Record struct {
 	Doubt     Doubt
 	// Intended is the version that the folder was about to write over this one, or nil.
 	Intended *Version
+}
+
+// DescendsFrom reports whether the ancestry of the record includes version, which is one of the same file.
+func (r *Record) DescendsFrom(version Version) bool {
+	return !r.Ancestry.Base.IsZero() && (version.Claim == r.Ancestry.Base || (version.IsOwn && version.Timestamp > r.Ancestry.Timestamp && version.Timestamp < r.Timestamp))
+}
+
+// SetVersion also drops the ancestry if it is that of another version.
+func (r *Record) SetVersion(version Version) {
+	if version.Claim != r.Claim {
+		r.Ancestry = Ancestry{}
+	}
+	r.Version = version
 }
 
 // Intent is saved before a claim is committed. It applies if the project has an operation of this device
@@ -141,6 +164,9 @@ func appendRecord(data []byte, record *Record) []byte {
 	for _, flag := range record.listFlags() {
 		data = codec.AppendBool(data, *flag)
 	}
+	if data = codec.AppendBool(data, !record.Ancestry.Base.IsZero()); !record.Ancestry.Base.IsZero() {
+		data = binary.BigEndian.AppendUint64(append(data, record.Ancestry.Base[:]...), uint64(record.Ancestry.Timestamp))
+	}
 	if data = codec.AppendBool(data, record.Intended != nil); record.Intended != nil {
 		data = appendVersion(data, record.Intended)
 	}
@@ -160,6 +186,9 @@ func readRecord(decoder *codec.Decoder, record *Record) {
 	}
 	for _, flag := range record.listFlags() {
 		*flag = decoder.ReadBool()
+	}
+	if decoder.ReadBool() {
+		record.Ancestry = Ancestry{Base: decoder.ReadRef(), Timestamp: int64(decoder.ReadUint64())}
 	}
 	if decoder.ReadBool() {
 		record.Intended = new(readVersion(decoder))
