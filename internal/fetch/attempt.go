@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	errRefused  = errors.New("the source did not supply every blob")
-	errDeferred = errors.New("another download is fetching some of the blobs")
+	errRefused      = errors.New("the source did not supply every blob")
+	errWrongStripes = errors.New("the assembled stripes are not the requested tree")
+	errDeferred     = errors.New("another download is fetching some of the blobs")
 )
 
 // attempt is one request for a unit, from sending it until its blobs are durable.
@@ -34,6 +35,8 @@ type attempt struct {
 	// bypassesCache is set for a large chunk for which neither a local reader nor a neighbor waits.
 	bypassesCache bool
 
+	// striped is set while the reply may arrive in stripes.
+	striped      *stripedReply
 	isAnswered   bool
 	reservedRefs []blob.Ref
 	storedBytes  int
@@ -49,7 +52,7 @@ func (a *attempt) isOverdueLocked(alternative *Source) bool {
 	case a.isAnswered || elapsed < timeout:
 		return false
 	case a.job.isUrgent():
-		return true
+		return a.striped == nil || a.striped.getStallDuration() >= timeout
 	case alternative != nil && a.source.sharesUplink(alternative):
 		return false
 	case time.Since(a.source.link.LastReceived(transport.ClassBulk)) > timeout:
@@ -77,21 +80,43 @@ func (a *attempt) callSource(ctx context.Context, encode func(id uint64) []byte)
 }
 
 func (a *attempt) fetchTree(ctx context.Context) error {
-	request := treeRequest{key: a.job.key, priority: a.job.priority, mayWait: a.watchID == 0 && a.source == a.job.sender, base: a.job.base}
-	resume := func() {}
-	if a.job.priority == priorityLiveEdit && a.job.key.root.Size >= minPauseSize {
-		resume = a.source.link.PauseBulk() // The request, its acknowledgments and the forwarded replies need the uplink.
+	body, assembled := a.requestTree(ctx)
+	switch err := a.storeTreeReply(ctx, body); {
+	case assembled != nil && (errors.Is(err, errUnrequestedBytes) || errors.Is(err, errRefused)):
+		a.discardStripes(assembled)
+		return errWrongStripes
+	case errors.Is(err, errUnrequestedBytes):
+		return a.rejectSource()
+	default:
+		return err
 	}
-	body := a.callSource(ctx, request.encode).body
-	resume()
-	if IsDelta(body) && request.base.Size > 0 {
+}
+
+// requestTree returns the body of the reply, and the stripedReply if it came as one.
+func (a *attempt) requestTree(ctx context.Context) (body []byte, assembled *stripedReply) {
+	request, size := treeRequest{key: a.job.key, priority: a.job.priority, base: a.job.base}, a.job.key.root.Size
+	if a.watchID == 0 && a.source == a.job.sender {
+		request.mode = modeWaiting
+	}
+	if a.job.priority == priorityLiveEdit && size >= minPauseSize {
+		defer a.source.link.PauseBulk()() // The request, its acknowledgments and the forwarded replies need the uplink.
+		if request.mode == modeWaiting && size >= minStripedSize && a.source.link.IsSlow() && !a.job.hasWrongStripes {
+			return a.callForStripes(ctx, request)
+		}
+	}
+	return a.callSource(ctx, request.encode).body, nil
+}
+
+// storeTreeReply verifies, forwards and stores the body of a reply. The error is errUnrequestedBytes if it is wrong.
+func (a *attempt) storeTreeReply(ctx context.Context, body []byte) error {
+	if IsDelta(body) && a.job.base.Size > 0 {
 		return a.storeDelta(ctx, body)
 	} else if len(body) == 0 && !fitsOneReply(a.job.key.root) {
 		return errRefused
 	}
 	verified, err := a.fetcher.VerifySmallTree(a.job.key.root, body)
 	if errors.Is(err, errUnrequestedBytes) {
-		return a.rejectSource()
+		return err
 	} else if err != nil {
 		// The blobs up to the malformed node are the evidence that ends the wait for the tree.
 		return cmp.Or(a.storeRecords(ctx, store.LaneSmall, verified.Records), err)
@@ -105,7 +130,8 @@ func (a *attempt) fetchTree(ctx context.Context) error {
 	return errRefused
 }
 
-// storeDelta verifies, forwards and stores a delta of the tree. The error is errNoDelta if it cannot be applied here.
+// storeDelta verifies, forwards and stores a delta of the tree. The error is errNoDelta if it cannot be applied here,
+// and errUnrequestedBytes if it is wrong.
 func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 	f := a.fetcher
 	semaphore := f.deltas.decodeSemaphore
@@ -120,13 +146,10 @@ func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 	release := sync.OnceFunc(func() { <-semaphore })
 	defer release()
 	records, err := f.decodeTreeDelta(a.job.key.root, body)
-	switch {
-	case errors.Is(err, errNoDelta):
+	if errors.Is(err, errNoDelta) {
 		return errNoDelta
-	case err != nil && a.job.inlineDelta != nil && a.source.link.Remote() != a.job.author:
-		return errNoDelta // Neighbors forward the delta of a claim without decoding it.
-	case err != nil:
-		return a.rejectSource()
+	} else if err != nil {
+		return errUnrequestedBytes
 	}
 	f.receivedBlobCount.Add(int64(len(records)))
 	f.forwardReply(a.download, body, a.job.base)

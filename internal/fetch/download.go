@@ -30,6 +30,8 @@ type downloadJob struct {
 	base tree.Root
 	// inlineDelta is the unverified delta that came with the claim, or nil.
 	inlineDelta []byte
+	// hasWrongStripes is set once a striped reply has failed its verification.
+	hasWrongStripes bool
 }
 
 func (j downloadJob) hasDelta() bool { return j.base.Size > 0 || j.inlineDelta != nil }

@@ -72,6 +72,8 @@ type Fetcher struct {
 	// uploadedParts holds the parts of each watched tree that were requested from this peer.
 	uploadedParts map[treeKey][]int
 	urgentBudget  urgentBudget
+	// stripedReplies holds those that are being received, and the complete ones until they expire.
+	stripedReplies map[uint64]*stripedReply
 }
 
 type projectState struct {
@@ -96,6 +98,7 @@ func New(options Options) *Fetcher {
 		awaitedSources: map[*Source]struct{}{},
 		uploadedParts:  map[treeKey][]int{},
 		urgentBudget:   urgentBudget{},
+		stripedReplies: map[uint64]*stripedReply{},
 		deltas:         newDeltaState(),
 		nodeDownloads:  map[treeKey]*download{},
 		reservations:   map[blob.Ref]*download{},

@@ -23,6 +23,10 @@ const (
 	typeWatch        byte = 0x14
 	typeUnwatch      byte = 0x15
 	typeOffer        byte = 0x16
+
+	typeOfferStripes   byte = 0x17
+	typeRequestStripes byte = 0x18
+	typeStripe         byte = 0x19
 )
 
 const (
@@ -70,26 +74,36 @@ func readTreeKey(decoder *codec.Decoder) treeKey {
 	return treeKey{project: claim.ProjectID(decoder.ReadRef()), root: tree.ReadRoot(decoder)}
 }
 
+// replyMode says how a tree request may be answered. Each mode includes the lesser ones.
+type replyMode uint8
+
+const (
+	modeImmediate replyMode = iota
+	// modeWaiting lets a source that is fetching the tree itself reply when that ends.
+	modeWaiting
+	// modeStriped lets the body arrive as a stripedReply.
+	modeStriped
+)
+
 // treeRequest asks for every blob of a tree, or for those that it has beyond a base.
 type treeRequest struct {
 	key      treeKey
 	priority priority
-	// mayWait lets a source that is fetching the tree itself reply when that ends.
-	mayWait bool
+	mode     replyMode
 	// base is a tree that the requester has, or zero.
 	base tree.Root
 }
 
 func (r treeRequest) encode(id uint64) []byte {
 	message := appendTreeKey(startMessage(typeRequestTree, id, 2*maxTreeKeySize), r.key)
-	if message = codec.AppendBool(append(message, byte(r.priority)), r.mayWait); r.base.Size == 0 {
+	if message = append(message, byte(r.priority), byte(r.mode)); r.base.Size == 0 {
 		return message
 	}
 	return tree.AppendRoot(message, r.base)
 }
 
 func readTreeRequest(decoder *codec.Decoder) treeRequest {
-	request := treeRequest{key: readTreeKey(decoder), priority: readPriority(decoder), mayWait: decoder.ReadBool()}
+	request := treeRequest{key: readTreeKey(decoder), priority: readPriority(decoder), mode: replyMode(decoder.ReadBounded(int64(modeStriped)))}
 	if decoder.Len() > 0 {
 		if request.base = tree.ReadRoot(decoder); request.base.Size == 0 {
 			decoder.Fail("the base of a tree request is empty")

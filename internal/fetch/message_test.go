@@ -12,7 +12,7 @@ import (
 // FuzzDecodeMessages checks that each decoder accepts only what its encoder produces.
 func FuzzDecodeMessages(f *testing.F) {
 	const headerSize = 2
-	f.Add(treeRequest{key: treeKey{root: tree.Root{Depth: 1, Size: 5000}}, priority: priorityReader, mayWait: true}.encode(0)[headerSize:])
+	f.Add(treeRequest{key: treeKey{root: tree.Root{Depth: 1, Size: 5000}}, priority: priorityReader, mode: modeStriped}.encode(0)[headerSize:])
 	f.Add(treeRequest{key: treeKey{root: tree.Root{Depth: 1, Size: 5 << 20}}, base: tree.Root{Size: 1 << 20}}.encode(0)[headerSize:])
 	f.Add(blobRequest{watchID: 300, partIndex: noPart, maxSize: 1 << 20, refs: []blob.Ref{{1}, {2}}}.encode(0)[headerSize:])
 	f.Add(offer{kind: offerUploaded, partIndexes: []int{0, maxPartCount - 1}}.encode(0)[headerSize:])

@@ -20,6 +20,8 @@ const (
 	maxSmallReplySize = maxUrgentSize + content.SmallFileSize
 	// maxUrgentBacklog is the length of the control queue above which urgent replies go as bulk.
 	maxUrgentBacklog = 1 << 20
+	// maxWaitingCallCount bounds the requests that wait for one download or striped reply.
+	maxWaitingCallCount = 256
 	// minSharedTreeSize is the tree size from which a slow transfer links to all keepers.
 	minSharedTreeSize = 8 << 20
 	// Up to maxParallelReadCount long replies are read at once after minFastReplyCount successive ones
@@ -75,7 +77,6 @@ func (s *Source) handleTreeRequest(id uint64, decoder *codec.Decoder) error {
 // attachCall opens a call and reports whether a download in progress will answer it. Such waits
 // follow the path of the claim backwards, so they form no cycle.
 func (s *Source) attachCall(pending waitingCall) (bool, error) {
-	const maxWaitingCallCount = 256
 	f := s.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -83,7 +84,7 @@ func (s *Source) attachCall(pending waitingCall) (bool, error) {
 		return false, err
 	}
 	download := f.downloads[pending.request.key]
-	if !pending.request.mayWait || download == nil || download.state == stateStalled || !download.usesOneRequest() || len(download.waitingCalls) == maxWaitingCallCount {
+	if pending.request.mode == modeImmediate || download == nil || download.state == stateStalled || !download.usesOneRequest() || len(download.waitingCalls) == maxWaitingCallCount {
 		return false, nil
 	}
 	download.waitingCalls = append(download.waitingCalls, pending)
@@ -122,7 +123,20 @@ func (c waitingCall) sendBodyLocked(body []byte) {
 	if IsDelta(body) && c.request.base.Size == 0 {
 		body = nil
 	}
-	c.source.sendReplyLocked(c.id, c.selectClass(), append(startMessage(typeReply, c.id, len(body)), body...))
+	if !c.sendStripedLocked(body) {
+		c.sendWholeLocked(body)
+	}
+}
+
+func (c waitingCall) sendWholeLocked(body []byte) {
+	if c.isOpenLocked() {
+		c.source.sendReplyLocked(c.id, c.selectClass(), append(startMessage(typeReply, c.id, len(body)), body...))
+	}
+}
+
+func (c waitingCall) isOpenLocked() bool {
+	_, isOpen := c.source.remoteCalls[c.id]
+	return isOpen
 }
 
 func (c waitingCall) queueReplyLocked() {
@@ -152,16 +166,21 @@ func (c waitingCall) serveFromStore(class transport.Class) {
 		body = f.getDelta(root, c.request.base)
 	}
 	if body == nil && fitsOneReply(root) {
-		message, _ := f.AppendSmallTree(startMessage(typeReply, c.id, int(root.Size)+128+512*int(root.Depth)), root)
-		c.source.sendReply(c.id, class, message)
-		return
-	}
-	if body == nil {
+		header := startMessage(typeReply, c.id, int(root.Size)+128+512*int(root.Depth))
+		message, _ := f.AppendSmallTree(header, root)
+		if c.request.mode != modeStriped {
+			c.source.sendReply(c.id, class, message)
+			return
+		}
+		body = message[len(header):]
+	} else if body == nil {
 		if absent, err := f.listAbsent([]tree.Root{root}); err == nil && len(absent) == 0 {
 			body = deltaMarker
 		}
 	}
-	c.source.sendReply(c.id, class, append(startMessage(typeReply, c.id, len(body)), body...))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	c.sendBodyLocked(body)
 }
 
 func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {

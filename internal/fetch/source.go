@@ -60,6 +60,8 @@ type Source struct {
 	remoteWatches map[uint64]treeKey
 	// uploads holds the remote's requests that are answered in the bulk class.
 	uploads agingQueue[upload]
+	// stripeOffers holds what the remote has offered of the latest striped replies.
+	stripeOffers []stripeMessage
 }
 
 type call struct {
@@ -125,6 +127,8 @@ func (s *Source) HandleMessage(message []byte) error {
 		s.removeRemoteWatchLocked(id)
 	case typeOffer:
 		return s.handleOffer(id, decoder)
+	case typeOfferStripes, typeRequestStripes, typeStripe:
+		return s.handleStripeMessage(messageType, id, decoder)
 	default:
 		decoder.Fail(fmt.Sprintf("unknown message type %#x", messageType))
 	}

@@ -282,6 +282,7 @@ func (t *transfer) finishAttempt(finished *attempt) error {
 		t.completeUnitLocked(unit)
 	case errors.Is(finished.err, errRefused):
 		unit.refusingSources = append(unit.refusingSources, finished.source)
+	case errors.Is(finished.err, errWrongStripes): // The source may be asked again.
 	case errors.Is(finished.err, errDeferred):
 		unit.isDeferred, t.progressTime = true, time.Now()
 	default:

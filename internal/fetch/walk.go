@@ -50,8 +50,11 @@ func (f *Fetcher) runDownload(ctx context.Context, download *download) error {
 // fetchDelta stores what the tree has beyond the base of job, or returns errNoDelta.
 func (f *Fetcher) fetchDelta(ctx context.Context, download *download, job downloadJob) error {
 	if job.inlineDelta != nil && f.options.Store.HasSpace(min(job.key.root.Size, delta.MaxInputSize)) {
-		if err := (&attempt{fetcher: f, download: download, job: job, source: job.sender}).storeDelta(ctx, job.inlineDelta); err == nil {
+		inline := &attempt{fetcher: f, download: download, job: job, source: job.sender}
+		if err := inline.storeDelta(ctx, job.inlineDelta); err == nil {
 			return nil
+		} else if errors.Is(err, errUnrequestedBytes) && job.sender.link.Remote() == job.author {
+			_ = inline.rejectSource() // Other neighbors forward the delta of a claim without decoding it.
 		}
 	}
 	f.mutex.Lock()

@@ -98,7 +98,7 @@ func newLink(h *handshake) *Link {
 		{link: l, class: ClassControl, stream: h.stream, window: sendWindow{size: controlWindow, minSize: controlWindow}},
 		{link: l, class: ClassBulk, window: sendWindow{size: max(h.minWindow, initialWindow), minSize: h.minWindow}},
 	}
-	if l.isSlow() {
+	if l.IsSlow() {
 		l.senders[ClassBulk].window.pacer = &h.transport.pacer
 	}
 	l.receivers = [classCount]receiver{

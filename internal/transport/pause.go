@@ -32,7 +32,7 @@ type bulkPause struct {
 // PauseBulk stops bulk data on all slow links, within a budget, until resume is called. It does nothing
 // if this link is fast. resume may be called repeatedly.
 func (l *Link) PauseBulk() (resume func()) {
-	if !l.isSlow() {
+	if !l.IsSlow() {
 		return func() {}
 	}
 	l.transport.pacer.discardSamples(time.Now())
@@ -42,7 +42,7 @@ func (l *Link) PauseBulk() (resume func()) {
 // SendUrgent is SendAndRelease in the control class. A long message pauses bulk data until it is acknowledged.
 func (l *Link) SendUrgent(message []byte) {
 	isLong := len(message) >= minPromptAckSize
-	if l.SendAndRelease(ClassControl, message); !isLong || !l.isSlow() {
+	if l.SendAndRelease(ClassControl, message); !isLong || !l.IsSlow() {
 		return
 	}
 	sender, resume := &l.senders[ClassControl], l.PauseBulk()
@@ -60,11 +60,12 @@ func (l *Link) SendUrgent(message []byte) {
 	}
 }
 
-func (l *Link) isSlow() bool { return l.senders[ClassBulk].window.minSize < minLANWindow }
+// IsSlow reports whether the link leaves the LAN, and so shares the uplink with other links.
+func (l *Link) IsSlow() bool { return l.senders[ClassBulk].window.minSize < minLANWindow }
 
 // waitForResume returns once no pause applies to the link.
 func (l *Link) waitForResume() {
-	if l.isSlow() {
+	if l.IsSlow() {
 		l.transport.bulkPause.wait(l.ctx)
 	}
 }

@@ -164,6 +164,9 @@ func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(cl
 
 func (l *link) SendUrgent(message []byte) { l.Send(transport.ClassControl, message) }
 
+// IsSlow reports whether the path from the remote has a rate limit.
+func (l *link) IsSlow() bool { return l.local.mesh.getConditions(l.remote, l.local).BytesPerSecond > 0 }
+
 // PauseBulk does nothing, because the classes of a simulated link do not delay each other.
 func (l *link) PauseBulk() (resume func()) { return func() {} }
 
