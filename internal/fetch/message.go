@@ -27,6 +27,7 @@ const (
 	typeOfferStripes   byte = 0x17
 	typeRequestStripes byte = 0x18
 	typeStripe         byte = 0x19
+	typeHint           byte = 0x1a
 )
 
 const (

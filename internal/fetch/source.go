@@ -127,6 +127,8 @@ func (s *Source) HandleMessage(message []byte) error {
 		s.removeRemoteWatchLocked(id)
 	case typeOffer:
 		return s.handleOffer(id, decoder)
+	case typeHint:
+		return s.handleHint(decoder)
 	case typeOfferStripes, typeRequestStripes, typeStripe:
 		return s.handleStripeMessage(messageType, id, decoder)
 	default:

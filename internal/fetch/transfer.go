@@ -302,6 +302,9 @@ func (t *transfer) completeUnitLocked(completed *unit) {
 	for _, other := range completed.attempts {
 		other.cancel()
 	}
+	if completed.partIndex != noPart {
+		t.fetcher.sendHintsLocked(t.download)
+	}
 	// The last part is announced by the offer of the complete tree.
 	if completed.partIndex != noPart && len(t.units) > 0 {
 		t.fetcher.notifyWatchersLocked(t.download.key, offer{kind: offerParts, partIndexes: []int{completed.partIndex}}, nil)

@@ -16,6 +16,7 @@ type holder struct {
 	source              *Source
 	watchID             uint64
 	hasRoot, isComplete bool
+	isHinted            bool
 	parts               partSet
 	waiter              waiter
 }
