@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/folder/ignore"
 )
 
 // folderTarget selects the benchmarks in which both programs read and write ordinary files.
@@ -90,17 +93,23 @@ func newEditMeasurement(startFolders startFoldersFunc) MeasureFunc {
 }
 
 func measureRescan(ctx context.Context, t *Trial) error {
-	peers, err := t.StartKeepers(ctx, 1, 0)
+	return measureRescanWithRules(ctx, t, "", Metric{folderTarget, "Rescan of 100,000 unchanged files", "s", "2 s", ""})
+}
+
+func measureRescanWithRules(ctx context.Context, t *Trial, ignoreRules string, metric Metric) error {
+	files := listSmallFiles(t.ScaleCount(100_000, 1))
+	folders, err := startFilledFolder(ctx, t, files)
 	if err != nil {
 		return err
 	}
-	folders, api, files := pmeshFolders(peers), peers[0].Client(), listSmallFiles(t.ScaleCount(100_000, 1))
-	if err := writeRandomFiles(ctx, folders.GetRoot(0), files); err != nil {
-		return err
+	if ignoreRules != "" {
+		rules := []*inputFile{{path: ignore.FileName}}
+		if err := cmp.Or(rules[0].writeContent(folders.GetRoot(0), strings.NewReader(ignoreRules)), folders.waitForImport(ctx, rules), folders.WaitUntilIdle(ctx)); err != nil {
+			return err
+		}
+		files = append(files, rules...)
 	}
-	if err := folders.addFolders(ctx); err != nil {
-		return err
-	}
+	api := folders[0].Client()
 	before, err := api.GetProject(ctx, projectName)
 	if err != nil {
 		return err
@@ -112,7 +121,7 @@ func measureRescan(ctx context.Context, t *Trial) error {
 	if err != nil {
 		return err
 	}
-	t.RecordValue(Metric{folderTarget, "Rescan of 100,000 unchanged files", "s", "2 s", ""}, result.seconds)
+	t.RecordValue(metric, result.seconds)
 	if err := folders.WaitUntilIdle(ctx); err != nil {
 		return err
 	}

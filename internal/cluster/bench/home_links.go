@@ -42,6 +42,8 @@ type homeJob struct {
 	saveCount    int
 	saveInterval time.Duration
 	rateGoal     string
+	// shape defaults to targetShape.
+	shape *saveShape
 	// congestionControl defaults to CUBIC, as on macOS, Windows and most Linux systems.
 	congestionControl string
 }
@@ -51,6 +53,7 @@ func listHomeBenchmarks() []Benchmark {
 		if job.saveCount == 0 {
 			job.saveCount, job.saveInterval = 80, 1500*time.Millisecond
 		}
+		job.shape = cmp.Or(job.shape, &targetShape)
 		benchmark := Benchmark{Name: name, Targets: []string{homeTarget}, Description: description, Pmesh: job.newMeasurement(job.startPmesh)}
 		if !job.hasFollowers {
 			benchmark.Syncthing = job.newMeasurement(startHomeSyncthing)
@@ -61,6 +64,10 @@ func listHomeBenchmarks() []Benchmark {
 		newBenchmark("home-idle", "saves to 12 keepers on home links", homeJob{label: "12 idle keepers"}),
 		newBenchmark("home-keepers", "the same beside a backlog of 1,000 clips", homeJob{label: "12 keepers, backlog", listBacklog: listClips}),
 		newBenchmark("home-bbr", "the same with BBR instead of CUBIC", homeJob{label: "12 keepers, backlog, BBR", listBacklog: listClips, congestionControl: "bbr"}),
+		newBenchmark("home-text", "home-keepers with 600 kB of source text and 3,000 insertions in a CSV file",
+			homeJob{label: "12 keepers, backlog, text", listBacklog: listClips, shape: &textShape, saveCount: 30, saveInterval: 4 * time.Second}),
+		newBenchmark("home-media", "home-keepers with 250 kB of sound and a rewritten project file of 500 kB",
+			homeJob{label: "12 keepers, backlog, media", listBacklog: listClips, shape: &mediaShape, saveCount: 30, saveInterval: 4 * time.Second}),
 		newBenchmark("home-followers", "home-keepers with 12 followers", homeJob{label: "12 followers, backlog", hasFollowers: true, listBacklog: listClips}),
 		newBenchmark("home-offline-holder", "saves to followers that lack 5,000 files of an offline holder",
 			homeJob{label: "12 followers, offline holder", hasFollowers: true, absentFileCount: 5000}),
@@ -118,7 +125,7 @@ func (j homeJob) newMeasurement(startMesh startHomeFunc) MeasureFunc {
 		if err != nil {
 			return err
 		}
-		saver := &documentSaver{mesh: mesh, document: generateProjectXML(5_000_000)}
+		saver := &documentSaver{mesh: mesh, shape: *j.shape, document: j.shape.documentKind.generate(j.shape.documentSize)}
 		if err := saver.replicateDocument(ctx); err != nil {
 			return err
 		}
@@ -165,7 +172,7 @@ func (j homeJob) recordSaves(ctx context.Context, t *Trial, saver *documentSaver
 	if err != nil {
 		return err
 	}
-	for kind, name := range [saveKindCount]string{"new 100 kB file", "10 bytes in a 5 MB XML file"} {
+	for kind, name := range j.shape.listNames() {
 		latencies := report.SummarizeSamples(saver.latencies[kind])
 		t.RecordValue(Metric{homeTarget, fmt.Sprintf("%s: %s, p50", j.label, name), "ms", "", homeLatencyNote}, latencies.P50)
 		t.RecordValue(Metric{homeTarget, fmt.Sprintf("%s: %s, p99", j.label, name), "ms", "1,000 ms; ratio 0.5 to Syncthing", homeLatencyNote}, latencies.P99)

@@ -27,9 +27,39 @@ const (
 	arrivalTimeout = 10 * time.Second
 )
 
+// saveShape describes the two kinds of saves.
+type saveShape struct {
+	newKind, documentKind documentKind
+	newSize, documentSize int
+	// changeName describes changeDocument, which also changes the document's length.
+	changeName     string
+	changeDocument func([]byte) []byte
+}
+
+var (
+	targetShape = saveShape{kindFootage, kindXML, 100_000, 5_000_000, "10 bytes", insertDigits}
+	textShape   = saveShape{kindSource, kindCSV, 600_000, 2_000_000, "3,000 insertions", func(document []byte) []byte {
+		var changed []byte
+		for part := range slices.Chunk(document, len(document)/3000+1) {
+			changed = append(changed, insertDigits(part)...)
+		}
+		return changed
+	}}
+	// mediaShape has a document like a gzipped project file, for which no delta exists.
+	mediaShape = saveShape{kindWAV, kindFootage, 250_000, 500_000, "all bytes", func(document []byte) []byte { return generateRandomBytes(len(document) + 1) }}
+)
+
+func (s saveShape) listNames() [saveKindCount]string {
+	return [saveKindCount]string{
+		fmt.Sprintf("new %d kB of %s", s.newSize/1000, s.newKind.name),
+		fmt.Sprintf("%s in %d kB of %s", s.changeName, s.documentSize/1000, s.documentKind.name),
+	}
+}
+
 // documentSaver saves files in the folder of process 0 and times their arrival in the others.
 type documentSaver struct {
 	mesh     homeMesh
+	shape    saveShape
 	document []byte
 	// latencies holds the milliseconds for each save and receiver.
 	latencies    [saveKindCount][]float64
@@ -77,7 +107,7 @@ func (s *documentSaver) runSaves(ctx context.Context, saveCount int, interval ti
 	for index := range saveCount {
 		deadline := time.Now().Add(interval*4/5 + rand.N(interval*2/5))
 		if kind := index % saveKindCount; s.pending[kind] == nil {
-			file, err := s.saveFile(ctx, kind, index)
+			file, err := s.saveFile(kind, index)
 			if err != nil {
 				return err
 			}
@@ -100,13 +130,13 @@ func (s *documentSaver) runSaves(ctx context.Context, saveCount int, interval ti
 
 func (p *pendingSave) getAge() float64 { return time.Since(p.saveTime).Seconds() * 1000 }
 
-func (s *documentSaver) saveFile(ctx context.Context, kind, index int) (*inputFile, error) {
+func (s *documentSaver) saveFile(kind, index int) (*inputFile, error) {
 	if kind == saveNewFile {
-		file := &inputFile{path: fmt.Sprintf("edit/notes-%d.docx", index), size: 100_000}
-		return file, writeRandomFiles(ctx, s.mesh.GetRoot(0), []*inputFile{file})
+		file := &inputFile{path: fmt.Sprintf("edit/notes-%d.docx", index)}
+		return file, file.writeContent(s.mesh.GetRoot(0), bytes.NewReader(s.shape.newKind.generate(s.shape.newSize)))
 	}
 	file := &inputFile{path: documentPath}
-	s.document = insertDigits(s.document)
+	s.document = s.shape.changeDocument(s.document)
 	return file, file.writeContent(s.mesh.GetRoot(0), bytes.NewReader(s.document))
 }
 

@@ -25,3 +25,13 @@ func ReadProcessUsage(processID int, includesPSS bool) (ProcessUsage, error) {
 	usage := ProcessUsage{CPUSeconds: time.Duration(cpuTime.Nano()).Seconds(), MaxRSSBytes: int64(status.VmHWM), PSSBytes: int64(rollup.Pss)}
 	return usage, errors.Join(clockErr, statusErr, err)
 }
+
+// ReadProcessTraffic returns the bytes of all read and write calls of a running process.
+func ReadProcessTraffic(processID int) (readBytes, writtenBytes uint64, err error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return 0, 0, err
+	}
+	traffic, err := process.IO()
+	return traffic.RChar, traffic.WChar, err
+}

@@ -2,5 +2,12 @@
 
 package launcher
 
+import "errors"
+
 // ReadProcessUsage returns zeros, because this system has no /proc.
 func ReadProcessUsage(int, bool) (ProcessUsage, error) { return ProcessUsage{}, nil }
+
+// ReadProcessTraffic works only on Linux.
+func ReadProcessTraffic(int) (readBytes, writtenBytes uint64, err error) {
+	return 0, 0, errors.ErrUnsupported
+}

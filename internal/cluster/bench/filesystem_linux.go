@@ -15,3 +15,7 @@ func (t *Trial) flushFileSystem() error {
 	defer directory.Close()
 	return unix.Syncfs(int(directory.Fd()))
 }
+
+func setExtendedAttribute(path string) error {
+	return unix.Setxattr(path, "user.label", []byte("red"), 0)
+}
