@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/permanode-mesh/pmesh/internal/store"
@@ -11,6 +12,9 @@ import (
 
 // SmallFileSize is the size in bytes up to which a file uses store.LaneSmall.
 const SmallFileSize = 64 << 10
+
+// maxBufferedFileSize is the size up to which a file is cut in memory, without the buffers of a stream.
+const maxBufferedFileSize = stepBufferSize - 2*bytes.MinRead
 
 // fileWriter is one unfinished file of a Writer.
 type fileWriter struct {
@@ -64,12 +68,17 @@ func (f *fileWriter) finish(root tree.Root, err error) error {
 
 func (f *fileWriter) writeTree(ctx context.Context, head *bytes.Buffer, rest io.Reader) (_ tree.Root, err error) {
 	f.builder = tree.NewBuilder(func(node tree.Root, data []byte) error { return f.writer.addBlob(ctx, f, node, data, nil) })
-	if f.lane == store.LaneSmall {
-		err = f.writer.manager.chunker.SplitBytes(head.Bytes(), func(chunk []byte) error {
+	if f.lane != store.LaneSmall {
+		if _, err := head.ReadFrom(io.LimitReader(rest, maxBufferedFileSize+1-int64(head.Len()))); err != nil {
+			return tree.Root{}, err
+		}
+	}
+	if m := f.writer.manager; head.Len() <= maxBufferedFileSize {
+		err = m.chunker.SplitBytes(head.Bytes(), func(chunk []byte) error {
 			return f.addChunk(ctx, tree.ComputeChunkRoot(chunk), bytes.Clone(chunk), nil)
 		})
 	} else {
-		err = f.writeChunks(ctx, io.MultiReader(head, rest))
+		err = f.writeStream(ctx, io.MultiReader(head, rest))
 	}
 	if err != nil {
 		return tree.Root{}, err
@@ -77,9 +86,20 @@ func (f *fileWriter) writeTree(ctx context.Context, head *bytes.Buffer, rest io.
 	return f.builder.Finish()
 }
 
+func (f *fileWriter) writeStream(ctx context.Context, source io.Reader) error {
+	if m := f.writer.manager; m.chunker.CanResume() {
+		release := m.reserveStreamMemory(2*int64(m.chunker.LookAheadSize()) + m.getPipelineSize())
+		if release == nil {
+			return f.writeChunksInSteps(ctx, source)
+		}
+		defer release()
+	}
+	return f.writeChunks(ctx, source, func(int) bool { return true })
+}
+
 // writeChunks cuts source in this goroutine, while others hash earlier chunks and the store writes
-// still earlier ones.
-func (f *fileWriter) writeChunks(ctx context.Context, source io.Reader) error {
+// still earlier ones. It stops after the first chunk for which continuesAfter returns false.
+func (f *fileWriter) writeChunks(ctx context.Context, source io.Reader, continuesAfter func(chunkSize int) bool) error {
 	m := f.writer.manager
 	segments := pipeline{manager: m, process: m.hashSegment, consume: func(buffer *segment) error { return f.addSegment(ctx, buffer) }}
 	var current *segment
@@ -92,8 +112,14 @@ func (f *fileWriter) writeChunks(ctx context.Context, source io.Reader) error {
 		}
 		current.data = append(current.data, chunk...)
 		current.chunks = append(current.chunks, tree.Root{Size: int64(len(chunk))})
+		if err == nil && !continuesAfter(len(chunk)) {
+			return errEndOfStep
+		}
 		return err
 	})
+	if errors.Is(err, errEndOfStep) {
+		err = nil
+	}
 	return segments.finish(current, err)
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -17,9 +19,11 @@ type Manager struct {
 	store   *store.Store
 	chunker *tree.Chunker
 
-	hasher     blob.Hasher
-	segments   sync.Pool // of *segment
-	writeSlots map[store.Lane]chan struct{}
+	hasher       blob.Hasher
+	segments     sync.Pool // of *segment
+	writeSlots   map[store.Lane]chan struct{}
+	streamMemory *semaphore.Weighted
+	stepSlots    chan struct{}
 
 	writersMutex sync.Mutex
 	writers      map[*Writer]struct{}
@@ -34,6 +38,7 @@ func New(packs *store.Store, chunkSize int) (*Manager, error) {
 	}
 	return &Manager{
 		store: packs, chunker: chunker, writers: map[*Writer]struct{}{},
+		streamMemory: semaphore.NewWeighted(streamMemory), stepSlots: make(chan struct{}, maxStepCount),
 		writeSlots: map[store.Lane]chan struct{}{
 			store.LaneSmall: make(chan struct{}, writeSlotCount),
 			store.LaneBulk:  make(chan struct{}, writeSlotCount),

@@ -130,11 +130,25 @@ func (r *Reader) WriteRange(destination io.Writer, length int64) (int64, error) 
 	if start >= end {
 		return 0, nil
 	}
-	_, skipLength, err := r.findChunk(start)
-	if err != nil {
-		return 0, err
+	writeRange := r.streamRange
+	if m := r.manager; r.root.Size > minSegmentSize {
+		if release := m.reserveStreamMemory(min(end-start+2*int64(m.chunker.MaxChunkSize()), m.getPipelineSize())); release != nil {
+			defer release()
+		} else {
+			writeRange = r.writeRangeInSteps
+		}
 	}
-	position := start - skipLength
+	err := writeRange(destination, end)
+	return r.offset - start, err
+}
+
+// streamRange writes the bytes from the reader's offset to end, which is greater.
+func (r *Reader) streamRange(destination io.Writer, end int64) error {
+	_, skipLength, err := r.findChunk(r.offset)
+	if err != nil {
+		return err
+	}
+	position := r.offset - skipLength
 	chunks := r.manager.newChunkLoader(func(buffer *segment) error {
 		data := buffer.data[skipLength:]
 		writtenLength, err := destination.Write(data[:min(int64(len(data)), end-r.offset)])
@@ -148,8 +162,7 @@ func (r *Reader) WriteRange(destination io.Writer, length int64) (int64, error) 
 			err = chunks.addChunk(chunk)
 		}
 	}
-	err = chunks.finish(chunks.current, err)
-	return r.offset - start, err
+	return chunks.finish(chunks.current, err)
 }
 
 // findChunk returns the chunk that holds the byte at offset, which is below the file's size.

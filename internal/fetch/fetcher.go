@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
@@ -45,10 +47,11 @@ type Options struct {
 
 // Fetcher downloads and serves content. It is safe for concurrent use.
 type Fetcher struct {
-	options Options
-	group   *workqueue.Group
-	hasher  blob.Hasher
-	deltas  *deltaState
+	options      Options
+	group        *workqueue.Group
+	hasher       blob.Hasher
+	deltas       *deltaState
+	uploadMemory *semaphore.Weighted
 
 	receivedBlobCount, receivedBytes, sentBytes atomic.Int64
 
@@ -99,6 +102,7 @@ func New(options Options) *Fetcher {
 		uploadedParts:  map[treeKey][]int{},
 		urgentBudget:   urgentBudget{},
 		stripedReplies: map[uint64]*stripedReply{},
+		uploadMemory:   semaphore.NewWeighted(content.UploadMemory),
 		deltas:         newDeltaState(),
 		nodeDownloads:  map[treeKey]*download{},
 		reservations:   map[blob.Ref]*download{},

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,10 @@ const (
 	maxSmallReplySize = maxUrgentSize + content.SmallFileSize
 	// maxUrgentBacklog is the length of the control queue above which urgent replies go as bulk.
 	maxUrgentBacklog = 1 << 20
+	// A reply above maxUnreservedReplySize waits for its share of content.UploadMemory, but not for so long that the
+	// requester would take the link for dead.
+	maxUnreservedReplySize = 128 << 10
+	maxUploadMemoryWait    = silenceTimeout * 3 / 4
 	// maxWaitingCallCount bounds the requests that wait for one download or striped reply.
 	maxWaitingCallCount = 256
 	// minSharedTreeSize is the tree size from which a slow transfer links to all keepers.
@@ -205,10 +210,31 @@ func (s *Source) serveBlobs(id uint64, request blobRequest) {
 	if request.partIndex == noPart && request.watchID != 0 {
 		capacity = 0 // Nodes are far smaller than their bound.
 	}
+	if capacity > maxUnreservedReplySize {
+		if !s.reserveUploadMemory(capacity) {
+			s.sendReply(id, transport.ClassBulk, startMessage(typeReply, id, 0))
+			return
+		}
+		defer s.releaseOnceSent(capacity)
+	}
 	builder := replyBuilder{fetcher: s.fetcher, message: startMessage(typeReply, id, capacity), remainingSize: request.maxSize}
 	builder.cursor.Hasher = &s.fetcher.hasher
 	builder.appendBlobs(request.refs)
 	s.sendReply(id, transport.ClassBulk, builder.message)
+}
+
+// reserveUploadMemory reports false after maxUploadMemoryWait. The requester then asks another holder, or again later.
+func (s *Source) reserveUploadMemory(byteCount int) bool {
+	ctx, cancel := context.WithTimeout(s.fetcher.group.Context(), maxUploadMemoryWait)
+	defer cancel()
+	return s.fetcher.uploadMemory.Acquire(ctx, int64(byteCount)) == nil
+}
+
+func (s *Source) releaseOnceSent(byteCount int) {
+	s.fetcher.group.Go(func() {
+		_ = s.link.WaitForCapacity(s.fetcher.group.Context(), transport.ClassBulk) // A closed link has dropped the reply.
+		s.fetcher.uploadMemory.Release(int64(byteCount))
+	})
 }
 
 // upload is a request of the remote that serve answers in the bulk class.

@@ -7,13 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 const (
 	// maxBufferedBytes bounds the content that is requested and not yet durable.
-	maxBufferedBytes = 96 << 20
+	maxBufferedBytes = content.DownloadMemory
 	// A request without a reply is also sent to another holder after this delay plus four round trips.
 	liveHedgeDelay = 100 * time.Millisecond
 	bulkHedgeDelay = time.Second

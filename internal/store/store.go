@@ -174,6 +174,7 @@ func (s *Store) open(options Options) (err error) {
 		if s.directoryLock, err = fs.Lock(s.directory.joinPath("lock")); err != nil {
 			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 		}
+		_ = fs.RemoveAll(s.directory.getSpoolPath()) // Files that a crash left there only take space.
 	}
 	s.space = newSpacePolicy(s.directory, options.ReserveBytes)
 	if options.KeepsBallast && !s.IsReadOnly() {

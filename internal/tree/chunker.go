@@ -60,6 +60,13 @@ func NewChunker(meanSize int) (*Chunker, error) {
 // MaxChunkSize returns the upper bound of a chunk's length in bytes.
 func (c *Chunker) MaxChunkSize() int { return 2 * c.minSize }
 
+// LookAheadSize returns the number of bytes from the start of a chunk that determine its end.
+func (c *Chunker) LookAheadSize() int { return c.algorithm.GetMaximumPeekSizeBytes() }
+
+// CanResume reports whether the rest of a stream after any chunk gives the same chunks by itself. That fails only
+// for the smallest chunk sizes, where a cut may lie between the two copies of a byte.
+func (c *Chunker) CanResume() bool { return !c.isDoubled }
+
 // SplitBytes is SplitStream for data in memory. Data of one chunk is neither copied nor scanned.
 func (c *Chunker) SplitBytes(data []byte, visit func(chunk []byte) error) error {
 	switch {
