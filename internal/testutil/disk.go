@@ -20,8 +20,22 @@ type Disk struct {
 // MountDisk mounts a new disk of byteCount bytes with the given mount options, until the test ends.
 func MountDisk(t testing.TB, byteCount int64, mountOptions string) *Disk {
 	t.Helper()
-	disk := &Disk{Directory: t.TempDir(), imagePath: filepath.Join(t.TempDir(), "disk.img")}
-	RunProgram(t, "mkfs.ext4", "-q", "-m", "0", "-b", "4096", disk.imagePath, fmt.Sprintf("%dk", byteCount>>10))
+	imagePath := filepath.Join(t.TempDir(), "disk.img")
+	RunProgram(t, "mkfs.ext4", "-q", "-m", "0", "-b", "4096", imagePath, fmt.Sprintf("%dk", byteCount>>10))
+	return mountImage(t, imagePath, mountOptions)
+}
+
+// MountCloningDisk mounts a new XFS disk of 400 MiB, on which files can share blocks, until the test ends.
+func MountCloningDisk(t testing.TB) *Disk {
+	t.Helper()
+	imagePath := filepath.Join(t.TempDir(), "disk.img")
+	RunProgram(t, "mkfs.xfs", "-q", "-m", "reflink=1", "-d", "file,size=400m,name="+imagePath)
+	return mountImage(t, imagePath, "defaults")
+}
+
+func mountImage(t testing.TB, imagePath, mountOptions string) *Disk {
+	t.Helper()
+	disk := &Disk{Directory: t.TempDir(), imagePath: imagePath}
 	RequirePrerequisite(t, runCommand("mount", "-o", "loop,"+mountOptions, disk.imagePath, disk.Directory))
 	t.Cleanup(func() { RequireNoError(t, runCommand("umount", "--lazy", disk.Directory)) })
 	return disk

@@ -104,7 +104,7 @@ func (d *osDirectory) CreateFile(name string, isExecutable bool) (File, error) {
 	}
 	d.createMutex.Lock()
 	defer d.createMutex.Unlock()
-	file, err := d.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := d.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	return osFile{file, d.hasStableInodes}, err
 }
 

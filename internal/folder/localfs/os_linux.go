@@ -79,3 +79,15 @@ func (f osFile) StartWriteback() error {
 	}
 	return wrapError("write", f.Name(), err)
 }
+
+// cloneBlocks does nothing on a file system that cannot share blocks between files.
+func cloneBlocks(destination, source File) {
+	destinationConn, destinationErr := destination.SyscallConn()
+	sourceConn, sourceErr := source.SyscallConn()
+	if destinationErr != nil || sourceErr != nil {
+		return
+	}
+	_ = destinationConn.Control(func(to uintptr) {
+		_ = sourceConn.Control(func(from uintptr) { _ = unix.IoctlFileClone(int(to), int(from)) })
+	})
+}

@@ -3,3 +3,5 @@
 package localfs
 
 func (osFile) StartWriteback() error { return nil }
+
+func cloneBlocks(_, _ File) {}

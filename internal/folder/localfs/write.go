@@ -25,6 +25,8 @@ type WriteOptions struct {
 	Size         int64
 	ModTime      time.Time
 	IsExecutable bool
+	// Template names a file of the directory that probably has most of the bytes, or is empty.
+	Template string
 }
 
 // WriteFile creates a durable, sparse file with the bytes that produce writes. After an error the
@@ -41,10 +43,14 @@ func WriteFile(directory Directory, name string, options WriteOptions, produce f
 		}
 	}()
 	writer := &sparseWriter{directory: directory, file: file, options: options}
-	if err := writer.checkCapacity(); err != nil {
-		return err
+	if cloneTemplate(directory, file, options) {
+		if err = file.Truncate(options.Size); err == nil {
+			err = produce(&patchWriter{writer, make([]byte, patchBlockSize)})
+		}
+	} else if err = writer.checkCapacity(); err == nil {
+		err = produce(writer)
 	}
-	if err := produce(writer); err != nil {
+	if err != nil {
 		return err
 	}
 	if writer.dataEnd < options.Size {
