@@ -19,6 +19,12 @@ const (
 	// grownOpenDelay replaces that for a file that has grown, which may be a log or a stalled copy.
 	grownOpenDelay = 10 * time.Minute
 
+	// A file that grows within growthInterval after its synced version must be unchanged for its size divided by
+	// growthSettleRate, in bytes per second, but for at most maxGrowthDelay. Each version costs a read of all of it.
+	growthInterval   = 10 * time.Minute
+	growthSettleRate = 200_000_000
+	maxGrowthDelay   = time.Minute
+
 	// CoarseTimeStep is the resolution of FAT's mtimes. They are in local time, and time zones differ by multiples of timeZoneStep.
 	CoarseTimeStep   = 2 * time.Second
 	timeZoneStep     = 15 * time.Minute
@@ -59,6 +65,15 @@ func getReadDelay(now time.Time, stamp localfs.Stamp) time.Duration {
 		return getRemainingDelay(now, stamp, minSettleDelay)
 	}
 	return GetSettleDelay(now, stamp)
+}
+
+// getGrowthDelay returns the time until a file that may be a recording or a log may be read again.
+func getGrowthDelay(now time.Time, stamp, synced localfs.Stamp) time.Duration {
+	isAppended := stamp.Kind == localfs.KindFile && stamp.Inode == synced.Inode && stamp.Size > max(synced.Size, maxMediumSettleSize)
+	if !isAppended || time.Duration(stamp.ChangeTime-synced.ChangeTime) > growthInterval {
+		return 0
+	}
+	return getRemainingDelay(now, stamp, min(time.Duration(stamp.Size/growthSettleRate)*time.Second, maxGrowthDelay))
 }
 
 // GetSettleDelay returns the time until a file may be published.

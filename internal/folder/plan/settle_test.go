@@ -47,3 +47,21 @@ func TestTimeZoneShiftOfAFATDiskIsNoNewModTime(t *testing.T) {
 		testutil.RequireIdentical(t, name, test.expected, isModTimeChange(now, recorded, actual))
 	}
 }
+
+func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	for name, test := range map[string]struct {
+		size, growth        int64
+		syncedAge, expected time.Duration
+	}{
+		"small log":               {1e6, 1, time.Second, 0},
+		"recording":               {2e9, 1, time.Second, 10 * time.Second},
+		"very large recording":    {1e12, 1, time.Second, time.Minute},
+		"recording after a while": {2e9, 1, time.Hour, 0},
+		"changed in place":        {2e9, 0, time.Second, 0},
+	} {
+		synced := localfs.Stamp{Size: test.size, ChangeTime: now.Add(-test.syncedAge).UnixNano()}
+		stamp := localfs.Stamp{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, stamp, synced))
+	}
+}

@@ -76,7 +76,11 @@ func (p *Planner) planDirectory(node *Node) Operation {
 
 func (p *Planner) planRead(node *Node) Operation {
 	stamp := node.Local.Stamp
-	if delay := getReadDelay(p.Now, stamp); delay > 0 {
+	delay := getReadDelay(p.Now, stamp)
+	if node.Synced != nil {
+		delay = max(delay, getGrowthDelay(p.Now, stamp, node.Synced.Stamp))
+	}
+	if delay > 0 {
 		return p.waitForProgram(delay)
 	}
 	if stamp.Size > tree.MaxFileSize {
