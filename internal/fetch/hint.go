@@ -10,7 +10,7 @@ import (
 const (
 	// minBacklogWatchCount is the number of watches from which a neighbor may have downloads that wait for a slot.
 	minBacklogWatchCount = 16
-	// hintedLimitFactor is the factor by which hinted downloads may exceed the limits of their pool.
+	// hintedLimitFactor is the factor by which hinted downloads may exceed the number that their pool tracks.
 	hintedLimitFactor = 4
 )
 
@@ -55,7 +55,7 @@ func (f *Fetcher) startHintedJob(job downloadJob) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	pool := f.getPool(isSmall(job.key.root))
-	if job.priority == priorityOldVersion || pool.slots.countAll() >= hintedLimitFactor*pool.maxSlotCount {
+	if job.priority == priorityOldVersion {
 		return
 	}
 	hinted := f.downloads[job.key]

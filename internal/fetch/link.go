@@ -13,6 +13,7 @@ type Link interface {
 	Remote() claim.DeviceID
 	Relay() claim.DeviceID
 	RoundTrip() time.Duration
+	MinRoundTrip() time.Duration
 	IsSlow() bool
 	LastReceived(class transport.Class) time.Time
 	QueuedBytes(class transport.Class) int

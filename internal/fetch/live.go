@@ -48,6 +48,9 @@ func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 			job.priority, job.base, job.inlineDelta = priorityLiveEdit, f.findSupersededBase(arrival.Claim, reference), arrival.Delta
 		}
 		f.mutex.Lock()
+		if isLive && job.inlineDelta == nil && reference.Root.Size >= minStripedSize {
+			job.sender = f.selectSeedLocked(job)
+		}
 		isEligible := isSmall(reference.Root) || job.hasDelta() ||
 			(fitsOneReply(reference.Root) && f.urgentBudget.reserveBytes(job.author, reference.Root.Size, time.Now()))
 		isAdmitted := isEligible && f.admitJobLocked(job)

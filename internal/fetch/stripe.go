@@ -16,6 +16,8 @@ const (
 	// which bounds both the memory and the rate of stripe messages.
 	stripeRetention      = 10 * time.Second
 	maxStripedReplyCount = 32
+	// maxSeededCount is the number of neighbors that get stripes from the seed. Those that ask first have the fastest links.
+	maxSeededCount = 6
 	// minStripeRate, in bytes per second, extends the timeouts of a long striped reply.
 	minStripeRate = 1 << 20
 )
@@ -26,7 +28,7 @@ const (
 //  1. The first holder, the seed, sends different stripes to each neighbor that requested the tree.
 //  2. A peer requests each stripe from the first neighbor that offers it, and offers it to its other neighbors at once,
 //     before it has arrived. Requests follow the offers backwards, so they form no cycle.
-//  3. After two round trips the seed offers all stripes, for the neighbors that have no path to each other.
+//  3. After three round trips the seed offers all stripes, for the neighbors that have no path to each other.
 //  4. A peer that makes no progress requests the rest from the source of its tree request. That request stays open
 //     until the body is assembled, so every timeout and retry of a whole reply applies too.
 //
@@ -100,7 +102,7 @@ func (c waitingCall) sendStripedLocked(body []byte) bool {
 		return false
 	}
 	if r.calls = append(r.calls, c); r.isSeeding {
-		r.assignStripesLocked(c.source, max(stripeCount/max(len(r.project.sources), 1), 1))
+		r.assignStripesLocked(c.source, stripeCount/min(max(len(r.project.sources), 1), maxSeededCount))
 	} else {
 		r.sendMessage(c.source, typeOfferStripes, allStripes)
 	}
@@ -110,13 +112,13 @@ func (c waitingCall) sendStripedLocked(body []byte) bool {
 func (f *Fetcher) startSeedingLocked(r *stripedReply, body []byte, link Link) {
 	r.body, r.held, r.offered, r.unassigned, r.isSeeding = body, allStripes, allStripes, allStripes, true
 	// The neighbors that have not asked by then may not fetch the tree at all.
-	f.runLockedAfter(link.RoundTrip()/2, func() {
+	f.runLockedAfter(link.MinRoundTrip()/2, func() {
 		for index, pending := range r.calls {
 			r.assignStripesLocked(pending.source, r.unassigned.countStripes()/(len(r.calls)-index))
 		}
 	})
 	resume := link.PauseBulk()
-	f.runLockedAfter(2*link.RoundTrip(), func() {
+	f.runLockedAfter(3*link.MinRoundTrip(), func() {
 		resume()
 		r.isSeeding = false
 		for _, pending := range r.calls {
@@ -224,6 +226,17 @@ func (r *stripedReply) getStallDuration() time.Duration {
 	return time.Since(r.progressTime) - time.Duration(len(r.body))*time.Second/minStripeRate
 }
 
+// selectSeedLocked returns the source to ask for a live tree. That is the author, if the sender of the claim is no closer,
+// so that the author learns which of its neighbors fetch the tree.
+func (f *Fetcher) selectSeedLocked(job downloadJob) *Source {
+	for _, source := range f.getProjectLocked(job.key.project).sources {
+		if job.sender != nil && job.sender.link.IsSlow() && source.link.Remote() == job.author {
+			return source
+		}
+	}
+	return job.sender
+}
+
 // callForStripes is callSource for a request whose reply may arrive in stripes. If it did, assembled is not nil.
 func (a *attempt) callForStripes(ctx context.Context, request treeRequest) (body []byte, assembled *stripedReply) {
 	f := a.fetcher
@@ -269,7 +282,7 @@ func (a *attempt) joinStripedReply(ctx context.Context, cancel context.CancelFun
 }
 
 func (a *attempt) requestRestOnStallLocked(ctx context.Context, r *stripedReply) {
-	timeout := liveHedgeDelay/2 + 2*a.source.link.RoundTrip()
+	timeout := liveHedgeDelay/2 + 2*a.source.link.MinRoundTrip()
 	if r.body != nil {
 		timeout -= r.getStallDuration()
 	}

@@ -224,6 +224,9 @@ func (l *Link) Relay() claim.DeviceID { return p2phost.GetRelay(l.conn) }
 // RoundTrip returns the last measured round-trip time.
 func (l *Link) RoundTrip() time.Duration { return time.Duration(l.roundTrip.Load()) }
 
+// MinRoundTrip returns the shortest round trip so far, which is about that of the path without queues.
+func (l *Link) MinRoundTrip() time.Duration { return time.Duration(l.minRoundTrip.Load()) }
+
 // ClockOffset returns how far the remote clock is ahead of Options.Now.
 func (l *Link) ClockOffset() time.Duration { return time.Duration(l.clockOffset.Load()) }
 

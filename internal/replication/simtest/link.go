@@ -212,6 +212,8 @@ func (l *link) RoundTrip() time.Duration {
 	return l.local.mesh.getConditions(l.local, l.remote).Delay + l.local.mesh.getConditions(l.remote, l.local).Delay
 }
 
+func (l *link) MinRoundTrip() time.Duration { return l.RoundTrip() }
+
 func (l *link) Remote() claim.DeviceID     { return l.remote.ID }
 func (l *link) Close(cause error)          { l.cancel(cause) }
 func (l *link) CheckControlBacklog() error { return nil }
