@@ -103,6 +103,14 @@ func (f *Fetcher) FetchInBackground(ctx context.Context, project claim.ProjectID
 	}
 }
 
+// GetSourceEpoch returns a number that changes when project gets a new source, or a source delivers earlier content.
+// Only then are trees that nobody had likely to be available.
+func (f *Fetcher) GetSourceEpoch(project claim.ProjectID) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.getProjectLocked(project).sourceEpoch
+}
+
 // RetryAfterFreeing starts the downloads that wait for space again.
 func (f *Fetcher) RetryAfterFreeing() {
 	f.mutex.Lock()

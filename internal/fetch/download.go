@@ -78,6 +78,8 @@ type download struct {
 
 	stallElement *list.Element
 	stallTime    time.Time
+	// retryStartTime is when the delay before the next retry began.
+	retryStartTime time.Time
 	// retryCount counts the retry rounds since the last progress.
 	retryCount int
 	isDiskFull bool
@@ -160,6 +162,7 @@ func (f *Fetcher) stallDownloadLocked(pool *pool, download *download, cause erro
 		f.options.Logger.Warn("download failed and will be retried", "root", download.key.root.Ref, "error", cause)
 	}
 	download.state, download.stallTime, download.replyBody = stateStalled, time.Now(), nil
+	download.retryStartTime = download.stallTime
 	download.stallElement = pool.stalled.PushBack(download)
 	f.releaseWaitingCallsLocked(download)
 	f.scheduleRetryLocked(download.getRetryTime())
@@ -200,6 +203,9 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 		f.options.Logger.Warn("refusing a malformed tree", "root", download.key.root.Ref, "author", download.author, "error", err)
 	}
 	if err == nil {
+		if download.priority != priorityLiveEdit {
+			f.getProjectLocked(download.key.project).sourceEpoch++
+		}
 		f.notifyWatchersLocked(download.key, offer{kind: offerComplete}, nil)
 		for _, parent := range download.parents {
 			f.wakeDownloadLocked(parent)

@@ -80,8 +80,11 @@ type Fetcher struct {
 }
 
 type projectState struct {
-	sources []*Source
-	isKept  bool
+	sources     []*Source
+	isKept      bool
+	sourceEpoch uint64
+	// keeperLinkTime is that of the last Topology.LinkKeepers.
+	keeperLinkTime time.Time
 	// hasUntrackedTrees is set when a stalled download was dropped from memory.
 	hasUntrackedTrees    bool
 	smallScan, largeScan scanState
@@ -140,6 +143,7 @@ func (f *Fetcher) AddSource(project claim.ProjectID, source *Source) {
 	defer f.mutex.Unlock()
 	state := f.getProjectLocked(project)
 	state.sources = append(state.sources, source)
+	state.sourceEpoch++
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
 			if key.project == project && download.isWatching {

@@ -15,6 +15,8 @@ const (
 	watchRepeatRetryCount = 4
 	// diskFullRetryDelay is the interval at which free space is checked while a download needs it.
 	diskFullRetryDelay = 3 * time.Second
+	// maxDormantRetryCount bounds the dormant downloads that one round runs again.
+	maxDormantRetryCount = 64
 	// maxAuthorsPerRetry bounds the authors that one round dials for one project.
 	maxAuthorsPerRetry = 8
 )
@@ -30,7 +32,18 @@ func (d *download) getRetryTime() time.Time {
 	if d.isDiskFull {
 		return d.stallTime.Add(diskFullRetryDelay)
 	}
-	return d.stallTime.Add(min(minRetryDelay<<min(d.retryCount, 16), maxRetryDelay))
+	delay := min(minRetryDelay<<min(d.retryCount, 16), maxRetryDelay)
+	if d.isDormant() {
+		return d.retryStartTime.Add(delay - d.retryStartTime.Sub(d.retryStartTime.Truncate(delay))) // They share their rounds.
+	}
+	return d.retryStartTime.Add(delay)
+}
+
+// isDormant reports whether no source has offered the tree although its watches were repeated. An offer or a new
+// source wakes such a download, so a retry rarely finds anything.
+func (d *download) isDormant() bool {
+	return d.retryCount >= watchRepeatRetryCount && d.readerCount == 0 && !d.isDiskFull &&
+		!slices.ContainsFunc(d.holders, func(source *holder) bool { return source.hasRoot })
 }
 
 func (f *Fetcher) scheduleRetryLocked(deadline time.Time) {
@@ -84,7 +97,7 @@ type holderSearch struct {
 // to the author, then to other subscribers.
 func (f *Fetcher) retryStalledDownloads() {
 	searches := map[claim.ProjectID]holderSearch{}
-	now := time.Now()
+	now, dormantCount := time.Now(), 0
 	f.mutex.Lock()
 	f.retry.deadline = time.Time{}
 	for key, download := range f.downloads {
@@ -97,6 +110,13 @@ func (f *Fetcher) retryStalledDownloads() {
 		}
 		if !download.isDiskFull {
 			searches[key.project] = searches[key.project].addDownload(download)
+			if download.isDormant() {
+				if dormantCount++; dormantCount > maxDormantRetryCount { // The order of a map is random.
+					download.retryCount, download.retryStartTime = download.retryCount+1, now
+					f.scheduleRetryLocked(download.getRetryTime())
+					continue
+				}
+			}
 			if download.retryCount++; download.retryCount >= watchRepeatRetryCount {
 				download.repeatWatchesLocked()
 			}

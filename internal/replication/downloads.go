@@ -43,6 +43,9 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 	return e.fetcher.FetchInBackground(ctx, id, version)
 }
 
+// GetSourceEpoch is fetch.Fetcher.GetSourceEpoch.
+func (e *Engine) GetSourceEpoch(id claim.ProjectID) uint64 { return e.fetcher.GetSourceEpoch(id) }
+
 // RetryAfterFreeing is fetch.Fetcher.RetryAfterFreeing.
 func (e *Engine) RetryAfterFreeing() { e.fetcher.RetryAfterFreeing() }
 

@@ -27,6 +27,9 @@ const (
 	maxWatchedCount = 4096
 	// pinRetryInterval is the time between two checks of the pinned trees that are not complete.
 	pinRetryInterval = time.Second
+	// While the sources stay the same, each pending tree postpones the next request by requestDelayPerTree, and the
+	// check that follows a claim by checkDelayPerTree. So many trees that nobody has cost no more than a few.
+	requestDelayPerTree, checkDelayPerTree = 250 * time.Millisecond, 2 * time.Millisecond
 )
 
 // pinWatch fetches the pinned files of one followed project. It walks the pinned paths once, and then looks only
@@ -41,6 +44,10 @@ type pinWatch struct {
 	// walkRequested wakes the goroutine that walks. It is separate from the one for claims, because a walk
 	// waits for room in the download queue.
 	walkRequested, claimsAdded workqueue.Signal
+	// These belong to the goroutine of followClaims. needsCheck is set by each claim.
+	sourceEpoch            uint64
+	requestTime, checkTime time.Time
+	needsCheck             bool
 
 	mutex sync.Mutex
 	// claims holds those that are not examined yet.
@@ -249,6 +256,7 @@ func (w *pinWatch) followClaims(ctx context.Context) {
 		claims := slices.Clone(w.claims)
 		w.mutex.Unlock()
 		err := w.examineClaims(ctx, claims)
+		w.needsCheck = w.needsCheck || len(claims) > 0
 		w.mutex.Lock()
 		if w.claims = slices.Delete(w.claims, 0, len(claims)); err != nil {
 			w.requestWalkLocked()
@@ -262,10 +270,21 @@ func (w *pinWatch) followClaims(ctx context.Context) {
 
 // retryDownloads requests the incomplete trees again, because the fetcher forgets stalled downloads.
 func (w *pinWatch) retryDownloads(ctx context.Context) {
+	w.mutex.Lock()
+	pendingCount := time.Duration(len(w.pending))
+	w.mutex.Unlock()
+	epoch := w.downloads.GetSourceEpoch(w.project)
+	isRequestDue := epoch != w.sourceEpoch || time.Since(w.requestTime) >= pendingCount*requestDelayPerTree
+	if !isRequestDue && (!w.needsCheck || time.Since(w.checkTime) < pendingCount*checkDelayPerTree) {
+		return
+	}
 	incomplete := slices.Collect(w.scanIncomplete)
-	for _, version := range incomplete {
-		if w.downloads.FetchInBackground(ctx, w.project, version) != nil {
-			return
+	if w.needsCheck, w.checkTime = false, time.Now(); isRequestDue {
+		w.sourceEpoch, w.requestTime = epoch, time.Now()
+		for _, version := range incomplete {
+			if w.downloads.FetchInBackground(ctx, w.project, version) != nil {
+				return
+			}
 		}
 	}
 	w.mutex.Lock()

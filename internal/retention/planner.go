@@ -28,6 +28,8 @@ type Downloads interface {
 	// FetchInBackground returns once the download is queued.
 	FetchInBackground(context.Context, claim.ProjectID, completeness.Version) error
 	FetchNodes(context.Context, claim.ProjectID, completeness.Version) error
+	// GetSourceEpoch changes when trees that nobody had may have become available.
+	GetSourceEpoch(claim.ProjectID) uint64
 	HasWaitingReader(claim.ProjectID, tree.Root) bool
 	// AbortDownload does nothing while a reader waits for the tree.
 	AbortDownload(claim.ProjectID, tree.Root)

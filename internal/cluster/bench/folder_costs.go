@@ -176,12 +176,13 @@ func measureLargeDirectory(ctx context.Context, t *Trial) error {
 	return nil
 }
 
-func (t *Trial) recordIdleLoad(ctx context.Context, mesh folderMesh, metric Metric) error {
-	if err := t.waitForIndexing(ctx); err != nil {
+func (t *Trial) recordIdleLoad(ctx context.Context, mesh pmeshFolders, metric Metric) error {
+	// A follower takes that long to ask for each of its files once.
+	if err := timing.Sleep(ctx, time.Duration(t.ScaleCount(90, 1))*time.Second); err != nil {
 		return err
 	}
 	result, err := t.measureCost(mesh.ListProcessIDs(), func() (time.Duration, error) {
-		t.StartProfiles(ctx, mesh.(pmeshFolders)...)
+		t.StartProfiles(ctx, mesh...)
 		return 0, timing.Sleep(ctx, time.Duration(t.ScaleCount(120, 1))*time.Second)
 	})
 	t.RecordValue(metric, 100*result.cpuSeconds/result.seconds)
@@ -196,7 +197,7 @@ func measureWaitingFiles(ctx context.Context, t *Trial) error {
 	if entry, err := mesh.(pmeshFolders)[0].Client().GetEntry(ctx, projectName+"/archive/0/0", client.ListOptions{}); err != nil || entry.Complete {
 		return cmp.Or(err, errors.New("the follower has the content of the offline holder"))
 	}
-	return t.recordIdleLoad(ctx, mesh, Metric{"T18", "CPU load of an idle folder with 50,000 waiting files", "%", "0.1%", ""})
+	return t.recordIdleLoad(ctx, mesh.(pmeshFolders), Metric{"T18", "CPU load of an idle folder with 50,000 waiting files", "%", "0.1%", ""})
 }
 
 func measureUnwatchedFolder(ctx context.Context, t *Trial) error {
