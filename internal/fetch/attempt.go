@@ -51,8 +51,10 @@ func (a *attempt) isOverdueLocked(alternative *Source) bool {
 	switch {
 	case a.isAnswered || elapsed < timeout:
 		return false
+	case a.striped != nil:
+		return a.striped.getStallDuration() >= timeout
 	case a.job.isUrgent():
-		return a.striped == nil || a.striped.getStallDuration() >= timeout
+		return elapsed >= timeout+time.Duration(max(a.unit.size-maxUrgentSize, 0))*time.Second/minStripeRate
 	case alternative != nil && a.source.sharesUplink(alternative):
 		return false
 	case time.Since(a.source.link.LastReceived(transport.ClassBulk)) > timeout:

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -74,7 +75,8 @@ type Fetcher struct {
 	awaitedSources map[*Source]struct{}
 	// uploadedParts holds the parts of each watched tree that were requested from this peer.
 	uploadedParts map[treeKey][]int
-	urgentBudget  urgentBudget
+	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.
+	urgentBudget, rewriteBudget urgentBudget
 	// stripedReplies holds those that are being received, and the complete ones until they expire.
 	stripedReplies map[uint64]*stripedReply
 }
@@ -106,6 +108,7 @@ func New(options Options) *Fetcher {
 		urgentBudget:   urgentBudget{},
 		stripedReplies: map[uint64]*stripedReply{},
 		uploadMemory:   semaphore.NewWeighted(content.UploadMemory),
+		rewriteBudget:  urgentBudget{},
 		deltas:         newDeltaState(),
 		nodeDownloads:  map[treeKey]*download{},
 		reservations:   map[blob.Ref]*download{},
@@ -226,5 +229,5 @@ func isSmall(root tree.Root) bool { return root.Size <= content.SmallFileSize }
 
 // fitsOneReply reports whether a tree request without a base may name root. The depth bounds the number of blobs.
 func fitsOneReply(root tree.Root) bool {
-	return isSmall(root) || (root.Size <= maxUrgentSize && root.Depth <= 1)
+	return isSmall(root) || (root.Size <= maxStripedTreeSize && root.Depth <= 1)
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// minBacklogWatchCount is the number of watches from which a neighbor may have downloads that wait for a slot.
-	minBacklogWatchCount = 16
+	// minBacklogLength is the number of downloads, or of a neighbor's watches, that count as a backlog.
+	minBacklogLength = 16
 	// hintedLimitFactor is the factor by which hinted downloads may exceed the number that their pool tracks.
 	hintedLimitFactor = 4
 )
@@ -20,7 +20,7 @@ const (
 func (f *Fetcher) sendHintsLocked(download *download) {
 	for _, neighbor := range download.holders {
 		source := neighbor.source
-		if neighbor.hasRoot || neighbor.isHinted || len(source.remoteWatches) < minBacklogWatchCount || !source.link.IsSlow() ||
+		if neighbor.hasRoot || neighbor.isHinted || len(source.remoteWatches) < minBacklogLength || !source.link.IsSlow() ||
 			slices.ContainsFunc(f.watchers[download.key], func(other watcher) bool { return other.source == source }) {
 			continue
 		}

@@ -52,7 +52,7 @@ func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 			job.sender = f.selectSeedLocked(job)
 		}
 		isEligible := isSmall(reference.Root) || job.hasDelta() ||
-			(fitsOneReply(reference.Root) && f.urgentBudget.reserveBytes(job.author, reference.Root.Size, time.Now()))
+			(job.mayBeUrgent() && f.urgentBudget.reserveBytes(job.author, reference.Root.Size, time.Now()))
 		isAdmitted := isEligible && f.admitJobLocked(job)
 		f.mutex.Unlock()
 		if isEligible && !isAdmitted {
@@ -61,6 +61,11 @@ func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 		isSmallWriteExpected = isSmallWriteExpected || (isAdmitted && isSmall(reference.Root))
 	}
 	return isSmallWriteExpected
+}
+
+// mayBeUrgent reports whether the whole tree is short enough for the urgent path.
+func (j downloadJob) mayBeUrgent() bool {
+	return fitsOneReply(j.key.root) && (j.key.root.Size <= maxUrgentSize || (j.sender != nil && j.sender.link.IsSlow()))
 }
 
 // MayHaveDelta reports whether a claim replaces the content of one file that is not small.

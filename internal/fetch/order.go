@@ -96,19 +96,28 @@ func (q *agingQueue[Item]) popFrom(priority priority) Item {
 const (
 	// maxUrgentSize bounds a new file or a delta that takes the urgent path.
 	maxUrgentSize = 256 << 10
+	// maxStripedTreeSize replaces that bound for a whole file on a slow link, where the bulk class would take many seconds.
+	maxStripedTreeSize = 1 << 20
 	// One author's new files above content.SmallFileSize are urgent up to urgentRate bytes a second, after
 	// a burst of urgentBurstDuration at that rate. More is an import.
 	urgentRate          = 128 << 10
 	urgentBurstDuration = 8 * time.Second
 )
 
-// urgentBudget is a leaky bucket for each author. It holds the times at which they are empty.
-type urgentBudget map[claim.DeviceID]time.Time
+// urgentBudget is a leaky bucket for each device and size class. It holds the times at which they are empty.
+type urgentBudget map[budgetKey]time.Time
+
+// budgetKey separates the files above maxUrgentSize, so that a series of photos leaves the budget of documents alone.
+type budgetKey struct {
+	device  claim.DeviceID
+	isLarge bool
+}
 
 // reserveBytes reports whether a file of byteCount bytes is within the budget of author. A refused file
 // counts too, so that no file of a long import is urgent.
 func (b urgentBudget) reserveBytes(author claim.DeviceID, byteCount int64, now time.Time) bool {
-	level := min(max(b[author].Sub(now), 0)+time.Duration(byteCount)*time.Second/urgentRate, urgentBurstDuration*3/2)
-	b[author] = now.Add(level)
+	key := budgetKey{author, byteCount > maxUrgentSize}
+	level := min(max(b[key].Sub(now), 0)+time.Duration(byteCount)*time.Second/urgentRate, urgentBurstDuration*3/2)
+	b[key] = now.Add(level)
 	return level <= urgentBurstDuration
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// maxReplyBlobCount and maxSmallReplySize hold any small file at the smallest chunk size, and any urgent one.
 	maxReplyBlobCount = 4096
-	maxSmallReplySize = maxUrgentSize + content.SmallFileSize
+	maxSmallReplySize = maxStripedTreeSize + content.SmallFileSize
 	// maxUrgentBacklog is the length of the control queue above which urgent replies go as bulk.
 	maxUrgentBacklog = 1 << 20
 	// A reply above maxUnreservedReplySize waits for its share of content.UploadMemory, but not for so long that the
@@ -170,7 +170,7 @@ func (c waitingCall) serveFromStore(class transport.Class) {
 	if c.request.base.Size > 0 {
 		body = f.getDelta(root, c.request.base)
 	}
-	if body == nil && fitsOneReply(root) {
+	if body == nil && c.admitWholeTree() {
 		header := startMessage(typeReply, c.id, int(root.Size)+128+512*int(root.Depth))
 		message, _ := f.AppendSmallTree(header, root)
 		if c.request.mode != modeStriped {
@@ -186,6 +186,17 @@ func (c waitingCall) serveFromStore(class transport.Class) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	c.sendBodyLocked(body)
+}
+
+// admitWholeTree reports whether a call for which there is no delta gets all blobs of its tree.
+func (c waitingCall) admitWholeTree() bool {
+	f, root := c.source.fetcher, c.request.key.root
+	if c.request.base.Size == 0 || root.Size <= maxUrgentSize {
+		return fitsOneReply(root)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return fitsOneReply(root) && c.request.mode == modeStriped && f.rewriteBudget.reserveBytes(c.source.link.Remote(), root.Size, time.Now())
 }
 
 func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {

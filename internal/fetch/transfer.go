@@ -48,13 +48,13 @@ type transfer struct {
 	attemptCount   int
 	results        chan *attempt
 	progressTime   time.Time
-	linkTime       time.Time
+	startTime      time.Time
 }
 
 // transferUnits returns nil once all units are durable, or errStalled.
 func (f *Fetcher) transferUnits(ctx context.Context, download *download, units []*unit) error {
 	ctx, cancel := context.WithCancel(ctx)
-	t := &transfer{fetcher: f, download: download, results: make(chan *attempt), linkTime: time.Now()}
+	t := &transfer{fetcher: f, download: download, results: make(chan *attempt), startTime: time.Now()}
 	defer func() {
 		cancel()
 		f.mutex.Lock()
@@ -106,12 +106,24 @@ func (t *transfer) updateSlot() {
 	}
 }
 
-// renewKeeperLinks completes the graph of keepers during a slow transfer. On the rings alone, a
+// renewKeeperLinks completes the graph of keepers during a slow transfer or backlog. On the rings alone, a
 // keeper without a link to the author has no part that the others lack, and its uplink stays idle.
 func (t *transfer) renewKeeperLinks() {
-	if key := t.download.key; key.root.Size >= minSharedTreeSize && t.attemptCount > 0 && time.Since(t.linkTime) >= keeperLinkInterval {
-		t.linkTime = time.Now()
-		t.fetcher.options.Topology.LinkKeepers(key.project)
+	f, key := t.fetcher, t.download.key
+	if t.attemptCount == 0 || time.Since(t.startTime) < keeperLinkInterval {
+		return
+	}
+	f.mutex.Lock()
+	state := f.getProjectLocked(key.project)
+	hasBacklog := f.largePool.tracked.countAll() >= minBacklogLength &&
+		slices.ContainsFunc(t.download.holders, func(other *holder) bool { return other.hasRoot && other.source.link.IsSlow() })
+	isDue := (hasBacklog || key.root.Size >= minSharedTreeSize) && time.Since(state.keeperLinkTime) >= keeperLinkInterval
+	if isDue {
+		state.keeperLinkTime = time.Now()
+	}
+	f.mutex.Unlock()
+	if isDue {
+		f.options.Topology.LinkKeepers(key.project)
 	}
 }
 

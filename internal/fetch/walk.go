@@ -77,7 +77,7 @@ func (f *Fetcher) finishDelta(download *download) error {
 	defer f.mutex.Unlock()
 	download.base, download.inlineDelta, download.replyBody = tree.Root{}, nil, nil
 	download.needsResolve.Store(true)
-	if download.usesOneRequest() {
+	if download.usesOneRequest() && download.key.root.Size <= maxUrgentSize {
 		return nil
 	}
 	if download.priority != priorityOldVersion && download.readerCount == 0 {

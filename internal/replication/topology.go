@@ -21,7 +21,7 @@ const (
 	// searchWidth is the number of further subscribers that one round of a search links to.
 	searchWidth = 3
 	// maxLinkedKeeperCount bounds LinkKeepers: each further link to an author slows every part that it sends.
-	maxLinkedKeeperCount = 10
+	maxLinkedKeeperCount = 16
 	// keeperLinkDuration is how long a follower links to keepers after it read or wrote content.
 	keeperLinkDuration = 5 * time.Minute
 	// expediteInterval keeps the scan of a project's rings out of most saves.

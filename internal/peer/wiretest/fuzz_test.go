@@ -78,6 +78,8 @@ func FuzzFetchMessages(f *testing.F) {
 			wiretest.EncodeWithID(wiretest.TypeCancel, 2),
 			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root)),
 			wiretest.EncodeWithID(wiretest.TypeUnwatch, 3),
+			wiretest.EncodeWithID(wiretest.TypeOfferStripes, 7, []byte{0x80, 0x80, 4, 3}),
+			wiretest.EncodeWithID(wiretest.TypeHint, 0, wiretest.EncodeTreeKey(project, root)),
 			wiretest.EncodeWithID(wiretest.TypeOffer, 1, []byte{0, 1, 2}),
 		}
 	})
