@@ -38,6 +38,8 @@ type frame struct {
 	payload []byte
 	// isOwned makes the sender call ReleaseMessage once payload is written.
 	isOwned bool
+	// isUrgent marks content in the control class, which the pacer spaces.
+	isUrgent bool
 }
 
 func (f frame) appendHeader(buffer []byte) []byte {

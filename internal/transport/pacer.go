@@ -34,6 +34,9 @@ const (
 	sliceDuration   = 8 * time.Millisecond
 	maxPacingCredit = 15 * time.Millisecond
 
+	// minBurstRate, in bytes per second, keeps urgent content fast while bulk data yields to another program.
+	minBurstRate = 512 << 10
+
 	// A drain starts at each multiple of drainInterval on the wall clock, so peers that share a queue drain it together.
 	drainInterval = 5 * time.Second
 	// maxDrainDuration is less than windowIdleTimeout.
@@ -57,6 +60,8 @@ type pacer struct {
 	// rate is in bytes per second, or 0 for no limit. nextSendTime is when the writes so far have been paid for.
 	rate         float64
 	nextSendTime time.Time
+	// nextBurstTime is the same for the writes of reserveBurstSlot, which do not wait for bulk data.
+	nextBurstTime time.Time
 	// deliveredBytes counts the acknowledged bulk bytes of all slow links.
 	deliveredBytes int64
 
@@ -123,6 +128,23 @@ func (p *pacer) recordWrite(offset int64, byteCount int, now time.Time) (write p
 		p.scheduleDrainLocked(now)
 	}
 	return write, p.nextSendTime
+}
+
+// reserveBurstSlot returns how many of byteCount bytes may be written, and after what delay. Urgent bytes also
+// postpone bulk data.
+func (p *pacer) reserveBurstSlot(byteCount int, isUrgent bool, now time.Time) (count int, delay time.Duration) {
+	count = p.getSliceSize(byteCount)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.rate == 0 || now.Sub(p.lastEpochEnd) > pacerIdleTimeout {
+		return byteCount, 0
+	}
+	duration := time.Duration(float64(count) / max(p.peakRate, minBurstRate) * float64(time.Second))
+	delay = max(p.nextBurstTime.Sub(now), 0)
+	if p.nextBurstTime = now.Add(delay + duration); isUrgent {
+		p.nextSendTime = now.Add(max(p.nextSendTime.Sub(now), 0) + duration)
+	}
+	return count, delay
 }
 
 func (p *pacer) scheduleDrainLocked(now time.Time) {

@@ -163,3 +163,16 @@ func TestPacingStartsOnlyForAQueueBeyondTheSendBuffer(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentWritesAreSpacedButDoNotWaitForBulkData(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	subject := pacer{rate: 1e6, peakRate: 1e6, lastEpochEnd: now, nextSendTime: now.Add(time.Second)}
+	for index := range time.Duration(3) {
+		if count, delay := subject.reserveBurstSlot(100_000, true, now); count != 8000 || delay != index*sliceDuration {
+			t.Errorf("write %d: expected 8000 bytes after %s, actual %d after %s", index, index*sliceDuration, count, delay)
+		}
+	}
+	if expected := now.Add(time.Second + 3*sliceDuration); !subject.nextSendTime.Equal(expected) {
+		t.Errorf("expected bulk data to resume at %s, actual %s", expected, subject.nextSendTime)
+	}
+}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/timing"
+	"github.com/permanode-mesh/pmesh/internal/transport/p2phost"
 )
 
 const (
@@ -42,7 +45,8 @@ func (l *Link) PauseBulk() (resume func()) {
 // SendUrgent is SendAndRelease in the control class. A long message pauses bulk data until it is acknowledged.
 func (l *Link) SendUrgent(message []byte) {
 	isLong := len(message) >= minPromptAckSize
-	if l.SendAndRelease(ClassControl, message); !isLong || !l.IsSlow() {
+	l.sendMessageFrame(ClassControl, frame{kind: frameMessage, payload: message, isOwned: true, isUrgent: l.IsSlow()})
+	if !isLong || !l.IsSlow() {
 		return
 	}
 	sender, resume := &l.senders[ClassControl], l.PauseBulk()
@@ -65,9 +69,19 @@ func (l *Link) IsSlow() bool { return l.senders[ClassBulk].window.minSize < minL
 
 // waitForResume returns once no pause applies to the link.
 func (l *Link) waitForResume() {
-	if l.IsSlow() {
-		l.transport.bulkPause.wait(l.ctx)
+	if l.IsSlow() && l.transport.bulkPause.wait(l.ctx) {
+		l.waitForBurstSlot(p2phost.MaxWriteSize, false) // All links resume at once.
 	}
+}
+
+// waitForBurstSlot spaces writes that many links start together, which would overflow the router's queue. It
+// returns how many of byteCount bytes to write.
+func (l *Link) waitForBurstSlot(byteCount int, isUrgent bool) int {
+	count, delay := l.transport.pacer.reserveBurstSlot(byteCount, isUrgent, time.Now())
+	if delay > 0 {
+		_ = timing.Sleep(l.ctx, delay) // The write fails once the link has closed.
+	}
+	return count
 }
 
 func (p *bulkPause) acquire() (release func()) {
@@ -111,7 +125,7 @@ func (p *bulkPause) resumeLocked() {
 	p.resumed = nil
 }
 
-func (p *bulkPause) wait(ctx context.Context) {
+func (p *bulkPause) wait(ctx context.Context) (hasWaited bool) {
 	p.mutex.Lock()
 	resumed := p.resumed
 	p.mutex.Unlock()
@@ -121,4 +135,5 @@ func (p *bulkPause) wait(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	return resumed != nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ type sender struct {
 	class Class
 	// stream belongs to the writing goroutine. The bulk stream is opened by its first message.
 	stream network.Stream
+	// isUrgent belongs to that goroutine too, and is set while its frames include an urgent one.
+	isUrgent bool
 
 	mutex     sync.Mutex
 	queue     []frame
@@ -84,6 +87,7 @@ func (s *sender) writeFrames(frames []frame) error {
 		return err
 	}
 	totalSize := 0
+	s.isUrgent = slices.ContainsFunc(frames, func(queued frame) bool { return queued.isUrgent })
 	for _, queued := range frames {
 		totalSize += binary.MaxVarintLen64 + len(queued.payload)
 	}
@@ -126,6 +130,8 @@ func (s *sender) writeBytes(data []byte) (err error) {
 			if count, err = s.reserveBulk(count); err != nil {
 				return err
 			}
+		} else if s.isUrgent {
+			count = s.link.waitForBurstSlot(count, true)
 		}
 		if _, err := s.stream.Write(data[:count]); err != nil {
 			return err
