@@ -17,7 +17,7 @@ const (
 	stripeRetention      = 10 * time.Second
 	maxStripedReplyCount = 32
 	// maxSeededCount is the number of neighbors that get stripes from the seed. Those that ask first have the fastest links.
-	maxSeededCount = 6
+	maxSeededCount = 12
 	// minStripeRate, in bytes per second, extends the timeouts of a long striped reply.
 	minStripeRate = 1 << 20
 )

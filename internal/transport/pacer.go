@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,8 +48,8 @@ const (
 
 // pacer spaces the bulk writes of all slow links, which share the uplink, so that the router's queue stays short.
 //
-// The queue delay is the least excess of any link's round trip over its minimum during an epoch. A queue
-// that all links see is on the uplink; a link's own queue is left to its sendWindow. The rate is the
+// The queue delay is the median excess of the writes' round trips over their links' minimum during an epoch. A queue
+// that most writes see is on the uplink; a link's own queue is left to its sendWindow. The rate is the
 // total delivery rate, corrected in proportion to the distance from the target delay.
 //
 // Jitter and other programs' queues are delays that sending less does not remove. A periodic drain
@@ -81,7 +82,7 @@ type pacer struct {
 // pacerEpoch sums the samples of one epoch.
 type pacerEpoch struct {
 	startTime      time.Time
-	sampleCount    int
+	delays         []time.Duration
 	queueDelay     time.Duration
 	minRoundTrip   time.Duration
 	roundTripSum   time.Duration
@@ -178,11 +179,11 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 		return
 	}
 	epoch, roundTrip := &p.epoch, max(now.Sub(write.sendTime), time.Microsecond)
-	if epoch.sampleCount == 0 {
+	if len(epoch.delays) == 0 {
 		epoch.startTime, epoch.queueDelay, epoch.minRoundTrip = now, roundTrip, minRoundTrip
 	}
-	epoch.sampleCount++
-	epoch.queueDelay = min(epoch.queueDelay, max(roundTrip-minRoundTrip, 0))
+	delay := max(roundTrip-minRoundTrip, 0)
+	epoch.delays, epoch.queueDelay = append(epoch.delays, delay), min(epoch.queueDelay, delay)
 	if p.rate == 0 && kernelRoundTrip > 0 {
 		// If packet loss limits TCP, the queue is in the send buffer, and pacing would only slow TCP further.
 		epoch.queueDelay = min(epoch.queueDelay, max(kernelRoundTrip-minRoundTrip, 0))
@@ -191,7 +192,11 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 	epoch.roundTripSum += roundTrip
 	// A period that ends with an acknowledgment contains half of one more than the rate accounts for.
 	epoch.deliveredBytes += p.deliveredBytes - write.deliveredBytes - ackSize/2
-	if epoch.sampleCount >= minEpochSampleCount && now.Sub(epoch.startTime) >= max(minEpochDuration, minRoundTrip) {
+	if len(epoch.delays) >= minEpochSampleCount && now.Sub(epoch.startTime) >= max(minEpochDuration, minRoundTrip) {
+		if p.rate != 0 && !p.isAfterDrain {
+			slices.Sort(epoch.delays)
+			epoch.queueDelay = epoch.delays[(len(epoch.delays)-1)/2]
+		}
 		p.updateRateLocked(now)
 		p.epoch, p.lastEpochEnd = pacerEpoch{}, now
 	}
@@ -210,7 +215,7 @@ func (p *pacer) updateRateLocked(now time.Time) {
 		return
 	}
 	p.ambientDelay = min(p.ambientDelay, epoch.queueDelay)
-	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(epoch.sampleCount), epoch.queueDelay-p.ambientDelay
+	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(len(epoch.delays)), epoch.queueDelay-p.ambientDelay
 	allowance := targetUplinkDelay + epoch.minRoundTrip/8 + p.ambientDelay/3
 	deliveryRate := float64(epoch.deliveredBytes) / epoch.roundTripSum.Seconds()
 	// A change of the rate shows after a round trip and an epoch. Correcting over twice that time does not oscillate.
