@@ -19,6 +19,8 @@ type Status struct {
 	Catalog Project `json:"catalog"`
 	// Health is the recent health of the projects in the pool. It is absent if there are none.
 	Health *HealthSummary `json:"health,omitempty"`
+	// Purges has the purges and prunes whose bytes this device has yet to delete.
+	Purges []Purge `json:"purges,omitempty"`
 
 	// The remaining counters start at zero with the process.
 	SentBytes      int64 `json:"sent_bytes"`

@@ -56,6 +56,9 @@ func (s *Server) getContent(call *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.peer.Purges().CheckReadable(request.Project, request.claim, request.Root); err != nil {
+		return err
+	}
 	defer s.peer.Retention().BeginRead(request.Project, request.Root)()
 	isComplete, err := s.peer.Content().IsComplete(request.Project, request.Root)
 	if !isComplete && err == nil {

@@ -77,6 +77,11 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/pins", respondJSON(s.listPins)},
 		{http.MethodPost, "/v1/drop/", respondJSON(s.dropProject)},
 		{http.MethodPost, "/v1/reclaim", respondJSON(s.reclaimSpace).withQuery("cache")},
+		{http.MethodPost, "/v1/purge", exchangeJSON(s.purgePath)},
+		{http.MethodPost, "/v1/prune", exchangeJSON(s.prunePath)},
+		{http.MethodGet, "/v1/purges", respondJSON(s.listPurges)},
+		{http.MethodPost, "/v1/purges/cancel", exchangeJSON(s.cancelPurge)},
+		{http.MethodGet, "/v1/du/", respondJSON(s.getDiskUsage)},
 		{http.MethodPost, "/v1/verify", exchangeJSON(s.verifyStore)},
 		{http.MethodPost, "/v1/compare", exchangeJSON(s.compareContent)},
 

@@ -28,6 +28,7 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 		SentContentBytes:     fetchStats.SentBytes,
 	}
 	status.Health = s.peer.Pool().GetSummary(call.ctx)
+	status.Purges = s.peer.Purges().ListUnfinishedPurges()
 	status.Revoked = s.peer.IsRevoked()
 	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings())...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {

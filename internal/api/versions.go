@@ -33,7 +33,7 @@ func (s *Server) restoreEntry(call *call, request apitype.RestoreRequest) (apity
 		Version: version, At: at, DeleteNewer: request.DeleteNewer, IsDeleted: request.Deleted, Expected: expected, Wait: wait,
 	})
 	outcome, err := s.describeOutcome(call.ctx, realTarget, summary.Claim, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
-	return apitype.ChangeSummary{Claim: outcome.Claim, ChangedCount: summary.ChangedCount, Entry: outcome.Entry}, err
+	return apitype.ChangeSummary{Claim: outcome.Claim, ChangedCount: summary.ChangedCount, PurgedCount: summary.PurgedCount, Entry: outcome.Entry}, err
 }
 
 // parseWait never returns zero, which would select the default.
@@ -54,6 +54,14 @@ func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total 
 	projects, err := s.resolveProjects(call.ctx, request.Projects)
 	if err != nil {
 		return total, err
+	}
+	// The cancels come first, so that the revert sees the versions. They need no subscription.
+	var namedProjects []catalog.Project
+	if len(request.Projects) > 0 {
+		namedProjects = projects
+	}
+	if total.CanceledPurgeCount, err = s.peer.Purges().CancelDevicePurges(call.ctx, device.ID, since, namedProjects); err != nil {
+		return total, fmt.Errorf("cancel the device's purges: %w", err)
 	}
 	var failures []error
 	for _, project := range projects {

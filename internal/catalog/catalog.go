@@ -25,10 +25,13 @@ type Catalog struct {
 	membership
 	subscriptions
 	poolSettings
+	purgeTable
 	credentialsVersion uint64
 	changeHandlers     []func([]Change)
 	// changes holds the changes of the running update.
 	changes []Change
+	// changeCount counts the changes of all updates.
+	changeCount uint64
 }
 
 // device holds what the catalog says about one key. It has no grants until an admission arrives.
@@ -57,7 +60,7 @@ func New(self claim.DeviceID, credentials Credentials) (*Catalog, error) {
 	c := &Catalog{
 		mesh: credentials.Mesh, meshID: meshID, projectID: claim.ComputeProjectID(meshID, ""),
 		devices: map[claim.DeviceID]*device{}, membership: newMembership(), subscriptions: newSubscriptions(),
-		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}},
+		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}}, purgeTable: newPurgeTable(),
 	}
 	c.self = c.ensureDevice(self)
 	c.addRootGrants()
@@ -115,6 +118,10 @@ func (c *Catalog) applyClaim(signed *claim.Claim) {
 		c.applyHosting(signed)
 	case keyCopies:
 		c.applyCopySetting(signed)
+	case keyPurge:
+		c.applyPurge(signed)
+	case keyCancelPurge:
+		c.applyPurgeCancel(signed)
 	default:
 		c.applySubscriptions(signed)
 	}

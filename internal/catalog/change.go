@@ -24,6 +24,8 @@ const (
 	SubscriptionChanged
 	// CopiesChanged reports a new claim that sets the number of copies of Project.
 	CopiesChanged
+	// PurgesChanged reports a new purge or cancel.
+	PurgesChanged
 )
 
 // Change is one change of the catalog.
@@ -60,7 +62,10 @@ func (c *Catalog) updateState(modify func()) {
 	}
 }
 
-func (c *Catalog) recordChange(change Change) { c.changes = append(c.changes, change) }
+func (c *Catalog) recordChange(change Change) {
+	c.changes = append(c.changes, change)
+	c.changeCount++
+}
 
 // recordMembership records a change if entry was revoked or reinstated since the previous call.
 func (c *Catalog) recordMembership(entry *device) {

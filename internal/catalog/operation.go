@@ -20,9 +20,11 @@ const (
 	keyKeepAll   claim.Key = "keep_all"
 	// keySubscribeIfExists has the value of keySubscribe, but does not create the project.
 	keySubscribeIfExists claim.Key = "subscribe_if_exists"
-	// keyHost and keyCopies are also the only operations of their claims.
-	keyHost   claim.Key = "host"
-	keyCopies claim.Key = "copies"
+	// These are also the only operations of their claims.
+	keyHost        claim.Key = "host"
+	keyCopies      claim.Key = "copies"
+	keyPurge       claim.Key = "purge"
+	keyCancelPurge claim.Key = "cancel_purge"
 )
 
 // maxAdmissionSize bounds an admission claim in bytes, and with maxChainLength the chain in a proof.

@@ -25,6 +25,8 @@ type RecoveryOptions struct {
 	Distrusted []claim.DeviceID
 	// VoidAllRevocations voids the device's revocations whatever their dates.
 	VoidAllRevocations bool
+	// TrustedPurges holds the purges by Device that stay in force. Their dates prove nothing.
+	TrustedPurges map[blob.Ref]bool
 }
 
 // BuildRecovery returns the body of a recovery statement, for the recovery key to sign, and the result
@@ -37,6 +39,7 @@ func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.B
 	}
 	options.Trusted = append(slices.Clone(options.Trusted), c.self.id)
 	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options), c.listCopySettingsBefore(options.Device, options.Since))
+	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.TrustedPurges[id] })...)
 	if len(retained) > maxRetainedCount {
 		return claim.Body{}, nil, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
 			"select an earlier time of the theft, and trust the later devices that must stay", len(retained), maxRetainedCount)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
@@ -18,6 +19,8 @@ type RevocationOptions struct {
 	IsRecursive bool
 	// RemovedMember, if set, also ends the admissions that Device issued for that member.
 	RemovedMember string
+	// TrustedPurges holds the purges by Device that stay in force if Since is set. Otherwise all do.
+	TrustedPurges map[blob.Ref]bool
 }
 
 // BuildRevocation returns the claim body that revokes a device, if this device is entitled to.
@@ -39,6 +42,7 @@ func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (cla
 		}
 	}
 	retained := c.listCopySettingsBefore(options.Device, options.Since)
+	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.Since.IsZero() || options.TrustedPurges[id] })...)
 	for _, g := range c.orderedGrants {
 		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.MemberName != options.RemovedMember && g.isBefore(options.Since))) {
 			retained = append(retained, g.ref)

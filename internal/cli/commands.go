@@ -1,6 +1,8 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+)
 
 // addCommands registers every top-level command.
 func addCommands(root *cobra.Command, app *application) {
@@ -57,6 +59,8 @@ func addCommands(root *cobra.Command, app *application) {
 		newDiffCommand(app),
 		newRestoreCommand(app),
 		newConflictsCommand(app),
+		newPruneCommand(app),
+		newPurgeCommand(app),
 	)
 	addGroup(root, "Replication and storage",
 		newStatusCommand(app),
@@ -66,6 +70,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newVerifyCommand(app),
 		newCompareCommand(app),
 		newCopiesCommand(app),
+		newDiskUsageCommand(app),
 		newPinCommand(app),
 		newUnpinCommand(app),
 		newEvictCommand(app),

@@ -141,5 +141,13 @@ func (a *application) printChangeSummary(summary apitype.ChangeSummary, err erro
 	if err != nil {
 		return err
 	}
-	return printResult(a, summary, func(rows table) { rows.addRow("Changed " + english.Plural(summary.ChangedCount, "entry", "")) })
+	return printResult(a, summary, func(rows table) {
+		rows.addRow("Changed " + english.Plural(summary.ChangedCount, "entry", ""))
+		if summary.PurgedCount > 0 {
+			rows.addRow("Skipped " + english.Plural(summary.PurgedCount, "file", "") + " whose version of that time was purged or pruned")
+		}
+		if summary.CanceledPurgeCount > 0 {
+			rows.addRow("Canceled " + english.Plural(summary.CanceledPurgeCount, "purge", ""))
+		}
+	})
 }

@@ -101,6 +101,7 @@ func (r statusReport) addRows(rows table) {
 		addProjectRows(rows, r.Projects)
 	}
 	addCopiesSummaryRows(rows, r.CopiesSummary)
+	addUnfinishedPurgeRows(rows, r.Purges)
 	for _, pending := range r.Pending {
 		rows.addRow()
 		addPendingRows(rows, pending)

@@ -131,6 +131,9 @@ func (t *Tracker) auditClaim(ctx context.Context, project *projectState, source 
 // those that are incomplete.
 func (t *Tracker) resolveReferences(ctx context.Context, project claim.ProjectID, source *claim.Claim) (complete, incomplete []claim.Reference, err error) {
 	references := slices.DeleteFunc(listDistinctReferences(source), func(reference claim.Reference) bool { return reference.Root.IsEmpty() })
+	if references, err = t.removeErased(t.index, source, references); err != nil {
+		return nil, nil, err
+	}
 	hasRootRow, err := t.findRootRows(project, source.Ref, references)
 	for _, reference := range references {
 		if hasRootRow[reference] && reference.Root.Depth == 0 {

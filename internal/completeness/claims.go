@@ -58,7 +58,10 @@ func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim) (trees []proj
 		return nil, err
 	}
 	var rows []missingRow
-	references := listDistinctReferences(source)
+	references, err := t.removeErased(tx.batch, source, listDistinctReferences(source))
+	if err != nil {
+		return nil, err
+	}
 	if t.store.ClaimLossCount() > 0 {
 		// The claim may have been indexed before it was lost.
 		if err := t.removeReferenceRows(tx, checker.project, source, references); err != nil {

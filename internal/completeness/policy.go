@@ -15,6 +15,8 @@ import (
 type Policy interface {
 	// IsDeferred reports whether an incomplete version is left out of the missing trees. It reads its rows from reader.
 	IsDeferred(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
+	// IsErasedReference reports whether a reference gets no row at all. See Update.ForgetVersions.
+	IsErasedReference(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
 	// IndexMark applies a mark record. It reports each change of IsDeferred to update.
 	IndexMark(update Update, record store.Record) error
 	// BeginRead is called when a reader is opened, and its result whenever that is closed.
@@ -24,6 +26,10 @@ type Policy interface {
 type noPolicy struct{}
 
 func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
+	return false, nil
+}
+
+func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
 func (noPolicy) IndexMark(Update, store.Record) error        { return nil }

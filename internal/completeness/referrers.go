@@ -18,7 +18,7 @@ import (
 //
 // Invariants, for a project that is audited at the current removal epoch:
 //   - Each reference of a claim to a well-formed tree has a root row, or a row in tableMissing or
-//     tableDeferred. The exception is a move of a tree that ReleaseVersions has released.
+//     tableDeferred. The exceptions are an erased version, and a move of a tree that was released or erased.
 //   - Each blob below a root row has a parent row for each of its parents in that tree.
 //
 // See journal/eviction.md for the alternatives.

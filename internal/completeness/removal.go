@@ -45,6 +45,18 @@ func (t *Tracker) ReleaseVersions(id claim.ProjectID, versions []Version) error 
 	if err != nil {
 		return err
 	}
+	rows, versionsByRow := listRootRows(versions)
+	return t.commitTransaction(t.index.NewIndexedBatch(), func(tx *transaction) (err error) {
+		tx.onCommit = append(tx.onCommit, func() { t.reportMissing(id) })
+		visitErr := t.sets.GetContentSet(id).VisitContained(slices.Values(rows), func(row []byte) {
+			err = errors.Join(err, t.releaseRootRow(tx, project, row, versionsByRow[string(row)]))
+		})
+		return errors.Join(err, visitErr)
+	})
+}
+
+// listRootRows returns the sorted root rows of versions and of the moves of their trees, and the version of each.
+func listRootRows(versions []Version) ([][]byte, map[string]Version) {
 	versionsByRow := make(map[string]Version, len(versions))
 	for _, version := range versions {
 		versionsByRow[string(encodeRootRow(version.Claim, claim.Reference{Permanode: version.Permanode, Root: version.Root}))] = version
@@ -56,13 +68,7 @@ func (t *Tracker) ReleaseVersions(id claim.ProjectID, versions []Version) error 
 		rows = append(rows, []byte(row))
 	}
 	slices.SortFunc(rows, slices.Compare)
-	return t.commitTransaction(t.index.NewIndexedBatch(), func(tx *transaction) (err error) {
-		tx.onCommit = append(tx.onCommit, func() { t.reportMissing(id) })
-		visitErr := t.sets.GetContentSet(id).VisitContained(slices.Values(rows), func(row []byte) {
-			err = errors.Join(err, t.releaseRootRow(tx, project, row, versionsByRow[string(row)]))
-		})
-		return errors.Join(err, visitErr)
-	})
+	return rows, versionsByRow
 }
 
 func (t *Tracker) releaseRootRow(tx *transaction, project *projectState, rootRow []byte, version Version) error {

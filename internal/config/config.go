@@ -32,6 +32,8 @@ type Config struct {
 	MinCopies int
 	// RepairAfter is how long a host waits for news of another before it replaces that host's copies.
 	RepairAfter time.Duration
+	// PurgeDelay is the running time between the arrival of a purge and the deletion of its bytes.
+	PurgeDelay time.Duration
 	// ReserveBytes is the free space at which fetching stops.
 	ReserveBytes int64
 	// ScrubRate is the read rate of the background scrub in bytes per second. 0 disables the scrub.
@@ -47,7 +49,7 @@ type Config struct {
 func NewDefault() Config {
 	return Config{
 		Listen: "0.0.0.0:7440", API: "127.0.0.1:7441", MDNS: true, PortMapping: true,
-		MinCopies: 2, RepairAfter: 72 * time.Hour, ReserveBytes: 1 << 30, ScrubRate: 8 << 20,
+		MinCopies: 2, RepairAfter: 72 * time.Hour, PurgeDelay: 7 * 24 * time.Hour, ReserveBytes: 1 << 30, ScrubRate: 8 << 20,
 	}
 }
 

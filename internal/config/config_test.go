@@ -22,7 +22,7 @@ func writeConfigText(t *testing.T, text string) (directory string) {
 
 func TestSaveAndLoadPreserveEveryValue(t *testing.T) {
 	directory := t.TempDir()
-	expected := Config{Listen: "[::]:0", API: "localhost:80", MinCopies: 3, RepairAfter: 90 * time.Minute, ReserveBytes: 1<<30 + 1, UploadLimit: 2_500_000, DownloadLimit: 16_007,
+	expected := Config{Listen: "[::]:0", API: "localhost:80", MinCopies: 3, RepairAfter: 90 * time.Minute, PurgeDelay: 48 * time.Hour, ReserveBytes: 1<<30 + 1, UploadLimit: 2_500_000, DownloadLimit: 16_007,
 		PublicAddress: "203.0.113.5:7440", Paused: true}
 	if err := Save(directory, expected); err != nil {
 		t.Fatal(err)

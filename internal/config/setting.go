@@ -29,7 +29,8 @@ func (c *Config) listSettings() []setting {
 		bindValue("port_mapping", "Whether to ask the router to forward the port, by UPnP or NAT-PMP.", &c.PortMapping, units.ParseBool, strconv.FormatBool),
 		bindString("public_address", "External HOST:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
 		bindValue("min_copies", "Copies that other devices must confirm before content is evicted.", &c.MinCopies, parseMinCopies, strconv.Itoa),
-		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseRepairAfter, formatDays),
+		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseDelay, formatDays),
+		bindString("purge_delay", "Running time between the arrival of a purge and the deletion of its bytes.", &c.PurgeDelay, parseDelay, formatDays),
 		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
 		bindString("upload_limit", `Upload rate outside the LAN, such as "10 Mbit/s", or "off".`, &c.UploadLimit, ParseLimit, formatRate),
@@ -70,7 +71,7 @@ func (s setting) appendAssignment(data []byte) []byte {
 	return fmt.Appendf(data, "# %s\n%s = %s\n", s.comment, s.key, s.formatLiteral())
 }
 
-func parseRepairAfter(text string) (time.Duration, error) {
+func parseDelay(text string) (time.Duration, error) {
 	value, err := units.ParseDuration(text)
 	if err == nil && value < time.Second {
 		err = fmt.Errorf("value %.80q is less than 1s", text)

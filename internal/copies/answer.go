@@ -32,6 +32,9 @@ func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, request []by
 	if err := s.options.Syncer.WaitUntilReady(readyCtx, decoded.project); err != nil {
 		return nil, errcode.CatchingUp
 	}
+	if err := s.waitForCancels(readyCtx, decoded); err != nil {
+		return nil, err
+	}
 	if decoded.kind == queryVerified {
 		if err := s.verifications.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -171,7 +174,7 @@ func (s *Service) verifyCopies(ctx context.Context, q query, statuses []Status) 
 // checkProject confirms a full copy only for exactly the asker's claims. Equal counts can be different sets.
 func (s *Service) checkProject(q query) (Status, error) {
 	claims, err := s.options.Sets.GetClaimSet(q.project).Summarize()
-	if err != nil || claims.Fingerprint != q.claimFingerprint || !s.options.Holdings.HoldsProject(q.project) {
+	if err != nil || claims.Fingerprint != q.fingerprint || !s.options.Holdings.HoldsProject(q.project) {
 		return StatusMissing, err
 	}
 	return StatusRequired, nil

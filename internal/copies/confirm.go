@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 )
@@ -20,13 +21,14 @@ const (
 
 // Confirmer counts the required copies on other devices, for one attempt to free content. It is for one goroutine.
 type Confirmer struct {
-	survey  *survey
-	project claim.ProjectID
+	survey       *survey
+	project      claim.ProjectID
+	cancelDigest blob.Ref
 }
 
 // NewConfirmer returns a confirmer that asks the project's keepers and hosts, and the followers that have an open link.
 func (s *Service) NewConfirmer(project claim.ProjectID) *Confirmer {
-	return &Confirmer{survey: s.newSurvey(project, surveyOptions{needsRequired: true}), project: project}
+	return &Confirmer{survey: s.newSurvey(project, surveyOptions{needsRequired: true}), project: project, cancelDigest: s.options.Catalog.ComputeCancelDigest(project)}
 }
 
 // CountStored returns, for up to MaxQueryVersions versions, how many other devices have a required copy in their
@@ -59,6 +61,7 @@ func (c *Confirmer) countCopies(ctx context.Context, q query, target int) ([]int
 		return nil, nil
 	}
 	counts := make([]int, len(q.versions))
+	q.fingerprint = c.cancelDigest
 	return counts, c.survey.addCopies(ctx, q, counts, target)
 }
 

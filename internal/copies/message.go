@@ -41,9 +41,10 @@ const (
 type query struct {
 	kind    queryKind
 	project claim.ProjectID
-	// claimFingerprint is, for queryProject, the fingerprint of the claim set that a full copy has.
-	claimFingerprint blob.Ref
-	versions         []Version
+	// fingerprint is, for queryProject, the fingerprint of the claim set that a full copy has. Otherwise it is
+	// zero, or the digest of the canceled purges that the device must share.
+	fingerprint blob.Ref
+	versions    []Version
 }
 
 func (q query) countStatuses() int {
@@ -55,7 +56,7 @@ func (q query) countStatuses() int {
 
 func (q query) encode() []byte {
 	data := append([]byte{byte(q.kind)}, q.project[:]...)
-	data = binary.AppendUvarint(append(data, q.claimFingerprint[:]...), uint64(len(q.versions)))
+	data = binary.AppendUvarint(append(data, q.fingerprint[:]...), uint64(len(q.versions)))
 	for _, item := range q.versions {
 		data = tree.AppendRoot(append(data, item.Claim[:]...), item.Root)
 	}
@@ -65,9 +66,9 @@ func (q query) encode() []byte {
 func decodeQuery(data []byte) (query, error) {
 	decoder := codec.NewDecoder(data)
 	decoded := query{
-		kind:             queryKind(decoder.ReadBounded(int64(queryProject))),
-		project:          claim.ProjectID(decoder.ReadRef()),
-		claimFingerprint: decoder.ReadRef(),
+		kind:        queryKind(decoder.ReadBounded(int64(queryProject))),
+		project:     claim.ProjectID(decoder.ReadRef()),
+		fingerprint: decoder.ReadRef(),
 	}
 	for count := decoder.ReadBounded(MaxQueryVersions); count > 0 && decoder.Err() == nil; count-- {
 		decoded.versions = append(decoded.versions, Version{Claim: decoder.ReadRef(), Root: tree.ReadRoot(decoder)})

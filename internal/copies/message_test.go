@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeMessages(f *testing.F) {
-	f.Add(query{kind: queryProject, claimFingerprint: blob.Ref{7}}.encode())
+	f.Add(query{kind: queryProject, fingerprint: blob.Ref{7}}.encode())
 	f.Add(query{kind: queryVerified, versions: []Version{{Root: tree.GetEmptyRoot()}, {Root: tree.Root{Depth: 3, Size: tree.MaxFileSize}}}}.encode())
 	f.Add(encodeStatuses([]Status{StatusRequired, StatusDiskFull, StatusMissing}))
 	f.Add([]byte{7})

@@ -93,6 +93,9 @@ func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, v
 			isConfirmed[indexes[position]] = count >= rule.CopyCount
 		}
 	}
+	if err := c.CheckCancels(); err != nil {
+		return nil, "", err
+	}
 	return isConfirmed, c.DescribeReasons(rule.CopyCount), nil
 }
 

@@ -62,11 +62,13 @@ func (f *Fold) Apply(batch *pebble.Batch, claims []*claim.Claim) (movedBreakers 
 			return nil, nil, fmt.Errorf("fold %d claims of project %s: %w", len(projectClaims), project, err)
 		}
 	}
-	return movedBreakers, func(commitErr error) {
-		if commitErr != nil {
-			f.discardCache()
-		}
-	}, nil
+	return movedBreakers, f.finishCommit, nil
+}
+
+func (f *Fold) finishCommit(commitErr error) {
+	if commitErr != nil {
+		f.discardCache()
+	}
 }
 
 func (f *Fold) discardCache() {

@@ -27,6 +27,7 @@ const (
 	tableSearchSummaries                       // block number: summary of its rows
 	tableAncestry                              // permanode, key, claim: a long ancestry
 	tableAuthors                               // author, write time, claim: (empty)
+	tablePurges                                // see purge.go
 )
 
 // startKey returns the project's prefix in table. It reuses one buffer, so the key that is built on

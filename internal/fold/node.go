@@ -18,6 +18,9 @@ type node struct {
 	// derived is nil while each content head is a listed version.
 	derived *derivedVersions
 
+	// hasPurges is set once a purge or prune has named a version of the node.
+	hasPurges   bool
+	hiddenHeads []hiddenHead
 	// nonce is nil until the claim that creates the permanode arrives.
 	nonce []byte
 	// listedChildCount counts the listed nodes whose parent this is.
@@ -56,6 +59,7 @@ const (
 	nodeWasParent
 	nodeIsSecondary
 	nodeHasDerivedVersions
+	nodeHasPurges
 )
 
 func (n *node) listRegisters() [8]*register {
@@ -138,13 +142,17 @@ func (n *node) getListedLocation() claim.Location {
 
 func appendNode(buffer []byte, n *node) []byte {
 	buffer = append(buffer, selectFlag(nodeHasNonce, n.nonce != nil)|selectFlag(nodeIsBreaker, n.isBreaker)|
-		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary)|selectFlag(nodeHasDerivedVersions, n.derived != nil))
+		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary)|selectFlag(nodeHasDerivedVersions, n.derived != nil)|
+		selectFlag(nodeHasPurges, n.hasPurges))
 	buffer = binary.AppendUvarint(append(buffer, n.nonce...), uint64(n.listedChildCount))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(n.metadataCount)), n.searchRow)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, n.metadataDigest), uint64(n.contestedMetadataCount))
 	buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(n.height)), n.tags)
 	for _, r := range n.listRegisters() {
 		buffer = appendRegister(buffer, r)
+	}
+	if n.hasPurges {
+		buffer = appendHiddenHeads(buffer, n.hiddenHeads)
 	}
 	if n.derived != nil {
 		buffer = appendHead(binary.AppendUvarint(buffer, uint64(n.derived.count)), &n.derived.primary)
@@ -165,6 +173,9 @@ func decodeNode(n *node, encoded []byte) error {
 	n.height, n.tags = decoder.ReadBounded(MaxDepth), tagList(decoder.ReadBytes())
 	for _, r := range n.listRegisters() {
 		*r = readRegister(decoder)
+	}
+	if n.hasPurges = flags&nodeHasPurges != 0; n.hasPurges {
+		n.hiddenHeads = readHiddenHeads(decoder)
 	}
 	if flags&nodeHasDerivedVersions != 0 {
 		n.derived = &derivedVersions{count: int(decoder.ReadBounded(math.MaxInt32)), primary: readHead(decoder)}

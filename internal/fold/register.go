@@ -155,6 +155,10 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	for _, claimRef := range operation.Supersedes {
 		t.supersedeHead(id, r, claimRef)
 	}
+	t.refillIfShort(id, r)
+}
+
+func (t *transaction) refillIfShort(id registerID, r *register) {
 	if r.overflowCount > 0 && (!r.hasHeads() || r.countHeads() <= refillHeadCount) {
 		t.refillRegister(id, r)
 	}

@@ -63,7 +63,7 @@ func (r *metadataRegister) isContested(key claim.Key) bool {
 	return r.countHeads() > 1
 }
 
-func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) error {
+func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) *transaction {
 	t := &transaction{
 		movedBreakers:   movedBreakers,
 		cache:           f.cache,
@@ -77,6 +77,11 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 		rowBuffers:      f.acquireBuffers(claims),
 	}
 	t.filter, t.coverage = &f.filter, f.filter.prepareProject(&t.reader)
+	return t
+}
+
+func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) error {
+	t := f.startTransaction(project, claims, movedBreakers)
 	if len(claims) >= minPrefetchCount && !t.coverage.isCached {
 		t.prefetchRows(claims)
 	}
@@ -91,11 +96,16 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 		}
 	}
 	t.writeMetadata()
+	err := t.writeRows(batch)
+	t.coverage.isCached = t.lookupCount*claimsPerCachedLookup < len(claims)
+	return err
+}
+
+func (t *transaction) writeRows(batch *pebble.Batch) error {
 	t.deriveVersions()
 	t.writeNodes()
 	t.writeQueuedRows(batch)
 	t.writeAddedOverflow(batch)
-	t.coverage.isCached = t.lookupCount*claimsPerCachedLookup < len(claims)
 	return t.closeIterators()
 }
 
@@ -104,6 +114,9 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 	if isValidMetadataOperation(operation) {
 		t.assignRegister(id, &t.loadMetadata(id).register, c, operation)
 		return
+	}
+	if operation.Key == claim.KeyPurgeDeleted {
+		t.setRow(t.buildPurgeKey(purgeDeleted, operation.Permanode, blob.Ref(c.Author)), nil)
 	}
 	if !isValidNodeOperation(c, operation) {
 		return
@@ -120,6 +133,9 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 	t.assignRegister(id, n.findRegister(id.key), c, operation)
 	if n.isListed() != wasListed {
 		t.countListedChild(n.parent, !wasListed)
+	}
+	if n.hasPurges && id.key.HasContentValue() {
+		t.applyToPurged(n, c, operation)
 	}
 }
 

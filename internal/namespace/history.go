@@ -150,13 +150,14 @@ func (r *resolver) listRevisions(owners []fold.Child) []revision {
 	})
 }
 
-// appendHistory appends the operations on the content or directory register of owner, and its merges.
+// appendHistory appends the operations on the content or directory register of owner, and its merges. It omits purged versions.
 func (r *resolver) appendHistory(revisions []revision, owner fold.Child) []revision {
 	start := len(revisions)
 	for head := range r.view.ScanHistory(owner.Permanode, getExistenceKey(&owner)) {
 		revisions = append(revisions, revision{Head: head, owner: owner})
 	}
-	return append(revisions, r.listMergeRevisions(owner, revisions[start:])...)
+	revisions = append(revisions, r.listMergeRevisions(owner, revisions[start:])...)
+	return revisions[:start+len(slices.DeleteFunc(revisions[start:], r.isPurged))]
 }
 
 // findRevision returns the content that a claim assigned to one of the owners, or nil.
@@ -173,6 +174,9 @@ func (r *resolver) findRevision(owners []fold.Child, claimRef blob.Ref) *revisio
 
 func (r *resolver) requireRevision(path string, claimRef blob.Ref) (*revision, error) {
 	if found := r.findVersion(r.findFileOwners(path), claimRef); found != nil {
+		if r.isPurged(*found) {
+			return nil, newPurgedError(path, claimRef)
+		}
 		return found, nil
 	}
 	return nil, errcode.NotFound.Errorf("version %s is not in the history of %.200q", claimRef, path)

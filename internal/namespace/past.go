@@ -101,7 +101,7 @@ func (r *resolver) findDeletion(child fold.Child, accept func(tombstone *fold.He
 	for _, key := range listExistenceKeys(&child) {
 		operations, finalValues := r.view.ListOperations(child.Permanode, key), map[blob.Ref]fold.Head{}
 		for _, operation := range operations {
-			if operation.Value != nil {
+			if operation.Value != nil && !r.view.IsPurged(child.Permanode, key, &operation.Head) {
 				finalValues[operation.Claim] = operation.Head
 			}
 		}

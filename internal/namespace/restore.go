@@ -142,6 +142,8 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 	switch {
 	case selected == nil:
 		return err
+	case r.isPurged(*selected):
+		return newPurgedError(path, selected.Claim)
 	case current == nil:
 		r.check.addVersion(path, &selected.Head)
 		r.undeleteVersions([]revision{*selected})
@@ -294,6 +296,12 @@ func (r *restoration) restoreDirectories(path string, directories []fold.Child, 
 // restoreFiles restores the listed and deleted files that share a name in the directory at parentPath.
 func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeTime int64) {
 	revisions := r.listRevisionsAt(files, writeTime)
+	if len(revisions) > 0 {
+		if revisions = slices.DeleteFunc(revisions, r.isPurged); len(revisions) == 0 {
+			r.summary.PurgedCount++
+			return
+		}
+	}
 	listed := slices.DeleteFunc(slices.Clone(files), func(file fold.Child) bool { return file.IsDeleted() })
 	switch {
 	case len(listed) == 0:

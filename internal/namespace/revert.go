@@ -118,6 +118,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		}
 	}
 	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
+	expected = slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) })
 	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
 	for _, head := range r.view.ListHeads(id.permanode, id.key) {
 		if isHead[head.Claim] = true; isReverted[head.Claim] {

@@ -87,14 +87,16 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	if options.isStopped {
 		return p, false, nil
 	}
+	listing := p.newPurgeListing()
 	p.namespace = namespace.New(namespace.Options{
-		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: p.replication, Now: p.Now,
+		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices, RequestMergeResult: p.requestMergeResult,
 	})
 	p.startRetention()
 	p.startPool(options.Release)
 	p.startMerger()
+	p.startPurges(listing)
 	p.startScrubber()
 	p.startMaintenance()
 	return p, false, nil

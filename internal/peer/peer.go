@@ -21,6 +21,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/merger"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/pool"
+	"github.com/permanode-mesh/pmesh/internal/purge"
 	"github.com/permanode-mesh/pmesh/internal/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/replica"
 	"github.com/permanode-mesh/pmesh/internal/replication"
@@ -55,6 +56,7 @@ type Peer struct {
 	retention    *retention.Service
 	pool         *pool.Service
 	merger       atomic.Pointer[merger.Service]
+	purges       *purge.Service
 	scrubber     *scrub.Scrubber
 	recovery     store.RecoveryReport
 	// commitMutex is shared by the commits of file commands, and exclusive while a project is dropped.

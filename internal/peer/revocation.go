@@ -51,6 +51,7 @@ func (p *Peer) planRevocation(ctx context.Context, options catalog.RevocationOpt
 	if err := p.syncCatalog(ctx); err != nil {
 		return body, change, err
 	}
+	options.TrustedPurges = p.purges.ListTrustedPurges(options.Device, options.Since)
 	if body, err = p.catalog.BuildRevocation(options, p.Now()); err != nil {
 		return body, change, err
 	}
@@ -73,6 +74,7 @@ func (p *Peer) RecoverMesh(ctx context.Context, recoveryKey ed25519.PrivateKey, 
 		return MembershipChange{}, err
 	}
 	before := p.catalog.ListDevices()
+	options.TrustedPurges = p.purges.ListTrustedPurges(options.Device, options.Since)
 	body, after, err := p.catalog.BuildRecovery(options, p.Now())
 	if err != nil {
 		return MembershipChange{}, err

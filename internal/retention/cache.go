@@ -238,7 +238,7 @@ func (p *cachePass) newEntry(c *classifier, version completeness.Version) (entry
 		scopeCached:  result.reasons == 0,
 		scopeAll:     result.reasons == 0 || entry.isRequired,
 	}[p.scope]
-	if !isInScope || err != nil || p.reads.hasReader(treeKey{entry.project, version.Root}) ||
+	if !isInScope || result.isErased || err != nil || p.reads.hasReader(treeKey{entry.project, version.Root}) ||
 		p.options.Downloads.HasWaitingReader(entry.project, version.Root) {
 		return entry, false, err
 	}
@@ -288,7 +288,7 @@ func (p *cachePass) freeGroup(ctx context.Context, project claim.ProjectID, isRe
 	p.decisionMutex.Lock()
 	defer p.decisionMutex.Unlock()
 	c, err := p.newClassifier(project)
-	if err != nil {
+	if err := cmp.Or(err, p.confirmers[project].CheckCancels()); err != nil {
 		return err
 	}
 	released := p.newRecordWriter(project, actionRelease)

@@ -47,10 +47,12 @@ const (
 	fetchingReasons = reasonKept | reasonPinnedPath
 )
 
-// holding is the outcome of classifying one version. An evicted version has no reasons.
+// holding is the outcome of classifying one version. An evicted or erased version has no reasons.
 type holding struct {
 	reasons   reason
 	isEvicted bool
+	// isErased is set once a purge has taken effect here. No other device can confirm such a version.
+	isErased bool
 }
 
 func (h holding) getClass() Class {
@@ -84,6 +86,9 @@ func (p *Policy) newClassifier(project claim.ProjectID) (*classifier, error) {
 
 // classifyVersion is the one place that turns subscriptions and records into reasons. isMove is as in claim.Reference.
 func (c *classifier) classifyVersion(version completeness.Version, isMove bool) (result holding, err error) {
+	if result.isErased, err = c.policy.isErased(c.state, version, isMove); result.isErased || err != nil {
+		return result, err
+	}
 	if result.isEvicted, err = c.state.isEvicted(c.policy.index, version, isMove); result.isEvicted || err != nil {
 		return result, err
 	}
@@ -134,7 +139,7 @@ func (c *classifier) findPinReasons(version completeness.Version, reasons reason
 
 // isFetched reports whether the device fetches a version with this holding without a read.
 func (c *classifier) isFetched(result holding) bool {
-	return result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted)
+	return result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted && !result.isErased)
 }
 
 // ClassifyTrees implements copies.Holdings. It reads the intents first, because an eviction is recorded before its intent ends.

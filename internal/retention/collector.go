@@ -26,8 +26,8 @@ var errMarksStale = errors.New("a blob was damaged during the marking")
 // the referrer rows of the tracker tell, or the live set has it. The live set covers the open writers, the
 // versions that are not complete, and all that gains a reference during the collection.
 //
-// The candidates are either the blobs of versions that other devices have just confirmed, or those that no
-// claim references at all. The caller compacts the store afterwards.
+// The candidates are the blobs of versions that other devices have just confirmed, those of erased versions, or
+// those that no claim references at all. The caller compacts the store afterwards.
 type collector struct {
 	tracker *completeness.Tracker
 	store   *store.Store
@@ -43,6 +43,8 @@ type collection struct {
 	live *liveSet
 	// unreadableCount counts the tree nodes that the marking could not read.
 	unreadableCount atomic.Int64
+	// check, if not nil, is Erasure.Check.
+	check func() error
 }
 
 // runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
@@ -169,18 +171,24 @@ func (c *collection) markMembers(ctx context.Context, source *claim.Claim) error
 			continue
 		}
 		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.
-		if !value.IsBundle() {
-			continue
-		}
-		roots = append(roots, value.Bundle.Manifest)
-		manifest, _ := bundle.ReadManifest(c.tracker.OpenPartialTree, value.Bundle) // No member is fetched without a readable manifest.
-		for _, member := range manifest {
-			if !member.IsDirectory {
-				roots = append(roots, member.Content.Root)
-			}
-		}
+		roots = append(roots, listBundleTrees(c.tracker, value.Bundle)...)
 	}
 	return c.markTrees(ctx, roots...)
+}
+
+// listBundleTrees returns the manifest of a bundle and the members that it lists, or nothing for the zero value.
+func listBundleTrees(tracker *completeness.Tracker, info claim.BundleInfo) []tree.Root {
+	if info == (claim.BundleInfo{}) {
+		return nil
+	}
+	roots := []tree.Root{info.Manifest}
+	manifest, _ := bundle.ReadManifest(tracker.OpenPartialTree, info) // No member is fetched without a readable manifest.
+	for _, member := range manifest {
+		if !member.IsDirectory {
+			roots = append(roots, member.Content.Root)
+		}
+	}
+	return roots
 }
 
 // markMissing marks the stored parts of the missing versions that are not in excluded, which may be nil.
@@ -267,6 +275,11 @@ func (c *collection) removeTrees(ctx context.Context, roots []tree.Root) error {
 
 // FilterUnused implements completeness.Guard.
 func (c *collection) FilterUnused(ctx context.Context, candidates []blob.Ref) (unused []blob.Ref, endRemoval func(), err error) {
+	if c.check != nil {
+		if err := c.check(); err != nil {
+			return nil, nil, err
+		}
+	}
 	c.live.removalMutex.Lock()
 	if err := c.markTrees(ctx, c.live.takeTrees()...); err != nil {
 		c.live.removalMutex.Unlock()

@@ -169,7 +169,7 @@ func (e *eviction) confirmCandidates(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return e.confirmer.CheckCancels()
 }
 
 // countFunction is a method of copies.Confirmer.
@@ -207,7 +207,7 @@ func (e *eviction) selectVersions() (map[int][]completeness.Version, error) {
 		if err != nil {
 			return nil, err
 		}
-		if located[index].IsPresent() || (item.includesAbsent && c.isFetched(result)) {
+		if (located[index].IsPresent() && !result.isErased) || (item.includesAbsent && c.isFetched(result)) {
 			if targets[item.Version], err = e.selectTarget(item.Root, result); err != nil {
 				return nil, err
 			}

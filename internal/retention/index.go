@@ -23,6 +23,7 @@ const (
 	tableSettings     = 0x2c // settingCaching -> ; or settingPin, owner, path -> pin
 	tableReadTimes    = 0x2d // root -> Unix time of the last read in nanoseconds
 	tableVersionSets  = 0x2e // set number, root, permanode, claim -> author
+	tableErasures     = 0x2f // see erasure.go
 	tablePooled       = 0x28 // root -> ; the trees that are held for the pool. Storage format 1 may have left a row without a project.
 )
 

@@ -7,6 +7,7 @@
 //   - A device confirms no bytes for which it has an eviction intent, from before it asks for confirmations
 //     until the blobs are gone.
 //   - A version stops being required only through such a confirmation.
+//   - The one exception is EraseVersions, whose caller has just checked that a purge is due.
 package retention
 
 import (
@@ -59,8 +60,8 @@ type Policy struct {
 type projectState struct {
 	id claim.ProjectID
 	// These rise before a row is committed, and save the lookups in the usual project without evictions.
-	mayHaveEvictions, mayHaveRootEvictions, mayHavePooled atomic.Bool
-	settings                                              atomic.Pointer[projectSettings]
+	mayHaveEvictions, mayHaveRootEvictions, mayHavePooled, mayHaveErasures atomic.Bool
+	settings                                                               atomic.Pointer[projectSettings]
 }
 
 // projectSettings is immutable.
@@ -87,14 +88,16 @@ func (p *Policy) loadProject(id claim.ProjectID) (*projectState, error) {
 	hasEvictions, evictedErr := indexrow.Exists(p.index, encodePrefix(tableEvicted, id))
 	hasRootEvictions, rootsErr := indexrow.Exists(p.index, encodePrefix(tableEvictedRoots, id))
 	hasPooled, pooledErr := indexrow.Exists(p.index, encodePrefix(tablePooled, id))
+	hasErasures, erasuresErr := indexrow.Exists(p.index, encodePrefix(tableErasures, id))
 	settings, err := p.readSettings(id)
-	if err := errors.Join(err, evictedErr, rootsErr, pooledErr); err != nil {
+	if err := errors.Join(err, evictedErr, rootsErr, pooledErr, erasuresErr); err != nil {
 		return nil, err
 	}
 	state := &projectState{id: id}
 	state.mayHaveEvictions.Store(hasEvictions)
 	state.mayHaveRootEvictions.Store(hasRootEvictions)
 	state.mayHavePooled.Store(hasPooled)
+	state.mayHaveErasures.Store(hasErasures)
 	state.settings.Store(settings)
 	p.projects[id] = state
 	return state, nil
@@ -136,13 +139,17 @@ func (p *Policy) isKept(project claim.ProjectID) bool {
 // FetchesAll reports whether a subscription in the given mode fetches every missing tree of a project.
 func (*Policy) FetchesAll(_ claim.ProjectID, mode catalog.Mode) bool { return mode == catalog.ModeKeep }
 
-// IsDeferred implements completeness.Policy: an evicted version is fetched only by a read.
+// IsDeferred implements completeness.Policy: an evicted version, or a move of an erased one, is fetched only by a read.
 func (p *Policy) IsDeferred(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error) {
 	state, err := p.loadProject(project)
 	if err != nil {
 		return false, err
 	}
-	return state.isEvicted(reader, completeness.Version{Root: reference.Root, Permanode: reference.Permanode, Claim: claimRef}, reference.IsMove)
+	version := completeness.Version{Root: reference.Root, Permanode: reference.Permanode, Claim: claimRef}
+	if isErased, err := state.isErased(reader, version, reference.IsMove); isErased || err != nil {
+		return isErased, err
+	}
+	return state.isEvicted(reader, version, reference.IsMove)
 }
 
 // isEvicted lets a move share the eviction of its file's version, so that a rename fetches nothing.

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -52,6 +53,8 @@ type Service struct {
 	decisionMutex sync.Mutex
 	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
 	poolMutex sync.Mutex
+	// erasureHandler is nil until SetErasureHandler.
+	erasureHandler atomic.Pointer[func(claim.ProjectID)]
 }
 
 // Start returns a service, and starts to fetch pinned files and to free the cache.

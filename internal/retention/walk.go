@@ -172,7 +172,7 @@ func (s *Service) MayLackHeldContent(project claim.ProjectID) bool {
 	return s.tracker.CountMissing(project) > 0 && (s.isKept(project) || len(s.getSettings(project).pins) > 0)
 }
 
-// ScanVersions visits the versions of a project that are neither empty nor evicted, or with isFetchedOnly those that
+// ScanVersions visits the versions of a project that are not empty, evicted or purged, or with isFetchedOnly those that
 // the device fetches by itself.
 func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isFetchedOnly bool, visit func(*claim.Claim, claim.Reference) error) error {
 	c, err := s.newClassifier(project)
@@ -183,7 +183,10 @@ func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isF
 		for _, reference := range source.ListReferences() {
 			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
 			if err == nil && !reference.Root.IsEmpty() && !result.isEvicted && (!isFetchedOnly || c.isFetched(result)) {
-				err = visit(source, reference)
+				var isPurged bool
+				if isPurged, err = s.Policy.options.Fold.IsPurged(project, reference.Permanode, source.Ref); !isPurged && err == nil {
+					err = visit(source, reference)
+				}
 			}
 			if err != nil {
 				return err

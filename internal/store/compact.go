@@ -21,8 +21,10 @@ const (
 
 // CompactReport counts the packs that Compact rewrote or removed and the bytes that this freed.
 type CompactReport struct {
-	PackCount  int
-	FreedBytes int64
+	// SkippedCount counts the packs that are unreadable, or whose copy did not fit.
+	SkippedCount int
+	PackCount    int
+	FreedBytes   int64
 }
 
 // maxCopiedPerFreedByte keeps Compact from rewriting a large pack for one small file.
@@ -86,7 +88,12 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 // For each pack it (1) copies the live records, in order, to the next generation of the pack, (2) moves
 // their locations in one batch and flushes the index, (3) updates the manifest and (4) removes the old
 // file. After a crash Open keeps whichever generation the index refers to.
-func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
+func (s *Store) Compact(ctx context.Context) (CompactReport, error) {
+	return s.compactPacks(ctx, maxCopiedPerFreedByte)
+}
+
+// compactPacks leaves a pack whose copy would have maxCopyRatio or more bytes for each byte that it frees.
+func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report CompactReport, err error) {
 	if err := s.operations.begin(); err != nil {
 		return report, err
 	}
@@ -97,9 +104,10 @@ func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	defer s.space.ballast.restore()
+	report.SkippedCount = len(s.unreadablePacks)
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
 		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
-		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopiedPerFreedByte && !s.manifest.getEntry(row.name).isClosed)
+		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
 	})
 	slices.SortStableFunc(rows, func(left, right packRow) int {
 		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
@@ -113,6 +121,7 @@ func (s *Store) Compact(ctx context.Context) (report CompactReport, err error) {
 	for _, row := range rows {
 		punched, isPunched := s.punchedPacks[row.name]
 		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > s.directory.getFreeBytes()-s.space.editFloor-metadataBytes {
+			report.SkippedCount++
 			continue // Its holes have freed the space, and a later call copies it.
 		}
 		freedBytes, err := s.compactPack(ctx, row.name)

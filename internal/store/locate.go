@@ -1,6 +1,8 @@
 package store
 
-import "github.com/permanode-mesh/pmesh/internal/blob"
+import (
+	"github.com/permanode-mesh/pmesh/internal/blob"
+)
 
 // LocatedBlob is the result of one lookup of LocateBlobs.
 type LocatedBlob struct{ stored location }
@@ -10,6 +12,9 @@ func (b LocatedBlob) IsPresent() bool { return b.stored.isPresent() }
 
 // Size returns the length of a present blob in bytes.
 func (b LocatedBlob) Size() int { return b.stored.getPlainSize() }
+
+// StoredSize returns the length of the payload after compression, or 0 for an absent blob.
+func (b LocatedBlob) StoredSize() int64 { return b.stored.size }
 
 // LocateBlobs is Stat for many refs, which share the cost of opening the index's tables. The results
 // are in the order of refs.
