@@ -34,3 +34,14 @@ func TestNextChunkIsRequestedEarlyOnlyIfTheSourceWouldIdleLong(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderExceedsOnlyAMeasuredWindow(t *testing.T) {
+	source := &Source{fetcher: &Fetcher{}, link: distantLink{}, deliveredBytes: initialRate, deliverySeconds: 1}
+	for _, expected := range []bool{false, true} {
+		source.requestedBytes = source.getWindowLocked()
+		if actual := source.hasCapacityLocked(priorityReader); actual != expected {
+			t.Errorf("expected capacity %v beyond the window, actual %v", expected, actual)
+		}
+		source.recordDeliveryLocked(partSize, time.Now().Add(-time.Second))
+	}
+}

@@ -55,12 +55,16 @@ func (s *Source) selectWaiterLocked() (selected *holder) {
 }
 
 // hasCapacityLocked reports whether the source's window and the peer's memory have room for another request.
+// A reader may exceed both, but not a window that rests on initialRate: a request is not withdrawn from a source
+// that keeps sending, however slow it turns out to be.
 func (s *Source) hasCapacityLocked(priority priority) bool {
-	factor := 1
+	window, bufferSize := s.getWindowLocked(), maxBufferedBytes
 	if priority <= priorityReader {
-		factor = 2
+		if bufferSize *= 2; s.lastReplySize > 0 {
+			window *= 2
+		}
 	}
-	return s.requestedBytes < factor*s.getWindowLocked() && s.fetcher.bufferedBytes < factor*maxBufferedBytes
+	return s.requestedBytes < window && s.fetcher.bufferedBytes < bufferSize
 }
 
 func (s *Source) wakeWaiterLocked() {
