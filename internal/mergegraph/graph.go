@@ -5,6 +5,7 @@
 package mergegraph
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -17,6 +18,17 @@ type Graph struct {
 	operations map[blob.Ref]*fold.Operation
 	// records are the merge records that are not void.
 	records []fold.Head
+	// repeated has the claims that each command repeats. A revert writes one claim for each, all with one write time.
+	repeated map[commandID][]blob.Ref
+}
+
+type commandID struct {
+	author    claim.DeviceID
+	writeTime int64
+}
+
+func getCommandID(operation *fold.Operation) commandID {
+	return commandID{author: operation.Author, writeTime: operation.WriteTime}
 }
 
 type claimSet map[blob.Ref]struct{}
@@ -42,8 +54,12 @@ func intersectSets(a, b claimSet) claimSet {
 // New returns the graph of the operations on a content register, and of its merge records.
 func New(operations []fold.Operation, records []fold.Head) *Graph {
 	g := &Graph{operations: make(map[blob.Ref]*fold.Operation, len(operations)), records: slices.SortedFunc(slices.Values(records), fold.CompareMerges)}
+	g.repeated = map[commandID][]blob.Ref{}
 	for index := range operations {
-		g.operations[operations[index].Claim] = &operations[index]
+		operation := &operations[index]
+		if g.operations[operation.Claim] = operation; len(operation.Repeats) > 0 {
+			g.repeated[getCommandID(operation)] = append(g.repeated[getCommandID(operation)], operation.Repeats...)
+		}
 	}
 	return g
 }
@@ -144,7 +160,9 @@ func (g *Graph) ListEarlierVersions(version fold.Head) []fold.Head {
 			versions = append(versions, record)
 		}
 	}
-	return sortByRank(slices.DeleteFunc(versions, func(other fold.Head) bool { return other.Claim == version.Claim }))
+	// A merge has the rank of its newest input, and is newer than that.
+	slices.SortStableFunc(versions, func(a, b fold.Head) int { return cmp.Or(b.Rank.Compare(a.Rank), len(b.Inputs)-len(a.Inputs)) })
+	return slices.DeleteFunc(versions, func(other fold.Head) bool { return other.Claim == version.Claim })
 }
 
 func sortByRank(versions []fold.Head) []fold.Head {

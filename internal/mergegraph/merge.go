@@ -124,7 +124,15 @@ func (g *Graph) computeSide(claimRef blob.Ref) (side, error) {
 		return side{}, ErrMissingClaim
 	}
 	ancestors, _ := g.computeClosure(listParents, claimRef)
-	maps.DeleteFunc(named, func(other blob.Ref, _ struct{}) bool { return ancestors.contains(other) })
+	// A revert does not discard the versions that it repeats in its other claims.
+	var repeated []blob.Ref
+	for ancestor := range ancestors {
+		if operation := g.operations[ancestor]; len(operation.Repeats) > 0 && len(g.repeated[getCommandID(operation)]) > len(operation.Repeats) {
+			repeated = append(repeated, g.repeated[getCommandID(operation)]...)
+		}
+	}
+	kept, _ := g.computeClosure(listParents, repeated...)
+	maps.DeleteFunc(named, func(other blob.Ref, _ struct{}) bool { return ancestors.contains(other) || kept.contains(other) })
 	return side{ancestors: ancestors, discarded: named}, nil
 }
 

@@ -131,6 +131,18 @@ func listRepeatedMerges(operations []fold.Operation) (claims []blob.Ref) {
 	return claims
 }
 
+// listRemainingDiscards returns a tombstone for what each member's resolution discarded in favor of a merge of
+// which only some inputs are reverted. The merge is undone, but that decision stands.
+func (r *reversion) listRemainingDiscards(operations []fold.Operation, isReverted map[blob.Ref]bool) (tombstones []fold.Operation) {
+	for _, operation := range operations {
+		if isReverted[operation.Claim] && !r.isCovered(&operation.Head) && slices.ContainsFunc(operation.Repeats, func(ref blob.Ref) bool { return !isReverted[ref] }) {
+			discarded := slices.DeleteFunc(slices.Clone(operation.Supersedes), func(ref blob.Ref) bool { return slices.Contains(operation.Repeats, ref) })
+			tombstones = append(tombstones, fold.Operation{Supersedes: discarded})
+		}
+	}
+	return tombstones
+}
+
 // computeMergeChange returns the change that voids the reverted merge records of a register. It omits
 // those with a superseded input, which can never apply again. Another device then merges the inputs anew.
 func (r *reversion) computeMergeChange(id registerID) registerChange {

@@ -117,6 +117,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
 		}
 	}
+	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
 	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
 	expected = slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) })
 	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
@@ -131,7 +132,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		}
 	}
 	if id.key == claim.KeyContent && len(change.repeated) > 1 {
-		// Separate repeats of a merge's inputs would discard each other, and stay a conflict.
+		// The inputs of a merge come back as that merge.
 		records := slices.DeleteFunc(slices.Clone(r.view.ListHeads(id.permanode, claim.KeyMerge)), func(record fold.Head) bool { return r.isCovered(&record) })
 		change.repeated = fold.ApplyMerges(change.repeated, records)
 	}

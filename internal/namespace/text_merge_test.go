@@ -149,6 +149,8 @@ func TestMergesFollowTrueAncestry(t *testing.T) {
 		"the revert of an edit of a merge":          {merged + ", 0123 put 140, 01234 revert 4", "120"},
 		"the revert of an input":                    {merged + ", 0123 revert 2", "100"},
 		"the revert of an edit, then of an input":   {merged + ", 0123 put 124, 01234 revert 4, 012345 revert 2", "100"},
+		"the revert of an input after a discard":    {"0 put 100, 0 put 200, 0 put 030, 0123 merge, 01234 delete 100, 012345 revert 2", "030"},
+		"the revert of an edit of a void merge":     {"0 put 100, 0 put 020, 012 merge, 0123 put 140, 0123 revert 3, 012345 revert 4", "120"},
 		"the revert of an edit of one side":         {"0 put 100, 0 put 200, 01 put 300, 0123 revert 3", "200 100"},
 		"the revert of a record with wrong bytes":   {"0 put 100, 0 put 020, 012 forge 320, 0123 revert 3", "120"},
 	} {
