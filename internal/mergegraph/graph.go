@@ -51,8 +51,8 @@ func intersectSets(a, b claimSet) claimSet {
 	return common
 }
 
-// New returns the graph of the operations on a content register, and of its merge records.
-func New(operations []fold.Operation, records []fold.Head) *Graph {
+// newGraph returns the graph of the operations on a content register, and of its merge records.
+func newGraph(operations []fold.Operation, records []fold.Head) *Graph {
 	g := &Graph{operations: make(map[blob.Ref]*fold.Operation, len(operations)), records: slices.SortedFunc(slices.Values(records), fold.CompareMerges)}
 	g.repeated = map[commandID][]blob.Ref{}
 	for index := range operations {
@@ -67,11 +67,25 @@ func New(operations []fold.Operation, records []fold.Head) *Graph {
 // Load returns the graph of permanode, which stays valid after the view is closed.
 func Load(view *fold.View, permanode blob.Ref) *Graph {
 	// A resolution can repeat a version that is listed by a move. A move discards nothing.
-	moves := view.ListOperations(permanode, claim.KeyMovedContent)
+	moves := listOperations(view, permanode, claim.KeyMovedContent)
 	for index := range moves {
 		moves[index].Supersedes = nil
 	}
-	return New(append(moves, view.ListOperations(permanode, claim.KeyContent)...), view.ListHeads(permanode, claim.KeyMerge))
+	records := slices.DeleteFunc(slices.Clone(view.ListHeads(permanode, claim.KeyMerge)), func(record fold.Head) bool {
+		return view.IsPurged(permanode, claim.KeyMerge, &record)
+	})
+	return newGraph(append(moves, listOperations(view, permanode, claim.KeyContent)...), records)
+}
+
+// listOperations removes the values of purged versions, which remain ancestors but cannot be read.
+func listOperations(view *fold.View, permanode blob.Ref, key claim.Key) []fold.Operation {
+	operations := view.ListOperations(permanode, key)
+	for index := range operations {
+		if view.IsPurged(permanode, key, &operations[index].Head) {
+			operations[index].Value = nil
+		}
+	}
+	return operations
 }
 
 // AddForeignClaims adds, as versions without content or ancestors, the absent claims for which isForeign is

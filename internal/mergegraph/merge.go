@@ -173,6 +173,25 @@ func (c *computation) computeBase(nearest []blob.Ref) ([]byte, error) {
 	return result.Data, result.Err
 }
 
+// IsExecutable returns the executable bit of the merge of inputs: theirs if they agree, or else the one that differs from their base.
+func (g *Graph) IsExecutable(inputs []fold.Head) bool {
+	isExecutable := inputs[0].Content().IsExecutable
+	index := slices.IndexFunc(inputs, func(input fold.Head) bool { return input.Content().IsExecutable != isExecutable })
+	if index < 0 {
+		return isExecutable
+	}
+	first, _ := g.computeClosure(listParents, inputs[0].Claim)
+	second, _ := g.computeClosure(listParents, inputs[index].Claim)
+	var bases []fold.Head
+	for _, claimRef := range g.findNearest(intersectSets(first, second)) {
+		bases = append(bases, g.operations[claimRef].Head)
+	}
+	if len(bases) == 0 {
+		return isExecutable
+	}
+	return !g.IsExecutable(sortByRank(bases))
+}
+
 // readRecorder is a Contents in which all versions are equal. It collects the claims that are read.
 type readRecorder claimSet
 

@@ -23,7 +23,10 @@ const (
 	maxFetchCount = 64
 )
 
-var errNotText = errors.New("a version is not a regular file of at most 16 MiB")
+var (
+	errNotText   = errors.New("a version is not a regular file of at most 16 MiB")
+	errNoContent = errors.New("a version is purged, or belongs to another file")
+)
 
 // computation merges versions of one file. It implements mergegraph.Contents.
 type computation struct {
@@ -68,7 +71,7 @@ func (c *computation) ReadVersion(version fold.Head) ([]byte, error) {
 		return nil, err
 	}
 	if version.Value == nil {
-		return nil, mergegraph.ErrUnrelated
+		return nil, errNoContent
 	}
 	data, err := c.readContent(c.id.project, version.Content())
 	if err != nil && !errors.Is(err, errNotText) {
@@ -177,7 +180,7 @@ func (a *attempt) run() error {
 	if err != nil || !a.isMergeable || !a.isOwnTurn {
 		return err
 	}
-	return a.options.Namespace.RecordMerge(a.ctx, project, permanode, result.Inputs, result.Data)
+	return a.options.Namespace.RecordMerge(a.ctx, project, permanode, result.Inputs, result.Data, a.graph.IsExecutable(result.Inputs))
 }
 
 func (a *attempt) loadHeads() (heads []fold.Head, err error) {

@@ -61,7 +61,7 @@ func (s *Service) recomputeResult(id recordID) error {
 	err := s.options.Fold.Read(id.project, func(view *fold.View) error {
 		version, _ := view.GetVersion(id.permanode, id.claim)
 		record, _ := view.FindMerge(id.permanode, version.Value)
-		if root = record.Content().Root; s.isComplete(id.project, root) {
+		if root = record.Content().Root; s.isComplete(id.project, root) || view.IsVersionPurged(id.permanode, id.claim) {
 			return nil
 		}
 		c.loadGraph(view)

@@ -24,9 +24,9 @@ const (
 	maxDebounceDuration = 10 * time.Second
 	// The turns of the author and of the first two subscribers that step in are minTurnInterval apart, plus
 	// turnDurationPerByte for the versions that a merge has to fetch and read.
-	minTurnInterval = 3 * time.Second
+	minTurnInterval     = 3 * time.Second
 	turnDurationPerByte = 100 * time.Nanosecond
-	maxTurnCount = 8
+	maxTurnCount        = 8
 	// pendingTimeout is how long a merge counts as pending without progress.
 	pendingTimeout = 30 * time.Second
 	// A failed attempt is repeated after a delay that doubles from minRetryDelay to maxRetryDelay.

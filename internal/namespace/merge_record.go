@@ -12,7 +12,7 @@ import (
 
 // RecordMerge saves data as the result of merging inputs, which are content heads of permanode, primary first.
 // It writes no claim if an input has been superseded, or if the inputs are already listed as one version.
-func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, permanode blob.Ref, inputs []fold.Head, data []byte) error {
+func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, permanode blob.Ref, inputs []fold.Head, data []byte, isExecutable bool) error {
 	if err := n.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 		return err
 	}
 	// The value depends only on the inputs, so the records of several devices have equal values.
-	value := claim.Content{Root: root, IsExecutable: inputs[0].Content().IsExecutable, ModTime: inputs[0].Content().ModTime}
+	value := claim.Content{Root: root, IsExecutable: isExecutable, ModTime: inputs[0].Content().ModTime}
 	for index := range inputs {
 		value.ModTime = max(value.ModTime, inputs[index].Content().ModTime+mergeModTimeOffset)
 	}

@@ -58,8 +58,9 @@ func (p *testPeer) MergeTexts(base, first, second []byte) ([]byte, error) {
 func (p *testPeer) mergeDocuments() {
 	testutil.RequireNoError(p.t, p.options.Fold.Read(p.project, func(view *fold.View) error {
 		for permanode := range view.ScanConflictCandidates() {
-			if result := mergegraph.Load(view, permanode).Merge(fold.ListClaims(view.ListVersions(permanode)...), p); result.IsNew {
-				testutil.RequireNoError(p.t, p.RecordMerge(p.ctx, p.project, permanode, result.Inputs, result.Data))
+			graph := mergegraph.Load(view, permanode)
+			if result := graph.Merge(fold.ListClaims(view.ListVersions(permanode)...), p); result.IsNew {
+				testutil.RequireNoError(p.t, p.RecordMerge(p.ctx, p.project, permanode, result.Inputs, result.Data, graph.IsExecutable(result.Inputs)))
 			}
 		}
 		return nil
@@ -105,7 +106,7 @@ func runHistory(t *testing.T, steps ...string) *testPeer {
 			p.revertDevice(peers[reverted])
 		case "forge":
 			testutil.RequireNoError(t, p.options.Fold.Read(p.project, func(view *fold.View) error {
-				return p.RecordMerge(p.ctx, p.project, entries[0].Permanode, view.ListVersions(entries[0].Permanode), []byte(formatDocument(fields[2])))
+				return p.RecordMerge(p.ctx, p.project, entries[0].Permanode, view.ListVersions(entries[0].Permanode), []byte(formatDocument(fields[2])), false)
 			}))
 		default:
 			t.Fatalf("unknown command in step %q", step)
@@ -181,6 +182,22 @@ func TestMergeKeepsItsLabelWhenAConflictCopyIsDiscarded(t *testing.T) {
 	p.expectDocuments("230")
 	testutil.RequireEqual(t, true, p.requireEntry(documentPath).IsMerged)
 	testutil.RequireEqual(t, 2, len(p.listHistory(documentPath)[0].MergeInputs))
+}
+
+func TestMergeKeepsAChangeOfTheExecutableBit(t *testing.T) {
+	a, b := newPair(t, fileMap{documentPath: formatDocument("000")})
+	for index, expected := range []bool{true, false} {
+		_, err := a.PutFile(a.ctx, a.project, documentPath, strings.NewReader(formatDocument(fmt.Sprint(index, "00"))), PutOptions{IsExecutable: expected})
+		testutil.RequireNoError(t, err)
+		b.clock += 100
+		_, err = b.PutFile(b.ctx, b.project, documentPath, strings.NewReader(formatDocument(fmt.Sprint(index+1, "00"))), PutOptions{IsExecutable: !expected})
+		testutil.RequireNoError(t, err)
+		mergePeers(a, b)
+		a.mergeDocuments()
+		mergePeers(a, b)
+		b.expectDocuments(fmt.Sprint(index+1, "00"))
+		testutil.RequireEqual(t, expected, b.requireEntry(documentPath).Content.IsExecutable)
+	}
 }
 
 func TestBaseCanBeAMergeOrOneOfItsInputs(t *testing.T) {
