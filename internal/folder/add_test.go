@@ -8,12 +8,15 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder"
+	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -91,4 +94,55 @@ func TestVersionThatEveryStoreHasLostIsPublishedOnConfirmation(t *testing.T) {
 	b.requireNoError(b.getFolder().Confirm(folder.DecisionDelete))
 	a.node.WaitForFile(a.project, "lost", []byte("v2"))
 	b.waitForStatus(apitype.FolderSynced)
+}
+
+func TestFailureToKeepTheProjectIsReportedAndRetried(t *testing.T) {
+	devices, mesh := startDevices(t, linux)
+	a := devices[0]
+	b := newDevice(t, mesh.AddNode(a.node, peer.InviteOptions{}), a.project, linux)
+	b.WriteFile("clip", "v1")
+	definitionsPath := b.getPeerPath("folders.json")
+	b.runBefore("OpenFile", "clip", func() {
+		b.requireNoError(errors.Join(os.Remove(definitionsPath), os.Mkdir(definitionsPath, 0o700)))
+	})
+	b.addFolder("")
+	b.waitForStatus(apitype.FolderBlocked, "cannot keep or pin")
+	b.requireNoError(os.Remove(definitionsPath))
+	b.waitForStatus(apitype.FolderSynced)
+	b.stopSync()
+	b.startSync()
+	testutil.RequireEqual(t, false, b.getFolder().KeepsAfterScan)
+}
+
+func TestFilesStayWhenTheRemoteDirectoryIsDeletedInSeveralClaims(t *testing.T) {
+	t.Parallel()
+	for name, deleted := range map[string]struct{ first, later snapshot }{
+		"the last files": {first: snapshot{"first/x": "v1"}},
+		"many files":     {first: foldertest.GenerateFiles("first/", 70), later: snapshot{"later": "v1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh := peertest.NewMesh(t, 1)
+			d, files := newDevice(t, mesh.Nodes[0], mesh.CreateProject(projectName), linux), foldertest.MergeSnapshots(deleted.first, deleted.later)
+			deletePath := func(path string) {
+				_, err := d.node.Namespace().Delete(t.Context(), d.project, path, namespace.DeleteOptions{IsRecursive: true})
+				d.requireNoError(err)
+			}
+			d.WriteFiles(files)
+			d.claimTimeout = time.Hour
+			d.addFolder("edit")
+			d.scanFolder()
+			deletePath("edit/first")
+			d.waitForStatus(apitype.FolderSyncing, "until the delete has ended")
+			deletePath("edit")
+			d.waitForStatus(apitype.FolderPaused, "was deleted")
+			d.requireNoError(d.Compare(files))
+
+			// Without the directory's own delete, the files go after the timeout.
+			_, err := d.node.Namespace().CreateDirectory(t.Context(), d.project, "edit")
+			d.requireNoError(err)
+			d.setClaimTimeout(10 * time.Millisecond)
+			d.waitForFiles(snapshot{})
+		})
+	}
 }

@@ -138,26 +138,42 @@ func (m *Manager) updateFolders(update func([]*Folder) []*Folder) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	folders := update(slices.Clone(m.folders))
-	definitions := make([]Definition, len(folders))
-	for index, f := range folders {
-		definitions[index] = f.Definition
-	}
-	data, err := json.MarshalIndent(definitions, "", "  ")
-	if err == nil {
-		err = atomicfile.Write(m.getDefinitionsPath(), data)
-	}
+	err := m.saveDefinitions(listDefinitions(folders))
 	if err == nil {
 		m.folders = folders
 	}
 	return err
 }
 
-// updateDefinition saves a change that update makes to the definition of f.
+// updateDefinition saves a change that update makes to the definition of f, and then adopts it.
 func (m *Manager) updateDefinition(f *Folder, update func(*Definition)) error {
-	return m.updateFolders(func(folders []*Folder) []*Folder {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	definitions := listDefinitions(m.folders)
+	if index := slices.Index(m.folders, f); index >= 0 {
+		update(&definitions[index])
+	}
+	err := m.saveDefinitions(definitions)
+	if err == nil {
 		update(&f.Definition)
-		return folders
-	})
+	}
+	return err
+}
+
+func listDefinitions(folders []*Folder) []Definition {
+	definitions := make([]Definition, len(folders))
+	for index, f := range folders {
+		definitions[index] = f.Definition
+	}
+	return definitions
+}
+
+func (m *Manager) saveDefinitions(definitions []Definition) error {
+	data, err := json.MarshalIndent(definitions, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(m.getDefinitionsPath(), data)
 }
 
 // GetRemotePath returns the present value of RemotePath.

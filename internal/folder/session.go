@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/folder/watch"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	maxWorkerCount = 64
 	// descriptorsPerWorker leaves most of the process's descriptors to the store, the links and other folders.
 	descriptorsPerWorker = 48
+	// retentionPauseFactor times the duration of a failed attempt to keep or pin the files passes before the next.
+	retentionPauseFactor = 50
 )
 
 // session runs one engine, from its first scan until a fault that affects the whole folder.
@@ -40,8 +43,10 @@ type session struct {
 	patterns atomic.Pointer[bundle.Patterns]
 	// startedScans is the value of requestedScans that the engine has been told of.
 	startedScans int
-	// hasRetainedFiles is written under the folder's mutex, because GetStatus reads it.
-	hasRetainedFiles bool
+	// hasRetainedFiles and retentionErr are written under the folder's mutex, because GetStatus reads them.
+	hasRetainedFiles   bool
+	retentionErr       error
+	retentionRetryTime time.Time
 }
 
 // rootWatcher is a watcher that takes paths relative to rootPath.
@@ -139,11 +144,7 @@ func (s *session) runStep(ctx context.Context) error {
 	}
 	progress := s.engine.GetProgress()
 	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles {
-		// Until a later start succeeds, as it may not on a full disk, the folder requests each file itself.
-		if err := s.retainFiles(ctx); err != nil && ctx.Err() == nil {
-			s.manager.options.Logger.Warn("cannot keep or pin the files of a folder", "path", s.LocalPath, "error", err)
-		}
-		s.runLocked(func() { s.hasRetainedFiles = true })
+		next = timing.SelectEarliest(next, s.attemptRetention(ctx))
 	}
 	s.runLocked(func() {
 		if s.session, s.fault = s, nil; progress.IsIdle {
@@ -151,6 +152,18 @@ func (s *session) runStep(ctx context.Context) error {
 		}
 	})
 	return s.waitForWork(ctx, next)
+}
+
+// attemptRetention returns the time of the next attempt, or zero. Until one succeeds, the folder requests each file itself.
+func (s *session) attemptRetention(ctx context.Context) time.Time {
+	if startTime := time.Now(); !startTime.Before(s.retentionRetryTime) {
+		err := s.retainFiles(ctx)
+		if s.runLocked(func() { s.hasRetainedFiles, s.retentionErr = err == nil, err }); err == nil {
+			return time.Time{}
+		}
+		s.retentionRetryTime = time.Now().Add(max(restartDelay, retentionPauseFactor*time.Since(startTime)))
+	}
+	return s.retentionRetryTime
 }
 
 func (s *session) waitForWork(ctx context.Context, deadline time.Time) error {

@@ -1,9 +1,11 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/folder/plan"
 )
@@ -38,6 +40,9 @@ func (f *Folder) GetStatus() Status {
 	status.State, status.Reason = progress.GetState()
 	if status.State == apitype.FolderSynced && !f.session.hasRetainedFiles {
 		status.State = apitype.FolderSyncing // The subscription and the pin follow the engine's first idle step.
+	}
+	if err := f.session.retentionErr; err != nil && status.State != apitype.FolderBlocked && !errors.Is(err, errcode.CatchingUp) {
+		status.State, status.Reason = apitype.FolderBlocked, fmt.Sprintf("the store cannot keep or pin the files yet: %v", err)
 	}
 	if err := f.session.watcher.Err(); err != nil {
 		status.WatchWarning = fmt.Sprintf("watching is degraded, so changes are found by scanning: %v", err)

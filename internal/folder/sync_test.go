@@ -291,7 +291,6 @@ func TestFollowerFetchesOnlyItsDirectory(t *testing.T) {
 	a.waitForFiles(snapshot{"footage/clip": clip, "proxy": proxy, "edit/notes": "v1", "edit/cut": "v2"})
 	requireReceivedAtMost(b, largeSize*3/4)
 
-	// Removing it from the disk would take several claims, and b could follow the first.
 	_, err = a.node.Namespace().Delete(t.Context(), a.project, "edit", namespace.DeleteOptions{IsRecursive: true})
 	a.requireNoError(err)
 	b.waitForStatus(apitype.FolderPaused, "was deleted")

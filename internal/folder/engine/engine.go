@@ -88,6 +88,7 @@ type Engine struct {
 	scanner   scanner
 	scheduler *scheduler
 	absences  absenceTracker
+	removals  removalBurst
 	jobs      jobTable
 	limiter   roundLimiter
 	// moves is loaded only during a recovery.

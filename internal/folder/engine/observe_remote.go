@@ -407,7 +407,9 @@ func (e *Engine) resolveDisplaced() {
 			case isListed && r.mirror.IsProvisional(path):
 				node.Absence = plan.AbsenceOrphaned
 			}
-			e.scheduler.enqueueNode(node)
+			if e.scheduler.enqueueNode(node); !isListed && node.Local != nil {
+				e.noteRemoval()
+			}
 		}
 		if node.Remote == nil && node.IsDirectory {
 			e.removeRemoteChildren(node)

@@ -124,7 +124,7 @@ func (r *round) planLane(lane lane) {
 const minRoundDirectories = 4
 
 func (r *round) planNode(planned *plan.Node) {
-	operation := r.guardRemovedMembers(r.guardBundle(r.planner.PlanNode(planned)))
+	operation := r.guardRemovedMembers(r.guardBundle(r.guardRemoval(r.planner.PlanNode(planned))))
 	node := operation.Node
 	if node != planned {
 		r.scheduler.setWait(planned, &plan.Wait{Cause: plan.CauseIncomplete, Blocker: node})
