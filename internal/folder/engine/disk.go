@@ -267,8 +267,8 @@ func (r *round) renameEntry(node *plan.Node, source, destination leaf.Location) 
 	return r.options.Leaves.Rename(source, destination)
 }
 
-func (r *round) statEntry(at leaf.Location) (localfs.Info, error) {
-	return r.options.Leaves.Stat(at, func(string, localfs.Info) {})
+func (e *Engine) statEntry(at leaf.Location) (localfs.Info, error) {
+	return e.options.Leaves.Stat(at, func(string, localfs.Info) {})
 }
 
 // runTask changes only the disk and next.

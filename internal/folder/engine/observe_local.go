@@ -87,15 +87,16 @@ func (e *Engine) observeNames(parent *plan.Node, hints map[string]hint) {
 	}
 }
 
-func (e *Engine) observeListing(parent *directory, names []string, verifiesTwins bool) {
+// observeListing observes observedNames, which are among all names of parent.
+func (e *Engine) observeListing(parent *directory, names, observedNames []string, verifiesTwins bool) {
 	observer := localObserver{Engine: e, parent: parent, verifiesTwins: verifiesTwins}
 	observer.setListing(names)
-	for _, child := range e.trees.ListChildren(parent.node) {
+	for _, child := range e.trees.ListLoadedChildren(parent.node) {
 		if child.Local != nil && child.Local.Parent == parent.node && !observer.listing[child.Local.LocalName] {
 			observer.observeAbsence(child, hintNone)
 		}
 	}
-	for _, localName := range sortLocalNames(names) {
+	for _, localName := range sortLocalNames(observedNames) {
 		if !strings.HasPrefix(localName, localfs.ReservedPrefix) {
 			observer.observeName(localName, hintNone)
 		} else if !e.jobs.isOwnedName[localName] {

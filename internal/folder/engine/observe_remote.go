@@ -208,7 +208,7 @@ func (e *Engine) observeGroup(location plan.Location) {
 		names = appendSourceNames(names, node.Remote.Name)
 	}
 	slices.Sort(names)
-	e.matchEntries(location.Parent, slices.Compact(names), group)
+	e.matchEntries(location.Parent, e.listRemoteChildren(location.Parent, slices.Compact(names)), group)
 }
 
 // appendSourceNames appends name and the real names that it can be a conflict copy of.
@@ -221,18 +221,22 @@ func appendSourceNames(names []string, name string) []string {
 
 func (e *Engine) observeRemoteChildren(directory *plan.Node) {
 	if e.verifyRemotePath(directory) {
-		e.matchEntries(directory, nil, e.trees.ListChildren(directory))
+		e.matchEntries(directory, e.listRemoteChildren(directory, nil), e.trees.ListChildren(directory))
 	} else {
 		e.removeRemoteChildren(directory)
 	}
 	e.resolveDisplaced()
 }
 
-// matchEntries lists realNames, or all if that is nil, and removes those of nodes that no entry matches.
-func (e *Engine) matchEntries(parent *plan.Node, realNames []string, nodes []*plan.Node) {
+// listRemoteChildren returns the entries that have realNames, or all if that is nil.
+func (e *Engine) listRemoteChildren(parent *plan.Node, realNames []string) []namespace.MirrorEntry {
 	remotePath, _ := parent.GetRemotePath()
-	entries, parentPath := e.remote.mirror.ListChildren(e.getProjectPath(remotePath), realNames), parent.GetPath()
-	isMatched := make(map[*plan.Node]bool, len(entries))
+	return e.remote.mirror.ListChildren(e.getProjectPath(remotePath), realNames)
+}
+
+// matchEntries gives each of entries to a node, and removes those of nodes that no entry matches.
+func (e *Engine) matchEntries(parent *plan.Node, entries []namespace.MirrorEntry, nodes []*plan.Node) {
+	isMatched, parentPath := make(map[*plan.Node]bool, len(entries)), parent.GetPath()
 	for index := range entries {
 		entry := &entries[index]
 		if e.isStoredSidecar(&entry.Entry) {
@@ -332,8 +336,7 @@ func (e *Engine) placeRemote(node *plan.Node, remote *plan.Remote) {
 	previous := node.Remote
 	isMoved := previous == nil || previous.Location != remote.Location
 	hasNewMembers := previous == nil || previous.Permanode != remote.Permanode || !slices.Equal(previous.Members, remote.Members)
-	if !isMoved && !hasNewMembers && previous.Version == remote.Version && previous.Sidecar == remote.Sidecar &&
-		previous.IsProvisional == remote.IsProvisional && previous.IsMergePending == remote.IsMergePending {
+	if previous != nil && previous.Equal(remote) {
 		return
 	}
 	e.trees.SetRemote(node, remote)

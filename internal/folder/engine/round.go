@@ -270,15 +270,15 @@ func (r *round) closeDirectories() {
 }
 
 // runInParallel calls run for each index below count. The workers mostly wait for fsyncs, which the disk then merges.
-func (r *round) runInParallel(count int, run func(index int) error) (err error) {
-	if r.options.WorkerCount == 1 || count == 1 {
+func (e *Engine) runInParallel(count int, run func(index int) error) (err error) {
+	if e.options.WorkerCount == 1 || count == 1 {
 		for index := range count {
 			err = cmp.Or(err, run(index))
 		}
 		return err
 	}
 	var workers errgroup.Group
-	workers.SetLimit(r.options.WorkerCount)
+	workers.SetLimit(e.options.WorkerCount)
 	for index := range count {
 		workers.Go(func() error { return run(index) })
 	}

@@ -70,7 +70,7 @@ func (e *Engine) isIgnored(parentPath, name string, isDirectory bool) bool {
 
 // reviewIgnored applies the rules to the records in a directory that is about to be listed.
 func (e *Engine) reviewIgnored(parent *directory) {
-	for _, node := range e.trees.ListChildren(parent.node) {
+	for _, node := range e.trees.ListLoadedChildren(parent.node) {
 		if node.SyncedParent != parent.node || e.isIgnored(parent.path, node.Synced.Name, node.IsDirectory) == node.IsIgnored() {
 			continue
 		}

@@ -285,9 +285,12 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 		return 0, errors.New(obstacle.Reason)
 	}
 	slices.Sort(names)
+	verifiesTwins := isRecursive && e.hasNewListing(opened, names)
+	differences := e.listDifferences(opened, names, verifiesTwins)
 	e.reviewIgnored(opened)
-	e.observeRemoteChildren(node)
-	e.observeListing(opened, names, isRecursive && e.hasNewListing(opened, names))
+	e.matchEntries(node, differences.entries, e.trees.ListLoadedChildren(node))
+	e.resolveDisplaced()
+	e.observeListing(opened, names, differences.localNames, verifiesTwins)
 	if isRecursive {
 		e.reviewPlainDirectory(node)
 	}
@@ -296,7 +299,7 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 		e.scheduler.notifyChange(node)
 		e.absences.retryBlocked(e.now)
 	}
-	children := e.trees.ListChildren(node)
+	children := e.trees.ListLoadedChildren(node)
 	for _, child := range slices.Backward(children) {
 		if child.IsDirectory && child.Local != nil && child.Local.Parent == node && (isRecursive || !child.IsListed) {
 			e.scanner.markDirectory(child, isRecursive)
@@ -307,7 +310,7 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 			e.scheduler.enqueueNode(child)
 		}
 	}
-	return len(children), nil
+	return max(len(children), len(names)), nil
 }
 
 // checkListing returns the reason why the children of a directory are not observed, or nil.

@@ -49,6 +49,12 @@ func (r *Remote) HasMember(permanode blob.Ref) bool {
 	return r.Permanode == permanode || slices.Contains(r.Members, permanode)
 }
 
+// Equal compares all fields.
+func (r *Remote) Equal(other *Remote) bool {
+	return r.Location == other.Location && r.Version == other.Version && slices.Equal(r.Members, other.Members) && r.Sidecar == other.Sidecar &&
+		r.IsProvisional == other.IsProvisional && r.IsMergePending == other.IsMergePending
+}
+
 // Absence is the reason why a recorded node is not in the remote tree.
 type Absence uint8
 

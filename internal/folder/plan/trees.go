@@ -262,6 +262,14 @@ func (t *Trees) ListChildren(directory *Node) []*Node {
 		t.isFullyLoaded[directory] = true
 		t.loadRecords(t.records.ListChildren(directory.ID, math.MaxInt))
 	}
+	return t.ListLoadedChildren(directory)
+}
+
+// MarkLoaded saves lookups after LoadRecord was called for each record in directory.
+func (t *Trees) MarkLoaded(directory *Node) { t.isFullyLoaded[directory] = true }
+
+// ListLoadedChildren is ListChildren without the leaves that are only records.
+func (t *Trees) ListLoadedChildren(directory *Node) []*Node {
 	nodes := make([]*Node, 0, len(directory.children))
 	for _, group := range directory.children {
 		nodes = append(nodes, group...)
