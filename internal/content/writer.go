@@ -175,6 +175,16 @@ func (r *writeRequest) addRecord(record store.Record, owner *segment) {
 	}
 }
 
+func (w *Writer) submitOpenRequest(lane store.Lane) {
+	w.mutex.Lock()
+	request := w.openRequests[lane]
+	delete(w.openRequests, lane)
+	w.mutex.Unlock()
+	if request != nil {
+		w.submitFullRequest(request)
+	}
+}
+
 // submitFullRequest waits for a slot. It cannot be cancelled, because the request may hold other files' blobs.
 func (w *Writer) submitFullRequest(request *writeRequest) {
 	slots := w.manager.writeSlots[request.Lane]
