@@ -53,7 +53,7 @@ func (p *pool) hasSlot(priority priority) bool {
 func (f *Fetcher) makeRoomLocked(pool *pool, priority priority) bool {
 	for element := pool.stalled.Front(); element != nil && !pool.hasRoom(priority); {
 		oldest := element.Value.(*download)
-		if time.Since(oldest.stallTime) < minStallDuration {
+		if time.Since(oldest.stallTime) < minStallDuration || oldest.hasUnsentWatch() {
 			break
 		}
 		element = element.Next()

@@ -60,6 +60,9 @@ type Source struct {
 	remoteWatches map[uint64]treeKey
 	// uploads holds the remote's requests that are answered in the bulk class.
 	uploads agingQueue[upload]
+	// unsentWatches wait until a timer resets recentWatchCount.
+	unsentWatches    []*holder
+	recentWatchCount int
 	// stripeOffers holds what the remote has offered of the latest striped replies.
 	stripeOffers []stripeMessage
 }

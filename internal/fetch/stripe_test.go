@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,5 +106,36 @@ func TestManyTreesThatNobodyHasCauseLittleTraffic(t *testing.T) {
 		slowAllPaths(mesh, func(_ *simtest.Node, message []byte) []byte { return message })
 		author.Start()
 		mesh.WaitUntilSynced(project, mesh.Nodes...)
+	})
+}
+
+func TestBacklogIsWatchedGradually(t *testing.T) {
+	const fileCount, fileSize = 400, 70 << 10
+	simtest.Run(t, 4, func(t *testing.T, mesh *simtest.Mesh) {
+		author, project := mesh.Nodes[0], mesh.CreateProject("film")
+		for _, node := range mesh.Nodes[1:] {
+			node.SetOffline(true)
+		}
+		for index := range fileCount {
+			author.PutFile(project, fmt.Sprint(index), testutil.GenerateBytes(index, fileSize))
+		}
+		var mutex sync.Mutex
+		watchCounts, maxWatchCount := map[time.Time]int64{}, int64(0)
+		slowAllPaths(mesh, func(source *simtest.Node, message []byte) []byte {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if now := time.Now(); source == mesh.Nodes[1] && message[0] == typeWatch {
+				watchCounts[now]++
+				maxWatchCount = max(maxWatchCount, watchCounts[now])
+			}
+			return message
+		})
+		for _, node := range mesh.Nodes[1:] {
+			node.SetOffline(false)
+		}
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		mutex.Lock()
+		defer mutex.Unlock()
+		requireAtMost(t, "watches at once on three links", 3*32, maxWatchCount)
 	})
 }

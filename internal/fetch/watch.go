@@ -10,6 +10,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
+// maxWatchBurst is the number of background watches that a slow link sends in one round trip. Thousands at once
+// would fill the uplink ahead of urgent messages.
+const maxWatchBurst = 32
+
 // holder is one of our watches, with what the source has offered.
 type holder struct {
 	download            *download
@@ -19,6 +23,8 @@ type holder struct {
 	isHinted            bool
 	parts               partSet
 	waiter              waiter
+	// isQueued is set while the watch is in Source.unsentWatches, and wasSent once the remote may know of it.
+	isQueued, wasSent bool
 }
 
 // watcher is a watch of a remote peer.
@@ -35,19 +41,46 @@ func (s *Source) startWatchLocked(download *download) {
 	s.lastID++
 	watch := &holder{download: download, source: s, watchID: s.lastID}
 	s.holders[watch.watchID], download.holders = watch, append(download.holders, watch)
-	watch.sendWatch()
+	watch.sendWatchLocked()
 }
 
-// sendWatch can be repeated, which makes the source read its store again.
-func (h *holder) sendWatch() {
-	h.source.link.Send(transport.ClassControl, appendTreeKey(startMessage(typeWatch, h.watchID, maxTreeKeySize), h.download.key))
+// sendWatchLocked can be repeated, which makes the source read its store again.
+func (h *holder) sendWatchLocked() {
+	s := h.source
+	if s.link.IsSlow() && h.download.priority > priorityReader {
+		if s.recentWatchCount == maxWatchBurst {
+			if !h.isQueued {
+				h.isQueued, s.unsentWatches = true, append(s.unsentWatches, h)
+			}
+			return
+		}
+		if s.recentWatchCount++; s.recentWatchCount == 1 {
+			s.fetcher.runLockedAfter(min(s.link.MinRoundTrip(), liveHedgeDelay), s.sendQueuedWatchesLocked)
+		}
+	}
+	h.wasSent = true
+	s.link.Send(transport.ClassControl, appendTreeKey(startMessage(typeWatch, h.watchID, maxTreeKeySize), h.download.key))
+}
+
+func (s *Source) sendQueuedWatchesLocked() {
+	for s.recentWatchCount = 0; len(s.unsentWatches) > 0 && s.recentWatchCount < maxWatchBurst; {
+		next := s.unsentWatches[0]
+		next.isQueued, s.unsentWatches[0], s.unsentWatches = false, nil, s.unsentWatches[1:]
+		if s.holders[next.watchID] == next {
+			next.sendWatchLocked()
+		}
+	}
+}
+
+func (d *download) hasUnsentWatch() bool {
+	return slices.ContainsFunc(d.holders, func(watch *holder) bool { return !watch.wasSent })
 }
 
 // repeatWatchesLocked finds a tree that a source has stored without a claim or a download, and so without an offer.
 func (d *download) repeatWatchesLocked() {
 	for _, watch := range d.holders {
 		if !watch.isComplete {
-			watch.sendWatch()
+			watch.sendWatchLocked()
 		}
 	}
 }
@@ -56,7 +89,9 @@ func (h *holder) removeLocked() {
 	delete(h.source.holders, h.watchID)
 	h.stopWaitingLocked()
 	h.download.holders = slices.DeleteFunc(h.download.holders, func(other *holder) bool { return other == h })
-	h.source.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
+	if h.wasSent {
+		h.source.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
+	}
 }
 
 func (s *Source) handleOffer(watchID uint64, decoder *codec.Decoder) error {

@@ -2,10 +2,12 @@ package replication_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
 	"github.com/permanode-mesh/pmesh/internal/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -97,6 +99,36 @@ func TestEditsMadeApartConvergeAfterALongPartition(t *testing.T) {
 		mesh.WaitUntilSynced(project, mesh.Nodes...)
 		for index := range mesh.Nodes {
 			mesh.Nodes[0].WaitForFile(0, project, fmt.Sprint(index), testutil.GenerateBytes(index, 100<<10))
+		}
+	})
+}
+
+func TestAuthorOfAnImportSendsFewCopiesOfItsClaimOnSlowLinks(t *testing.T) {
+	simtest.Run(t, 7, func(t *testing.T, mesh *simtest.Mesh) {
+		author, project := mesh.Nodes[0], mesh.CreateProject("film")
+		root := author.PutFile(project, "empty", nil).Content.Root
+		var copyCount atomic.Int64
+		for _, source := range mesh.Nodes {
+			for _, destination := range mesh.Nodes {
+				mesh.SetConditions(source, destination, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 2 << 20, Filter: func(message []byte) []byte {
+					if source == author && message[0] == typeClaims {
+						copyCount.Add(1)
+					}
+					return message
+				}})
+			}
+		}
+		body := wiretest.BuildFileBody(project, "first", root)
+		for index := range 500 {
+			added := wiretest.BuildFileBody(project, fmt.Sprint(index), root)
+			body.Permanodes, body.Operations = append(body.Permanodes, added.Permanodes...), append(body.Operations, added.Operations...)
+		}
+		author.CommitClaims(body)
+		for _, node := range mesh.Nodes {
+			node.WaitForFile(2*time.Second, project, "first", nil)
+		}
+		if mesh.Advance(2 * time.Second); copyCount.Load() > 3 {
+			t.Fatalf("the author sent %d copies, expected at most 3", copyCount.Load())
 		}
 	})
 }

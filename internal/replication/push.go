@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
@@ -14,6 +16,11 @@ const (
 	maxEagerBytes = 16 << 10
 	// maxPushBacklog is the length of a link's queue above which a push is left to an exchange.
 	maxPushBacklog = 4 << 20
+	// Claims of minImportSize bytes or more are announced on one slow link after another, as if they were sent at
+	// importRate bytes a second, and on all after maxImportDelay.
+	minImportSize  = 8 << 10
+	importRate     = 128 << 10
+	maxImportDelay = time.Second
 	// claimMessageSize is the size from which requested claims continue in another message.
 	claimMessageSize = 256 << 10
 )
@@ -70,9 +77,10 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		batchSize += lengthPrefixSize + len(entry.claim.Data) + len(entry.content)
 	}
 	unknown := make([]*inboundClaim, 0, len(batch))
+	p.announceImportsLocked(batch)
 	for _, channel := range p.channels {
 		unknown = slices.DeleteFunc(append(unknown[:0], batch...), func(entry *inboundClaim) bool {
-			return slices.Contains(entry.holders, channel)
+			return slices.Contains(entry.holders, channel) || (entry.isImport() && channel.session.link.IsSlow())
 		})
 		switch {
 		case len(unknown) == 0:
@@ -86,6 +94,31 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 				message = appendClaim(message, entry.claim.Data, entry.content)
 			}
 			channel.session.sendMessage(message)
+		}
+	}
+}
+
+func (c *inboundClaim) isImport() bool { return len(c.claim.Data) >= minImportSize }
+
+// announceImportsLocked staggers the announcements of large claims on slow links. Most neighbors then request
+// them from each other, and an import does not fill its author's uplink with copies of its claims.
+func (p *project) announceImportsLocked(batch []*inboundClaim) {
+	var imports []*inboundClaim
+	var interval, delay time.Duration
+	for _, entry := range batch {
+		if entry.isImport() {
+			imports, interval = append(imports, entry), interval+time.Duration(len(entry.claim.Data))*time.Second/importRate
+		}
+	}
+	if len(imports) == 0 {
+		return
+	}
+	for _, index := range rand.Perm(len(p.channels)) {
+		channel := p.channels[index]
+		unknown := slices.DeleteFunc(slices.Clone(imports), func(entry *inboundClaim) bool { return slices.Contains(entry.holders, channel) })
+		if len(unknown) > 0 && channel.session.link.IsSlow() {
+			channel.session.engine.group.RunAfter(delay, func() { channel.announceEntries(unknown) })
+			delay = min(delay+interval, maxImportDelay)
 		}
 	}
 }
