@@ -1,7 +1,10 @@
 // Package delta describes bytes by their difference from similar bytes that the receiver has.
 //
-// A delta is the lengths of the common prefix and of the common suffix as varints, and then the rest of the
-// target as a zstd frame whose raw dictionary is the rest of the base. It has no checksum: callers verify hashes.
+// A delta is the lengths of the common prefix and of the common suffix as varints, and then a zstd frame with the
+// script for the rest of the target. A script is its instructions as length-prefixed bytes, and then literal bytes.
+// An instruction is three varints: the number of literal bytes to take, the number of bytes to copy from the rest of the
+// base, and their zigzag-encoded distance from the end of the previous copy. The remaining literal bytes come last.
+// A delta has no checksum: callers verify hashes.
 package delta
 
 import (
@@ -10,21 +13,15 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-const (
-	// MaxInputSize bounds the length of a base and of a target.
-	MaxInputSize = 16 << 20
-	// minDictionarySize is the shortest dictionary that zstd accepts.
-	minDictionarySize = 8
-	// maxDefaultLevelSize is the dictionary size above which zstd's default level misses most long matches.
-	maxDefaultLevelSize = 4 << 20
-	dictionaryID        = 1
-)
+// MaxInputSize bounds the length of a base and of a target.
+const MaxInputSize = 16 << 20
 
 // ErrTooLarge means that the inputs or their delta exceed a limit.
 var ErrTooLarge = errors.New("the delta exceeds its size limit")
@@ -43,28 +40,47 @@ func Encode(base, target []byte, maxSize int) ([]byte, error) {
 	output := &boundedBuffer{maxSize: maxSize}
 	_, err := output.Write(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(prefixSize)), uint64(suffixSize)))
 	if err == nil && len(target) > 0 {
-		err = writeFrame(output, base, target)
+		err = writeFrame(output, encodeScript(base, target))
 	}
 	return output.data, err
 }
 
-func writeFrame(output *boundedBuffer, dictionary, target []byte) error {
-	options := []zstd.EOption{
-		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
-		zstd.WithWindowSize(1 << bits.Len(uint(max(len(dictionary)+len(target), zstd.MinWindowSize)-1))),
+func encodeScript(base, target []byte) []byte {
+	var instructions, literals []byte
+	var previous match
+	for _, next := range findMatches(base, target) {
+		instructions = binary.AppendUvarint(binary.AppendUvarint(instructions, uint64(next.targetOffset-previous.getTargetEnd())), uint64(next.size))
+		instructions = binary.AppendVarint(instructions, int64(next.baseOffset-previous.baseOffset-previous.size))
+		literals, previous = append(literals, target[previous.getTargetEnd():next.targetOffset]...), next
 	}
-	if len(dictionary) > maxDefaultLevelSize {
-		options = append(options, zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
-	}
-	if len(dictionary) >= minDictionarySize {
-		options = append(options, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
-	}
-	encoder, err := zstd.NewWriter(output, options...)
+	return slices.Concat(codec.AppendBytes(nil, instructions), literals, target[previous.getTargetEnd():])
+}
+
+func writeFrame(output *boundedBuffer, script []byte) error {
+	windowSize := 1 << bits.Len(uint(min(max(len(script), zstd.MinWindowSize), MaxInputSize)-1))
+	encoder, err := zstd.NewWriter(output, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(windowSize))
 	if err != nil {
 		return err
 	}
-	_, err = encoder.Write(target)
+	_, err = encoder.Write(script)
 	return errors.Join(err, encoder.Close())
+}
+
+// runScript fills target exactly.
+func runScript(base, script, target []byte) error {
+	parts := codec.NewDecoder(script)
+	instructions := codec.NewDecoder(parts.ReadBytes())
+	for offset := int64(0); instructions.Len() > 0; {
+		target = target[copy(target, parts.ReadFixed(int(instructions.ReadBounded(int64(len(target)))))):]
+		size, zigzag := instructions.ReadBounded(int64(len(target))), instructions.ReadBounded(2*MaxInputSize)
+		if offset += zigzag>>1 ^ -(zigzag & 1); offset < 0 || offset+size > int64(len(base)) {
+			return fmt.Errorf("%w: a delta copies %d bytes at offset %d of %d", codec.ErrMalformed, size, offset, len(base))
+		}
+		target, offset = target[copy(target, base[offset:offset+size]):], offset+size
+	}
+	copy(target, parts.ReadFixed(len(target)))
+	return errors.Join(instructions.Finish(), parts.Finish())
 }
 
 // Decode returns the target of encoded, which must have targetSize bytes. Its time and memory are
@@ -80,26 +96,23 @@ func Decode(base, encoded []byte, targetSize int) ([]byte, error) {
 	if err := header.Finish(); err != nil {
 		return nil, err
 	}
-	options := []zstd.DOption{zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(2 * MaxInputSize)}
-	if dictionary := base[prefixSize : len(base)-suffixSize]; len(dictionary) >= minDictionarySize {
-		options = append(options, zstd.WithDecoderDictRaw(dictionaryID, dictionary))
-	}
-	decoder, err := zstd.NewReader(nil, options...)
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(2*MaxInputSize))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
 	target := make([]byte, targetSize)
-	middle := target[prefixSize : targetSize-suffixSize : targetSize-suffixSize]
-	decoded, err := decoder.DecodeAll(frame, middle[:0])
-	if err != nil {
-		return nil, fmt.Errorf("%w: delta: %w", codec.ErrMalformed, err)
-	}
-	if len(decoded) != len(middle) {
-		return nil, fmt.Errorf("%w: the frame of a delta has %d bytes, expected %d", codec.ErrMalformed, len(decoded), len(middle))
+	if middle := target[prefixSize : targetSize-suffixSize]; len(middle)+len(frame) > 0 {
+		// An instruction is shorter than the bytes that it copies.
+		script, err := decoder.DecodeAll(frame, make([]byte, 0, len(middle)+binary.MaxVarintLen32))
+		if err != nil {
+			return nil, fmt.Errorf("%w: delta: %w", codec.ErrMalformed, err)
+		}
+		if err := runScript(base[prefixSize:len(base)-suffixSize], script, middle); err != nil {
+			return nil, err
+		}
 	}
 	copy(target, base[:prefixSize])
-	copy(middle, decoded) // The decoder may have moved its output.
 	copy(target[targetSize-suffixSize:], base[len(base)-suffixSize:])
 	return target, nil
 }
@@ -131,7 +144,7 @@ func countCommonSuffix(left, right []byte) (count int) {
 }
 
 // hasCommonSample reports whether base contains any of a few short samples of target. That takes far less
-// time than indexing base as a dictionary.
+// time than searching for all matches.
 func hasCommonSample(base, target []byte) bool {
 	const sampleCount, sampleSize = 8, 16
 	for index := range sampleCount {

@@ -47,6 +47,36 @@ func TestDeltaIsProportionalToTheChange(t *testing.T) {
 	}
 }
 
+func TestManyChangesCostLittleInAnyFormat(t *testing.T) {
+	var table []byte
+	for random := rand.New(rand.NewPCG(1, 2)); len(table) < 1<<20; {
+		table = fmt.Appendf(table, "%d,%d,good\n", len(table), random.IntN(9000))
+	}
+	for name, base := range map[string][]byte{"XML": generateText(1 << 20), "CSV": table, "random": testutil.GenerateBytes(1, 1<<20), "zeros": make([]byte, 1<<20)} {
+		changed := changeBytes(base, 500)
+		expected := slices.Concat(changed[700_000:], changed[:600_000])
+		encoded, err := delta.Encode(base, expected, 500*20)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if actual, err := delta.Decode(base, encoded, len(expected)); err != nil || !bytes.Equal(expected, actual) {
+			t.Fatalf("%s: the decoded bytes differ, error %v", name, err)
+		}
+	}
+}
+
+func FuzzDecodeScript(f *testing.F) {
+	encoder, err := zstd.NewWriter(nil)
+	testutil.RequireNoError(f, err)
+	base := generateText(3000)
+	f.Add([]byte("\x06\x01\x40\x08\x00\x20\x03abc"), uint16(99))
+	f.Fuzz(func(t *testing.T, script []byte, targetSize uint16) {
+		if actual, err := delta.Decode(base, encoder.EncodeAll(script, []byte{0, 0}), int(targetSize)); err == nil && len(actual) != int(targetSize) {
+			t.Fatalf("expected %d bytes, actual %d", targetSize, len(actual))
+		}
+	})
+}
+
 func TestEncodingStopsAtItsLimits(t *testing.T) {
 	base := testutil.GenerateBytes(1, 1<<20)
 	for name, target := range map[string][]byte{

@@ -177,10 +177,14 @@ func measureLargeDirectory(ctx context.Context, t *Trial) error {
 }
 
 func (t *Trial) recordIdleLoad(ctx context.Context, mesh pmeshFolders, metric Metric) error {
-	// A follower takes that long to ask for each of its files once.
-	if err := timing.Sleep(ctx, time.Duration(t.ScaleCount(90, 1))*time.Second); err != nil {
+	// A follower takes minutes to ask for each of its files once.
+	initial, err := t.measureCost(mesh.ListProcessIDs(), func() (time.Duration, error) {
+		return 0, timing.Sleep(ctx, time.Duration(t.ScaleCount(300, 1))*time.Second)
+	})
+	if err != nil {
 		return err
 	}
+	t.RecordValue(Metric{"T18", metric.Name + ", in the first five minutes", "%", "", ""}, 100*initial.cpuSeconds/initial.seconds)
 	result, err := t.measureCost(mesh.ListProcessIDs(), func() (time.Duration, error) {
 		t.StartProfiles(ctx, mesh...)
 		return 0, timing.Sleep(ctx, time.Duration(t.ScaleCount(120, 1))*time.Second)

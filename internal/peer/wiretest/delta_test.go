@@ -26,10 +26,12 @@ func encodeChunkDelta(base blob.Ref, sizes []uint64, prefixSize int, frame []byt
 	return [][]byte{nil, codec.AppendBytes(item, slices.Concat(binary.AppendUvarint(nil, uint64(prefixSize)), []byte{0}, frame))}
 }
 
-// compressRepeated returns a frame that does not state its size.
+// compressRepeated returns a frame that does not state its size, with a script of literal bytes.
 func compressRepeated(t *testing.T, data []byte, repeatCount int) []byte {
 	var frame bytes.Buffer
 	encoder, err := zstd.NewWriter(&frame, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	testutil.RequireNoError(t, err)
+	_, err = encoder.Write([]byte{0})
 	testutil.RequireNoError(t, err)
 	for range repeatCount {
 		_, err = encoder.Write(data)
