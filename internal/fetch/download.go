@@ -61,6 +61,8 @@ type download struct {
 	downloadJob
 	state   downloadState
 	hasSlot bool
+	// wasLiveEdit is set if the download is not urgent only because it has no short delta.
+	wasLiveEdit bool
 	// tieBreaker is random, so that peers ask one source for different trees of equal priority.
 	tieBreaker uint64
 	// changed is notified when a transfer could make progress.

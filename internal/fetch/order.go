@@ -29,6 +29,15 @@ func rankBySize(byteCount int64) priority {
 	return min(prioritySmallFile+priority(sizeClass), priorityLargestFile)
 }
 
+// rankMissing is rankBySize, except that a live edit precedes new files of a similar size, because members wait for it.
+func (d *download) rankMissing(byteCount int64) priority {
+	const editDivisor = 64
+	if d.wasLiveEdit {
+		byteCount /= editDivisor
+	}
+	return rankBySize(byteCount)
+}
+
 func (p priority) isRankedBySize() bool { return p >= prioritySmallFile && p <= priorityLargestFile }
 
 // priorityCounts holds a number of downloads for each priority.

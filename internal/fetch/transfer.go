@@ -147,7 +147,7 @@ func (t *transfer) prepareUnits(units []*unit) time.Duration {
 // updateRankLocked orders a file by the chunks that it still lacks. A segment of a deeper tree keeps that tree's rank.
 func (t *transfer) updateRankLocked() {
 	if d := t.download; d.priority.isRankedBySize() && len(d.parents) == 0 && len(t.units) > 0 && t.units[0].partIndex != noPart {
-		t.fetcher.setPriorityLocked(d, rankBySize(t.remainingBytes))
+		t.fetcher.setPriorityLocked(d, d.rankMissing(t.remainingBytes))
 	}
 }
 

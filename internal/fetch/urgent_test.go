@@ -50,6 +50,22 @@ func TestSavesOvertakeABacklog(t *testing.T) {
 	})
 }
 
+func TestEditWithoutADeltaOvertakesSmallerNewFiles(t *testing.T) {
+	simtest.Run(t, 2, func(_ *testing.T, mesh *simtest.Mesh) {
+		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		author.PutFile(project, "document", testutil.GenerateBytes(1, 2<<20))
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		mesh.SetConditions(author, receiver, slowPath)
+		for index := range 50 {
+			author.PutFile(project, fmt.Sprint("clip", index), testutil.GenerateBytes(10+index, 300<<10))
+		}
+		mesh.Advance(2 * time.Second)
+		document := testutil.GenerateBytes(2, 2<<20)
+		author.PutFile(project, "document", document)
+		receiver.WaitForFile(5*time.Second, project, "document", document)
+	})
+}
+
 func TestSmallerFileOvertakesLargerOnes(t *testing.T) {
 	simtest.Run(t, 2, func(_ *testing.T, mesh *simtest.Mesh) {
 		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")

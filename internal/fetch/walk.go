@@ -81,7 +81,8 @@ func (f *Fetcher) finishDelta(download *download) error {
 		return nil
 	}
 	if download.priority != priorityOldVersion && download.readerCount == 0 {
-		f.setPriorityLocked(download, rankBySize(download.key.root.Size))
+		download.wasLiveEdit = download.priority == priorityLiveEdit
+		f.setPriorityLocked(download, download.rankMissing(download.key.root.Size))
 	} else if download.priority == priorityLiveEdit {
 		f.setPriorityLocked(download, priorityReader)
 	}
