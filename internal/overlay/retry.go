@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -27,13 +28,9 @@ func (c *candidate) isAbsent() bool {
 }
 
 // countAbsent returns the number of absent devices, including those that no ring skips any more.
-func (s *Selector) countAbsent() (count int) {
-	for _, member := range s.candidates {
-		if member.isAbsent() {
-			count++
-		}
-	}
-	return count
+func (s *Selector) countAbsent() int {
+	maps.DeleteFunc(s.absent, func(member *candidate, _ bool) bool { return !member.isAbsent() })
+	return len(s.absent)
 }
 
 // computeRetryTime returns when a device whose last dial failed is due again, for a ring in which it has rank.

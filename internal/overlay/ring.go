@@ -55,7 +55,7 @@ func (s *Selector) SetGroups(groups []Group) {
 			slices.SortFunc(successors, func(a, b *candidate) int {
 				return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex])
 			})
-			s.rings[group.Project] = append(s.rings[group.Project], ring{project: group.Project, successors: successors})
+			s.rings[group.Project] = append(s.rings[group.Project], s.separateHubs(ring{project: group.Project, successors: successors}, ringIndex, group.NeedsOneNeighbor)...)
 			if group.NeedsOneNeighbor {
 				break
 			}

@@ -27,6 +27,7 @@ type candidate struct {
 	isConnected bool
 	isDialing   bool
 	isHinted    bool
+	isHub       bool
 	// isRecent is set while Selector.recent lists the device.
 	isRecent bool
 }
@@ -60,11 +61,18 @@ type Selector struct {
 	// leases holds the expiry of each neighbor that is needed apart from the rings.
 	leases    map[Neighbor]time.Time
 	dialCount int
+	// hubs is sorted.
+	hubs []claim.DeviceID
+	// absent holds the absent devices, and some that no longer are.
+	absent map[*candidate]bool
 }
 
 // NewSelector returns the selector of the device self.
 func NewSelector(self claim.DeviceID) *Selector {
-	return &Selector{self: self, candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{}}
+	return &Selector{
+		self: self, absent: map[*candidate]bool{},
+		candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{},
+	}
 }
 
 // AddLease selects neighbor until expiry, whatever its ring positions.
@@ -85,7 +93,7 @@ func (s *Selector) RenewLease(neighbor Neighbor, expiry time.Time) {
 func (s *Selector) MarkConnected(device claim.DeviceID) {
 	member := s.getCandidate(device)
 	if member.isAbsent() { // A long partition may have healed.
-		for _, other := range s.candidates {
+		for other := range s.absent {
 			if other.isAbsent() {
 				other.attempts.isExpedited = true
 			}
@@ -112,6 +120,9 @@ func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
 	s.dialCount--
 	if member.attempts != nil {
 		member.attempts.lastFailure = now
+	}
+	if member.isAbsent() {
+		s.absent[member] = true
 	}
 }
 

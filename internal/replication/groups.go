@@ -108,6 +108,7 @@ func (t *topology) refreshGroups() time.Time {
 	if err := e.applySubscriptions(); err != nil {
 		e.options.Logger.Error("recording the subscriptions failed", "error", err)
 	}
+	t.updateHubs()
 	rebuilds := t.beginRebuilds(now)
 	batchSize := 0
 	for _, rebuild := range rebuilds {
@@ -126,6 +127,22 @@ func (t *topology) refreshGroups() time.Time {
 		t.scanDeadline = timing.SelectEarliest(t.scanDeadline, state.getDeadline())
 	}
 	return t.scanDeadline
+}
+
+// updateHubs makes the devices that keep all projects hubs if the mesh is large. Every device derives the same
+// hubs from the catalog, so no link is opened only to be redirected.
+func (t *topology) updateHubs() {
+	var hubs []claim.DeviceID
+	if known := t.engine.options.Catalog; overlay.NeedsHubs(known.CountEntries()) {
+		hubs = known.ListKeepAllDevices()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.selector.SetHubs(hubs) {
+		for _, state := range t.groupStates {
+			state.isStale = true
+		}
+	}
 }
 
 // groupRebuild is one rebuild of the rings of a project.
