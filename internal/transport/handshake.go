@@ -125,7 +125,7 @@ func (h *handshake) runListener() error {
 		h.sendRefusal(err, refusedDialerTimeout)
 		return err
 	}
-	if err := h.verifyRemote(); err != nil {
+	if err := cmp.Or(h.verifyRemote(), t.checkInboundCount(h.device)); err != nil {
 		h.sendRefusal(err, refusedDialerTimeout)
 		return err
 	}

@@ -80,6 +80,8 @@ type Options struct {
 
 	// sweepInterval replaces defaultSweepInterval, and so scales all liveness timeouts.
 	sweepInterval time.Duration
+	// maxInboundCount replaces defaultMaxInboundCount.
+	maxInboundCount int
 }
 
 // Transport holds the links of one device. It is safe for concurrent use.
