@@ -19,6 +19,15 @@ const (
 	probeDistance = 32 << 10
 )
 
+// weightedLogarithms holds n ln n for the counts that a sample of random bytes has. Computing them took as long
+// as hashing a 4 KiB chunk.
+var weightedLogarithms = func() (table [64]float64) {
+	for count := 2; count < len(table); count++ {
+		table[count] = float64(count) * math.Log(float64(count))
+	}
+	return table
+}()
+
 // isLikelyCompressible tells text, audio and plain frames from compressed footage in a few microseconds. It
 // misses bytes of high entropy that repeat only at long distances. journal/compression.md has the measurements.
 func isLikelyCompressible(data []byte) bool {
@@ -36,7 +45,9 @@ func estimateEntropy(data []byte) float64 {
 	}
 	byteCount, weightedSum := float64(sampleCount*sampleSize), 0.0
 	for _, count := range histogram {
-		if count > 1 {
+		if int(count) < len(weightedLogarithms) {
+			weightedSum += weightedLogarithms[count]
+		} else {
 			weightedSum += float64(count) * math.Log(float64(count))
 		}
 	}
