@@ -28,6 +28,10 @@ func listWorkloadBenchmarks() []Benchmark {
 		{Name: "three-way", Targets: []string{"T2"}, Description: "convergence after a three-way partition", Pmesh: newConvergenceMeasurement("three-way", "9 s")},
 		{Name: "hot-folder", Targets: []string{"T2"}, Description: "convergence of 300 writers in one directory", Pmesh: newConvergenceMeasurement("hot-folder", "20 s")},
 		{Name: "hot-folder-split", Targets: []string{"T2"}, Description: "the same with the third cut off together", Pmesh: newConvergenceMeasurement("hot-folder-split", "20 s")},
+		newLatencyBenchmark("cut-off-group", "T19", "edits among five of 1,000 peers that are cut off together", "3000 ms"),
+		newLatencyBenchmark("sequential-saves", "T20", "one of 1,000 peers saves 600 files a second in sequence", "1000 ms"),
+		newLatencyBenchmark("hot-folder-uneven", "T20", "a hot folder in which one client makes a fifth of the changes", "1000 ms"),
+		newLatencyBenchmark("card-offloads", "T20", "offloads that burst to 12 times the mean rate", "1000 ms"),
 		{Name: "chunk-rate", Targets: []string{"T3"}, Description: "search for the highest rate of new chunks", Pmesh: measureChunkRate, Disk: measureDiskChunkRate},
 		{Name: "one-project", Targets: []string{"T4"}, Description: "4 KiB edits among 50 peers", Pmesh: measureOneProject, Syncthing: measureSyncthingEdits},
 	}
@@ -123,6 +127,16 @@ func measureMassKill(ctx context.Context, t *Trial) error {
 		t.recordOptional(Metric{"T1", "p99 in the 5 s after 20% of the peers die", "ms", "1000 ms", ""}, result.MassKillP99MS)
 	}
 	return err
+}
+
+func newLatencyBenchmark(name, target, description, goal string) Benchmark {
+	return Benchmark{Name: name, Targets: []string{target}, Description: description, Pmesh: func(ctx context.Context, t *Trial) error {
+		result, err := t.runWorkload(ctx, name, t.getWorkloadOptions(workloadPeerCount))
+		if err == nil {
+			t.recordOptional(Metric{target, "Small edit in " + name + ", p99", "ms", goal, ""}, result.SmallEditP99MS)
+		}
+		return err
+	}}
 }
 
 func newConvergenceMeasurement(name, goal string) MeasureFunc {

@@ -17,7 +17,7 @@ const (
 )
 
 func buildHotFolder(b *builder) {
-	b.addHotFolder(func(peers []int) {
+	b.addHotFolder(0, func(peers []int) {
 		for _, peer := range peers {
 			b.outages[peer] = []outage{{interval{0, b.DurationMS}, schedule.Partition}}
 		}
@@ -25,11 +25,13 @@ func buildHotFolder(b *builder) {
 }
 
 func buildSplitHotFolder(b *builder) {
-	b.addHotFolder(func(peers []int) { b.splits = []split{{interval{0, b.DurationMS}, [][]int{peers}}} })
+	b.addHotFolder(0, func(peers []int) { b.splits = []split{{interval{0, b.DurationMS}, [][]int{peers}}} })
 }
 
-// addHotFolder passes a third of the keepers to partitionPeers.
-func (b *builder) addHotFolder(partitionPeers func(peers []int)) {
+func buildUnevenHotFolder(b *builder) { b.addHotFolder(0.2, func([]int) {}) }
+
+// addHotFolder passes a third of the keepers to partitionPeers. One keeper makes busiestShare of the changes.
+func (b *builder) addHotFolder(busiestShare float64, partitionPeers func(peers []int)) {
 	keepers := b.drawPeers(max(3, int(b.scaleValue(300))))
 	b.addProject(hotProject, keepers)
 	b.addPut(schedule.SetupTimeMS, keepers[0], hotProject, hotDirectory+"/README.txt", maxHotFileSize)
@@ -42,6 +44,9 @@ func (b *builder) addHotFolder(partitionPeers func(peers []int)) {
 	tags, files := newNamePool(), newNamePool()
 	for _, timeMS := range b.drawTimes(rate) {
 		step := schedule.Step{TimeMS: timeMS, Peer: keepers[b.random.IntN(len(keepers))], Project: hotProject, Path: hotDirectory}
+		if busiestShare > 0 && b.random.Float64() < busiestShare {
+			step.Peer = keepers[0]
+		}
 		if b.random.IntN(100) < 80 {
 			index, isRemoval := b.drawChange(tags, step.Peer, hotTagCount)
 			if step.Operation, step.Tag = schedule.Tag, fmt.Sprintf("tag-%03d", index); isRemoval {

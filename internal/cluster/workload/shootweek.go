@@ -17,14 +17,19 @@ const (
 )
 
 func buildShootWeek(b *builder) {
+	b.addFootage(b.addEditing())
+	b.addAnnouncements()
+}
+
+// addEditing adds the archives, the outages and the small edits. It returns the keepers of the edited projects.
+func (b *builder) addEditing() (projectCount int, editors []int) {
 	for _, peer := range b.drawPeers(min(archivePeerCount, len(b.Peers)/4)) {
 		b.Peers[peer].Keeps.All = true
 	}
 	b.addChurn()
 
-	projectCount := max(2, int(b.scaleValue(100)))
+	projectCount = max(2, int(b.scaleValue(100)))
 	var editingProjects []*editingProject
-	var editors []int
 	for rank := 1; rank <= projectCount; rank++ {
 		keepers := b.drawPeers(max(3, int(b.scaleValue(200))/rank))
 		editingProjects = append(editingProjects, b.addEditingProject(fmt.Sprintf("edit-%03d", rank), keepers))
@@ -34,8 +39,7 @@ func buildShootWeek(b *builder) {
 		b.addEdit(editingProjects[b.drawZipf(projectCount)], timeMS)
 	}
 	slices.Sort(editors)
-	b.addFootage(projectCount, slices.Compact(editors))
-	b.addAnnouncements()
+	return projectCount, slices.Compact(editors)
 }
 
 func buildMassKill(b *builder) {
