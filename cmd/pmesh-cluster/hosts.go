@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/cluster/runner"
+	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/units"
 )
@@ -30,9 +31,10 @@ const (
 
 // hostFlags describe this machine's part of a run on several machines.
 type hostFlags struct {
-	names     []string
-	hostIndex int
-	invite    string
+	names             []string
+	hostIndex         int
+	invite            string
+	hasDedicatedHosts bool
 
 	layout    network.HostLayout
 	startTime time.Time
@@ -42,6 +44,7 @@ func (f *hostFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&f.names, "hosts", nil, "run on several machines: their `NAMES` or IPv4 addresses, separated by commas")
 	flags.IntVar(&f.hostIndex, "host-index", 0, "index of this machine in --hosts")
+	flags.BoolVar(&f.hasDedicatedHosts, "dedicated-hosts", false, "run each peer that keeps all projects alone on one of the last machines of --hosts")
 	flags.Uint16Var(&f.layout.BasePort, "base-port", 10000, "listen port of each machine's first peer")
 	flags.StringVar(&f.invite, "invite", "", "contents of the invite.txt that machine 0 writes to its output directory")
 	flags.Func("start-time", "agreed `TIME` of time_ms 0 on all machines, such as 2027-01-31T12:00:00Z (default: wait for "+startFileName+" in the output directory)",
@@ -59,6 +62,8 @@ func (f *hostFlags) validateFlags() error {
 	switch {
 	case !f.isEnabled() && (f.invite != "" || !f.startTime.IsZero() || f.hostIndex != 0):
 		return errors.New("--invite, --start-time and --host-index need --hosts")
+	case !f.isEnabled() && f.hasDedicatedHosts:
+		return errors.New("--dedicated-hosts needs --hosts")
 	case !f.isEnabled():
 		return nil
 	case f.hostIndex < 0 || f.hostIndex >= len(f.names):
@@ -71,17 +76,29 @@ func (f *hostFlags) validateFlags() error {
 	return nil
 }
 
-func (f *hostFlags) resolveLayout(ctx context.Context, peerCount int) error {
+func (f *hostFlags) resolveLayout(ctx context.Context, peers []schedule.Peer) error {
+	peerCount := len(peers)
 	if len(f.names) > peerCount {
 		return usageError{fmt.Errorf("--hosts has %d machines for %d peers", len(f.names), peerCount)}
 	}
 	f.layout.PeerCount = peerCount
+	for _, peer := range peers {
+		if f.hasDedicatedHosts && peer.Keeps.All {
+			f.layout.DedicatedPeers = append(f.layout.DedicatedPeers, peer.Peer)
+		}
+	}
+	if count := len(f.layout.DedicatedPeers); f.hasDedicatedHosts && count >= len(f.names) {
+		return usageError{fmt.Errorf("--hosts has %d machines, and --dedicated-hosts needs more than the %d peers that keep all projects", len(f.names), count)}
+	}
 	for _, name := range f.names {
 		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", strings.TrimSpace(name))
 		if err != nil {
 			return fmt.Errorf("--hosts: %w", err)
 		}
 		f.layout.Hosts = append(f.layout.Hosts, addresses[0].Unmap())
+	}
+	if f.isEnabled() && len(f.layout.ListPeers(f.hostIndex)) == 0 {
+		return usageError{fmt.Errorf("--dedicated-hosts leaves machine %d without peers", f.hostIndex)}
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (f *runFlags) runSchedule(command *cobra.Command, arguments []string) error
 	if f.attachPath != "" {
 		return f.runAttached(command, plan)
 	}
-	if err := errors.Join(f.cluster.requireEmptyDirectory(), f.hosts.resolveLayout(command.Context(), len(plan.Peers))); err != nil {
+	if err := errors.Join(f.cluster.requireEmptyDirectory(), f.hosts.resolveLayout(command.Context(), plan.Peers)); err != nil {
 		return err
 	}
 	if err := f.hosts.removeStaleFiles(f.report.outputDirectory); err != nil {

@@ -26,7 +26,8 @@ type Options struct {
 	LogDirectory string
 	// Peers lists the initial peers. Unless Invite is set, the first one founds the mesh.
 	Peers []PeerSpec
-	// Invite admits the peers to an existing mesh.
+	// Invite admits the first peer to an existing mesh. That peer admits the others, so the joins of a mesh on many
+	// machines have an issuer on each.
 	Invite string
 	// ChunkSize is the mesh's mean chunk size in bytes. 0 selects the product's default.
 	ChunkSize int64
@@ -86,15 +87,27 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, errors.Join(err, options.Network.Close())
 	}
 	cluster := &Cluster{options: options, group: group}
-	if _, err := cluster.AddPeers(ctx, options.Peers...); err != nil {
+	if err := cluster.addInitialPeers(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
 }
 
-// AddPeers joins and starts further peers. Unless Options.Invite is set, the first peer must be running.
+// AddPeers joins and starts further peers. The first peer must be running.
 func (c *Cluster) AddPeers(ctx context.Context, specs ...PeerSpec) ([]*Peer, error) {
-	return c.AddInvitedPeers(ctx, c.options.Invite, specs...)
+	return c.AddInvitedPeers(ctx, "", specs...)
+}
+
+func (c *Cluster) addInitialPeers(ctx context.Context) error {
+	specs := c.options.Peers
+	if c.options.Invite != "" && len(specs) > 0 {
+		if _, err := c.AddInvitedPeers(ctx, c.options.Invite, specs[0]); err != nil {
+			return err
+		}
+		specs = specs[1:]
+	}
+	_, err := c.AddPeers(ctx, specs...)
+	return err
 }
 
 // AddInvitedPeers is AddPeers with an invite of any running peer. If invite is empty, the first peer issues one.

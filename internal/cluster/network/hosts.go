@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 )
 
-// HostLayout distributes the peers of one mesh over several machines: peer i runs on host i mod len(Hosts).
+// HostLayout distributes the peers of one mesh over several machines: peer i runs on host i mod N, where N
+// is the number of shared hosts.
 type HostLayout struct {
 	// Hosts has the IPv4 address of each machine, in the same order on all of them.
 	Hosts []netip.Addr
@@ -14,19 +16,32 @@ type HostLayout struct {
 	// and the APIs of all peers those after them.
 	BasePort  uint16
 	PeerCount int
+	// DedicatedPeers each run alone, on the last hosts. At least one host must remain to be shared.
+	DedicatedPeers []int
 }
 
 // ListPeers returns the peers that run on the host with hostIndex, in ascending order.
 func (l HostLayout) ListPeers(hostIndex int) []int {
 	var peers []int
-	for peer := hostIndex; peer < l.PeerCount; peer += len(l.Hosts) {
-		peers = append(peers, peer)
+	for peer := range l.PeerCount {
+		if actual, _ := l.locatePeer(peer); actual == hostIndex {
+			peers = append(peers, peer)
+		}
 	}
 	return peers
 }
 
+func (l HostLayout) locatePeer(peer int) (hostIndex, portOffset int) {
+	sharedCount := len(l.Hosts) - len(l.DedicatedPeers)
+	if index := slices.Index(l.DedicatedPeers, peer); index >= 0 {
+		return sharedCount + index, 0
+	}
+	return peer % sharedCount, peer / sharedCount
+}
+
 func (l HostLayout) getListenAddress(peer int) netip.AddrPort {
-	return netip.AddrPortFrom(l.Hosts[peer%len(l.Hosts)], l.BasePort+uint16(peer/len(l.Hosts)))
+	hostIndex, portOffset := l.locatePeer(peer)
+	return netip.AddrPortFrom(l.Hosts[hostIndex], l.BasePort+uint16(portOffset))
 }
 
 // NewMultiHost returns this machine's part of layout. With needsPartitions it adds a table to the
