@@ -89,14 +89,14 @@ func splitChange(c change, base, side *document) []change {
 	return append(head, tail...)
 }
 
-// maxSimilarity bounds the work of getSimilarity, which may see one long line many times.
-const maxSimilarity = 256
+// maxComparedLength bounds the work of comparing two lines, because a merge may see one long line many times.
+const maxComparedLength = 256
 
-// getSimilarity returns the length of the common prefix and suffix of two lines, up to maxSimilarity. It returns 0 if
+// getSimilarity returns the length of the common prefix and suffix of two lines, up to maxComparedLength. It returns 0 if
 // they are shorter than that and than half of the shorter line.
 func getSimilarity(first, second string) int {
 	shorter := min(len(first), len(second))
-	limit := min(shorter, maxSimilarity)
+	limit := min(shorter, maxComparedLength)
 	prefix, suffix := 0, 0
 	for prefix < limit && first[prefix] == second[prefix] {
 		prefix++
@@ -104,7 +104,7 @@ func getSimilarity(first, second string) int {
 	for prefix+suffix < limit && first[len(first)-1-suffix] == second[len(second)-1-suffix] {
 		suffix++
 	}
-	if prefix+suffix < maxSimilarity && 2*(prefix+suffix) < shorter {
+	if prefix+suffix < maxComparedLength && 2*(prefix+suffix) < shorter {
 		return 0
 	}
 	return prefix + suffix

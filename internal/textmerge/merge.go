@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // ErrConflict is the class of every error of Merge.
 var ErrConflict = errors.New("the versions do not merge")
 
-// Merge returns a document with the changes that first and second each made to base. Where both added rows to a table
-// at one index, those of first precede. The result may share memory with an argument.
+// Merge returns a document with the changes that first and second each made to base. It may share memory with an argument.
 func Merge(format Format, base, first, second []byte) ([]byte, error) {
 	merged, err := mergeDocuments(format, base, first, second)
 	if err != nil {
@@ -91,17 +91,16 @@ func (m *merger) applyEdits(firstEdits, secondEdits []edit) error {
 			first, second := firstEdits[0].from, secondEdits[0].from
 			order = cmp.Or(cmp.Compare(first.start, second.start), cmp.Compare(first.end, second.end))
 		}
-		var written []lineID
+		var first, second edit
 		if order <= 0 {
-			m.applyEdit(firstEdits[0], nil)
-			m.firstOffset = firstEdits[0].to.end - m.baseIndex
-			written, firstEdits = firstEdits[0].getNewIDs(), firstEdits[1:]
+			first, firstEdits = firstEdits[0], firstEdits[1:]
+			m.firstOffset = m.skipReplaced(first)
 		}
 		if order >= 0 {
-			m.applyEdit(secondEdits[0], written)
-			m.secondOffset = secondEdits[0].to.end - m.baseIndex
-			secondEdits = secondEdits[1:]
+			second, secondEdits = secondEdits[0], secondEdits[1:]
+			m.secondOffset = m.skipReplaced(second)
 		}
+		m.writeNewLines(first, second)
 	}
 	m.writeUnchanged(len(m.base.ids))
 	return nil
@@ -126,21 +125,40 @@ func (m *merger) checkEdits(firstEdits, secondEdits []edit) error {
 	return nil
 }
 
-// applyEdit writes the lines up to the end of e, except for those in written, which the other side put in its place.
-func (m *merger) applyEdit(e edit, written []lineID) {
+// skipReplaced writes the base lines before e, passes those that it replaces, and returns the offset of its side after it.
+func (m *merger) skipReplaced(e edit) int {
 	m.writeUnchanged(e.from.start)
 	m.baseIndex = e.from.end
-	writtenCounts := make(map[lineID]int, len(written))
-	for _, id := range written {
-		writtenCounts[id]++
-	}
-	for index := e.to.start; index < e.to.end; index++ {
-		if id := e.side.ids[index]; writtenCounts[id] > 0 {
-			writtenCounts[id]--
-		} else {
-			m.writeLine(e.side.getLine(index))
+	return e.to.end - m.baseIndex
+}
+
+// writeNewLines writes the new lines of two edits at one index, of which one may be empty, and a line that both have once.
+//
+// It always takes the lesser of the two next lines. Appended rows then get one order however the merges of three or more
+// sides are grouped. If the order followed the sides, two partial merges could disagree, which looks like moved rows.
+func (m *merger) writeNewLines(first, second edit) {
+	// surplus counts how much more often a line was taken from first than from second.
+	surplus, isPair := map[lineID]int{}, first.side != nil && second.side != nil
+	for first.to.length() > 0 || second.to.length() > 0 {
+		next, sign := &first, 1
+		if first.to.length() == 0 || (second.to.length() > 0 && compareRows(second.side.getLine(second.to.start).text, first.side.getLine(first.to.start).text) < 0) {
+			next, sign = &second, -1
+		}
+		id := next.side.ids[next.to.start]
+		if sign*surplus[id] >= 0 {
+			m.writeLine(next.side.getLine(next.to.start))
+		}
+		if next.to.start++; isPair {
+			surplus[id] += sign
 		}
 	}
+}
+
+// compareRows orders rows by their text without quotes, and a shorter leading number first.
+func compareRows(first, second string) int {
+	countDigits := func(text string) int { return len(text) - len(strings.TrimLeft(text, "0123456789")) }
+	first, second = strings.ReplaceAll(first[:min(len(first), maxComparedLength)], `"`, ""), strings.ReplaceAll(second[:min(len(second), maxComparedLength)], `"`, "")
+	return cmp.Or(cmp.Compare(countDigits(first), countDigits(second)), cmp.Compare(first, second))
 }
 
 // writeUnchanged writes the base lines before end, each with the quoting and ending of a side that rewrote those.

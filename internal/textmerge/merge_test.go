@@ -164,6 +164,28 @@ func TestChangesToDifferentRowsAlwaysMerge(t *testing.T) {
 	}
 }
 
+// Each member appends rows and merges with others at random. The base of two members is the rows that both have.
+func TestAppendedRowsMergeInOneOrderWhateverTheGrouping(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		tables := slices.Repeat([]string{"id,note\n"}, 4)
+		for step := range 100 {
+			first, second := random.IntN(len(tables)), random.IntN(len(tables))
+			if random.IntN(3) > 0 {
+				tables[first] += fmt.Sprintf("%d-%d,take\n", random.IntN(20), step)
+				continue
+			}
+			base := strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(tables[first])), func(row string) bool { return !strings.Contains("\n"+tables[second], "\n"+row) }), "")
+			merged, err := Merge(FormatTable, []byte(base), []byte(tables[first]), []byte(tables[second]))
+			swapped, _ := Merge(FormatTable, []byte(base), []byte(tables[second]), []byte(tables[first]))
+			if err != nil || !slices.Equal(merged, swapped) || len(merged) != len(tables[first])+len(tables[second])-len(base) {
+				t.Fatalf("seed %d: expected one union of %q and %q, actual %q and %q, error %v", seed, tables[first], tables[second], merged, swapped, err)
+			}
+			tables[first] = string(merged)
+		}
+	}
+}
+
 // FuzzMerge checks that a result has every line that a side added, and no line that neither side has.
 func FuzzMerge(f *testing.F) {
 	for _, c := range slices.Concat(cleanCases, conflictCases) {
