@@ -25,6 +25,9 @@ const (
 	ChangeUnset ChangeKind = "unset"
 	// ChangeRevert is the revert of a device. Its effects are changes of their own.
 	ChangeRevert ChangeKind = "revert"
+	// ChangePurge and ChangePrune precede all other changes until this device has carried them out, whatever their time.
+	ChangePurge ChangeKind = "purge"
+	ChangePrune ChangeKind = "prune"
 )
 
 // Change is one change of one entry.
@@ -49,8 +52,10 @@ type Change struct {
 	Value     *string `json:"value,omitempty"`
 	// StaleSave is set for a ChangeEdit that probably came from an editor with older text open.
 	StaleSave *StaleSave `json:"stale_save,omitempty"`
-	// Device is the name of the device of a ChangeRevert.
+	// Device is the name of the device of a ChangeRevert, or of one whose change a ChangeKeep discards.
 	Device string `json:"device,omitempty"`
+	// Purge has the state of a ChangePurge or a ChangePrune on this device.
+	Purge *Purge `json:"purge,omitempty"`
 }
 
 // Authorship names the device that wrote a claim, and its member.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,10 +14,12 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
 
 const (
@@ -60,7 +63,8 @@ func (s *Server) getLog(call *call) (apitype.LogPage, error) {
 	}
 	err = s.visitScope(call, func(scope location) error {
 		query.Path = scope.path
-		return s.peer.Namespace().ReadLog(call.ctx, scope.project.ID, query, func(record namespace.LogRecord) error {
+		s.addPurges(&page, scope, query)
+		err := s.peer.Namespace().ReadLog(call.ctx, scope.project.ID, query, func(record namespace.LogRecord) error {
 			if page.addChange(record.Position, s.describeChange(scope.project, record)) {
 				return nil
 			}
@@ -68,6 +72,7 @@ func (s *Server) getLog(call *call) (apitype.LogPage, error) {
 			query.Since = time.Unix(0, page.changes[page.limit].position.Written.Timestamp)
 			return fs.SkipAll
 		})
+		return s.bundles.ExplainRefusal(call.ctx, scope.project.ID, scope.path, err)
 	})
 	response := apitype.LogPage{Changes: []apitype.Change{}, SkippedProjects: call.skippedProjects}
 	for index, next := range page.changes {
@@ -78,6 +83,26 @@ func (s *Server) getLog(call *call) (apitype.LogPage, error) {
 		}
 	}
 	return response, err
+}
+
+// addPurges adds the purges that overlap scope. An unfinished one comes first, so that a false date cannot hide it.
+func (s *Server) addPurges(page *logPage, scope location, query namespace.LogQuery) {
+	path, _ := namespace.NormalizePath(scope.path) // ReadLog reports an invalid path.
+	remotePath := formatRemotePath(scope.project, path)
+	for _, purge := range s.peer.Purges().ListPurges(scope.project.ID) {
+		var author claim.DeviceID
+		id, err := blob.ParseRef(purge.ID)
+		position := namespace.LogPosition{Written: claim.Rank{Timestamp: purge.Time.UnixNano(), Ref: id}}
+		if purge.State == apitype.PurgePending || purge.State == apitype.PurgeWaiting {
+			position.Written.Timestamp = math.MaxInt64
+		}
+		overlaps := path == "" || slashpath.Contains(remotePath, purge.Path) || slashpath.Contains(purge.Path, remotePath)
+		if cmp.Or(err, author.UnmarshalText([]byte(purge.DeviceID))) == nil && overlaps && query.Selects(position, author) {
+			page.addChange(position, apitype.Change{
+				Kind: apitype.ChangeKind(purge.Kind), Path: purge.Path, Claim: purge.ID, Timestamp: purge.Time, Authorship: s.describeAuthor(author), Purge: &purge,
+			})
+		}
+	}
 }
 
 // listMemberDevices returns the devices of a member, revoked ones included. Letter case matters only if it tells members apart.
@@ -124,14 +149,15 @@ func (s *Server) describeChange(project catalog.Project, record namespace.LogRec
 		Kind: record.Kind, Path: formatRemotePath(project, record.Path), Claim: written.Ref.String(), Timestamp: convertTime(written.Timestamp),
 		Authorship: s.describeAuthor(record.Author), Directory: record.IsDirectory, Tag: record.Tag, Attribute: record.Attribute, Value: record.Value,
 	}
+	if record.OtherDevice != (claim.DeviceID{}) {
+		change.Device = s.getDeviceName(record.OtherDevice)
+	}
 	switch {
 	case record.Content != nil:
 		change.Size, change.Directory = new(record.Content.GetSize()), record.Content.IsBundle()
 		if record.StaleSave != nil {
 			change.StaleSave = new(s.describeStaleSave(change.Path, *record.StaleSave, change.Timestamp))
 		}
-	case record.Kind == apitype.ChangeRevert:
-		change.Device = s.getDeviceName(record.RevertedDevice)
 	case record.ToPath != "":
 		if change.To = formatRemotePath(project, record.ToPath); record.FromPath != "" {
 			change.From = formatRemotePath(project, record.FromPath)

@@ -84,8 +84,12 @@ func formatChange(change apitype.Change) string {
 		subject += "/"
 	}
 	switch {
+	case change.Purge != nil:
+		subject += fmt.Sprintf("  %s, id %s: %s", formatVersionCount(change.Purge.VersionCount), change.Claim[:shortPurgeIDLength], describePurgeProgress(change.Purge.PurgeProgress))
 	case change.To != "":
 		subject = cmp.Or(change.From, "?") + " -> " + change.To
+	case change.Kind == apitype.ChangeKeep && change.Device != "":
+		subject += "  discarding the change by " + change.Device
 	case change.StaleSave != nil:
 		subject += ": " + formatStaleSave(*change.StaleSave)
 	case change.Size != nil:

@@ -80,6 +80,22 @@ func TestLogShowsEveryKindOfChange(t *testing.T) {
 	testutil.RequireEqual(t, "", query.Cursor)
 }
 
+func TestLogStartsWithAPendingPurgeAndDiffHidesItsVersions(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	pruned := runner.server.WriteFile("film/day/a", "withdrawn\n")
+	runner.server.WriteFile("film/day/a", "kept\n")
+	id := decodeResult[apitype.PurgePlan](runner, "prune", "film/day", "--keep-within", "0s", "--yes").ID
+	runner.server.WriteFile("film/b", "later")
+	for _, scope := range []string{"film", "film/day/a"} {
+		testutil.RequireContains(t, runner.readLog(scope)[0], "(peer0) prune film/day 1 version, id "+id[:12]+": pending, deletes after 7d")
+	}
+	testutil.RequireEqual(t, []string{"(peer0) add film/b 5 B"}, runner.readLog("film/b"))
+	testutil.RequireEqual(t, "@@ -0,0 +1,1 @@\n+kept\n", runner.readDiff("film/day/a"))
+	runner.requireFailure(3, "purged", "diff", "film/day/a", "--version", pruned.Claim)
+	runner.requireSuccess("purge", "--cancel", id)
+	testutil.RequireContains(t, runner.readLog()[1], "prune", "canceled")
+}
+
 // readDiff returns the output of "pmesh diff" after its two header lines.
 func (r commandRunner) readDiff(arguments ...string) string {
 	r.t.Helper()
@@ -131,6 +147,9 @@ func TestDiffShowsConflictsAndWhatAnEditOfAMergeRemoved(t *testing.T) {
 	testutil.RequireEqual(t, lost.Claim, otherSide.Claim)
 	testutil.RequireEqual(t, "@@ -1,2 +1,2 @@\n 1\n-B\n+A\n", a.readDiff(otherSide.Path))
 	testutil.RequireEqual(t, "@@ -1,2 +1,2 @@\n 1\n-2\n+B\n", a.readDiff("film/a.txt", "--new-version", won.Claim))
+
+	a.requireSuccess("conflicts", "--keep", otherSide.Path)
+	testutil.RequireEqual(t, "(peer0) keep film/a.txt discarding the change by peer1", a.readLog("film/a.txt")[0])
 
 	testutil.RequireEqual(t, 1, strings.Count(a.requireSuccess("log", "film/b.txt"), " merge "))
 	testutil.RequireEqual(t, "@@ -1,2 +1,2 @@\n-1\n+A\n B\n", a.readDiff("film/b.txt"))

@@ -91,8 +91,8 @@ func (r *resolver) findPrevious(owners []fold.Child, selected *revision) *revisi
 	slices.SortFunc(replaced, func(a, b fold.Head) int { return b.Compare(&a) })
 	records := slices.DeleteFunc(slices.Collect(r.view.ScanHistory(permanode, claim.KeyMerge)), func(record fold.Head) bool { return !record.IsMerge() })
 	for _, head := range fold.ApplyMerges(replaced, records) {
-		if differs(&head) {
-			return &revision{Head: head, owner: selected.owner}
+		if previous := (revision{Head: head, owner: selected.owner}); differs(&head) && !r.isPurged(previous) {
+			return &previous
 		}
 	}
 	return r.findNewest(owners, func(head *fold.Head) bool {

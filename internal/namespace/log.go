@@ -49,6 +49,11 @@ func (q LogQuery) getStart() LogPosition {
 	return start
 }
 
+// Selects applies every field but Path to a change.
+func (q LogQuery) Selects(position LogPosition, author claim.DeviceID) bool {
+	return position.Compare(q.getStart()) >= 0 && position.Written.Timestamp >= convertTime(q.Since) && (q.Authors == nil || slices.Contains(q.Authors, author))
+}
+
 // ReadLog calls visit for each selected change, newest first, until visit returns an error or fs.SkipAll.
 func (n *Namespace) ReadLog(ctx context.Context, project claim.ProjectID, query LogQuery, visit func(LogRecord) error) error {
 	return n.runQuery(ctx, project, query.Path, func(r *resolver, path string) error {
@@ -155,9 +160,15 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 	if head, isApplied := s.view.GetOperation(operation.Permanode, operation.Key, source.Ref); !isApplied || s.isDuplicateMerge(operation.Permanode, head) {
 		return false
 	}
-	if record.Kind == apitype.ChangeEdit {
+	switch record.Kind {
+	case apitype.ChangeEdit:
 		if save, isStale := source.FindStaleSave(operation.Permanode); isStale {
 			record.StaleSave = &save
+		}
+	case apitype.ChangeKeep:
+		if index := slices.IndexFunc(operation.Supersedes, func(ref blob.Ref) bool { return !slices.Contains(operation.ListRepeated(), ref) }); index >= 0 {
+			discarded, _ := s.view.GetOperation(operation.Permanode, operation.Key, operation.Supersedes[index])
+			record.OtherDevice = discarded.Author
 		}
 	}
 	if operation.Key == claim.KeyLocation {

@@ -24,7 +24,7 @@ type LogRecord struct {
 	Content        *claim.Content
 	Tag, Attribute string
 	Value          *string
-	RevertedDevice claim.DeviceID
+	OtherDevice    claim.DeviceID
 	StaleSave      *claim.StaleSave
 }
 
@@ -62,7 +62,7 @@ func describeOperation(operation *claim.Operation, isCreated bool) (record LogRe
 	}
 	switch {
 	case operation.Permanode == getRecordsPermanode():
-		if device, isRevert := strings.CutPrefix(key, string(revertKeyPrefix)); isRevert && record.RevertedDevice.UnmarshalText([]byte(device)) == nil {
+		if device, isRevert := strings.CutPrefix(key, string(revertKeyPrefix)); isRevert && record.OtherDevice.UnmarshalText([]byte(device)) == nil {
 			record.Kind = apitype.ChangeRevert
 		}
 	case operation.Key == claim.KeyContent, operation.Key == claim.KeyDirectory:

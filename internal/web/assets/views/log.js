@@ -4,7 +4,7 @@ import { createButton, showDialog } from '../actions.js';
 import { buildUrl, getJson } from '../api.js';
 import { renderActions, renderEmptyState, renderField, renderHeading, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { formatSize, formatStartOfDay, formatTime, getBaseName } from '../format.js';
+import { formatCount, formatDuration, formatSize, formatStartOfDay, formatTime, getBaseName } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatChangedRoute, formatRoute } from '../router.js';
 import { isComparableText, renderDifferences } from './compare.js';
@@ -25,6 +25,8 @@ const predicates = {
   set: (link, { attribute, value }) => [`set “${attribute}” to “${value}” on `, link],
   unset: (link, { attribute }) => [`removed “${attribute}” from `, link],
   revert: (link, { device }) => [`undid the changes by the device ${device} in `, link],
+  purge: (link, { purge }) => [`ordered a purge of ${formatCount(purge.version_count, 'version')} in `, link],
+  prune: (link, { purge }) => [`ordered a prune of ${formatCount(purge.version_count, 'version')} in `, link],
 };
 
 function createDifferencesButton({ kind, path, claim, size, directory, timestamp }) {
@@ -35,10 +37,12 @@ function createDifferencesButton({ kind, path, claim, size, directory, timestamp
   return createButton('Differences', showDifferences, { icon: 'eye', 'data-key': `${claim} ${path}` });
 }
 
+const describePurgeState = ({ state, remaining_seconds: seconds = 0 }) => (state === 'pending' ? `takes effect here in ${formatDuration(seconds)}` : state);
+
 function renderChange(change) {
   const link = renderRouteLink({ item: change.path }, { class: 'link' }, change.path);
   const subject = change.kind === 'merge' ? 'pmesh' : change.member;
-  const details = [formatTime(change.timestamp), change.author_name, change.size !== undefined && formatSize(change.size)];
+  const details = [formatTime(change.timestamp), change.author_name, change.size !== undefined && formatSize(change.size), change.purge && describePurgeState(change.purge)];
   const warning = change.stale_save && `This save removed changes by ${change.stale_save.members.join(', ')}, probably because the editor had older text open. They are in the file’s history.`;
   return renderListItem(
     [html.strong(subject), ' ', predicates[change.kind](link, change), warning && renderNotice('warning', warning)],
