@@ -2,12 +2,14 @@ package peer_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/catalog"
+	"github.com/permanode-mesh/pmesh/internal/config"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
@@ -67,6 +69,18 @@ func TestFailedWriteLeavesTheOpenInvitesUnchanged(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(tablePath))
 	_, err := issuer.CancelInvite(expected[0].ID.String())
 	testutil.RequireNoError(t, err)
+}
+
+func TestPausedPeerResumesAlthoughTheSettingCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	paused, project, data := mesh.Nodes[0], mesh.CreateProject("film"), []byte("unsent")
+	testutil.RequireNoError(t, paused.UpdateNetworkSettings(func(settings *config.Config) { settings.Paused = true }))
+	paused.PutFile(project, "note", data)
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(paused.Options.Directory, config.FileName+".tmp"), 0o700))
+	err := paused.UpdateNetworkSettings(func(settings *config.Config) { settings.Paused = false })
+	testutil.RequireContains(t, fmt.Sprint(err), "applies until the peer restarts")
+	mesh.Nodes[1].WaitForFile(project, "note", data)
 }
 
 // requireNoExchangeLoop checks that a catalog that cannot be stored is not reconciled over and over.

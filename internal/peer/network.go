@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/config"
@@ -19,17 +20,21 @@ func (p *Peer) GetNetworkSettings() config.Config {
 	return p.network.current
 }
 
-// UpdateNetworkSettings saves and applies a change of UploadLimit, DownloadLimit or Paused. modify
-// runs once on the stored and once on the current settings.
+// UpdateNetworkSettings applies and saves a change of UploadLimit, DownloadLimit or Paused. modify
+// runs once on the stored and once on the current settings. The change applies even if it cannot be saved,
+// because a paused peer with a full disk needs the network to free space.
 func (p *Peer) UpdateNetworkSettings(modify func(*config.Config)) error {
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
-	if err := config.Update(p.directory, modify); err != nil {
-		return err
-	}
 	settings := p.network.current
 	modify(&settings)
+	if err := settings.Validate(); err != nil {
+		return err
+	}
 	p.applyNetworkSettings(settings)
+	if err := config.Update(p.directory, modify); err != nil {
+		return fmt.Errorf("the setting applies until the peer restarts, but could not be saved: %w", err)
+	}
 	return nil
 }
 
