@@ -41,7 +41,7 @@ func TestStalledStreamsTakeBoundedMemoryAndStopNoOthers(t *testing.T) {
 		for range 40 {
 			streams.Go(func() { _, _ = f.Tracker.OpenPartialTree(expected).WriteTo(stream) })
 			streams.Go(func() {
-				writer := f.Tracker.NewWriter(project)
+				writer := f.NewWriter(project)
 				defer writer.Close()
 				_, _ = writer.WriteFile(t.Context(), io.MultiReader(bytes.NewReader(data[:test.stallOffset]), stream))
 			})
