@@ -31,6 +31,35 @@ type Operation struct {
 	Repeats, Supersedes []blob.Ref
 }
 
+// ListParents returns what the operation descends from: the claims that it repeats or, for an edit, supersedes.
+func (o *Operation) ListParents() []blob.Ref {
+	if len(o.Repeats) > 0 {
+		return o.Repeats
+	}
+	return o.Supersedes
+}
+
+// ClaimSet is a set of claim refs.
+type ClaimSet map[blob.Ref]struct{}
+
+// Contains reports whether claimRef is in the set.
+func (s ClaimSet) Contains(claimRef blob.Ref) bool {
+	_, isMember := s[claimRef]
+	return isMember
+}
+
+// ComputeClosure returns starts and all claims that listNext leads to from them.
+func ComputeClosure(starts []blob.Ref, listNext func(blob.Ref) []blob.Ref) ClaimSet {
+	closure := ClaimSet{}
+	for pending := slices.Clone(starts); len(pending) > 0; {
+		next := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; !closure.Contains(next) {
+			closure[next], pending = struct{}{}, append(pending, listNext(next)...)
+		}
+	}
+	return closure
+}
+
 func appendRefs(buffer []byte, refs []blob.Ref) []byte {
 	for index := range refs {
 		buffer = append(buffer, refs[index][:]...)

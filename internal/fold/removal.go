@@ -70,41 +70,46 @@ func (v *View) FindUnseenMetadata(permanode blob.Ref) (key claim.Key, head Head,
 }
 
 // ListLostRemovals returns the tombstones on a content or tag register that a concurrent change has overridden,
-// and that no resolution has superseded. Such a change replaced or moved a value that the tombstone removed, and
-// a listed value descends from it.
+// and that no resolution has superseded. A listed value descends from such a change, which the tombstone's author
+// had not seen, and which replaced or moved a value that the author had seen.
 func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones []Head) {
 	r, isContent := v.loadRegister(registerID{permanode: permanode, key: key}), key == claim.KeyContent
 	if !r.mayHaveLostRemoval() && (!isContent || !v.loadNode(permanode).mayHaveLostDelete()) {
 		return nil
 	}
-	operations, isReplaced, isSuperseded := v.ListOperations(permanode, key), map[blob.Ref]bool{}, map[blob.Ref]bool{}
-	unvisited := make(map[blob.Ref]Operation, len(operations))
-	for _, operation := range operations {
-		unvisited[operation.Claim] = operation
+	history, isSuperseded := v.ListOperations(permanode, key), map[blob.Ref]bool{}
+	operations := make(map[blob.Ref]Operation, len(history))
+	for _, operation := range history {
+		operations[operation.Claim] = operation
 		for _, claimRef := range operation.Supersedes {
 			isSuperseded[claimRef] = true
 		}
 	}
-	pending := ListClaims(v.ListHeads(permanode, key)...)
-	if len(pending) == 0 {
-		pending = ListClaims(v.ListVersions(permanode)...)
+	listed := v.ListHeads(permanode, key)
+	if len(listed) == 0 {
+		listed = v.ListVersions(permanode)
 		for _, move := range v.ListOperations(permanode, claim.KeyMovedContent) {
-			unvisited[move.Claim] = Operation{Supersedes: move.Repeats}
+			operations[move.Claim] = Operation{Supersedes: move.Repeats}
 		}
 	}
-	for index := 0; index < len(pending); index++ {
-		operation := unvisited[pending[index]]
-		delete(unvisited, pending[index])
-		if pending = append(pending, operation.Repeats...); len(operation.Repeats) == 0 {
-			for _, claimRef := range operation.Supersedes {
-				isReplaced[claimRef], pending = true, append(pending, claimRef)
+	successors := map[blob.Ref][]blob.Ref{}
+	for ancestor := range ComputeClosure(ListClaims(listed...), func(ref blob.Ref) []blob.Ref { return new(operations[ref]).ListParents() }) {
+		for _, replaced := range operations[ancestor].Supersedes {
+			if len(operations[ancestor].Repeats) == 0 {
+				successors[replaced] = append(successors[replaced], ancestor)
 			}
 		}
 	}
-	for _, operation := range operations {
-		if operation.Value == nil && len(operation.Repeats) == 0 && !isSuperseded[operation.Claim] &&
-			slices.ContainsFunc(operation.Supersedes, func(claimRef blob.Ref) bool { return isReplaced[claimRef] }) {
-			tombstones = append(tombstones, operation.Head)
+	for _, operation := range history {
+		if operation.Value != nil || len(operation.Repeats) > 0 || isSuperseded[operation.Claim] {
+			continue
+		}
+		seen := ComputeClosure(operation.Supersedes, func(ref blob.Ref) []blob.Ref { return operations[ref].Supersedes })
+		for claimRef := range seen {
+			if slices.ContainsFunc(successors[claimRef], func(successor blob.Ref) bool { return !seen.Contains(successor) }) {
+				tombstones = append(tombstones, operation.Head)
+				break
+			}
 		}
 	}
 	slices.SortFunc(tombstones, func(a, b Head) int { return b.Compare(&a) })

@@ -31,20 +31,13 @@ func getCommandID(operation *fold.Operation) commandID {
 	return commandID{author: operation.Author, writeTime: operation.WriteTime}
 }
 
-type claimSet map[blob.Ref]struct{}
-
-func (s claimSet) contains(claimRef blob.Ref) bool {
-	_, isMember := s[claimRef]
-	return isMember
-}
-
-func intersectSets(a, b claimSet) claimSet {
+func intersectSets(a, b fold.ClaimSet) fold.ClaimSet {
 	if len(a) > len(b) {
 		a, b = b, a
 	}
-	common := claimSet{}
+	common := fold.ClaimSet{}
 	for claimRef := range a {
-		if b.contains(claimRef) {
+		if b.Contains(claimRef) {
 			common[claimRef] = struct{}{}
 		}
 	}
@@ -100,33 +93,20 @@ func (g *Graph) AddForeignClaims(isForeign func(blob.Ref) bool) {
 	}
 }
 
-// listParents returns what an operation descends from: the versions that it repeats or, for an edit, supersedes.
-func listParents(operation *fold.Operation) []blob.Ref {
-	if len(operation.Repeats) > 0 {
-		return operation.Repeats
-	}
-	return operation.Supersedes
-}
-
 func listNamedClaims(operation *fold.Operation) []blob.Ref {
 	return append(slices.Clip(operation.Supersedes), operation.Repeats...)
 }
 
 // computeClosure returns starts and all claims that listNext leads to. isComplete is false if one of them is absent.
-func (g *Graph) computeClosure(listNext func(*fold.Operation) []blob.Ref, starts ...blob.Ref) (closure claimSet, isComplete bool) {
-	closure, isComplete = claimSet{}, true
-	for pending := slices.Clone(starts); len(pending) > 0; {
-		next := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; closure.contains(next) {
-			continue
+func (g *Graph) computeClosure(listNext func(*fold.Operation) []blob.Ref, starts ...blob.Ref) (closure fold.ClaimSet, isComplete bool) {
+	isComplete = true
+	closure = fold.ComputeClosure(starts, func(claimRef blob.Ref) []blob.Ref {
+		if operation := g.operations[claimRef]; operation != nil {
+			return listNext(operation)
 		}
-		closure[next] = struct{}{}
-		if operation := g.operations[next]; operation != nil {
-			pending = append(pending, listNext(operation)...)
-		} else {
-			isComplete = false
-		}
-	}
+		isComplete = false
+		return nil
+	})
 	return closure, isComplete
 }
 
@@ -137,15 +117,15 @@ func (g *Graph) HasAncestry(versions []fold.Head) bool {
 }
 
 // findNearest returns the members of an ancestor-closed set that are no other member's ancestor.
-func (g *Graph) findNearest(ancestors claimSet) (nearest []blob.Ref) {
-	parents := claimSet{}
+func (g *Graph) findNearest(ancestors fold.ClaimSet) (nearest []blob.Ref) {
+	parents := fold.ClaimSet{}
 	for claimRef := range ancestors {
-		for _, parent := range listParents(g.operations[claimRef]) {
+		for _, parent := range g.operations[claimRef].ListParents() {
 			parents[parent] = struct{}{}
 		}
 	}
 	for claimRef := range ancestors {
-		if !parents.contains(claimRef) {
+		if !parents.Contains(claimRef) {
 			nearest = append(nearest, claimRef)
 		}
 	}
@@ -155,10 +135,10 @@ func (g *Graph) findNearest(ancestors claimSet) (nearest []blob.Ref) {
 
 // ListEditsBetween returns the edits that later descends from or is, and that earlier does not, newest first.
 func (g *Graph) ListEditsBetween(earlier, later fold.Head) (edits []fold.Head) {
-	excluded, _ := g.computeClosure(listParents, fold.ListClaims(earlier)...)
-	included, _ := g.computeClosure(listParents, fold.ListClaims(later)...)
+	excluded, _ := g.computeClosure((*fold.Operation).ListParents, fold.ListClaims(earlier)...)
+	included, _ := g.computeClosure((*fold.Operation).ListParents, fold.ListClaims(later)...)
 	for claimRef := range included {
-		if operation := g.operations[claimRef]; operation != nil && operation.Value != nil && len(operation.Repeats) == 0 && !excluded.contains(claimRef) {
+		if operation := g.operations[claimRef]; operation != nil && operation.Value != nil && len(operation.Repeats) == 0 && !excluded.Contains(claimRef) {
 			edits = append(edits, operation.Head)
 		}
 	}
@@ -167,10 +147,10 @@ func (g *Graph) ListEditsBetween(earlier, later fold.Head) (edits []fold.Head) {
 
 // ListEarlierVersions returns the edits that version descends from, and the merges of those, newest first.
 func (g *Graph) ListEarlierVersions(version fold.Head) []fold.Head {
-	ancestors, _ := g.computeClosure(listParents, fold.ListClaims(version)...)
+	ancestors, _ := g.computeClosure((*fold.Operation).ListParents, fold.ListClaims(version)...)
 	versions := g.ListEditsBetween(fold.Head{}, version)
 	for _, record := range g.records {
-		if !slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return !ancestors.contains(input) }) {
+		if !slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return !ancestors.Contains(input) }) {
 			versions = append(versions, record)
 		}
 	}

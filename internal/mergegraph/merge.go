@@ -52,7 +52,7 @@ type Result struct {
 // side is a version, or the result of merging several.
 type side struct {
 	// ancestors includes the versions themselves. discarded has what they supersede without descending from it.
-	ancestors, discarded claimSet
+	ancestors, discarded fold.ClaimSet
 }
 
 type computation struct {
@@ -77,7 +77,7 @@ func (c *computation) mergeVersions(claims []blob.Ref) (result Result) {
 			result.Err = ErrMissingClaim
 		}
 	}
-	merged := side{ancestors: claimSet{}, discarded: claimSet{}}
+	merged := side{ancestors: fold.ClaimSet{}, discarded: fold.ClaimSet{}}
 	for _, version := range sortByRank(versions) {
 		if err := c.addVersion(&result, merged, version); err != nil && result.Err == nil {
 			result.Err = err
@@ -123,7 +123,7 @@ func (g *Graph) computeSide(claimRef blob.Ref) (side, error) {
 	if !isComplete {
 		return side{}, ErrMissingClaim
 	}
-	ancestors, _ := g.computeClosure(listParents, claimRef)
+	ancestors, _ := g.computeClosure((*fold.Operation).ListParents, claimRef)
 	// A revert does not discard the versions that it repeats in its other claims.
 	var repeated []blob.Ref
 	for ancestor := range ancestors {
@@ -131,8 +131,8 @@ func (g *Graph) computeSide(claimRef blob.Ref) (side, error) {
 			repeated = append(repeated, g.repeated[getCommandID(operation)]...)
 		}
 	}
-	kept, _ := g.computeClosure(listParents, repeated...)
-	maps.DeleteFunc(named, func(other blob.Ref, _ struct{}) bool { return ancestors.contains(other) || kept.contains(other) })
+	kept, _ := g.computeClosure((*fold.Operation).ListParents, repeated...)
+	maps.DeleteFunc(named, func(other blob.Ref, _ struct{}) bool { return ancestors.Contains(other) || kept.Contains(other) })
 	return side{ancestors: ancestors, discarded: named}, nil
 }
 
@@ -180,8 +180,8 @@ func (g *Graph) IsExecutable(inputs []fold.Head) bool {
 	if index < 0 {
 		return isExecutable
 	}
-	first, _ := g.computeClosure(listParents, inputs[0].Claim)
-	second, _ := g.computeClosure(listParents, inputs[index].Claim)
+	first, _ := g.computeClosure((*fold.Operation).ListParents, inputs[0].Claim)
+	second, _ := g.computeClosure((*fold.Operation).ListParents, inputs[index].Claim)
 	var bases []fold.Head
 	for _, claimRef := range g.findNearest(intersectSets(first, second)) {
 		bases = append(bases, g.operations[claimRef].Head)
@@ -193,7 +193,7 @@ func (g *Graph) IsExecutable(inputs []fold.Head) bool {
 }
 
 // readRecorder is a Contents in which all versions are equal. It collects the claims that are read.
-type readRecorder claimSet
+type readRecorder fold.ClaimSet
 
 func (r readRecorder) ReadVersion(version fold.Head) ([]byte, error) {
 	r[version.Claim] = struct{}{}

@@ -22,6 +22,7 @@ func TestChangesThatLoseToOrAsARemovalAreReported(t *testing.T) {
 	}{
 		"delete and edits":           {deleteFile, edit, "day/cut.mov", apitype.ConflictLostDelete, isDeleted},
 		"directory delete and edits": {deleteDirectory, edit, "day/cut.mov", apitype.ConflictLostDelete, isDeleted},
+		"edit, delete and edits":     {func(p *testPeer) { p.putText("day/cut.mov", "v9"); deleteFile(p) }, edit, "day/cut.mov", apitype.ConflictLostDelete, isDeleted},
 		"delete and move":            {deleteFile, func(p *testPeer) { p.movePath("day/cut.mov", "x.mov") }, "x.mov", apitype.ConflictLostDelete, isDeleted},
 		"untag and tag": {untag, func(p *testPeer) { p.addTags("day/cut.mov", "select") }, "day/cut.mov", apitype.ConflictLostUntag,
 			func(p *testPeer) bool { return len(p.requireEntry("day/cut.mov").Tags) == 0 }},
@@ -58,6 +59,7 @@ func TestSequentialRemovalsAreNoConflicts(t *testing.T) {
 		func() { a.restorePath("cut.mov", RestoreOptions{}) },
 		func() { a.movePath("cut.mov", "x.mov") },
 		func() { a.setAttribute("x.mov", "take", "2") },
+		func() { a.putText("x.mov", "v3") },
 		func() { b.deleteTree("x.mov") },
 		func() { a.revertDevice(b) },
 		func() { a.putText("x.mov", "v1") },
