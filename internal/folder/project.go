@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/folder/leaf"
@@ -109,6 +110,10 @@ func (p *peerProject) NeedsRepair(version state.Version) (bool, error) {
 	}
 	isEvicted, err := p.peer.Retention().IsEvicted(p.id, version.Claim, version.Content.Root)
 	return !isEvicted, err
+}
+
+func (p *peerProject) IsErased(version state.Version) (bool, error) {
+	return p.peer.Retention().IsErased(p.id, completeness.Version{Root: version.Content.Root, Permanode: version.Permanode, Claim: version.Claim}, false)
 }
 
 func (p *peerProject) RequestContent(version state.Version) error {

@@ -127,6 +127,21 @@ func (m *Mirror) ListVersions(permanodes []blob.Ref) (versions []Version) {
 	return versions
 }
 
+// ListPurgedContents returns the purged and pruned versions of permanodes, which ListVersions omits.
+func (m *Mirror) ListPurgedContents(permanodes []blob.Ref) (contents []claim.Content) {
+	view := m.resolver.view
+	for _, permanode := range permanodes {
+		for _, key := range []claim.Key{claim.KeyContent, claim.KeyMerge} {
+			for _, head := range slices.Collect(view.ScanHistory(permanode, key)) {
+				if view.IsPurged(permanode, key, &head) {
+					contents = append(contents, head.Content())
+				}
+			}
+		}
+	}
+	return contents
+}
+
 // IsCurrent reports whether version is still listed, also as a conflict copy.
 func (m *Mirror) IsCurrent(version Version) bool {
 	return slices.ContainsFunc(m.resolver.view.ListVersions(version.Permanode), func(head fold.Head) bool { return head.Content().Root == version.Content.Root })

@@ -44,6 +44,8 @@ type Content interface {
 	IsComplete(root tree.Root) (bool, error)
 	// NeedsRepair reports whether the store lacks content that it is meant to hold.
 	NeedsRepair(version state.Version) (bool, error)
+	// IsErased reports whether this device has given up the bytes of version because of a purge.
+	IsErased(version state.Version) (bool, error)
 	// RequestContent makes sure that an incomplete version is being fetched.
 	RequestContent(version state.Version) error
 	// OfferContent announces a tree that a claim references and that was just read from the disk.
@@ -104,4 +106,8 @@ func (v *storeView) HasClaim(version state.Version) bool {
 
 func (v *storeView) NeedsRepair(version state.Version) bool {
 	return v.checkResult(v.engine.options.Project.NeedsRepair(version))
+}
+
+func (v *storeView) IsErased(version state.Version) bool {
+	return v.checkResult(v.engine.options.Project.IsErased(version))
 }

@@ -86,7 +86,7 @@ func (e *Engine) endRecovery() {
 	header := &e.state.Header
 	header.IsRollbackHeld = header.IsRollbackHeld && e.hasWaitingNode(func(node *plan.Node) bool { return node.IsOffline && node.HasLocalChange() })
 	if header.Recovery != state.RecoveryNone && !e.hasWaitingNode(func(node *plan.Node) bool {
-		isUnidentified := node.Synced == nil && node.Local != nil && !node.IsIdentified && !node.IsLive
+		isUnidentified := node.Synced == nil && node.Local != nil && (!node.IsIdentified || node.IsPurgedCopy) && !node.IsLive
 		return isUnidentified || node.Obstacle != nil || (node.Synced != nil && node.Synced.Doubt != state.DoubtNone)
 	}) {
 		header.Recovery, header.SyncedUntil, e.moves = state.RecoveryNone, 0, nil
@@ -133,6 +133,12 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 		version = e.findCopiedVersion(node, e.listOccupants(node, e.moves))
 	}
 	if node.IsIdentified = true; version == nil {
+		node.IsPurgedCopy = !node.IsDirectory && slices.ContainsFunc(e.remote.mirror.ListPurgedContents(e.listOccupants(node, e.moves)), func(purged claim.Content) bool {
+			return plan.HasEqualBytes(purged, *node.Local.Content)
+		})
+		if node.IsPurgedCopy {
+			e.releaseWork(node)
+		}
 		e.scheduler.notifyChange(node)
 		return nil
 	}

@@ -107,6 +107,8 @@ type Facts struct {
 	IsAbsenceFinal bool
 	// IsIdentified reports that the project's history has no version that the unrecorded entry is a copy of.
 	IsIdentified bool
+	// IsPurgedCopy reports, together with IsIdentified, that it is a copy of a version that has left the history.
+	IsPurgedCopy bool
 	// IsNameTaken reports that the disk has refused the real name of an entry with a substitute.
 	IsNameTaken bool
 	// IsDisowned reports that the directory at the recorded name is another one, because it contains this one.

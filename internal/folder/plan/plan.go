@@ -34,6 +34,8 @@ type Store interface {
 	HasClaim(version state.Version) bool
 	// NeedsRepair reports whether the store has lost content that it is meant to hold.
 	NeedsRepair(version state.Version) bool
+	// IsErased reports whether this device has given up the bytes of version because of a purge.
+	IsErased(version state.Version) bool
 	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
 	HadLocation(node *Node) bool
 }
@@ -57,6 +59,11 @@ type Planner struct {
 // PlanNode returns the next operation of node.
 func (p *Planner) PlanNode(node *Node) Operation {
 	operation := p.selectOperation(node)
+	if operation.Kind == KindPublishDelete || operation.Kind == KindPublishMove {
+		if conflictCopy := p.findChangedCopy(node); conflictCopy != nil {
+			operation = newWait(Wait{Cause: CauseBusy, Blocker: conflictCopy, Deadline: p.Now.Add(AbsenceDelay)})
+		}
+	}
 	if operation.Node == nil {
 		operation.Node = node
 	}
@@ -132,7 +139,7 @@ func isReplacedDirectory(node *Node) bool {
 func FindUnverifiedAncestor(node *Node) *Node {
 	parent := node.GetLocation().Parent
 	if node.IsMissing() {
-		for parent = node.SyncedParent; parent.IsMissing(); {
+		for parent = node.SyncedParent; !parent.IsOnDisk(); {
 			parent = parent.SyncedParent
 		}
 	}
@@ -201,6 +208,9 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 	}
 	if p.Header.Recovery != state.RecoveryNone && !node.IsIdentified && !node.IsLive {
 		return Operation{Kind: KindIdentify}
+	}
+	if node.IsIdentified && node.IsPurgedCopy {
+		return newWait(Wait{Cause: CauseFault, Reason: "not sent: it is a copy of a purged or pruned version; delete it, or rename it to publish it again"})
 	}
 	return p.planAddition(node)
 }

@@ -164,7 +164,7 @@ func (p *Planner) planReplacement(node *Node) Operation {
 		return newWait(Wait{Cause: CauseIncomplete, Reason: "kept while concurrent edits are being merged"})
 	case remote != nil && !p.isComplete(remote):
 		return Operation{Kind: KindFetch}
-	case !node.IsStored && (node.Local.Inode == 0 || !p.Store.IsComplete(synced.Content.Root)):
+	case !node.IsStored && (node.Local.Inode == 0 || (!p.Store.IsComplete(synced.Content.Root) && !p.Store.IsErased(synced.Version))):
 		// The stamp may hide a change, or the file may be the last copy of an evicted version.
 		return p.planRead(node)
 	case p.IsStarting:

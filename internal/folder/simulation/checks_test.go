@@ -35,8 +35,10 @@ type content struct {
 	copyCount int
 	// isRepeated reports that a move or the resolution of a conflict since then survives a concurrent removal.
 	isRepeated bool
-	permanodes []blob.Ref
-	wasMoved   bool
+	// isCopyRemoved reports that the removal was that of one side of a conflict.
+	isCopyRemoved bool
+	permanodes    []blob.Ref
+	wasMoved      bool
 }
 
 // causes is what the user of one device has done, or suffered, since the folders last converged.
@@ -44,13 +46,13 @@ type causes struct {
 	// putCounts is the number of versions that the folder may publish of each content: one for a save or a rename.
 	putCounts map[*content]int
 	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
-	isTouched map[*content]bool
-	hasMoved  bool
+	isTouched              map[*content]bool
+	hasMoved, hasPublished bool
 	// movedPermanodes are those whose move the folder has published.
 	movedPermanodes []blob.Ref
 	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
-	hasFault, wasRestored, hasUsedRules, hasLostEvents bool
-	restoredParts                                      int
+	hasFault, wasRestored, hasUsedRules, hasLostEvents, hasLostClaims bool
+	restoredParts                                                     int
 	// directories has the permanode that each directory on the disk stood for.
 	directories map[*inode]blob.Ref
 }
@@ -87,11 +89,10 @@ func (d *device) noteRemoval(node *inode) {
 	}
 }
 
-// noteConflictCopyRemoval allows for the rule that removing a conflict copy has no effect once its version is the only one.
 func (d *device) noteConflictCopyRemoval(target entry) {
 	for _, removed := range append(listEntries(target.node, ""), target) {
 		if found := d.findContent(removed.node.data); found != nil && strings.Contains(removed.name, fold.ConflictMarker) {
-			found.isRepeated = true
+			found.isCopyRemoved = true
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (w *world) noteClaimLoss() {
 		}
 	}
 	for _, d := range w.devices {
-		d.causes.hasFault = true
+		d.causes.hasFault, d.causes.hasLostClaims = true, true
 		for _, present := range d.listContents(d.disk.root) {
 			if isOnDisk[present] = true; !isStored[present] || present.isRepeated {
 				d.causes.putCounts[present]++
@@ -165,6 +166,7 @@ func (d *device) reviveUnpublished(isUndetectable bool) {
 // checkClaim requires a user's operation on this device for each change that its folder publishes.
 func (d *device) checkClaim(signed *claim.Claim) {
 	changes := d.uncommitted
+	d.causes.hasPublished = true
 	if d.uncommitted = nil; len(changes) == 0 {
 		d.reportViolation("%s commits a claim without saving its intent", d.name)
 	}
@@ -201,7 +203,8 @@ func (d *device) checkClaim(signed *claim.Claim) {
 	}
 	for _, operation := range signed.Operations {
 		if value, err := claim.DecodeContent(operation.Value); err == nil && operation.Rank != nil && d.contents[value.Root] != nil {
-			d.contents[value.Root].isRepeated = true
+			repeated := d.contents[value.Root]
+			repeated.isRepeated, repeated.isCopyRemoved = repeated.isRepeated || repeated.remover != d, true
 		}
 	}
 }
@@ -279,7 +282,7 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1:
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !saved.mayBeLastVersion():
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
 		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
@@ -301,6 +304,16 @@ func (w *world) checkConvergence() {
 			}
 		}
 	}
+}
+
+// mayBeLastVersion allows for the rule that removing a conflict copy has no effect once another device has removed the other side.
+func (c *content) mayBeLastVersion() bool {
+	return c.isCopyRemoved && c.remover.hasConcurrentUser()
+}
+
+// hasConcurrentUser reports whether another folder has published a change since the folders last converged.
+func (d *device) hasConcurrentUser() bool {
+	return slices.ContainsFunc(d.devices, func(other *device) bool { return other != d && other.causes.hasPublished })
 }
 
 // mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to
@@ -331,7 +344,7 @@ func (d *device) mayHaveMerged(permanode blob.Ref) bool {
 
 // checkDirectoryIdentities requires that no other directory on the disk has taken the permanode of one that is still there.
 func (d *device) checkDirectoryIdentities(directories map[*inode]namespace.MirrorEntry) {
-	if d.disk.isFAT || d.causes.wasRestored || d.causes.hasUsedRules || d.causes.hasLostEvents {
+	if d.disk.isFAT || d.causes.wasRestored || d.causes.hasUsedRules || d.causes.hasLostEvents || d.causes.hasLostClaims {
 		return
 	}
 	for _, actual := range listEntries(d.disk.root, "") {

@@ -34,6 +34,22 @@ func (d *device) movePath(source, destination string) {
 	d.moveEntry(d.findEntry(source), d.findEntry(destination))
 }
 
+// runCommands takes a comma-separated list of "rm PATH", "mkdir PATH", "save PATH" and "mv SOURCE DESTINATION".
+func (d *device) runCommands(commands string) {
+	for command := range strings.SplitSeq(commands, ",") {
+		switch words := strings.Fields(command); words[0] {
+		case "rm":
+			d.deleteEntry(d.findEntry(words[1]))
+		case "mkdir":
+			d.createDirectories(words[1])
+		case "save":
+			d.savePath(words[1])
+		default:
+			d.movePath(words[1], words[2])
+		}
+	}
+}
+
 // runScript calls script with two devices that have synced directories, and requires that they converge afterwards.
 func runScript(t *testing.T, directories []string, script func(first, second *device)) {
 	t.Helper()
@@ -116,5 +132,17 @@ func TestFileThatIsRenamedAndEditedKeepsItsPermanode(t *testing.T) {
 		first.savePath("a/final")
 		first.converge()
 		testutil.RequireEqual(t, expected, first.replica.listEntries()["a/final"].Permanode)
+	})
+}
+
+func TestDeleteOfDirectoriesThatHaveTradedPlacesIsPublished(t *testing.T) {
+	runScript(t, []string{"a/b"}, func(first, second *device) {
+		first.savePath("c")
+		first.converge()
+		first.runCommands("rm c, mv a/b c, mv a c/a")
+		first.runFor(0)
+		first.runCommands("rm c")
+		first.converge()
+		testutil.RequireEqual(t, "", second.describeFiles())
 	})
 }

@@ -90,7 +90,7 @@ func (d *device) cutPower(random *rand.Rand) {
 	for _, file := range listAllEntries(d.disk.root, "") {
 		// A file whose removal is undone is news to the project if that never had it, or not at this path.
 		returned := d.findContent(file.node.data)
-		if lastData[file.node] != file.node.data && d.causes.isTouched[returned] && (d.causes.hasMoved || !returned.isPublished) {
+		if lastData[file.node] != file.node.data && d.causes.isTouched[returned] && (d.causes.hasMoved || d.causes.hasLostClaims || !returned.isPublished) {
 			d.noteMovedContent(returned)
 		}
 	}
