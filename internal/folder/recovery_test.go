@@ -237,3 +237,20 @@ func restoreStateAfterInterruptedRound(t *testing.T, fileAge time.Duration) {
 	b.startSync()
 	expectFiles(snapshot{"x": "v4", "added": "v5", "offline": "v6"}, a, b)
 }
+
+// A claim of this device that the folder did not write starts a narrower search of the history.
+func TestRestoreAfterAHeldRollbackPublishesNoOldFile(t *testing.T) {
+	a, b := startChangesAfterBackup(t, func(d *device) {
+		d.WriteFile("edited", "later edit")
+		d.RemovePath("day1/deleted")
+	})
+	a.node.Start()
+	_, err := a.node.Namespace().CreateDirectory(t.Context(), a.project, "day2")
+	a.requireNoError(err)
+	runShell(t, a.Root, "rsync -a --delete --modify-window=-1 ../backup/ ./")
+	a.startSync()
+	a.waitForScan()
+	a.waitForStatus(apitype.FolderBlocked, "day1/deleted changed while the peer was stopped")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
+	expectFiles(snapshot{"edited": "later edit", "day1/kept": "v3", "day2": foldertest.Directory}, a, b)
+}

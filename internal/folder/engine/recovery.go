@@ -79,6 +79,9 @@ func (e *Engine) decideNode(node *plan.Node, decision Decision) {
 func (e *Engine) startRecovery(directory *plan.Node) {
 	e.state.Header.Recovery, e.state.Header.SyncedUntil = state.RecoveryRestored, 0
 	e.doubtSubtree(directory)
+	for _, node := range e.trees.ListNodes() {
+		node.IsIdentified = false // A replay has searched only a part of the history.
+	}
 }
 
 // endRecovery runs when no node is queued. It ends what no waiting node needs any more.
