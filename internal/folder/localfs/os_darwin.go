@@ -29,5 +29,3 @@ func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
 func renameWithFlags(from int, name string, to int, newName string, flags uint32) error {
 	return unix.RenameatxNp(from, name, to, newName, flags)
 }
-
-func (osFile) HasWriter() bool { return false }

@@ -1,3 +1,0 @@
-package localfs
-
-func (f osFile) IsOpenElsewhere() bool { return f.hasLock() }
