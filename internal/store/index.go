@@ -59,6 +59,8 @@ type index struct {
 
 	flushMutex  sync.Mutex
 	cancelFlush atomic.Pointer[context.CancelCauseFunc] // ends the wait of the last call of flush
+	// unconfirmedFlushErr is the error of the last flush, until Pebble also reports it as a background error.
+	unconfirmedFlushErr atomic.Pointer[error]
 }
 
 func openIndex(fs vfs.FS, path string, logger *slog.Logger) (*index, error) {
@@ -110,7 +112,7 @@ func (x *index) buildOptions() *pebble.Options {
 			BackgroundError: x.handleBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.markCorrupt(info.Details) },
 			CompactionEnd:   x.handleCompactionEnd,
-			FlushBegin:      func(pebble.FlushInfo) { x.replayCost.Store(0) }, // or a short flush would follow each full one
+			FlushBegin:      x.handleFlushBegin,
 			FlushEnd:        x.handleFlushEnd,
 		},
 	}
@@ -127,9 +129,6 @@ func (x *index) buildOptions() *pebble.Options {
 	options.Experimental.CompactionDebtConcurrency = 128 << 20
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 2
-	// This is the default scheduler without its 100 ms ticker. Pebble still schedules compactions at
-	// the end of each flush and compaction.
-	x.scheduler.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.CompactionScheduler = &x.scheduler
 	return options
 }
@@ -146,6 +145,12 @@ func (x *index) markCorrupt(cause error) {
 }
 
 func (x *index) handleBackgroundError(err error) {
+	if flushErr := x.unconfirmedFlushErr.Load(); flushErr != nil && errors.Is(err, *flushErr) {
+		x.unconfirmedFlushErr.Store(nil)
+		if cancel := x.cancelFlush.Load(); cancel != nil {
+			defer (*cancel)(err)
+		}
+	}
 	if platform.IsReadOnlyDisk(err) {
 		x.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
 		return
@@ -155,14 +160,19 @@ func (x *index) handleBackgroundError(err error) {
 	}
 }
 
-func (x *index) handleFlushEnd(info pebble.FlushInfo) {
-	// Pebble reports a successful flush without output as an error that it does not export.
-	if info.Err == nil || info.Err.Error() == "pebble: empty table" {
+func (x *index) handleFlushBegin(pebble.FlushInfo) {
+	x.replayCost.Store(0) // Otherwise a short flush would follow each full one.
+	if x.unconfirmedFlushErr.Swap(nil) != nil {
 		x.fs.backgroundErr.Store(nil)
-		return
 	}
-	if cancel := x.cancelFlush.Load(); cancel != nil {
-		(*cancel)(info.Err)
+}
+
+// handleFlushEnd also gets an error for a successful flush without output. Only a failure is followed by a background error.
+func (x *index) handleFlushEnd(info pebble.FlushInfo) {
+	if info.Err == nil {
+		x.fs.backgroundErr.Store(nil)
+	} else {
+		x.unconfirmedFlushErr.Store(&info.Err)
 	}
 }
 
