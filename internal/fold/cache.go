@@ -3,6 +3,9 @@ package fold
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
+
+	"github.com/permanode-mesh/pmesh/internal/recent"
 )
 
 const (
@@ -26,30 +29,28 @@ func (h keyHasher) computeFingerprint(key []byte) fingerprint {
 //
 // Transactions write through the cache before their batch commits, so a failed commit discards it.
 type rowCache struct {
-	current, previous map[fingerprint][]byte
-	currentSize       int
-	supersededRecord  [1]byte
+	rows             recent.Map[fingerprint, []byte]
+	currentSize      int
+	supersededRecord [1]byte
 }
 
 func newRowCache() *rowCache {
-	return &rowCache{current: map[fingerprint][]byte{}}
+	return &rowCache{}
 }
 
 func (c *rowCache) getRow(id fingerprint) (value []byte, isCached bool) {
-	if value, isCached = c.current[id]; !isCached {
-		value, isCached = c.previous[id]
-	}
-	return value, isCached
+	return c.rows.Get(id)
 }
 
 func (c *rowCache) putRow(id fingerprint, value []byte) {
 	if c.currentSize > cacheGenerationSize {
-		c.current, c.previous, c.currentSize = make(map[fingerprint][]byte, len(c.current)), c.current, 0
+		c.rows.Rotate()
+		c.currentSize = 0
 	}
-	if replaced, isCached := c.current[id]; isCached {
+	if replaced, isCached := c.rows.GetCurrent(id); isCached {
 		c.currentSize -= cacheEntryOverhead + len(replaced)
 	}
-	c.current[id] = value
+	c.rows.Put(id, value, math.MaxInt)
 	c.currentSize += cacheEntryOverhead + len(value)
 }
 

@@ -3,14 +3,14 @@ package fold
 import (
 	"iter"
 
+	"github.com/permanode-mesh/pmesh/internal/bloom"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
 const (
 	// filterWordCount gives a filter of 1 MiB.
-	filterWordCount = 1 << 17
-	// maxFilterKeyCount is the load at which about one absent key in eight passes the filter.
-	maxFilterKeyCount = 14 * filterWordCount
+	filterWordCount   = 1 << 17
+	maxFilterKeyCount = bloom.MaxKeysPerWord * filterWordCount
 	// scanKeysPerMiss is about how many keys a scan reads in the time of one lookup.
 	scanKeysPerMiss = 16
 	// minScanMissCount keeps a peer with little traffic from allocating the filter.
@@ -26,7 +26,7 @@ const (
 // proportion to the lookups that the filter would have saved. A full filter starts again, empty.
 type keyFilter struct {
 	hasher   keyHasher
-	words    []uint64
+	words    bloom.Filter
 	keyCount int
 	projects map[claim.ProjectID]*filterCoverage
 }
@@ -39,22 +39,13 @@ type filterCoverage struct {
 	missCount, nextScanCount int
 }
 
-func (f *keyFilter) locateKey(id fingerprint) (word *uint64, mask uint64) {
-	hash := id[0]
-	return &f.words[(hash>>24)%filterWordCount], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
-}
-
 func (f *keyFilter) addKey(id fingerprint) {
-	if word, mask := f.locateKey(id); *word&mask != mask {
-		*word |= mask
+	if f.words.Add(id[0]) {
 		f.keyCount++
 	}
 }
 
-func (f *keyFilter) mayContainKey(id fingerprint) bool {
-	word, mask := f.locateKey(id)
-	return *word&mask == mask
-}
+func (f *keyFilter) mayContainKey(id fingerprint) bool { return f.words.MayContain(id[0]) }
 
 // prepareProject returns the coverage of the project that index reads, after a scan if one is due.
 func (f *keyFilter) prepareProject(index *reader) *filterCoverage {
@@ -81,7 +72,7 @@ func (f *keyFilter) loadKeys(index *reader, limit int) (isLoaded bool) {
 		}
 	}
 	if f.words == nil {
-		f.words = make([]uint64, filterWordCount)
+		f.words = make(bloom.Filter, filterWordCount)
 	}
 	for key := range index.scanLookupKeys() {
 		f.addKey(f.hasher.computeFingerprint(key))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/recent"
 )
 
 // recentGenerationSize bounds each of the two generations of recentClaims.
@@ -12,8 +13,8 @@ const recentGenerationSize = 1 << 15
 // recentClaims remembers the claims that were stored last. Every claim arrives from several neighbors,
 // and this spares the duplicates an index lookup. The zero value is empty.
 type recentClaims struct {
-	// Each generation maps the first 8 bytes of a ref to the next 8.
-	newer, older map[uint64]uint64
+	// prefixes maps the first 8 bytes of a ref to the next 8.
+	prefixes recent.Map[uint64, uint64]
 }
 
 func splitRefPrefix(ref blob.Ref) (key, value uint64) {
@@ -22,22 +23,13 @@ func splitRefPrefix(ref blob.Ref) (key, value uint64) {
 
 func (r *recentClaims) contains(ref blob.Ref) bool {
 	key, expected := splitRefPrefix(ref)
-	actual, ok := r.newer[key]
-	if !ok {
-		actual, ok = r.older[key]
-	}
+	actual, ok := r.prefixes.Get(key)
 	return ok && actual == expected
 }
 
 func (r *recentClaims) addClaim(ref blob.Ref) {
-	if len(r.newer) == recentGenerationSize {
-		r.dropOlder()
-	}
-	if r.newer == nil {
-		r.newer = map[uint64]uint64{}
-	}
 	key, value := splitRefPrefix(ref)
-	r.newer[key] = value
+	r.prefixes.Put(key, value, recentGenerationSize)
 }
 
-func (r *recentClaims) dropOlder() { r.newer, r.older = nil, r.newer }
+func (r *recentClaims) dropOlder() { r.prefixes.Rotate() }

@@ -131,7 +131,7 @@ func TestIndexCorruptionAtRunTimeLeadsToRebuild(t *testing.T) {
 	for _, path := range listIndexFiles(t, fs, ".sst") {
 		testutil.RequireNoError(t, fs.FlipBit(path, 100))
 	}
-	f.locations.recent.current = nil // The lookup has to reach the index.
+	f.locations.recent = recentLocations{} // The lookup has to reach the index.
 	if _, err := f.Read(claims[0].Ref); err == nil || errors.Is(err, errcode.NotFound) {
 		t.Fatalf("expected a corruption error, actual %v", err)
 	}

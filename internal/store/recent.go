@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/recent"
 )
 
 // recentGenerationSize bounds recentLocations to about 20 MiB.
@@ -27,8 +28,8 @@ type locationChange struct {
 // Invariant: a cached location is the indexed one. Under locationTable.mutex, an update removes its
 // refs from the cache before its commit and adds them afterwards. Lookups add nothing.
 type recentLocations struct {
-	mutex             sync.RWMutex
-	current, previous map[blob.Ref]location
+	mutex   sync.RWMutex
+	entries recent.Map[blob.Ref, location]
 }
 
 // findLocations sets found[i] for each cached refs[i], and returns the indexes of the others.
@@ -36,10 +37,7 @@ func (r *recentLocations) findLocations(refs []blob.Ref, found []location) (miss
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for i, ref := range refs {
-		if found[i] = r.current[ref]; !found[i].isPresent() {
-			found[i] = r.previous[ref]
-		}
-		if !found[i].isPresent() {
+		if found[i], _ = r.entries.Get(ref); !found[i].isPresent() {
 			missedIndexes = append(missedIndexes, i)
 		}
 	}
@@ -51,8 +49,7 @@ func (r *recentLocations) removeLocations(changes []locationChange) {
 	defer r.mutex.Unlock()
 	for _, change := range changes {
 		if change.wasPresent {
-			delete(r.current, change.ref)
-			delete(r.previous, change.ref)
+			r.entries.Delete(change.ref)
 		}
 	}
 }
@@ -69,14 +66,11 @@ func (r *recentLocations) addLocations(changes []locationChange) {
 func (r *recentLocations) addPart(changes []locationChange) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.current == nil || len(r.current)+len(changes) > recentGenerationSize {
-		r.current, r.previous = make(map[blob.Ref]location, len(r.current)), r.current
-	}
 	for _, change := range changes {
 		if change.next.isPresent() {
-			r.current[change.ref] = change.next
+			r.entries.Put(change.ref, change.next, recentGenerationSize)
 		} else {
-			delete(r.current, change.ref) // An earlier change of this update may have added it.
+			r.entries.Delete(change.ref) // An earlier change of this update may have added it.
 		}
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/bloom"
 )
 
 const (
 	// filterWordCount gives a filter of 256 KiB.
-	filterWordCount = 1 << 15
-	// maxFilterRefCount is the load at which about one absent ref in eight passes the filter.
-	maxFilterRefCount = 14 * filterWordCount
+	filterWordCount   = 1 << 15
+	maxFilterRefCount = bloom.MaxKeysPerWord * filterWordCount
 	// filterLoadCount is the number of new blobs after which the filter is loaded, so a peer with little traffic has none.
 	filterLoadCount = 8192
 	// maxFilterScanCount bounds the scan that loads the filter, for which one commit waits.
@@ -25,29 +25,16 @@ const (
 // Invariant: while words is not nil, it has the bits of every indexed blob. Under locationTable.mutex,
 // an update adds its refs before its commit. Bits are never cleared, and a full filter is discarded.
 type refFilter struct {
-	words atomic.Pointer[filterWords]
+	words atomic.Pointer[bloom.Filter]
 	// addedCount counts the new blobs since the start. It is guarded by locationTable.mutex.
 	addedCount int
 }
 
-type filterWords [filterWordCount]atomic.Uint64
-
-func (w *filterWords) locateRef(ref blob.Ref) (word *atomic.Uint64, mask uint64) {
-	return &w[binary.BigEndian.Uint16(ref[:])%filterWordCount], 1<<(ref[2]&63) | 1<<(ref[3]&63) | 1<<(ref[4]&63) | 1<<(ref[5]&63)
-}
-
-func (w *filterWords) addRef(ref blob.Ref) {
-	word, mask := w.locateRef(ref)
-	word.Or(mask)
-}
+func getFilterHash(ref blob.Ref) uint64 { return binary.BigEndian.Uint64(ref[:]) }
 
 func (f *refFilter) mayContain(ref blob.Ref) bool {
 	words := f.words.Load()
-	if words == nil {
-		return true
-	}
-	word, mask := words.locateRef(ref)
-	return word.Load()&mask == mask
+	return words == nil || words.MayContain(getFilterHash(ref))
 }
 
 // MayContain is false only for an absent blob. It reads only memory.
@@ -66,7 +53,7 @@ func (t *locationTable) updateFilterLocked(changes []locationChange) {
 			t.filter.words.Store(nil)
 		}
 		if words := t.filter.words.Load(); words != nil {
-			words.addRef(change.ref)
+			words.Add(getFilterHash(change.ref))
 		}
 	}
 }
@@ -76,15 +63,15 @@ func (t *locationTable) loadFilterLocked(uncommitted []locationChange) {
 	if t.getStats().BlobCount > maxFilterScanCount {
 		return
 	}
-	words := new(filterWords)
+	words := make(bloom.Filter, filterWordCount)
 	for _, change := range uncommitted {
-		words.addRef(change.ref)
+		words.Add(getFilterHash(change.ref))
 	}
 	err := t.scanLocations(context.Background(), func(ref blob.Ref, _ location) error {
-		words.addRef(ref)
+		words.Add(getFilterHash(ref))
 		return nil
 	})
 	if err == nil {
-		t.filter.words.Store(words)
+		t.filter.words.Store(&words)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/recent"
 )
 
 // maxDeletedCount is the size of each of the two generations of deletedRecords.
@@ -19,23 +20,21 @@ type deletedRecord struct {
 
 // deletedRecords has the records that were deleted last, by inode. Another folder may still be reading their files.
 type deletedRecords struct {
-	mutex             sync.Mutex
-	current, previous map[uint64]deletedRecord
+	mutex   sync.Mutex
+	records recent.Map[uint64, deletedRecord]
 }
 
 func (d *deletedRecords) addRecord(record *Record) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.current == nil || len(d.current) == maxDeletedCount {
-		d.current, d.previous = map[uint64]deletedRecord{}, d.current
-	}
-	d.current[record.Stamp.Inode] = deletedRecord{stamp: record.Stamp, permanode: record.Permanode}
+	d.records.Put(record.Stamp.Inode, deletedRecord{stamp: record.Stamp, permanode: record.Permanode}, maxDeletedCount)
 }
 
-func (d *deletedRecords) listRecords(inode uint64) []deletedRecord {
+func (d *deletedRecords) findRecord(inode uint64) deletedRecord {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return []deletedRecord{d.current[inode], d.previous[inode]}
+	record, _ := d.records.Get(inode)
+	return record
 }
 
 // FindMovedPermanode returns the permanode of a present or recently deleted record of the entry that info
@@ -54,7 +53,7 @@ func (s *Store) FindMovedPermanode(info localfs.Info) (permanode blob.Ref, isFou
 			return nil
 		})
 	})
-	for _, candidate := range append(candidates, s.deleted.listRecords(info.Inode)...) {
+	for _, candidate := range append(candidates, s.deleted.findRecord(info.Inode)) {
 		recorded := candidate.stamp
 		isSameDirectory := recorded.IsDirectory() && info.IsDirectory() && recorded.Inode == info.Inode && info.BirthTime != 0
 		if info.Inode != 0 && info.BirthTime <= recorded.ChangeTime && (isSameDirectory || recorded.EqualsAfterRename(info.Stamp)) {
