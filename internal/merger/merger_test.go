@@ -7,9 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -152,4 +154,22 @@ func TestReadComputesAResultThatNoKeeperAwaits(t *testing.T) {
 	actual, err := io.ReadAll(file)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, mergedText, string(actual))
+}
+
+// The entry has two permanodes, and the resolution on each repeats a claim that only one of them has.
+func TestEditsMergeAfterOneOfTwoAddsWasKept(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	files := f.nodes[0].Namespace()
+	putText := func(text string, base namespace.Base) namespace.Entry {
+		entry, err := files.PutFile(t.Context(), f.project, "script.txt", strings.NewReader(text), namespace.PutOptions{Base: base})
+		testutil.RequireNoError(t, err)
+		return entry
+	}
+	copyName := fold.FormatConflictName("script.txt", putText(baseText, namespace.Base{}).Content.Root.Ref)
+	putText("other\n", namespace.Base{IsNone: true})
+	kept, err := files.ResolveConflict(t.Context(), f.project, copyName, namespace.ResolveOptions{Resolution: apitype.ResolutionKeep})
+	testutil.RequireNoError(t, err)
+	edits := []namespace.Entry{putText(firstText, namespace.Base{Claim: kept}), putText(secondText, namespace.Base{Claim: kept})}
+	testutil.RequireEqual(t, 0, len(f.waitForConflicts(f.nodes[0], edits)))
+	f.nodes[0].WaitForFile(f.project, "script.txt", []byte(mergedText))
 }

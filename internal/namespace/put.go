@@ -71,7 +71,9 @@ func (r *resolver) resolveBase(path string, current *item, base Base) (*version,
 	}
 	resolved := found.toVersion()
 	for _, owner := range owners {
-		if slices.ContainsFunc(r.view.ListVersions(owner.Permanode), resolved.includesHead) {
+		// The members of one entry share the claim of each edit, also after it was superseded.
+		shared, isShared := r.view.GetVersion(owner.Permanode, base.Claim)
+		if (isShared && !owner.IsDeleted() && resolved.includesHead(shared)) || slices.ContainsFunc(r.view.ListVersions(owner.Permanode), resolved.includesHead) {
 			resolved.addMember(owner)
 		}
 	}
