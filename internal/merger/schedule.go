@@ -183,11 +183,11 @@ func (s *Service) scheduleAttemptLocked(id fileID, file *fileState) {
 	})
 }
 
-// beginAttempt returns nil if the file was removed, or has an attempt already.
+// beginAttempt returns nil if the file was removed, has an attempt already, or has changed since the timer fired.
 func (s *Service) beginAttempt(id fileID, file *fileState) *attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.files[id] != file || file.cancelAttempt != nil {
+	if s.files[id] != file || file.cancelAttempt != nil || time.Now().Before(file.readyTime) {
 		return nil
 	}
 	next := &attempt{computation: computation{Service: s, id: id, mayFetch: file.isInFolder}, isOwnTurn: time.Since(file.readyTime) >= file.turnDelay}
