@@ -20,8 +20,8 @@ type Plan struct {
 
 // ComputePlan selects the neighbors and starts the dials that are due at now.
 func (s *Selector) ComputePlan(now time.Time) Plan {
-	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
-	builder.absentCount = s.countAbsent()
+	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now, isSought: map[*candidate]bool{}}
+	builder.absentCount, builder.isInUse = s.countAbsent(), s.isInUse
 	for ring := range s.iterateRings {
 		builder.addRing(ring)
 	}
@@ -34,10 +34,7 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 	}
 	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
 	for _, dial := range builder.dueDials {
-		if s.dialCount >= maxNearDialCount || (dial.priority >= nearRank && s.dialCount >= maxFarDialCount) {
-			break
-		}
-		if member := dial.member; !member.isDialing {
+		if member := dial.member; !member.isDialing && s.dialCount < builder.getDialLimit(dial) {
 			if member.attempts == nil {
 				member.attempts = &attemptHistory{firstStart: now}
 				builder.scheduleUpdate(now.Add(slowDialDelay))
@@ -62,6 +59,20 @@ type planBuilder struct {
 	dueDials []dueDial
 	// absentCount is the number of devices that share the budget of dials.
 	absentCount int
+	isInUse     map[claim.ProjectID]bool
+	// isSought has the far devices whose first dial is due for a project in use.
+	isSought map[*candidate]bool
+}
+
+// getDialLimit returns the number of running dials at which dial has to wait.
+func (b *planBuilder) getDialLimit(dial dueDial) int {
+	switch {
+	case dial.priority < nearRank:
+		return maxNearDialCount
+	case b.isSought[dial.member]:
+		return maxSearchDialCount
+	}
+	return maxFarDialCount
 }
 
 func (b *planBuilder) scheduleUpdate(deadline time.Time) {
@@ -101,6 +112,9 @@ func (b *planBuilder) addRing(ring ring) {
 		case member.attempts == nil:
 			firstDialBudget--
 			b.addDial(member, rank)
+			if rank >= nearRank && b.isInUse[ring.project] {
+				b.isSought[member] = true
+			}
 		case member.isDialing && !member.hasFailed() && !b.isDue(member.attempts.lastStart.Add(slowDialDelay)):
 			firstDialBudget--
 		default:

@@ -134,3 +134,30 @@ func TestLeaseSelectsANeighborUntilItExpires(t *testing.T) {
 		t.Fatalf("the lease does not end at NextUpdate in %+v", plan)
 	}
 }
+
+func TestSaveWidensTheSearchButNotItsRetries(t *testing.T) {
+	s := newSimulation(1000, 1)
+	selector := s.selectors[0]
+	selector.ExpediteProject(claim.ProjectID{})
+	runRound := func() int {
+		var dials []claim.DeviceID
+		for range 10 {
+			s.now = s.now.Add(slowDialDelay)
+			dials = append(dials, selector.ComputePlan(s.now).Dials...)
+		}
+		for _, device := range dials {
+			selector.FinishDial(device, s.now)
+		}
+		return len(dials)
+	}
+	if actual := runRound(); actual != maxSearchDialCount {
+		t.Fatalf("expected %d concurrent first dials, actual %d", maxSearchDialCount, actual)
+	}
+	for range 5 {
+		runRound()
+	}
+	s.now = s.now.Add(time.Hour)
+	if actual := runRound(); actual != maxFarDialCount {
+		t.Fatalf("expected %d concurrent retries, actual %d", maxFarDialCount, actual)
+	}
+}
