@@ -123,7 +123,7 @@ func (r *Replica) writeLocalClaims(ctx context.Context, claims []*claim.Claim, c
 // block, once they are durable and visible. Their fsync may wait up to maxDelay for another write.
 func (r *Replica) SubmitReceived(claims []*claim.Claim, content []store.Record, maxDelay time.Duration, done func(error)) {
 	request := r.prepareWrite(claims, false)
-	request.Records, request.MaxDelay = slices.Concat(content, request.Records), maxDelay
+	request.Records, request.MaxDelay, request.YieldsToLocal = slices.Concat(content, request.Records), maxDelay, true
 	r.options.Store.Submit(request, func(err error) {
 		r.finishWrite(claims)
 		done(err)

@@ -10,6 +10,9 @@ const (
 	// maxGroupBytes and maxGroupRecordCount are the sizes after which a group takes no further request.
 	maxGroupBytes       = 32 << 20
 	maxGroupRecordCount = 64 << 10
+	// A local request shares its group with at most maxSharedRecordCount earlier records that could yield to it.
+	// Indexing more takes longer than a second fsync.
+	maxSharedRecordCount = 32
 )
 
 type pendingWrite struct {
@@ -31,6 +34,8 @@ type commitQueue struct {
 	timer     *time.Timer
 	hasLeader bool
 	isClosing bool
+	// hasYielded is set if the last group overtook requests. The next one then takes them, so they never starve.
+	hasYielded bool
 }
 
 // enqueue adds write and reports whether the caller became the leader, which must call commitAll or commitOnce.
@@ -100,14 +105,35 @@ func (q *commitQueue) commitOnce() (isLeader bool) {
 func (q *commitQueue) takeGroup() []*pendingWrite {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count, recordCount := 0, 0
-	for byteCount := int64(0); count < len(q.writes) && byteCount < q.maxGroupBytes && recordCount < maxGroupRecordCount; count++ {
+	count, recordCount, maxCount := 0, 0, q.promoteLocalWritesLocked()
+	for byteCount := int64(0); count < maxCount && byteCount < q.maxGroupBytes && recordCount < maxGroupRecordCount; count++ {
 		recordCount += len(q.writes[count].Records)
 		byteCount += q.writes[count].byteCount
 	}
 	group := q.writes[:count]
 	q.writes = append([]*pendingWrite(nil), q.writes[count:]...) // a copy, so that the queue does not retain the group
 	return group
+}
+
+// promoteLocalWritesLocked moves local requests before the requests that yield to them, if those are long. It
+// returns the number of leading requests that may form the next group.
+func (q *commitQueue) promoteLocalWritesLocked() int {
+	var local, yielding []*pendingWrite
+	recordCount := 0
+	for _, write := range q.writes {
+		if write.YieldsToLocal {
+			yielding, recordCount = append(yielding, write), recordCount+len(write.Records)
+		} else if write.IsLocal && !slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindMark }) {
+			local = append(local, write)
+		} else {
+			break // The meaning of a mark depends on the records before it.
+		}
+	}
+	if q.hasYielded = !q.hasYielded && len(local) > 0 && recordCount > maxSharedRecordCount; !q.hasYielded {
+		return len(q.writes)
+	}
+	copy(q.writes, slices.Concat(local, yielding))
+	return len(local)
 }
 
 // cancel removes write and reports whether it was still queued.

@@ -61,6 +61,8 @@ type WriteRequest struct {
 	Records []Record
 	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
 	IsLocal bool
+	// YieldsToLocal lets later local requests without marks complete first.
+	YieldsToLocal bool
 	// UsesBallast treats the records like marks on a full disk. It is for the few bytes that freeing space needs.
 	UsesBallast bool
 	// BypassesCache is a hint that the records are large and will not be read soon, so they need no page cache.

@@ -51,7 +51,7 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests on one lane complete in the order of submission.
+// block. Valid requests on one lane complete in the order of submission, except for YieldsToLocal.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
