@@ -46,6 +46,7 @@ func ListBenchmarks() []Benchmark {
 		listFolderCostBenchmarks(),
 		listReadCostBenchmarks(),
 		listSharedLinkBenchmarks(),
+		listPoolBenchmarks(),
 		listGrowthBenchmarks(),
 		listCommandBenchmarks(),
 		listMergeBenchmarks(),

@@ -72,6 +72,14 @@ func (t *Trial) StartKeepers(ctx context.Context, peerCount int, chunkSize int64
 }
 
 func (t *Trial) startPeers(ctx context.Context, peerCount int, chunkSize int64) ([]*launcher.Peer, error) {
+	cluster, err := t.startCluster(ctx, peerCount, chunkSize)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Peers(), nil
+}
+
+func (t *Trial) startCluster(ctx context.Context, peerCount int, chunkSize int64) (*launcher.Cluster, error) {
 	options := t.options.Cluster
 	options.Binary, options.Directory, options.Logger = t.Binary, filepath.Join(t.Directory, "peers"), nil
 	options.Peers, options.ChunkSize = launcher.NewPeerSpecs(peerCount), chunkSize
@@ -83,7 +91,7 @@ func (t *Trial) startPeers(ctx context.Context, peerCount int, chunkSize int64) 
 		return nil, err
 	}
 	t.closers = append(t.closers, cluster)
-	return cluster.Peers(), nil
+	return cluster, nil
 }
 
 // StartProfiles profiles peers for profileSeconds if Options.ProfileDirectory is set. They must keep running that

@@ -132,9 +132,13 @@ func (n *Node) ConnectToInternet(uplink Uplink) (err error) {
 	if err != nil || uplink.BitsPerSecond == 0 || uplink.HasModem {
 		return err
 	}
-	burstSize := max(uplink.BitsPerSecond/8/250, 3000) // 4 ms, or two packets.
-	return n.runScript("tc", fmt.Sprintf("qdisc replace dev uplink root tbf rate %dbit burst %d latency %dms",
-		uplink.BitsPerSecond, burstSize, cmp.Or(uplink.QueueDelay, time.Second).Milliseconds()))
+	return n.LimitUplink(uplink.BitsPerSecond, cmp.Or(uplink.QueueDelay, time.Second))
+}
+
+// LimitUplink limits the upload of a connected node, with a buffer of queueDelay in the node's own kernel.
+func (n *Node) LimitUplink(bitsPerSecond int64, queueDelay time.Duration) error {
+	burstSize := max(bitsPerSecond/8/250, 3000) // 4 ms, or two packets.
+	return n.runScript("tc", fmt.Sprintf("qdisc replace dev uplink root tbf rate %dbit burst %d latency %dms", bitsPerSecond, burstSize, queueDelay.Milliseconds()))
 }
 
 // configureUplink sets the node's address and, if gateway is valid, its default route.
