@@ -116,6 +116,8 @@ type HealthSummary struct {
 	ShortProjectCount   int         `json:"short_project_count"`
 	UnknownProjectCount int         `json:"unknown_project_count"`
 	ShortCount          int64       `json:"short_count"`
+	// NoCopyCount is the sum of the projects' NoCopyCount.
+	NoCopyCount int64 `json:"no_copy_count"`
 	// MissingBytes is what remains to be copied.
 	MissingBytes int64 `json:"missing_bytes"`
 }

@@ -140,5 +140,6 @@ func (r metricRegistry) addHealth(summary *apitype.HealthSummary) {
 	r.addGauge("pool_short_projects", "Projects in the pool that are short of copies.", nil, int64(summary.ShortProjectCount))
 	r.addGauge("pool_unknown_projects", "Projects in the pool whose copies no host has counted.", nil, int64(summary.UnknownProjectCount))
 	r.addGauge("pool_short_versions", "Versions that are short of copies.", nil, summary.ShortCount)
+	r.addGauge("pool_no_copy_versions", "Versions that no host has.", nil, summary.NoCopyCount)
 	r.addGauge("pool_missing_bytes", "Size of the copies that the pool lacks.", nil, summary.MissingBytes)
 }

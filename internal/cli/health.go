@@ -46,6 +46,9 @@ The exit code is 4 if anything is short, or if no device could count a project.`
 func describeHealth(summary apitype.HealthSummary) string {
 	total := english.Plural(summary.ProjectCount, "project", "")
 	short := fmt.Sprintf("%s short of copies in %d of %s", english.Plural(int(summary.ShortCount), "version is", "versions are"), summary.ShortProjectCount, total)
+	if summary.NoCopyCount > 0 {
+		short += fmt.Sprintf(" (%d on no host)", summary.NoCopyCount)
+	}
 	unknown := fmt.Sprintf("the copies of %d of %s are unknown", summary.UnknownProjectCount, total)
 	switch {
 	case summary.ShortProjectCount > 0 && summary.UnknownProjectCount > 0:

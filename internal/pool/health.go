@@ -181,7 +181,7 @@ func (s *Service) collectHealth(ctx context.Context, projects []catalog.Project,
 	health.State, health.ProjectCount = apitype.HealthHealthy, len(projects)
 	for _, project := range health.Projects {
 		health.ShortCount, health.MissingBytes = health.ShortCount+project.ShortCount, health.MissingBytes+project.MissingBytes
-		if project.State == apitype.HealthShort {
+		if health.NoCopyCount += project.NoCopyCount; project.State == apitype.HealthShort {
 			health.ShortProjectCount++
 		} else if project.State != apitype.HealthHealthy {
 			health.UnknownProjectCount++

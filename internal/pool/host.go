@@ -35,8 +35,8 @@ type host struct {
 	ledger   *ledger
 	ingester ingester
 	exchange exchange
-	// hasCatalogChanged is set by the service and cleared by the planner.
-	hasCatalogChanged atomic.Bool
+	// hasCatalogChanged and hasErased are set by the service and cleared by the planner.
+	hasCatalogChanged, hasErased atomic.Bool
 	// isInformed is set while this host has the records that it can get, so that it may judge what is short.
 	isInformed atomic.Bool
 	// releaseReason says why the last attempt to release copies failed.
@@ -59,7 +59,7 @@ func startHost(options *Options, self claim.DeviceID, onReleased func()) (*host,
 		return nil, err
 	}
 	h.ingester.events = options.Bus.Subscribe(event.Filter{Types: []event.Type{event.Applied}}, maxQueuedClaims)
-	h.ingester.requested = workqueue.NewSignal()
+	h.ingester.requested, h.ingester.rescans = workqueue.NewSignal(), map[claim.ProjectID]bool{}
 	h.exchange.offered, h.exchange.offers = workqueue.NewSignal(), map[claim.DeviceID]positions{}
 	h.hasCatalogChanged.Store(true)
 	for _, run := range []func(context.Context){h.runIngester, h.pullOffers, h.notifySuccessors, h.runPlanner} {

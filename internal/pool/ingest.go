@@ -35,6 +35,8 @@ type ingester struct {
 	mutex sync.Mutex
 	// isScanned has a key for each served project, and says whether all of its claims but the queued ones have rows.
 	isScanned map[claim.ProjectID]bool
+	// rescans has the projects whose erased versions have changed since the last run began.
+	rescans map[claim.ProjectID]bool
 	// nextRunFinished is nil unless a report waits.
 	nextRunFinished chan struct{}
 }
@@ -66,8 +68,17 @@ func (g *ingester) setScanned(id claim.ProjectID, isScanned bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if _, isServed := g.isScanned[id]; isServed {
-		g.isScanned[id] = isScanned
+		g.isScanned[id] = isScanned && !g.rescans[id]
 	}
+}
+
+// requestRescan makes the next run read all claims of a project, also if a run is reading them now.
+func (g *ingester) requestRescan(id claim.ProjectID) {
+	g.mutex.Lock()
+	g.rescans[id] = true
+	g.mutex.Unlock()
+	g.setScanned(id, false)
+	g.requested.Notify()
 }
 
 func (g *ingester) hasScanned(id claim.ProjectID) bool {
@@ -99,12 +110,13 @@ func (h *host) ingestClaims(ctx context.Context) (isComplete bool, err error) {
 	g.mutex.Lock()
 	isScanned, finished := maps.Clone(g.isScanned), g.nextRunFinished
 	g.nextRunFinished = nil
+	clear(g.rescans)
 	g.mutex.Unlock()
 	if finished != nil {
 		defer close(finished)
 	}
 	events, hasOverflowed := g.events.TakeEvents()
-	writer := versionWriter{ledger: h.ledger}
+	writer := versionWriter{ledger: h.ledger, retention: h.options.Retention}
 	for ; len(events) > 0 && err == nil && !hasOverflowed; events = events[1:] {
 		if isScanned[events[0].Project] {
 			var source *claim.Claim
@@ -133,11 +145,12 @@ func (h *host) ingestClaims(ctx context.Context) (isComplete bool, err error) {
 	return isComplete && err == nil, err
 }
 
-// versionWriter adds versions to the rows in batches.
+// versionWriter adds versions to the rows in batches, and removes the erased ones.
 type versionWriter struct {
-	ledger   *ledger
-	keys     []treeKey
-	versions []retention.PooledVersion
+	retention *retention.Service
+	ledger    *ledger
+	keys      []treeKey
+	versions  []retention.PooledVersion
 }
 
 func (w *versionWriter) addClaim(source *claim.Claim) error {
@@ -162,12 +175,18 @@ func (w *versionWriter) flushVersions() error {
 	defer l.writeMutex.Unlock()
 	batch := l.index.NewIndexedBatch()
 	defer batch.Close()
-	var newTrees []treeKey
+	var changedTrees []treeKey
 	for index, key := range keys {
-		if isNewTree, err := addVersion(batch, key, versions[index]); err != nil {
+		update := addVersion
+		if isErased, err := w.retention.IsErased(key.project, versions[index].Version, versions[index].IsMove); err != nil {
 			return err
-		} else if isNewTree {
-			newTrees = append(newTrees, key)
+		} else if isErased {
+			update = removeVersion
+		}
+		if hasChanged, err := update(batch, key, versions[index]); err != nil {
+			return err
+		} else if hasChanged {
+			changedTrees = append(changedTrees, key)
 		}
 	}
 	if batch.Empty() {
@@ -179,7 +198,7 @@ func (w *versionWriter) flushVersions() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.revision++
-	for _, key := range newTrees {
+	for _, key := range changedTrees {
 		l.addChangedLocked(key, true)
 	}
 	l.changed.Notify()

@@ -150,7 +150,7 @@ func (p *planner) renewEpoch(ctx context.Context) error {
 	hasForeignWriter := foreignEpoch >= own.epoch && time.Since(own.epochTime) > minEpochInterval && !p.isCloned()
 	isLong := own.weight > max(minCompactedWeight, maxWeightPerTree*(own.treeCount+p.scan.declinedCount))
 	removalEpoch := p.options.Store.RemovalEpoch()
-	if !own.needsEpoch && !hasForeignWriter && !isLong && own.removalEpoch == removalEpoch {
+	if !p.hasErased.Swap(false) && !own.needsEpoch && !hasForeignWriter && !isLong && own.removalEpoch == removalEpoch {
 		return nil
 	}
 	previous := p.hosts.hosts[p.key].log
@@ -203,8 +203,8 @@ func (p *planner) addToSnapshot(project claim.ProjectID, root tree.Root) (isComp
 	}
 	if !isComplete {
 		state = placement.Declined
-		if versions, err := listVersions(p.ledger.index, key, root, 1); err == nil && p.taking.downloads[key] == nil && len(p.taking.downloads) < maxDownloadCount {
-			p.trackDownload(&candidate{key: key, version: versions[0].Version})
+		if versions, err := listVersions(p.ledger.index, key, root, 1); err == nil && len(versions) > 0 && p.taking.downloads[key] == nil && len(p.taking.downloads) < maxDownloadCount {
+			p.trackDownload(&candidate{key: key, version: versions[0]})
 		}
 	}
 	if p.own.pending = append(p.own.pending, entry{key, state}); len(p.own.pending) < maxRecordEntries {

@@ -180,6 +180,26 @@ func TestFullPoolGivesEachFileOneCopyFirstAndRecoversWhenHostsJoin(t *testing.T)
 	f.waitForHealth(f.writer, apitype.HealthHealthy)
 }
 
+func TestFilesSavedIntoAFullPoolAreReportedAndGetTheNextRoom(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("ab", 4*fileSize)
+	f.writeFiles(4)
+	f.waitForCopies(hosts, 2, 2)
+	f.writeFiles(3)
+	testutil.WaitUntil(t, func() error {
+		status, err := f.writer.GetStatus(t.Context())
+		if err == nil && status.Health.NoCopyCount != 3 {
+			err = fmt.Errorf("the summary is %+v", status.Health)
+		}
+		return err
+	})
+	health := f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthPoolFull, apitype.HealthTooFewHosts)
+	testutil.RequireContains(t, fmt.Sprint(health.Reasons), "even one copy of 3 versions")
+	hosts = append(hosts, f.addHosts("c", 3*fileSize)...)
+	f.waitForCopies(hosts, 1, 1)
+	testutil.RequireEqual(t, 8, f.countCopies(hosts[:2]))
+}
+
 func TestTooFewHostsAndMembersAreReportedAndMadeUp(t *testing.T) {
 	f := newFixture(t)
 	hosts := f.addHosts("ab", ample)

@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -51,8 +52,11 @@ type projectCounter struct {
 	short  []shortTree
 	// isHypothetical is set if some hosts are left out on request.
 	isHypothetical bool
+	hasPurges      bool
 	// causeCounts counts the trees of each cause.
 	causeCounts map[apitype.HealthCause]int
+	// unhostedCount counts the trees that no host has or has room for.
+	unhostedCount int
 }
 
 // reportProject counts the copies of a pooled project by the records.
@@ -74,7 +78,13 @@ func (h *host) reportProject(ctx context.Context, project catalog.Project, query
 	c.health = apitype.ProjectHealth{
 		Pooled: true, Copies: c.view.CopyCount, LeastCopyCount: c.view.CopyCount, HostCount: c.view.HostCount, MemberCount: c.view.MemberCount,
 	}
-	err := scanRows(h.ledger.index, project.ID, func(key treeKey, row treeRow) error { return cmp.Or(ctx.Err(), c.addTree(key, row)) })
+	err := h.options.Fold.Read(project.ID, func(view *fold.View) error {
+		c.hasPurges = len(view.ListAppliedPurges()) > 0
+		return nil
+	})
+	if err == nil {
+		err = scanRows(h.ledger.index, project.ID, func(key treeKey, row treeRow) error { return cmp.Or(ctx.Err(), c.addTree(key, row)) })
+	}
 	if err == nil {
 		err = c.finishReport(project)
 	}
@@ -107,6 +117,11 @@ func (c *projectCounter) addTree(key treeKey, row treeRow) error {
 	health, described := &c.health, c.hosts.describeTree(key, row)
 	described.ListRelatedHosts = nil // It changes who takes a copy, but not whether one does.
 	a := c.view.Assess(described)
+	if c.hasPurges && a.HeldCount < health.Copies {
+		if isPurged, err := c.isPurged(key, row.root); isPurged || err != nil {
+			return err
+		}
+	}
 	if a.IsUnavailable() {
 		if isOld, _, err := c.isOld(key, row.root); isOld || err != nil {
 			health.UnavailableOldCount++
@@ -159,7 +174,9 @@ func (c *projectCounter) addCauses(described placement.Tree, a placement.Assessm
 		}
 	}
 	if fullCount > 0 {
-		c.causeCounts[apitype.HealthPoolFull]++
+		if c.causeCounts[apitype.HealthPoolFull]++; a.SourceCount == 0 && a.IsSettled() {
+			c.unhostedCount++
+		}
 	}
 	if fullCount < a.UnplacedCount {
 		c.causeCounts[apitype.HealthTooFewHosts]++
@@ -198,6 +215,10 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 		if count := c.causeCounts[item.cause]; count > 0 {
 			health.Causes, health.Reasons = append(health.Causes, item.cause), append(health.Reasons, fmt.Sprintf(item.format, english.Plural(count, "version", "")))
 		}
+	}
+	if c.unhostedCount > 0 {
+		health.Reasons = append(health.Reasons, fmt.Sprintf("no host has room for even one copy of %s: do not delete the originals",
+			english.Plural(c.unhostedCount, "version", "")))
 	}
 	c.addSilentHosts()
 	c.truncateShort()

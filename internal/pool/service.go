@@ -104,6 +104,11 @@ func Start(options Options) *Service {
 	options.Copies.SetLocator(s.locateTrees)
 	options.Engine.SetHolderFinder(s.findHolders)
 	options.Retention.SetReleaseTest(s.isReleasing)
+	options.Retention.SetErasureHandler(func(id claim.ProjectID) {
+		if h := s.host.Load(); h != nil {
+			h.handleErasure(id)
+		}
+	})
 	options.Catalog.AddChangeHandler(func([]catalog.Change) {
 		if h := s.host.Load(); h != nil {
 			h.hasCatalogChanged.Store(true)

@@ -81,6 +81,10 @@ func (k treeKey) encode(table byte) []byte {
 	return append(k.project.AppendIndexPrefix(make([]byte, 0, 112), table), k.id[:]...)
 }
 
+func encodeVersionKey(key treeKey, version retention.PooledVersion) []byte {
+	return append(append(codec.AppendBool(key.encode(tableVersions), version.IsMove), version.Claim[:]...), version.Permanode[:]...)
+}
+
 func encodeRelatedPrefix(project claim.ProjectID, permanode uint64) []byte {
 	return binary.BigEndian.AppendUint64(project.AppendIndexPrefix(nil, tableRelated), permanode)
 }
@@ -120,7 +124,7 @@ func scanRows(reader pebble.Reader, project claim.ProjectID, visit func(treeKey,
 
 // addVersion records a reference of a claim in batch, which is indexed, and reports whether its tree was not claimed before.
 func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (isNewTree bool, err error) {
-	versionKey := append(append(codec.AppendBool(key.encode(tableVersions), version.IsMove), version.Claim[:]...), version.Permanode[:]...)
+	versionKey := encodeVersionKey(key, version)
 	if _, isKnown, err := indexrow.Read(batch, versionKey); isKnown || err != nil {
 		return false, err
 	}
@@ -139,7 +143,23 @@ func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersio
 		batch.Set(append(encodeRelatedPrefix(key.project, permanode), key.id[:]...), nil, nil))
 }
 
-// listVersions returns up to limit versions of a claimed tree, moves last.
+// removeVersion undoes addVersion, and reports whether the version was the last of its tree.
+func removeVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (wasLast bool, err error) {
+	versionKey := encodeVersionKey(key, version)
+	if _, isKnown, err := indexrow.Read(batch, versionKey); !isKnown || err != nil {
+		return false, err
+	}
+	if err := batch.Delete(versionKey, nil); err != nil {
+		return false, err
+	}
+	if remaining, err := listVersions(batch, key, version.Root, 1); len(remaining) > 0 || err != nil {
+		return false, err
+	}
+	row, err := readRow(batch, key)
+	return true, errors.Join(err, writeRow(batch, key, treeRow{holdings: row.holdings}))
+}
+
+// listVersions returns up to limit versions of a tree, moves last. There is none if the last has been erased since its row was read.
 func listVersions(reader pebble.Reader, key treeKey, root tree.Root, limit int) (versions []retention.PooledVersion, err error) {
 	prefix := key.encode(tableVersions)
 	err = indexrow.Scan(reader, prefix, func(rowKey, value []byte) bool {
@@ -150,9 +170,6 @@ func listVersions(reader pebble.Reader, key treeKey, root tree.Root, limit int) 
 		})
 		return len(versions) < limit
 	})
-	if err == nil && len(versions) == 0 {
-		err = errors.New("the index has no version of the claimed tree " + root.Ref.String())
-	}
 	return versions, err
 }
 

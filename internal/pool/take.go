@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/pool/placement"
+	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
@@ -37,7 +37,7 @@ const (
 // candidate is a tree that this host should take.
 type candidate struct {
 	key     treeKey
-	version completeness.Version
+	version retention.PooledVersion
 	// rank is the number of copies that precede this host's.
 	rank              int
 	isOld, isDeclined bool
@@ -98,17 +98,17 @@ func newTakingState() takingState {
 func (t *takingState) hasSource(key treeKey) bool { return len(t.sources[key].devices) > 0 }
 
 // isOld reports whether no version of a tree is listed.
-func (h *host) isOld(key treeKey, root tree.Root) (isOld bool, version completeness.Version, err error) {
+func (h *host) isOld(key treeKey, root tree.Root) (isOld bool, version retention.PooledVersion, err error) {
 	versions, err := listVersions(h.ledger.index, key, root, maxVersionsChecked)
 	for _, item := range versions {
 		if isCurrent, err := h.options.Fold.MayBeCurrent(key.project, item.Permanode, root); isCurrent || err != nil {
-			return false, item.Version, err
+			return false, item, err
 		}
 	}
-	if err != nil {
-		return false, version, err
+	if version.Root = root; len(versions) == 0 || err != nil {
+		return true, version, err
 	}
-	return len(versions) < maxVersionsChecked, versions[0].Version, nil
+	return len(versions) < maxVersionsChecked, versions[0], nil
 }
 
 func (p *planner) newCandidate(item examined) (*candidate, error) {
@@ -305,6 +305,10 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if !row.isClaimed() {
+			p.endDownload(d, placement.None)
+			continue
+		}
 		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
 		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(p.hosts.listHoldings(row), func(state placement.State) bool {
 			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
@@ -321,7 +325,12 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
 	for _, d := range requested {
-		if p.options.Engine.FetchForPool(ctx, d.key.project, d.version) == nil {
+		switch isErased, err := p.isErased(d.candidate); {
+		case err != nil:
+			return err
+		case isErased:
+			p.endDownload(d, placement.None)
+		case p.options.Engine.FetchForPool(ctx, d.key.project, d.version.Version) == nil:
 			d.requestCount, d.requestTime = d.requestCount+1, time.Now()
 		}
 	}
