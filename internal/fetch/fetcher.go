@@ -9,6 +9,7 @@ package fetch
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,10 +82,16 @@ type Fetcher struct {
 	stripedReplies map[uint64]*stripedReply
 }
 
+// minSourceAbsence is the time after which a returning source counts as new. The search for holders links to the
+// same devices more often, and must not start itself again.
+const minSourceAbsence = 2 * time.Minute
+
 type projectState struct {
 	sources     []*Source
 	isKept      bool
 	sourceEpoch uint64
+	// removalTimes holds when devices recently stopped being sources.
+	removalTimes map[claim.DeviceID]time.Time
 	// keeperLinkTime is that of the last Topology.LinkKeepers.
 	keeperLinkTime time.Time
 	// hasUntrackedTrees is set when a stalled download was dropped from memory.
@@ -121,7 +128,7 @@ func (f *Fetcher) Close() { f.group.Close() }
 func (f *Fetcher) getProjectLocked(project claim.ProjectID) *projectState {
 	state := f.projects[project]
 	if state == nil {
-		state = &projectState{}
+		state = &projectState{removalTimes: map[claim.DeviceID]time.Time{}}
 		f.projects[project] = state
 	}
 	return state
@@ -146,7 +153,10 @@ func (f *Fetcher) AddSource(project claim.ProjectID, source *Source) {
 	defer f.mutex.Unlock()
 	state := f.getProjectLocked(project)
 	state.sources = append(state.sources, source)
-	state.sourceEpoch++
+	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
+	if state.removalTimes[source.link.Remote()].IsZero() {
+		state.sourceEpoch++
+	}
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
 			if key.project == project && download.isWatching {
@@ -162,6 +172,7 @@ func (f *Fetcher) RemoveSource(project claim.ProjectID, source *Source) {
 	defer f.mutex.Unlock()
 	state := f.getProjectLocked(project)
 	state.sources = slices.DeleteFunc(state.sources, func(other *Source) bool { return other == source })
+	state.removalTimes[source.link.Remote()] = time.Now()
 	for _, holder := range source.holders {
 		if holder.download.key.project == project {
 			holder.removeLocked()
