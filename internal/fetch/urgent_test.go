@@ -62,7 +62,8 @@ func TestEditWithoutADeltaOvertakesSmallerNewFiles(t *testing.T) {
 		mesh.Advance(2 * time.Second)
 		document := testutil.GenerateBytes(2, 2<<20)
 		author.PutFile(project, "document", document)
-		receiver.WaitForFile(5*time.Second, project, "document", document)
+		mesh.Advance(5 * time.Second) // A read would raise the download's priority.
+		receiver.WaitForFile(0, project, "document", document)
 	})
 }
 
