@@ -15,7 +15,7 @@ func TestKeeperWithABacklogFetchesWhatItsNeighborReceives(t *testing.T) {
 		author, reader, keeper, project := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.CreateProject("film")
 		slowAllPaths(mesh, func(_ *simtest.Node, message []byte) []byte { return message })
 		for _, node := range mesh.Nodes[1:] {
-			mesh.SetConditions(author, node, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 3 * fileSize})
+			mesh.SetConditions(author, node, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 2 * fileSize})
 		}
 		for index := range fileCount {
 			author.PutFile(project, fmt.Sprint(index), testutil.GenerateBytes(index, fileSize))
@@ -25,7 +25,7 @@ func TestKeeperWithABacklogFetchesWhatItsNeighborReceives(t *testing.T) {
 		root := author.PutFile(project, "last", expected).Content.Root
 		mesh.Advance(time.Second)
 		testutil.RequireNoError(t, reader.Engine.FetchTree(t.Context(), project, root))
-		mesh.Advance(8 * time.Second) // A read would start the download.
+		mesh.Advance(15 * time.Second) // A read would start the download.
 		keeper.WaitForFile(0, project, "last", expected)
 	})
 }
