@@ -59,8 +59,8 @@ const (
 // download is the state of one tree that outlasts its transfers.
 type download struct {
 	downloadJob
-	state   downloadState
-	hasSlot bool
+	state               downloadState
+	hasSlot, isPromoted bool
 	// wasLiveEdit is set if the download is not urgent only because it has no short delta.
 	wasLiveEdit bool
 	// tieBreaker is random, so that peers ask one source for different trees of equal priority.

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/codec"
 	"github.com/permanode-mesh/pmesh/internal/transport"
@@ -62,7 +63,24 @@ func (f *Fetcher) startHintedJob(job downloadJob) {
 	if hinted == nil && f.getProjectLocked(job.key.project).isKept && pool.tracked.countAll() < hintedLimitFactor*pool.maxTrackedCount {
 		hinted = f.trackJobLocked(job)
 	}
-	if hinted != nil && hinted.state == stateQueued {
-		f.startDownloadLocked(pool, hinted)
+	if hinted != nil {
+		f.promoteDownloadLocked(hinted)
 	}
+}
+
+// promoteDownloadLocked lets a download run without waiting for a slot, now and after each stall.
+func (f *Fetcher) promoteDownloadLocked(download *download) {
+	if download.priority == priorityOldVersion || f.downloads[download.key] != download {
+		return
+	}
+	if download.isPromoted = true; download.state == stateQueued {
+		f.queueDownloadLocked(download)
+	}
+}
+
+// isNewCopy reports whether an offer says that the neighbor has just received content that another one had before.
+// It then counts as a hint.
+func (h *holder) isNewCopy() bool {
+	return h.source.link.IsSlow() && time.Since(h.sendTime) > bulkHedgeDelay &&
+		slices.ContainsFunc(h.download.holders, func(other *holder) bool { return other != h && other.hasRoot })
 }

@@ -25,7 +25,7 @@ func TestKeeperWithABacklogFetchesWhatItsNeighborReceives(t *testing.T) {
 		root := author.PutFile(project, "last", expected).Content.Root
 		mesh.Advance(time.Second)
 		testutil.RequireNoError(t, reader.Engine.FetchTree(t.Context(), project, root))
-		mesh.Advance(15 * time.Second) // A read would start the download.
+		mesh.Advance(10 * time.Second) // A read would start the download.
 		keeper.WaitForFile(0, project, "last", expected)
 	})
 }

@@ -108,6 +108,10 @@ func (f *Fetcher) setSlotLocked(download *download, hasSlot bool) {
 
 func (f *Fetcher) queueDownloadLocked(download *download) {
 	pool := f.getPool(isSmall(download.key.root))
+	if download.isPromoted {
+		f.startDownloadLocked(pool, download)
+		return
+	}
 	download.state = stateQueued
 	pool.queue.push(download.priority, download)
 	f.startQueuedLocked(pool)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/codec"
@@ -23,8 +24,9 @@ type holder struct {
 	isHinted            bool
 	parts               partSet
 	waiter              waiter
-	// isQueued is set while the watch is in Source.unsentWatches, and wasSent once the remote may know of it.
-	isQueued, wasSent bool
+	// isQueued is set while the watch is in Source.unsentWatches. sendTime is zero until it was sent.
+	isQueued bool
+	sendTime time.Time
 }
 
 // watcher is a watch of a remote peer.
@@ -58,7 +60,7 @@ func (h *holder) sendWatchLocked() {
 			s.fetcher.runLockedAfter(min(s.link.MinRoundTrip(), liveHedgeDelay), s.sendQueuedWatchesLocked)
 		}
 	}
-	h.wasSent = true
+	h.sendTime = time.Now()
 	s.link.Send(transport.ClassControl, appendTreeKey(startMessage(typeWatch, h.watchID, maxTreeKeySize), h.download.key))
 }
 
@@ -73,7 +75,7 @@ func (s *Source) sendQueuedWatchesLocked() {
 }
 
 func (d *download) hasUnsentWatch() bool {
-	return slices.ContainsFunc(d.holders, func(watch *holder) bool { return !watch.wasSent })
+	return slices.ContainsFunc(d.holders, func(watch *holder) bool { return watch.sendTime.IsZero() })
 }
 
 // repeatWatchesLocked finds a tree that a source has stored without a claim or a download, and so without an offer.
@@ -89,7 +91,7 @@ func (h *holder) removeLocked() {
 	delete(h.source.holders, h.watchID)
 	h.stopWaitingLocked()
 	h.download.holders = slices.DeleteFunc(h.download.holders, func(other *holder) bool { return other == h })
-	if h.wasSent {
+	if !h.sendTime.IsZero() {
 		h.source.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
 	}
 }
@@ -109,6 +111,9 @@ func (s *Source) handleOffer(watchID uint64, decoder *codec.Decoder) error {
 	default:
 		watch.hasRoot, watch.isComplete = true, watch.isComplete || received.kind == offerComplete
 		watch.parts.addParts(received.partIndexes)
+		if watch.isNewCopy() {
+			s.fetcher.promoteDownloadLocked(watch.download)
+		}
 		s.fetcher.wakeDownloadLocked(watch.download)
 	}
 	return nil
