@@ -21,6 +21,9 @@ const (
 	// fetchTimeout ends the fetches of a computation when none has finished for that long.
 	fetchTimeout  = 10 * time.Second
 	maxFetchCount = 64
+	// A merge that lacks the content of more than maxOmittedCount versions is recorded only if it has as many inputs.
+	// While transfers stall, each device would otherwise record the few versions that it has.
+	maxOmittedCount = 8
 )
 
 var (
@@ -170,7 +173,7 @@ func (a *attempt) run() error {
 	if result.Err != nil && a.ctx.Err() == nil {
 		a.options.Logger.Info("versions of a file do not merge", "project", project, "name", a.name, "reason", result.Err)
 	}
-	if !result.IsNew || a.ctx.Err() != nil {
+	if !result.IsNew || len(a.missing) > max(maxOmittedCount, len(result.Inputs)) || a.ctx.Err() != nil {
 		return a.ctx.Err()
 	}
 	err = a.options.Fold.Read(project, func(view *fold.View) error {
