@@ -55,13 +55,13 @@ type stripedReply struct {
 	cancelRequest context.CancelFunc
 }
 
-// addStripedReplyLocked returns nil if id is in use or the table is full.
+// addStripedReplyLocked returns nil if id is in use, the table is full or project is unknown.
 func (f *Fetcher) addStripedReplyLocked(id uint64, project claim.ProjectID) *stripedReply {
-	if f.stripedReplies[id] != nil || len(f.stripedReplies) == maxStripedReplyCount {
+	if f.stripedReplies[id] != nil || len(f.stripedReplies) == maxStripedReplyCount || f.projects[project] == nil {
 		return nil
 	}
 	f.stripedReplies[id] = &stripedReply{
-		id: id, project: f.getProjectLocked(project), requestedBy: map[*Source]stripeSet{}, sentTo: map[*Source]stripeSet{}, progressTime: time.Now(),
+		id: id, project: f.projects[project], requestedBy: map[*Source]stripeSet{}, sentTo: map[*Source]stripeSet{}, progressTime: time.Now(),
 	}
 	return f.stripedReplies[id]
 }
