@@ -228,13 +228,9 @@ func (p *Peer) startReplication() (err error) {
 }
 
 func (p *Peer) createEngine() (err error) {
-	tuning, err := replication.ParseTuning(os.Getenv("PMESH_TUNING"))
-	if err != nil {
-		return fmt.Errorf("PMESH_TUNING: %w", err)
-	}
 	p.replication, err = replication.New(replication.Options{
 		Self: p.DeviceID(), Directory: p.directory, CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
-		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Retention: p.fetchPlanner, Tuning: tuning, Logger: p.logger,
+		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Retention: p.fetchPlanner, Logger: p.logger,
 	})
 	p.claimLossHandler.Store(p.replication)
 	return err

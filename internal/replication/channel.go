@@ -15,8 +15,6 @@ type channel struct {
 	session  *session
 	project  *project
 	isClosed bool
-	// isLazy is set while new claims are only announced on the channel.
-	isLazy bool
 	// exchanges holds the unfinished exchanges of claim sets.
 	exchanges []*exchange
 	// isExchangeNeeded is set from a request for an exchange until that exchange starts.

@@ -35,6 +35,22 @@ func TestSmallEditArrivesInOneTrip(t *testing.T) {
 	})
 }
 
+func TestEditOvertakesTheBatchedClaimsOfAnImport(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		author, keeper, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		author.PutFile(project, "cut", []byte("first"))
+		keeper.WaitForFile(time.Second, project, "cut", []byte("first"))
+		for index := range 40 {
+			author.PutFile(project, fmt.Sprint("frame-", index), []byte("frame"))
+		}
+		author.PutFile(project, "cut", []byte("second"))
+		testutil.RequireEqual(t, simtest.DefaultDelay, keeper.WaitForFile(time.Second, project, "cut", []byte("second")))
+		if actual := keeper.WaitForFile(time.Second, project, "frame-39", []byte("frame")); actual == 0 {
+			t.Fatal("expected the last frame to wait for its batch, actual no delay")
+		}
+	})
+}
+
 func TestDigestRepairsALostPush(t *testing.T) {
 	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
 		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")

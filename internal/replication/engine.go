@@ -35,7 +35,6 @@ type Options struct {
 	Content   *completeness.Tracker
 	Fold      *fold.Fold
 	Retention Retention
-	Tuning    Tuning
 	Logger    *slog.Logger
 	// Features lists the features that this release implements, of those that a claim can require.
 	Features []string

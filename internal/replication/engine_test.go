@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -37,22 +35,9 @@ func waitForEqualClaims(t *testing.T, project claim.ProjectID, expectedCount int
 	})
 }
 
-func TestPeersConvergeUnderEveryTuning(t *testing.T) {
-	values := []string{"", "inline_size=0", "inline_size=64KiB", "batch_interval=0s", "batch_interval=100ms", "push=tree", "sparse_bypass=false"}
-	for _, value := range values {
-		t.Run("all with "+value, func(t *testing.T) { checkConvergence(t, slices.Repeat([]string{value}, len(values))) })
-	}
-	t.Run("mixed", func(t *testing.T) { checkConvergence(t, values) })
-}
-
-// checkConvergence runs a peer for each of tunings. The first is down during half of the writes.
-func checkConvergence(t *testing.T, tunings []string) {
-	t.Setenv("PMESH_TUNING", tunings[0])
-	mesh := peertest.NewMesh(t, 1)
-	for _, tuning := range tunings[1:] {
-		t.Setenv("PMESH_TUNING", tuning)
-		mesh.AddNode(mesh.Nodes[0], peer.InviteOptions{})
-	}
+func TestPeersConvergeAlthoughOneMissesHalfOfTheWrites(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 7)
 	project, expected := mesh.CreateProject("film"), map[string][]byte{}
 	for index := range 60 {
 		if index == 30 {
@@ -60,9 +45,8 @@ func checkConvergence(t *testing.T, tunings []string) {
 		}
 		path := fmt.Sprint(index)
 		expected[path] = testutil.GenerateBytes(index, []int{0, 200, 10 << 10, 64 << 10, 200 << 10}[index%5])
-		mesh.Nodes[1+index%(len(tunings)-1)].PutFile(project, path, expected[path])
+		mesh.Nodes[1+index%(len(mesh.Nodes)-1)].PutFile(project, path, expected[path])
 	}
-	t.Setenv("PMESH_TUNING", tunings[0])
 	mesh.Nodes[0].Start()
 	waitForEqualClaims(t, project, len(expected), mesh.Nodes...)
 	for _, node := range mesh.Nodes {

@@ -58,7 +58,7 @@ func (e *Engine) refuseUnsupported(subscribed *project, verified []*inboundClaim
 	e.recordRequirements(subscribed, requirements)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.settleClaimsLocked(subscribed, refused, subscribed == e.catalog) // The catalog's exchanges end without them.
+	e.releaseClaimsLocked(subscribed, refused, subscribed == e.catalog) // The catalog's exchanges end without them.
 	return verified
 }
 

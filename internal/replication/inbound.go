@@ -24,7 +24,7 @@ const (
 	withholdingTimeout = 20 * time.Second
 )
 
-// inboundClaim is a claim from its first mention by a neighbor until it is durable or given up.
+// inboundClaim is a claim from its first announcement by a neighbor until it is durable or given up.
 type inboundClaim struct {
 	rank claim.Rank
 	// claim is nil until the bytes have arrived.
@@ -61,9 +61,9 @@ func (c *channel) trackClaimLocked(rank claim.Rank) *inboundClaim {
 	return entry
 }
 
-// settleClaimsLocked ends the tracking of claims. If they were not stored, a later exchange with
+// releaseClaimsLocked ends the tracking of claims. If they were not stored, a later exchange with
 // each of their holders finds them again.
-func (e *Engine) settleClaimsLocked(subscribed *project, entries []*inboundClaim, isStored bool) {
+func (e *Engine) releaseClaimsLocked(subscribed *project, entries []*inboundClaim, isStored bool) {
 	for _, entry := range entries {
 		delete(subscribed.inbound, entry.rank.Ref)
 		e.inboundBytes -= entry.memorySize

@@ -10,10 +10,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
 
+// maxInlineSize is the file size up to which content travels with its claim. A limit of 16 KiB doubles the traffic;
+// see journal/claim-dissemination.md.
+const maxInlineSize = 4 << 10
+
 // readInlineContent returns the content to send with a claim of one small file, or nil.
 func (e *Engine) readInlineContent(stored *claim.Claim) []byte {
 	references := stored.ListReferences()
-	if len(references) != 1 || references[0].Root.Size == 0 || references[0].Root.Size > e.options.Tuning.InlineSize {
+	if len(references) != 1 || references[0].Root.Size == 0 || references[0].Root.Size > maxInlineSize {
 		return nil
 	}
 	if body, isWhole := e.fetcher.AppendSmallTree(nil, references[0].Root); isWhole {

@@ -19,7 +19,6 @@ const (
 	typeExchangeRefuse byte = 0x07
 	typeContentRefs    byte = 0x08
 	typeDigest         byte = 0x09
-	typeSetLazy        byte = 0x0a
 	typeDecline        byte = 0x0b
 	// The types from minFeatureType on belong to optional features. A device ignores those that it does not know.
 	minFeatureType byte = 0x20

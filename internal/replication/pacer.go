@@ -13,26 +13,26 @@ const (
 	durationFactor   = 12
 )
 
-// intakePacer spaces the batches of one project's received claims. One pause batches the signature
+// batchPacer spaces the batches of one project's received claims. One pause batches the signature
 // checks, the messages to all neighbors and the fsync.
 //
-// Below 50 batches a second, or 25 beside sparse claims, there is no pause. The interval grows further only
+// Below 50 batches a second, or 25 beside low-rate claims, there is no pause. The interval grows further only
 // above 200 claims a second, and only while batches are slow because the processor or the disk is busy.
-type intakePacer struct {
+type batchPacer struct {
 	lastStart time.Time
 	interval  time.Duration
-	// lastBypass is when sparse claims were last processed without a reservation.
+	// lastBypass is when low-rate claims were last processed without a reservation.
 	lastBypass time.Time
 }
 
 // reserveBatch returns the pause before the next batch.
-func (p *intakePacer) reserveBatch(now time.Time) time.Duration {
+func (p *batchPacer) reserveBatch(now time.Time) time.Duration {
 	if p.lastStart.After(now) {
 		p.lastStart = now // The last batch became due during its pause and started early.
 	}
 	interval := max(p.interval, minBatchInterval)
 	if now.Sub(p.lastBypass) < meterWindow {
-		interval = max(interval, sparseInterval) // Sparse claims may take the other half of the batch rate.
+		interval = max(interval, lowRateInterval) // Low-rate claims may take the other half of the batch rate.
 	}
 	p.lastStart = p.lastStart.Add(interval)
 	if earliest := now.Add(-burstDuration); p.lastStart.Before(earliest) {
@@ -42,7 +42,7 @@ func (p *intakePacer) reserveBatch(now time.Time) time.Duration {
 }
 
 // recordBatch takes the time from the start of a batch until it was durable.
-func (p *intakePacer) recordBatch(claimCount int, duration time.Duration) {
+func (p *batchPacer) recordBatch(claimCount int, duration time.Duration) {
 	target := min(time.Duration(claimCount)*intervalPerClaim, durationFactor*duration, maxBatchInterval)
 	p.interval = (3*p.interval + target) / 4
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // simulateBatches runs 100 batches of equal size and duration, gap apart, and returns the last pause.
-func simulateBatches(pacer *intakePacer, now *time.Time, gap time.Duration, claimCount int, duration time.Duration) (pause time.Duration) {
+func simulateBatches(pacer *batchPacer, now *time.Time, gap time.Duration, claimCount int, duration time.Duration) (pause time.Duration) {
 	for range 100 {
 		pause = pacer.reserveBatch(*now)
 		pacer.recordBatch(claimCount, duration)
@@ -16,7 +16,7 @@ func simulateBatches(pacer *intakePacer, now *time.Time, gap time.Duration, clai
 }
 
 func TestPacerFollowsTheLoad(t *testing.T) {
-	pacer, now := &intakePacer{}, time.Unix(0, 0)
+	pacer, now := &batchPacer{}, time.Unix(0, 0)
 	for _, phase := range []struct {
 		name                    string
 		claimCount              int
@@ -34,7 +34,7 @@ func TestPacerFollowsTheLoad(t *testing.T) {
 }
 
 func TestIdlePacerAllowsOneBoundedBurst(t *testing.T) {
-	pacer, actual := &intakePacer{}, 0
+	pacer, actual := &batchPacer{}, 0
 	for actual < 1000 && pacer.reserveBatch(time.Unix(0, 0)) == 0 {
 		actual++
 	}
@@ -44,7 +44,7 @@ func TestIdlePacerAllowsOneBoundedBurst(t *testing.T) {
 }
 
 func TestBatchesThatStartEarlyDoNotLengthenLaterPauses(t *testing.T) {
-	pacer, now := &intakePacer{interval: maxBatchInterval}, time.Unix(0, 0)
+	pacer, now := &batchPacer{interval: maxBatchInterval}, time.Unix(0, 0)
 	for index := range 50 {
 		if actual := pacer.reserveBatch(now); actual > maxBatchInterval {
 			t.Fatalf("batch %d: expected a pause of at most %v, actual %v", index, maxBatchInterval, actual)
@@ -53,10 +53,10 @@ func TestBatchesThatStartEarlyDoNotLengthenLaterPauses(t *testing.T) {
 	}
 }
 
-func TestPacerHalvesItsRateOnlyWhileSparseClaimsArrive(t *testing.T) {
+func TestPacerHalvesItsRateOnlyWhileLowRateClaimsArrive(t *testing.T) {
 	now := time.Unix(0, 0)
 	for bypassAge, expected := range map[time.Duration]time.Duration{meterWindow / 2: 2 * minBatchInterval, meterWindow: minBatchInterval} {
-		pacer := &intakePacer{lastStart: now, lastBypass: now.Add(-bypassAge)}
+		pacer := &batchPacer{lastStart: now, lastBypass: now.Add(-bypassAge)}
 		if actual := pacer.reserveBatch(now); actual != expected {
 			t.Errorf("%v after a bypass: expected a pause of %v, actual %v", bypassAge, expected, actual)
 		}

@@ -32,13 +32,13 @@ type project struct {
 	inbound          map[blob.Ref]*inboundClaim
 	requests         []*claimRequest
 	isSweepScheduled bool
-	// intake holds the received claims that wait for verification.
-	intake         []*inboundClaim
-	isIntakeActive bool
-	// intakeTimer is not nil during the pause before a batch.
-	intakeTimer *time.Timer
-	pacer       intakePacer
-	classifier  sparseClassifier
+	// verificationQueue holds the received claims that wait for verification.
+	verificationQueue []*inboundClaim
+	isQueueActive     bool
+	// batchTimer is not nil during the pause before a batch.
+	batchTimer *time.Timer
+	pacer      batchPacer
+	classifier lowRateClassifier
 	// deferred holds the received claims whose author the catalog does not list yet.
 	deferred      []*inboundClaim
 	deferredBytes int

@@ -86,7 +86,7 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		case len(unknown) == 0:
 		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
 			channel.requestExchangeLocked(0)
-		case batchSize > maxEagerBytes+int(channel.session.engine.options.Tuning.InlineSize) || channel.isLazy || channel.isAnnouncedLocked(unknown[0]):
+		case batchSize > maxEagerBytes+maxInlineSize || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
 			message := startClaims(true, batchSize)

@@ -8,31 +8,41 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/codec"
 )
 
-// mention is a claim that a message names. data is nil in an announcement.
-type mention struct {
+// The path of a received claim:
+//
+//  1. handleClaims drops the claims that are stored or already on this path, and decodes the others.
+//  2. acceptClaims bounds their memory. A low-rate claim goes on at once; the others wait in the project's
+//     verification queue until batchPacer starts a batch.
+//  3. processBatch verifies the signatures, starts the downloads and forwards the claims to the neighbors.
+//  4. Replica.SubmitReceived appends them to a pack. After the fsync, the replica's indexer adds them to the claim set,
+//     the fold and the completeness tracker in one index batch, which makes them visible.
+//  5. finishCommit releases their memory and ends the exchanges that waited for them.
+
+// announcedClaim is a claim that a message names. data is nil in an announcement.
+type announcedClaim struct {
 	rank          claim.Rank
 	data, content []byte
 }
 
-// filterMentions returns the channel of a project, or nil, and the mentioned claims whose bytes are
+// filterAnnounced returns the channel of a project, or nil, and the announced claims whose bytes are
 // still needed.
-func (s *session) filterMentions(id claim.ProjectID, mentions []mention) (*channel, []mention, error) {
+func (s *session) filterAnnounced(id claim.ProjectID, announced []announcedClaim) (*channel, []announcedClaim, error) {
 	s.engine.mutex.Lock()
 	channel := s.getInboundChannelLocked(id)
-	needed := mentions[:0]
+	needed := announced[:0]
 	var untracked []claim.Rank
-	for _, mentioned := range mentions {
+	for _, item := range announced {
 		switch {
-		case channel == nil || s.engine.recent.contains(mentioned.rank.Ref):
-		case channel.project.inbound[mentioned.rank.Ref] == nil:
-			needed, untracked = append(needed, mentioned), append(untracked, mentioned.rank)
-		case channel.trackClaimLocked(mentioned.rank).claim == nil:
-			needed = append(needed, mentioned)
+		case channel == nil || s.engine.recent.contains(item.rank.Ref):
+		case channel.project.inbound[item.rank.Ref] == nil:
+			needed, untracked = append(needed, item), append(untracked, item.rank)
+		case channel.trackClaimLocked(item.rank).claim == nil:
+			needed = append(needed, item)
 		}
 	}
 	s.engine.mutex.Unlock()
 	isStored, err := s.engine.options.Replica.FindStoredClaims(id, untracked)
-	return channel, slices.DeleteFunc(needed, func(mentioned mention) bool { return isStored[mentioned.rank.Ref] }), err
+	return channel, slices.DeleteFunc(needed, func(item announcedClaim) bool { return isStored[item.rank.Ref] }), err
 }
 
 func (s *session) handleAnnounce(decoder *codec.Decoder) error {
@@ -40,17 +50,17 @@ func (s *session) handleAnnounce(decoder *codec.Decoder) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	mentions := make([]mention, len(keys))
+	announced := make([]announcedClaim, len(keys))
 	for index, key := range keys {
-		mentions[index].rank = claim.DecodeRank([claim.RankSize]byte(key))
+		announced[index].rank = claim.DecodeRank([claim.RankSize]byte(key))
 	}
-	return s.requestAnnounced(id, mentions, true)
+	return s.requestAnnounced(id, announced)
 }
 
 // requestAnnounced requests the announced claims that no other neighbor has been asked for.
-func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDelay bool) error {
-	channel, mentions, err := s.filterMentions(id, mentions)
-	if len(mentions) == 0 || err != nil || (mayDelay && s.delayAnnouncement(id, mentions)) {
+func (s *session) requestAnnounced(id claim.ProjectID, announced []announcedClaim) error {
+	channel, announced, err := s.filterAnnounced(id, announced)
+	if len(announced) == 0 || err != nil {
 		return err
 	}
 	s.engine.mutex.Lock()
@@ -61,19 +71,16 @@ func (s *session) requestAnnounced(id claim.ProjectID, mentions []mention, mayDe
 		return nil
 	}
 	var unrequested []*inboundClaim
-	for _, mentioned := range mentions {
-		// The claim may have been stored since filterMentions, which would then drop the reply.
-		if s.engine.recent.contains(mentioned.rank.Ref) {
+	for _, item := range announced {
+		// The claim may have been stored since filterAnnounced, which would then drop the reply.
+		if s.engine.recent.contains(item.rank.Ref) {
 			continue
 		}
-		if failure.hasApplied(mentioned.rank.Ref) {
+		if failure.hasApplied(item.rank.Ref) {
 			channel.recordMissedClaimsLocked(true)
-		} else if entry := channel.trackClaimLocked(mentioned.rank); entry.sender == nil {
+		} else if entry := channel.trackClaimLocked(item.rank); entry.sender == nil {
 			unrequested = append(unrequested, entry)
 		}
-	}
-	if !mayDelay && len(unrequested) > 0 {
-		channel.setLazyLocked(false)
 	}
 	channel.requestClaimsLocked(unrequested)
 	return nil
@@ -90,53 +97,50 @@ func (c *channel) recordMissedClaimsLocked(hasFailed bool) {
 
 func (s *session) handleClaims(decoder *codec.Decoder) error {
 	isLive := decoder.ReadBool()
-	id, mentions, err := readClaims(decoder)
+	id, announced, err := readClaims(decoder)
 	if err != nil {
 		return err
 	}
-	channel, mentions, err := s.filterMentions(id, mentions)
-	if len(mentions) == 0 && isLive {
-		s.pruneChannel(channel)
-	}
-	if len(mentions) == 0 || err != nil {
+	channel, announced, err := s.filterAnnounced(id, announced)
+	if len(announced) == 0 || err != nil {
 		return err
 	}
-	claims := make([]*claim.Claim, len(mentions))
-	for index, mentioned := range mentions {
+	claims := make([]*claim.Claim, len(announced))
+	for index, item := range announced {
 		decode := claim.DecodeWithRef
-		if claim.IsLaterVersion(mentioned.data) {
+		if claim.IsLaterVersion(item.data) {
 			decode = claim.DecodeEnvelope
 		}
 		// The copy lets the message go while one of its claims waits.
-		if claims[index], err = decode(slices.Clone(mentioned.data), mentioned.rank.Ref); err != nil {
+		if claims[index], err = decode(slices.Clone(item.data), item.rank.Ref); err != nil {
 			return err
 		}
 	}
-	sparse, isIntakeDue := channel.acceptClaims(mentions, claims, isLive)
-	if len(sparse) > 0 {
-		s.engine.processBatch(channel.project, sparse, false)
+	lowRate, isQueueDue := channel.acceptClaims(announced, claims, isLive)
+	if len(lowRate) > 0 {
+		s.engine.processBatch(channel.project, lowRate, false)
 	}
-	if isIntakeDue {
-		s.engine.processIntake(channel.project)
+	if isQueueDue {
+		s.engine.processQueue(channel.project)
 	}
 	return nil
 }
 
-func readClaims(decoder *codec.Decoder) (id claim.ProjectID, mentions []mention, err error) {
-	for decoder.Len() > 0 && len(mentions) < maxListLength {
+func readClaims(decoder *codec.Decoder) (id claim.ProjectID, announced []announcedClaim, err error) {
+	for decoder.Len() > 0 && len(announced) < maxListLength {
 		data := decoder.ReadBytes()
 		project, rank, err := claim.PeekRank(data)
-		if err != nil || (len(mentions) > 0 && project != id) {
+		if err != nil || (len(announced) > 0 && project != id) {
 			decoder.Fail("an item is not a claim of the message's project")
 		}
-		id, mentions = project, append(mentions, mention{rank: rank, data: data, content: decoder.ReadBytes()})
+		id, announced = project, append(announced, announcedClaim{rank: rank, data: data, content: decoder.ReadBytes()})
 	}
-	return id, mentions, decoder.Finish()
+	return id, announced, decoder.Finish()
 }
 
-// acceptClaims returns the claims that bypass the pacer and adds the others to the project's intake.
-// The caller has to process sparse, and also the intake if isIntakeDue.
-func (c *channel) acceptClaims(mentions []mention, claims []*claim.Claim, isLive bool) (sparse []*inboundClaim, isIntakeDue bool) {
+// acceptClaims returns the claims that bypass the pacer and adds the others to the project's verification queue.
+// The caller has to process lowRate, and also the verification queue if isQueueDue.
+func (c *channel) acceptClaims(announced []announcedClaim, claims []*claim.Claim, isLive bool) (lowRate []*inboundClaim, isQueueDue bool) {
 	e := c.session.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -150,21 +154,21 @@ func (c *channel) acceptClaims(mentions []mention, claims []*claim.Claim, isLive
 		if entry := c.trackClaimLocked(received.Rank()); entry.claim == nil {
 			entry.setSender(nil, now)
 			entry.rank, entry.claim, entry.sender, entry.isLive = received.Rank(), received, c, isLive
-			entry.content = slices.Clone(mentions[index].content)
+			entry.content = slices.Clone(announced[index].content)
 			entry.memorySize = len(received.Data) + len(entry.content) + claimOverheadBytes
 			e.inboundBytes += entry.memorySize
-			if c.project.classifier.recordClaim(received, now) && isLive && e.options.Tuning.UsesSparseBypass {
-				sparse = append(sparse, entry)
+			if c.project.classifier.recordClaim(received, now) && isLive {
+				lowRate = append(lowRate, entry)
 			} else {
-				c.project.intake = append(c.project.intake, entry)
+				c.project.verificationQueue = append(c.project.verificationQueue, entry)
 			}
 		}
 	}
-	if len(sparse) > 0 {
+	if len(lowRate) > 0 {
 		c.project.pacer.lastBypass = now
 	}
 	if !isLive {
 		c.session.progressTime = now
 	}
-	return sparse, e.activateIntakeLocked(c.project, isLive)
+	return lowRate, e.activateQueueLocked(c.project, isLive)
 }

@@ -92,7 +92,7 @@ func (e *Engine) sweepInbound(subscribed *project) {
 	for holder, entries := range retries {
 		holder.requestClaimsLocked(entries)
 	}
-	e.settleClaimsLocked(subscribed, expired, false)
+	e.releaseClaimsLocked(subscribed, expired, false)
 	e.retryDeferredLocked(subscribed)
 }
 

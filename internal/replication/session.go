@@ -129,8 +129,6 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return s.handleExchangeMessage(messageType, decoder)
 	case typeDigest:
 		return s.handleDigest(decoder)
-	case typeSetLazy:
-		return s.handleSetLazy(decoder)
 	case typeDecline:
 		return s.handleDecline(decoder)
 	default:

@@ -63,7 +63,6 @@ func FuzzReplicationMessages(f *testing.F) {
 			wiretest.EncodeWithID(wiretest.TypeExchangeRefuse, 2),
 			wiretest.EncodeWithID(wiretest.TypeContentRefs, 3, make([]byte, blob.RefSize)),
 			wiretest.EncodeWithProject(wiretest.TypeDigest, project),
-			wiretest.EncodeWithProject(wiretest.TypeSetLazy, project, 1),
 		}
 	})
 }

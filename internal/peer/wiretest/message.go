@@ -21,7 +21,6 @@ const (
 	TypeExchangeRefuse byte = 0x07
 	TypeContentRefs    byte = 0x08
 	TypeDigest         byte = 0x09
-	TypeSetLazy        byte = 0x0a
 	TypeRequestTree    byte = 0x10
 	TypeRequestBlobs   byte = 0x11
 	TypeReply          byte = 0x12

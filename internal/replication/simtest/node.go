@@ -118,12 +118,10 @@ func (n *Node) Start() {
 	ownClaims, err := n.credentials.VerifyClaims()
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, n.Replica.ImportClaims(t.Context(), ownClaims))
-	tuning, err := replication.ParseTuning("")
-	testutil.RequireNoError(t, err)
 	planner := retention.NewFetchPlanner(policy, n.Content, bus)
 	n.Engine, err = replication.New(replication.Options{
 		Self: n.ID, Directory: n.Directory, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
-		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Retention: planner, Tuning: tuning, Logger: logger,
+		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Retention: planner, Logger: logger,
 	})
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)

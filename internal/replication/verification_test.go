@@ -68,19 +68,3 @@ func TestContentRemovedWhileItsClaimIsStoredIsFetched(t *testing.T) {
 		return err
 	})
 }
-
-func TestRareUpdateDoesNotWaitForTheBatchInterval(t *testing.T) {
-	mesh := peertest.NewMesh(t, 2)
-	author, keeper, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
-	author.PutFile(project, "cut", []byte("first"))
-	keeper.WaitForFile(project, "cut", []byte("first"))
-	keeper.Stop()
-	t.Setenv("PMESH_TUNING", "batch_interval=1h")
-	keeper.Start()
-	waitForEqualClaims(t, project, 1, author, keeper)
-	for index := range 40 {
-		author.PutFile(project, fmt.Sprint("frame-", index), []byte("frame"))
-	}
-	author.PutFile(project, "cut", []byte("second"))
-	keeper.WaitForFile(project, "cut", []byte("second"))
-}

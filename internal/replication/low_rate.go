@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// sparseInterval is the lowest mean interval between the claims of a project that bypass the pacer.
-	sparseInterval = 2 * minBatchInterval
-	// sparseFlowInterval is the same for one flow, so one flow takes at most half of the budget.
-	sparseFlowInterval = 2 * sparseInterval
+	// lowRateInterval is the lowest mean interval between the claims of a project that bypass the pacer.
+	lowRateInterval = 2 * minBatchInterval
+	// lowRateFlowInterval is the same for one flow, so one flow takes at most half of the budget.
+	lowRateFlowInterval = 2 * lowRateInterval
 	// meterWindow is the time whose budget a burst may use at once.
-	meterWindow = 16 * sparseInterval
+	meterWindow = 16 * lowRateInterval
 )
 
 // flow identifies either the updates or the other claims of one author. An update creates no permanode.
@@ -22,36 +22,36 @@ type flow struct {
 	isUpdate bool
 }
 
-// sparseClassifier selects the claims of one project that are too rare to gain from batching.
+// lowRateClassifier selects the claims of one project that are too rare to gain from batching.
 //
 // A flow above its rate limit, such as an import, is batched and does not count against the others.
 // The remaining flows share one budget. Updates have priority in it, because a peer that lacks an
 // update can write a conflicting version. Demand above the budget is batched entirely, so a project
 // with hundreds of active authors has no additional batches. The zero value is ready for use.
-type sparseClassifier struct {
+type lowRateClassifier struct {
 	flows           map[flow]rateMeter
 	pruneTime       time.Time
 	updates, claims rateMeter
 }
 
-// recordClaim counts a newly received claim and reports whether it is sparse.
-func (c *sparseClassifier) recordClaim(received *claim.Claim, now time.Time) bool {
+// recordClaim counts a newly received claim and reports whether its rate is low.
+func (c *lowRateClassifier) recordClaim(received *claim.Claim, now time.Time) bool {
 	c.pruneFlows(now)
 	key := flow{author: received.Author, isUpdate: len(received.Permanodes) == 0}
 	meter := c.flows[key]
-	isFlowSparse := meter.recordEvent(now, sparseFlowInterval)
-	if c.flows[key] = meter; !isFlowSparse {
+	isFlowLowRate := meter.recordEvent(now, lowRateFlowInterval)
+	if c.flows[key] = meter; !isFlowLowRate {
 		return false
 	}
-	isSparse := c.claims.recordEvent(now, sparseInterval)
+	isLowRate := c.claims.recordEvent(now, lowRateInterval)
 	if key.isUpdate {
-		return c.updates.recordEvent(now, sparseInterval)
+		return c.updates.recordEvent(now, lowRateInterval)
 	}
-	return isSparse
+	return isLowRate
 }
 
 // pruneFlows removes the flows whose meters are empty, at most once in each meterWindow.
-func (c *sparseClassifier) pruneFlows(now time.Time) {
+func (c *lowRateClassifier) pruneFlows(now time.Time) {
 	if now.Before(c.pruneTime) {
 		return
 	}

@@ -10,30 +10,28 @@ import (
 )
 
 const (
-	// fullIntakeLength is the number of claims that are worth processing without a pause.
-	fullIntakeLength = 1024
+	// fullQueueLength is the number of claims that are worth processing without a pause.
+	fullQueueLength = 1024
 	// contentWaitDelay is how long the fsync of a live edit waits to be shared with its content.
 	contentWaitDelay = 30 * time.Millisecond
 	// maxDeferredBytes bounds the claims of one project that wait for their author's admission.
 	maxDeferredBytes = 2 << 20
 )
 
-// activateIntakeLocked arranges for the intake to be processed. If mayRunInline, it returns true
+// activateQueueLocked arranges for the verification queue to be processed. If mayRunInline, it returns true
 // when the caller has to do that now, which saves a goroutine switch on the path of a live edit.
-func (e *Engine) activateIntakeLocked(subscribed *project, mayRunInline bool) bool {
-	isDue := len(subscribed.intake) >= fullIntakeLength || subscribed.endsCatchUp()
-	if isDue && subscribed.intakeTimer != nil && subscribed.intakeTimer.Stop() {
-		subscribed.isIntakeActive = false
+func (e *Engine) activateQueueLocked(subscribed *project, mayRunInline bool) bool {
+	isDue := len(subscribed.verificationQueue) >= fullQueueLength || subscribed.endsCatchUp()
+	if isDue && subscribed.batchTimer != nil && subscribed.batchTimer.Stop() {
+		subscribed.isQueueActive = false
 	}
-	if subscribed.isIntakeActive || len(subscribed.intake) == 0 {
+	if subscribed.isQueueActive || len(subscribed.verificationQueue) == 0 {
 		return false
 	}
-	subscribed.isIntakeActive = true
+	subscribed.isQueueActive = true
 	var delay time.Duration
 	if !isDue {
-		if delay = e.options.Tuning.BatchInterval; delay < 0 {
-			delay = subscribed.pacer.reserveBatch(time.Now())
-		}
+		delay = subscribed.pacer.reserveBatch(time.Now())
 		if subscribed.isHostOnly[e.options.Self] {
 			delay = max(delay, hostBatchInterval)
 		}
@@ -41,31 +39,31 @@ func (e *Engine) activateIntakeLocked(subscribed *project, mayRunInline bool) bo
 	if delay == 0 && mayRunInline {
 		return true
 	}
-	subscribed.intakeTimer = e.group.RunAfter(delay, func() { e.processIntake(subscribed) })
+	subscribed.batchTimer = e.group.RunAfter(delay, func() { e.processQueue(subscribed) })
 	return false
 }
 
-// endsCatchUp reports whether the newest claim of the intake is the last reply that an exchange
+// endsCatchUp reports whether the newest claim of the verification queue is the last reply that an exchange
 // awaits. A pause would add nothing to such a batch.
 func (p *project) endsCatchUp() bool {
-	if len(p.intake) == 0 {
+	if len(p.verificationQueue) == 0 {
 		return false
 	}
-	newest := p.intake[len(p.intake)-1]
+	newest := p.verificationQueue[len(p.verificationQueue)-1]
 	return !newest.isLive && len(newest.exchanges) > 0 && newest.sender.session.requestedCount == 0
 }
 
-// processIntake processes the intake of a project as one batch, and schedules the next.
-func (e *Engine) processIntake(subscribed *project) {
+// processQueue processes the verification queue of a project as one batch, and schedules the next.
+func (e *Engine) processQueue(subscribed *project) {
 	e.mutex.Lock()
-	batch := subscribed.intake
-	subscribed.intake, subscribed.intakeTimer = nil, nil
+	batch := subscribed.verificationQueue
+	subscribed.verificationQueue, subscribed.batchTimer = nil, nil
 	e.mutex.Unlock()
 	e.processBatch(subscribed, batch, true)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	subscribed.isIntakeActive = false
-	e.activateIntakeLocked(subscribed, false)
+	subscribed.isQueueActive = false
+	e.activateQueueLocked(subscribed, false)
 }
 
 // processBatch verifies received claims, forwards them and submits them to the store. They are forwarded
@@ -104,7 +102,7 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.settleClaimsLocked(subscribed, forged, false)
+	e.releaseClaimsLocked(subscribed, forged, false)
 	e.deferClaimsLocked(subscribed, unknown)
 }
 
@@ -147,7 +145,7 @@ func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, clai
 	if isPaced {
 		subscribed.pacer.recordBatch(len(entries), duration)
 	}
-	e.settleClaimsLocked(subscribed, entries, err == nil)
+	e.releaseClaimsLocked(subscribed, entries, err == nil)
 	if subscribed == e.catalog {
 		for _, waiting := range e.projects {
 			e.retryDeferredLocked(waiting)
@@ -167,13 +165,13 @@ func (e *Engine) deferClaimsLocked(subscribed *project, entries []*inboundClaim)
 		e.scheduleSweepLocked(subscribed)
 		return true
 	})
-	e.settleClaimsLocked(subscribed, dropped, false)
+	e.releaseClaimsLocked(subscribed, dropped, false)
 }
 
 func (e *Engine) retryDeferredLocked(subscribed *project) {
 	if len(subscribed.deferred) > 0 {
-		subscribed.intake = append(subscribed.deferred, subscribed.intake...) //nolint:gocritic // deferred is reset below.
+		subscribed.verificationQueue = append(subscribed.deferred, subscribed.verificationQueue...) //nolint:gocritic // deferred is reset below.
 		subscribed.deferred, subscribed.deferredBytes = nil, 0
-		e.activateIntakeLocked(subscribed, false)
+		e.activateQueueLocked(subscribed, false)
 	}
 }

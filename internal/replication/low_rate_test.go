@@ -14,8 +14,8 @@ type claimStream struct {
 	isUpdate                 bool
 }
 
-// countSparseClaims runs streams for 6 s. It returns the number of sparse claims of each in the last 2 s.
-func countSparseClaims(classifier *sparseClassifier, now *time.Time, streams [2]claimStream) (counts [2]int) {
+// countLowRateClaims runs streams for 6 s. It returns the number of low-rate claims of each in the last 2 s.
+func countLowRateClaims(classifier *lowRateClassifier, now *time.Time, streams [2]claimStream) (counts [2]int) {
 	for elapsed := time.Duration(0); elapsed < 6*time.Second; elapsed += time.Millisecond {
 		*now = now.Add(time.Millisecond)
 		for index, stream := range streams {
@@ -38,7 +38,7 @@ func countSparseClaims(classifier *sparseClassifier, now *time.Time, streams [2]
 func TestClassifierSelectsRareClaimsWithinItsBudget(t *testing.T) {
 	const rare, frequent = 100 * time.Millisecond, 2 * time.Millisecond
 	// The phases share a classifier, so each also checks the recovery from the previous one.
-	classifier, now := &sparseClassifier{}, time.Unix(0, 0)
+	classifier, now := &lowRateClassifier{}, time.Unix(0, 0)
 	for _, phase := range []struct {
 		name     string
 		streams  [2]claimStream
@@ -51,8 +51,8 @@ func TestClassifierSelectsRareClaimsWithinItsBudget(t *testing.T) {
 		{"new files beside updates of 300 authors", [2]claimStream{{0, 300, rare, false}, {0, 300, frequent, true}}, [2]int{0, 0}},
 		{"only rare claims", [2]claimStream{{0, 1, rare, true}, {1, 1, rare, false}}, [2]int{20, 20}},
 	} {
-		if actual := countSparseClaims(classifier, &now, phase.streams); actual != phase.expected {
-			t.Errorf("%s: expected %v sparse claims, actual %v", phase.name, phase.expected, actual)
+		if actual := countLowRateClaims(classifier, &now, phase.streams); actual != phase.expected {
+			t.Errorf("%s: expected %v low-rate claims, actual %v", phase.name, phase.expected, actual)
 		}
 	}
 	if expected, actual := 2, len(classifier.flows); actual != expected {
