@@ -25,6 +25,7 @@ const outlines = {
   restore: 'M8 5 4 9l4 4M4 9h11a5 5 0 0 1 0 10h-5',
   search: 'M4 10.5a6.5 6.5 0 1 0 13 0 6.5 6.5 0 1 0-13 0M15.5 15.5 20 20',
   sort: 'M12 19V5M7 10l5-5 5 5',
+  space: 'M12 3a9 9 0 1 0 9 9h-9zM16 3.5V8h4.5A9 9 0 0 0 16 3.5z',
   tag: 'M4 4h8l8 8-8 8-8-8zM8.5 8.5h.01',
   text: 'M6 3h8l5 5v13H6zM9 12h7M9 16h7',
   trash: 'M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13',

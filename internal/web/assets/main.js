@@ -18,6 +18,7 @@ import { renderPool } from './views/pool.js';
 import { renderProjects } from './views/projects.js';
 import { renderSearch } from './views/search.js';
 import { renderHeader, renderSidebar } from './views/shell.js';
+import { renderSpace } from './views/space.js';
 import { installUploads } from './views/uploads.js';
 
 const ticketPrefix = '#ticket=';
@@ -31,6 +32,7 @@ const views = new Map([
   ['pool', renderPool],
   ['projects', renderProjects],
   ['search', renderSearch],
+  ['space', renderSpace],
 ]);
 const shell = document.getElementById('shell');
 const viewContainer = document.getElementById('view');

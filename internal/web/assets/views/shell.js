@@ -12,6 +12,7 @@ import { formatRoute, parseRoute } from '../router.js';
 import { state } from '../state.js';
 import { loadConflicts } from './conflicts.js';
 import { assessRisk } from './risk.js';
+import { renderPurgeNotice } from './space.js';
 
 const sections = [
   { view: 'projects', label: 'Projects', icon: 'projects' },
@@ -21,6 +22,7 @@ const sections = [
   { view: 'activity', label: 'Activity', icon: 'activity' },
   { view: 'health', label: 'Health', icon: 'health' },
   { view: 'pool', label: 'Pool', icon: 'pool' },
+  { view: 'space', label: 'Space', icon: 'space' },
   { view: 'devices', label: 'Devices', icon: 'device' },
 ];
 
@@ -110,6 +112,6 @@ export function renderHeader() {
       createRegion({ isQuiet: true, load: () => ({ name: state.status?.device_name, badge: describeConnection() }), render: renderConnection }),
       createButton('Sign out', signOut, { class: 'quiet' }),
     ),
-    html.div({ role: 'status' }, createRegion({ isQuiet: true, load: listWarnings, render: (warnings) => warnings.map((warning) => renderNotice('warning', warning)) })),
+    html.div({ role: 'status' }, createRegion({ isQuiet: true, load: listWarnings, render: (warnings) => warnings.map((warning) => renderNotice('warning', warning)) }), renderPurgeNotice()),
   ];
 }
