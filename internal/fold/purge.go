@@ -25,7 +25,7 @@ import (
 const (
 	purgeNamed    byte = iota // claim, permanode, purge: whether the purge is a prune
 	purgeApplied              // purge, list: whether the purge is a prune
-	purgeRevision             // (empty): the last claim that had an operation on a version that was already named
+	purgeRevision             // (empty): the last claim that may have changed what the applied lists cover
 	purgeDeleted              // purge, device: (empty)
 )
 
@@ -185,7 +185,7 @@ func (t *transaction) restoreHeads(n *node, withdrawn blob.Ref) {
 }
 
 // applyToPurged follows the assignment of an operation with a content value to a node that has purges.
-func (t *transaction) applyToPurged(n *node, c *claim.Claim, operation *claim.Operation) {
+func (t *transaction) applyToPurged(n *node, c *claim.Claim, operation *claim.Operation, wasListedByMove bool) {
 	n.hiddenHeads = slices.DeleteFunc(n.hiddenHeads, func(hidden hiddenHead) bool {
 		return hidden.getKey() == operation.Key && slices.Contains(operation.Supersedes, hidden.claim)
 	})
@@ -194,7 +194,8 @@ func (t *transaction) applyToPurged(n *node, c *claim.Claim, operation *claim.Op
 		head.Inputs = operation.Repeats
 	}
 	coverage := t.findCoverage(n.ref, operation.Key, &head, blob.Ref{})
-	if coverage != namedByNone {
+	// A move may have listed a pruned version until now.
+	if coverage != namedByNone || wasListedByMove {
 		t.setRow(t.buildPurgeKey(purgeRevision), c.Ref[:])
 	}
 	if coverage == namedByPurge && operation.Key == claim.KeyContent {

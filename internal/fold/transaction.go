@@ -128,14 +128,14 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 		}
 		return
 	}
-	wasListed := n.isListed()
+	wasListed, wasListedByMove := n.isListed(), !n.content.hasHeads() && n.movedContent.hasHeads()
 	n.hasVersionChange = n.hasVersionChange || id.key.HasContentValue()
 	t.assignRegister(id, n.findRegister(id.key), c, operation)
 	if n.isListed() != wasListed {
 		t.countListedChild(n.parent, !wasListed)
 	}
 	if n.hasPurges && id.key.HasContentValue() {
-		t.applyToPurged(n, c, operation)
+		t.applyToPurged(n, c, operation, wasListedByMove)
 	}
 }
 
