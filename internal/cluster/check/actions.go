@@ -56,6 +56,8 @@ func (c *checker) checkActions() {
 			group.checkFolders()
 		case schedule.FeatureDocuments:
 			group.checkDocuments()
+		case schedule.FeaturePurges:
+			group.checkPurges()
 		case schedule.FeatureSaves:
 			group.checkSaves()
 		case schedule.FeatureVersions:

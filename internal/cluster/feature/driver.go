@@ -65,7 +65,7 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 	setups := map[schedule.Feature]func(context.Context) error{
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
 		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions, schedule.FeatureTheft: d.setUpTheft,
-		schedule.FeaturePool: d.setUpPool, schedule.FeatureDocuments: d.setUpDocuments,
+		schedule.FeaturePool: d.setUpPool, schedule.FeatureDocuments: d.setUpDocuments, schedule.FeaturePurges: d.setUpPurges,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {

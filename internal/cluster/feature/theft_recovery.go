@@ -3,8 +3,6 @@ package feature
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,7 +21,7 @@ func (t *theft) isAccomplice(device apitype.Device) bool {
 
 // recoverMesh previews the recovery, corrects it for backdated admissions and revocations, and publishes it.
 func (t *theft) recoverMesh(ctx context.Context) error {
-	key, err := os.ReadFile(filepath.Join(t.cluster.Peers()[0].Directory, "recovery.key"))
+	key, err := t.readRecoveryKey()
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/cluster/feature"
 	"github.com/permanode-mesh/pmesh/internal/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
@@ -27,6 +28,9 @@ func startCluster(ctx context.Context, plan *schedule.Schedule, options Options)
 	case len(plan.Features) > 0 && (options.Shard != nil || options.AttachedPeers != nil):
 		return nil, fmt.Errorf("the features %q need all peers on this machine", plan.Features)
 	case options.AttachedPeers == nil:
+		if slices.Contains(plan.Features, schedule.FeaturePurges) {
+			options.Cluster.Settings = append(slices.Clip(options.Cluster.Settings), fmt.Sprintf("purge_delay = %q", feature.PurgeDelay))
+		}
 		return launcher.Start(ctx, options.Cluster)
 	case len(options.AttachedPeers) != len(plan.Peers):
 		return nil, fmt.Errorf("%d peers are attached, and the schedule has %d", len(options.AttachedPeers), len(plan.Peers))

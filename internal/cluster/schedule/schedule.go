@@ -35,6 +35,7 @@ const (
 	FeatureDocuments  Feature = "documents"
 	FeatureEviction   Feature = "eviction"
 	FeatureFolders    Feature = "folders"
+	FeaturePurges     Feature = "purges"
 	FeatureRevocation Feature = "revocation"
 	FeatureSaves      Feature = "saves"
 	FeatureVersions   Feature = "versions"
@@ -45,7 +46,7 @@ const (
 
 // ListFeatures returns the features that can be combined.
 func ListFeatures() []Feature {
-	return []Feature{FeatureDocuments, FeatureEviction, FeatureFolders, FeatureRevocation, FeatureSaves, FeatureVersions}
+	return []Feature{FeatureDocuments, FeatureEviction, FeatureFolders, FeaturePurges, FeatureRevocation, FeatureSaves, FeatureVersions}
 }
 
 // Peer describes one peer's subscriptions and clock.

@@ -64,7 +64,7 @@ func buildFolderFaults(b *builder) {
 
 // buildCommandFaults makes it likely that a command starts in one partition and its effect is seen in another.
 func buildCommandFaults(b *builder) {
-	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureDocuments, schedule.FeatureEviction, schedule.FeatureSaves, schedule.FeatureVersions}, b.options.Seed
+	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureDocuments, schedule.FeatureEviction, schedule.FeaturePurges, schedule.FeatureSaves, schedule.FeatureVersions}, b.options.Seed
 	project := b.addFaultProject(1, 0)
 	b.addPeerFaults()
 	b.addChangingSplits(b.drawTimeBetween(0.05, 0.15), math.MaxInt)
