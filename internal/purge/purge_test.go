@@ -41,10 +41,7 @@ func TestPurgedBytesLeaveEveryDevice(t *testing.T) {
 	administrator.WriteFile("film/withdrawn/day/b.mov", deleted)
 	administrator.WriteFile("film/note", note)
 	transcript := administrator.WriteFile("film/withdrawn/transcript", string(testutil.GenerateText(1, 3000)))
-	// The note is less than 1/4,096 of its pack, which an ordinary compaction leaves.
-	for index := range 20 {
-		administrator.WriteFile(fmt.Sprint("film/kept/", index), apitest.GenerateContent(byte(10+index), 60_000))
-	}
+	administrator.WriteFile("film/kept", generateClip(5))
 	_, moveErr := administrator.Node.Namespace().Move(t.Context(), mesh.project, "note", mesh.project, "withdrawn/note", namespace.MoveOptions{})
 	_, err := administrator.Node.Namespace().Delete(t.Context(), mesh.project, "withdrawn/day", namespace.DeleteOptions{IsRecursive: true})
 	testutil.RequireNoError(t, errors.Join(moveErr, err))
@@ -97,7 +94,7 @@ func TestPurgedBytesLeaveEveryDevice(t *testing.T) {
 		testutil.RequireErrorIs(t, errcode.NotFound, err)
 		finishPurge(plan.ID, keeper)
 		testutil.RequireEqual(t, 0, keeper.Node.Content().CountMissing(mesh.project))
-		keeper.waitForFile("film/kept/7", apitest.GenerateContent(17, 60_000))
+		keeper.waitForFile("film/kept", generateClip(5))
 	}
 }
 

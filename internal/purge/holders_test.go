@@ -1,0 +1,148 @@
+package purge_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/retention"
+	"github.com/permanode-mesh/pmesh/internal/store"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+func waitForLocalNames(t *testing.T, directory string, expected ...string) {
+	t.Helper()
+	testutil.WaitUntil(t, func() error {
+		actual, err := fs.Glob(os.DirFS(directory), "*")
+		if err == nil && !slices.Equal(expected, actual) {
+			err = fmt.Errorf("expected the names %q, actual %q", expected, actual)
+		}
+		return err
+	})
+}
+
+func TestFolderLosesPurgedFilesAndBundlesAndRegainsThemAfterACancel(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	administrator, editor, directory := devices[0], mesh.addDevice(apitype.ModeFollow, false), t.TempDir()
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(directory, "Cut.fcpbundle"), 0o700))
+	for seed, name := range []string{"Cut.fcpbundle/media", "a.mov", "kept.mov"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(generateClip(byte(seed))), 0o600))
+	}
+	_, err := editor.AddFolder(t.Context(), "film", directory)
+	testutil.RequireNoError(t, err)
+	editor.SyncProjects()
+	for _, isCanceled := range []bool{true, false} {
+		syncAll(administrator, editor)
+		ids := []string{administrator.purgePath("film/Cut.fcpbundle").ID, administrator.purgePath("film/a.mov").ID}
+		waitForLocalNames(t, directory, "kept.mov")
+		for _, id := range ids {
+			if isCanceled {
+				administrator.cancelPurge(id)
+			} else {
+				finishPurge(id, administrator, editor)
+			}
+		}
+		if isCanceled {
+			waitForLocalNames(t, directory, "Cut.fcpbundle", "a.mov", "kept.mov")
+		}
+	}
+	syncAll(administrator, editor)
+	waitForLocalNames(t, directory, "kept.mov")
+	requireErased(generateClip(0)+generateClip(1), administrator, editor)
+}
+
+func TestHostsRepairDuringTheDelayAndFreeTheirCopiesAfterIt(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	addHost := func() *device {
+		host := mesh.addDevice(apitype.ModeNone, false)
+		_, err := host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 1 << 20})
+		testutil.RequireNoError(t, err)
+		return host
+	}
+	entry := devices[0].Node.PutFile(mesh.project, "purged", []byte(generateClip(1)))
+	kept := devices[0].Node.PutFile(mesh.project, "kept", []byte(generateClip(2)))
+	waitForCopies := func(host *device) {
+		testutil.WaitUntil(t, func() error {
+			for _, root := range []tree.Root{entry.Content.Root, kept.Content.Root} {
+				if isPooled, err := host.Node.Retention().IsPooled(mesh.project, root); !isPooled {
+					return errors.Join(err, fmt.Errorf("%s lacks %s", host.Node.DeviceName(), root.Ref))
+				}
+			}
+			return nil
+		})
+	}
+	first := addHost()
+	waitForCopies(first)
+	id := devices[0].purgePath("film/purged").ID
+	second := addHost()
+	waitForCopies(second)
+
+	finishPurge(id, devices[0], first, second)
+	requireErased(generateClip(1), devices[0], first, second)
+	requireStored(generateClip(2), first, second)
+	_, err := devices[0].SetProjectCopies(t.Context(), apitest.Project, 1)
+	testutil.RequireNoError(t, err)
+	_, err = first.LeavePool(t.Context(), apitype.PoolLeaveRequest{Timeout: "1m"})
+	testutil.RequireNoError(t, err)
+}
+
+// The collector removes a tree's root first, so a second attempt cannot find the chunks through it.
+func TestInterruptedErasureIsCompletedAfterARestart(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	entry := d.Node.PutFile(mesh.project, "a", []byte(generateClip(1)))
+	id, err := blob.ParseRef(d.purgePath("film/a").ID)
+	testutil.RequireNoError(t, err)
+	testutil.RequireErrorIs(t, context.Canceled, d.Node.Retention().EraseVersions(t.Context(), retention.Erasure{
+		Project: mesh.project, Purge: id,
+		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
+			return visit([]retention.ErasedVersion{{Version: completeness.Version{Root: entry.Content.Root, Permanode: entry.Permanode, Claim: entry.Claim}}})
+		},
+		Check: func() error {
+			if _, isPresent, _ := d.Node.Store().Stat(entry.Content.Root.Ref); !isPresent {
+				return context.Canceled
+			}
+			return nil
+		},
+	}))
+	finishPurge(id.String(), d)
+	requireErased(generateClip(1), d)
+}
+
+func TestVersionThatArrivesAfterTheDeletionIsDeletedToo(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d, secret := devices[0], apitest.GenerateContent(1, 600)
+	entry := d.Node.PutFile(mesh.project, "a.txt", []byte("text"))
+	id := d.purgePath("film/a.txt").ID
+	finishPurge(id, d)
+	root := tree.Root{Ref: blob.ComputeRef([]byte(secret)), Size: int64(len(secret))}
+	record := claim.Operation{Permanode: entry.Permanode, Key: claim.KeyMerge, Value: claim.Content{Root: root}.Encode(), Rank: &claim.Rank{}, Repeats: []blob.Ref{{}, entry.Claim}}
+	_, err := d.Node.Replica().CommitWithContent(t.Context(), claim.Body{Project: mesh.project, Operations: []claim.Operation{record}},
+		[]store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: []byte(secret)}})
+	testutil.RequireNoError(t, err)
+	d.waitForState(id, apitype.PurgeDeleted, "")
+	requireErased(secret, d)
+}
+
+// An ordinary compaction leaves a pack in which less than 1/4,096 is unused.
+func TestSmallFileIsRemovedFromALargePack(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d, secret := devices[0], apitest.GenerateContent(1, 20)
+	d.WriteFile("film/a", secret)
+	for index := range 200 {
+		d.WriteFile(fmt.Sprint("film/kept/", index), apitest.GenerateContent(byte(10+index), 5000))
+	}
+	finishPurge(d.purgePath("film/a").ID, d)
+	requireErased(secret, d)
+}
