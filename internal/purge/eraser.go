@@ -14,10 +14,15 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/retention"
+	"github.com/permanode-mesh/pmesh/internal/timing"
 )
 
-// exchangeTimeout bounds the wait for neighbors that do not finish an exchange.
-const exchangeTimeout = 30 * time.Second
+const (
+	// exchangeTimeout bounds the wait for neighbors that do not finish an exchange.
+	exchangeTimeout      = 30 * time.Second
+	catchUpRetryInterval = time.Second
+	maxRetryInterval     = 15 * time.Second
+)
 
 // runEraser does steps 3 and 4, and undoes step 4 for the purges that were canceled.
 func (s *Service) runEraser(ctx context.Context) {
@@ -29,30 +34,51 @@ func (s *Service) runEraser(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		retry = nil
+		var retryTime time.Time
 		for _, project := range s.catalog.ListSubscribedProjects() {
-			if !s.eraseProject(ctx, project.ID) {
-				retry = time.After(s.delays.tickInterval)
+			if interval := s.eraseProject(ctx, project.ID); interval > 0 {
+				retryTime = timing.SelectEarliest(retryTime, time.Now().Add(interval))
 			}
+		}
+		if retry = nil; !retryTime.IsZero() {
+			retry = time.After(time.Until(retryTime))
 		}
 	}
 }
 
-// eraseProject reports whether nothing that is due remains to be done.
-func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (isFinished bool) {
+// eraseProject returns the time until it must be called again, or 0 if the project has no unfinished purge.
+func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (retryInterval time.Duration) {
 	if len(s.catalog.ListPurges(project)) == 0 {
-		return true
+		return 0
 	}
-	due, err := s.listDuePurges(project)
-	if s.logFailure("examine the purges", err); len(due) == 0 || err != nil {
-		return err == nil
+	unfinished, err := s.listUnerasedPurges(project)
+	if len(unfinished) == 0 && err == nil {
+		return 0
 	}
+	if s.options.Engine.IsCatchingUp(project) {
+		retryInterval = catchUpRetryInterval
+	}
+	due := slices.DeleteFunc(unfinished, func(purge catalog.Purge) bool {
+		isDue := s.delays.getRemaining(purge.ID) == 0
+		if !isDue && err == nil {
+			isDue, err = s.forgetAbsentVersions(ctx, purge)
+		}
+		return !isDue
+	})
+	if s.logFailure("examine the purges", err); len(due) > 0 && err == nil {
+		s.erasePurges(ctx, project, due)
+	}
+	return cmp.Or(retryInterval, min(s.delays.tickInterval, maxRetryInterval))
+}
+
+func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due []catalog.Purge) {
 	// The delays of these purges have ended, so the exchanges begin after them.
 	attempt := erasureAttempt{Service: s, project: project, incarnation: s.options.CatchUp.Incarnation()}
 	exchangeErr := attempt.exchangeClaims(ctx)
 	var erased []blob.Ref
 	for _, purge := range due {
-		if err = exchangeErr; err == nil {
+		err := exchangeErr
+		if err == nil {
 			err = attempt.erasePurge(ctx, purge)
 		}
 		if s.recordObstacle(purge.ID, err); err == nil {
@@ -60,31 +86,30 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (is
 		}
 	}
 	if len(erased) == 0 {
-		return false
+		return
 	}
-	err = s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
+	err := s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
 	for _, id := range erased {
 		if s.recordObstacle(id, err); err == nil {
 			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)
 		}
 	}
-	return len(erased) == len(due) && err == nil
 }
 
-// listDuePurges first ends the erasures of the purges that are not in force.
-func (s *Service) listDuePurges(project claim.ProjectID) ([]catalog.Purge, error) {
+// listUnerasedPurges omits the purges that lack a list. It first ends the erasures of the purges that are not in force.
+func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, error) {
 	erasures, err := s.options.Retention.ListErasures(project)
 	for id := range erasures {
 		if s.checkInForce(id) != nil && err == nil {
 			if err := s.options.Retention.CancelErasure(project, id); err != nil {
 				return nil, err
 			}
-			return s.listDuePurges(project)
+			return s.listUnerasedPurges(project)
 		}
 	}
 	folded, readErr := s.readFolded(project)
 	return slices.DeleteFunc(s.catalog.ListPurges(project), func(purge catalog.Purge) bool {
-		return purge.IsCanceled || bytes.Equal(erasures[purge.ID], folded.revision[:]) || s.delays.getRemaining(purge.ID) > 0 || !folded.hasAllLists(purge)
+		return purge.IsCanceled || bytes.Equal(erasures[purge.ID], folded.revision[:]) || !folded.hasAllLists(purge)
 	}), errors.Join(err, readErr)
 }
 
@@ -177,12 +202,16 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 	if err := a.restoreListed(purge); err != nil {
 		return err
 	}
-	return a.options.Retention.EraseVersions(ctx, retention.Erasure{
-		Project: a.project, Purge: purge.ID, Check: check,
+	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, check))
+}
+
+func (s *Service) newErasure(purge catalog.Purge, check func() error) retention.Erasure {
+	return retention.Erasure{
+		Project: purge.Project, Purge: purge.ID, Check: check,
 		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
-			return a.scanCovered(purge, func(page coveredVersions) error { return visit(page.unlisted) })
+			return s.scanCovered(purge, func(page coveredVersions) error { return visit(page.unlisted) })
 		},
-	})
+	}
 }
 
 // restoreListed undoes an earlier erasure of the purge if a late move has made one of its versions listed.

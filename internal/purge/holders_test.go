@@ -146,3 +146,38 @@ func TestSmallFileIsRemovedFromALargePack(t *testing.T) {
 	finishPurge(d.purgePath("film/a").ID, d)
 	requireErased(secret, d)
 }
+
+func TestNewKeeperSeeksNoVersionThatOthersHaveDeletedButAHolderWaits(t *testing.T) {
+	mesh, devices := startMesh(t, 3)
+	for seed := range byte(3) {
+		devices[0].WriteFile("film/a", generateClip(seed))
+	}
+	syncAll(devices...)
+	id := devices[0].pruneAll().ID
+	finishPurge(id, devices[:2]...)
+	syncAll(devices...)
+	holder := devices[2]
+	holder.Stop()
+
+	added := mesh.addDevice(apitype.ModeKeep, false)
+	added.waitForState(id, apitype.PurgeDeleted, "")
+	testutil.RequireEqual(t, 0, added.Node.Content().CountMissing(mesh.project))
+
+	// The holder examines both purges in the pass that finishes the second, of which it has nothing.
+	devices[0].WriteFile("film/b", generateClip(9))
+	second := devices[0].purgePath("film/b").ID
+	finishPurge(second, devices[0], devices[1], added)
+	syncAll(devices[0], devices[1], added)
+	holder.restart()
+	holder.waitForState(second, apitype.PurgeDeleted, "")
+	holder.waitForState(id, apitype.PurgePending, "")
+	requireStored(generateClip(0), holder)
+
+	holder.cancelPurge(id)
+	testutil.WaitUntil(t, func() error {
+		if usage, err := added.Node.Content().GetUsage(mesh.project); usage.VersionCount != 3 {
+			return errors.Join(err, fmt.Errorf("expected 3 complete versions, actual %d", usage.VersionCount))
+		}
+		return nil
+	})
+}

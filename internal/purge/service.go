@@ -69,6 +69,8 @@ type Service struct {
 	tasks   *workqueue.Group
 	// changed and erasureDue wake runListing and runEraser.
 	changed, erasureDue workqueue.Signal
+	// hasStoredVersions has the pending purges that forgetAbsentVersions has examined. Only runEraser uses it.
+	hasStoredVersions map[blob.Ref]bool
 
 	mutex sync.Mutex
 	// obstacles says why the last attempt to erase a purge failed.
@@ -80,7 +82,7 @@ func Start(options Options) *Service {
 	s := &Service{
 		options: options, listing: options.Listing, catalog: options.Listing.options.Catalog, fold: options.Listing.options.Fold,
 		delays: loadDelayTable(options.Directory, options.Delay, options.Logger), tasks: workqueue.NewGroup(),
-		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{},
+		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
 	}
 	startTasks := sync.OnceFunc(func() {
 		s.tasks.Go(func() { s.runListing(s.tasks.Context()) })
@@ -104,8 +106,11 @@ func (s *Service) Close() {
 	s.delays.saveChanges(0)
 }
 
-// claimCheckInterval is the least time between two passes of runListing, which every applied claim requests.
-const claimCheckInterval = 200 * time.Millisecond
+// Every applied claim requests a pass of runListing. It waits for minPassInterval, and for intervalPerPurge with each purge in force.
+const (
+	minPassInterval  = 200 * time.Millisecond
+	intervalPerPurge = 200 * time.Microsecond
+)
 
 // runListing does steps 1 and 2, and wakes the eraser when its inputs have changed.
 func (s *Service) runListing(ctx context.Context) {
@@ -128,7 +133,7 @@ func (s *Service) runListing(ctx context.Context) {
 		}
 		select {
 		case <-applied.Ready():
-			_ = timing.Sleep(ctx, claimCheckInterval)
+			_ = timing.Sleep(ctx, minPassInterval+time.Duration(len(current.isApplied))*intervalPerPurge)
 		case <-s.changed:
 		case <-tick:
 		case <-ctx.Done():

@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
@@ -122,28 +123,18 @@ func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, er
 // needs from the index. FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes
 // this method, FinishErasures and CancelErasure.
 func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error) {
-	state, stateErr := s.loadProject(erasure.Project)
 	visited, err := s.versionSets.newSet()
-	if err := errors.Join(err, stateErr); err != nil {
+	if err := errors.Join(err, s.beginErasure(erasure)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, visited.deleteRows()) }()
-	state.mayHaveErasures.Store(true)
-	if err := s.index.Set(encodeErasureKey(state.id, erasureProgress, erasure.Purge[:]), nil, pebble.NoSync); err != nil {
-		return err
-	}
 	// The collector removes parents first, so after a crash only these rows lead to the children.
-	candidates := &versionSet{index: s.index, prefix: encodeErasureKey(state.id, erasureCandidate, erasure.Purge[:])}
+	candidates := &versionSet{index: s.index, prefix: encodeErasureKey(erasure.Project, erasureCandidate, erasure.Purge[:])}
 	err = erasure.ScanVersions(func(page []ErasedVersion) error {
-		for batch := range slices.Chunk(page, erasureBatchSize) {
-			if err := cmp.Or(ctx.Err(), s.recordErased(erasure, batch)); err != nil {
-				return err
-			}
-		}
-		roots := listErasedRoots(page)
-		if err := s.releaseErasedTrees(ctx, state.id, roots); err != nil {
+		if err := s.releaseErased(ctx, erasure, page); err != nil {
 			return err
 		}
+		roots := listErasedRoots(page)
 		for _, version := range page {
 			roots = append(roots, listBundleTrees(s.tracker, version.Bundle)...)
 		}
@@ -152,13 +143,56 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 			return err
 		})
 	})
-	if s.reportErasure(state.id); err != nil {
+	if s.reportErasure(erasure.Project); err != nil {
 		return err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
 		return err
 	}
 	return indexrow.DeletePrefix(s.index, candidates.prefix)
+}
+
+// ForgetAbsentVersions is EraseVersions for those versions of which nothing is stored, so it removes no blob. It counts the others.
+func (s *Service) ForgetAbsentVersions(ctx context.Context, erasure Erasure) (storedCount int, err error) {
+	if err := s.beginErasure(erasure); err != nil {
+		return 0, err
+	}
+	defer s.reportErasure(erasure.Project)
+	err = erasure.ScanVersions(func(page []ErasedVersion) error {
+		var absent []ErasedVersion
+		for _, version := range page {
+			located, err := s.store.LocateBlobs([]blob.Ref{version.Root.Ref, version.Bundle.Manifest.Ref})
+			switch {
+			case err != nil:
+				return err
+			case slices.ContainsFunc(located, store.LocatedBlob.IsPresent):
+				storedCount++
+			default:
+				absent = append(absent, version)
+			}
+		}
+		return s.releaseErased(ctx, erasure, absent)
+	})
+	return storedCount, err
+}
+
+func (s *Service) beginErasure(erasure Erasure) error {
+	state, err := s.loadProject(erasure.Project)
+	if err != nil {
+		return err
+	}
+	state.mayHaveErasures.Store(true)
+	return s.index.Set(encodeErasureKey(state.id, erasureProgress, erasure.Purge[:]), nil, pebble.NoSync)
+}
+
+// releaseErased ends all reasons to hold or fetch versions.
+func (s *Service) releaseErased(ctx context.Context, erasure Erasure, versions []ErasedVersion) error {
+	for batch := range slices.Chunk(versions, erasureBatchSize) {
+		if err := cmp.Or(ctx.Err(), s.recordErased(erasure, batch)); err != nil {
+			return err
+		}
+	}
+	return s.releaseErasedTrees(ctx, erasure.Project, listErasedRoots(versions))
 }
 
 func listErasedRoots(versions []ErasedVersion) []tree.Root {
