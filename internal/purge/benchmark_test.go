@@ -43,6 +43,7 @@ func BenchmarkPruneBesideEdits(b *testing.B) {
 	const versionCount = 100_000
 	for _, fileCount := range []int{10, 1000} {
 		b.Run(fmt.Sprint("files=", fileCount), func(b *testing.B) {
+			b.StopTimer()
 			mesh := peertest.NewMesh(b, 3)
 			for _, node := range mesh.Nodes {
 				node.Stop()
@@ -69,7 +70,7 @@ func BenchmarkPruneBesideEdits(b *testing.B) {
 			startTime := time.Now()
 			measureEdits(b, "idle", id, author, mesh.Nodes[1], func() bool { return time.Since(startTime) > 10*time.Second })
 
-			b.ResetTimer()
+			b.StartTimer()
 			var command errgroup.Group
 			var plan apitype.PurgePlan
 			var commandDuration time.Duration
