@@ -112,6 +112,8 @@ func (p *peerProject) NeedsRepair(version state.Version) (bool, error) {
 	return !isEvicted, err
 }
 
+func (p *peerProject) RepeatErasures() { p.peer.Purges().RepeatErasures(p.id) }
+
 func (p *peerProject) IsErased(version state.Version) (bool, error) {
 	return p.peer.Retention().IsErased(p.id, completeness.Version{Root: version.Content.Root, Permanode: version.Permanode, Claim: version.Claim}, false)
 }

@@ -46,10 +46,19 @@ func (s *Service) runEraser(ctx context.Context) {
 	}
 }
 
+// RepeatErasures carries the finished purges of a project out again, because their bytes were stored without a claim. It does not block.
+func (s *Service) RepeatErasures(project claim.ProjectID) {
+	s.repeatedProjects.Store(project, true)
+	s.erasureDue.Notify()
+}
+
 // eraseProject returns the time until it must be called again, or 0 if the project has no unfinished purge.
 func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (retryInterval time.Duration) {
 	if len(s.catalog.ListPurges(project)) == 0 {
 		return 0
+	}
+	if _, isRepeated := s.repeatedProjects.LoadAndDelete(project); isRepeated {
+		s.logFailure("repeat the purges", s.options.Retention.ReopenErasures(project))
 	}
 	unfinished, err := s.listUnerasedPurges(project)
 	if len(unfinished) == 0 && err == nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -180,4 +181,41 @@ func TestNewKeeperSeeksNoVersionThatOthersHaveDeletedButAHolderWaits(t *testing.
 		}
 		return nil
 	})
+}
+
+func TestFolderThatReturnsAfterTheDeletionLosesTheFileAndACopyIsNotPublished(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d, drive, copyDirectory := devices[0], filepath.Join(t.TempDir(), "drive"), t.TempDir()
+	d.WriteFile("film/a.mov", generateClip(1))
+	d.WriteFile("film/kept.mov", generateClip(2))
+	_, err := d.AddFolder(t.Context(), "film", drive)
+	testutil.RequireNoError(t, err)
+	d.SyncProjects()
+	d.Stop()
+	testutil.RequireNoError(t, os.Rename(drive, drive+"-absent"))
+	d.restart()
+	id := d.purgePath("film/a.mov").ID
+	finishPurge(id, d)
+	d.Stop()
+	testutil.RequireNoError(t, os.Rename(drive+"-absent", drive))
+	d.restart()
+	waitForLocalNames(t, drive, "kept.mov")
+	requireErased(generateClip(1), d)
+
+	// The folder stores the copy's bytes before it can recognize them.
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(copyDirectory, "a.mov"), []byte(generateClip(1)), 0o600))
+	_, err = d.AddFolder(t.Context(), "film", copyDirectory)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, func() error {
+		folders, err := d.ListFolders(t.Context())
+		if !strings.Contains(fmt.Sprint(folders), "copy of a purged") {
+			return errors.Join(err, fmt.Errorf("expected a report of the copy, actual %+v", folders))
+		}
+		if foundCount, _ := countSamples(t, d.Node.Options.Directory, generateClip(1)); foundCount > 0 {
+			return errors.New("the store has the purged bytes again")
+		}
+		return nil
+	})
+	d.requireUnlisted("film/a.mov")
+	waitForLocalNames(t, copyDirectory, "a.mov", "kept.mov")
 }

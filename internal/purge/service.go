@@ -71,6 +71,8 @@ type Service struct {
 	changed, erasureDue workqueue.Signal
 	// hasStoredVersions has the pending purges that forgetAbsentVersions has examined. Only runEraser uses it.
 	hasStoredVersions map[blob.Ref]bool
+	// repeatedProjects has the arguments of RepeatErasures as its keys.
+	repeatedProjects sync.Map
 
 	mutex sync.Mutex
 	// obstacles says why the last attempt to erase a purge failed.

@@ -275,6 +275,15 @@ func (s *Service) FinishErasures(ctx context.Context, project claim.ProjectID, p
 	return err
 }
 
+// ReopenErasures undoes FinishErasures for all purges of a project.
+func (s *Service) ReopenErasures(project claim.ProjectID) error {
+	erasures, err := s.ListErasures(project)
+	for id := range erasures {
+		err = errors.Join(err, s.beginErasure(Erasure{Project: project, Purge: id}))
+	}
+	return err
+}
+
 // CancelErasure makes the versions of a purge held and fetched as before. The project's other erasures become
 // unfinished, because they may cover the same versions.
 func (s *Service) CancelErasure(project claim.ProjectID, purgeID blob.Ref) error {
@@ -282,10 +291,7 @@ func (s *Service) CancelErasure(project claim.ProjectID, purgeID blob.Ref) error
 	defer s.RefetchPinned(project)
 	return s.tracker.UpdatePolicy(func(update completeness.Update) error {
 		batch := update.Batch()
-		erasures, err := s.ListErasures(project)
-		for id := range erasures {
-			err = errors.Join(err, batch.Set(encodeErasureKey(project, erasureProgress, id[:]), nil, nil))
-		}
+		err := s.ReopenErasures(project)
 		scanErr := indexrow.Scan(s.index, encodeErasureKey(project, erasureVersion, nil), func(key, value []byte) bool {
 			if blob.Ref(value) == purgeID {
 				err = errors.Join(err, batch.Delete(key, nil))

@@ -168,9 +168,19 @@ func (e *Engine) finishRead(node *plan.Node, content claim.Content, pinned *pin)
 func (e *Engine) releaseWork(node *plan.Node) {
 	if w := e.scheduler.works[node]; w != nil {
 		w.pin.release()
+		if node.IsStored && (node.IsPurgedCopy || e.isSyncedErased(node)) {
+			e.options.Project.RepeatErasures()
+		}
 		w.pin, node.IsStored = nil, false
 		e.discardJob(node)
 	}
+}
+
+func (e *Engine) isSyncedErased(node *plan.Node) (isErased bool) {
+	if node.Synced != nil {
+		isErased, _ = e.options.Project.IsErased(node.Synced.Version) // After an index error the bytes stay.
+	}
+	return isErased
 }
 
 func (e *Engine) discardJob(node *plan.Node) {

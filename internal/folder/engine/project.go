@@ -46,6 +46,8 @@ type Content interface {
 	NeedsRepair(version state.Version) (bool, error)
 	// IsErased reports whether this device has given up the bytes of version because of a purge.
 	IsErased(version state.Version) (bool, error)
+	// RepeatErasures reports that the folder has stored bytes of a purged version, and no longer needs them.
+	RepeatErasures()
 	// RequestContent makes sure that an incomplete version is being fetched.
 	RequestContent(version state.Version) error
 	// OfferContent announces a tree that a claim references and that was just read from the disk.
