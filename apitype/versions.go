@@ -26,7 +26,7 @@ type ChangeSummary struct {
 	ChangedCount int    `json:"changed_count"`
 	// Entry is the restored entry, with its Path.
 	Entry *Entry `json:"entry,omitempty"`
-	// PurgedCount counts the files that a restore left unchanged, because their version of that time is purged or pruned.
+	// PurgedCount counts the files that a restore or revert left unchanged, because their version of that time is purged or pruned.
 	PurgedCount int `json:"purged_count,omitempty"`
 	// CanceledPurgeCount counts the purges and prunes that a revert canceled.
 	CanceledPurgeCount int `json:"canceled_purge_count,omitempty"`

@@ -73,6 +73,7 @@ func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total 
 		}
 		total.Claim = cmp.Or(formatRef(summary.Claim), total.Claim)
 		total.ChangedCount += summary.ChangedCount
+		total.PurgedCount += summary.PurgedCount
 	}
 	if len(request.Projects) == 0 {
 		failures = append(failures, s.checkAllSubscribed())

@@ -221,9 +221,13 @@ func (v *View) IsHidden(permanode blob.Ref, key claim.Key, head *Head) bool {
 
 // IsVersionPurged is IsPurged for the result of GetVersion.
 func (v *View) IsVersionPurged(permanode, claimRef blob.Ref) bool {
+	return v.testVersion(permanode, claimRef, v.IsPurged)
+}
+
+func (v *View) testVersion(permanode, claimRef blob.Ref, test func(blob.Ref, claim.Key, *Head) bool) bool {
 	return v.loadNode(permanode).hasPurges && slices.ContainsFunc([]claim.Key{claim.KeyContent, claim.KeyMovedContent, claim.KeyMerge}, func(key claim.Key) bool {
 		head, _ := v.GetOperation(permanode, key, claimRef)
-		return v.IsPurged(permanode, key, &head)
+		return head.Value != nil && test(permanode, key, &head)
 	})
 }
 
@@ -234,6 +238,15 @@ func (f *Fold) IsPurged(project claim.ProjectID, permanode, claimRef blob.Ref) (
 		return nil
 	})
 	return isPurged, err
+}
+
+// IsHidden is IsPurged without the prunes.
+func (f *Fold) IsHidden(project claim.ProjectID, permanode, claimRef blob.Ref) (isHidden bool, err error) {
+	err = f.Read(project, func(view *View) error {
+		isHidden = view.testVersion(permanode, claimRef, view.IsHidden)
+		return nil
+	})
+	return isHidden, err
 }
 
 // IsListedVersion reports whether the version of a claim, which has the tree root, is a content head, a listed merge,

@@ -112,6 +112,10 @@ func (p *peerProject) NeedsRepair(version state.Version) (bool, error) {
 	return !isEvicted, err
 }
 
+func (p *peerProject) IsHidden(version state.Version) (bool, error) {
+	return p.peer.Fold().IsHidden(p.id, version.Permanode, version.Claim)
+}
+
 func (p *peerProject) RepeatErasures() { p.peer.Purges().RepeatErasures(p.id) }
 
 func (p *peerProject) IsErased(version state.Version) (bool, error) {

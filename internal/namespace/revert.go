@@ -19,6 +19,8 @@ import (
 type reversion struct {
 	*resolver
 	windows []revertWindow
+	// prunedCount counts the files that stay as they are, because the version to bring back is pruned.
+	prunedCount int
 }
 
 // RevertDevice writes claims that undo the edits, adds, deletes, moves and metadata changes whose
@@ -45,7 +47,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 			p.summary.ChangedCount += len(isCounted)
 			return p.err
 		})
-		if err == nil {
+		if p.summary.PurgedCount = r.prunedCount; err == nil {
 			p.recordRevert(requested, n.isRevoked(device), records)
 		}
 		return err
@@ -120,6 +122,14 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
 	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
 	expected = slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) })
+	hasEarlierValue := len(expected) > 0
+	expected = slices.DeleteFunc(expected, func(head fold.Head) bool {
+		return id.key == claim.KeyContent && r.view.IsPurged(id.permanode, id.key, &head)
+	})
+	if hasEarlierValue && len(expected) == 0 {
+		r.prunedCount++
+		return registerChange{registerID: id}
+	}
 	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
 	for _, head := range r.view.ListHeads(id.permanode, id.key) {
 		if isHead[head.Claim] = true; isReverted[head.Claim] {

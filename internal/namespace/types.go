@@ -186,7 +186,7 @@ type ItemResult struct {
 
 // Summary describes a command that may change many entries.
 type Summary struct {
-	// PurgedCount counts the files that a restore left unchanged, because their version of that time is purged.
+	// PurgedCount counts the files that a restore or revert left unchanged, because their version of that time is purged.
 	PurgedCount int
 	// Claim is the last claim written. It is zero if there was nothing to change.
 	Claim                        blob.Ref

@@ -219,3 +219,22 @@ func TestFolderThatReturnsAfterTheDeletionLosesTheFileAndACopyIsNotPublished(t *
 	d.requireUnlisted("film/a.mov")
 	waitForLocalNames(t, copyDirectory, "a.mov", "kept.mov")
 }
+
+func TestRenameInAStoppedFolderDoesNotSaveAPurgedFileButAnEditDoes(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	administrator, editor, directory := devices[0], devices[1], t.TempDir()
+	administrator.WriteFile("film/renamed", generateClip(1))
+	administrator.WriteFile("film/edited", generateClip(2))
+	_, err := editor.AddFolder(t.Context(), "film", directory)
+	testutil.RequireNoError(t, err)
+	syncAll(devices...)
+	editor.Stop()
+	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, "renamed"), filepath.Join(directory, "other")))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "edited"), []byte(generateClip(3)), 0o600))
+	id := administrator.purgePath("film").ID
+	editor.restart()
+	waitForLocalNames(t, directory, "edited")
+	administrator.waitForFile("film/edited", generateClip(3))
+	finishPurge(id, devices...)
+	requireErased(generateClip(1)+generateClip(2), devices...)
+}

@@ -127,3 +127,19 @@ func TestForgedPruneOfACurrentVersionNeitherHidesNorFreesIt(t *testing.T) {
 	finishPurge(forged[0].Ref.String(), d)
 	testutil.RequireEqual(t, generateClip(1), d.ReadFile("film/a"))
 }
+
+func TestRevertLeavesAFileWhoseEarlierVersionIsPruned(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	for index, d := range devices {
+		d.WriteFile("film/a", generateClip(byte(index)))
+		syncAll(devices...)
+	}
+	id := devices[0].pruneAll().ID
+	for _, expectedIndex := range []int{1, 0} {
+		summary, err := devices[0].RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1h"})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, expectedIndex, summary.PurgedCount)
+		testutil.RequireEqual(t, generateClip(byte(expectedIndex)), devices[0].ReadFile("film/a"))
+		devices[0].cancelPurge(id)
+	}
+}

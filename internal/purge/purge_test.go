@@ -158,7 +158,7 @@ func TestConcurrentEditRestoreAndAddSurviveButAMoveDoesNot(t *testing.T) {
 		requireErased(moved+replaced, d)
 		testutil.RequireEqual(t, 0, d.Node.Content().CountMissing(mesh.project))
 	}
-	testutil.RequireContains(t, fmt.Sprint(keepers[1].getLastPurge().Survivors), "film/x/edited film/x/restored")
+	testutil.RequireEqual(t, []string{"film/x/added", "film/x/edited", "film/x/restored"}, keepers[1].getLastPurge().Survivors)
 }
 
 func TestPurgeOfAConflictCopyLeavesTheOtherSide(t *testing.T) {
@@ -175,6 +175,7 @@ func TestPurgeOfAConflictCopyLeavesTheOtherSide(t *testing.T) {
 	requireErased(generateClip(2), d)
 	requireStored(generateClip(1), d)
 	d.waitForFile("film/a.mov", generateClip(3))
+	testutil.RequireEqual(t, nil, d.getLastPurge().Survivors)
 }
 
 func TestEvictionAndDropWorkDuringAndAfterTheDelay(t *testing.T) {

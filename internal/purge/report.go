@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 // listCatalogPurges returns the purges of a project, or of all for the zero id, newest first.
@@ -134,9 +135,13 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 	return progress
 }
 
-// listSurvivors returns the paths of the named files that are listed and, with includesPath, of all files at or below the purge's path.
-// It returns what it can for a project that is catching up.
+// listSurvivors returns the listed files that the purge names, and those at or below its path that have purged bytes or, with
+// includesPath, any bytes. It returns what it can for a project that is catching up.
 func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge, includesPath bool) (_ []string, err error) {
+	// The purge of a conflict copy is meant to leave its file listed.
+	_, name := slashpath.Split(purge.Path)
+	_, isOneSide := fold.ParseConflictName(name)
+	isPurgedTree := map[tree.Root]bool{}
 	project, _ := s.catalog.GetProject(purge.Project)
 	paths := map[string]bool{}
 	addPath := func(path string) error {
@@ -149,14 +154,17 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge, includ
 	err = s.listing.WaitUntilReady(ctx, purge.Project)
 	for index := 0; index < len(purge.Lists) && err == nil; index++ {
 		err = s.readListedFiles(purge, purge.Lists[index], func(view *fold.View, file claim.PurgedFile) {
-			if path, isListed := view.GetPath(file.Permanode); isListed {
+			for _, version := range listCovered(view, file, false) {
+				isPurgedTree[version.Root] = !version.Root.IsEmpty()
+			}
+			if path, isListed := view.GetPath(file.Permanode); isListed && !isOneSide {
 				_ = addPath(path) // It fails only at the limit.
 			}
 		})
 	}
-	if includesPath && err == nil {
+	if err == nil {
 		err = s.options.Namespace.Walk(ctx, purge.Project, purge.Path, func(entry namespace.Entry) error {
-			if entry.Type == apitype.TypeDirectory {
+			if entry.Type == apitype.TypeDirectory || (!includesPath && !isPurgedTree[entry.Content.Root]) {
 				return nil
 			}
 			return addPath(entry.Path)

@@ -46,6 +46,8 @@ type Content interface {
 	NeedsRepair(version state.Version) (bool, error)
 	// IsErased reports whether this device has given up the bytes of version because of a purge.
 	IsErased(version state.Version) (bool, error)
+	// IsHidden reports whether a purge, and not only a prune, covers version.
+	IsHidden(version state.Version) (bool, error)
 	// RepeatErasures reports that the folder has stored bytes of a purged version, and no longer needs them.
 	RepeatErasures()
 	// RequestContent makes sure that an incomplete version is being fetched.
@@ -112,4 +114,8 @@ func (v *storeView) NeedsRepair(version state.Version) bool {
 
 func (v *storeView) IsErased(version state.Version) bool {
 	return v.checkResult(v.engine.options.Project.IsErased(version))
+}
+
+func (v *storeView) IsHidden(version state.Version) bool {
+	return v.checkResult(v.engine.options.Project.IsHidden(version))
 }

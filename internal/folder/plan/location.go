@@ -30,8 +30,8 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 	case !node.IsDirectory && getRemainingDelay(p.Now, local.Stamp, minSettleDelay) > 0:
 		// A program that renames a file to a backup name is about to write the original name again.
 		return p.waitForProgram(getRemainingDelay(p.Now, local.Stamp, minSettleDelay))
-	case remote == nil && node.IsDirectory:
-		return record
+	case remote == nil && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
+		return record // A move does not save a purged file.
 	case remote == nil:
 		return p.planAddition(node) // A move survives a concurrent delete.
 	case !isListed:

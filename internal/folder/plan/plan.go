@@ -36,6 +36,8 @@ type Store interface {
 	NeedsRepair(version state.Version) bool
 	// IsErased reports whether this device has given up the bytes of version because of a purge.
 	IsErased(version state.Version) bool
+	// IsHidden reports whether a purge, and not only a prune, covers version.
+	IsHidden(version state.Version) bool
 	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
 	HadLocation(node *Node) bool
 }
