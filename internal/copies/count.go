@@ -134,6 +134,9 @@ func (c *counter) countBatch(ctx context.Context) error {
 	if c.listsVersions {
 		c.survey.recordCopy = func(device *holder, index int) { deviceIDs[index] = append(deviceIDs[index], device.id.String()) }
 	}
+	// A copy that a host is releasing does not count, but it stays readable until other devices have the file.
+	isReleasing := make([]bool, len(c.paths))
+	c.survey.recordReleasing = func(index int) { isReleasing[index] = true }
 	counts, err := c.survey.countCopies(ctx, c.self, c.batch, c.target)
 	for index, count := range counts {
 		if report.FileCount == 0 || count < report.CopyCount {
@@ -148,7 +151,7 @@ func (c *counter) countBatch(ctx context.Context) error {
 		if count >= report.Minimum {
 			continue
 		}
-		if count == 0 {
+		if count == 0 && !isReleasing[index] {
 			report.NoCopyCount++
 		}
 		if report.BelowMinimumCount++; len(report.BelowMinimum) < apitype.MaxListedCopies {
@@ -179,7 +182,9 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 			c.report.MaxCopyCount++
 		}
 		if device == c.self || device.hasAnswered || device.hasFailed {
-			if device.isHost && device.cause == apitype.CauseNotHeld && device.versionCount > 0 {
+			if device.isReleasing {
+				device.shortfall = StatusReleasing.describeShortfall()
+			} else if device.isHost && device.cause == apitype.CauseNotHeld && device.versionCount > 0 {
 				device.reason = "holds a share of the files for the pool"
 			}
 			described, _ := s.options.Catalog.GetDevice(device.id)

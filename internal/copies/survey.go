@@ -29,11 +29,13 @@ type holder struct {
 	shortfall
 	// hasFailed is set once a query to the device has failed. It gets no further ones.
 	hasFailed bool
+	// isReleasing is set once the device has answered StatusReleasing.
+	isReleasing bool
 }
 
 // isRelevant reports whether a report names the device. Most followers hold nothing.
 func (h *holder) isRelevant() bool {
-	return h.isKeeper || h.versionCount > 0 || (h.isHost && h.hasFailed)
+	return h.isKeeper || h.versionCount > 0 || h.isReleasing || (h.isHost && h.hasFailed)
 }
 
 // surveyOptions selects the devices and the copies of a survey.
@@ -62,6 +64,8 @@ type survey struct {
 	hasSeen [maxStatus + 1]bool
 	// recordCopy gets each confirmation, with the index of its version.
 	recordCopy func(device *holder, index int)
+	// recordReleasing, if not nil, gets the index of the version of each StatusReleasing.
+	recordReleasing func(index int)
 	// acceptCopy, if not nil, decides whether a confirmation counts.
 	acceptCopy func(device *holder, index int, status Status) bool
 }
@@ -171,6 +175,10 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 func (v *survey) recordStatuses(device *holder, q query, response answer, counts []int, getIndex func(position int) int) {
 	device.hasAnswered, device.incarnation = true, cmp.Or(device.incarnation, response.incarnation)
 	for position, status := range response.statuses {
+		if status == StatusReleasing && v.recordReleasing != nil {
+			device.isReleasing = true
+			v.recordReleasing(getIndex(position))
+		}
 		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && !status.canConfirm()) {
 			device.shortfall = status.describeShortfall()
 			continue

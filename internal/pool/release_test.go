@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -166,6 +167,27 @@ func TestProjectOutsideThePoolIsFreedOnlyDownToMinCopies(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestCopiesThatWaitForTheirReleaseAreNotReportedAsLost(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", ample)
+	f.writeFiles(1)
+	f.waitForCopies(hosts, 3, 3)
+	f.evictAll()
+	// A host that learned of the setting first could otherwise free its copy.
+	for _, host := range hosts[1:] {
+		host.Stop()
+	}
+	f.setCopies(0)
+	testutil.WaitUntil(t, func() error {
+		counted, err := f.writer.CountCopies(t.Context(), apitest.Project, client.CopiesOptions{})
+		if err == nil && !strings.Contains(fmt.Sprint(counted.Devices), "is handing its copy") {
+			err = fmt.Errorf("no device is releasing its copy: %+v", counted)
+		}
+		return err
+	})
+	testutil.RequireEqual(t, int64(0), f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewKeepers).NoCopyCount)
 }
 
 // The only hosts with room already have the short file, so a full one must make room by handing them another.

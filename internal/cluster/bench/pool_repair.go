@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -98,9 +99,9 @@ func (m *poolMesh) recordFirstBytes(ctx context.Context, t *Trial, label string)
 func (m *poolMesh) recordRepair(ctx context.Context, t *Trial, label string) error {
 	lost := m.hosts[len(m.hosts)-1]
 	m.hosts = m.hosts[:len(m.hosts)-1]
-	health, healthErr := m.writer.Client().GetHealth(ctx, apitype.HealthRequest{Projects: []string{projectName}, Without: []string{lost.Name}})
+	lostFiles, listErr := m.listLostFiles(ctx, lost.Name)
 	before, err := sumReceivedContentBytes(ctx, m.hosts)
-	if err := cmp.Or(healthErr, err); err != nil {
+	if err := cmp.Or(listErr, err); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -123,12 +124,58 @@ func (m *poolMesh) recordRepair(ctx context.Context, t *Trial, label string) err
 	if err := cmp.Or(editErr, repair.Wait(), err); err != nil {
 		return err
 	}
-	lostBytes := float64(health.MissingBytes)
+	lostBytes, busiestBytes := balanceUploads(lostFiles)
 	t.RecordValue(Metric{"T25", label + "repair", "s", "", ""}, seconds)
-	t.RecordValue(Metric{"T25", label + "repair over the time that the links need", "", "1.25", ""}, seconds*homePayloadRate*float64(len(m.hosts))/lostBytes)
+	t.RecordValue(Metric{"T25", label + "repair over the time that the holders' links need", "", "1.25", ""}, seconds*homePayloadRate/busiestBytes)
+	t.RecordValue(Metric{"T25", label + "repair over the time that all links together need", "", "", ""}, seconds*homePayloadRate*float64(len(m.hosts))/lostBytes)
 	t.RecordValue(Metric{"T25", label + "bytes received per lost byte", "", "1.05", ""}, float64(after-before)/lostBytes)
 	t.RecordValue(Metric{"T25", label + "edit p99 during the repair", "ms", "1000 ms", ""}, report.SummarizeSamples(latencies).P99)
 	return nil
+}
+
+// lostFile has the names of the hosts that can upload it.
+type lostFile struct {
+	size    int64
+	holders []string
+}
+
+func (m *poolMesh) listLostFiles(ctx context.Context, lostName string) (files []lostFile, err error) {
+	var mutex sync.Mutex
+	err = launcher.RunParallel(ctx, m.files, func(ctx context.Context, file *inputFile) error {
+		counted, err := m.writer.Client().CountCopies(ctx, projectName+"/"+file.path, client.CopiesOptions{})
+		var holders []string
+		for _, device := range counted.Devices {
+			if device.Host && device.FileCount > 0 {
+				holders = append(holders, device.Name)
+			}
+		}
+		if index := slices.Index(holders, lostName); index >= 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			files = append(files, lostFile{file.size, slices.Delete(holders, index, index+1)})
+		}
+		return err
+	})
+	return files, err
+}
+
+// balanceUploads splits each file among its holders as evenly as their loads allow, and returns the total and the greatest load.
+func balanceUploads(files []lostFile) (totalBytes, busiestBytes float64) {
+	const partCount, passCount = 100, 20
+	loads, senders := map[string]float64{}, make([]string, partCount*len(files))
+	for range passCount {
+		for index, previous := range senders {
+			file := files[index%len(files)]
+			loads[previous] -= float64(file.size) / partCount
+			senders[index] = slices.MinFunc(file.holders, func(a, b string) int { return cmp.Compare(loads[a], loads[b]) })
+			loads[senders[index]] += float64(file.size) / partCount
+		}
+	}
+	delete(loads, "") // It was the sender before the first pass.
+	for _, load := range loads {
+		totalBytes, busiestBytes = totalBytes+load, max(busiestBytes, load)
+	}
+	return totalBytes, busiestBytes
 }
 
 // measureEdits saves small files on the first host until repairCtx ends, and returns the milliseconds until the second has each.
