@@ -89,7 +89,21 @@ func (f *Fetcher) abortUnreadLocked(aborted *download) {
 // FetchInBackground downloads a version with the priority that it would have in a kept project. It returns
 // once the download is tracked, which waits while the queue is full.
 func (f *Fetcher) FetchInBackground(ctx context.Context, project claim.ProjectID, version completeness.Version) error {
+	return f.FetchFromHolders(ctx, project, version, nil)
+}
+
+// FetchFromHolders is FetchInBackground that requests a small tree from the first of holders that is a source.
+func (f *Fetcher) FetchFromHolders(ctx context.Context, project claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
 	job := f.newBackgroundJob(project, version)
+	for ; len(holders) > 0 && job.sender == nil && isSmall(version.Root); holders = holders[1:] {
+		f.mutex.Lock()
+		for _, source := range f.getProjectLocked(project).sources {
+			if source.link.Remote() == holders[0] {
+				job.sender = source
+			}
+		}
+		f.mutex.Unlock()
+	}
 	for delay := minScanDelay; ; delay = min(2*delay, maxScanDelay) {
 		f.mutex.Lock()
 		isAdmitted := f.downloads[job.key] != nil || f.admitJobLocked(job)

@@ -106,6 +106,12 @@ func (x *exchange) requestPulls() {
 	}
 }
 
+func (x *exchange) listSuccessors() []claim.DeviceID {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Collect(maps.Keys(x.successors))
+}
+
 // getProgress returns the number of successors, and whether the first pull from each has ended.
 func (x *exchange) getProgress() (successorCount int, hasPulledAll bool) {
 	x.mutex.Lock()

@@ -251,6 +251,7 @@ func (p *planner) readCatalog() error {
 	if hosting.CapacityBytes != p.hosting.CapacityBytes || !hosting.Accepted.Equal(p.hosting.Accepted) {
 		p.own.needsEpoch = true // It ends the announced releases, which the next scan chooses anew.
 	}
+	hasGrown := p.hosting.CapacityBytes > 0 && hosting.CapacityBytes > p.hosting.CapacityBytes
 	p.hosting = hosting
 	p.projects = slices.DeleteFunc(p.options.Catalog.ListProjects(), func(project catalog.Project) bool { return !project.IsHosted })
 	ids := make([]claim.ProjectID, len(p.projects))
@@ -262,8 +263,36 @@ func (p *planner) readCatalog() error {
 			delete(p.unreadySince, id)
 		}
 	}
-	p.ingester.setProjects(ids)
+	if p.ingester.setProjects(ids); hasGrown {
+		p.refreshKnowledge(ids)
+	}
 	return err
+}
+
+// refreshKnowledge suspends new reservations until this host has its neighbors' claims and records, as after a start.
+// With only some of them, it would spend new room on third copies while other trees have none.
+func (p *planner) refreshKnowledge(projects []claim.ProjectID) {
+	p.taking.refreshCount++
+	p.runInBackground(func(ctx context.Context) func() error {
+		syncCtx, cancel := context.WithTimeout(ctx, pullTimeout)
+		defer cancel()
+		var syncs sync.WaitGroup
+		for _, id := range append([]claim.ProjectID{p.options.Catalog.ProjectID()}, projects...) {
+			syncs.Go(func() { _ = p.options.Engine.SyncProject(syncCtx, id) }) // A silent neighbor must not stop the repairs.
+		}
+		// Hosts that have grown at the same time announce their room during this delay.
+		_ = timing.Sleep(ctx, baseProbeDelay/2)
+		syncs.Wait()
+		p.ingester.waitForRun(ctx)
+		for _, device := range p.exchange.listSuccessors() {
+			_, _ = p.pullRecords(syncCtx, device, func(placement.HostKey, *hostLog) bool { return true })
+		}
+		return func() error {
+			p.taking.refreshCount--
+			p.scan.isRequested, p.scan.isDemandStale = true, true
+			return nil
+		}
+	})
 }
 
 // updateInformed keeps a host that has just joined or returned from taking what only seems short for lack of records.

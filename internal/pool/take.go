@@ -89,6 +89,8 @@ type takingState struct {
 	deliveryTimes map[claim.DeviceID]time.Time
 	searchCount   int
 	relinkTime    time.Time
+	// refreshCount counts the running calls of refreshKnowledge.
+	refreshCount int
 }
 
 func newTakingState() takingState {
@@ -155,7 +157,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 	p.refreshRoom()
 	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
 	isUnannounced := p.scan.demand.IsScarce(p.hosts.sumRoom()) && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
-	if p.scan.isDemandStale || isUnannounced {
+	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 {
 		return p.requestDownloads(ctx)
 	}
 	var unsourced []*candidate
@@ -296,7 +298,7 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	if isRelinkDue {
 		t.relinkTime = time.Now()
 	}
-	var requested []*download
+	holders := map[*download][]claim.DeviceID{} // It has a key for each download to request.
 	for key, d := range t.downloads {
 		if d.isWaiting || (!isRelinkDue && !d.requestTime.IsZero()) {
 			continue
@@ -314,7 +316,9 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
 		})...)
 		if d.requestTime.IsZero() {
-			requested = append(requested, d)
+			known := append(p.hosts.listDevices(p.hosts.listHoldings(row), placement.State.HasBytes), t.sources[key].devices...)
+			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+			holders[d] = known
 		}
 	}
 	for project, linked := range devices {
@@ -324,13 +328,13 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	// The fetcher's queue may be full, and the planner must not wait for it.
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
-	for _, d := range requested {
+	for d, known := range holders {
 		switch isErased, err := p.isErased(d.candidate); {
 		case err != nil:
 			return err
 		case isErased:
 			p.endDownload(d, placement.None)
-		case p.options.Engine.FetchForPool(ctx, d.key.project, d.version.Version) == nil:
+		case p.options.Engine.FetchForPool(ctx, d.key.project, d.version.Version, known) == nil:
 			d.requestCount, d.requestTime = d.requestCount+1, time.Now()
 		}
 	}

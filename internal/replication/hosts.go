@@ -32,9 +32,9 @@ func (e *Engine) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
 	e.topology.leaseLinks(id, devices...)
 }
 
-// FetchForPool is fetch.Fetcher.FetchInBackground. The caller links to the holders.
-func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
-	return e.fetcher.FetchInBackground(ctx, id, version)
+// FetchForPool is fetch.Fetcher.FetchFromHolders. The caller links to the holders.
+func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
+	return e.fetcher.FetchFromHolders(ctx, id, version, holders)
 }
 
 // separateHosts returns those of a project's other subscribers with which this device forms rings, and its group
