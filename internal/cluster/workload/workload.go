@@ -42,6 +42,7 @@ type Workload struct {
 func ListWorkloads() []Workload {
 	return []Workload{
 		{"shoot-week", "small edits beside footage, with 10% of the peers down or cut off", buildShootWeek},
+		{"shoot-week-hosts", "shoot-week, and a fifth of the peers are also hosts of all projects", buildHostedShootWeek},
 		{"mass-kill", "shoot-week, and 20% of the peers die at once at half time", buildMassKill},
 		{"three-way", "shoot-week, split three ways from half time until the end", buildThreeWay},
 		{"site-outage", "shoot-week, with every third peer cut off for the middle third of the time", buildSiteOutage},
