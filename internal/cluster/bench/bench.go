@@ -100,7 +100,12 @@ func Run(ctx context.Context, benchmarks []Benchmark, options Options) (*Results
 	results := newResults(options)
 	for _, benchmark := range benchmarks {
 		for round := 1; round <= options.RunCount; round++ {
-			for _, program := range programs {
+			// On virtual machines the first program of a round is up to 15% slower, so the builds of pmesh take turns.
+			ordered := slices.Clone(programs)
+			if round%2 == 0 {
+				slices.Reverse(ordered[:1+len(options.BaselineBinaries)])
+			}
+			for _, program := range ordered {
 				measure := program.selectFunction(benchmark)
 				if measure == nil {
 					continue

@@ -52,11 +52,11 @@ func TestRunAlternatesProgramsAndDiscardsFailedTrials(t *testing.T) {
 	options := newTestOptions(t, "new")
 	options.BaselineBinaries, options.RunCount = []string{"old"}, 3
 	results, err := Run(t.Context(), []Benchmark{{Name: "job", Pmesh: measure}}, options)
-	if expected := slices.Repeat([]string{"new", "old"}, 3); err != nil || !slices.Equal(expected, order) {
+	if expected := []string{"new", "old", "old", "new", "new", "old"}; err != nil || !slices.Equal(expected, order) {
 		t.Fatalf("expected the order %v, actual %v with error %v", expected, order, err)
 	}
 	for _, expected := range []string{
-		"| T5 | Job [1] | 1 s | 3.00 s (1.00-5.00) | baseline 1: 3.00 s (2.00-4.00), ratio 1.00 |",
+		"| T5 | Job [1] | 1 s | 4.00 s (1.00-5.00) | baseline 1: 2.50 s (2.00-3.00), ratio 1.60 |",
 		"[1] The jobs differ.", "FAILED: job, baseline 1, round 3: wrong bytes",
 	} {
 		if actual := results.FormatMarkdown(); !strings.Contains(actual, expected) {
