@@ -24,8 +24,6 @@ const (
 // gearTable maps a byte to its term of the rolling hash.
 type gearTable struct {
 	terms [256]uint64
-	// planes[k] holds byte k of each term, for vector lookups.
-	planes [8][256]byte
 }
 
 // newGearTable returns the values of cdc.NewSeededGearTable, which does not export them.
@@ -37,9 +35,6 @@ func newGearTable() *gearTable {
 	_, _ = stream.Read(encoded)
 	for index := range table.terms {
 		table.terms[index] = binary.LittleEndian.Uint64(encoded[8*index:])
-		for planeIndex := range table.planes {
-			table.planes[planeIndex][index] = encoded[8*index+planeIndex]
-		}
 	}
 	return &table
 }
@@ -103,7 +98,7 @@ func (g *gearTable) computeMaximumHash(startHash uint64, data []byte) uint64 {
 	if len(data) != scanBlockSize {
 		return g.findMaximum(cutCandidate{hash: startHash}, data).hash
 	}
-	return g.scanWholeBlock(startHash, (*[scanBlockSize]byte)(data))
+	return g.scanBlockInLanes(startHash, (*[scanBlockSize]byte)(data))
 }
 
 // scanBlock holds the hash before scanBlockSize bytes, and the greatest hash after any of them.

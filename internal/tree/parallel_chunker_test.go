@@ -115,8 +115,7 @@ func BenchmarkScanBlock(b *testing.B) {
 		"serial": func(_ uint64, block *[scanBlockSize]byte) uint64 {
 			return gear.findMaximum(cutCandidate{}, block[:]).hash
 		},
-		"lanes":  gear.scanBlockInLanes,
-		"native": gear.scanWholeBlock,
+		"lanes": gear.scanBlockInLanes,
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(scanUnitSize)

@@ -47,7 +47,6 @@ type Socket struct {
 	// frame, one system call fills the pooled readAhead instead.
 	expectedSize      int
 	readAhead, unread []byte
-	prefetched        chan readResult // Not nil from the start of prefetchBlocks until its last result is taken.
 
 	writeMutex sync.Mutex
 	batch      []byte // Not nil between startBatch and flushBatch.
@@ -156,13 +155,15 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
-	if s.readAhead == nil && s.prefetched == nil && s.expectedSize < max(minReadAheadSize, len(buffer)) {
+	if s.readAhead == nil && s.expectedSize < max(minReadAheadSize, len(buffer)) {
 		return s.readConn(buffer)
 	}
 	var err error
 	if s.readAhead == nil {
-		result := s.takeNextBlock()
-		s.readAhead, s.unread, err = result.block, result.block, result.err
+		var readCount int
+		s.readAhead = pool.Get(MaxWriteSize + tlsOverhead)
+		readCount, err = s.readConn(s.readAhead)
+		s.unread = s.readAhead[:readCount]
 	}
 	count := copy(buffer, s.unread)
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
