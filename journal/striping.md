@@ -48,7 +48,8 @@ in a round trip gave 385 and 515 ms.
 ## The backlog
 
 Keepers stored 41 to 66% of the link's rate. I had suspected duplicates from the author, but the trace had almost none. Some keepers got half as much as others, with idle neighbors:
-each ran a different 128 of the 1,000 downloads, and so never learned what its neighbors had. Followers, which all start in the same order, already had 75%.
+each ran a different 128 of the 1,000 downloads. I added hints, for trees that a keeper does not watch. Their test then showed the larger cause: every download stalls until its first
+offers arrive, and goes to the end of the queue, where later offers did not move it. Now a hint or a neighbor's new copy exempts it from the queue.
 
 | `home-backlog`, one run each | Stored, of the link's rate |
 | --- | --- |
@@ -57,8 +58,11 @@ each ran a different 128 of the 1,000 downloads, and so never learned what its n
 | Hints without that limit | 79% |
 | Links among all keepers | 87% (one keeper 65) |
 | Both, three runs | 94, 95 and 91% |
+| Links and the new pacing, without hints | 92% |
+| Hints and the exemption, without those links | 90% |
+| All (**chosen**) | 93%; beside frames 86%, after 62 to 76% without the exemption |
 
-A keeper with five neighbors needs all of them at every moment, so the rings alone cannot reach 90%. An earlier try of the full graph had slowed the urgent path, which stripes reverse.
+A keeper with five neighbors needs all of them at every moment, so the rings alone leave no margin. An earlier try of the full graph had slowed the urgent path, which stripes reverse.
 
 ## Other shapes
 

@@ -18,9 +18,9 @@ One pool for local streams, requests and replies was rejected without a run: sta
 | With a longer settle delay for a grown file | 6.1 GB | 2.1 GB |
 
 A version costs three reads: the file, the stored chunks that it repeats, and the receiver's store. Reading only the appended bytes was rejected, since nothing proves that the rest is unchanged.
-The first append after ten quiet minutes is still published at once, so that a single edit does not wait. Appends that start so cost two versions, eight times the size, against the goal of six.
+A file that has grown for ten minutes is published at its next ordinary pause, so a recording is not held back for hours.
 
-For one changed byte, the receiver clones its old file and compares all blocks with the new version. Trusting the chunk lists would save a read, but would
+For one changed byte, the receiver clones its old file and compares all blocks with the new version. On XFS both peers then write 6 MB instead of 2 GB, and read 8 GB instead of 6. Trusting the chunk lists would save a read, but would
 make the result depend on the old file's stamp. macOS's `clonefile` also copies flags and permissions, and could not be tried, so only Linux clones.
 
 ## 50,000 waiting files: 15% of a core

@@ -239,6 +239,7 @@ func (e *Engine) setSynced(node *plan.Node, record *state.Record) {
 		e.forgetIgnoredChildren(node)
 	}
 	e.trees.SetSynced(node, record)
+	node.GrowthTime = time.Time{}
 	if node.IsMissing() {
 		e.absences.addNode(node, e.now)
 	} else {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/folder/localfs"
@@ -256,6 +257,11 @@ func (e *Engine) noteOrigin(node *plan.Node, hint hint, isLiveParent bool) {
 }
 
 func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint) {
+	if node.Synced == nil || local.Size <= node.Synced.Stamp.Size {
+		node.GrowthTime = time.Time{}
+	} else if node.GrowthTime.IsZero() {
+		node.GrowthTime = o.now
+	}
 	previous, last := node.Local, node.Local
 	if w := o.scheduler.works[node]; last == nil && w != nil {
 		last = w.lastLocal

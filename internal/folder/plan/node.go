@@ -90,6 +90,8 @@ type Node struct {
 type Facts struct {
 	// ChangeTime is when a side last got its present location, or lost it.
 	ChangeTime time.Time
+	// GrowthTime is when the local file was first seen to be longer than its record, or zero.
+	GrowthTime time.Time
 	// ContentTime is when the remote side got its present content, or lost it.
 	ContentTime time.Time
 	Absence     Absence

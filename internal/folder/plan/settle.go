@@ -19,7 +19,7 @@ const (
 	// grownOpenDelay replaces that for a file that has grown, which may be a log or a stalled copy.
 	grownOpenDelay = 10 * time.Minute
 
-	// A file that grows within growthInterval after its synced version must be unchanged for its size divided by
+	// A file that has been growing for less than growthInterval must be unchanged for its size divided by
 	// growthSettleRate, in bytes per second, but for at most maxGrowthDelay. Each version costs a read of all of it.
 	growthInterval   = 10 * time.Minute
 	growthSettleRate = 200_000_000
@@ -68,9 +68,9 @@ func getReadDelay(now time.Time, stamp localfs.Stamp) time.Duration {
 }
 
 // getGrowthDelay returns the time until a file that may be a recording or a log may be read again.
-func getGrowthDelay(now time.Time, stamp, synced localfs.Stamp) time.Duration {
+func getGrowthDelay(now, growthTime time.Time, stamp, synced localfs.Stamp) time.Duration {
 	isAppended := stamp.Kind == localfs.KindFile && stamp.Inode == synced.Inode && stamp.Size > max(synced.Size, maxMediumSettleSize)
-	if !isAppended || time.Duration(stamp.ChangeTime-synced.ChangeTime) > growthInterval {
+	if !isAppended || now.Sub(growthTime) > growthInterval {
 		return 0
 	}
 	return getRemainingDelay(now, stamp, min(time.Duration(stamp.Size/growthSettleRate)*time.Second, maxGrowthDelay))

@@ -52,7 +52,7 @@ func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
 	now := time.Unix(1_800_000_000, 1)
 	for name, test := range map[string]struct {
 		size, growth        int64
-		syncedAge, expected time.Duration
+		growthAge, expected time.Duration
 	}{
 		"small log":               {1e6, 1, time.Second, 0},
 		"recording":               {2e9, 1, time.Second, 10 * time.Second},
@@ -60,8 +60,8 @@ func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
 		"recording after a while": {2e9, 1, time.Hour, 0},
 		"changed in place":        {2e9, 0, time.Second, 0},
 	} {
-		synced := localfs.Stamp{Size: test.size, ChangeTime: now.Add(-test.syncedAge).UnixNano()}
+		synced := localfs.Stamp{Size: test.size}
 		stamp := localfs.Stamp{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
-		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, stamp, synced))
+		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, now.Add(-test.growthAge), stamp, synced))
 	}
 }

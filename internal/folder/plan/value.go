@@ -78,7 +78,7 @@ func (p *Planner) planRead(node *Node) Operation {
 	stamp := node.Local.Stamp
 	delay := getReadDelay(p.Now, stamp)
 	if node.Synced != nil {
-		delay = max(delay, getGrowthDelay(p.Now, stamp, node.Synced.Stamp))
+		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, stamp, node.Synced.Stamp))
 	}
 	if delay > 0 {
 		return p.waitForProgram(delay)
