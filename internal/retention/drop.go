@@ -150,11 +150,17 @@ func (s *Service) RetainResubscribedProjects(ctx context.Context) (err error) {
 	}
 	defer s.evictionLock.Release(1)
 	for _, project := range s.options.Catalog.ListSubscribedProjects() {
-		if s.getSettings(project.ID).isDropped {
-			err = errors.Join(err, s.writeRecord(ctx, record{action: actionRetainProject, project: project.ID}))
-		}
+		err = errors.Join(err, s.retainIfResubscribed(ctx, project.ID))
 	}
 	return err
+}
+
+// retainIfResubscribed needs evictionLock.
+func (s *Service) retainIfResubscribed(ctx context.Context, project claim.ProjectID) error {
+	if !s.getSettings(project).isDropped || s.getMode(project) == catalog.ModeNone {
+		return nil
+	}
+	return s.writeRecord(ctx, record{action: actionRetainProject, project: project})
 }
 
 // FollowUnconfirmedDrops follows the projects that have claims here and no subscription, although this

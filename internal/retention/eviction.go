@@ -71,6 +71,12 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 		return apitype.Eviction{}, err
 	}
 	defer s.evictionLock.Release(1)
+	// The end of an earlier drop would otherwise undo this eviction.
+	if !isDrop {
+		if err := s.retainIfResubscribed(ctx, project); err != nil {
+			return apitype.Eviction{}, err
+		}
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		e := &eviction{service: s, project: project, isDrop: isDrop, target: s.getEvictionTarget(project)}
 		e.partial = newPartialVersions(e)

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -211,4 +212,18 @@ func TestUnchangedFileCountsOnlyWhereItsNewClaimIs(t *testing.T) {
 	copies, err := devices[0].CountVersionCopies(t.Context(), apitype.VersionCopiesRequest{Project: "film", Versions: result.Versions})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, 2, copies.CopyCount)
+}
+
+func TestEvictionJustAfterANewSubscriptionOutlastsTheEndOfTheDrop(t *testing.T) {
+	devices := startMesh(t, 2, 0, 1, nil)
+	d, service := devices[0], devices[0].Node.Retention()
+	project := claim.ComputeProjectID(d.Node.Catalog().MeshID(), apitest.Project)
+	d.WriteFile("film/a", "content")
+	syncAll(devices)
+	testutil.RequireNoError(t, service.RecordDrop(t.Context(), project))
+	_, err := service.EvictPath(t.Context(), project, "a")
+	testutil.RequireNoError(t, errors.Join(err, service.RetainResubscribedProjects(t.Context())))
+	hasEvictions, err := service.HasEvictions(project)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, true, hasEvictions)
 }
