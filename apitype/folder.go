@@ -1,6 +1,8 @@
 package apitype
 
-import "time"
+import (
+	"time"
+)
 
 // FolderState summarizes a synced folder.
 type FolderState string
@@ -87,3 +89,6 @@ type ConfirmFolderRequest struct {
 	// Restore writes the absent files again instead of deleting them from the project.
 	Restore bool `json:"restore"`
 }
+
+// IgnoreFileName is the file in the root of a synced folder that has its ignore rules.
+const IgnoreFileName = ".pmeshignore"

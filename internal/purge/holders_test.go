@@ -218,6 +218,7 @@ func TestFolderThatReturnsAfterTheDeletionLosesTheFileAndACopyIsNotPublished(t *
 	})
 	d.requireUnlisted("film/a.mov")
 	waitForLocalNames(t, copyDirectory, "a.mov", "kept.mov")
+	d.waitForState(id, apitype.PurgeDeleted, "a blocked or paused folder")
 }
 
 func TestRenameInAStoppedFolderDoesNotSaveAPurgedFileButAnEditDoes(t *testing.T) {

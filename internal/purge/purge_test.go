@@ -194,3 +194,15 @@ func TestEvictionAndDropWorkDuringAndAfterTheDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestIgnoreRulesArePurgedOnlyByTheirOwnPath(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/.pmeshignore", "private/\n")
+	d.WriteFile("film/a", "content")
+	d.purgePath("film")
+	testutil.RequireEqual(t, "private/\n", d.ReadFile("film/.pmeshignore"))
+	testutil.RequireEqual(t, nil, d.getLastPurge().Survivors)
+	d.purgePath("film/.pmeshignore")
+	d.requireUnlisted("film/.pmeshignore")
+}

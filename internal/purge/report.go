@@ -82,6 +82,9 @@ func (s *Service) describePurges(purges []catalog.Purge) []apitype.Purge {
 	return described
 }
 
+// SetFolderTest installs the function that reports whether a synced folder of a project is blocked or paused.
+func (s *Service) SetFolderTest(test func(claim.ProjectID) bool) { s.folderTest.Store(&test) }
+
 // progressReader reads the rows of each project once.
 type progressReader struct {
 	*Service
@@ -126,7 +129,10 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 	case !project.hasAllLists(purge):
 		progress.Reason = "the list of its versions has not arrived"
 	case bytes.Equal(project.erasures[purge.ID], project.revision[:]):
-		return apitype.PurgeProgress{State: apitype.PurgeDeleted}
+		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted}
+		if test := r.folderTest.Load(); test != nil && !purge.IsPrune && (*test)(purge.Project) {
+			progress.Reason = `a blocked or paused folder may still have the files; see "pmesh folder list" there`
+		}
 	case progress.State == apitype.PurgeWaiting:
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -164,7 +170,7 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge, includ
 	}
 	if err == nil {
 		err = s.options.Namespace.Walk(ctx, purge.Project, purge.Path, func(entry namespace.Entry) error {
-			if entry.Type == apitype.TypeDirectory || (!includesPath && !isPurgedTree[entry.Content.Root]) {
+			if entry.Type == apitype.TypeDirectory || isSparedIgnoreFile(purge.Path, entry.Path) || (!includesPath && !isPurgedTree[entry.Content.Root]) {
 				return nil
 			}
 			return addPath(entry.Path)

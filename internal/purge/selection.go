@@ -78,6 +78,9 @@ func (s *Service) PurgePath(ctx context.Context, project catalog.Project, path s
 
 // addWholeFile includes the versions of pending prunes, whose cancel would otherwise bring them back.
 func (s *selection) addWholeFile(file namespace.FileHistory) error {
+	if isSparedIgnoreFile(s.order.Path, file.Path) {
+		return nil
+	}
 	for _, key := range listVersionKeys() {
 		heads := slices.Collect(file.View.ScanHistory(file.Permanode, key))
 		slices.SortFunc(heads, func(a, b fold.Head) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
@@ -93,6 +96,12 @@ func (s *selection) addWholeFile(file namespace.FileHistory) error {
 		}
 	}
 	return nil
+}
+
+// isSparedIgnoreFile reports whether path is the ignore rules below a purged directory. Without them, folders would publish what they ignore.
+func isSparedIgnoreFile(purgedPath, path string) bool {
+	_, name := slashpath.Split(path)
+	return name == apitype.IgnoreFileName && path != purgedPath
 }
 
 // addClaim expects the claims of one file together.

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -73,6 +74,8 @@ type Service struct {
 	hasStoredVersions map[blob.Ref]bool
 	// repeatedProjects has the arguments of RepeatErasures as its keys.
 	repeatedProjects sync.Map
+	// folderTest is nil until SetFolderTest.
+	folderTest atomic.Pointer[func(claim.ProjectID) bool]
 
 	mutex sync.Mutex
 	// obstacles says why the last attempt to erase a purge failed.

@@ -7,12 +7,13 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
 )
 
 const (
 	// FileName is the file in a folder's root that holds its rules, in gitignore syntax.
-	FileName = ".pmeshignore"
+	FileName = apitype.IgnoreFileName
 	// MaxFileSize is the limit of that file in bytes.
 	MaxFileSize = 1 << 20
 
