@@ -65,6 +65,12 @@ func (m *Mirror) ListChildren(path string, realNames []string) (entries []Mirror
 	return entries
 }
 
+// HasChildWithPrefix reports whether the directory at path may list a real name that starts with prefix.
+func (m *Mirror) HasChildWithPrefix(path, prefix string) bool {
+	directory := m.resolver.findAncestor(path)
+	return directory != nil && m.resolver.view.HasChildWithPrefix(directory.listParents(), prefix)
+}
+
 // Locate returns the real path at which permanode is, or was last, listed.
 func (m *Mirror) Locate(permanode blob.Ref) (path string, isListed bool) {
 	return m.resolver.view.GetPath(permanode)

@@ -27,13 +27,14 @@ type listing struct {
 func (e *Engine) listDifferences(opened *directory, names []string, verifiesTwins bool) (differences listing) {
 	isListed, records := e.verifyRemotePath(opened.node), e.state.ListChildren(opened.node.ID, math.MaxInt)
 	isUnchanged, batchSize := make([]bool, len(records)), max(minStatBatchSize, len(records)/maxStatWorkerCount+1)
+	lacksSidecars := !slices.ContainsFunc(names, isSidecarName)
 	_ = e.runInParallel(1+(len(records)+batchSize-1)/batchSize, func(batch int) error {
 		if batch == 0 && isListed {
 			differences.entries = e.listRemoteChildren(opened.node, nil)
 		}
 		for index := max(batch-1, 0) * batchSize; index < min(batch*batchSize, len(records)) && !verifiesTwins; index++ {
 			_, isPresent := slices.BinarySearch(names, records[index].LocalName)
-			isUnchanged[index] = isPresent && e.isLocalUnchanged(opened, records[index])
+			isUnchanged[index] = isPresent && e.isLocalUnchanged(opened, records[index], lacksSidecars)
 		}
 		return nil
 	})
@@ -67,11 +68,11 @@ func excludeItems[Item any](items []Item, isExcluded []bool) (others []Item) {
 }
 
 // isLocalUnchanged reports whether the disk has a recorded file with its stamp. It is safe for concurrent use.
-func (e *Engine) isLocalUnchanged(parent *directory, record *state.Record) bool {
+func (e *Engine) isLocalUnchanged(parent *directory, record *state.Record, lacksSidecars bool) bool {
 	if record.Stamp.Kind != localfs.KindFile || record.Doubt != state.DoubtNone || record.IsIgnored || record.LocalName != record.Name || e.isIgnored(parent.path, record.Name, false) {
 		return false
 	}
-	at := parent.completeLocation(leaf.Location{Known: record.Content, Remote: record.Content}, record.LocalName, record.Name)
+	at := parent.completeLocation(leaf.Location{Known: record.Content, Remote: record.Content, LacksSidecars: lacksSidecars}, record.LocalName, record.Name)
 	info, err := e.statEntry(at)
 	return err == nil && info.Stamp == record.Stamp && !info.IsOutdated && e.options.Leaves.FindOwner(at) == record.LocalName
 }

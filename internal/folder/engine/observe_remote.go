@@ -22,6 +22,8 @@ type remoteObserver struct {
 	isObserved map[plan.Location]bool
 	// isVerified has the paths that were observed from the root on for each directory.
 	isVerified map[directoryPath]bool
+	// lacksSidecars has the project paths of the directories that were listed and have no name of a sidecar file.
+	lacksSidecars map[string]bool
 	// pendingMerges caches Options.IsMergePending, so that all versions of a file get one answer.
 	pendingMerges map[blob.Ref]bool
 }
@@ -33,7 +35,7 @@ type directoryPath struct {
 }
 
 func newRemoteObserver(mirror *namespace.Mirror) *remoteObserver {
-	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}, pendingMerges: map[blob.Ref]bool{}}
+	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}, lacksSidecars: map[string]bool{}, pendingMerges: map[blob.Ref]bool{}}
 }
 
 // resolveBinding finds the remote directory by its permanode. If that is not listed, the folder takes the directory at its last path.
@@ -103,8 +105,8 @@ func (e *Engine) getFolderPath(projectPath string) (path string, isInside bool) 
 
 func (e *Engine) observeRemoteEvents() {
 	s := &e.scanner
-	permanodes, urgentPermanodes := s.permanodes, s.urgentPermanodes
-	s.permanodes, s.urgentPermanodes = nil, nil
+	permanodes, urgentPermanodes := append(s.permanodes, slices.DeleteFunc(s.completedPermanodes, e.wakeIncoming)...), s.urgentPermanodes
+	s.permanodes, s.urgentPermanodes, s.completedPermanodes = nil, nil, nil
 	e.observePermanodes(urgentPermanodes, true)
 	e.observePermanodes(permanodes, false)
 	for e.resolveDisplaced(); len(s.remoteLocations) > 0; {
@@ -116,21 +118,32 @@ func (e *Engine) observeRemoteEvents() {
 	}
 }
 
+// wakeIncoming reports whether content of permanode that has become complete changes no tree, but only ends the wait of a new file.
+func (e *Engine) wakeIncoming(permanode blob.Ref) bool {
+	nodes := e.trees.FindUnrecorded(permanode)
+	if len(nodes) != 1 || nodes[0].Remote.IsConflict || nodes[0].Remote.IsMergePending || isSidecarName(nodes[0].Remote.Name) {
+		return false
+	}
+	e.scheduler.enqueueNode(nodes[0])
+	path, _ := nodes[0].GetRemotePath()
+	return !e.mayHaveStoredSidecar(e.getProjectPath(path), nodes[0].Remote.Content)
+}
+
 func (e *Engine) observePermanodes(permanodes []blob.Ref, isUrgent bool) {
 	slices.SortFunc(permanodes, blob.Ref.Compare)
 	for _, permanode := range slices.Compact(permanodes) {
 		if e.moves != nil {
 			e.remote.mirror.UpdateMoves(e.moves, permanode)
 		}
-		for _, node := range e.trees.FindByPermanode(permanode) {
+		nodes := e.trees.FindByPermanode(permanode)
+		for _, node := range nodes {
 			if node.Remote != nil {
 				e.observeRemote(node.Remote.Location)
 			} else {
 				e.scanner.displaced = append(e.scanner.displaced, node)
 			}
 		}
-		projectPath, _ := e.remote.mirror.Locate(permanode)
-		location := e.observeProjectPath(projectPath)
+		location := e.observeLocation(permanode, nodes)
 		if e.resolveDisplaced(); location.Parent == nil {
 			continue
 		}
@@ -144,6 +157,17 @@ func (e *Engine) observePermanodes(permanodes []blob.Ref, isUrgent bool) {
 			}
 		}
 	}
+}
+
+// observeLocation returns where permanode is, or was last, listed. It needs no lookup if one of nodes was just found there.
+func (e *Engine) observeLocation(permanode blob.Ref, nodes []*plan.Node) plan.Location {
+	for _, node := range nodes {
+		if _, isListed := node.GetRemotePath(); isListed && node.Remote.HasMember(permanode) && e.remote.isObserved[node.Remote.Location] {
+			return node.Remote.Location
+		}
+	}
+	projectPath, _ := e.remote.mirror.Locate(permanode)
+	return e.observeProjectPath(projectPath)
 }
 
 // revisitRemote schedules a location whose entry needs another node.
@@ -231,7 +255,12 @@ func (e *Engine) observeRemoteChildren(directory *plan.Node) {
 // listRemoteChildren returns the entries that have realNames, or all if that is nil.
 func (e *Engine) listRemoteChildren(parent *plan.Node, realNames []string) []namespace.MirrorEntry {
 	remotePath, _ := parent.GetRemotePath()
-	return e.remote.mirror.ListChildren(e.getProjectPath(remotePath), realNames)
+	projectPath := e.getProjectPath(remotePath)
+	entries := e.remote.mirror.ListChildren(projectPath, realNames)
+	if realNames == nil {
+		e.remote.lacksSidecars[projectPath] = !slices.ContainsFunc(entries, func(entry namespace.MirrorEntry) bool { return isSidecarName(entry.RealName) })
+	}
+	return entries
 }
 
 // matchEntries gives each of entries to a node, and removes those of nodes that no entry matches.

@@ -47,8 +47,8 @@ const (
 type scanner struct {
 	localNames      map[*plan.Node]map[string]hint
 	remoteLocations []plan.Location
-	// urgentPermanodes are those of small claims.
-	permanodes, urgentPermanodes []blob.Ref
+	// urgentPermanodes are those of small claims, and completedPermanodes those whose content has arrived.
+	permanodes, urgentPermanodes, completedPermanodes []blob.Ref
 	// displaced has the nodes that have left their remote location and have not been looked up.
 	displaced []*plan.Node
 	// stack has the directories to list, and isRecursive an entry for each. Last in, first out makes a scan depth-first.
@@ -77,7 +77,11 @@ func newScanner() scanner {
 }
 
 func (s *scanner) isComplete() bool {
-	return len(s.localNames)+len(s.remoteLocations)+len(s.permanodes)+len(s.urgentPermanodes)+len(s.displaced)+len(s.stack) == 0
+	return !s.hasEvents() && len(s.stack) == 0
+}
+
+func (s *scanner) hasEvents() bool {
+	return len(s.localNames)+len(s.remoteLocations)+len(s.permanodes)+len(s.urgentPermanodes)+len(s.completedPermanodes)+len(s.displaced) > 0
 }
 
 func (s *scanner) markLocal(parent *plan.Node, localName string, added hint) {
@@ -169,10 +173,13 @@ func (e *Engine) collectEvents() {
 	}
 	remoteEvents, hasRemoteOverflow := e.options.Project.TakeEvents()
 	for _, change := range remoteEvents {
-		if change.Type == event.Applied && len(change.Permanodes) <= maxUrgentCount {
-			e.scanner.urgentPermanodes = append(e.scanner.urgentPermanodes, change.Permanodes...)
-		} else {
-			e.scanner.permanodes = append(e.scanner.permanodes, change.Permanodes...)
+		switch s := &e.scanner; {
+		case change.Type == event.TreeComplete:
+			s.completedPermanodes = append(s.completedPermanodes, change.Permanodes...)
+		case change.Type == event.Applied && len(change.Permanodes) <= maxUrgentCount:
+			s.urgentPermanodes = append(s.urgentPermanodes, change.Permanodes...)
+		default:
+			s.permanodes = append(s.permanodes, change.Permanodes...)
 		}
 	}
 	isScanDue := e.scanner.startTime.IsZero() && !e.now.Before(e.getNextScanTime())
@@ -225,7 +232,7 @@ func (e *Engine) observeChanges() error {
 // observeEvents observes the marked names, and those that this marks in turn.
 func (e *Engine) observeEvents() {
 	s := &e.scanner
-	for len(s.permanodes)+len(s.urgentPermanodes)+len(s.displaced)+len(s.remoteLocations)+len(s.localNames) > 0 {
+	for s.hasEvents() {
 		e.observeRemoteEvents()
 		marked := s.localNames
 		s.localNames = map[*plan.Node]map[string]hint{}

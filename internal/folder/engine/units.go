@@ -45,7 +45,7 @@ func (e *Engine) isStoredSidecar(entry *namespace.Entry) bool {
 // SQLite cannot tell whose a sidecar file is, and one of another version corrupts the database. It therefore
 // counts only if one claim stored both, or if it is a log by the same device that is not older than the database.
 func (e *Engine) findStoredSidecar(database *namespace.Entry) state.Version {
-	if e.options.Units == nil || database.IsConflict || !sqlitefile.IsDatabaseSize(database.Content.Root.Size) {
+	if e.options.Units == nil || database.IsConflict || !e.mayHaveStoredSidecar(database.Path, database.Content) {
 		return state.Version{}
 	}
 	names := []string{database.RealName + sqlitefile.SuffixJournal, database.RealName + sqlitefile.SuffixWAL}
@@ -56,6 +56,17 @@ func (e *Engine) findStoredSidecar(database *namespace.Entry) state.Version {
 		}
 	}
 	return state.Version{}
+}
+
+// mayHaveStoredSidecar saves most lookups for the many files, such as frames, that merely have the size of a database.
+func (e *Engine) mayHaveStoredSidecar(projectPath string, value claim.Content) bool {
+	parentPath, name := slashpath.Split(projectPath)
+	return sqlitefile.IsDatabaseSize(value.Root.Size) && !e.remote.lacksSidecars[parentPath] && e.remote.mirror.HasChildWithPrefix(parentPath, name+"-")
+}
+
+func isSidecarName(name string) bool {
+	_, hasSuffix := sqlitefile.CutSuffix(name)
+	return hasSuffix
 }
 
 func hasStoredSidecar(node *plan.Node) bool {
@@ -134,7 +145,7 @@ func (e *Engine) findCopiedBundle(node *plan.Node, versions []namespace.Version)
 func (r *round) deleteStoredSidecars(publications []*publication) error {
 	var deletes []namespace.Change
 	for _, p := range publications {
-		if p.err != nil || p.Node.IsDirectory || p.change.Kind == namespace.ChangeMove || (p.change.Kind == namespace.ChangePut && !sqlitefile.IsDatabaseSize(p.Content.Root.Size)) {
+		if p.err != nil || p.Node.IsDirectory || p.change.Kind == namespace.ChangeMove || (p.change.Kind == namespace.ChangePut && !r.mayHaveStoredSidecar(p.change.Path, p.Content)) {
 			continue
 		}
 		parentPath, name := slashpath.Split(p.change.Path)

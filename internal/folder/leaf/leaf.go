@@ -29,6 +29,8 @@ type Location struct {
 	Sidecar claim.Content
 	// IsDirectory reports that the record at this name, or else the project, has a plain directory.
 	IsDirectory bool
+	// LacksSidecars reports that a listing of Parent has just shown no name of a sidecar file.
+	LacksSidecars bool
 }
 
 // Writer stores content. It is a *content.Writer outside of simulations.

@@ -300,6 +300,9 @@ func (t *Trees) FindByPermanode(permanode blob.Ref) []*Node {
 	return SortNodes(append(t.loadRecords(t.records.FindByPermanode(permanode)), t.byPermanode[permanode]...))
 }
 
+// FindUnrecorded returns the nodes that have permanode on their remote side, unless it is the only one and in their record. The result is read-only.
+func (t *Trees) FindUnrecorded(permanode blob.Ref) []*Node { return t.byPermanode[permanode] }
+
 // Unload removes from memory the nodes that are in no tree, and the leaves that isIdle accepts, among
 // candidates and the nodes that were loaded since the last call. All records must have been committed.
 func (t *Trees) Unload(candidates []*Node, isIdle func(*Node) bool, release func(*Node)) {

@@ -98,7 +98,7 @@ func (d *device) runGuarded(run func() error) {
 }
 
 func (d *device) startEngine() {
-	d.records, d.replica.events = d.openState(), nil
+	d.records, d.replica.events, d.replica.completions = d.openState(), nil, nil
 	d.disk.remount()
 	d.runGuarded(func() (err error) {
 		d.engine, err = engine.New(context.Background(), engine.Options{
@@ -135,7 +135,7 @@ func (d *device) stopEngine() {
 }
 
 func (d *device) hasInput() bool {
-	return d.engine == nil || len(d.jobs)+len(d.disk.events)+len(d.replica.events) > 0 || d.disk.hasOverflowed || !d.clock.Before(d.nextTime)
+	return d.engine == nil || len(d.jobs)+len(d.disk.events)+len(d.replica.events)+len(d.replica.completions) > 0 || d.disk.hasOverflowed || !d.clock.Before(d.nextTime)
 }
 
 // runStep starts a stopped peer, or runs one job and one step.

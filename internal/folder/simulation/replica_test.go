@@ -72,7 +72,8 @@ type replica struct {
 	claims    []*claim.Claim
 	byRef     map[blob.Ref]*claim.Claim
 	contents  map[tree.Root]string
-	events    []blob.Ref
+	// events has the permanodes of the applied claims, and completions those of the completed trees.
+	events, completions []blob.Ref
 }
 
 // reset empties the store.
@@ -126,7 +127,7 @@ func (r *replica) announceContent(root tree.Root) {
 	for _, stored := range r.claims {
 		for _, reference := range stored.ListReferences() {
 			if reference.Root == root {
-				r.events = append(r.events, reference.Permanode)
+				r.completions = append(r.completions, reference.Permanode)
 			}
 		}
 	}
@@ -167,7 +168,8 @@ func (r *replica) PublishChanges(ctx context.Context, changes []namespace.Change
 }
 
 func (r *replica) TakeEvents() (events []event.Event, hasOverflowed bool) {
-	events, r.events = []event.Event{{Type: event.Applied, Permanodes: r.events}}, nil
+	events = []event.Event{{Type: event.Applied, Permanodes: r.events}, {Type: event.TreeComplete, Permanodes: r.completions}}
+	r.events, r.completions = nil, nil
 	return events, false
 }
 

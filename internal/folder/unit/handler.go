@@ -85,6 +85,8 @@ func (h *Handler) Stat(at leaf.Location, watch leaf.WatchDirectory) (localfs.Inf
 	switch {
 	case err != nil:
 		return info, err
+	case !info.IsDirectory() && at.LacksSidecars:
+		return info, nil
 	case !info.IsDirectory():
 		return addSidecars(at.Parent, at.Name, info), nil
 	case at.IsDirectory || (!at.Known.IsBundle() && !h.HasBundleName(at.Path)):
