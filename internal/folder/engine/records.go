@@ -19,6 +19,9 @@ func (r *round) applyRecords() error {
 		case plan.KindRecord:
 			r.recordNode(node, next.Record)
 		case plan.KindRebind:
+			if next.Other == nil {
+				next.Other = r.trees.NewNode(false)
+			}
 			r.rebindLocal(node, next.Other)
 		default:
 			r.forgetNode(node)

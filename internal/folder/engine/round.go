@@ -330,12 +330,12 @@ func (r *round) readLeaves() error {
 }
 
 // markUnsynced makes the round flush the directories in which the local entry of node is and was.
-// A recorded name that a power cut removed would look like a delete.
+// A recorded name that a power cut removed would look like a delete, and a forgotten one that it brought back like a new file.
 func (r *round) markUnsynced(node *plan.Node) {
 	if node.Local != nil && (node.Synced == nil || node.Synced.Doubt != state.DoubtNone || node.HasLocalChange()) {
 		r.unsynced[node.Local.Parent] = struct{}{}
 	}
-	if node.Synced != nil && !node.IsAbsenceDoubted() && (node.Local == nil || node.Local.Parent != node.SyncedParent) {
+	if node.Synced != nil && (node.Local == nil || node.Local.Parent != node.SyncedParent) {
 		parent := node.SyncedParent
 		for !parent.IsOnDisk() && parent.SyncedParent != nil {
 			parent = parent.SyncedParent

@@ -32,6 +32,8 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 		return p.waitForProgram(getRemainingDelay(p.Now, local.Stamp, minSettleDelay))
 	case remote == nil && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
 		return record // A move does not save a purged file.
+	case remote == nil && node.Absence == AbsenceRenamed && local.Inode != 0 && !local.EqualsAfterRename(node.Synced.Stamp):
+		return Operation{Kind: KindRebind} // A delete then supersedes the edited version, which is now a conflict copy.
 	case remote == nil:
 		return p.planAddition(node) // A move survives a concurrent delete.
 	case !isListed:
@@ -48,7 +50,7 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 // findMovedAncestor returns the directory between descendant and node in one tree that has a local move, or else node.
 func findMovedAncestor(node, descendant *Node, getParent getParent) *Node {
 	for ; descendant != node; descendant = getParent(descendant) {
-		if descendant.Synced != nil && descendant.HasLocalChange() {
+		if descendant.Synced != nil && descendant.Local != nil && descendant.HasLocalChange() {
 			break
 		}
 	}

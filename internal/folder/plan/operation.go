@@ -27,7 +27,7 @@ const (
 	KindRecord
 	// KindForget deletes the node's record, without a change on either side.
 	KindForget
-	// KindRebind gives the node's local entry to Operation.Other.
+	// KindRebind gives the node's local entry to Operation.Other or, if that is nil, to a new node.
 	KindRebind
 
 	// KindInstall writes the remote content to the disk, as a new leaf or over the local one.

@@ -19,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
@@ -121,6 +122,18 @@ func (d *device) noteStateLoss() {
 	}
 }
 
+// noteUnresolvedIntents allows a second put of what a crash left unrecorded, because a restored store cannot tell whether it was committed.
+func (d *device) noteUnresolvedIntents() {
+	records := d.openState()
+	for _, intent := range records.ListIntents() {
+		if put := d.contents[intent.Record.Content.Root]; put != nil && intent.Record.Claim.IsZero() {
+			d.causes.putCounts[put]++
+			put.isRepeated = true
+		}
+	}
+	testutil.RequireNoError(d.t, records.Close())
+}
+
 // noteClaimLoss lets each folder publish again the files whose recorded version is lost. Lost deletes are undone.
 func (w *world) noteClaimLoss() {
 	isStored, isOnDisk := map[*content]bool{}, map[*content]bool{}
@@ -130,6 +143,8 @@ func (w *world) noteClaimLoss() {
 		}
 	}
 	for _, d := range w.devices {
+		// After a crash, only its claim tells a rename by the folder from one by the user.
+		d.causes.hasMoved = d.causes.hasMoved || (d.causes.hasFault && slices.ContainsFunc(w.devices, func(other *device) bool { return len(other.causes.movedPermanodes) > 0 }))
 		d.causes.hasFault, d.causes.hasLostClaims = true, true
 		for _, present := range d.listContents(d.disk.root) {
 			if isOnDisk[present] = true; !isStored[present] || present.isRepeated {

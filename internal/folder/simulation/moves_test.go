@@ -146,3 +146,13 @@ func TestDeleteOfDirectoriesThatHaveTradedPlacesIsPublished(t *testing.T) {
 		testutil.RequireEqual(t, "", second.describeFiles())
 	})
 }
+
+// The local move of b closes a cycle with the remote ones through a, whose delete waits for b to leave it.
+func TestLocalMoveDoesNotWaitForADeletedDirectoryInARemoteCycle(t *testing.T) {
+	runScript(t, []string{"a/b", "c"}, func(first, second *device) {
+		first.runCommands("mv a/b b, mv a b/a, mv c b/a/c")
+		first.runFor(settleDuration)
+		second.runCommands("mv a/b c/b, rm a")
+		second.receiveAll(first)
+	})
+}
