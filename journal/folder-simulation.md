@@ -41,3 +41,5 @@ two failures in 100,000 seeds, one deleted a renamed conflict copy on exFAT. The
 - It does not judge the publications of a device whose user moved files while ignore rules changed, or raced a rename on FAT, or
   whose restore followed a crash and left the marker valid.
 - Swaps and renames over a file are not injected in the middle of a step on FAT, where equal stamps make them undetectable.
+
+[A later entry](folder-power-cuts.md) adds power cuts and removes most of these excuses.
