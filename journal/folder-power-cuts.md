@@ -13,12 +13,12 @@ stopped judging a whole device after some combinations of faults.
   stays shares an inode with it. That is weaker than the single journal of ext4, and I preferred it to a prefix of one log because it needs each directory's own fsync.
   Data that was not fsynced may be replaced by other bytes. A rename is atomic, which FAT does not promise. The store and the state database are taken to be durable.
 - **Lost claims.** All stores go back to a common subset while the folders stay. A blocked folder gets 8 s before its user confirms, and is checked first.
-- **The oracle.** I deleted `isUndecidable` and `isContendedCopy`, expecting to write narrow replacements. None was needed. A removed conflict copy may now return
+- **The oracle.** I deleted `isUndecidable` and `isContendedCopy`, expecting to write narrow replacements. One was needed, twice in 100,000 histories: replaced bytes may stay as a conflict copy in a directory that another device has moved and that has merged with another. A removed conflict copy may now return
   only if another device published something concurrently; the wider excuse had hidden the worst fault below.
 
 The new faults have these excuses. A user's own removal that a cut undid may be published if the file was unpublished or moved. A put may be repeated if a crash left its intent
 unresolved and the store was then restored. After lost claims, directory identities are not checked, and a crashed folder may publish a lost move again. A directory that
-another device moved may merge into one that this device's changes keep.
+another device moved may merge into one that this device's changes keep. After a crash on FAT, files that the folder wrote into a moved directory count as moved.
 
 ## Faults
 
@@ -34,6 +34,9 @@ another device moved may merge into one that this device's changes keep.
 | Two moves below the breaker of a cycle committed a claim without its intents | Simulation | Seed 5991 †, TestMovesBelowTheBreakerOfACycleSaveTheirIntents |
 | Two conflict copies were listed under one name | Simulation | Seed 12493 †, TestConflictCopiesOfANameAndOfItsDerivedNameAreDistinct |
 | On FAT after a restore, files that the folder had moved made their directory look renamed | Simulation | Seed 15317 † |
+| A directory with two spellings was published and moved in an endless loop | Simulation | Seed 45616 † |
+| On FAT, swapping a file with its conflict copy left one version in the history only | Simulation | Seed 49997 † |
+| On FAT, a directory that still had some of its files was taken to have moved | Simulation | Seeds 61017, 82732 and 98130 † |
 | A directory that kept a lost version pushed the project's directory to a substitute name | `folder-faults` | TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName † |
 | A wiped edit made its predecessor a conflict copy | Known | TestLostEditSupersedesItsPredecessors |
 | A delete of the remote directory removed files before the folder paused | Known | TestFilesStayWhenTheRemoteDirectoryIsDeletedInSeveralClaims |

@@ -249,7 +249,8 @@ func TestChangeToAnUnrecordedFileKeepsTheVersionItReplaced(t *testing.T) {
 			b.setConnected(true)
 			b.node.WaitForFile(b.project, "day1/x", []byte("from a"))
 			b.disk.SetHook(func(operation, path string) error {
-				if operation == "Sync" || (operation == "Rename" && strings.Contains(path, ".conflict-")) {
+				content, _ := os.ReadFile(b.GetPath("day1/x"))
+				if (operation == "Sync" && string(content) == "from a") || (operation == "Rename" && strings.Contains(path, ".conflict-")) {
 					return syscall.EIO
 				}
 				return nil

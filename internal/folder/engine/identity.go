@@ -74,7 +74,7 @@ func (o *localObserver) disownAncestor(local *plan.Local) bool {
 // isUnmoved reports whether the entry is the one that the local tree has under its name.
 func (o *localObserver) isUnmoved(occupant *plan.Node, local *plan.Local) bool {
 	if local.Inode == 0 && occupant.IsDirectory && occupant.Synced != nil && occupant.Local.FileID != local.FileID {
-		return o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool { return o.hasRecordedChildren(occupant, opened) })
+		return o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool { return o.mayBeUnmoved(occupant, opened) })
 	}
 	return occupant.Local.Inode == local.Inode
 }
@@ -99,11 +99,11 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 	o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
 		found = plan.FindNode(o.probeDirectory(opened, maxProbeDepth), func(node *plan.Node) bool {
 			// Children that the folder may have moved one by one are no evidence. Nor are twins, against a directory that has the name already.
-			isAmbiguous := slices.ContainsFunc(o.state.ListChildren(node.ID, probeSize), func(child *state.Record) bool {
-				return child.Doubt != state.DoubtNone || (hasOccupant && o.state.HasTwins(child.Stamp))
-			})
+			sample := o.state.ListChildren(node.ID, probeSize)
+			isAmbiguous := !slices.ContainsFunc(sample, func(child *state.Record) bool { return child.Doubt == state.DoubtNone }) ||
+				(hasOccupant && slices.ContainsFunc(sample, func(child *state.Record) bool { return o.state.HasTwins(child.Stamp) }))
 			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
-				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.hasRecordedChildren(node, opened) })
+				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.mayBeUnmoved(node, opened) })
 			})
 		})
 		return true
@@ -177,14 +177,26 @@ func (e *Engine) inspectDirectory(parent localfs.Directory, name string, inspect
 
 // hasRecordedChildren reports whether opened has more than half of a sample of the recorded children of node.
 func (e *Engine) hasRecordedChildren(node *plan.Node, opened localfs.Directory) bool {
-	sample, foundCount := e.state.ListChildren(node.ID, probeSize), 0
-	for _, child := range sample {
+	sample := e.state.ListChildren(node.ID, probeSize)
+	return 2*len(selectPresent(sample, opened)) > len(sample)
+}
+
+// mayBeUnmoved is hasRecordedChildren for the directory that has the name of node, where one recorded file suffices.
+func (e *Engine) mayBeUnmoved(node *plan.Node, opened localfs.Directory) bool {
+	sample := e.state.ListChildren(node.ID, probeSize)
+	present := selectPresent(sample, opened)
+	return 2*len(present) > len(sample) || slices.ContainsFunc(present, func(child *state.Record) bool { return !child.Stamp.IsDirectory() })
+}
+
+// selectPresent returns the records whose names opened has, with the same kind and, for a file, size and mtime.
+func selectPresent(records []*state.Record, opened localfs.Directory) (present []*state.Record) {
+	for _, child := range records {
 		info, err := opened.Stat(child.LocalName)
 		if err == nil && info.Kind == child.Stamp.Kind && (info.IsDirectory() || (info.Size == child.Stamp.Size && info.ModTime == child.Stamp.ModTime)) {
-			foundCount++
+			present = append(present, child)
 		}
 	}
-	return 2*foundCount > len(sample)
+	return present
 }
 
 // probeDirectory returns the directories whose recorded children have the names, sizes and mtimes of some in opened.

@@ -105,7 +105,7 @@ func (e *Engine) getFolderPath(projectPath string) (path string, isInside bool) 
 
 func (e *Engine) observeRemoteEvents() {
 	s := &e.scanner
-	permanodes, urgentPermanodes := append(s.permanodes, slices.DeleteFunc(s.completedPermanodes, e.wakeIncoming)...), s.urgentPermanodes
+	permanodes, urgentPermanodes := slices.Concat(s.permanodes, slices.DeleteFunc(s.completedPermanodes, e.wakeIncoming)), s.urgentPermanodes
 	s.permanodes, s.urgentPermanodes, s.completedPermanodes = nil, nil, nil
 	e.observePermanodes(urgentPermanodes, true)
 	e.observePermanodes(permanodes, false)

@@ -235,9 +235,9 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	if path, _ := r.remote.mirror.Locate(entry.Permanode); node.IsDirectory && p.Kind == plan.KindPublishEntry && path != "" {
 		r.scanner.invalidateDirectory(node, false) // The project had it already.
 	}
-	if r.trees.SetRemote(node, remote); p.UsesSubstitute && p.location.Name == node.Local.LocalName {
+	if r.trees.SetRemote(node, remote); p.KeepsSubstitute || (p.UsesSubstitute && p.location.Name == node.Local.LocalName) {
 		local := *node.Local
-		local.Name = local.LocalName
+		local.Name = p.location.Name
 		r.trees.SetLocal(node, &local)
 	}
 	node.Absence = plan.AbsenceRemoved

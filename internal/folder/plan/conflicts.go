@@ -2,7 +2,7 @@ package plan
 
 // When one side of a conflict is deleted or moved, the other gets the real name. A local change of a conflict copy that has
 // got the real name is dropped, because it may be the opposite of another member's resolution. If one user changes
-// both sides, the change of the copy therefore goes first.
+// both sides, the change of the copy therefore goes first. It would also remove a version with its bytes that was just saved under the real name.
 
 // maxBlockerCount bounds the search for what a conflict copy waits for.
 const maxBlockerCount = 32

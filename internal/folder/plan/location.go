@@ -106,10 +106,10 @@ func (p *Planner) planRevival(directory *Node) Operation {
 	}
 	operation := p.takeRemoteName(directory, KindPublishEntry)
 	if operation.Kind == KindPublishEntry && operation.Node == nil {
-		// If another local directory has the real name, this one keeps the substitute that it has on the disk.
-		operation.Node, operation.UsesSubstitute = directory, operation.UsesSubstitute || nil != p.Trees.FindInGroup(directory.Local.Location, func(other *Node) bool {
+		operation.Node, operation.KeepsSubstitute = directory, nil != p.Trees.FindInGroup(directory.Local.Location, func(other *Node) bool {
 			return other != directory && other.IsDirectory && other.Remote != nil && other.Local != nil && other.Local.Location == directory.Local.Location
 		})
+		operation.UsesSubstitute = operation.UsesSubstitute || operation.KeepsSubstitute
 	}
 	return operation
 }

@@ -62,6 +62,8 @@ type Operation struct {
 	Wait    Wait
 	// UsesSubstitute makes an entry take a substitute name, until the entry that has its real name has left.
 	UsesSubstitute bool
+	// KeepsSubstitute makes that substitute final, because another local directory stands for the real name.
+	KeepsSubstitute bool
 	// AllowsWriter permits a read while a program has the file open for writing.
 	AllowsWriter bool
 }

@@ -61,7 +61,7 @@ type Planner struct {
 // PlanNode returns the next operation of node.
 func (p *Planner) PlanNode(node *Node) Operation {
 	operation := p.selectOperation(node)
-	if operation.Kind == KindPublishDelete || operation.Kind == KindPublishMove {
+	if operation.Kind == KindPublishDelete || operation.Kind == KindPublishMove || operation.Kind == KindPublishContent {
 		if conflictCopy := p.findChangedCopy(node); conflictCopy != nil {
 			operation = newWait(Wait{Cause: CauseBusy, Blocker: conflictCopy, Deadline: p.Now.Add(AbsenceDelay)})
 		}

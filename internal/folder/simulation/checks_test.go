@@ -49,7 +49,8 @@ type causes struct {
 	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
 	isTouched              map[*content]bool
 	hasMoved, hasPublished bool
-	// movedPermanodes are those whose move the folder has published.
+	// movedInodes are those that the user has moved, and movedPermanodes those whose move the folder has published.
+	movedInodes     []*inode
 	movedPermanodes []blob.Ref
 	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
 	hasFault, wasRestored, hasUsedRules, hasLostEvents, hasLostClaims bool
@@ -102,7 +103,20 @@ func (d *device) noteMove(node *inode) {
 	for _, moved := range d.listContents(node) {
 		d.noteMovedContent(moved)
 	}
-	d.causes.hasMoved = true
+	d.causes.hasMoved, d.causes.movedInodes = true, append(d.causes.movedInodes, node)
+}
+
+// noteCrash allows for FAT, where a folder may not recognize a moved directory again. The files that it has since
+// written there then count as moved too.
+func (d *device) noteCrash() {
+	d.causes.hasFault = true
+	for _, moved := range d.causes.movedInodes {
+		for _, written := range d.listContents(moved) {
+			if d.disk.isFAT && !d.causes.isTouched[written] {
+				d.noteMovedContent(written)
+			}
+		}
+	}
 }
 
 func (d *device) noteMovedContent(moved *content) {
@@ -297,7 +311,7 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !saved.mayBeLastVersion():
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !saved.mayBeLastVersion() && !w.isCopyInMovedDirectory(saved):
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
 		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
@@ -331,6 +345,21 @@ func (d *device) hasConcurrentUser() bool {
 	return slices.ContainsFunc(d.devices, func(other *device) bool { return other != d && other.causes.hasPublished })
 }
 
+// isCopyInMovedDirectory reports whether removed bytes are a conflict copy below a directory that another device has
+// moved. The removal yields to that move if the directory has merged with another.
+func (w *world) isCopyInMovedDirectory(saved *content) bool {
+	entries := w.devices[0].replica.listEntries()
+	for path, listed := range entries {
+		for listed.IsConflict && w.contents[listed.Content.Root] == saved && path != "" {
+			path = slashpath.GetParent(path)
+			if slices.ContainsFunc(entries[path].Members, saved.remover.wasMovedElsewhere) && len(entries[path].Members) > 1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to
 // follow it by. A move to an ignored name is a delete, and a move to a former name looks like an old copy.
 func (w *world) mayBeInHistoryOnly(moved *content) bool {
@@ -352,7 +381,11 @@ func (d *device) checkDirectoryNames() {
 // mayHaveMerged reports whether another device has moved a directory while this one's user made changes. Those
 // can keep a directory at the destination, into which the moved one merges.
 func (d *device) mayHaveMerged(permanode blob.Ref) bool {
-	return (d.causes.hasMoved || len(d.causes.putCounts) > 0) && slices.ContainsFunc(d.devices, func(other *device) bool {
+	return (d.causes.hasMoved || len(d.causes.putCounts) > 0) && d.wasMovedElsewhere(permanode)
+}
+
+func (d *device) wasMovedElsewhere(permanode blob.Ref) bool {
+	return slices.ContainsFunc(d.devices, func(other *device) bool {
 		return other != d && slices.Contains(other.causes.movedPermanodes, permanode)
 	})
 }

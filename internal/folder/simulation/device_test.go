@@ -123,7 +123,7 @@ func (d *device) dropEngine() {
 }
 
 func (d *device) killEngine() {
-	d.causes.hasFault = true
+	d.noteCrash()
 	d.dropEngine()
 }
 
