@@ -156,6 +156,7 @@ func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 
 func (f *Fetcher) stallDownloadLocked(pool *pool, download *download, cause error) {
 	download.isDiskFull = errors.Is(cause, errcode.DiskFull)
+	f.mayBeDiskFull = f.mayBeDiskFull || download.isDiskFull
 	if errors.Is(cause, errStalled) && download.changed.Reset() {
 		f.queueDownloadLocked(download)
 		return

@@ -70,6 +70,8 @@ type Fetcher struct {
 	reservations map[blob.Ref]*download
 	// nodeDownloads holds the downloads of FetchRange that transfer one node without its subtree.
 	nodeDownloads map[treeKey]*download
+	// mayBeDiskFull is false while no download waits for space, which saves IsDiskFull its scan.
+	mayBeDiskFull bool
 	// bufferedBytes counts content that is requested and not yet durable.
 	bufferedBytes int
 	// awaitedSources holds the sources that have waiters.

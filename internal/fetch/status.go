@@ -48,10 +48,14 @@ func (f *Fetcher) ListTransfers() []Transfer {
 func (f *Fetcher) IsDiskFull() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !f.mayBeDiskFull {
+		return false
+	}
 	for _, download := range f.downloads {
 		if download.isDiskFull {
 			return true
 		}
 	}
+	f.mayBeDiskFull = false
 	return false
 }

@@ -25,7 +25,7 @@ const (
 	scanInterval = 10 * time.Minute
 	// Without all watches, a scan starts after minScanPause or scanPauseFactor times the duration of the last.
 	minScanPause    = time.Second
-	scanPauseFactor = 50
+	scanPauseFactor = 70
 	// maxStepEntries ends the listing of further directories in a step.
 	maxStepEntries = 4096
 	// maxUrgentCount is the number of changes in one step above which they count as bulk work.
