@@ -54,7 +54,11 @@ The model's cases are tests in `cancel_test.go`, `purge_test.go`, `holders_test.
 
 200 seeds of `command-faults` and `features` at 20 peers had no violation in a project with purges. Two seeds failed elsewhere. Seed 11864 was in a merged document.
 In seed 11926 an evicted file came back after a drop and a new subscription. The inferred cause is that the record which ends a drop was written after the eviction and ended it;
-`TestEvictionJustAfterANewSubscriptionOutlastsTheEndOfTheDrop` failed before that fix. The sweep preceded the fixes of the trial's faults.
+`TestEvictionJustAfterANewSubscriptionOutlastsTheEndOfTheDrop` failed before that fix. The sweep preceded the fixes of the trial's faults; 10 more seeds
+and 2 of `theft` passed after them.
+
+The checker found a mutant that frees unnamed versions in 2 of 2 seeds. It missed one that skips the compaction, because the other features rewrite the same packs.
+With `purges` as the only feature it found that one in 2 of 2 seeds, and the real code passed 12 of 12.
 
 Pruning 100,000 versions left the p99 of edits at 29-59 ms, against 31-70 ms before it. Lists have 1,024 versions and erasure transactions 128, to bound
 the time under the commit lock; no other sizes were tried.
