@@ -19,6 +19,8 @@ const (
 	maxDormantRetryCount = 64
 	// maxAuthorsPerRetry bounds the authors that one round dials for one project.
 	maxAuthorsPerRetry = 8
+	// busySearchInterval separates the searches of a project that awaits content from more than maxAuthorsPerRetry authors.
+	busySearchInterval = 8 * time.Second
 )
 
 // retryState is the one timer of all stalled downloads.
@@ -26,6 +28,35 @@ type retryState struct {
 	timer *time.Timer
 	// deadline is zero while the timer is not armed.
 	deadline time.Time
+	limiter  searchLimiter
+}
+
+// searchLimiter delays the searches of projects that await content from many authors. When hundreds of members
+// reconnect at once, their content is on its way through the neighbors, and each would otherwise dial all the others.
+type searchLimiter map[claim.ProjectID]delayedSearch
+
+type delayedSearch struct {
+	dueTime time.Time
+	// scope is the widest of the searches that were skipped.
+	scope SearchScope
+}
+
+// admitSearch returns the search to run now, if any. authorCount counts the authors of the project's stalled downloads.
+func (l *searchLimiter) admitSearch(project claim.ProjectID, search holderSearch, authorCount int, now time.Time) (_ holderSearch, isAdmitted bool) {
+	if *l == nil {
+		*l = searchLimiter{}
+	}
+	delayed, isDelayed := (*l)[project]
+	if !isDelayed {
+		delayed.dueTime = now.Add(busySearchInterval)
+	}
+	search.scope = max(search.scope, delayed.scope)
+	if authorCount <= maxAuthorsPerRetry || search.hasReader || !now.Before(delayed.dueTime) {
+		delete(*l, project)
+		return search, true
+	}
+	(*l)[project] = delayedSearch{dueTime: delayed.dueTime, scope: search.scope}
+	return search, false
 }
 
 func (d *download) getRetryTime() time.Time {
@@ -91,18 +122,23 @@ func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 type holderSearch struct {
 	authors []claim.DeviceID
 	scope   SearchScope
+	// hasReader reports that a read waits for one of the downloads.
+	hasReader bool
 }
 
 // retryStalledDownloads runs the due downloads again and widens the search for their holders: first
 // to the author, then to other subscribers.
 func (f *Fetcher) retryStalledDownloads() {
-	searches := map[claim.ProjectID]holderSearch{}
+	searches, authors := map[claim.ProjectID]holderSearch{}, map[claim.ProjectID][]claim.DeviceID{}
 	now, dormantCount := time.Now(), 0
 	f.mutex.Lock()
 	f.retry.deadline = time.Time{}
 	for key, download := range f.downloads {
 		if download.state != stateStalled {
 			continue
+		}
+		if known := authors[key.project]; len(known) <= maxAuthorsPerRetry && !slices.Contains(known, download.author) {
+			authors[key.project] = append(known, download.author)
 		}
 		if deadline := download.getRetryTime(); now.Before(deadline) {
 			f.scheduleRetryLocked(deadline)
@@ -123,6 +159,12 @@ func (f *Fetcher) retryStalledDownloads() {
 		}
 		f.wakeDownloadLocked(download)
 	}
+	for project, search := range searches {
+		var isAdmitted bool
+		if searches[project], isAdmitted = f.retry.limiter.admitSearch(project, search, len(authors[project]), now); !isAdmitted {
+			delete(searches, project)
+		}
+	}
 	f.mutex.Unlock()
 	for project, search := range searches {
 		f.options.Topology.FindHolders(project, search.authors, search.scope)
@@ -130,7 +172,7 @@ func (f *Fetcher) retryStalledDownloads() {
 }
 
 func (s holderSearch) addDownload(download *download) holderSearch {
-	if download.retryCount == 1 {
+	if s.hasReader = s.hasReader || download.readerCount > 0; download.retryCount == 1 {
 		s.scope = SearchNewContent
 	} else if download.retryCount > 1 {
 		s.scope = max(s.scope, SearchKnownContent)
