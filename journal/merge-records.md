@@ -10,7 +10,7 @@ model had shown that a merge which is an ordinary version undoes deletes and tri
 | Option | Outcome |
 | --- | --- |
 | A `content` head with a flag | The model's rejected alternative. |
-| A `content` field that marks merged bytes | The label would follow every repeat for free, but folders and `put` compare whole values, so an unchanged file would get a new version. Not built. |
+| A `content` field that marks merged bytes | The label would follow every repeat for free, but folders and `put` compare whole values, so an unchanged file would get a new version. It was added later for the label alone, outside the compared value. |
 | A register `merge` whose operations have the inputs as repeated claims | Chosen. The encoding needed no change, a tombstone voids a record, and completeness, retention and the pool see an ordinary reference. |
 
 The node stores the derived primary and the number of versions, so listings cost what they did. A record has the rank of its greatest input, which
@@ -20,7 +20,8 @@ The model's counterexamples are `TestMergesFollowTrueAncestry`, run through the 
 
 - **History order.** By its own timestamp, a late record would be "the previous version" of a later edit. A record is ordered after its newest input.
 - **The label of a repeat.** The new `documents` feature of the fault workloads failed in 7 of its first 15 runs: discarding a conflict copy
-  repeats the kept merge, and the repeat had no label, which breaks P8. A repeat with a record's value is now labelled. 56 of 56 runs passed afterwards.
+  repeats the kept merge, and the repeat had no label, which breaks P8. A repeat with a record's value is now labelled. 56 of 56 runs passed afterwards, but 1 of 200 more
+  failed, apparently because the repeat arrived before the record. So the label is now a field of the value itself.
 - **Reverts.** Reverting an edit of a merge repeated both inputs, and the repeat that superseded the edit thereby discarded the other input, so they
   stayed a conflict. One command's repeats no longer discard each other. A repeat of a merge counts as reverted if one input is, or the result depends on
   the order of reverts. My first version of that rule also brought back what the resolution had discarded; a trial from the docs alone found it.

@@ -115,7 +115,7 @@ func (s *Server) listHistory(call *call) (apitype.History, error) {
 			Size:       version.Content.GetSize(),
 			Bundle:     version.Content.IsBundle(),
 			Deleted:    version.IsDeleted,
-			Merged:     version.MergeInputs != nil,
+			Merged:     version.IsMerged,
 		}
 		for _, input := range version.MergeInputs {
 			history.Versions[index].Inputs = append(history.Versions[index].Inputs, input.String())

@@ -1,6 +1,7 @@
 package claim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,23 @@ var ErrLaterVersion = errors.New("written by a later release of pmesh")
 
 // The protobuf fields that follow the fixed fields of a content value. A reader skips an unknown field
 // with an even number, and cannot interpret a value that has an unknown field with an odd number.
-const fieldBundle protowire.Number = 1
+const (
+	fieldBundle protowire.Number = 1
+	fieldMerged protowire.Number = 2
+)
+
+// MarkMerged appends to an encoded Content the field that labels it as the result of a merge. The field is no
+// part of Content, so it makes no two contents differ, and only an operation that copies the value keeps it.
+func MarkMerged(value []byte) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(value, fieldMerged, protowire.VarintType), 1)
+}
+
+// IsMarkedMerged reports whether value is a result of MarkMerged.
+func IsMarkedMerged(value []byte) bool {
+	decoder := codec.NewDecoder(value)
+	readFixedFields(decoder)
+	return bytes.HasPrefix(decoder.ReadFixed(decoder.Len()), MarkMerged(nil))
+}
 
 // Content is the value of a KeyContent, KeyMovedContent or KeyMerge register.
 type Content struct {

@@ -38,6 +38,11 @@ func (h *Head) Compare(other *Head) int {
 // IsMerge reports whether the operation is a merge record.
 func (h *Head) IsMerge() bool { return h.Inputs != nil }
 
+// IsMergeResult reports whether the operation is a merge record or repeats one, which may not have arrived.
+func (h *Head) IsMergeResult() bool {
+	return h.IsMerge() || (h.IsRepeat && claim.IsMarkedMerged(h.Value))
+}
+
 // Content returns the value of a content register, or the zero value for a tombstone.
 func (h *Head) Content() claim.Content {
 	if h.Value == nil {

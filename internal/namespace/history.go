@@ -66,7 +66,7 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 		for index, next := range revisions {
 			version := Version{
 				ID: ids[index], Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
-				IsDeleted: next.Value == nil, MergeInputs: r.findMergeInputs(next.owner.Permanode, &next.Head),
+				IsDeleted: next.Value == nil, IsMerged: next.IsMergeResult(), MergeInputs: r.findMergeInputs(next.owner.Permanode, &next.Head),
 			}
 			if next.owner.IsFile() {
 				version.Content = next.Content()

@@ -30,7 +30,7 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 	for index := range inputs {
 		value.ModTime = max(value.ModTime, inputs[index].Content().ModTime+mergeModTimeOffset)
 	}
-	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: value.Encode(), Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...)}
+	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: claim.MarkMerged(value.Encode()), Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...)}
 	slices.SortFunc(record.Repeats, blob.Ref.Compare)
 	// A record supersedes nothing, so it needs no lock: after a concurrent command it merely does not apply.
 	return n.readSnapshot(project, func(r *resolver) error {
@@ -57,7 +57,7 @@ func (r *resolver) listMergeRecords(permanode blob.Ref) []fold.Head {
 
 // findMergeInputs returns the inputs of version if it is a merge, or the repeat of one by a resolution, a move or a revert.
 func (r *resolver) findMergeInputs(permanode blob.Ref, version *fold.Head) []blob.Ref {
-	if !version.IsRepeat || version.Value == nil {
+	if version.IsMerge() || !version.IsMergeResult() {
 		return version.Inputs
 	}
 	record, _ := r.view.FindMerge(permanode, version.Value)

@@ -141,14 +141,13 @@ func (r *resolver) describeItem(source *item) Entry {
 	r.mergeMetadata(&entry, source.members)
 	if !source.isDirectory() {
 		entry.setVersion(&source.head)
-		entry.IsMerged = r.findMergeInputs(source.members[0].Permanode, &source.head) != nil
 	}
 	return entry
 }
 
 func (e *Entry) setVersion(head *fold.Head) {
 	e.Type, e.Content, e.Claim, e.Author, e.Timestamp = apitype.TypeFile, head.Content(), head.Claim, head.Author, head.Timestamp
-	if e.IsMerged = head.IsMerge(); e.Content.IsSymlink {
+	if e.IsMerged = head.IsMergeResult(); e.Content.IsSymlink {
 		e.Type = apitype.TypeSymlink
 	}
 }

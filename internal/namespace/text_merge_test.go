@@ -182,6 +182,10 @@ func TestMergeKeepsItsLabelWhenAConflictCopyIsDiscarded(t *testing.T) {
 	p.expectDocuments("230")
 	testutil.RequireEqual(t, true, p.requireEntry(documentPath).IsMerged)
 	testutil.RequireEqual(t, 2, len(p.listHistory(documentPath)[0].MergeInputs))
+
+	history, withoutRecord := p.listHistory(documentPath), newPeer(t, 'z', 0)
+	withoutRecord.receiveClaims(p.claims[history[0].Claim], p.claims[history[len(history)-1].Claim])
+	testutil.RequireEqual(t, true, withoutRecord.requireEntry(documentPath).IsMerged)
 }
 
 func TestMergeKeepsAChangeOfTheExecutableBit(t *testing.T) {

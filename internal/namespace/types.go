@@ -152,7 +152,8 @@ type Version struct {
 	// Content is zero if IsDeleted is set, and for a directory.
 	Content   claim.Content
 	IsDeleted bool
-	// MergeInputs has the claims of the versions that a merge combines, and is nil for other versions.
+	// IsMerged is Entry.IsMerged. MergeInputs then has the claims of the merged versions, once the record has arrived.
+	IsMerged    bool
 	MergeInputs []blob.Ref
 }
 
