@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/mergegraph"
 	"github.com/permanode-mesh/pmesh/internal/textmerge"
+	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
@@ -21,14 +22,15 @@ const (
 	// fetchTimeout ends the fetches of a computation when none has finished for that long.
 	fetchTimeout  = 10 * time.Second
 	maxFetchCount = 64
-	// A merge that lacks the content of more than maxOmittedCount versions is recorded only if it has as many inputs.
+	// A merge that lacks the content of more than maxOmittedCount versions is computed only if those are at most half.
 	// While transfers stall, each device would otherwise record the few versions that it has.
 	maxOmittedCount = 8
 )
 
 var (
-	errNotText   = errors.New("a version is not a regular file of at most 16 MiB")
-	errNoContent = errors.New("a version is purged, or belongs to another file")
+	errNotText       = errors.New("a version is not a regular file of at most 16 MiB")
+	errMostlyMissing = errors.New("the content of most versions has not arrived")
+	errNoContent     = errors.New("a version is purged, or belongs to another file")
 )
 
 // computation merges versions of one file. It implements mergegraph.Contents.
@@ -91,6 +93,10 @@ func (c *computation) MergeTexts(base, first, second []byte) ([]byte, error) {
 func (c *computation) mergeVersions(versions []fold.Head) mergegraph.Result {
 	isRequested := map[tree.Root]bool{}
 	c.fetchVersions(versions, isRequested)
+	c.missing = slices.DeleteFunc(slices.Clone(versions), func(version fold.Head) bool { return c.isComplete(c.id.project, version.Content().Root) })
+	if len(c.missing) > max(maxOmittedCount, len(versions)/2) {
+		return mergegraph.Result{Err: errMostlyMissing}
+	}
 	for {
 		c.missing = nil
 		c.computeMutex.Lock()
@@ -120,7 +126,7 @@ func (c *computation) fetchVersions(versions []fold.Head, isRequested map[tree.R
 			continue
 		}
 		fetches.Go(func() error {
-			if c.options.Engine.FetchTree(ctx, c.id.project, root) == nil {
+			if c.waitForVersion(ctx, version, len(versions) > maxFetchCount) == nil {
 				timer.Reset(fetchTimeout)
 			}
 			return nil
@@ -128,6 +134,16 @@ func (c *computation) fetchVersions(versions []fold.Head, isRequested map[tree.R
 	}
 	_ = fetches.Wait() // A version that does not arrive is left out of the merge.
 	return slices.ContainsFunc(roots, func(root tree.Root) bool { return c.isComplete(c.id.project, root) })
+}
+
+// waitForVersion fetches a version like a read. Among many, it only waits for one that this device fetches
+// anyway, because each read that stalls dials more devices.
+func (c *computation) waitForVersion(ctx context.Context, version fold.Head, isAmongMany bool) error {
+	project, root := c.id.project, version.Content().Root
+	if isFetched, _ := c.options.Retention.IsFetchedInBackground(project, version.Claim, root); isFetched && isAmongMany {
+		return timing.PollUntil(ctx, minEventInterval, debounceInterval, func() bool { return c.isComplete(project, root) })
+	}
+	return c.options.Engine.FetchTree(ctx, project, root)
 }
 
 // isComplete is false after an index error, which the next read reports.
@@ -173,7 +189,7 @@ func (a *attempt) run() error {
 	if result.Err != nil && a.ctx.Err() == nil {
 		a.options.Logger.Info("versions of a file do not merge", "project", project, "name", a.name, "reason", result.Err)
 	}
-	if !result.IsNew || len(a.missing) > max(maxOmittedCount, len(result.Inputs)) || a.ctx.Err() != nil {
+	if !result.IsNew || a.ctx.Err() != nil {
 		return a.ctx.Err()
 	}
 	err = a.options.Fold.Read(project, func(view *fold.View) error {

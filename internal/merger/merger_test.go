@@ -173,3 +173,20 @@ func TestEditsMergeAfterOneOfTwoAddsWasKept(t *testing.T) {
 	testutil.RequireEqual(t, 0, len(f.waitForConflicts(f.nodes[0], edits)))
 	f.nodes[0].WaitForFile(f.project, "script.txt", []byte(mergedText))
 }
+
+func TestManyEditsOfOneTableGiveOneFile(t *testing.T) {
+	f := newFixture(t, 2, 2)
+	var rows []string
+	for index := range 70 {
+		rows = append(rows, fmt.Sprintf("%d,old\n", index))
+	}
+	text := strings.Join(rows, "")
+	base := namespace.Base{Claim: f.nodes[0].PutFile(f.project, "shots.csv", []byte(text)).Claim}
+	for index := range rows {
+		edited := slices.Clone(rows)
+		edited[index] = fmt.Sprintf("%d,new\n", index)
+		_, err := f.nodes[0].Namespace().PutFile(t.Context(), f.project, "shots.csv", strings.NewReader(strings.Join(edited, "")), namespace.PutOptions{Base: base})
+		testutil.RequireNoError(t, err)
+	}
+	f.nodes[1].WaitForFile(f.project, "shots.csv", []byte(strings.ReplaceAll(text, "old", "new")))
+}
