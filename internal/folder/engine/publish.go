@@ -75,6 +75,10 @@ func (r *round) buildPublication(planned *task) *publication {
 		p.location = node.Remote.Location
 	case planned.Kind == plan.KindPublishDelete:
 		p.location = node.GetSyncedLocation()
+	case planned.KeepsSubstitute && !node.Local.HasSubstitute():
+		// As for any second spelling, the substitute is that of the local name.
+		p.location = plan.Location{Parent: node.Local.Parent, Name: node.Local.LocalName}
+		p.location.Name = r.chooseRemoteSubstitute(p.location)
 	case planned.UsesSubstitute:
 		p.location = plan.Location{Parent: node.Local.Parent, Name: r.chooseRemoteSubstitute(node.Local.Location)}
 	default:
