@@ -27,24 +27,24 @@ another device moved may merge into one that this device's changes keep. After a
 | `rm` or `mv` of a file together with its conflict copy brought the copy back under the real name | Trial | TestChangesToBothSidesOfAConflictAreAllPublished † |
 | `confirm --restore` published an old file if the device had also written a claim outside the folder | Trial | TestRestoreAfterAHeldRollbackPublishesNoOldFile † |
 | The marker was never fsynced, so after a cut the folder took its disk for a backup | Simulation | The fixed histories † |
-| After a crash and then a cut, a file that the folder had removed was published as new | Simulation | Seed 65590 † |
-| A cycle in the synced tree made the engine loop forever | Simulation | Seed 4591 †, TestDeletedDirectoriesThatTradePlacesCloseNoSyncedCycle |
-| A local move in a cycle with remote ones waited for a deleted directory, which waited for it | Simulation | Seed 89638 †, TestLocalMoveDoesNotWaitForADeletedDirectoryInARemoteCycle |
+| After a crash and then a cut, a file that the folder had removed was published as new | Simulation | TestPowerCutAfterACrashDoesNotBringARemovedFileBack † |
+| A cycle in the synced tree made the engine loop forever | Simulation | TestDeletedDirectoriesThatTradePlacesCloseNoSyncedCycle † |
+| A local move in a cycle with remote ones waited for a deleted directory, which waited for it | Simulation | TestLocalMoveDoesNotWaitForADeletedDirectoryInARemoteCycle † |
 | The delete of two directories that had traded places waited for itself | Simulation | TestDeleteOfDirectoriesThatHaveTradedPlacesIsPublished † |
-| Two moves below the breaker of a cycle committed a claim without its intents | Simulation | Seed 5991 †, TestMovesBelowTheBreakerOfACycleSaveTheirIntents |
+| Two moves below the breaker of a cycle committed a claim without its intents | Simulation | TestMovesBelowTheBreakerOfACycleSaveTheirIntents † |
 | Two conflict copies were listed under one name | Simulation | Seed 12493 †, TestConflictCopiesOfANameAndOfItsDerivedNameAreDistinct |
 | On FAT after a restore, files that the folder had moved made their directory look renamed | Simulation | Seed 15317 † |
 | A directory with two spellings was published and moved in an endless loop | Simulation | Seed 45616 † |
 | On FAT, swapping a file with its conflict copy left one version in the history only | Simulation | Seed 49997 † |
-| On FAT, a directory that still had some of its files was taken to have moved | Simulation | Seeds 61017, 82732 and 98130 † |
+| On FAT, a directory that still had some of its files was taken to have moved | Simulation | Seeds 61017, 82732 and 98130 †, TestDirectoryOnFATThatKeepsAFileHasNotMoved |
 | A directory that kept a lost version pushed the project's directory to a substitute name | `folder-faults` | TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName † |
-| A wiped edit made its predecessor a conflict copy | Known | TestLostEditSupersedesItsPredecessors |
+| A wiped edit made its predecessor a conflict copy | Known | TestLostEditSupersedesItsPredecessors † |
 | A delete of the remote directory removed files before the folder paused | Known | TestFilesStayWhenTheRemoteDirectoryIsDeletedInSeveralClaims |
 | A failed keep or pin waited for the next start | Known | TestFailureToKeepTheProjectIsReportedAndRetried |
-| A file that was renamed and edited lost its history, although its birth time identifies it | Docs | TestFileThatIsRenamedAndEditedKeepsItsPermanode |
+| A file that was renamed and edited lost its history, although its birth time identifies it | Docs | TestFileThatIsRenamedAndEditedKeepsItsPermanode † |
 | An open file was replaced where there are no leases, although the process table shows it | Docs | TestWriterOfAnotherUsersFileIsFound |
 
-† Seen to fail before the fix.
+† Seen to fail without the fix. The fuzzer's history that did not converge was not kept; the fuzzer now passes 39,900 histories.
 
 ## Decisions
 

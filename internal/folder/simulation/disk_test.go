@@ -31,8 +31,10 @@ var fileSystems = []fileSystem{
 	{name: "ext4", reusesFileIDs: true},
 	{name: "APFS", ignoresCase: true, ignoresForm: true},
 	{name: "NTFS", ignoresCase: true, isWindows: true},
-	{name: "exFAT", ignoresCase: true, isWindows: true, isFAT: true, reusesFileIDs: true},
+	exFAT,
 }
+
+var exFAT = fileSystem{name: "exFAT", ignoresCase: true, isWindows: true, isFAT: true, reusesFileIDs: true}
 
 type inode struct {
 	fileID                         uint64

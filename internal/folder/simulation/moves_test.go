@@ -53,9 +53,14 @@ func (d *device) runCommands(commands string) {
 // runScript calls script with two devices that have synced directories, and requires that they converge afterwards.
 func runScript(t *testing.T, directories []string, script func(first, second *device)) {
 	t.Helper()
+	runScriptOn(t, fileSystems[0], directories, script)
+}
+
+func runScriptOn(t *testing.T, rules fileSystem, directories []string, script func(first, second *device)) {
+	t.Helper()
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	w := r.runHistory(history{fileSystems: []fileSystem{fileSystems[0], fileSystems[0]}, script: func(w *world) {
+	w := r.runHistory(history{fileSystems: []fileSystem{rules, rules}, script: func(w *world) {
 		for _, path := range directories {
 			w.devices[0].createDirectories(path)
 		}
@@ -154,5 +159,16 @@ func TestLocalMoveDoesNotWaitForADeletedDirectoryInARemoteCycle(t *testing.T) {
 		first.runFor(settleDuration)
 		second.runCommands("mv a/b c/b, rm a")
 		second.receiveAll(first)
+	})
+}
+
+func TestDirectoryOnFATThatKeepsAFileHasNotMoved(t *testing.T) {
+	runScriptOn(t, exFAT, []string{"a/swapped", "b"}, func(first, _ *device) {
+		first.savePath("a/kept")
+		first.converge()
+		first.savePath("b/swapped")
+		first.converge()
+		first.stopEngine()
+		first.runCommands("mv b/swapped spare, mv a/swapped b/swapped, mv spare a/swapped")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"testing"
 )
 
 // write is one atomic change of a disk, or an fsync.
@@ -95,4 +96,21 @@ func (d *device) cutPower(random *rand.Rand) {
 		}
 	}
 	d.logEvent("%s loses power, and then has%s", d.name, d.describeFiles())
+}
+
+func TestPowerCutAfterACrashDoesNotBringARemovedFileBack(t *testing.T) {
+	const maxAccessCount = 40
+	for accessCount := 1; accessCount <= maxAccessCount; accessCount++ {
+		runScript(t, []string{"a"}, func(first, second *device) {
+			first.savePath("a/file")
+			first.converge()
+			first.runCommands("rm a/file")
+			second.interruption, second.accessCountdown = func() { panic(errCrash) }, accessCount
+			first.sendChanges(second)
+			second.accessCountdown = 0
+			second.runFor(settleDuration)
+			second.killEngine()
+			second.cutPower(rand.New(rand.NewPCG(uint64(accessCount), 0)))
+		})
+	}
 }
