@@ -34,6 +34,9 @@ type attempt struct {
 	cancel    context.CancelFunc
 	// bypassesCache is set for a large chunk for which neither a local reader nor a neighbor waits.
 	bypassesCache bool
+	// mayDefer is that of the request. reservationDelay is 0 unless the attempt has reserved its part on the LAN.
+	mayDefer         bool
+	reservationDelay time.Duration
 
 	// striped is set while the reply may arrive in stripes.
 	striped      *stripedReply
@@ -165,6 +168,9 @@ func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 }
 
 func (a *attempt) fetchBlobs(ctx context.Context) error {
+	if !a.confirmReservation(ctx) {
+		return errDeferred
+	}
 	reserved := a.reserveBlobs()
 	absent, err := a.fetcher.listAbsent(reserved)
 	if err == nil && len(absent) > 0 {
@@ -177,7 +183,7 @@ func (a *attempt) fetchBlobs(ctx context.Context) error {
 }
 
 func (a *attempt) requestBlobs(ctx context.Context, lane store.Lane, roots []tree.Root) error {
-	request := blobRequest{watchID: a.watchID, partIndex: a.unit.partIndex, priority: a.job.priority, maxSize: a.unit.size, refs: tree.ListRefs(roots)}
+	request := blobRequest{watchID: a.watchID, partIndex: a.unit.partIndex, priority: a.job.priority, maxSize: a.unit.size, refs: tree.ListRefs(roots), mayDefer: a.mayDefer}
 	received := a.callSource(ctx, request.encode)
 	defer transport.ReleaseMessage(received.message) // Store.Write does not retain the records.
 	blobs, err := a.fetcher.hashBlobs(received.blobs, int64(request.maxSize))

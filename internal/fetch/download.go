@@ -90,6 +90,8 @@ type download struct {
 	holders    []*holder
 	// uploadedParts holds the parts that a source reported sending to other peers.
 	uploadedParts partSet
+	// reservedParts holds the parts that this peer is fetching for its LAN.
+	reservedParts []int
 	receivedBytes int64
 	// announcedCount is the size of the last announceProgress.
 	announcedCount int

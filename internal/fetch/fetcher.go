@@ -40,6 +40,7 @@ type Topology interface {
 
 // Options holds the dependencies of a Fetcher.
 type Options struct {
+	Self     claim.DeviceID
 	Store    *store.Store
 	Content  *completeness.Tracker
 	Fold     *fold.Fold
@@ -78,6 +79,8 @@ type Fetcher struct {
 	awaitedSources map[*Source]struct{}
 	// uploadedParts holds the parts of each watched tree that were requested from this peer.
 	uploadedParts map[treeKey][]int
+	// externalParts holds the parts of each watched tree that have crossed the uplink of this LAN.
+	externalParts map[treeKey]partSet
 	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.
 	urgentBudget, rewriteBudget urgentBudget
 	// stripedReplies holds those that are being received, and the complete ones until they expire.
@@ -114,6 +117,7 @@ func New(options Options) *Fetcher {
 		watchers:       map[treeKey][]watcher{},
 		awaitedSources: map[*Source]struct{}{},
 		uploadedParts:  map[treeKey][]int{},
+		externalParts:  map[treeKey]partSet{},
 		urgentBudget:   urgentBudget{},
 		stripedReplies: map[uint64]*stripedReply{},
 		uploadMemory:   semaphore.NewWeighted(content.UploadMemory),

@@ -22,7 +22,7 @@ func (f *Fetcher) sendHintsLocked(download *download) {
 	for _, neighbor := range download.holders {
 		source := neighbor.source
 		if neighbor.hasRoot || neighbor.isHinted || len(source.remoteWatches) < minBacklogLength || !source.link.IsSlow() ||
-			slices.ContainsFunc(f.watchers[download.key], func(other watcher) bool { return other.source == source }) {
+			f.isWatchedByLocked(download.key, source) {
 			continue
 		}
 		neighbor.isHinted = true

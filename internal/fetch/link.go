@@ -15,6 +15,7 @@ type Link interface {
 	RoundTrip() time.Duration
 	MinRoundTrip() time.Duration
 	IsSlow() bool
+	IsLAN() bool
 	LastReceived(class transport.Class) time.Time
 	QueuedBytes(class transport.Class) int
 	WaitForCapacity(ctx context.Context, class transport.Class) error

@@ -28,6 +28,7 @@ const (
 	typeRequestStripes byte = 0x18
 	typeStripe         byte = 0x19
 	typeHint           byte = 0x1a
+	typeExternalPart   byte = 0x1b
 )
 
 const (
@@ -131,6 +132,8 @@ type blobRequest struct {
 	// maxSize bounds the total plain size of the blobs in the reply.
 	maxSize int
 	refs    []blob.Ref
+	// mayDefer lets the source refuse a part that has already crossed the uplink of its LAN.
+	mayDefer bool
 }
 
 // isLong reports whether the request is for a part that consists of one large chunk.
@@ -144,7 +147,7 @@ func (r blobRequest) encode(id uint64) []byte {
 	for _, ref := range r.refs {
 		message = append(message, ref[:]...)
 	}
-	return message
+	return codec.AppendBool(message, r.mayDefer)
 }
 
 func readBlobRequest(decoder *codec.Decoder) blobRequest {
@@ -158,6 +161,7 @@ func readBlobRequest(decoder *codec.Decoder) blobRequest {
 	for index := range request.refs {
 		request.refs[index] = decoder.ReadRef()
 	}
+	request.mayDefer = decoder.ReadBool()
 	return request
 }
 
@@ -186,6 +190,12 @@ const (
 	offerComplete
 	// offerUploaded means that the source is sending the listed parts to other peers.
 	offerUploaded
+	// offerReserved means that a source on the same LAN is fetching the listed parts from outside, and offerReleased
+	// that it has stopped without getting them.
+	offerReserved
+	offerReleased
+	// offerExternal means that the listed parts have already crossed the uplink of the source's LAN.
+	offerExternal
 )
 
 type offer struct {
@@ -202,7 +212,7 @@ func (o offer) encode(watchID uint64) []byte {
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerUploaded)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerExternal)))}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}

@@ -29,6 +29,21 @@ func (s *partSet) addParts(partIndexes []int) {
 	}
 }
 
+func (s partSet) removePart(partIndex int) {
+	if s.contains(partIndex) {
+		s[partIndex/64] &^= 1 << (partIndex % 64)
+	}
+}
+
+func (s partSet) listParts() (partIndexes []int) {
+	for partIndex := range 64 * len(s) {
+		if s.contains(partIndex) {
+			partIndexes = append(partIndexes, partIndex)
+		}
+	}
+	return partIndexes
+}
+
 func splitIntoParts(chunks []tree.Root) (parts [][]tree.Root) {
 	start, size := 0, int64(0)
 	for index, chunk := range chunks {

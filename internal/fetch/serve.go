@@ -210,6 +210,10 @@ func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {
 		return err
 	}
 	if key, isWatched := s.remoteWatches[request.watchID]; isWatched && request.partIndex != noPart {
+		if !s.admitUploadLocked(key, request) {
+			s.sendReplyLocked(id, transport.ClassControl, startMessage(typeReply, id, 0))
+			return nil
+		}
 		s.fetcher.announceUploadLocked(key, request.partIndex, s)
 	}
 	s.queueUploadLocked(request.priority, upload{id: id, isLong: request.isLong(), serve: func() { s.serveBlobs(id, request) }})

@@ -49,6 +49,8 @@ type transfer struct {
 	results        chan *attempt
 	progressTime   time.Time
 	startTime      time.Time
+	// lanHolders holds those of the download's holders that are on this LAN.
+	lanHolders []*holder
 }
 
 // transferUnits returns nil once all units are durable, or errStalled.
@@ -159,7 +161,7 @@ func (j downloadJob) getHedgeDelay() time.Duration {
 }
 
 // assignUnits starts every attempt that is possible now. It reports whether a further one waits
-// only for capacity.
+// only for capacity, or for a part to arrive at a neighbor.
 func (t *transfer) assignUnits(ctx context.Context) (isBlocked bool) {
 	f, download := t.fetcher, t.download
 	f.mutex.Lock()
@@ -174,12 +176,14 @@ func (t *transfer) assignUnits(ctx context.Context) (isBlocked bool) {
 			source.startWatchLocked(download)
 		}
 	}
+	t.updateLANStateLocked()
 	// Each round gives every holder at most one unit, which spreads a short file over its holders.
 	for hasStarted := true; hasStarted; {
 		hasStarted = false
 		for _, holder := range download.holders {
-			switch unit := t.selectUnitLocked(holder); {
+			switch unit, hasAvoided := t.selectUnitLocked(holder); {
 			case unit == nil:
+				isBlocked = isBlocked || hasAvoided
 				holder.stopWaitingLocked()
 			case t.bypassesWindowLocked(unit) || holder.takeTurnLocked(t.isSoleCopyLocked(holder, unit)):
 				t.startAttemptLocked(ctx, unit, holder.source, holder.watchID)
@@ -209,9 +213,9 @@ func (t *transfer) askPresumedHolderLocked(ctx context.Context) bool {
 	return source != nil
 }
 
-// selectUnitLocked returns the rarest unit that holder can supply, or else an overdue one, or nil.
-func (t *transfer) selectUnitLocked(holder *holder) *unit {
-	var selected *unit
+// selectUnitLocked returns the rarest unit that holder can supply, or else an overdue one, or nil. hasAvoided
+// reports whether it skipped a unit to spare an uplink.
+func (t *transfer) selectUnitLocked(holder *holder) (selected *unit, hasAvoided bool) {
 	lowestCount := 0
 	for _, unit := range t.units {
 		if !holder.hasUnit(unit) || unit.isDeferred || slices.Contains(unit.refusingSources, holder.source) {
@@ -220,15 +224,19 @@ func (t *transfer) selectUnitLocked(holder *holder) *unit {
 		if slices.ContainsFunc(unit.attempts, func(a *attempt) bool { return a.source == holder.source || !a.isOverdueLocked(holder.source) }) {
 			continue
 		}
+		if t.avoidsUplinkLocked(holder, unit) {
+			hasAvoided = true
+			continue
+		}
 		copyCount := t.countCopiesLocked(unit)
 		if copyCount == 1 {
-			return unit
+			return unit, hasAvoided
 		}
 		if selected == nil || copyCount < lowestCount {
 			selected, lowestCount = unit, copyCount
 		}
 	}
-	return selected
+	return selected, hasAvoided
 }
 
 // countCopiesLocked estimates how widespread a unit is. Complete holders count once together, since
@@ -268,6 +276,7 @@ func (t *transfer) startAttemptLocked(ctx context.Context, unit *unit, source *S
 		bypassesCache: unit.partIndex != noPart && unit.size > partSize &&
 			t.download.priority > priorityReader && len(t.fetcher.watchers[t.download.key]) == 0,
 	}
+	t.prepareUplinkRequestLocked(started)
 	unit.attempts = append(unit.attempts, started)
 	t.attemptCount++
 	source.requestedBytes += unit.size
@@ -287,12 +296,14 @@ func (t *transfer) finishAttempt(finished *attempt) error {
 	t.attemptCount--
 	unit.attempts = slices.DeleteFunc(unit.attempts, func(other *attempt) bool { return other == finished })
 	finished.releaseResourcesLocked()
+	t.releaseReservationLocked(finished)
 	if finished.storedBytes > 0 {
 		t.download.recordProgressLocked(finished.storedBytes)
 	}
 	switch {
 	case finished.err == nil:
 		t.completeUnitLocked(unit)
+	case errors.Is(finished.err, errRefused) && finished.wasDeferredLocked(): // The source may be asked again.
 	case errors.Is(finished.err, errRefused):
 		unit.refusingSources = append(unit.refusingSources, finished.source)
 	case errors.Is(finished.err, errWrongStripes): // The source may be asked again.

@@ -27,6 +27,7 @@ type holder struct {
 	// isQueued is set while the watch is in Source.unsentWatches. sendTime is zero until it was sent.
 	isQueued bool
 	sendTime time.Time
+	lan      lanState
 }
 
 // watcher is a watch of a remote peer.
@@ -104,9 +105,15 @@ func (s *Source) handleOffer(watchID uint64, decoder *codec.Decoder) error {
 	s.fetcher.mutex.Lock()
 	defer s.fetcher.mutex.Unlock()
 	watch := s.holders[watchID]
-	switch {
-	case watch == nil: // The offer crossed our unwatch message.
-	case received.kind == offerUploaded:
+	if watch == nil {
+		return nil // The offer crossed our unwatch message.
+	}
+	watch.recordLANOfferLocked(received)
+	switch received.kind {
+	case offerReserved:
+	case offerReleased:
+		s.fetcher.wakeDownloadLocked(watch.download)
+	case offerUploaded, offerExternal:
 		watch.download.uploadedParts.addParts(received.partIndexes)
 	default:
 		watch.hasRoot, watch.isComplete = true, watch.isComplete || received.kind == offerComplete
@@ -136,6 +143,7 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 	if partIndexes := f.uploadedParts[key]; len(partIndexes) > 0 {
 		s.link.Send(transport.ClassControl, offer{kind: offerUploaded, partIndexes: partIndexes}.encode(watchID))
 	}
+	s.sendLANStateLocked(key, watchID)
 	watchCount, isKnownProject := len(s.remoteWatches), f.projects[key.project] != nil
 	f.mutex.Unlock()
 	queuedCount := s.watchQueue.Submit(0, func() {
@@ -152,16 +160,22 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 	return nil
 }
 
+func (f *Fetcher) isWatchedByLocked(key treeKey, source *Source) bool {
+	return slices.ContainsFunc(f.watchers[key], func(other watcher) bool { return other.source == source })
+}
+
 func (s *Source) removeRemoteWatchLocked(watchID uint64) {
 	key, ok := s.remoteWatches[watchID]
 	if !ok {
 		return
 	}
 	delete(s.remoteWatches, watchID)
+	delete(s.exportedParts, key)
 	watchers := s.fetcher.watchers
 	if watchers[key] = slices.DeleteFunc(watchers[key], func(other watcher) bool { return other == watcher{s, watchID} }); len(watchers[key]) == 0 {
 		delete(watchers, key)
 		delete(s.fetcher.uploadedParts, key)
+		delete(s.fetcher.externalParts, key)
 	}
 }
 

@@ -90,7 +90,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.inboundReleased = sync.NewCond(&e.mutex)
 	e.topology = newTopology(e)
-	e.fetcher = fetch.New(fetch.Options{Store: options.Store, Content: options.Content, Fold: options.Fold, Topology: e.topology, Logger: options.Logger})
+	e.fetcher = fetch.New(fetch.Options{Self: options.Self, Store: options.Store, Content: options.Content, Fold: options.Fold, Topology: e.topology, Logger: options.Logger})
 	// The handlers precede the first scans, so no tree that becomes missing meanwhile is overlooked.
 	options.Content.SetNewMissingTreeHandler(e.fetcher.FetchMissingTrees)
 	options.Content.SetMissingHandler(e.fetcher.ScanProject)

@@ -199,6 +199,7 @@ func (t *topology) buildGroups(rebuild *groupRebuild) {
 	if rebuild.needsKeepers && len(keepers) < len(subscribers) {
 		rebuild.groups = append(rebuild.groups, overlay.Group{Project: id, Devices: keepers})
 	}
+	rebuild.groups = append(rebuild.groups, t.listLANGroups(rebuild, subscribers, keepers)...)
 }
 
 // excludeDeclined removes the devices that have declined the project, and lowers rebuild.expiry accordingly.

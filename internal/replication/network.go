@@ -22,6 +22,7 @@ type Network interface {
 	// Connect returns nil once a link to device is open. The engine ignores the first result.
 	Connect(ctx context.Context, device claim.DeviceID) (*transport.Link, error)
 	ListKnownDevices() []claim.DeviceID
+	ListLANDevices() []claim.DeviceID
 	SetReachabilityHandler(handler func(claim.DeviceID))
 }
 

@@ -48,6 +48,8 @@ type topology struct {
 	groupStates map[claim.ProjectID]*groupState
 	// scanDeadline is when a project is next due for a rebuild of its rings. Zero means never.
 	scanDeadline time.Time
+	// lanDevices is the last result of ListLANDevices.
+	lanDevices []claim.DeviceID
 }
 
 func newTopology(e *Engine) *topology {
@@ -57,6 +59,7 @@ func newTopology(e *Engine) *topology {
 	t.selector.RestoreRecent(t.recentFile.load(e))
 	e.options.Transport.SetReachabilityHandler(func(device claim.DeviceID) {
 		t.updateSelector(func() { t.selector.HintReachable(device) })
+		t.updateLANDevices()
 	})
 	return t
 }
@@ -110,7 +113,11 @@ func (t *topology) FindHolders(id claim.ProjectID, authors []claim.DeviceID, sco
 
 // LinkKeepers implements fetch.Topology.
 func (t *topology) LinkKeepers(id claim.ProjectID) {
-	keepers := slices.DeleteFunc(t.engine.listOtherSubscribers(id), func(device claim.DeviceID) bool {
+	subscribers := t.engine.listOtherSubscribers(id)
+	if local := t.selectLANDevices(subscribers); len(local) > 0 && len(local) <= maxLinkedKeeperCount {
+		t.leaseLinks(id, local...) // Only neighbors see each other's reservations of parts.
+	}
+	keepers := slices.DeleteFunc(subscribers, func(device claim.DeviceID) bool {
 		return t.engine.options.Catalog.GetMode(device, id) != catalog.ModeKeep
 	})
 	if len(keepers) <= maxLinkedKeeperCount {

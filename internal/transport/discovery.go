@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -41,6 +42,14 @@ func (t *Transport) handleDiscovery(device claim.DeviceID, addresses []netip.Add
 	}
 	// Nothing else dials a device that joined after this one last received the catalog.
 	t.tasks.Go(func() { _, _ = t.connectDirect(t.ctx, device) })
+}
+
+// ListLANDevices returns, in ascending order, the devices that mDNS has found on the current network. The reachability
+// handler is called after a member was added, and after the network changed.
+func (t *Transport) ListLANDevices() []claim.DeviceID {
+	t.discovered.mutex.Lock()
+	defer t.discovered.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(t.discovered.addresses), claim.DeviceID.Compare)
 }
 
 // discoveredAddresses holds the results of mDNS. They are not signed, so they are only dialed,

@@ -46,8 +46,10 @@ type Link struct {
 	remoteSequence uint64
 	isOutbound     bool
 	path           apitype.Path
-	openTime       time.Time
-	features       []string
+	// isInSubnet is set if the remote is another machine in a subnet of this one.
+	isInSubnet bool
+	openTime   time.Time
+	features   []string
 	// observedAddress is this device's address as the remote device sees it.
 	observedAddress netip.AddrPort
 	// upgradeSignal makes a relayed link try a direct path now.
@@ -89,6 +91,7 @@ func newLink(h *handshake) *Link {
 	l.rates.sampleTime = l.openTime
 	l.uploadLimit, l.downloadLimit = &h.transport.uploadLimit, &h.transport.downloadLimit
 	if l.path == apitype.PathLAN {
+		l.isInSubnet = !l.RemoteAddress().Addr().IsLoopback()
 		l.uploadLimit, l.downloadLimit = &rateLimit{}, &rateLimit{}
 	}
 	l.roundTrip.Store(int64(h.roundTrip))

@@ -65,7 +65,10 @@ func (l *Link) SendUrgent(message []byte) {
 }
 
 // IsSlow reports whether the link leaves the LAN, and so shares the uplink with other links.
-func (l *Link) IsSlow() bool { return l.senders[ClassBulk].window.minSize < minLANWindow }
+func (l *Link) IsSlow() bool { return l.senders[ClassBulk].window.minSize < minLANWindow && !l.IsLAN() }
+
+// IsLAN reports whether the remote is another machine on this LAN. It becomes true later if load delayed the first round trips.
+func (l *Link) IsLAN() bool { return l.isInSubnet && l.MinRoundTrip() < maxLANRoundTrip }
 
 // waitForResume returns once no pause applies to the link.
 func (l *Link) waitForResume() {

@@ -149,6 +149,9 @@ func (s *sender) reserveBulk(byteCount int) (count int, err error) {
 		_ = timing.Sleep(s.link.ctx, delay) // waitUntil fails once the link has closed.
 	}
 	err = s.waitUntil(s.link.ctx, func() bool {
+		if s.link.IsLAN() {
+			s.window.pacer, s.window.timedWrites = nil, nil
+		}
 		if count = s.window.reserveBytes(byteCount, time.Now()); count > 0 && s.hasCapacityLocked() {
 			s.signalProgressLocked()
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -26,7 +27,9 @@ const (
 )
 
 func chooseMinWindow(path apitype.Path, socket *p2phost.Socket) int64 {
-	isNear := socket.RoundTrip() > 0 && socket.RoundTrip() < maxLANRoundTrip
+	// The kernel's round trip, where it is known, does not include the delays of a busy process.
+	roundTrip := cmp.Or(socket.ReadKernelRoundTrip(), socket.RoundTrip())
+	isNear := roundTrip > 0 && roundTrip < maxLANRoundTrip
 	if socket.RemoteAddress().Addr().IsLoopback() || (path == apitype.PathLAN && isNear) {
 		return minLANWindow
 	}

@@ -27,6 +27,8 @@ type Conditions struct {
 	Delay time.Duration
 	// BytesPerSecond limits each class of messages. 0 means no limit.
 	BytesPerSecond int
+	// IsLAN makes the destination see the path as one within its LAN.
+	IsLAN bool
 	// Relay is the device that the destination sees as the relay of the path.
 	Relay claim.DeviceID
 	// Filter, if set, returns the message to deliver instead, or nil to drop it. It may modify message.
@@ -166,6 +168,8 @@ func (l *link) SendUrgent(message []byte) { l.Send(transport.ClassControl, messa
 
 // IsSlow reports whether the path from the remote has a rate limit.
 func (l *link) IsSlow() bool { return l.local.mesh.getConditions(l.remote, l.local).BytesPerSecond > 0 }
+
+func (l *link) IsLAN() bool { return l.local.mesh.getConditions(l.remote, l.local).IsLAN }
 
 // PauseBulk does nothing, because the classes of a simulated link do not delay each other.
 func (l *link) PauseBulk() (resume func()) { return func() {} }

@@ -227,3 +227,16 @@ func (n network) ListKnownDevices() (devices []claim.DeviceID) {
 }
 
 func (network) SetReachabilityHandler(func(claim.DeviceID)) {}
+
+func (n network) ListLANDevices() (devices []claim.DeviceID) {
+	n.node.mesh.connectionMutex.Lock()
+	nodes := slices.Clone(n.node.mesh.Nodes)
+	n.node.mesh.connectionMutex.Unlock()
+	for _, other := range nodes {
+		if n.node.mesh.getConditions(other, n.node).IsLAN {
+			devices = append(devices, other.ID)
+		}
+	}
+	slices.SortFunc(devices, claim.DeviceID.Compare)
+	return devices
+}
