@@ -20,10 +20,12 @@ import (
 type natFlags struct {
 	natPercent int
 	uplink     netlab.Uplink
+	isMixed    bool
 }
 
 func (f *natFlags) registerFlags(command *cobra.Command) {
 	command.Flags().IntVar(&f.natPercent, "nat", 0, "`PERCENT` of the peers that are each behind a NAT router; writes links.jsonl")
+	command.Flags().BoolVar(&f.isMixed, "mixed-network", false, "put most peers behind NAT and six on two shared LANs, with mixed rates and round trips")
 	command.Flags().DurationVar(&f.uplink.Delay, "uplink-delay", 0, "delay of each peer's uplink in each direction; a round trip has four")
 	command.Flags().Func("uplink-rate", "upload `RATE` of each peer, such as 20Mbit/s", func(text string) error {
 		bytesPerSecond, err := config.ParseRate(text)
@@ -38,6 +40,8 @@ func (f *natFlags) validateFlags() error {
 	switch {
 	case f.natPercent < 0 || f.natPercent > 100:
 		return fmt.Errorf("--nat is %d, expected 0 to 100", f.natPercent)
+	case f.isMixed && *f != natFlags{isMixed: true}:
+		return errors.New("--mixed-network excludes --nat and the uplink flags")
 	case f.uplink.Delay < 0:
 		return fmt.Errorf("--uplink-delay is %s, expected at least 0", f.uplink.Delay)
 	}
@@ -50,6 +54,9 @@ func (f *runFlags) runInLab(command *cobra.Command, plan *schedule.Schedule, his
 		return err
 	}
 	options.Cluster.Network = lab.NewHomeNetwork(f.nat.natPercent, f.nat.uplink)
+	if f.nat.isMixed {
+		options.Cluster.Network, options.Cluster.Settings = lab.NewMixedNetwork(), append(options.Cluster.Settings, netlab.MDNSSetting)
+	}
 	samples, err := os.Create(f.getOutputPath("links.jsonl"))
 	if err != nil {
 		return err

@@ -46,6 +46,9 @@ type homeJob struct {
 	shape *saveShape
 	// congestionControl defaults to CUBIC, as on macOS, Windows and most Linux systems.
 	congestionControl string
+	// queueDelay and lossRate, if set, replace those of homeUplink on every link.
+	queueDelay time.Duration
+	lossRate   float64
 }
 
 func listHomeBenchmarks() []Benchmark {
@@ -64,6 +67,8 @@ func listHomeBenchmarks() []Benchmark {
 		newBenchmark("home-idle", "saves to 12 keepers on home links", homeJob{label: "12 idle keepers"}),
 		newBenchmark("home-keepers", "the same beside a backlog of 1,000 clips", homeJob{label: "12 keepers, backlog", listBacklog: listClips}),
 		newBenchmark("home-bbr", "the same with BBR instead of CUBIC", homeJob{label: "12 keepers, backlog, BBR", listBacklog: listClips, congestionControl: "bbr"}),
+		newBenchmark("home-queue", "home-keepers with router queues of 1 s", homeJob{label: "12 keepers, backlog, 1 s queues", listBacklog: listClips, queueDelay: time.Second}),
+		newBenchmark("home-loss", "home-keepers with 1% loss", homeJob{label: "12 keepers, backlog, 1% loss", listBacklog: listClips, lossRate: 0.01}),
 		newBenchmark("home-text", "home-keepers with 600 kB of source text and 3,000 insertions in a CSV file",
 			homeJob{label: "12 keepers, backlog, text", listBacklog: listClips, shape: &textShape, saveCount: 30, saveInterval: 4 * time.Second}),
 		newBenchmark("home-media", "home-keepers with 250 kB of sound and a rewritten project file of 500 kB",
@@ -119,7 +124,9 @@ func (j homeJob) newMeasurement(startMesh startHomeFunc) MeasureFunc {
 			if err != nil {
 				return nil, err
 			}
-			return host, cmp.Or(host.ConnectToInternet(homeUplink), host.SetRouteCongestionControl(cmp.Or(j.congestionControl, "cubic")))
+			uplink := homeUplink
+			uplink.QueueDelay, uplink.LossRate = cmp.Or(j.queueDelay, uplink.QueueDelay), j.lossRate
+			return host, cmp.Or(host.ConnectToInternet(uplink), host.SetRouteCongestionControl(cmp.Or(j.congestionControl, "cubic")))
 		})
 		mesh, err := startMesh(ctx, t, 1+min(t.ScaleCount(120, 2), 12))
 		if err != nil {

@@ -1,18 +1,12 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"fmt"
-	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/permanode-mesh/pmesh/client"
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/cluster/netlab"
 	"github.com/permanode-mesh/pmesh/internal/cluster/report"
 	"github.com/permanode-mesh/pmesh/internal/timing"
@@ -24,7 +18,8 @@ const (
 	linkSampleInterval                    = 100 * time.Millisecond
 	linkEditInterval                      = 500 * time.Millisecond
 	linkEditSize                          = 4 << 10
-	linkRateNote                          = "The rate is the least-squares slope of the bytes that the mean receiver has stored."
+	linkRateNote                          = "The rate is the least-squares slope of the bytes that the mean receiver has stored, or for Syncthing has received."
+	linkEditNote                          = "An edit that Syncthing has not delivered 10 s after the last one counts with its age, so its figure is a lower bound."
 )
 
 // linkJob sends footage from peer 0 over a link whose router queues 1 s. Zero fields have the values of a home link.
@@ -57,10 +52,13 @@ func listSharedLinkBenchmarks() (benchmarks []Benchmark) {
 			variant := job
 			variant.congestionControl, variant.description = algorithm, job.description+", "+algorithm
 			benchmarks = append(benchmarks, Benchmark{
-				Name: job.name + "-" + algorithm, Targets: []string{job.target}, Description: "footage on a home link: " + variant.description, Pmesh: variant.measureTrial,
+				Name: job.name + "-" + algorithm, Targets: []string{job.target}, Description: "footage on a home link: " + variant.description,
+				Pmesh:     func(ctx context.Context, t *Trial) error { return variant.measureTrial(ctx, t, startPmeshUpload) },
+				Syncthing: func(ctx context.Context, t *Trial) error { return variant.measureTrial(ctx, t, startSyncthingUpload) },
 			})
 		}
 	}
+	benchmarks = append(benchmarks, listLANBenchmarks()...)
 	return append(benchmarks, Benchmark{Name: "relay-copies", Targets: []string{"T32"}, Description: "a file to 16 keepers through one relay", Pmesh: measureRelayCopies})
 }
 
@@ -76,7 +74,7 @@ func (j linkJob) addHost(lab *netlab.Lab, isSender bool) (*netlab.Node, error) {
 	return host, cmp.Or(host.ConnectToInternet(uplink), host.SetRouteCongestionControl(j.congestionControl))
 }
 
-func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {
+func (j linkJob) measureTrial(ctx context.Context, t *Trial, startMesh startUploadFunc) error {
 	warmUp, duration := time.Duration(t.ScaleCount(linkWarmUpSeconds, 1))*time.Second, time.Duration(t.ScaleCount(linkMeasureSeconds, 1))*time.Second
 	lab, err := netlab.NewNested()
 	if err != nil {
@@ -91,7 +89,7 @@ func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {
 	}
 	sender, server := hosts[0], hosts[len(hosts)-1]
 	t.lab = lab.NewNetwork(func(peer int) (*netlab.Node, error) { return hosts[peer], nil })
-	peers, err := t.StartKeepers(ctx, 1+j.keeperCount, 0)
+	mesh, err := startMesh(ctx, t, 1+j.keeperCount)
 	if err != nil {
 		return err
 	}
@@ -100,8 +98,7 @@ func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {
 		return err
 	}
 	// The file outlasts the measurement even at the link's full rate.
-	footage := io.LimitReader(rand.Reader, int64((warmUp+duration).Seconds()*1.5)*j.bitsPerSecond/8)
-	if _, err := peers[0].Client().PutFile(ctx, projectName+"/"+payloadName, footage, client.PutOptions{}); err != nil {
+	if err := mesh.saveFootage(ctx, int64((warmUp+duration).Seconds()*1.5)*j.bitsPerSecond/8); err != nil {
 		return err
 	}
 	if err := timing.Sleep(ctx, warmUp); err != nil {
@@ -118,18 +115,18 @@ func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {
 		return err
 	})
 	tasks.Go(func() (err error) {
-		rate, err = measureSlope(ctx, duration, pmeshFolders(peers).countBacklogBytes)
+		rate, err = measureSlope(ctx, duration, mesh.countBacklogBytes)
 		return err
 	})
 	tasks.Go(func() (err error) {
 		sendRate, err = measureSlope(ctx, duration, func(ctx context.Context) (float64, error) {
-			sentBytes, err := pmeshFolders(peers).ReadSentBytes(ctx, 0)
+			sentBytes, err := mesh.ReadSentBytes(ctx, 0)
 			return float64(sentBytes), err
 		})
 		return err
 	})
 	tasks.Go(func() (err error) {
-		editLatencies, err = measureEdits(ctx, peers, int(duration/linkEditInterval))
+		editLatencies, err = mesh.measureEdits(ctx, int(duration/linkEditInterval))
 		return err
 	})
 	if err := tasks.Wait(); err != nil {
@@ -143,7 +140,7 @@ func (j linkJob) measureTrial(ctx context.Context, t *Trial) error {
 	t.RecordValue(Metric{j.target, j.description + ": bytes sent, of that rate", "%", "", ""}, 100*sendRate/tcpRate)
 	t.RecordValue(Metric{j.target, j.description + ": footage stored, of that rate", "%", j.rateGoal, linkRateNote}, 100*rate/tcpRate)
 	t.RecordValue(Metric{j.target, j.description + ": median ping", "ms", j.pingGoal, ""}, report.SummarizeSamples(pings).P50)
-	t.RecordValue(Metric{j.target, j.description + ": 4 KiB edit, p99", "ms", editGoal, ""}, report.SummarizeSamples(editLatencies).P99)
+	t.RecordValue(Metric{j.target, j.description + ": 4 KiB edit, p99", "ms", editGoal, linkEditNote}, report.SummarizeSamples(editLatencies).P99)
 	return nil
 }
 
@@ -182,45 +179,4 @@ func measureSlope(ctx context.Context, duration time.Duration, readCounter func(
 		count, sumX, sumY, sumXX, sumXY = count+1, sumX+x, sumY+y, sumXX+x*x, sumXY+x*y
 	}
 	return (count*sumXY - sumX*sumY) / (count*sumXX - sumX*sumX), nil
-}
-
-// measureEdits saves editCount files on the first peer, and returns the milliseconds until each other peer has read each.
-func measureEdits(ctx context.Context, peers []*launcher.Peer, editCount int) ([]float64, error) {
-	receivers := peers[1:]
-	latencies := make([]float64, editCount*len(receivers))
-	edits, ctx := errgroup.WithContext(ctx)
-	for index := 0; index < editCount && timing.Sleep(ctx, linkEditInterval) == nil; index++ {
-		path, content, startTime := fmt.Sprintf("%s/edit-%d", projectName, index), make([]byte, linkEditSize), time.Now()
-		_, _ = rand.Read(content) // Documented never to return an error.
-		edits.Go(func() error {
-			_, err := peers[0].Client().PutFile(ctx, path, bytes.NewReader(content), client.PutOptions{})
-			return err
-		})
-		for receiverIndex, receiver := range receivers {
-			edits.Go(func() error {
-				err := waitForContent(ctx, receiver, path, content)
-				latencies[index*len(receivers)+receiverIndex] = time.Since(startTime).Seconds() * 1000
-				return err
-			})
-		}
-	}
-	return latencies, edits.Wait()
-}
-
-func waitForContent(ctx context.Context, peer *launcher.Peer, path string, expected []byte) error {
-	const interval = 10 * time.Millisecond
-	var file *client.File
-	var openErr error
-	if err := timing.PollUntil(ctx, interval, interval, func() bool {
-		file, openErr = peer.Client().OpenFile(ctx, path, client.ReadOptions{})
-		return openErr == nil
-	}); err != nil {
-		return fmt.Errorf("read %s on %s: %w: %w", path, peer.Name, err, openErr)
-	}
-	defer file.Close()
-	actual, err := io.ReadAll(file)
-	if err == nil && !bytes.Equal(actual, expected) {
-		err = fmt.Errorf("%s on %s differs from the saved content", path, peer.Name)
-	}
-	return err
 }

@@ -25,6 +25,7 @@ func listSleepingMeshBenchmarks() []Benchmark {
 	return []Benchmark{
 		{Name: "silent-keepers", Targets: []string{"T19"}, Description: "an edit and copies among 600 keepers, all but three silent", Pmesh: measureSilentKeepers},
 		{Name: "idle-laptop", Targets: []string{"T34"}, Description: "idle traffic after 40 of 50 members went offline", Pmesh: measureIdleLaptop},
+		{Name: "long-partition", Targets: []string{"T34"}, Description: "convergence of 30 keepers after a partition of ten minutes", Pmesh: measureLongPartition},
 		{Name: "many-projects", Targets: []string{"T22"}, Description: "a new project among 600 devices that keep 300 projects", Pmesh: measureNewProject},
 	}
 }
@@ -220,5 +221,46 @@ func measureIdleLaptop(ctx context.Context, t *Trial) error {
 	}
 	t.RecordValue(Metric{"T34", "An idle laptop with 20 projects, 7 to 10 minutes after 40 of 50 members went offline", "MB a day", "50 MB", "All IP packets, in both directions."},
 		float64(byteCounts[1]-byteCounts[0])/1e6*float64(24*time.Hour)/float64(3*minute))
+	return nil
+}
+
+// measureLongPartition saves only at the start of the partition, since a save makes a peer dial at once.
+func measureLongPartition(ctx context.Context, t *Trial) error {
+	mesh, err := startSleepingMesh(ctx, t, t.ScaleCount(30, 4))
+	if err != nil {
+		return err
+	}
+	peers := mesh.Peers()
+	var side []int
+	for index := 1; index < len(peers); index += 2 {
+		side = append(side, index)
+	}
+	if err := errors.Join(launcher.CreateProject(ctx, projectName, peers...), mesh.network.Partition([][]int{side})); err != nil {
+		return err
+	}
+	authors := peers[:2]
+	for _, author := range authors {
+		if _, err := author.Client().PutFile(ctx, projectName+"/"+author.Name, bytes.NewReader([]byte(author.Name)), client.PutOptions{}); err != nil {
+			return err
+		}
+	}
+	if err := timing.Sleep(ctx, time.Duration(t.ScaleCount(600, 1))*time.Second); err != nil {
+		return err
+	}
+	if _, err := authors[0].Client().GetEntry(ctx, projectName+"/"+authors[1].Name, client.ListOptions{}); err == nil {
+		return errors.New("a file crossed the partition")
+	}
+	if err := mesh.network.Partition(nil); err != nil {
+		return err
+	}
+	start := time.Now()
+	for _, peer := range peers {
+		for _, author := range authors {
+			if err := waitForContent(ctx, peer, projectName+"/"+author.Name, []byte(author.Name)); err != nil {
+				return err
+			}
+		}
+	}
+	t.RecordValue(Metric{"T34", "Convergence of 30 keepers after a partition of ten minutes", "s", "", ""}, time.Since(start).Seconds())
 	return nil
 }

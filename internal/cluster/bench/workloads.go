@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	workloadPeerCount   = 1000
-	oneProjectPeerCount = 50
-	minWorkloadPeers    = 5
+	workloadPeerCount    = 1000
+	oneProjectPeerCount  = 50
+	cooperativePeerCount = 60
+	minWorkloadPeers     = 5
 )
 
 func listWorkloadBenchmarks() []Benchmark {
@@ -32,6 +33,7 @@ func listWorkloadBenchmarks() []Benchmark {
 		newLatencyBenchmark("sequential-saves", "T20", "one of 1,000 peers saves 600 files a second in sequence", "1000 ms"),
 		newLatencyBenchmark("hot-folder-uneven", "T20", "a hot folder in which one client makes a fifth of the changes", "1000 ms"),
 		newLatencyBenchmark("card-offloads", "T20", "offloads that burst to 12 times the mean rate", "1000 ms"),
+		{Name: "cooperative", Description: "60 peers on mixed home links, half of them paused, and a relay killed at the peak", Pmesh: measureCooperative},
 		{Name: "chunk-rate", Targets: []string{"T3"}, Description: "search for the highest rate of new chunks", Pmesh: measureChunkRate, Disk: measureDiskChunkRate},
 		{Name: "one-project", Targets: []string{"T4"}, Description: "4 KiB edits among 50 peers", Pmesh: measureOneProject, Syncthing: measureSyncthingEdits},
 	}
@@ -119,6 +121,19 @@ func measureShootWeek(ctx context.Context, t *Trial) error {
 	t.RecordValue(Metric{"T12", "Mean links of an idle peer", "", "20", ""}, result.Idle.MeanLinkCount)
 	t.RecordValue(Metric{"T13", "Bytes received per missing byte", "", "1.25", ""}, result.ReceivedBytesPerMissingByte)
 	return nil
+}
+
+func measureCooperative(ctx context.Context, t *Trial) error {
+	options := t.getWorkloadOptions(cooperativePeerCount)
+	options.Duration *= 2
+	result, err := t.runWorkload(ctx, "cooperative", options, "--mixed-network", "--timeout", "10m")
+	if err == nil {
+		t.recordOptional(Metric{Name: "Mixed network: small edit, save to readable, p50", Unit: "ms"}, result.SmallEditP50MS)
+		t.recordOptional(Metric{Name: "Mixed network: small edit, save to readable, p99", Unit: "ms"}, result.SmallEditP99MS)
+		t.RecordValue(Metric{Name: "Mixed network: convergence of claims", Unit: "s"}, result.ClaimConvergenceSeconds)
+		t.RecordValue(Metric{Name: "Mixed network: convergence of content", Unit: "s"}, result.ContentConvergenceSeconds)
+	}
+	return err
 }
 
 func measureMassKill(ctx context.Context, t *Trial) error {

@@ -4,10 +4,14 @@ import (
 	"net/netip"
 	"os/exec"
 	"sync"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 )
+
+// MDNSSetting turns on mDNS, which the launcher turns off. In a lab, its packets stay inside the namespaces.
+const MDNSSetting = "mdns = true"
 
 // Network runs each peer of a cluster on its own host of a lab. It implements network.Network.
 type Network struct {
@@ -36,16 +40,50 @@ func (l *Lab) NewHomeNetwork(natPercent int, uplink Uplink) *Network {
 		if peer == 0 || routerCount == peer*natPercent/100 {
 			return host, host.ConnectToInternet(uplink)
 		}
-		nat := PortPreservingNAT
-		if routerCount%4 == 0 {
-			nat = RandomNAT
-		}
-		router, err := l.AddRouter(nat, uplink)
+		router, err := l.AddRouter(selectNAT(routerCount), uplink)
 		if err != nil {
 			return nil, err
 		}
 		return host, host.JoinLAN(router)
 	})
+}
+
+// NewMixedNetwork makes every fifth peer public, starting with peer 0. Peers 1 to 3 share one router and peers 6 to 8
+// another, and each other peer has its own. A quarter of the routers have a RandomNAT. The uplinks have 5 to 100 Mbit/s
+// and queues of 1 s, and the round trips are 8 to 240 ms.
+func (l *Lab) NewMixedNetwork() *Network {
+	megabitRates, delaysMS := []int64{100, 20, 50, 10, 20, 40, 20, 5, 20}, []time.Duration{5, 10, 2, 20, 10, 5, 15, 10, 60, 5, 10}
+	var mutex sync.Mutex
+	routers := map[int]*Node{}
+	return l.NewNetwork(func(peer int) (*Node, error) {
+		host, err := l.AddHost()
+		if err != nil {
+			return nil, err
+		}
+		site := peer
+		if peer < 10 && (peer%5 == 2 || peer%5 == 3) {
+			site = peer - peer%5 + 1
+		}
+		uplink := Uplink{BitsPerSecond: 1e6 * megabitRates[site%len(megabitRates)], Delay: time.Millisecond * delaysMS[site%len(delaysMS)], HasModem: true}
+		if site%5 == 0 {
+			return host, host.ConnectToInternet(uplink)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if routers[site] == nil {
+			if routers[site], err = l.AddRouter(selectNAT(site), uplink); err != nil {
+				return nil, err
+			}
+		}
+		return host, host.JoinLAN(routers[site])
+	})
+}
+
+func selectNAT(routerIndex int) NAT {
+	if routerIndex%4 == 0 {
+		return RandomNAT
+	}
+	return PortPreservingNAT
 }
 
 // AllocateEndpoint implements network.Network. Peers listen on all addresses, as by default.

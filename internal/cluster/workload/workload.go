@@ -55,6 +55,7 @@ func ListWorkloads() []Workload {
 		{"one-project", "4 KiB edits in a project that every peer keeps", buildOneProject},
 		{"one-project-busy", "one-project beside 300 new files a second", buildOneProjectBusy},
 		{"large-file", "one 200 MiB clip in 2 MiB chunks for all peers, beside small edits", buildLargeFile},
+		{"cooperative", "edits and clips in 2 MiB chunks, with half of the peers paused and peer 0 killed at the peak", buildCooperative},
 		{"reorganize", "directory moves, moves between projects and recursive deletes, with outages", buildReorganize},
 		{"faults", "contended edits and many reads under kills, pauses, partitions, lost disks and wrong clocks", buildFaults},
 		{"faults-uneven", "faults, with most requests on a few peers", buildUnevenFaults},
