@@ -24,8 +24,10 @@ const (
 	// A delay below maxNoiseDelay may have another cause, so it leaves the rate at minPeakShare of the peak delivery
 	// rate. That rate is smoothed over rateSmoothingTime, and its peak decays with the time constant peakDecayTime.
 	maxNoiseDelay                    = 150 * time.Millisecond
-	minPeakShare                     = 0.9
+	minPeakShare                     = 0.87
 	rateSmoothingTime, peakDecayTime = time.Second, 10 * time.Second
+	// A delay that exceeds the target for maxNoiseDuration is a queue, so the peak is out of date.
+	maxNoiseDuration = time.Second
 	// minGain and maxGain bound the ratio of a new rate to the delivery rate.
 	minGain, maxGain = 0.5, 2
 	// Pacing starts once the delivery rate grows by less than minRampUpGrowth in an epoch.
@@ -40,6 +42,8 @@ const (
 
 	// A drain starts at each multiple of drainInterval on the wall clock, so peers that share a queue drain it together.
 	drainInterval = 5 * time.Second
+	// Beside a competitor, a drain and its measurement stop the rate from growing for over 2 s, so drains are rarer.
+	competingDrainInterval = 3 * drainInterval
 	// maxDrainDuration is less than windowIdleTimeout.
 	minDrainDuration, maxDrainDuration = 20 * time.Millisecond, 800 * time.Millisecond
 	// pacerIdleTimeout is the time without a completed epoch after which the pacer forgets the uplink.
@@ -53,7 +57,7 @@ const (
 // total delivery rate, corrected in proportion to the distance from the target delay.
 //
 // Jitter and other programs' queues are delays that sending less does not remove. A periodic drain
-// measures them as ambientDelay, and the target lies above that by a third, which takes about a fifth
+// measures them as ambientDelay, and the target lies above that by a third or more, which takes a share
 // of a link that another upload has filled. The zero value does not pace until it sees a queue.
 // journal/shared-links.md has the alternatives.
 type pacer struct {
@@ -69,7 +73,9 @@ type pacer struct {
 	epoch        pacerEpoch
 	lastEpochEnd time.Time
 	// queueDelay is that of the last epoch, and emptyDuration sums the consecutive epochs without a queue.
-	queueDelay, emptyDuration                time.Duration
+	queueDelay, emptyDuration time.Duration
+	// excessDuration sums the consecutive epochs whose delay exceeded the target.
+	excessDuration                           time.Duration
 	lastDeliveryRate, smoothedRate, peakRate float64
 
 	ambientDelay time.Duration
@@ -202,6 +208,9 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 	}
 }
 
+// hasCompetitorLocked reports whether another program keeps a long queue on the uplink.
+func (p *pacer) hasCompetitorLocked() bool { return p.ambientDelay > maxNoiseDelay }
+
 func (p *pacer) updateRateLocked(now time.Time) {
 	epoch, duration := p.epoch, now.Sub(p.epoch.startTime)
 	if duration < 2*minEpochDuration {
@@ -212,12 +221,21 @@ func (p *pacer) updateRateLocked(now time.Time) {
 	if p.isAfterDrain {
 		// The delivery rate of this epoch includes the drain.
 		p.ambientDelay, p.isAfterDrain = p.queueDelay, false
+		if p.hasCompetitorLocked() {
+			p.nextDrainTime = p.nextDrainTime.Add(competingDrainInterval - drainInterval)
+		}
 		return
 	}
 	p.ambientDelay = min(p.ambientDelay, epoch.queueDelay)
 	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(len(epoch.delays)), epoch.queueDelay-p.ambientDelay
 	allowance := targetUplinkDelay + epoch.minRoundTrip/8 + p.ambientDelay/3
 	deliveryRate := float64(epoch.deliveredBytes) / epoch.roundTripSum.Seconds()
+	baseRate := deliveryRate
+	if p.hasCompetitorLocked() {
+		allowance += p.ambientDelay / 8 // CUBIC alone makes the queue swing by 30%.
+	} else if p.rate > 0 && ownDelay > allowance {
+		baseRate = min(baseRate, p.peakRate) // An epoch without control messages overstates what is left for bulk data.
+	}
 	// A change of the rate shows after a round trip and an epoch. Correcting over twice that time does not oscillate.
 	correctionTime := 2 * (meanRoundTrip + duration)
 	if p.emptyDuration += duration; ownDelay > allowance/3 {
@@ -225,7 +243,12 @@ func (p *pacer) updateRateLocked(now time.Time) {
 	}
 	// While there is no queue, the correction doubles repeatedly, so a rate far below the uplink's does not last.
 	correction := (allowance - ownDelay).Seconds() / correctionTime.Seconds() * math.Exp2(2*p.emptyDuration.Seconds()/correctionTime.Seconds())
-	targetRate := deliveryRate * min(max(1+correction, minGain), maxGain)
+	targetRate := baseRate * min(max(1+correction, minGain), maxGain)
+	if p.excessDuration += duration; ownDelay <= allowance {
+		p.excessDuration = 0
+	} else if p.excessDuration > maxNoiseDuration {
+		p.peakRate = min(p.peakRate, p.smoothedRate)
+	}
 	floorRate := float64(minPacingRate)
 	if epoch.queueDelay < maxNoiseDelay {
 		floorRate = max(floorRate, p.peakRate*minPeakShare)
@@ -236,6 +259,9 @@ func (p *pacer) updateRateLocked(now time.Time) {
 		if ownDelay > max(allowance, epoch.minRoundTrip/3) && deliveryRate < p.lastDeliveryRate*minRampUpGrowth {
 			p.rate = max(targetRate, floorRate)
 			p.scheduleDrainLocked(now)
+			if deliveryRate < minPacingRate && ownDelay > max(maxNoiseDelay, 2*epoch.minRoundTrip) {
+				p.nextDrainTime = now // So little data has hardly caused this queue.
+			}
 		}
 	case ownDelay > allowance:
 		p.rate = max(targetRate, p.rate*maxRateReduction, floorRate)

@@ -116,7 +116,7 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 		"one link":               {simulatedUplink{roundTrips: oneLink}, 0.95, 1.01, 50 * ms},
 		"8 links":                {simulatedUplink{roundTrips: eightLinks}, 0.95, 1.01, 50 * ms},
 		"8 links at 5 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 625_000}, 0.95, 1.01, 50 * ms},
-		"8 links at 1 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 125_000}, 0.8, 1.01, 200 * ms},
+		"8 links at 1 Mbit/s":    {simulatedUplink{roundTrips: eightLinks, bytesPerSecond: 125_000}, 0.9, 1.01, 150 * ms},
 		"40 links":               {simulatedUplink{roundTrips: slices.Repeat(eightLinks, 5)}, 0.95, 1.01, 60 * ms},
 		"500 Mbit/s":             {simulatedUplink{roundTrips: oneLink, bytesPerSecond: 62_500_000}, 0.95, 1.01, 50 * ms},
 		"600 ms":                 {simulatedUplink{roundTrips: []time.Duration{600 * ms}}, 0.9, 1.01, 200 * ms},
@@ -131,7 +131,7 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 		"competitor and 8 links": {simulatedUplink{roundTrips: eightLinks, competitorWindow: 1_500_000}, 0.1, 0.35, time.Second},
 		"competitor starts":      {simulatedUplink{roundTrips: oneLink, change: func(u *simulatedUplink) { u.competitorWindow = 1_500_000 }}, 0.1, 0.35, time.Second},
 		"competitor ends":        {simulatedUplink{roundTrips: oneLink, competitorWindow: 1_500_000, change: func(u *simulatedUplink) { u.competitorWindow = 0 }}, 0.95, 1.01, 50 * ms},
-		"rate falls":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond /= 10 }}, 0.9, 1.01, 200 * ms},
+		"rate falls":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond /= 10 }}, 0.9, 1.01, 80 * ms},
 		"rate rises at 600 ms":   {simulatedUplink{roundTrips: []time.Duration{600 * ms}, bytesPerSecond: 250_000, change: func(u *simulatedUplink) { u.bytesPerSecond *= 10 }}, 0.75, 1.01, 400 * ms},
 		"rate rises":             {simulatedUplink{roundTrips: eightLinks, change: func(u *simulatedUplink) { u.bytesPerSecond *= 10 }}, 0.95, 1.01, 50 * ms},
 	} {
