@@ -30,7 +30,33 @@ func listLANBenchmarks() (benchmarks []Benchmark) {
 			Name: job.name, Targets: []string{"T33"}, Description: "a file to 3 keepers on one LAN and 24 others, " + job.label, Pmesh: job.measureTrial,
 		})
 	}
-	return benchmarks
+	return append(benchmarks, Benchmark{Name: "lan-transfer", Targets: []string{"T33"}, Description: "1 GiB to a second keeper on a LAN without a rate limit", Pmesh: measureLANTransfer})
+}
+
+func measureLANTransfer(ctx context.Context, t *Trial) error {
+	lab, err := netlab.NewNested()
+	if err != nil {
+		return err
+	}
+	defer lab.Close()
+	lan, err := lab.AddLAN()
+	if err != nil {
+		return err
+	}
+	t.lab = lab.NewNetwork(func(int) (*netlab.Node, error) {
+		host, err := lab.AddHost()
+		if err != nil {
+			return nil, err
+		}
+		return host, host.JoinLAN(lan)
+	})
+	peers, err := t.StartKeepers(ctx, 2, 0)
+	if err != nil {
+		return err
+	}
+	duration, err := replicateRandomFile(ctx, peers[0], peers[1:], t.ScaleCount(1024, 1)*mebibyte)
+	t.RecordValue(Metric{"T33", "1 GiB to a second keeper on the LAN", "s", "", ""}, duration.Seconds())
+	return err
 }
 
 func (j lanJob) measureTrial(ctx context.Context, t *Trial) error {
