@@ -34,7 +34,7 @@ type Topology interface {
 	FindHolders(project claim.ProjectID, authors []claim.DeviceID, scope SearchScope)
 	// LinkKeepers links to all keepers of project for about ten seconds, if it has only a few.
 	LinkKeepers(project claim.ProjectID)
-	// RetainHolder keeps a link of FindHolders open because device has delivered content.
+	// RetainHolder keeps a link of FindHolders open because device is delivering content.
 	RetainHolder(project claim.ProjectID, device claim.DeviceID)
 }
 
@@ -81,6 +81,7 @@ type Fetcher struct {
 	uploadedParts map[treeKey][]int
 	// externalParts holds the parts of each watched tree that have crossed the uplink of this LAN.
 	externalParts map[treeKey]partSet
+	exports       map[treeKey][]export
 	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.
 	urgentBudget, rewriteBudget urgentBudget
 	// stripedReplies holds those that are being received, and the complete ones until they expire.
@@ -117,6 +118,7 @@ func New(options Options) *Fetcher {
 		watchers:       map[treeKey][]watcher{},
 		awaitedSources: map[*Source]struct{}{},
 		uploadedParts:  map[treeKey][]int{},
+		exports:        map[treeKey][]export{},
 		externalParts:  map[treeKey]partSet{},
 		urgentBudget:   urgentBudget{},
 		stripedReplies: map[uint64]*stripedReply{},

@@ -42,6 +42,12 @@ type lanState struct {
 	timedOutParts partSet
 }
 
+// export is a part that became external by a request of recipient.
+type export struct {
+	recipient *Source
+	partIndex int
+}
+
 func (h *holder) hasReserved(unit *unit) bool {
 	reservationTime, isReserved := h.lan.reservationTimes[unit.partIndex]
 	return isReserved && time.Since(reservationTime) < reservationTimeout
@@ -175,7 +181,7 @@ func (s *Source) admitUploadLocked(key treeKey, request blobRequest) bool {
 	if s.fetcher.externalParts[key].contains(request.partIndex) {
 		return !request.mayDefer
 	}
-	s.exportedParts[key] = append(s.exportedParts[key], request.partIndex)
+	s.fetcher.exports[key] = append(s.fetcher.exports[key], export{s, request.partIndex})
 	s.fetcher.announceExternalLocked(key, request.partIndex, true)
 	return true
 }
@@ -217,10 +223,13 @@ func (f *Fetcher) announceExternalLocked(key treeKey, partIndex int, isExternal 
 // releaseExportsLocked follows the end of the link. The parts that first left the LAN through it may not have arrived,
 // or may not have been passed on.
 func (s *Source) releaseExportsLocked() {
-	for key, partIndexes := range s.exportedParts {
-		for _, partIndex := range partIndexes {
-			s.fetcher.announceExternalLocked(key, partIndex, false)
-		}
+	for key, exports := range s.fetcher.exports {
+		s.fetcher.exports[key] = slices.DeleteFunc(exports, func(sent export) bool {
+			if sent.recipient == s {
+				s.fetcher.announceExternalLocked(key, sent.partIndex, false)
+			}
+			return sent.recipient == s
+		})
 	}
 }
 

@@ -58,8 +58,6 @@ type Source struct {
 	// remoteCalls holds the ids of the remote's unanswered requests, and remoteWatches its watches.
 	remoteCalls   map[uint64]struct{}
 	remoteWatches map[uint64]treeKey
-	// exportedParts holds the parts of the watched trees that became external by a request of the remote.
-	exportedParts map[treeKey][]int
 	// uploads holds the remote's requests that are answered in the bulk class.
 	uploads agingQueue[upload]
 	// unsentWatches wait until a timer resets recentWatchCount.
@@ -91,7 +89,7 @@ func (f *Fetcher) NewSource(link Link) *Source {
 		readSemaphore: make(chan struct{}, maxParallelReadCount), closed: make(chan struct{}),
 		calls: map[uint64]*call{}, holders: map[uint64]*holder{}, waiters: map[*holder]struct{}{},
 		deliveredBytes: initialRate * initialWeight, deliverySeconds: initialWeight,
-		remoteCalls: map[uint64]struct{}{}, remoteWatches: map[uint64]treeKey{}, exportedParts: map[treeKey][]int{},
+		remoteCalls: map[uint64]struct{}{}, remoteWatches: map[uint64]treeKey{},
 	}
 }
 

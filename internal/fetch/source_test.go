@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
 type distantLink struct {
@@ -43,5 +45,29 @@ func TestReaderExceedsOnlyAMeasuredWindow(t *testing.T) {
 			t.Errorf("expected capacity %v beyond the window, actual %v", expected, actual)
 		}
 		source.recordDeliveryLocked(partSize, time.Now().Add(-time.Second))
+	}
+}
+
+func (distantLink) Remote() claim.DeviceID { return claim.DeviceID{1} }
+
+type recordingTopology struct {
+	Topology
+	retained []claim.DeviceID
+}
+
+func (r *recordingTopology) RetainHolder(_ claim.ProjectID, device claim.DeviceID) {
+	r.retained = append(r.retained, device)
+}
+
+func TestLinkIsRetainedOnlyWhileAReplyIsAwaited(t *testing.T) {
+	for requestedBytes, expectedCount := range map[int]int{0: 0, partSize: 1} {
+		topology, source := &recordingTopology{}, &Source{link: distantLink{}, requestedBytes: requestedBytes}
+		subject := transfer{
+			fetcher: &Fetcher{options: Options{Topology: topology}}, attemptCount: 1,
+			download: &download{holders: []*holder{{source: source, hasRoot: true}}},
+		}
+		if subject.retainSources(); len(topology.retained) != expectedCount {
+			t.Errorf("%d requested bytes: expected %d retained links, actual %v", requestedBytes, expectedCount, topology.retained)
+		}
 	}
 }

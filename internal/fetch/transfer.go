@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/content"
 	"github.com/permanode-mesh/pmesh/internal/transport"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -85,6 +86,7 @@ func (f *Fetcher) transferUnits(ctx context.Context, download *download, units [
 				unit.isDeferred = false
 			}
 			t.renewKeeperLinks()
+			t.retainSources()
 			t.updateSlot()
 		case <-ctx.Done():
 			return ctx.Err()
@@ -126,6 +128,22 @@ func (t *transfer) renewKeeperLinks() {
 	f.mutex.Unlock()
 	if isDue {
 		f.options.Topology.LinkKeepers(key.project)
+	}
+}
+
+// retainSources keeps the links beyond the rings on which a reply is awaited. On a busy uplink, one chunk takes longer
+// than their lease. A source that sends nothing loses its link after silenceTimeout.
+func (t *transfer) retainSources() {
+	var devices []claim.DeviceID
+	t.fetcher.mutex.Lock()
+	for _, other := range t.download.holders {
+		if t.attemptCount > 0 && other.hasRoot && other.source.requestedBytes > 0 {
+			devices = append(devices, other.source.link.Remote())
+		}
+	}
+	t.fetcher.mutex.Unlock()
+	for _, device := range devices {
+		t.fetcher.options.Topology.RetainHolder(t.download.key.project, device)
 	}
 }
 

@@ -170,12 +170,12 @@ func (s *Source) removeRemoteWatchLocked(watchID uint64) {
 		return
 	}
 	delete(s.remoteWatches, watchID)
-	delete(s.exportedParts, key)
 	watchers := s.fetcher.watchers
 	if watchers[key] = slices.DeleteFunc(watchers[key], func(other watcher) bool { return other == watcher{s, watchID} }); len(watchers[key]) == 0 {
 		delete(watchers, key)
 		delete(s.fetcher.uploadedParts, key)
 		delete(s.fetcher.externalParts, key)
+		delete(s.fetcher.exports, key)
 	}
 }
 
