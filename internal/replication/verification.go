@@ -12,8 +12,10 @@ import (
 const (
 	// fullQueueLength is the number of claims that are worth processing without a pause.
 	fullQueueLength = 1024
-	// contentWaitDelay is how long the fsync of a live edit waits to be shared with its content.
-	contentWaitDelay = 30 * time.Millisecond
+	// contentWaitDelay is how long the fsync of a live edit waits to be shared with its content, beyond the round trip
+	// of the request. maxContentWaitDelay bounds their sum.
+	contentWaitDelay    = 30 * time.Millisecond
+	maxContentWaitDelay = 200 * time.Millisecond
 	// maxDeferredBytes bounds the claims of one project that wait for their author's admission.
 	maxDeferredBytes = 2 << 20
 )
@@ -77,6 +79,7 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 	verified, unknown, forged := e.verifyBatch(batch)
 	verified = e.refuseUnsupported(subscribed, verified)
 	claims, syncDelay := make([]*claim.Claim, len(verified)), time.Duration(0)
+	maxSyncDelay := maxContentWaitDelay
 	var content []store.Record
 	hasSpace := sync.OnceValue(func() bool { return e.options.Store.HasSpace(maxInboundBytes) })
 	for index, entry := range verified {
@@ -84,9 +87,12 @@ func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPace
 		// The download must exist before a neighbor that gets the claim from us asks for the content.
 		records, isWriteExpected := e.prefetchContent(entry, isKept, hasSpace)
 		if content = append(content, records...); isWriteExpected {
-			syncDelay = contentWaitDelay
+			syncDelay = max(syncDelay, contentWaitDelay+entry.sender.session.link.RoundTrip())
+		} else {
+			maxSyncDelay = contentWaitDelay // The wait delays this edit.
 		}
 	}
+	syncDelay = min(syncDelay, maxSyncDelay)
 	e.mutex.Lock()
 	subscribed.pushClaimsLocked(verified)
 	for _, entry := range verified {
