@@ -54,7 +54,7 @@ func (b *builder) addHotFolder(busiestShare float64, partitionPeers func(peers [
 			}
 		} else {
 			index, isRemoval := b.drawChange(files, step.Peer, hotFileCount)
-			if step.Operation, step.Path = schedule.Delete, fmt.Sprintf("%s/take-%04d.txt", hotDirectory, index); !isRemoval {
+			if step.Operation, step.Path = schedule.Delete, fmt.Sprintf("%s/take-%04d.xml", hotDirectory, index); !isRemoval {
 				step.Operation, step.Content = schedule.Put, b.drawContent(1+b.random.Int64N(maxHotFileSize))
 			}
 		}
