@@ -92,7 +92,7 @@ func (b *planBuilder) isDue(deadline time.Time) bool {
 
 // addRing selects the first connected successor and finds the due dials before it. Each skipped
 // successor allows one more first dial in parallel, so the search widens exponentially. Once the first
-// successor has had slowDialDelay, the recent devices are dialed out of turn.
+// successor has had slowDialDelay, the recent devices are dialed out of turn, unless the ring has a neighbor.
 func (b *planBuilder) addRing(ring ring) {
 	connectedIndex := ring.findFirstConnected()
 	isClosed := connectedIndex < len(ring.successors)
@@ -102,7 +102,7 @@ func (b *planBuilder) addRing(ring ring) {
 	firstDialBudget := 1
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
-		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
+		case member.isRecent && !isClosed && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)
 			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})
 		case firstDialBudget == 0:

@@ -161,3 +161,20 @@ func TestSaveWidensTheSearchButNotItsRetries(t *testing.T) {
 		t.Fatalf("expected %d concurrent retries, actual %d", maxFarDialCount, actual)
 	}
 }
+
+func TestRecentDevicesAreDialedOutOfTurnOnlyWithoutANeighbor(t *testing.T) {
+	for _, hasNeighbor := range []bool{false, true} {
+		s := newSimulation(100, 1)
+		selector := s.selectors[0]
+		selector.SetGroups([]Group{{Devices: s.devices, NeedsOneNeighbor: true}})
+		successors := selector.rings[claim.ProjectID{}][0].successors
+		selector.RestoreRecent([]claim.DeviceID{successors[50].device})
+		if hasNeighbor {
+			selector.MarkConnected(successors[90].device)
+		}
+		selector.ComputePlan(s.now)
+		if isDialed := slices.Contains(selector.ComputePlan(s.now.Add(slowDialDelay)).Dials, successors[50].device); isDialed == hasNeighbor {
+			t.Errorf("hasNeighbor is %t: expected a dial %t, actual %t", hasNeighbor, !hasNeighbor, isDialed)
+		}
+	}
+}
