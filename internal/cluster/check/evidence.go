@@ -159,10 +159,11 @@ func (p *project) recordResponse(v *view) {
 	}
 }
 
-// recordSetup uses that the load starts only after the setup has converged.
+// recordSetup uses that the load starts only after the setup has converged. That says nothing about a write of
+// the load, although a machine whose clock is behind may have had it before the start time.
 func (p *project) recordSetup() {
 	if !p.faults.hasSetupFaults {
-		p.shareEvidence(p.subscribers, p.loadStart)
+		p.shareEvidence(p.subscribers, p.loadStart, func(write *view) bool { return write.Start < p.loadStart })
 	}
 }
 
@@ -170,15 +171,21 @@ func (p *project) recordSetup() {
 func (p *project) recordConvergence() {
 	final := &p.faults.finalState
 	for _, side := range final.SplitByGroup(final.FilterRunning(p.subscribers)) {
-		p.shareEvidence(side, p.auditStart)
+		p.shareEvidence(side, p.auditStart, func(*view) bool { return true })
 	}
 }
 
-// shareEvidence records that at a time each of peers has the claims, and each keeper the content, that any of them has.
-func (p *project) shareEvidence(peers []int, at history.Time) {
+// shareEvidence records that at a time each of peers has the claims, and each keeper the content, that any of them has,
+// of the writes that hasConverged accepts.
+func (p *project) shareEvidence(peers []int, at history.Time, hasConverged func(write *view) bool) {
 	union := make([]evidence, len(p.writes))
 	for _, peer := range peers {
 		copyEvidence(union, p.findDisk(peer, at).evidence, at, at, true)
+	}
+	for index, write := range p.writes {
+		if !hasConverged(write) {
+			union[index] = evidence{}
+		}
 	}
 	for _, peer := range peers {
 		copyEvidence(p.findDisk(peer, at).evidence, union, at, at, slices.Contains(p.keepers, peer))
