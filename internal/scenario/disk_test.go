@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,8 +78,12 @@ func TestPowerCutLosesNoConfirmedCopyAndPublishesNothing(t *testing.T) {
 			// The power fails when the late content has been written and before it is synced.
 			var crashed atomic.Pointer[faultfs.FS]
 			threshold := disk.CountUsedBytes() + 500<<10
+			// This file is not on the faulty disk, and must not name the claims that arrive after the power has failed.
+			recordPath := filepath.Join(server.Node.Directory(), "catch-up", "last-claims")
+			readRecordOnce := sync.OnceValues(func() ([]byte, error) { return os.ReadFile(recordPath) })
 			disk.SetInjector(func(operation faultfs.Operation) error {
 				if operation.Kind == faultfs.OperationSync && crashed.Load() == nil && disk.CountUsedBytes() > threshold {
+					_, _ = readRecordOnce()
 					crashed.CompareAndSwap(nil, disk.CloneAfterCrash(mode, uint64(seed)))
 				}
 				return nil
@@ -87,6 +92,11 @@ func TestPowerCutLosesNoConfirmedCopyAndPublishesNothing(t *testing.T) {
 			fingerprint := author.getProject("film").ClaimFingerprint
 			waitForValue(t, true, func() bool { return crashed.Load() != nil })
 			author.setOffline(true)
+			server.Stop()
+			testutil.RequireNoError(t, os.Remove(recordPath))
+			if record, err := readRecordOnce(); !errors.Is(err, os.ErrNotExist) {
+				testutil.RequireNoError(t, errors.Join(err, os.WriteFile(recordPath, record, 0o600)))
+			}
 			server.Node.Options.FS = crashed.Load()
 			server = server.Restart()
 			restarted := device{server.Client, t}
@@ -158,7 +168,7 @@ func TestStatesOfDevicesThatReturnWithoutTheOthers(t *testing.T) {
 	for _, process := range cluster.Peers()[1:] {
 		intact.requireNoError(process.WipeDisk())
 		// With this record, the devices would also await "film/old" for a minute.
-		intact.requireNoError(os.RemoveAll(filepath.Join(process.Directory, "catch-up", "last-claims")))
+		intact.requireNoError(os.RemoveAll(filepath.Join(process.Directory, "catch-up", "catch-up", "last-claims")))
 	}
 	for index := range devices {
 		cluster.RestartPeer(index)
