@@ -25,7 +25,8 @@ import (
 
 // Fold is the folded state of all projects.
 type Fold struct {
-	db *pebble.DB
+	db        *pebble.DB
+	contended permanodeFilter
 
 	// mutex guards the fields below, which reads do not use.
 	mutex       sync.Mutex

@@ -28,6 +28,7 @@ type transaction struct {
 	reader
 	cache     *rowCache
 	filter    *keyFilter
+	contended *permanodeFilter
 	coverage  *filterCoverage
 	hasher    keyHasher
 	nodes     map[blob.Ref]*node
@@ -67,6 +68,7 @@ func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, 
 	t := &transaction{
 		movedBreakers:   movedBreakers,
 		cache:           f.cache,
+		contended:       &f.contended,
 		valueBuffer:     f.valueBuffer[:0],
 		reader:          reader{source: f.db, project: project},
 		hasher:          f.filter.hasher,

@@ -127,6 +127,9 @@ func (r *reader) listContentVersions(n *node, overflows map[registerID]*overflow
 // deriveVersions updates node.derived once for each node whose versions the transaction has changed.
 func (t *transaction) deriveVersions() {
 	for _, n := range t.dirtyNodes {
+		if n.content.countHeads() > 1 {
+			t.contended.add(n.ref)
+		}
 		if !n.hasVersionChange {
 			continue
 		}

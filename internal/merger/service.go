@@ -34,7 +34,7 @@ const (
 	// maxLookupCount is the number of changed permanodes above which a project's conflict candidates are scanned instead.
 	maxLookupCount = 1024
 	// minEventInterval and eventIdleFactor bound the share of time that examining events takes during an import.
-	minEventInterval = 50 * time.Millisecond
+	minEventInterval = 100 * time.Millisecond
 	eventIdleFactor  = 10
 	maxEventInterval = 2 * time.Second
 )
@@ -63,6 +63,8 @@ type Service struct {
 	// mutex guards the maps and their values.
 	mutex sync.Mutex
 	files map[fileID]*fileState
+	// awaitsResult has the files that list a merge whose bytes are missing.
+	awaitsResult map[fileID]bool
 	// recomputations has the records whose bytes are being recomputed. A value is true if another attempt was requested.
 	recomputations map[recordID]bool
 }
@@ -74,7 +76,7 @@ type fileID struct {
 
 // Start returns a running service. The caller closes it.
 func Start(options Options) *Service {
-	s := &Service{options: options, group: workqueue.NewGroup(), files: map[fileID]*fileState{}, recomputations: map[recordID]bool{}}
+	s := &Service{options: options, group: workqueue.NewGroup(), files: map[fileID]*fileState{}, awaitsResult: map[fileID]bool{}, recomputations: map[recordID]bool{}}
 	events := options.Bus.Subscribe(event.Filter{Types: []event.Type{event.Applied, event.TreeComplete}}, maxLookupCount)
 	s.group.Go(func() {
 		defer events.Close()
@@ -118,10 +120,16 @@ func (s *Service) examineProjects() {
 }
 
 func (s *Service) examineEvents(events []event.Event) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	changes := map[claim.ProjectID][]blob.Ref{}
 	for _, change := range events {
-		if change.Project != s.options.Catalog.ProjectID() && len(change.Permanodes) > 0 && len(changes[change.Project]) <= maxLookupCount {
-			changes[change.Project] = append(changes[change.Project], change.Permanodes...)
+		for _, permanode := range change.Permanodes {
+			id := fileID{project: change.Project, permanode: permanode}
+			isRoot := permanode.IsZero() && change.Project != s.options.Catalog.ProjectID()
+			if isRoot || s.options.Fold.MayHaveBecomeContended(permanode) || s.files[id] != nil || s.awaitsResult[id] {
+				changes[change.Project] = append(changes[change.Project], permanode)
+			}
 		}
 	}
 	for project, permanodes := range changes {
@@ -129,7 +137,7 @@ func (s *Service) examineEvents(events []event.Event) {
 		if len(permanodes) > maxLookupCount || slices.Contains(permanodes, blob.Ref{}) {
 			permanodes = nil
 		}
-		s.examineFiles(project, permanodes)
+		s.examineFilesLocked(project, permanodes)
 	}
 }
 
@@ -170,8 +178,10 @@ func (s *Service) examineFileLocked(selector *selector, id fileID) {
 	} else {
 		s.updateFileLocked(id, versions)
 	}
+	delete(s.awaitsResult, id)
 	for _, version := range versions {
 		if version.IsMerge() && s.isResultAwaited(id.project, version) {
+			s.awaitsResult[id] = true
 			s.requestResultLocked(recordID{fileID: id, claim: version.Claim})
 		}
 	}
