@@ -38,11 +38,16 @@ Counting only linked devices makes every local minimum of the hash go first. I c
 | Fixed turns; 300 peers on 8 cores | Not finished after about 5 minutes | |
 | Turns that restart at each arrival and grow with the bytes; 102 peers on 8 cores | 27 s | 1 |
 | The same; 300 peers on 15 machines with 8 cores | 30, 40 and 44 s | 1, 2, 1 |
+| The same; 300 peers on 30 machines with 8 cores | 34, 20.3 and 19.7 s | 2, 1, 1 |
 | The same with 600 rows; 300 peers on a busy machine with 32 cores | 5.6 s | 3 |
 
 I had assumed that the merge dominates. It takes 6 ms a pair, 1.8 s in all. Replication dominates: every keeper stores all 300 versions, at 14 ms each,
 of which 43% is compression at rest and 10% is reading for deltas. That is 4.3 CPU seconds for each peer, so peers that share cores measure their number.
-With fixed turns, that load probably let every peer reach its turn before the author finished; I inferred this and did not profile it.
+
+I blamed the first row on every peer stepping in at once, which was wrong or only part of it: with the longer turns, 300 peers on 8 cores still did not finish. A profile showed 53% of the CPU time in dials.
+Each retry round of a stalled download links to eight authors and three other subscribers, and 300 staggered downloads make a round every 250 ms. Such searches are now 8 s apart
+while more than eight authors are awaited. After 170 s a peer then lacked 214 of the 300 versions on average, against 285 (one run each), so this helps but does not end the collapse.
+Devices that stepped in also recorded merges of the two or three versions that they had, which all others tried to recompute; a merge now waits until at least half have arrived.
 
 Not tried: letting only the author fetch the heads, over direct links. It would shorten the benchmark on few cores, but delays the copies of
 300 edits and gains little where each member has a machine.
