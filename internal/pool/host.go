@@ -116,6 +116,7 @@ type planner struct {
 	// hosts is the snapshot of the current step.
 	hosts                       *snapshot
 	stepTime, logSaveTime       time.Time
+	redirectTime                time.Time
 	withoutSuccessorTime        time.Duration
 	hasSeenAllLogs, wasInformed bool
 
@@ -224,6 +225,7 @@ func (p *planner) observeMesh() error {
 		p.own.needsHeartbeat = true
 	}
 	p.updateInformed(elapsed, len(links) > 0)
+	p.redirectNeighbors()
 	for _, project := range p.projects {
 		_, wasUnready := p.unreadySince[project.ID]
 		switch isReady := p.ingester.hasScanned(project.ID) && p.isReady(project.ID) && p.options.Retention.HasRecordedMode(project.ID); {

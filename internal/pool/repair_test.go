@@ -12,8 +12,11 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/overlay"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
@@ -100,6 +103,35 @@ func TestNewFilesPassOverAnUnreachableHost(t *testing.T) {
 	hosts[0].Stop()
 	f.writeFiles(8)
 	f.waitForCopies(hosts[1:], 3, 3)
+}
+
+func TestHostWithAFullDiskKeepsNoClaimFromTheOthers(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("ab", ample)
+	disks := []*faultfs.FS{faultfs.New(), faultfs.New()}
+	for index, host := range hosts {
+		host.Stop()
+		host.Node.WipeStore()
+		host.Node.Options.FS = disks[index]
+		disks[index].SetCapacity(ample)
+		hosts[index] = host.Restart()
+		hosts[index].SyncProjects()
+	}
+	// The restart leaves the writer with its one link to a host.
+	f.writer = f.writer.Restart()
+	f.writer.SyncProjects()
+	first := overlay.SelectSuccessors(f.writer.Node.DeviceID(), []claim.DeviceID{hosts[0].Node.DeviceID(), hosts[1].Node.DeviceID()})[0]
+	fullIndex := slices.IndexFunc(hosts, func(host *apitest.Server) bool { return host.Node.DeviceID() == first })
+	disks[fullIndex].SetCapacity(1)
+	testutil.WaitUntil(t, func() error {
+		if f.writeFiles(1); len(hosts[fullIndex].Node.Replication().ListRefusedNeighbors()) == 0 {
+			return errors.New("the host still stores claims")
+		}
+		return nil
+	})
+	f.writeFiles(2)
+	f.waitForCopies(slices.Delete(hosts, fullIndex, fullIndex+1), 1, 1)
+	disks[fullIndex].SetCapacity(ample)
 }
 
 func TestWipedOrRestoredHostRetractsItsRecords(t *testing.T) {

@@ -48,6 +48,7 @@ const (
 	requestHealth
 	requestHosts
 	requestStatuses
+	requestRedirect
 )
 
 // hedgeDelay is how long one device has to answer before the next one is asked too.
@@ -182,6 +183,8 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		return s.answerStatuses(decoder)
 	case kind == requestHealth:
 		return s.answerHealth(ctx, decoder)
+	case kind == requestRedirect:
+		return nil, s.handleRedirect(remote, decoder)
 	case h == nil:
 		return nil, errNoHost
 	case kind == requestLocate:

@@ -32,6 +32,21 @@ func (e *Engine) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
 	e.topology.leaseLinks(id, devices...)
 }
 
+// ListRefusedNeighbors returns the neighbors in each project whose claims this device cannot store now.
+func (e *Engine) ListRefusedNeighbors() map[claim.ProjectID][]claim.DeviceID {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	neighbors := map[claim.ProjectID][]claim.DeviceID{}
+	for id, subscribed := range e.projects {
+		if subscribed.storeFailure.discardsClaims() {
+			for _, channel := range subscribed.channels {
+				neighbors[id] = append(neighbors[id], channel.session.link.Remote())
+			}
+		}
+	}
+	return neighbors
+}
+
 // FetchForPool is fetch.Fetcher.FetchFromHolders. The caller links to the holders.
 func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
 	return e.fetcher.FetchFromHolders(ctx, id, version, holders)
