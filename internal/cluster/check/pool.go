@@ -39,6 +39,7 @@ func (g *actionGroup) checkPool() {
 		if put.Kind == history.ActionPut {
 			sizes[put.SHA256] = put.ByteCount
 			g.checkPooledFile(put, capacities, revokedPeers)
+			g.checkReleases(put)
 		}
 	}
 	for _, eviction := range g.listSuccessful(history.ActionEvict) {
@@ -60,6 +61,26 @@ func (g *actionGroup) checkPool() {
 				g.rejectAction(Convergence, result, fmt.Sprintf("has %d bytes of files, and the host's capacity is %d", usedBytes, capacity))
 			}
 		}
+	}
+}
+
+// checkReleases requires that a host frees a file only beside poolCopyCount other copies, and does not take it back to free it again.
+func (g *actionGroup) checkReleases(put *history.Action) {
+	hasReleased := map[int]bool{}
+	for _, release := range g.actions {
+		if release.Kind != history.ActionRelease || release.Path != put.Path || g.hasLostDisk(release.Peer, put.Start, release.End) {
+			continue
+		}
+		holders := slices.DeleteFunc(slices.Clone(g.keepers), func(peer int) bool {
+			return peer == release.Peer || (!slices.Contains(release.Devices, peer) && !g.hasLostDisk(peer, put.Start, release.End))
+		})
+		if len(holders) < poolCopyCount {
+			g.rejectAction(Copies, release, fmt.Sprintf("freed a copy, although only the peers %v can have had one", holders))
+		}
+		if hasReleased[release.Peer] {
+			g.rejectAction(Convergence, release, "freed the same file for the second time")
+		}
+		hasReleased[release.Peer] = true
 	}
 }
 

@@ -24,6 +24,12 @@ func TestPool(t *testing.T) {
 		}, []int{0, 1, 2, 3}},
 		"eviction beside three copies": {nil, 1, func(r *actionRecorder) { r.addAction(history.ActionEvict, 0, "a", 1, 2, 3) }, []int{1, 2, 3}},
 		"eviction beside two copies":   {[]Promise{Copies}, 1, func(r *actionRecorder) { r.addAction(history.ActionEvict, 0, "a", 1, 2) }, []int{1, 2, 3}},
+		"release beside three copies":  {nil, 1, func(r *actionRecorder) { r.addAction(history.ActionRelease, 4, "a", 1, 2, 3) }, []int{1, 2, 3}},
+		"release beside two copies":    {[]Promise{Copies}, 1, func(r *actionRecorder) { r.addAction(history.ActionRelease, 4, "a", 1, 2) }, []int{1, 2, 3}},
+		"copy moves back and forth": {[]Promise{Convergence}, 1, func(r *actionRecorder) {
+			r.addAction(history.ActionRelease, 4, "a", 1, 2, 3)
+			r.addAction(history.ActionRelease, 4, "a", 1, 2, 3)
+		}, []int{1, 2, 3}},
 		"host is over its capacity": {[]Promise{Convergence}, 2, func(r *actionRecorder) {
 			r.Actions[len(r.Actions)-1].ByteCount = 2
 			r.addAction(history.ActionJoinPool, 1, "").ByteCount = 1

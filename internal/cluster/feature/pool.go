@@ -3,8 +3,10 @@ package feature
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
@@ -28,6 +30,10 @@ const smallHostCapacity, largeHostCapacity = 12 * cardFileSize, 1 << 30
 type poolMember struct {
 	*actor
 	hasActed bool
+	// savedPaths maps the hash of each file of the project to its path. The group shares it.
+	savedPaths *sync.Map
+	// isHeld has the hashes that this host returned at its last tick.
+	isHeld map[string]bool
 }
 
 // setUpPool leaves out the founder, which may be gone for good.
@@ -37,8 +43,9 @@ func (d *Driver) setUpPool(ctx context.Context) error {
 	if len(groups) == 0 {
 		return fmt.Errorf("the schedule has %d peers, expected at least %d", len(d.header.Peers), 1+minPoolGroupSize)
 	}
+	savedPaths := make([]sync.Map, len(groups))
 	return d.addProjects(ctx, schedule.FeaturePool, groups, func(ctx context.Context, a *actor) error {
-		m, capacity := &poolMember{actor: a}, int64(largeHostCapacity)
+		m, capacity := &poolMember{actor: a, savedPaths: &savedPaths[a.groupIndex], isHeld: map[string]bool{}}, int64(largeHostCapacity)
 		a.runAudit = func(ctx context.Context) { a.recordAction(ctx, history.ActionList, "", a.listFiles) }
 		if err := a.runAction(ctx, history.ActionFollow, "", a.followProject); err != nil {
 			return err
@@ -52,7 +59,7 @@ func (d *Driver) setUpPool(ctx context.Context) error {
 		case index == revokedHostIndex:
 			a.runTick = m.revokeHost
 		case index >= firstSmallHostIndex && index < firstLargeHostIndex:
-			capacity = smallHostCapacity
+			capacity, a.runTick = smallHostCapacity, m.recordReleases
 		}
 		return a.runAction(ctx, history.ActionJoinPool, "", func(ctx context.Context, action *history.Action) error {
 			action.ByteCount = capacity
@@ -80,13 +87,40 @@ func (m *poolMember) writeOrEvict(ctx context.Context, tick int) {
 	m.recordAction(ctx, history.ActionPut, m.allocateName(), func(ctx context.Context, action *history.Action) error {
 		content := m.generateUniqueContent(m.nameCount, cardFileSize)
 		action.SHA256, action.ByteCount = hashBytes(content), cardFileSize
+		m.savedPaths.Store(action.SHA256, action.Path)
 		_, err := m.peer.Client().PutFile(ctx, m.getRemotePath(action.Path), bytes.NewReader(content), client.PutOptions{})
 		return err
 	})
 }
 
+// recordReleases reads all files from this host, and asks the other peers for each that it has freed.
+func (m *poolMember) recordReleases(ctx context.Context, _ int) {
+	m.savedPaths.Range(func(key, path any) bool {
+		hash := fmt.Sprint(key)
+		read := func(ctx context.Context, peer *client.Client) error {
+			_, err := peer.GetBlob(ctx, hash)
+			return err
+		}
+		readCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		err := read(readCtx, m.peer.Client())
+		if err != nil && !errors.Is(err, apitype.CodeNotFound) {
+			return false // The host is down.
+		}
+		if err != nil && m.isHeld[hash] {
+			m.recordAction(ctx, history.ActionRelease, fmt.Sprint(path), func(ctx context.Context, action *history.Action) error {
+				action.SHA256, action.Devices = hash, m.listPossibleHolders(ctx, read)
+				return nil
+			})
+		}
+		m.isHeld[hash] = err == nil
+		return true
+	})
+}
+
 // leavePool starts to leave after a third of the load. The host goes on leaving after the request's timeout.
 func (m *poolMember) leavePool(ctx context.Context, tick int) {
+	m.recordReleases(ctx, tick)
 	if tick >= m.countTicks()/3 && !m.hasActed {
 		m.hasActed = m.runAction(ctx, history.ActionLeavePool, "", func(ctx context.Context, _ *history.Action) error {
 			_, err := m.peer.Client().LeavePool(ctx, apitype.PoolLeaveRequest{Timeout: fetchTimeout.String()})

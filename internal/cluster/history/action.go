@@ -83,6 +83,8 @@ const (
 	// ActionJoinPool lends the capacity ByteCount to the project.
 	ActionJoinPool  ActionKind = "join_pool"
 	ActionLeavePool ActionKind = "leave_pool"
+	// ActionRelease notes that a host no longer returns the file with SHA256. Devices are the peers that may still have it.
+	ActionRelease ActionKind = "release"
 )
 
 // The file operations in a synced folder.
