@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -28,11 +27,6 @@ const (
 	// A project is unknown if counting its records, or asking its devices, takes longer than these.
 	recordsTimeout = 15 * time.Second
 	surveyTimeout  = 2 * time.Minute
-	// The summary is counted again on a request after summaryRefreshAge, which waits for it up to summaryTimeout.
-	// After summaryMaxAge the old one is no longer shown.
-	summaryRefreshAge = 2 * time.Second
-	summaryTimeout    = 300 * time.Millisecond
-	summaryMaxAge     = 2 * time.Minute
 )
 
 // healthQuery asks for the health of one project.
@@ -215,47 +209,4 @@ func (s *Service) ListProjectsAtRisk(ctx context.Context, devices []claim.Device
 	return slices.DeleteFunc(s.collectHealth(ctx, projects, healthQuery{minimum: 1, without: devices}).Projects, func(project apitype.ProjectHealth) bool {
 		return project.State == apitype.HealthHealthy
 	})
-}
-
-// summaryCache holds the last summary of the pooled projects.
-type summaryCache struct {
-	mutex     sync.Mutex
-	summary   apitype.HealthSummary
-	countTime time.Time
-	// counted is nil unless a count runs, and is closed at its end.
-	counted chan struct{}
-}
-
-// GetSummary returns the recent health of the projects in the pool, or nil if there are none. It returns promptly.
-func (s *Service) GetSummary(ctx context.Context) *apitype.HealthSummary {
-	if len(s.options.Catalog.ListHosts()) == 0 {
-		return nil
-	}
-	projects := slices.DeleteFunc(s.options.Catalog.ListProjects(), func(project catalog.Project) bool { return s.options.Catalog.GetPooledCopyCount(project.ID) == 0 })
-	if len(projects) == 0 {
-		return nil
-	}
-	c := &s.summary
-	c.mutex.Lock()
-	if c.counted == nil && time.Since(c.countTime) > summaryRefreshAge {
-		counted := make(chan struct{})
-		c.counted = counted
-		s.tasks.Go(func() {
-			defer close(counted)
-			summary := s.collectHealth(s.tasks.Context(), projects, healthQuery{isSummary: true}).HealthSummary
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.summary, c.countTime, c.counted = summary, time.Now(), nil
-		})
-		c.mutex.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
-		defer cancel()
-		waitForSignal(ctx, counted)
-		c.mutex.Lock()
-	}
-	defer c.mutex.Unlock()
-	if time.Since(c.countTime) > summaryMaxAge || c.summary.ProjectCount != len(projects) {
-		return &apitype.HealthSummary{State: apitype.HealthUnknown, ProjectCount: len(projects), UnknownProjectCount: len(projects)}
-	}
-	return new(c.summary)
 }

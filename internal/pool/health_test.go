@@ -151,3 +151,23 @@ func TestCopiesAndReadersFindTheHoldersAmongManyHosts(t *testing.T) {
 	testutil.RequireEqual(t, len(f.listHolders("clip0", hosts)), counted.CopyCount)
 	f.requireReadable()
 }
+
+func TestStatusSummarizesManyProjects(t *testing.T) {
+	f := newFixture(t)
+	var names []string
+	for index := range 17 {
+		names = append(names, fmt.Sprint("other", index))
+	}
+	_, err := f.writer.CreateProjects(t.Context(), names...)
+	testutil.RequireNoError(t, err)
+	f.writeFiles(2)
+	f.addHosts("a", ample)
+	expected := apitype.HealthSummary{State: apitype.HealthShort, ProjectCount: 18, ShortProjectCount: 1, ShortCount: 2, MissingBytes: 4 * fileSize}
+	testutil.WaitUntil(t, func() error {
+		status, err := f.writer.GetStatus(t.Context())
+		if err == nil && *status.Health != expected {
+			err = fmt.Errorf("expected %+v, actual %+v", expected, status.Health)
+		}
+		return err
+	})
+}

@@ -9,6 +9,7 @@ package pool
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,6 +50,7 @@ const (
 	requestHosts
 	requestStatuses
 	requestRedirect
+	requestSummary
 )
 
 // hedgeDelay is how long one device has to answer before the next one is asked too.
@@ -189,6 +191,8 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		return nil, errNoHost
 	case kind == requestLocate:
 		return h.answerLocate(decoder)
+	case kind == requestSummary:
+		return json.Marshal(s.waitForSummary(ctx, recordsTimeout))
 	case kind == requestHosts:
 		return h.answerHosts(ctx)
 	case kind != requestRecords && kind != requestNotify:
