@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/store"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
@@ -238,4 +239,41 @@ func TestRenameInAStoppedFolderDoesNotSaveAPurgedFileButAnEditDoes(t *testing.T)
 	administrator.waitForFile("film/edited", generateClip(3))
 	finishPurge(id, devices...)
 	requireErased(generateClip(1)+generateClip(2), devices...)
+}
+
+func TestPurgedBundleKeepsOnlyItsIgnoredMembersAndReturnsAfterACancel(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d, directory := devices[0], t.TempDir()
+	bundlePath := filepath.Join(directory, "x", "Cut.fcpbundle")
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(bundlePath, "event"), 0o700))
+	for seed, name := range []string{"media", "event/clip", "event/render.tmp"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(bundlePath, name), []byte(generateClip(byte(seed))), 0o600))
+	}
+	_, err := d.AddFolder(t.Context(), "film", directory)
+	testutil.RequireNoError(t, err)
+	requireState := func(expectedEntryCount int, expectedNames, expectedEventNames []string) {
+		t.Helper()
+		waitForLocalNames(t, bundlePath, expectedNames...)
+		waitForLocalNames(t, filepath.Join(bundlePath, "event"), expectedEventNames...)
+		d.SyncProjects()
+		page, err := d.Node.Namespace().ListEntries(t.Context(), d.getProjectID(), "x", namespace.ListOptions{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, expectedEntryCount, len(page.Entries))
+	}
+	d.SyncProjects()
+	id := d.purgePath("film/x").ID
+	requireState(0, []string{"event"}, []string{"render.tmp"})
+	d.cancelPurge(id)
+	requireState(1, []string{"event", "media"}, []string{"clip", "render.tmp"})
+	id = d.purgePath("film/x").ID
+	finishPurge(id, d)
+	requireState(0, []string{"event"}, []string{"render.tmp"})
+
+	_, err = d.Node.Namespace().Delete(t.Context(), d.getProjectID(), "x", namespace.DeleteOptions{IsRecursive: true})
+	testutil.RequireNoError(t, err)
+	d.SyncProjects()
+	d.requireUnlisted("film/x")
+	ignored, err := os.ReadFile(filepath.Join(bundlePath, "event", "render.tmp"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, generateClip(2), string(ignored))
 }

@@ -284,7 +284,9 @@ func (r *round) runTask(next *task) (err error) {
 	case next.Kind == plan.KindRemove && node.IsDirectory:
 		return next.source.RemoveDirectory(node.Local.LocalName)
 	case next.Kind == plan.KindRemove:
-		return leaves.Remove(next.getSource(), node.Local.Stamp)
+		at := next.getSource()
+		at.IsPurged = r.isSyncedPurged(node)
+		return leaves.Remove(at, node.Local.Stamp)
 	case next.Kind == plan.KindCreateDirectory:
 		err = next.destination.CreateDirectory(next.localName)
 	case next.Kind == plan.KindInstall && node.Local == nil:
@@ -359,6 +361,9 @@ func (r *round) finishDiskTask(done *task) {
 		r.setSynced(node, nil)
 		r.releaseName(previous)
 		r.scheduler.wakeDependents(node)
+		if previous.Kind == localfs.KindUnit {
+			r.scanner.markLocal(previous.Parent, previous.LocalName, hintNone) // A purged bundle leaves its ignored members.
+		}
 		if previous.Parent.KeptName != "" {
 			previous.Parent.KeptName = ""
 			r.scheduler.notifyChange(previous.Parent)

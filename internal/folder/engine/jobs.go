@@ -176,6 +176,12 @@ func (e *Engine) releaseWork(node *plan.Node) {
 	}
 }
 
+// isSyncedPurged reports whether a purge hides the recorded version of node, or a prune has erased it.
+func (e *Engine) isSyncedPurged(node *plan.Node) bool {
+	isHidden, _ := e.options.Project.IsHidden(node.Synced.Version) // After an index error the bytes stay.
+	return isHidden || e.isSyncedErased(node)
+}
+
 func (e *Engine) isSyncedErased(node *plan.Node) (isErased bool) {
 	if node.Synced != nil {
 		isErased, _ = e.options.Project.IsErased(node.Synced.Version) // After an index error the bytes stay.

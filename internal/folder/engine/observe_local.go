@@ -276,7 +276,7 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 		}
 	} else {
 		local.Content = o.findKnownContent(node, last, local, hint)
-		isChanged = isChanged || previous.Stamp != local.Stamp || previous.Content != local.Content || local.IsOutdated
+		isChanged = isChanged || previous.Stamp != local.Stamp || previous.Content != local.Content || local.IsOutdated || previous.HasOnlyIgnoredFiles != local.HasOnlyIgnoredFiles
 	}
 	if o.trees.SetLocal(node, local); node.Obstacle != nil {
 		o.setObstacle(node, nil)

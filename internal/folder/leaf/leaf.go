@@ -31,6 +31,8 @@ type Location struct {
 	IsDirectory bool
 	// LacksSidecars reports that a listing of Parent has just shown no name of a sidecar file.
 	LacksSidecars bool
+	// IsPurged tells Handler.Remove that a purge covers Known, so that an ignored entry must not keep its bytes on the disk.
+	IsPurged bool
 }
 
 // Writer stores content. It is a *content.Writer outside of simulations.

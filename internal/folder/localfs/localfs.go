@@ -58,6 +58,8 @@ type Info struct {
 	WriteTime int64
 	// IsOutdated marks a leaf that has to be written again, because it lacks a part of its value that was ignored.
 	IsOutdated bool
+	// HasOnlyIgnoredFiles marks a leaf that contains ignored files, and no file that is synced.
+	HasOnlyIgnoredFiles bool
 }
 
 // Directory is an open directory. It is safe for concurrent use.

@@ -191,6 +191,12 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 		return newNotice("not synced: it is a socket, a pipe or a device")
 	case node.IsDirectory && !node.IsListed:
 		return waitForNode(node)
+	case local.HasOnlyIgnoredFiles && remote == nil:
+		return newNotice("not synced: all files of the bundle are ignored")
+	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle() && !p.isComplete(remote):
+		return Operation{Kind: KindFetch}
+	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle():
+		return Operation{Kind: KindInstall}
 	case !node.IsDirectory && local.Content == nil:
 		return p.planRead(node)
 	case remote != nil && (node.IsDirectory || HasEqualBytes(*local.Content, remote.Content)) && !p.isRenamedConflictCopy(node):

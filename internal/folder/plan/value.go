@@ -62,7 +62,7 @@ func (p *Planner) planDirectory(node *Node) Operation {
 		return waitForScan()
 	}
 	for _, child := range p.Trees.ListChildren(node) {
-		isSkipped := child.KeptName != "" || child.IsIgnored() || (child.Synced == nil && child.Local != nil && (child.Local.Kind == localfs.KindSpecial || child.Obstacle != nil))
+		isSkipped := child.KeptName != "" || child.IsIgnored() || (child.Synced == nil && child.Local != nil && (child.Local.Kind == localfs.KindSpecial || child.Local.HasOnlyIgnoredFiles || child.Obstacle != nil))
 		if !isSkipped {
 			return waitForNode(child)
 		}

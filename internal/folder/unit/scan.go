@@ -33,7 +33,7 @@ const (
 	roleSidecar
 	// roleDisposable stays on this disk, and is deleted with the bundle.
 	roleDisposable
-	// roleIgnored stays on this disk, and keeps the bundle from being deleted.
+	// roleIgnored stays on this disk, and keeps the bundle from being deleted, unless that is purged.
 	roleIgnored
 )
 
@@ -252,8 +252,18 @@ func (s *scan) getInfo() localfs.Info {
 		}
 		_, _ = digest.Write(data) // It cannot fail.
 	}
-	info.Signature = digest.Sum64() | 1
+	info.Signature, info.HasOnlyIgnoredFiles = digest.Sum64()|1, s.findFile(roleMember) == "" && s.findFile(roleIgnored) != ""
 	return info
+}
+
+// findFile returns the path of the first file with fileRole, or "".
+func (s *scan) findFile(fileRole role) string {
+	for _, next := range s.entries {
+		if next.role == fileRole && !next.stamp.IsDirectory() {
+			return next.path
+		}
+	}
+	return ""
 }
 
 // computeFingerprint covers the entries that a loss would matter for, and does not change when they are linked or moved.

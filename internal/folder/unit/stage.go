@@ -32,13 +32,17 @@ type staging struct {
 	skipped cache
 }
 
+func newStaging() *staging {
+	return &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}}
+}
+
 func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.Stamp, error) {
 	manifest, err := bundle.ReadManifest(h.options.Store.OpenPartialTree, value.Bundle)
 	if err != nil {
 		return localfs.Stamp{}, err
 	}
 	manifest, ignored := h.newFilter(at).splitManifest(manifest)
-	plan := &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}}
+	plan := newStaging()
 	if info, err := at.Parent.Stat(at.Name); err == nil && info.IsDirectory() && at.Known.IsBundle() {
 		local, err := h.scanBundle(at, scanOptions{})
 		if err != nil {

@@ -363,10 +363,10 @@ func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
 	if err != nil {
 		return err
 	}
-	for _, next := range local.entries {
-		if next.role == roleIgnored && !next.stamp.IsDirectory() {
-			return fmt.Errorf("deleted in the project, but kept here for the ignored member %q", next.path)
-		}
+	if ignoredPath := local.findFile(roleIgnored); ignoredPath != "" && at.IsPurged {
+		return h.removeMembers(at, expected)
+	} else if ignoredPath != "" {
+		return fmt.Errorf("deleted in the project, but kept here for the ignored member %q", ignoredPath)
 	}
 	displacedName, err := local.displaceBundle(at)
 	if err != nil {
@@ -374,4 +374,14 @@ func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
 	}
 	removeCache(h.getCachePath(at.Path, local.root.Inode))
 	return discardTree(at.Parent, displacedName)
+}
+
+// removeMembers exchanges a bundle for one that has only its ignored entries.
+func (h *Handler) removeMembers(at leaf.Location, expected localfs.Stamp) error {
+	temporaryName := localfs.NewTemporaryName()
+	if err := at.Parent.CreateDirectory(temporaryName); err != nil {
+		return err
+	}
+	err := h.replaceBundle(at, temporaryName, newStaging(), expected)
+	return errors.Join(err, h.CleanUp(at.Parent, temporaryName))
 }
