@@ -44,7 +44,12 @@ before the first removal. A sweep for unclaimed blobs would find them too, but m
 - A host fetched its erased copy again, because it saw a loss. That showed in 11 of 24 loaded runs of one test, and ended when the pool learned of erasures.
 - A trial with only the docs found six faults: a revert replaced a readable file by a pruned version; a rename in a stopped folder published the file again; a folder
   stored the bytes of a copy while recognizing it; purging `.pmeshignore` published private files; the other side of a purged conflict copy was called a survivor;
-  and a bundle with an ignored member stays on the disk. The last one remains, and `purge --list` reports the blocked folder.
+  and a bundle with an ignored member stays on the disk. Such a bundle is now exchanged for one with only its ignored members.
+  Removing the members one by one would leave half a bundle to be published after a crash.
+- Undoing a directory's delete wrote versions without their bytes, even offline. Fetching them would rule the command out on a small follower, so it syncs with a
+  holder before and after it writes.
+- A prune spared a version that a concurrent move had listed, but a later purge hid that version, and a repeat of the prune then freed it within the purge's delay.
+  A prune now skips what a cancel would list.
 
 ## Evidence
 

@@ -12,6 +12,9 @@ func (s *Server) getBlob(call *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.peer.Purges().CheckBlobReadable(ref); err != nil {
+		return err
+	}
 	data, err := s.readBlob(ref)
 	if errors.Is(err, errcode.NotFound) {
 		return errcode.NotFound.Errorf("blob %s is not on this device", ref)

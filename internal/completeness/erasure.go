@@ -72,6 +72,36 @@ func (t *Tracker) IsReferenced(id claim.ProjectID, root tree.Root) (isReferenced
 	return isReferenced, errors.Join(err, visitErr)
 }
 
+// ContainingVersions is a set of complete versions of one project.
+type ContainingVersions struct{ rootRows map[string]bool }
+
+// IsEmpty reports whether the set has no version.
+func (c ContainingVersions) IsEmpty() bool { return len(c.rootRows) == 0 }
+
+// RemoveVersion does nothing if the set lacks version.
+func (c ContainingVersions) RemoveVersion(version Version) {
+	delete(c.rootRows, string(encodeRootRow(version.Claim, claim.Reference{Root: version.Root, Permanode: version.Permanode})))
+}
+
+// FindContainingVersions returns the complete versions whose trees contain the blob ref. Moves do not count.
+func (t *Tracker) FindContainingVersions(project claim.ProjectID, ref blob.Ref) (versions ContainingVersions, err error) {
+	versions.rootRows = map[string]bool{}
+	isVisited := map[referrer]bool{}
+	for prefixes := [][]byte{ref[:]}; len(prefixes) > 0 && err == nil; {
+		var parents [][]byte
+		err = t.sets.GetContentSet(project).VisitRows(prefixes, func(_ int, row []byte) bool {
+			if source := decodeReferrer(row); source.isVersion {
+				versions.rootRows[string(row)] = true
+			} else if source.kind == referrerParent && !isVisited[source] {
+				isVisited[source], parents = true, append(parents, source.parentPrefix[:])
+			}
+			return true
+		})
+		prefixes = parents
+	}
+	return versions, err
+}
+
 // removalSimulation computes what RemoveUnreferenced would remove if some root rows of one project were gone.
 type removalSimulation struct {
 	tracker      *Tracker

@@ -262,6 +262,17 @@ func (v *View) IsListedVersion(permanode, claimRef blob.Ref, root tree.Root) boo
 	return n.content.overflowCount > 0 && isOverflowRecord(v.readRow(v.buildRecordKey(registerID{permanode: permanode, key: claim.KeyContent}, claimRef)))
 }
 
+// HasHiddenHead reports whether canceling a purge could make the version of a claim, which has the tree root, listed.
+func (v *View) HasHiddenHead(permanode, claimRef blob.Ref, root tree.Root) bool {
+	return slices.ContainsFunc(v.loadNode(permanode).hiddenHeads, func(hidden hiddenHead) bool {
+		if !hidden.isMove {
+			return hidden.claim == claimRef
+		}
+		move, _ := v.GetOperation(permanode, claim.KeyMovedContent, hidden.claim)
+		return move.Content().Root == root
+	})
+}
+
 // MayHavePurged is false if no purge or prune names a version of the claim.
 func (v *View) MayHavePurged(claimRef blob.Ref) bool {
 	for range v.scanRows(v.buildPurgeKey(purgeNamed, claimRef), nil) {

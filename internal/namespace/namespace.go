@@ -63,6 +63,9 @@ type Options struct {
 	ListAccomplices func() []claim.DeviceID
 	// RequestMergeResult, if set, is called when a request waits for the bytes of a merge record.
 	RequestMergeResult func(project claim.ProjectID, permanode, record blob.Ref)
+	// SyncWithHolders, if set, exchanges the project's claims and purges with the neighbors. It fails unless that
+	// reaches a keeper, or a reachable device holds one of entries.
+	SyncWithHolders func(ctx context.Context, project claim.ProjectID, entries []Entry) error
 }
 
 // Namespace has the file commands and queries of all projects. It is safe for concurrent use.

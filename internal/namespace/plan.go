@@ -28,6 +28,8 @@ type plan struct {
 	commandOptions
 	// commitBody saves one claim.
 	commitBody func(claim.Body) (*claim.Claim, error)
+	// allowsAbsentContent is set once runFetchingCommand has reached the holders of the content that this peer lacks.
+	allowsAbsentContent bool
 
 	body     claim.Body
 	bodySize int

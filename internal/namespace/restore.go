@@ -19,7 +19,8 @@ import (
 type restoration struct {
 	*plan
 	options RestoreOptions
-	check   contentCheck
+	// check has the versions that are fetched first, and undeleted those of the deleted files in a directory, which are not.
+	check, undeleted contentCheck
 	// passes[k] has the steps that write the conflict copy number k of each name, and passes[0] all others.
 	// Each pass has its own claims, so a claim names one content of a path.
 	passes [][]func()
@@ -27,7 +28,7 @@ type restoration struct {
 
 // Restore writes new versions with a past state of the file or directory at path, which may be deleted.
 // It does not undo moves: each file is restored at its last location. It first fetches the version of a
-// single file, and each version that replaces a listed one.
+// single file, and each version that replaces a listed one. The other versions need a reachable holder.
 func (n *Namespace) Restore(ctx context.Context, project claim.ProjectID, path string, options RestoreOptions) (Summary, error) {
 	if !options.Version.IsZero() && !options.At.IsZero() {
 		return Summary{}, errcode.Invalid.Errorf("version %s and time %s cannot both be given", options.Version, units.FormatTime(options.At))
@@ -40,9 +41,15 @@ func (n *Namespace) Restore(ctx context.Context, project claim.ProjectID, path s
 }
 
 func (n *Namespace) planRestore(p *plan, path string, options RestoreOptions) error {
-	r := &restoration{plan: p, options: options, check: contentCheck{resolver: p.resolver}}
-	if err := cmp.Or(r.collectSteps(n, path), r.check.getError()); err != nil {
+	r := &restoration{plan: p, options: options, check: contentCheck{resolver: p.resolver}, undeleted: contentCheck{resolver: p.resolver}}
+	if err := r.collectSteps(n, path); err != nil {
 		return err
+	}
+	if err := cmp.Or(r.undeleted.err, r.check.getError()); err != nil {
+		return err
+	}
+	if len(r.undeleted.missing) > 0 && !p.allowsAbsentContent {
+		return &absentContentError{missingContentError{entries: r.undeleted.missing}}
 	}
 	for index, steps := range slices.Backward(r.passes) {
 		previousTimestamp := p.greatestTimestamp
@@ -193,6 +200,14 @@ func (r *restoration) undeleteVersions(revisions []revision) {
 	}
 }
 
+// undeleteDescendant is undeleteVersions for a name in the restored directory at parentPath.
+func (r *restoration) undeleteDescendant(parentPath string, revisions []revision) {
+	for index := range revisions {
+		r.undeleted.addVersion(slashpath.Join(parentPath, revisions[index].owner.Name), &revisions[index].Head)
+	}
+	r.undeleteVersions(revisions)
+}
+
 func (r *restoration) undeleteDirectory(permanode blob.Ref) {
 	r.summary.ChangedCount++
 	r.addStep(0, func() {
@@ -241,7 +256,7 @@ func (r *restoration) undeleteDirectories(path string, directories []fold.Child,
 		if err := cmp.Or(checkDepth(childPath), r.checkUndelete(childPath, subdirectories, revisions, top)); err != nil {
 			return err
 		}
-		r.undeleteVersions(revisions)
+		r.undeleteDescendant(path, revisions)
 		if err := r.undeleteDirectories(childPath, subdirectories, top); err != nil {
 			return err
 		}
@@ -305,7 +320,7 @@ func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeT
 	listed := slices.DeleteFunc(slices.Clone(files), func(file fold.Child) bool { return file.IsDeleted() })
 	switch {
 	case len(listed) == 0:
-		r.undeleteVersions(revisions)
+		r.undeleteDescendant(parentPath, revisions)
 	case len(revisions) > 0:
 		r.overwriteFile(r.getRealItem(&item{path: parentPath}, listed), &revisions[0])
 	case r.options.DeleteNewer:

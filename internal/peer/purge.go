@@ -1,6 +1,10 @@
 package peer
 
 import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/purge"
 )
 
@@ -20,4 +24,9 @@ func (p *Peer) startPurges(listing *purge.Listing) {
 		Committer: subscribedCommitter{p}, CommitToCatalog: p.commitOwnClaims, IsRevoked: p.IsRevoked, Now: p.Now, Logger: p.logger,
 	})
 	p.addCloser(p.purges.Close)
+}
+
+// syncWithHolders lets the namespace, which is opened first, call the purge service.
+func (p *Peer) syncWithHolders(ctx context.Context, project claim.ProjectID, entries []namespace.Entry) error {
+	return p.purges.SyncWithHolders(ctx, project, entries)
 }

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/blob"
@@ -44,6 +45,8 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 				case isAdded[version.Version]:
 				case view.IsListedVersion(version.Permanode, version.Claim, version.Root):
 					page.listed = append(page.listed, version)
+				case purge.IsPrune && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
+					// The purge that hides the version erases it, after its own delay.
 				default:
 					page.unlisted = append(page.unlisted, version)
 				}
@@ -119,4 +122,42 @@ func (s *Service) CheckReadable(project claim.ProjectID, claimRef blob.Ref, root
 		}
 		return errcode.NotFound.Errorf("version %s was purged or pruned", claimRef)
 	})
+}
+
+// CheckBlobReadable returns errcode.NotFound if complete versions contain the blob ref, and purges cover all of them. It disregards prunes.
+func (s *Service) CheckBlobReadable(ref blob.Ref) error {
+	if s.catalog.GetPurgeRevision() == 0 {
+		return nil
+	}
+	isReferenced := false
+	for _, project := range s.catalog.ListSubscribedProjects() {
+		versions, err := s.options.Content.FindContainingVersions(project.ID, ref)
+		if !versions.IsEmpty() && err == nil {
+			isReferenced, err = true, s.removePurgedVersions(project.ID, versions)
+		}
+		if !versions.IsEmpty() || err != nil {
+			return err
+		}
+	}
+	if isReferenced {
+		return errcode.NotFound.Errorf("blob %s belongs only to purged versions", ref)
+	}
+	return nil
+}
+
+// removePurgedVersions reads only the unfinished purges, because an erased version is not complete.
+func (s *Service) removePurgedVersions(project claim.ProjectID, versions completeness.ContainingVersions) error {
+	erasures, err := s.options.Retention.ListErasures(project)
+	folded, readErr := s.readFolded(project)
+	for _, purge := range s.catalog.ListPurges(project) {
+		if err == nil && !purge.IsPrune && !purge.IsCanceled && erasures[purge.ID] == nil && folded.hasAllLists(purge) {
+			err = s.scanCovered(purge, func(page coveredVersions) error {
+				for _, version := range page.unlisted {
+					versions.RemoveVersion(version.Version)
+				}
+				return nil
+			})
+		}
+	}
+	return errors.Join(err, readErr)
 }

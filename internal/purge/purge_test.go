@@ -206,3 +206,28 @@ func TestIgnoreRulesArePurgedOnlyByTheirOwnPath(t *testing.T) {
 	d.purgePath("film/.pmeshignore")
 	d.requireUnlisted("film/.pmeshignore")
 }
+
+func TestBlobOfAPurgedFileIsRefusedDuringTheDelayUnlessAnotherFileHasIt(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	mesh.CreateProject("archive")
+	root := d.Node.PutFile(mesh.project, "a", []byte(generateClip(1))).Content.Root
+	d.WriteFile("archive/twin", generateClip(1))
+	_, moveErr := d.Node.Namespace().Move(t.Context(), mesh.project, "a", mesh.project, "b", namespace.MoveOptions{})
+	children, err := d.Node.Content().ReadChildren(root)
+	testutil.RequireNoError(t, errors.Join(moveErr, err))
+	requireResult := func(expected error) {
+		t.Helper()
+		for _, ref := range []blob.Ref{root.Ref, children[0].Ref} {
+			if _, err := d.GetBlob(t.Context(), ref.String()); !errors.Is(err, expected) {
+				t.Fatalf("blob %s: expected the error %v, actual %v", ref, expected, err)
+			}
+		}
+	}
+	id := d.purgePath("film/b").ID
+	requireResult(nil)
+	d.purgePath("archive/twin")
+	requireResult(errcode.NotFound)
+	d.cancelPurge(id)
+	requireResult(nil)
+}
