@@ -50,6 +50,8 @@ before the first removal. A sweep for unclaimed blobs would find them too, but m
   holder before and after it writes.
 - A prune spared a version that a concurrent move had listed, but a later purge hid that version, and a repeat of the prune then freed it within the purge's delay.
   A prune now skips what a cancel would list.
+- A forged prune of current versions changed no listing during its delay, and a later delete then freed them at once. The delay's record now has a digest of the
+  versions that the prune spares, and a change of it starts the delay again.
 
 ## Evidence
 

@@ -35,7 +35,7 @@ func (s *Service) forgetAbsentVersions(ctx context.Context, purge catalog.Purge)
 	if isDeleted, err := s.isDeletedElsewhere(purge); !isDeleted {
 		return false, err
 	}
-	storedCount, err := s.options.Retention.ForgetAbsentVersions(ctx, s.newErasure(purge, func() error { return s.checkInForce(purge.ID) }))
+	storedCount, err := s.options.Retention.ForgetAbsentVersions(ctx, s.newErasure(purge, nil, func() error { return s.checkInForce(purge.ID) }))
 	s.hasStoredVersions[purge.ID] = storedCount > 0 && err == nil
 	return storedCount == 0 && err == nil, err
 }

@@ -18,6 +18,8 @@ import (
 type coveredVersions struct {
 	// listed has those that must stay, because a listing shows them or merges them.
 	unlisted, listed []retention.ErasedVersion
+	// hidden has the versions of a prune that a cancel could list. The purge that hides them erases them, after its own delay.
+	hidden []retention.ErasedVersion
 }
 
 // readListedFiles visits the files that the list ref of a purge names.
@@ -46,7 +48,7 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 				case view.IsListedVersion(version.Permanode, version.Claim, version.Root):
 					page.listed = append(page.listed, version)
 				case purge.IsPrune && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
-					// The purge that hides the version erases it, after its own delay.
+					page.hidden = append(page.hidden, version)
 				default:
 					page.unlisted = append(page.unlisted, version)
 				}
@@ -61,6 +63,25 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 		}
 	}
 	return nil
+}
+
+// examineSpared returns the versions that a prune names and must not erase. Nobody can notice that a listed version
+// is pruned, so the delay starts again if such a version may have ceased to be listed since the previous call.
+func (s *Service) examineSpared(purge catalog.Purge) (isSpared map[completeness.Version]bool, isRestarted bool, err error) {
+	if !purge.IsPrune {
+		return nil, false, nil
+	}
+	isSpared, digest := map[completeness.Version]bool{}, blob.ComputeRef(nil)
+	err = s.scanCovered(purge, func(page coveredVersions) error {
+		for _, version := range slices.Concat(page.listed, page.hidden) {
+			isSpared[version.Version], digest = true, blob.ComputeRef(slices.Concat(digest[:], version.Permanode[:], version.Claim[:]))
+		}
+		return s.tasks.Context().Err()
+	})
+	if isRestarted = err == nil && s.delays.recordSpared(purge.ID, digest); err == nil {
+		s.changed.Notify() // runListing counts and saves the delays.
+	}
+	return isSpared, isRestarted, err
 }
 
 // listCovered returns the named versions of a file and, unless isPrune, the merges of them. A move that is not named

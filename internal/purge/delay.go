@@ -19,7 +19,7 @@ import (
 
 const (
 	delayFileName = "purge-delays"
-	delayMagic    = "PMD\x01"
+	delayMagic    = "PMD\x02"
 	// The time is counted about ticksPerDelay times in one delay, within these limits.
 	ticksPerDelay   = 20
 	minTickInterval = 250 * time.Millisecond
@@ -47,6 +47,8 @@ type delayEntry struct {
 	elapsed     time.Duration
 	// countTime is the monotonic time up to which elapsed is counted. It is zero while the delay is not running.
 	countTime time.Time
+	// sparedDigest is the last argument of recordSpared, or zero.
+	sparedDigest blob.Ref
 }
 
 func loadDelayTable(directory string, delay time.Duration, logger *slog.Logger) *delayTable {
@@ -73,7 +75,7 @@ func (t *delayTable) decodeEntries(data []byte) error {
 	decoder := codec.NewDecoder(body[len(delayMagic):])
 	for decoder.Len() > 0 && decoder.Err() == nil {
 		id := decoder.ReadRef()
-		t.entries[id] = &delayEntry{arrivalTime: time.Unix(0, int64(decoder.ReadUint64())), elapsed: time.Duration(decoder.ReadBounded(math.MaxInt64))}
+		t.entries[id] = &delayEntry{arrivalTime: time.Unix(0, int64(decoder.ReadUint64())), elapsed: time.Duration(decoder.ReadBounded(math.MaxInt64)), sparedDigest: decoder.ReadRef()}
 	}
 	return decoder.Finish()
 }
@@ -88,6 +90,7 @@ func (t *delayTable) saveChanges(minInterval time.Duration) (isCurrent bool) {
 	data := []byte(delayMagic)
 	for id, entry := range t.entries {
 		data = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(entry.arrivalTime.UnixNano())), uint64(entry.elapsed))
+		data = append(data, entry.sparedDigest[:]...)
 	}
 	checksum := blob.ComputeRef(data)
 	err := atomicfile.Write(t.path, append(data, checksum[:]...))
@@ -126,6 +129,27 @@ func (t *delayTable) resetDelay(id blob.Ref) {
 	defer t.mutex.Unlock()
 	t.isDirty = t.isDirty || t.entries[id] != nil
 	delete(t.entries, id)
+}
+
+// recordSpared saves the digest of the versions that a prune spares. If it spared others before, its delay starts again.
+func (t *delayTable) recordSpared(id, digest blob.Ref) (isRestarted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.entries[id]
+	if entry == nil || entry.sparedDigest == digest {
+		return false
+	}
+	if isRestarted = !entry.sparedDigest.IsZero() && entry.sparedDigest != blob.ComputeRef(nil); isRestarted {
+		entry.elapsed = 0
+	}
+	entry.sparedDigest, t.isDirty = digest, true
+	return isRestarted
+}
+
+func (t *delayTable) hasSparedDigest(id blob.Ref) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[id] != nil && !t.entries[id].sparedDigest.IsZero()
 }
 
 func (t *delayTable) getRemaining(id blob.Ref) time.Duration {

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/catalog"
 	"github.com/permanode-mesh/pmesh/internal/catchup"
 	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/timing"
@@ -69,6 +70,9 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 	}
 	due := slices.DeleteFunc(unfinished, func(purge catalog.Purge) bool {
 		isDue := s.delays.getRemaining(purge.ID) == 0
+		if !s.delays.hasSparedDigest(purge.ID) && err == nil {
+			_, _, err = s.examineSpared(purge)
+		}
 		if !isDue && err == nil {
 			isDue, err = s.forgetAbsentVersions(ctx, purge)
 		}
@@ -211,14 +215,20 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 	if err := a.restoreListed(purge); err != nil {
 		return err
 	}
-	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, check))
+	isSpared, isRestarted, err := a.examineSpared(purge)
+	if isRestarted || err != nil {
+		return cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
+	}
+	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, isSpared, check))
 }
 
-func (s *Service) newErasure(purge catalog.Purge, check func() error) retention.Erasure {
+func (s *Service) newErasure(purge catalog.Purge, isSpared map[completeness.Version]bool, check func() error) retention.Erasure {
 	return retention.Erasure{
 		Project: purge.Project, Purge: purge.ID, Check: check,
 		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
-			return s.scanCovered(purge, func(page coveredVersions) error { return visit(page.unlisted) })
+			return s.scanCovered(purge, func(page coveredVersions) error {
+				return visit(slices.DeleteFunc(page.unlisted, func(version retention.ErasedVersion) bool { return isSpared[version.Version] }))
+			})
 		},
 	}
 }

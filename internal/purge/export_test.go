@@ -5,7 +5,10 @@ func (s *Service) EndDelay(id string) error {
 	purge, err := s.findPurge(id)
 	s.delays.mutex.Lock()
 	defer s.delays.mutex.Unlock()
-	s.delays.entries[purge.ID] = &delayEntry{elapsed: s.delays.delay}
+	if s.delays.entries[purge.ID] == nil {
+		s.delays.entries[purge.ID] = &delayEntry{}
+	}
+	s.delays.entries[purge.ID].elapsed, s.delays.isDirty = s.delays.delay, true
 	s.erasureDue.Notify()
 	return err
 }

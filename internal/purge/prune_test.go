@@ -2,6 +2,8 @@ package purge_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -124,8 +126,20 @@ func TestForgedPruneOfACurrentVersionNeitherHidesNorFreesIt(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	forged, err := d.Node.Replica().CommitLocal(t.Context(), body)
 	testutil.RequireNoError(t, err)
-	finishPurge(forged[0].Ref.String(), d)
+	id := forged[0].Ref.String()
+	testutil.RequireNoError(t, d.Node.Purges().EndDelay(id))
+	d.waitForState(id, apitype.PurgeDeleted, "")
 	testutil.RequireEqual(t, generateClip(1), d.ReadFile("film/a"))
+
+	// The version gets a whole delay once it is no longer listed. An index rebuild repeats the prune.
+	_, err = d.Node.Namespace().Delete(t.Context(), mesh.project, "a", namespace.DeleteOptions{})
+	d.Stop()
+	testutil.RequireNoError(t, errors.Join(err, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index"))))
+	d.restart()
+	d.waitForState(id, apitype.PurgePending, "")
+	requireStored(generateClip(1), d)
+	finishPurge(id, d)
+	requireErased(generateClip(1), d)
 }
 
 func TestRevertLeavesAFileWhoseEarlierVersionIsPruned(t *testing.T) {
