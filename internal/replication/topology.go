@@ -26,6 +26,10 @@ const (
 	keeperLinkDuration = 5 * time.Minute
 	// expediteInterval keeps the scan of a project's rings out of most saves.
 	expediteInterval = time.Second
+	// A plan takes time, partly under the engine's mutex, for each pair of project and neighbor. Plans with thousands
+	// of pairs are therefore spaced by planDelayPerNeighbor for each, rounded down to planDelayStep.
+	planDelayPerNeighbor = 25 * time.Microsecond
+	planDelayStep        = 25 * time.Millisecond
 	// dialTimeout bounds one Transport.Connect, which has its own shorter timeout for each path.
 	dialTimeout = 20 * time.Second
 )
@@ -142,6 +146,9 @@ func (t *topology) maintainLinks() {
 			t.engine.group.Go(func() { t.dialDevice(device) })
 		}
 		t.applyNeighbors(plan.Neighbors)
+		if delay := (time.Duration(len(plan.Neighbors)) * planDelayPerNeighbor).Truncate(planDelayStep); delay > 0 {
+			_ = timing.Sleep(t.engine.group.Context(), delay) // runLoop checks the context.
+		}
 		return timing.SelectEarliest(regroupTime, plan.NextUpdate)
 	})
 }
