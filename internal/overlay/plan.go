@@ -20,8 +20,8 @@ type Plan struct {
 
 // ComputePlan selects the neighbors and starts the dials that are due at now.
 func (s *Selector) ComputePlan(now time.Time) Plan {
-	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now, isSought: map[*candidate]bool{}}
-	builder.absentCount, builder.isInUse = s.countAbsent(), s.isInUse
+	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
+	builder.absentCount = s.countAbsent()
 	for ring := range s.iterateRings {
 		builder.addRing(ring)
 	}
@@ -34,7 +34,10 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 	}
 	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
 	for _, dial := range builder.dueDials {
-		if member := dial.member; !member.isDialing && s.dialCount < builder.getDialLimit(dial) {
+		if s.dialCount >= maxNearDialCount || (dial.priority >= nearRank && s.dialCount >= maxFarDialCount) {
+			break
+		}
+		if member := dial.member; !member.isDialing {
 			if member.attempts == nil {
 				member.attempts = &attemptHistory{firstStart: now}
 				builder.scheduleUpdate(now.Add(slowDialDelay))
@@ -59,20 +62,6 @@ type planBuilder struct {
 	dueDials []dueDial
 	// absentCount is the number of devices that share the budget of dials.
 	absentCount int
-	isInUse     map[claim.ProjectID]bool
-	// isSought has the far devices whose first dial is due for a project in use.
-	isSought map[*candidate]bool
-}
-
-// getDialLimit returns the number of running dials at which dial has to wait.
-func (b *planBuilder) getDialLimit(dial dueDial) int {
-	switch {
-	case dial.priority < nearRank:
-		return maxNearDialCount
-	case b.isSought[dial.member]:
-		return maxSearchDialCount
-	}
-	return maxFarDialCount
 }
 
 func (b *planBuilder) scheduleUpdate(deadline time.Time) {
@@ -92,7 +81,7 @@ func (b *planBuilder) isDue(deadline time.Time) bool {
 
 // addRing selects the first connected successor and finds the due dials before it. Each skipped
 // successor allows one more first dial in parallel, so the search widens exponentially. Once the first
-// successor has had slowDialDelay, the recent devices are dialed out of turn, unless the ring has a neighbor.
+// successor has had slowDialDelay, the recent devices are dialed out of turn.
 func (b *planBuilder) addRing(ring ring) {
 	connectedIndex := ring.findFirstConnected()
 	isClosed := connectedIndex < len(ring.successors)
@@ -102,7 +91,7 @@ func (b *planBuilder) addRing(ring ring) {
 	firstDialBudget := 1
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
-		case member.isRecent && !isClosed && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
+		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)
 			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})
 		case firstDialBudget == 0:
@@ -112,9 +101,6 @@ func (b *planBuilder) addRing(ring ring) {
 		case member.attempts == nil:
 			firstDialBudget--
 			b.addDial(member, rank)
-			if rank >= nearRank && b.isInUse[ring.project] {
-				b.isSought[member] = true
-			}
 		case member.isDialing && !member.hasFailed() && !b.isDue(member.attempts.lastStart.Add(slowDialDelay)):
 			firstDialBudget--
 		default:

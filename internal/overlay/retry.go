@@ -56,9 +56,8 @@ func (c *candidate) addJitter(delay time.Duration) time.Duration {
 }
 
 // ExpediteProject makes the near and the recent devices that the rings of project skip due, each at most once in
-// expeditedRetryDelay, and widens their search. It reports whether the plan may have changed.
+// expeditedRetryDelay. It reports whether the plan may have changed.
 func (s *Selector) ExpediteProject(project claim.ProjectID) (hasChanged bool) {
-	hasChanged, s.isInUse[project] = !s.isInUse[project], true
 	for _, ring := range s.rings[project] {
 		for rank, member := range ring.successors[:ring.findFirstConnected()] {
 			if (rank < nearRank || member.isRecent) && member.hasFailed() && !member.attempts.isExpedited {

@@ -16,8 +16,6 @@ const (
 	// The bounds on concurrent dials, for near and for other successors.
 	maxNearDialCount = 512
 	maxFarDialCount  = 24
-	// maxSearchDialCount replaces maxFarDialCount for the first dial of each device in a project that is in use here.
-	maxSearchDialCount = 256
 )
 
 // candidate is the reachability of one device.
@@ -67,14 +65,12 @@ type Selector struct {
 	hubs []claim.DeviceID
 	// absent holds the absent devices, and some that no longer are.
 	absent map[*candidate]bool
-	// isInUse has the projects that were passed to ExpediteProject since the last wake or network change.
-	isInUse map[claim.ProjectID]bool
 }
 
 // NewSelector returns the selector of the device self.
 func NewSelector(self claim.DeviceID) *Selector {
 	return &Selector{
-		self: self, absent: map[*candidate]bool{}, isInUse: map[claim.ProjectID]bool{},
+		self: self, absent: map[*candidate]bool{},
 		candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{},
 	}
 }
@@ -136,7 +132,6 @@ func (s *Selector) HintReachable(device claim.DeviceID) {
 		s.getCandidate(device).isHinted = true
 		return
 	}
-	clear(s.isInUse)
 	for _, member := range s.candidates {
 		if !member.isDialing {
 			member.attempts = nil
