@@ -23,6 +23,9 @@ const (
 	catchUpSearchRoundCount = 20
 	// lossSearchWidth is the number of subscribers that a project links to at once after a loss of claims.
 	lossSearchWidth = 8
+	// A project with more than maxEagerSearchCount subscribers left to try gives its neighbors ringReadinessDelay to become ready.
+	maxEagerSearchCount = 16
+	ringReadinessDelay  = 15 * time.Second
 )
 
 // readiness is whether a project may answer requests. The tracker has the durable part of it, and
@@ -129,7 +132,7 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 	remaining = slices.DeleteFunc(remaining, subscribed.wait.HasExchanged)
 	observed := e.observeLocked(subscribed, len(remaining))
 	// Without a reason to search, each further link would only be one more exchange to wait for.
-	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || !subscribed.wait.HasReadyExchange())
+	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || (!subscribed.wait.HasReadyExchange() && !subscribed.awaitsRingsLocked(now, len(remaining))))
 	if subscribed.isCatchingUp && observed.IsCatalogReady && !now.Before(subscribed.nextSearchTime) &&
 		(needsSource || subscribed.minSearchWidth > searchWidth) {
 		width := subscribed.minSearchWidth
@@ -141,6 +144,13 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 		observed = e.observeLocked(subscribed, len(remaining))
 	}
 	return subscribed.wait.Check(now, observed), subscribed.wait.CheckTime()
+}
+
+// awaitsRingsLocked reports whether readiness is still expected to arrive through a neighbor. When many devices
+// subscribe at once, it takes several hops, and their searches would meanwhile multiply the links of the mesh.
+func (p *project) awaitsRingsLocked(now time.Time, remainingCount int) bool {
+	return remainingCount > maxEagerSearchCount && now.Sub(p.wait.StartTime()) < ringReadinessDelay &&
+		slices.ContainsFunc(p.channels, func(c *channel) bool { return p.wait.HasExchanged(c.session.link.Remote()) })
 }
 
 func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.Observation {
