@@ -107,7 +107,8 @@ func (p *Planner) planRevival(directory *Node) Operation {
 	operation := p.takeRemoteName(directory, KindPublishEntry)
 	if operation.Kind == KindPublishEntry && operation.Node == nil {
 		operation.Node, operation.KeepsSubstitute = directory, nil != p.Trees.FindInGroup(directory.Local.Location, func(other *Node) bool {
-			return other != directory && other.IsDirectory && other.Remote != nil && other.Local != nil && other.Local.Location == directory.Local.Location
+			return other != directory && other.IsDirectory && other.Remote != nil && other.Local != nil && other.Local.Location == directory.Local.Location &&
+				(directory.Local.HasSubstitute() || !other.Local.HasSubstitute())
 		})
 		operation.UsesSubstitute = operation.UsesSubstitute || operation.KeepsSubstitute
 	}

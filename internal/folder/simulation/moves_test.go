@@ -172,3 +172,20 @@ func TestDirectoryOnFATThatKeepsAFileHasNotMoved(t *testing.T) {
 		first.runCommands("mv b/swapped spare, mv a/swapped b/swapped, mv spare a/swapped")
 	})
 }
+
+// On FAT the new file settles for so long that the moved directory takes a substitute name meanwhile.
+func TestDeletedDirectoryWithANewFileMergesWithTheOneThatIsMovedToItsName(t *testing.T) {
+	runScriptOn(t, exFAT, []string{"a", "b"}, func(first, second *device) {
+		first.savePath("a/moved")
+		first.converge()
+		for _, command := range []string{"rm b", "mv a b"} {
+			first.runCommands(command)
+			first.runFor(settleDuration)
+		}
+		second.savePath("b/new")
+		first.converge()
+		for _, d := range first.devices {
+			testutil.RequireEqual(t, ` b/ b/moved="save 000" b/new="save 001"`, d.describeFiles())
+		}
+	})
+}
