@@ -123,11 +123,12 @@ func (q *commitQueue) promoteLocalWritesLocked() int {
 	for _, write := range q.writes {
 		if write.YieldsToLocal {
 			yielding, recordCount = append(yielding, write), recordCount+len(write.Records)
-		} else if write.IsLocal && !slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindMark }) {
-			local = append(local, write)
-		} else {
+			continue
+		}
+		if !write.IsLocal || slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindMark }) {
 			break // The meaning of a mark depends on the records before it.
 		}
+		local = append(local, write)
 	}
 	if q.hasYielded = !q.hasYielded && len(local) > 0 && recordCount > maxSharedRecordCount; !q.hasYielded {
 		return len(q.writes)
