@@ -47,6 +47,7 @@ of which 43% is compression at rest and 10% is reading for deltas. That is 4.3 C
 I blamed the first row on every peer stepping in at once, which was wrong or only part of it: with the longer turns, 300 peers on 8 cores still did not finish. A profile showed 53% of the CPU time in dials.
 Each retry round of a stalled download links to eight authors and three other subscribers, and 300 staggered downloads make a round every 250 ms. Such searches are now 8 s apart
 while more than eight authors are awaited. After 170 s a peer then lacked 214 of the 300 versions on average, against 285 (one run each), so this helps but does not end the collapse.
+With 100 peers on 8 cores, three runs took 23-37 s before it, 25-29 s with it, and 17-29 s once a merge also stopped fetching many versions as reads.
 Devices that stepped in also recorded merges of the two or three versions that they had, which all others tried to recompute; a merge now waits until at least half have arrived.
 
 Not tried: letting only the author fetch the heads, over direct links. It would shorten the benchmark on few cores, but delays the copies of
