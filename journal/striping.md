@@ -68,3 +68,11 @@ A keeper with five neighbors needs all of them at every moment, so the rings alo
 
 `home-text` found two faults that XML had hidden: a 2 MB CSV file with 3,000 insertions had not arrived after 97 s. Its [delta was too long](delta-matching.md), and without a delta the edit
 ranked behind 800 smaller clips. `home-media` rewrites 500 kB, as a gzipped project file does. One copy of that takes 0.2 s, so files of up to 1 MiB are now urgent on slow links.
+
+Their p99 is 0.7 to 2.0 s over all runs, with the worst on busy hosts. The limit for 500 kB is 0.55 s. That tail was not traced.
+
+## The final runs
+
+[Performance](../docs/performance.md#saves-on-home-links) has the figures of `beb5d0c` and of commits a few minutes later. The VMs were not idle: their hosts withheld 2 to 40% of their CPU time, and the two
+runs above 1 s had the most. On separate machines a throwaway script saved the files, and compared the SHA-256 of each arrival. Syncthing's trial often hung before its first save,
+mostly because one device never got another's index at the start. Three fault workloads with 12 peers on slow uplinks had no violation.

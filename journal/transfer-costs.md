@@ -28,3 +28,9 @@ make the result depend on the old file's stamp. macOS's `clonefile` also copies 
 The folder was idle, as designed. The follower's pin requested 4,096 absent files again every second, which evicted the stalled downloads, which watched again on every link. With
 5,000 files that took 9% of each uplink. Now it requests them when its sources change, and stalled downloads without any offer share one retry round. The first version fed itself: each
 request started a search, whose new links counted as new sources.
+
+**The goal of 0.1% is still missed,** at 0.46 to 0.49%, after a first pass through all files that takes about 22 s of CPU time. The limit is the 0.05% of an idle peer. In a profile of two minutes, the
+runtime's periodic garbage collection took 46%, and the check for a full disk 22%, because it scanned all downloads. Removing that scan gave 0.47% (one run). The rest needs a folder that does not keep
+50,000 waiting nodes in memory.
+
+A folder beyond the watch limit used 2.5% of a core with pauses of 50 times its scan, and 1.0 to 2.1% with 70 times.
