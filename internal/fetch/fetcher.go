@@ -79,7 +79,7 @@ type Fetcher struct {
 	awaitedSources map[*Source]struct{}
 	// uploadedParts holds the parts of each watched tree that were requested from this peer.
 	uploadedParts map[treeKey][]int
-	// externalParts holds the parts of each watched tree that have crossed the uplink of this LAN.
+	// externalParts holds the parts of each watched tree that have left this LAN.
 	externalParts map[treeKey]partSet
 	exports       map[treeKey][]export
 	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.

@@ -15,7 +15,7 @@ import (
 //
 // Inbound, a device reserves a part with its LAN neighbors before it requests the part from outside, and they
 // fetch it from that device. Outbound, the devices tell each other and their outside watchers which parts are
-// external, that is, exist outside the LAN. A watcher then waits for its other neighbors to get those parts.
+// external, that is, were sent out of the LAN. A watcher then waits for its other neighbors to get those parts.
 // Both waits have a timeout, so neither can prevent a download. journal/lan-rings.md has the alternatives.
 const (
 	// reservationDelay plus two LAN round trips is how long a device waits for a conflicting reservation.
@@ -157,14 +157,10 @@ func (a *attempt) confirmReservation(ctx context.Context) bool {
 	f := a.fetcher
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if slices.ContainsFunc(a.download.holders, func(other *holder) bool {
+	return !slices.ContainsFunc(a.download.holders, func(other *holder) bool {
 		link := other.source.link
 		return link.IsLAN() && (other.canSupply(a.unit) || (other.hasReserved(a.unit) && link.Remote().Compare(f.options.Self) < 0))
-	}) {
-		return false
-	}
-	f.announceExternalLocked(a.job.key, a.unit.partIndex, true)
-	return true
+	})
 }
 
 // wasDeferredLocked reports whether the source may have refused the request because its part is external.

@@ -132,7 +132,7 @@ type blobRequest struct {
 	// maxSize bounds the total plain size of the blobs in the reply.
 	maxSize int
 	refs    []blob.Ref
-	// mayDefer lets the source refuse a part that has already crossed the uplink of its LAN.
+	// mayDefer lets the source refuse a part that has already left its LAN.
 	mayDefer bool
 }
 
@@ -194,7 +194,7 @@ const (
 	// that it has stopped without getting them.
 	offerReserved
 	offerReleased
-	// offerExternal means that the listed parts have already crossed the uplink of the source's LAN.
+	// offerExternal means that the listed parts have already left the source's LAN.
 	offerExternal
 )
 
