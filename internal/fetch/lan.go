@@ -29,6 +29,9 @@ const (
 	// A source that delivers fastUplinkRate bytes per second is also asked for external parts, because other
 	// neighbors' home uplinks would be slower.
 	fastUplinkRate = 5 << 20
+	// A complete holder with more watchers than maxServedWatcherCount sends each part once even without LAN neighbors.
+	// All stalled keepers link to the author of a file, and would otherwise all request its last parts.
+	maxServedWatcherCount = 16
 )
 
 // lanState is what a holder has said about its LAN's uplink.
@@ -171,7 +174,8 @@ func (a *attempt) wasDeferredLocked() bool {
 
 // admitUploadLocked reports whether a request for a part of a watched tree is served.
 func (s *Source) admitUploadLocked(key treeKey, request blobRequest) bool {
-	if !s.link.IsSlow() || len(s.fetcher.listLANSourcesLocked(key)) == 0 {
+	isOverloaded := len(s.fetcher.watchers[key]) > maxServedWatcherCount && s.fetcher.downloads[key] == nil
+	if !s.link.IsSlow() || (!isOverloaded && len(s.fetcher.listLANSourcesLocked(key)) == 0) {
 		return true
 	}
 	if s.fetcher.externalParts[key].contains(request.partIndex) {
