@@ -32,6 +32,8 @@ const (
 	// A complete holder with more watchers than maxServedWatcherCount sends each part once even without LAN neighbors.
 	// All stalled keepers link to the author of a file, and would otherwise all request its last parts.
 	maxServedWatcherCount = 16
+	// exportSettleTime is the age from which a part that was sent completely is assumed to have been passed on.
+	exportSettleTime = 10 * time.Second
 )
 
 // lanState is what a holder has said about its LAN's uplink.
@@ -47,8 +49,9 @@ type lanState struct {
 
 // export is a part that became external by a request of recipient.
 type export struct {
-	recipient *Source
-	partIndex int
+	recipient   *Source
+	partIndex   int
+	requestTime time.Time
 }
 
 func (h *holder) hasReserved(unit *unit) bool {
@@ -181,7 +184,7 @@ func (s *Source) admitUploadLocked(key treeKey, request blobRequest) bool {
 	if s.fetcher.externalParts[key].contains(request.partIndex) {
 		return !request.mayDefer
 	}
-	s.fetcher.exports[key] = append(s.fetcher.exports[key], export{s, request.partIndex})
+	s.fetcher.exports[key] = append(s.fetcher.exports[key], export{s, request.partIndex, time.Now()})
 	s.fetcher.announceExternalLocked(key, request.partIndex, true)
 	return true
 }
@@ -221,11 +224,12 @@ func (f *Fetcher) announceExternalLocked(key treeKey, partIndex int, isExternal 
 }
 
 // releaseExportsLocked follows the end of the link. The parts that first left the LAN through it may not have arrived,
-// or may not have been passed on.
+// or may not have been passed on, unless the link was idle.
 func (s *Source) releaseExportsLocked() {
+	wasSending := len(s.remoteCalls) > 0 || s.link.QueuedBytes(transport.ClassBulk) > 0
 	for key, exports := range s.fetcher.exports {
 		s.fetcher.exports[key] = slices.DeleteFunc(exports, func(sent export) bool {
-			if sent.recipient == s {
+			if sent.recipient == s && (wasSending || time.Since(sent.requestTime) < exportSettleTime) {
 				s.fetcher.announceExternalLocked(key, sent.partIndex, false)
 			}
 			return sent.recipient == s

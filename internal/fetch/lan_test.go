@@ -104,3 +104,24 @@ func TestSilentLANNeighborIsBypassed(t *testing.T) {
 		mesh.Nodes[2].WaitForFile(20*time.Second, project, "clip", data)
 	})
 }
+
+func TestAuthorWithManyWatchersSendsEachPartOnce(t *testing.T) {
+	simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+		const fileSize = 1 << 20
+		createLAN(mesh, 0)
+		author, project := mesh.Nodes[0], mesh.CreateProject("film")
+		var sentBytes atomic.Int64
+		for _, keeper := range mesh.Nodes[1:] {
+			// With this delay, all keepers have linked to the author before the first one requests a part.
+			mesh.SetConditions(author, keeper, simtest.Conditions{Delay: 900 * time.Millisecond, BytesPerSecond: fileSize / 4, Filter: func(message []byte) []byte {
+				sentBytes.Add(int64(len(message)))
+				return message
+			}})
+		}
+		author.PutFile(project, "clip", testutil.GenerateBytes(1, fileSize))
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		if actual := sentBytes.Load(); actual > 2*fileSize {
+			t.Errorf("expected the author to send at most %d bytes, actual %d", 2*fileSize, actual)
+		}
+	})
+}

@@ -99,8 +99,8 @@ func (s *Source) Close() {
 	defer s.fetcher.mutex.Unlock()
 	s.isClosed = true
 	close(s.closed)
-	clear(s.remoteCalls)
 	s.releaseExportsLocked()
+	clear(s.remoteCalls)
 	for _, holder := range s.holders {
 		holder.removeLocked()
 	}
