@@ -47,10 +47,11 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 	return p.takeRemoteName(node, KindPublishMove)
 }
 
-// findMovedAncestor returns the directory between descendant and node in one tree that has a local move, or else node.
+// findMovedAncestor returns the directory between descendant and node in one tree that a local move takes out of node, or else node.
 func findMovedAncestor(node, descendant *Node, getParent getParent) *Node {
 	for ; descendant != node; descendant = getParent(descendant) {
-		if descendant.Synced != nil && descendant.Local != nil && descendant.HasLocalChange() {
+		if descendant.Synced != nil && descendant.Local != nil && descendant.HasLocalChange() &&
+			descendant.Local.Parent != getParent(descendant) && !node.ContainsLocally(descendant) {
 			break
 		}
 	}

@@ -189,3 +189,17 @@ func TestDeletedDirectoryWithANewFileMergesWithTheOneThatIsMovedToItsName(t *tes
 		}
 	})
 }
+
+// In the restored state b is inside c. The record of c's move into b therefore waits for the local move of b, whose remote cycle includes c.
+func TestCycleOfLocalAndRemoteMovesEndsAfterARestoreOfTheState(t *testing.T) {
+	runScript(t, []string{"a", "c/b"}, func(first, second *device) {
+		second.takeBackup()
+		first.runCommands("mv c/b b, mv c b/c")
+		first.converge()
+		first.runCommands("mv a b/c/a")
+		first.runFor(settleDuration)
+		second.restoreBackup(partState)
+		second.runCommands("mv b a/b")
+		second.receiveAll(first)
+	})
+}
