@@ -38,13 +38,15 @@ another device moved may merge into one that this device's changes keep. After a
 | On FAT, swapping a file with its conflict copy left one version in the history only | Simulation | Seed 49997 † |
 | On FAT, a directory that still had some of its files was taken to have moved | Simulation | Seeds 61017, 82732 and 98130 †, TestDirectoryOnFATThatKeepsAFileHasNotMoved |
 | A directory that kept a lost version pushed the project's directory to a substitute name | `folder-faults` | TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName † |
+| After a restore of the state, a cycle of local and remote moves never ended | `folder-faults` 13098 | TestCycleOfLocalAndRemoteMovesEndsAfterARestoreOfTheState † |
+| My fix of the endless loop swapped a real name and a substitute on one device | `folder-faults` 12071 | TestDeletedDirectoryWithANewFileMergesWithTheOneThatIsMovedToItsName † |
 | A wiped edit made its predecessor a conflict copy | Known | TestLostEditSupersedesItsPredecessors † |
 | A delete of the remote directory removed files before the folder paused | Known | TestFilesStayWhenTheRemoteDirectoryIsDeletedInSeveralClaims |
 | A failed keep or pin waited for the next start | Known | TestFailureToKeepTheProjectIsReportedAndRetried |
 | A file that was renamed and edited lost its history, although its birth time identifies it | Docs | TestFileThatIsRenamedAndEditedKeepsItsPermanode † |
 | An open file was replaced where there are no leases, although the process table shows it | Docs | TestWriterOfAnotherUsersFileIsFound |
 
-† Seen to fail without the fix. The fuzzer's history that did not converge was not kept; the fuzzer now passes 39,900 histories.
+† Seen to fail without the fix. The fuzzer's history that did not converge was not kept. Seed 13098 fits its description, but neither 39,900 more of the fuzzer's histories nor 100,000 of the simulation's reached that fault.
 
 ## Decisions
 
@@ -62,6 +64,34 @@ name waits for that of the copy, unless the copy waits for it.
 **Removals wait.** A delete of 400,000 files is never one claim. Deleting the directory's register first would not help when claims arrive out of order, and
 writing the files back after the pause would need records of deleted entries. A folder below the root therefore waits for a pause of 2 s before it removes
 many entries or its last files. A delete that stalls for longer still removes some files, which `restore` brings back.
+
+## Sweeps
+
+| `folder-faults`, 20 peers | Result |
+| --- | --- |
+| Seeds 11001 to 11160, before these changes | 158 pass. Both failures are substitute names beside lost versions. |
+| Seeds 12001 to 12200 | 199 pass; 12071 fails. So does one of two runs of 7140, for the same reason. |
+| Seeds 13001 to 13200, after that fix | 199 pass; 13098 fails. Ten runs of 7140, four of 12071, and two each of 5080, 7196 and 11053 pass. |
+
+No sweep followed the fix for seed 13098.
+
+With a fix taken out, the simulation finds D1, D3, D6 and D9 at seeds 126, 206, 22 and 54. Without the fsync of a written file, of a file that
+is read, or of a directory, it fails at seeds 22, 4 and 114.
+
+## Speed
+
+Ratios of medians to 60c0230 on 8-core VMs, with three or four alternating runs. Runs of one program differ by up to a factor of two.
+
+| Change | Rescan of 100,000 files | 20,000 files | 2 GiB |
+| --- | --- | --- | --- |
+| Before, on other VMs | 2.77 | 1.26 | 1.10 |
+| A scan makes no node of an unchanged file, and lists both sides in parallel | 1.29 | 1.51 | 1.14 |
+| No search for sidecar files in a directory without such names, and fewer lookups for an incoming file | 0.70 | 1.37 and 1.54 | 1.31 |
+
+The benchmark's files have 4 KiB, which is a possible size of a database, so each cost two more stats and lookups. The two transfers are not recovered. For 20,000 files the
+receiver's engine waits 3.6 s for its writes and fsyncs, and the two engines together compute for 4.2 s, during which they do no I/O. Overlapping one round's I/O with the next one's
+planning is the next thing to try. 256 workers instead of 64 gained nothing (5.69 against 5.72 s). Rounds of 640 ms, and no fsync of the marker, were within the noise
+(medians of 6.6 and 6.4 against 7.0 s, in a range of 5.6 to 11.9 s). I did not profile the large file.
 
 ## A test that failed once
 
