@@ -212,7 +212,7 @@ func (h *host) notifySuccessors(ctx context.Context) {
 			}
 		}
 		x.mutex.Unlock()
-		_ = timing.Sleep(ctx, min(notifyDelay*(h.ledger.getProbeDelay()/baseProbeDelay), maxNotifyDelay))
+		_ = timing.Sleep(ctx, min(h.ledger.scaleDelay(notifyDelay), maxNotifyDelay))
 	}
 }
 

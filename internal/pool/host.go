@@ -140,7 +140,7 @@ func (h *host) runPlanner(ctx context.Context) {
 			p.own.needsEpoch = true // It restores the log from the decision records.
 			_ = timing.Sleep(ctx, failureDelay)
 		}
-		_ = timing.Sleep(ctx, minStepInterval)
+		_ = timing.Sleep(ctx, h.ledger.scaleDelay(minStepInterval))
 		var completed <-chan struct{}
 		if len(p.taking.downloads) > 0 {
 			completed = completions.Ready()

@@ -49,10 +49,13 @@ func (l *ledger) recordNewsLocked(log *hostLog) {
 	log.silence, log.lastSeen, log.isUnreachable, log.awaitedSince = 0, time.Now(), false, time.Time{}
 }
 
-func (l *ledger) getProbeDelay() time.Duration {
+func (l *ledger) getProbeDelay() time.Duration { return l.scaleDelay(baseProbeDelay) }
+
+// scaleDelay adds base for each hostsPerProbeDelay hosts. Every host processes the records of all, so a large pool needs larger batches.
+func (l *ledger) scaleDelay(base time.Duration) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return baseProbeDelay * time.Duration(1+len(l.logs)/hostsPerProbeDelay)
+	return base * time.Duration(1+len(l.logs)/hostsPerProbeDelay)
 }
 
 // markAwaited notes hosts that something is waiting for. With isComplete, nothing waits for the others.

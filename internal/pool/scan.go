@@ -105,7 +105,7 @@ func (p *planner) examineTrees(ctx context.Context) error {
 	scan.isDemandStale = scan.isDemandStale || changed.needsScan
 	x, idleTime := &examination{planner: p, awaited: map[placement.HostKey]bool{}}, time.Since(scan.endTime)
 	x.isRetry = scan.needsRetry && time.Now().After(scan.retryTime) && idleTime >= retryIdleRatio*scan.duration/time.Duration(max(1, 8-scan.retryCount))
-	if x.isRetry || ((scan.isRequested || scan.needsReview) && idleTime >= max(minScanInterval, scanIdleRatio*scan.duration)) {
+	if x.isRetry || ((scan.isRequested || scan.needsReview) && idleTime >= max(p.ledger.scaleDelay(minScanInterval), scanIdleRatio*scan.duration)) {
 		return x.reviewTrees(ctx, changed.trees)
 	}
 	for key, isNew := range changed.trees {
