@@ -19,7 +19,7 @@ const (
 // cloneDetector finds devices whose key is used by two running processes.
 //
 // Both processes have the same ring positions, so they dial the same neighbors. A neighbor has the
-// evidence when one process answers a ping that was sent after the other one's link opened; after a
+// evidence when each process has answered a ping that was sent after the other one's link opened; after a
 // mere restart the old link stays silent. It tells both processes, and they tell their neighbors.
 type cloneDetector struct {
 	transport *Transport
@@ -39,17 +39,19 @@ func (t *Transport) ListClonedDevices() []claim.DeviceID {
 	return slices.SortedFunc(maps.Keys(c.reportTimes), claim.DeviceID.Compare)
 }
 
-// checkLink runs after each probe on link. pingTime is when the answered ping was sent, or zero.
-func (c *cloneDetector) checkLink(link *Link, pingTime time.Time) {
+// checkLink runs after each probe on link.
+func (c *cloneDetector) checkLink(link *Link) {
 	sibling := c.transport.links.findLink(link.remote, func(other *Link) bool { return other.remoteInstance != link.remoteInstance })
 	switch {
 	case sibling == nil:
-	case pingTime.After(sibling.openTime):
+	case !link.hasAnsweredPingAfter(sibling.openTime):
+		link.sendPing()
+	case !sibling.hasAnsweredPingAfter(link.openTime):
+		sibling.sendPing()
+	default:
 		c.recordReport(link.remote)
 		link.sendFrame(frameClone, link.remote[:])
 		sibling.sendFrame(frameClone, link.remote[:])
-	case !c.hasRecentReport(link.remote):
-		link.sendPing()
 	}
 }
 

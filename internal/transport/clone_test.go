@@ -28,3 +28,22 @@ func TestCloneConnectsAfterItsNeighborHasDialedTheOriginal(t *testing.T) {
 	testutil.RequireNoError(t, dial.Wait())
 	requireDelivery(t, clone.waitForLink(t, listener), listener)
 }
+
+func TestRestartedPeerThatAnswersAPingIsNotAClone(t *testing.T) {
+	before, neighbor := startPeer(t, 0), startPeer(t, 1, useManualSweeps)
+	proxy := before.routeThroughProxy(t, neighbor)
+	before.connectTo(t, neighbor)
+	staleLink := neighbor.waitForLink(t, before)
+	proxy.isCut.Store(true)
+	testutil.RequireNoError(t, before.Close())
+
+	after := startPeer(t, 0, useManualSweeps)
+	outboundLink := after.connectTo(t, neighbor)
+	link := neighbor.waitForLink(t, after)
+	probeTime := link.getProbeTime()
+	link.sendPing()
+	waitUntil(t, "the pong", func() bool { return link.getProbeTime().After(probeTime) })
+	requireDelivery(t, outboundLink, neighbor)
+	testutil.RequireIdentical(t, "whether the stale link is open", true, staleLink.isOpen())
+	testutil.RequireIdentical(t, "clone count", 0, len(neighbor.ListClonedDevices()))
+}

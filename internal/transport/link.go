@@ -75,6 +75,7 @@ type Link struct {
 	hasStartedExchange      bool
 	rates                   rateSample
 	pingTime                time.Time // When the unanswered ping was sent, or zero.
+	answeredPingTime        time.Time // When the last answered ping was sent.
 	probeTime               time.Time // When the last ping or pong arrived.
 }
 

@@ -13,6 +13,13 @@ func (l *Link) getProbeTime() time.Time {
 	return l.probeTime
 }
 
+// hasAnsweredPingAfter reports whether the remote process has answered a ping that was sent after start.
+func (l *Link) hasAnsweredPingAfter(start time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.answeredPingTime.After(start)
+}
+
 // sendPing probes the link, unless a ping is unanswered.
 func (l *Link) sendPing() {
 	l.mutex.Lock()
@@ -37,16 +44,16 @@ func (l *Link) handleProbe(probe frame) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	var pingTime time.Time
 	l.mutex.Lock()
 	l.probeTime = time.Now()
 	if probe.kind == framePing {
 		l.sendProbe(framePong)
-	} else if pingTime, l.pingTime = l.pingTime, pingTime; !pingTime.IsZero() {
-		roundTrip = l.probeTime.Sub(pingTime)
+	} else if !l.pingTime.IsZero() {
+		roundTrip = l.probeTime.Sub(l.pingTime)
+		l.answeredPingTime, l.pingTime = l.pingTime, time.Time{}
 	}
 	l.mutex.Unlock()
-	l.transport.clones.checkLink(l, pingTime)
+	l.transport.clones.checkLink(l)
 	if roundTrip > wakeThreshold {
 		return l.CheckControlBacklog() // One side was paused, so the sample says nothing about the path.
 	}
