@@ -250,6 +250,23 @@ func TestSaveDuringASwapKeepsTheNameWhileAnUnchangedMemberIsOpen(t *testing.T) {
 	testutil.RequireEqual(t, expected, readTree(t, second.path))
 }
 
+func TestUnchangedMemberThatIsOpenedWhileItIsLinkedPreventsTheSwap(t *testing.T) {
+	first, second := createFixtures(t)
+	value := prepareUpdate(first, second)
+	expected := readTree(t, second.path)
+	second.parent.hook = func(operation string) error {
+		if operation != "Link" {
+			return nil
+		}
+		second.parent.hook = nil
+		file, err := os.OpenFile(second.getPath("media/clip"), os.O_RDWR, 0)
+		t.Cleanup(func() { file.Close() })
+		return err
+	}
+	testutil.RequireErrorIs(t, localfs.ErrInUse, second.installVersion(value))
+	testutil.RequireEqual(t, expected, readTree(t, second.path))
+}
+
 func TestCrashAtEachStepOfASwapLeavesAWholeVersion(t *testing.T) {
 	first, second := createFixtures(t)
 	value := prepareUpdate(first, second)

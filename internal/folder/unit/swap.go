@@ -285,7 +285,8 @@ func (r *replacement) swapLinked() error {
 		return err
 	}
 	// Checking before the exchange makes it rare that a program sees the new bundle and then the old one again.
-	if err := r.local.checkUnchanged(parent, r.at.Name, r.carried); err != nil {
+	// Only now is a program that has a carried file open known to use the old bundle.
+	if err := r.local.checkUnchanged(parent, r.at.Name, nil); err != nil {
 		return err
 	}
 	displacedName := newDisplacedName(r.at.Path, staged.computeFingerprint(), r.local.computeFingerprint())
