@@ -25,6 +25,9 @@ const (
 	TreeComplete Type = "tree_complete"
 	// MergeEnded means that a merge of Permanodes may have ceased to be pending. The HTTP event stream omits it.
 	MergeEnded Type = "merge_ended"
+	// RetentionChanged means that a wait for the content of Permanodes, or without them of any file, may get no
+	// TreeComplete, because of an eviction or a canceled purge. The HTTP event stream omits it.
+	RetentionChanged Type = "retention_changed"
 )
 
 // Event is one state change of Project.

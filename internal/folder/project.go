@@ -39,7 +39,7 @@ type peerProject struct {
 
 func newPeerProject(f *Folder) *peerProject {
 	p := &peerProject{peer: f.peer, folder: f, id: f.Project, group: workqueue.NewGroup()}
-	p.subscription = f.peer.Bus().Subscribe(event.Filter{Project: p.id, Types: []event.Type{event.Applied, event.TreeComplete, event.MergeEnded}}, maxQueuedEvents)
+	p.subscription = f.peer.Bus().Subscribe(event.Filter{Project: p.id, Types: []event.Type{event.Applied, event.TreeComplete, event.MergeEnded, event.RetentionChanged}}, maxQueuedEvents)
 	p.requests = p.group.NewQueue()
 	return p
 }
@@ -128,8 +128,9 @@ func (p *peerProject) RequestContent(version state.Version) error {
 	if isFetched || fetchErr != nil {
 		return fetchErr
 	}
-	missing, _, err := p.peer.Content().FindIncomplete(p.id, version.Claim, root)
-	if len(missing) > 0 {
+	// An evicted version is fetched into the cache, as for a read.
+	missing, evicted, err := p.peer.Content().FindIncomplete(p.id, version.Claim, root)
+	if missing = append(missing, evicted...); len(missing) > 0 {
 		p.requests.Submit(getSizeClass(root.Size), func() {
 			_ = p.peer.Replication().FetchInBackground(p.group.Context(), p.id, missing[0]) // It fails only once the project or the session has ended.
 		})

@@ -114,7 +114,7 @@ func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, 
 	erasures, err := s.options.Retention.ListErasures(project)
 	for id := range erasures {
 		if s.checkInForce(id) != nil && err == nil {
-			if err := s.options.Retention.CancelErasure(project, id); err != nil {
+			if err := s.options.Retention.CancelErasure(s.tasks.Context(), project, id); err != nil {
 				return nil, err
 			}
 			return s.listUnerasedPurges(project)
@@ -245,7 +245,7 @@ func (a *erasureAttempt) restoreListed(purge catalog.Purge) error {
 				return err
 			} else if isErased {
 				a.erasureDue.Notify()
-				return a.options.Retention.CancelErasure(a.project, purge.ID)
+				return a.options.Retention.CancelErasure(a.tasks.Context(), a.project, purge.ID)
 			}
 		}
 		return nil

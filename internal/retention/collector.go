@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/bundle"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -98,7 +100,9 @@ func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, c
 		}
 		return run.markMissing(ctx, marked, confirmed)
 	}, func(run *collection) error {
-		return confirmed.visitPages(func(page []completeness.Version) error { return run.removeTrees(ctx, listRoots(page)) })
+		return c.runTrackedRemoval(func() error {
+			return confirmed.visitPages(func(page []completeness.Version) error { return run.removeTrees(ctx, listRoots(page)) })
+		})
 	})
 }
 
@@ -136,7 +140,10 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if c.store.RemovalEpoch() != epoch {
 				return errMarksStale
 			}
-			return run.sweepStore(ctx)
+			if err := run.sweepStore(ctx); err != nil {
+				return err
+			}
+			return c.store.Index().Delete(orphanKey, pebble.NoSync)
 		})
 		if !errors.Is(err, errMarksStale) {
 			return err

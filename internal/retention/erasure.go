@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/indexrow"
@@ -31,6 +32,7 @@ const (
 	erasureVersion   = iota // version key, or the move key of an erased version -> purge id
 	erasureProgress         // purge id -> the revision of FinishErasures, or nothing before that
 	erasureCandidate        // purge id, then a versionSet of the blobs that may have to be removed
+	erasureOrphans          // see orphanKey
 )
 
 const (
@@ -147,6 +149,9 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		return err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
+		return err
+	}
+	if err := s.collector.freeOrphans(ctx, s.options.CheckClaims); err != nil {
 		return err
 	}
 	return indexrow.DeletePrefix(s.index, candidates.prefix)
@@ -286,10 +291,11 @@ func (s *Service) ReopenErasures(project claim.ProjectID) error {
 
 // CancelErasure makes the versions of a purge held and fetched as before. The project's other erasures become
 // unfinished, because they may cover the same versions.
-func (s *Service) CancelErasure(project claim.ProjectID, purgeID blob.Ref) error {
+func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, purgeID blob.Ref) error {
 	defer s.reportErasure(project)
+	defer s.bus.Publish(event.Event{Type: event.RetentionChanged, Project: project})
 	defer s.RefetchPinned(project)
-	return s.tracker.UpdatePolicy(func(update completeness.Update) error {
+	err := s.tracker.UpdatePolicy(func(update completeness.Update) error {
 		batch := update.Batch()
 		err := s.ReopenErasures(project)
 		scanErr := indexrow.Scan(s.index, encodeErasureKey(project, erasureVersion, nil), func(key, value []byte) bool {
@@ -301,6 +307,11 @@ func (s *Service) CancelErasure(project claim.ProjectID, purgeID blob.Ref) error
 		return errors.Join(err, scanErr, batch.Delete(encodeErasureKey(project, erasureProgress, purgeID[:]), nil),
 			indexrow.DeletePrefix(batch, encodeErasureKey(project, erasureCandidate, purgeID[:])), update.ReclassifyProject(project))
 	})
+	if err != nil {
+		return err
+	}
+	// The versions can be requested only once the audit has recorded them as missing.
+	return s.tracker.AuditProjects(ctx)
 }
 
 // RefetchPinned examines the pinned paths of a project again. Call it when versions have become listed without a new claim.

@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/completeness"
 	"github.com/permanode-mesh/pmesh/internal/copies"
 	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/event"
 	"github.com/permanode-mesh/pmesh/internal/fetch"
 	"github.com/permanode-mesh/pmesh/internal/timing"
 	"github.com/permanode-mesh/pmesh/internal/tree"
@@ -107,6 +108,7 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 		if freeErr = s.freeVersions(ctx, e.project, e.versions); freeErr == nil {
 			freeErr = finish(e)
 		}
+		freeErr = errors.Join(freeErr, e.publishEvents())
 	}
 	if !e.isOutcomeUnknown {
 		removeIntent()
@@ -122,6 +124,21 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 		result.ReclaimError = err.Error()
 	}
 	return result, nil
+}
+
+// publishEvents makes a synced folder request again the versions that it has yet to write.
+func (e *eviction) publishEvents() error {
+	if e.isDrop {
+		return nil
+	}
+	return e.versions.visitPages(func(page []completeness.Version) error {
+		evicted := event.Event{Type: event.RetentionChanged, Project: e.project}
+		for _, version := range page {
+			evicted.Permanodes = append(evicted.Permanodes, version.Permanode)
+		}
+		e.service.bus.Publish(evicted)
+		return nil
+	})
 }
 
 // freeVersions stops the downloads of confirmed versions, which would store their blobs again, and runs the collector.

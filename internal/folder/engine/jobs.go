@@ -16,6 +16,8 @@ import (
 type pin struct {
 	writer         Writer
 	referenceCount int
+	// afterClose, if not nil, runs once the writer's blobs can be freed.
+	afterClose func()
 }
 
 func newPin(writer Writer) *pin { return &pin{writer: writer, referenceCount: 1} }
@@ -26,7 +28,9 @@ func (p *pin) release() {
 		return
 	}
 	if p.referenceCount--; p.referenceCount == 0 {
-		p.writer.Close()
+		if p.writer.Close(); p.afterClose != nil {
+			p.afterClose()
+		}
 	}
 }
 
@@ -167,10 +171,11 @@ func (e *Engine) finishRead(node *plan.Node, content claim.Content, pinned *pin)
 // releaseWork drops what was read from, or is being transferred for, the local entry of node.
 func (e *Engine) releaseWork(node *plan.Node) {
 	if w := e.scheduler.works[node]; w != nil {
-		w.pin.release()
-		if node.IsStored && (node.IsPurgedCopy || e.isSyncedErased(node)) {
-			e.options.Project.RepeatErasures()
+		// Other nodes can share the pin.
+		if w.pin != nil && node.IsStored && (node.IsPurgedCopy || e.isSyncedErased(node)) {
+			w.pin.afterClose = e.options.Project.RepeatErasures
 		}
+		w.pin.release()
 		w.pin, node.IsStored = nil, false
 		e.discardJob(node)
 	}

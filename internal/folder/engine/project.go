@@ -26,7 +26,7 @@ type Claims interface {
 	DeviceID() claim.DeviceID
 	ReadMirror(ctx context.Context, read func(*namespace.Mirror) error) error
 	PublishChanges(ctx context.Context, changes []namespace.Change, options namespace.PublishOptions) ([]namespace.ChangeResult, error)
-	// TakeEvents returns the events of the types event.Applied, event.TreeComplete and event.MergeEnded since the last call.
+	// TakeEvents returns the events of the types event.Applied, event.TreeComplete, event.MergeEnded and event.RetentionChanged since the last call.
 	TakeEvents() (events []event.Event, hasOverflowed bool)
 	// HasClaim reports whether the project has the claim of version, and HasBlob whether the store has a claim of any.
 	HasClaim(version state.Version) (bool, error)

@@ -174,6 +174,8 @@ func (e *Engine) collectEvents() {
 	remoteEvents, hasRemoteOverflow := e.options.Project.TakeEvents()
 	for _, change := range remoteEvents {
 		switch s := &e.scanner; {
+		case change.Type == event.RetentionChanged && len(change.Permanodes) == 0:
+			hasRemoteOverflow = true
 		case change.Type == event.TreeComplete:
 			s.completedPermanodes = append(s.completedPermanodes, change.Permanodes...)
 		case change.Type == event.Applied && len(change.Permanodes) <= maxUrgentCount:
