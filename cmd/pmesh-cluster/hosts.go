@@ -34,6 +34,7 @@ type hostFlags struct {
 	names             []string
 	hostIndex         int
 	invite            string
+	recoveryKeyPath   string
 	hasDedicatedHosts bool
 
 	layout    network.HostLayout
@@ -47,6 +48,7 @@ func (f *hostFlags) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&f.hasDedicatedHosts, "dedicated-hosts", false, "run each peer that keeps all projects alone on one of the last machines of --hosts")
 	flags.Uint16Var(&f.layout.BasePort, "base-port", 10000, "listen port of each machine's first peer")
 	flags.StringVar(&f.invite, "invite", "", "contents of the invite.txt that machine 0 writes to its output directory")
+	flags.StringVar(&f.recoveryKeyPath, "recovery-key", "", "`FILE` with the recovery.key of peer 0, which the workload mixed needs on the other machines")
 	flags.Func("start-time", "agreed `TIME` of time_ms 0 on all machines, such as 2027-01-31T12:00:00Z (default: wait for "+startFileName+" in the output directory)",
 		func(text string) (err error) {
 			if text != "" {
@@ -131,7 +133,7 @@ func (f *hostFlags) configureShard(options *runner.Options, needsPartitions bool
 			return atomicfile.Write(invitePath, []byte(invite+"\n"))
 		},
 	}
-	options.Cluster.Invite = strings.TrimSpace(f.invite)
+	options.Cluster.Invite, options.Cluster.RecoveryKeyPath = strings.TrimSpace(f.invite), f.recoveryKeyPath
 	options.Cluster.Network, err = network.NewMultiHost(f.layout, needsPartitions)
 	return err
 }

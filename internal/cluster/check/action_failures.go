@@ -24,8 +24,8 @@ func (g *actionGroup) checkActionFailures() {
 func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	isNewFile := action.Kind == history.ActionPut
 	switch {
-	case action.Feature == schedule.FeatureFolders: // A file operation races with the peer's own.
-		return true
+	case action.Feature == schedule.FeatureFolders, action.IsLocal, action.Kind == history.ActionCreateLocal, action.Kind == history.ActionRemoveLocal:
+		return true // A file operation races with the peer's own.
 	case action.Kind == history.ActionDamage, action.Kind == history.ActionTheftStep: // A step retries until its timeout.
 		return action.Kind == history.ActionDamage
 	case isConfirmedSave(action):

@@ -58,6 +58,8 @@ func (c *checker) checkActions() {
 			group.checkDocuments()
 		case schedule.FeaturePurges:
 			group.checkPurges()
+		case schedule.FeatureMixed:
+			group.checkMixed()
 		case schedule.FeatureSaves:
 			group.checkSaves()
 		case schedule.FeatureVersions:

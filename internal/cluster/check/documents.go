@@ -21,26 +21,35 @@ type document struct {
 func (g *actionGroup) checkDocuments() {
 	areEqual := g.checkEqualResults()
 	for _, path := range []string{history.DisjointDocument, history.ContendedDocument} {
-		d := &document{actionGroup: g, path: path, edits: map[string]*history.Action{}}
-		for _, action := range g.actions {
-			switch {
-			case action.Path != path || !mayHaveRun(action):
-			case action.Kind == history.ActionEditDocument:
-				d.edits[action.Ref] = action
-			case action.Kind == history.ActionDiscard:
-				d.discards = append(d.discards, action)
-			case action.Kind == history.ActionReadDocument && action.Outcome == history.OutcomeOK:
-				d.reads = append(d.reads, action)
-			}
-		}
-		for _, read := range d.reads {
-			d.checkRead(read)
-		}
+		d := g.collectDocument(path)
+		d.checkReads()
 		for _, peer := range slices.Sorted(maps.Keys(g.results)) {
 			if areEqual && !d.checkResult(g.results[peer]) {
 				break
 			}
 		}
+	}
+}
+
+func (g *actionGroup) collectDocument(path string) *document {
+	d := &document{actionGroup: g, path: path, edits: map[string]*history.Action{}}
+	for _, action := range g.actions {
+		switch {
+		case action.Path != path || !mayHaveRun(action):
+		case action.Kind == history.ActionEditDocument:
+			d.edits[action.Ref] = action
+		case action.Kind == history.ActionDiscard:
+			d.discards = append(d.discards, action)
+		case action.Kind == history.ActionReadDocument && action.Outcome == history.OutcomeOK:
+			d.reads = append(d.reads, action)
+		}
+	}
+	return d
+}
+
+func (d *document) checkReads() {
+	for _, read := range d.reads {
+		d.checkRead(read)
 	}
 }
 
@@ -59,8 +68,15 @@ func (d *document) hasChange(action *history.Action, value string) bool {
 
 // checkRead requires a version that a client saved, or a labelled merge that has everything that each of its edits had.
 func (d *document) checkRead(read *history.Action) {
-	if !read.IsMerged {
-		if !slices.ContainsFunc(slices.Collect(maps.Values(d.edits)), func(edit *history.Action) bool { return edit.SHA256 == read.SHA256 }) {
+	isSaved := slices.ContainsFunc(slices.Collect(maps.Values(d.edits)), func(edit *history.Action) bool { return edit.SHA256 == read.SHA256 })
+	if strings.HasSuffix(d.path, history.BundleDocument) {
+		if !isSaved {
+			d.rejectAction(ConcurrentChange, read, "has a state of the bundle that no member saved")
+		}
+		return
+	}
+	if !read.IsMerged && !read.IsLocal {
+		if !isSaved {
 			d.rejectAction(Integrity, read, "has bytes that no client saved, and is not marked as merged")
 		}
 		return
@@ -107,7 +123,7 @@ func (d *document) checkResult(result *history.Action) bool {
 	case len(versions) < len(refs):
 		d.rejectAction(Convergence, result, "cannot read a version of "+d.path+", although no saved version was lost")
 		return false
-	case d.path == history.DisjointDocument && len(versions) > 1 && !hasLoss:
+	case d.path == history.DisjointDocument && len(versions) > 1+d.countRestoredFolders() && !hasLoss:
 		d.rejectAction(Convergence, result, fmt.Sprintf("has %d versions of %s, whose edits do not overlap", len(versions), d.path))
 		return false
 	}

@@ -3,8 +3,10 @@ package feature
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -90,12 +92,17 @@ func (e documentEditor) runRound(ctx context.Context, tick int) {
 
 // listDocument returns the versions of a document, primary first, or nil after an error.
 func (e documentEditor) listDocument(ctx context.Context, name string) []apitype.Entry {
-	directory, _ := e.peer.Client().GetEntry(ctx, e.project, client.ListOptions{Prefix: name})
+	directory, _ := e.getDirectory(ctx, name)
 	return directory.Entries
 }
 
+// getDirectory returns the parent of a document, with only that document's versions as its entries.
+func (e documentEditor) getDirectory(ctx context.Context, name string) (apitype.Entry, error) {
+	return e.peer.Client().GetEntry(ctx, path.Dir(e.getRemotePath(name)), client.ListOptions{Prefix: path.Base(name)})
+}
+
 func (e documentEditor) readVersion(ctx context.Context, name, claim string) ([]byte, error) {
-	return e.peer.Client().ReadFile(ctx, e.getRemotePath(name), client.ReadOptions{Version: claim, Wait: documentReadTimeout})
+	return e.readContent(ctx, name, client.ReadOptions{Version: claim, Wait: documentReadTimeout})
 }
 
 func (e documentEditor) readDocument(ctx context.Context, name string, entry apitype.Entry) (rows map[string]string, err error) {
@@ -147,9 +154,14 @@ func (e documentEditor) discardCopy(ctx context.Context, name string) {
 
 func (e documentEditor) auditDocuments(ctx context.Context, action *history.Action) error {
 	action.Files = map[string]string{}
-	for _, name := range []string{history.DisjointDocument, history.ContendedDocument} {
-		directory, err := e.peer.Client().GetEntry(ctx, e.project, client.ListOptions{Prefix: name})
-		if err != nil {
+	return e.addVersions(ctx, action, history.DisjointDocument, history.ContendedDocument)
+}
+
+// addVersions adds the listed and the saved versions of the documents names to action.
+func (e documentEditor) addVersions(ctx context.Context, action *history.Action, names ...string) error {
+	for _, name := range names {
+		directory, err := e.getDirectory(ctx, name)
+		if err != nil && (path.Dir(name) == "." || !errors.Is(err, apitype.CodeNotFound)) {
 			return err
 		}
 		for _, entry := range directory.Entries {

@@ -66,6 +66,7 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
 		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions, schedule.FeatureTheft: d.setUpTheft,
 		schedule.FeaturePool: d.setUpPool, schedule.FeatureDocuments: d.setUpDocuments, schedule.FeaturePurges: d.setUpPurges,
+		schedule.FeatureMixed: d.setUpMixed,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {
@@ -146,9 +147,9 @@ func (d *Driver) countTicks() int {
 	return int(schedule.ConvertMilliseconds(d.header.DurationMS) / tickInterval)
 }
 
-// drawPeers returns the schedule's peers from firstIndex on, in random order.
+// drawPeers returns the schedule's peers on this machine from firstIndex on, in random order.
 func (d *Driver) drawPeers(firstIndex int) []*launcher.Peer {
-	peers := d.cluster.Peers()[firstIndex:len(d.header.Peers)]
+	peers := slices.DeleteFunc(d.cluster.Peers(), func(peer *launcher.Peer) bool { return peer.Index < firstIndex || peer.Index >= len(d.header.Peers) })
 	d.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return peers
 }
@@ -159,8 +160,12 @@ func (d *Driver) addProjects(ctx context.Context, feature schedule.Feature, grou
 	projects := make([][]*actor, len(groups))
 	for index, keepers := range groups {
 		groupSeed := d.random.Uint64()
+		project := fmt.Sprintf("%s-%03d", feature, index)
+		if firstPeer := d.cluster.Peers()[0]; firstPeer.Index > 0 {
+			project += "-" + firstPeer.Name // Each machine has its own projects.
+		}
 		for _, peer := range keepers {
-			projects[index] = append(projects[index], &actor{Driver: d, feature: feature, peer: peer, project: fmt.Sprintf("%s-%03d", feature, index), groupIndex: index, groupSeed: groupSeed})
+			projects[index] = append(projects[index], &actor{Driver: d, feature: feature, peer: peer, project: project, groupIndex: index, groupSeed: groupSeed})
 		}
 	}
 	d.actors = append(d.actors, slices.Concat(projects...)...)

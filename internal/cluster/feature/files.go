@@ -52,10 +52,10 @@ func (a *actor) listFiles(ctx context.Context, action *history.Action) error {
 	})
 }
 
-// walkFiles visits the files below directory, which is relative to the project.
+// walkFiles visits the files and bundles below directory, which is relative to the project.
 func (a *actor) walkFiles(ctx context.Context, directory string, visit func(filePath string, entry apitype.Entry) error) error {
 	return a.walkEntries(ctx, directory, func(entryPath string, entry apitype.Entry) error {
-		if entry.Type == apitype.TypeDirectory {
+		if entry.Type == apitype.TypeDirectory && !entry.Bundle {
 			return nil
 		}
 		return visit(entryPath, entry)
@@ -69,7 +69,7 @@ func (a *actor) walkEntries(ctx context.Context, directory string, visit func(en
 		if err == nil {
 			err = visit(entryPath, entry)
 		}
-		if err == nil && entry.Type == apitype.TypeDirectory {
+		if err == nil && entry.Type == apitype.TypeDirectory && !entry.Bundle {
 			err = a.walkEntries(ctx, entryPath, visit)
 		}
 		if err != nil {

@@ -152,11 +152,15 @@ func (e editor) confirmFolder(ctx context.Context, action *history.Action) error
 }
 
 func (e editor) auditFolder(ctx context.Context, action *history.Action) error {
+	return errors.Join(e.addProblems(ctx, action), e.scanPath(".", action))
+}
+
+func (e editor) addProblems(ctx context.Context, action *history.Action) error {
 	folders, err := e.peer.Client().ListFolders(ctx)
 	for _, folder := range folders {
 		action.Problems = append(action.Problems, folder.Problems...)
 	}
-	return errors.Join(err, e.scanPath(".", action))
+	return err
 }
 
 // scanPath adds the files at or below root to action.

@@ -61,11 +61,15 @@ func (d *Driver) setUpPool(ctx context.Context) error {
 		case index >= firstSmallHostIndex && index < firstLargeHostIndex:
 			capacity, a.runTick = smallHostCapacity, m.recordReleases
 		}
-		return a.runAction(ctx, history.ActionJoinPool, "", func(ctx context.Context, action *history.Action) error {
-			action.ByteCount = capacity
-			_, err := a.peer.Client().JoinPool(ctx, apitype.PoolJoinRequest{CapacityBytes: capacity, Projects: []string{a.project}})
-			return err
-		})
+		return a.joinPool(ctx, capacity)
+	})
+}
+
+func (a *actor) joinPool(ctx context.Context, capacity int64) error {
+	return a.runAction(ctx, history.ActionJoinPool, "", func(ctx context.Context, action *history.Action) error {
+		action.ByteCount = capacity
+		_, err := a.peer.Client().JoinPool(ctx, apitype.PoolJoinRequest{CapacityBytes: capacity, Projects: []string{a.project}})
+		return err
 	})
 }
 

@@ -67,16 +67,20 @@ func (d *Driver) setUpPurges(ctx context.Context) error {
 }
 
 func (d *Driver) readRecoveryKey() ([]byte, error) {
-	return os.ReadFile(filepath.Join(d.cluster.Peers()[0].Directory, "recovery.key"))
+	return os.ReadFile(d.cluster.GetRecoveryKeyPath())
 }
 
 func formatPurgedPath(index int) string {
 	return fmt.Sprintf("%s/%d/%d", history.PurgedDirectory, index/purgedNameCount, index%purgedNameCount)
 }
 
+func drawPurgedPath(random *rand.Rand) string {
+	return formatPurgedPath(random.IntN(purgedNameCount * purgedNameCount))
+}
+
 func (p *purger) runRandomAction(ctx context.Context, tick int) {
 	random, api := p.newRandom(tick), p.peer.Client()
-	name, otherName := formatPurgedPath(random.IntN(purgedNameCount*purgedNameCount)), formatPurgedPath(random.IntN(purgedNameCount*purgedNameCount))
+	name, otherName := drawPurgedPath(random), drawPurgedPath(random)
 	request := apitype.PurgeRequest{Path: p.project, Confirm: true}
 	switch choice := random.IntN(100); {
 	case choice < 10 && p.isAdministrator:
@@ -185,15 +189,16 @@ func (p *purger) auditHistory(ctx context.Context, action *history.Action, name 
 		return nil
 	}
 	for _, version := range slices.DeleteFunc(versions, func(version apitype.Version) bool { return version.Deleted }) {
-		key := history.AuditedVersion + version.Claim
-		if action.Files[history.AuditedRef+version.Ref] = ""; action.Files[key] != "" {
+		key, refKey := history.AuditedVersion+version.Claim, history.AuditedRef+version.Ref
+		if action.Files[key] != "" && action.Files[refKey] != "" {
 			continue
 		}
-		if action.Files[key] = ""; p.isFollower {
+		// One claim of a folder can save several files.
+		if action.Files[key], action.Files[refKey] = "", ""; p.isFollower {
 			continue
 		}
-		if content, err := p.peer.Client().ReadFile(ctx, p.getRemotePath(name), client.ReadOptions{Version: version.Claim, Wait: time.Millisecond}); err == nil {
-			action.Files[key] = hashBytes(content)
+		if content, err := p.readContent(ctx, name, client.ReadOptions{Version: version.Claim, Wait: time.Millisecond}); err == nil {
+			action.Files[key], action.Files[refKey] = hashBytes(content), hashBytes(content)
 		}
 	}
 	return err

@@ -126,6 +126,8 @@ type Action struct {
 	ReplacedRef string `json:"replaced_ref,omitempty"`
 	// IsMerged reports that the version which was read is marked as a merge.
 	IsMerged bool `json:"merged,omitempty"`
+	// IsLocal reports that a document was read or edited in a synced folder, where a merge has no mark.
+	IsLocal bool `json:"local,omitempty"`
 	// IsExact reports that no other claim arrived from the listing until the end of the action.
 	IsExact bool `json:"exact,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.

@@ -18,7 +18,7 @@ const (
 	AuditedPurge = "purge/"
 	// AuditedVersion is followed by a claim in any history. It maps to the SHA-256 of its bytes, or to "" if they were not read.
 	AuditedVersion = "version/"
-	// AuditedRef is followed by the content ref of such a version.
+	// AuditedRef is followed by the content ref of such a version, and maps to the same value.
 	AuditedRef = "ref/"
 	// AuditedBytes is followed by the SHA-256 of a content of which a pack file has some bytes.
 	AuditedBytes = "bytes/"

@@ -3,10 +3,12 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -29,6 +31,8 @@ type Options struct {
 	// Invite admits the first peer to an existing mesh. That peer admits the others, so the joins of a mesh on many
 	// machines have an issuer on each.
 	Invite string
+	// RecoveryKeyPath names a copy of the founder's recovery key, for a cluster with an Invite.
+	RecoveryKeyPath string
 	// ChunkSize is the mesh's mean chunk size in bytes. 0 selects the product's default.
 	ChunkSize int64
 	// Network defaults to a network.Loopback. The cluster closes it, also if Start fails.
@@ -187,6 +191,11 @@ func (c *Cluster) CreateInvite(ctx context.Context, useCount int) (string, error
 		return "", fmt.Errorf("create an invite for %d peers: %w", useCount, err)
 	}
 	return invite.Invite, nil
+}
+
+// GetRecoveryKeyPath returns the path of the mesh's recovery key on this machine.
+func (c *Cluster) GetRecoveryKeyPath() string {
+	return cmp.Or(c.options.RecoveryKeyPath, filepath.Join(c.Peers()[0].Directory, "recovery.key"))
 }
 
 // Peers returns the peers in the order in which they were added.

@@ -25,10 +25,10 @@ const (
 
 func startCluster(ctx context.Context, plan *schedule.Schedule, options Options) (*launcher.Cluster, error) {
 	switch {
-	case len(plan.Features) > 0 && (options.Shard != nil || options.AttachedPeers != nil):
+	case len(plan.Features) > 0 && (options.Shard != nil && plan.Features[0] != schedule.FeatureMixed || options.AttachedPeers != nil):
 		return nil, fmt.Errorf("the features %q need all peers on this machine", plan.Features)
 	case options.AttachedPeers == nil:
-		if slices.Contains(plan.Features, schedule.FeaturePurges) {
+		if slices.Contains(plan.Features, schedule.FeaturePurges) || slices.Contains(plan.Features, schedule.FeatureMixed) {
 			options.Cluster.Settings = append(slices.Clip(options.Cluster.Settings), fmt.Sprintf("purge_delay = %q", feature.PurgeDelay))
 		}
 		return launcher.Start(ctx, options.Cluster)

@@ -42,6 +42,8 @@ const (
 	// FeaturePool and FeatureTheft revoke some of the schedule's peers, so each excludes the other features.
 	FeaturePool  Feature = "pool"
 	FeatureTheft Feature = "theft"
+	// FeatureMixed applies several of the other features to one project, and excludes them too.
+	FeatureMixed Feature = "mixed"
 )
 
 // ListFeatures returns the features that can be combined.

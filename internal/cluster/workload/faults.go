@@ -50,6 +50,11 @@ func buildFeatures(b *builder) {
 	b.addFaultLoad(b.drawSubscriber, 50)
 }
 
+func buildMixed(b *builder) {
+	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureMixed}, b.options.Seed
+	buildFaults(b)
+}
+
 // buildFolderFaults makes it likely that several keepers of one folder lose their disks.
 func buildFolderFaults(b *builder) {
 	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureFolders}, b.options.Seed

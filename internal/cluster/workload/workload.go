@@ -63,6 +63,7 @@ func ListWorkloads() []Workload {
 		{"command-faults", "evictions, confirmed saves, restores, merges and conflict resolutions, under partitions that keep changing", buildCommandFaults},
 		{"folder-faults", "synced folders alone, with four times the lost disks and short outages of faults", buildFolderFaults},
 		{"pool", "hosts that are killed, wiped, restored, cut off, full, revoked and leaving, under writes and evictions", buildPool},
+		{"mixed", "faults, beside synced folders, bundles, merges, the pool, evictions, purges and prunes on the same files", buildMixed},
 		{"theft", "a stolen administrator device with accomplices, backdating and late relays, and the recovery from it", buildTheft},
 		{"path-races", "random operations on a few file and directory names, under the same faults", buildPathRaces},
 		{"power-cuts", "the edits of faults, mostly in projects with one keeper, for outages caused from outside", buildPowerCuts},
