@@ -100,9 +100,10 @@ func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, c
 		}
 		return run.markMissing(ctx, marked, confirmed)
 	}, func(run *collection) error {
-		return c.runTrackedRemoval(func() error {
-			return confirmed.visitPages(func(page []completeness.Version) error { return run.removeTrees(ctx, listRoots(page)) })
-		})
+		if err := c.store.Index().Set(orphanKey, nil, pebble.NoSync); err != nil {
+			return err
+		}
+		return confirmed.visitPages(func(page []completeness.Version) error { return run.removeTrees(ctx, listRoots(page)) })
 	})
 }
 
