@@ -116,6 +116,7 @@ func (d *document) checkResult(result *history.Action) bool {
 			versions = append(versions, d.reads[index])
 		}
 	}
+	fileCount := max(1, len(d.listAudited(result, "file")))
 	hasLoss := d.hasLostEdit(d.listAudited(result, "saved"), versions)
 	switch {
 	case len(versions) < len(refs) && hasLoss:
@@ -123,7 +124,10 @@ func (d *document) checkResult(result *history.Action) bool {
 	case len(versions) < len(refs):
 		d.rejectAction(Convergence, result, "cannot read a version of "+d.path+", although no saved version was lost")
 		return false
-	case d.path == history.DisjointDocument && len(versions) > 1+d.countRestoredFolders() && !hasLoss:
+	case d.path == history.DisjointDocument && fileCount > 1+d.countRestoredFolders():
+		d.rejectAction(Convergence, result, fmt.Sprintf("has %d unrelated files named %s, which was created once", fileCount, d.path))
+		return false
+	case d.path == history.DisjointDocument && len(versions) > fileCount && !hasLoss && !d.mayLackMergeBase():
 		d.rejectAction(Convergence, result, fmt.Sprintf("has %d versions of %s, whose edits do not overlap", len(versions), d.path))
 		return false
 	}

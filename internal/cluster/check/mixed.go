@@ -113,6 +113,13 @@ func (g *actionGroup) countRestoredFolders() (restoreCount int) {
 	return restoreCount
 }
 
+// mayLackMergeBase reports a prune of the document. It cannot spare the base of an edit that its device does not have yet.
+func (d *document) mayLackMergeBase() bool {
+	return slices.ContainsFunc(d.actions, func(prune *history.Action) bool {
+		return prune.Kind == history.ActionPrune && (prune.Outcome == history.OutcomeIndeterminate || hasKey(prune.Files, prune.Project+"/"+d.path))
+	})
+}
+
 func hasProblem(result *history.Action, filePath, reason string) bool {
 	return slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
 		return problem.Path == filePath && strings.Contains(problem.Reason, reason)

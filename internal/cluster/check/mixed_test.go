@@ -74,6 +74,11 @@ func TestMixed(t *testing.T) {
 			h.results[1].Files["local/purged"] = "clip"
 			h.results[1].Problems = []apitype.FolderProblem{{Path: "purged", Reason: purgedCopyReason}}
 		}, "in its folder"},
+		"an edit that became a new file": {func(h *mixedHistory) {
+			h.addDocumentAction(history.ActionEditDocument, 0, "a", "a")
+			h.results[0].Files["script.txt/file/1"], h.results[0].Files["script.txt/file/2"], h.results[0].Files["script.txt/listed/1"] = "", "", "a"
+			h.addDocumentAction(history.ActionReadDocument, 0, "a", "a")
+		}, "unrelated files"},
 		"a file that all peers have lost": {func(h *mixedHistory) {
 			for _, result := range h.results {
 				clear(result.Files)

@@ -165,7 +165,7 @@ func (e documentEditor) addVersions(ctx context.Context, action *history.Action,
 			return err
 		}
 		for _, entry := range directory.Entries {
-			action.Files[name+"/listed/"+entry.Claim] = entry.Ref
+			action.Files[name+"/listed/"+entry.Claim], action.Files[name+"/file/"+entry.Permanode] = entry.Ref, ""
 			_, _ = e.readDocument(ctx, name, entry) // The checker judges a failure.
 		}
 		versions, _ := e.peer.Client().ListHistory(ctx, e.getRemotePath(name)) // A failure makes the peers' results differ.

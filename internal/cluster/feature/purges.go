@@ -142,7 +142,7 @@ func (p *purger) recordPlan(ctx context.Context, kind history.ActionKind, name s
 		plan, err := send(ctx)
 		action.Ref, action.VersionCount, action.Files = plan.ID, int(plan.VersionCount), map[string]string{}
 		for _, version := range plan.Versions {
-			action.Files[version.Claim] = ""
+			action.Files[version.Claim], action.Files[version.Path] = "", ""
 		}
 		return err
 	})

@@ -5,7 +5,7 @@ const PurgedDirectory = "shared"
 
 // The requests of the feature purges. Its ActionEdit saves the bytes with SHA256, and maps its claim to their ref in Files.
 const (
-	// ActionPurge and ActionPrune have the id in Ref, and the claims of the selected versions as the keys of Files.
+	// ActionPurge and ActionPrune have the id in Ref, and the claims and remote paths of the selected versions as the keys of Files.
 	ActionPurge ActionKind = "purge"
 	ActionPrune ActionKind = "prune"
 	// ActionCancelPurge cancels the purge Ref. Devices has the peers that report the cancel and all of its versions.
