@@ -87,12 +87,15 @@ func (t *Tracker) releaseRootRow(tx *transaction, project *projectState, rootRow
 func (t *Tracker) RemoveUnreferenced(ctx context.Context, subtrees []tree.Root, guard Guard) error {
 	batchSize, err := t.computeRemovalBatchSize()
 	for batch := range slices.Chunk(subtrees, batchSize) {
-		var orphans []tree.Root
+		var nodes, orphans []tree.Root
 		if err == nil {
-			orphans, err = t.removeTopBlobs(ctx, batch, guard)
+			nodes, orphans, err = t.removeTopBlobs(ctx, batch, guard)
 		}
 		if err == nil {
 			err = t.RemoveUnreferenced(ctx, orphans, guard)
+		}
+		if err == nil {
+			err = t.deleteRemovedNodes(nodes)
 		}
 	}
 	return err
@@ -103,39 +106,42 @@ func (t *Tracker) computeRemovalBatchSize() (int, error) {
 	return max(maxLockedLookups/(len(projects)+1), 1), err
 }
 
-// removeTopBlobs removes the root blobs of subtrees, and returns the children of those that were removed.
-func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guard Guard) (orphans []tree.Root, err error) {
-	childrenByRef := map[blob.Ref][]tree.Root{}
+// removeTopBlobs removes the root blobs of subtrees, and returns the removed nodes and their children.
+func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guard Guard) (removedNodes, orphans []tree.Root, err error) {
+	nodesByRef, childrenByRef := map[blob.Ref]tree.Root{}, map[blob.Ref][]tree.Root{}
 	readNodes := func(nodes []tree.Root) error {
 		for _, node := range nodes {
 			if node.Depth == 0 || childrenByRef[node.Ref] != nil {
 				continue
 			}
-			children, err := t.ReadChildren(node)
+			children, err := t.ReadKnownChildren(node)
 			if err != nil && !errors.Is(err, errcode.Invalid) {
 				return err
 			}
-			childrenByRef[node.Ref] = children
+			nodesByRef[node.Ref], childrenByRef[node.Ref] = node, children
 		}
 		return nil
 	}
 	if err := readNodes(subtrees); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	request := removal{kind: store.KindContent, guard: guard, addChanges: func(_ *transaction, removed []blob.Ref, markedNodes []tree.Root) error {
+	request := removal{kind: store.KindContent, guard: guard, addChanges: func(tx *transaction, removed []blob.Ref, markedNodes []tree.Root) error {
 		// A blob that was passed as a chunk can be a node of another tree, whose rows keep its children.
 		err := readNodes(markedNodes)
 		for _, ref := range removed {
-			orphans = append(orphans, childrenByRef[ref]...)
+			if node, children := nodesByRef[ref], childrenByRef[ref]; children != nil {
+				removedNodes, orphans = append(removedNodes, node), append(orphans, children...)
+				err = errors.Join(err, writeRemovedNode(tx.batch, node, children))
+			}
 		}
 		return err
 	}}
 	for {
 		if err := t.removeBlobs(ctx, request, tree.ListRefs(subtrees)); !errors.Is(err, errNotAudited) {
-			return orphans, err
+			return removedNodes, orphans, err
 		}
 		if err := t.AuditProjects(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }

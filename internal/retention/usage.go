@@ -31,7 +31,7 @@ func (s *Service) walkNewBlobs(ctx context.Context, visited *versionSet, roots [
 			if node.Root.Depth == 0 {
 				continue
 			}
-			children, err := s.tracker.ReadChildren(node.Root)
+			children, err := s.tracker.ReadKnownChildren(node.Root)
 			if err != nil && !errors.Is(err, errcode.Invalid) {
 				return err
 			}
