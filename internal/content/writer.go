@@ -73,6 +73,13 @@ func (w *Writer) AdoptTree(ctx context.Context, root tree.Root) error {
 	return file.finish(root, w.manager.VerifyTree(ctx, root))
 }
 
+// PinTree pins root until Close, without reading it. Another writer must pin the durable tree until PinTree has returned.
+func (w *Writer) PinTree(root tree.Root) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.roots = append(w.roots, root)
+}
+
 // Flush returns once every file that was finished before the call is durable and verified.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mutex.Lock()

@@ -60,6 +60,8 @@ type Content interface {
 type Writer interface {
 	leaf.Writer
 	Flush(ctx context.Context) error
+	// PinTree keeps root, which another open Writer has stored and flushed, from being freed until Close.
+	PinTree(root tree.Root)
 	Close()
 }
 

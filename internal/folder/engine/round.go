@@ -302,21 +302,30 @@ func (r *round) readLeaves() error {
 	if r.reads = nil; len(reads) == 0 {
 		return nil
 	}
-	shared := newPin(r.options.Project.NewWriter())
-	defer shared.release()
+	shared := r.options.Project.NewWriter()
 	_ = r.runInParallel(len(reads), func(index int) error {
 		if read, local := reads[index], reads[index].Node.Local; read.err == nil {
 			options := leaf.ReadOptions{Expected: local.Stamp, AllowsWriter: read.AllowsWriter}
-			read.content, read.err = r.options.Leaves.Read(r.ctx, read.source.getLocation(local.LocalName, local.Name, read.Node), options, shared.writer)
+			read.content, read.err = r.options.Leaves.Read(r.ctx, read.source.getLocation(local.LocalName, local.Name, read.Node), options, shared)
 		}
 		return nil
 	})
-	flushErr := shared.writer.Flush(r.ctx)
-	for _, read := range reads {
-		if read.err = cmp.Or(read.err, flushErr); r.reportFailure(read) {
+	flushErr := shared.Flush(r.ctx)
+	// Each node gets its own pin, so that one which waits does not prevent the erasure of the others' content.
+	pins := make([]*pin, len(reads))
+	for index, read := range reads {
+		if read.err = cmp.Or(read.err, flushErr); read.err == nil {
+			pins[index] = newPin(r.options.Project.NewWriter())
+			pins[index].writer.PinTree(read.content.Root)
+		}
+	}
+	shared.Close()
+	for index, read := range reads {
+		if r.reportFailure(read) {
 			continue
 		}
-		r.finishRead(read.Node, read.content, shared)
+		r.finishRead(read.Node, read.content, pins[index])
+		pins[index].release()
 		for _, slot := range read.Node.ListSlots() {
 			delete(r.owners, slot)
 		}

@@ -185,6 +185,7 @@ func (r *replica) IsReconciled() bool {
 
 func (r *replica) NewWriter() engine.Writer    { return r }
 func (r *replica) Flush(context.Context) error { return nil }
+func (r *replica) PinTree(tree.Root)           {}
 func (r *replica) Close()                      {}
 
 func (r *replica) WriteFile(_ context.Context, source io.Reader) (tree.Root, error) {

@@ -1,0 +1,81 @@
+package purge_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/blob"
+	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/completeness"
+	"github.com/permanode-mesh/pmesh/internal/namespace"
+	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tree"
+)
+
+// The folder reads both files with one writer. It keeps the content of "waiting.mov" stored until the newer version
+// arrives, which no running device has.
+func TestWaitingFileDoesNotPinAPurgedCopyThatWasReadWithIt(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d, directory := devices[0], t.TempDir()
+	d.WriteFile("film/a.mov", generateClip(1))
+	waiting := d.Node.PutFile(mesh.project, "waiting.mov", []byte(generateClip(2)))
+	d.commitAbsentVersion(waiting)
+	finishPurge(d.purgePath("film/a.mov").ID, d)
+
+	for seed, name := range []string{"a.mov", "waiting.mov"} {
+		path, modTime := filepath.Join(directory, name), time.Now().Add(-time.Hour)
+		testutil.RequireNoError(t, errors.Join(os.WriteFile(path, []byte(generateClip(byte(seed+1))), 0o600), os.Chtimes(path, modTime, modTime)))
+	}
+	_, err := d.AddFolder(t.Context(), "film", directory)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, func() error {
+		folders, err := d.ListFolders(t.Context())
+		if !strings.Contains(fmt.Sprint(folders), "copy of a purged") {
+			return errors.Join(err, fmt.Errorf("expected a report of the copy, actual %+v", folders))
+		}
+		if foundCount, _ := countSamples(t, d.Node.Options.Directory, generateClip(1)); foundCount > 0 {
+			return fmt.Errorf("the store has %d samples of the purged content", foundCount)
+		}
+		return nil
+	})
+}
+
+// commitAbsentVersion replaces entry with a version whose only chunk is stored nowhere.
+func (d *device) commitAbsentVersion(entry namespace.Entry) {
+	root := tree.ComputeChunkRoot([]byte("absent"))
+	operation := claim.Operation{Permanode: entry.Permanode, Key: claim.KeyContent, Value: claim.Content{Root: root}.Encode(), Supersedes: []blob.Ref{entry.Claim}}
+	body := claim.Body{Project: d.getProjectID(), Timestamp: entry.Timestamp + 1, Operations: []claim.Operation{operation}}
+	_, err := d.Node.Replica().CommitWithContent(d.t.Context(), body, nil)
+	testutil.RequireNoError(d.t, err)
+}
+
+// interruptingGuard permits the removal of the tree nodes, and fails before the removal of the chunks.
+type interruptingGuard struct{ remainingCount int }
+
+func (g *interruptingGuard) FilterUnused(_ context.Context, candidates []blob.Ref) ([]blob.Ref, func(), error) {
+	if g.remainingCount--; g.remainingCount < 0 {
+		return nil, nil, context.Canceled
+	}
+	return candidates, func() {}, nil
+}
+
+func TestPurgeErasesTheChunksThatAnInterruptedRemovalLeft(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d, shared := devices[0], generateClip(2)
+	entry := d.Node.PutFile(mesh.project, "purged", []byte(shared+generateClip(1)))
+	d.WriteFile("film/kept", shared+generateClip(3))
+	root, tracker := entry.Content.Root, d.Node.Content()
+	testutil.RequireNoError(t, tracker.ReleaseVersions(mesh.project, []completeness.Version{{Root: root, Permanode: entry.Permanode, Claim: entry.Claim}}))
+	testutil.RequireErrorIs(t, context.Canceled, tracker.RemoveUnreferenced(t.Context(), []tree.Root{root}, &interruptingGuard{remainingCount: int(root.Depth)}))
+	requireStored(generateClip(1), d)
+
+	finishPurge(d.purgePath("film/purged").ID, d)
+	requireErased(generateClip(1), d)
+	d.waitForFile("film/kept", shared+generateClip(3))
+}
