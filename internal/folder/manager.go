@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -93,14 +92,8 @@ func Open(options Options) (*Manager, error) {
 	for _, f := range m.folders {
 		f.group.Go(f.runSessions)
 	}
-	options.Peer.Purges().SetFolderTest(m.hasStalledFolder)
+	options.Peer.Purges().SetFolders(m)
 	return m, nil
-}
-
-func (m *Manager) hasStalledFolder(project claim.ProjectID) bool {
-	return slices.ContainsFunc(m.ListFolders(), func(f *Folder) bool {
-		return f.Project == project && slices.Contains([]apitype.FolderState{apitype.FolderBlocked, apitype.FolderPaused}, f.GetStatus().State)
-	})
 }
 
 // Close stops all folders.

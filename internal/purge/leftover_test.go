@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/blob"
 	"github.com/permanode-mesh/pmesh/internal/claim"
 	"github.com/permanode-mesh/pmesh/internal/completeness"
@@ -78,4 +79,33 @@ func TestPurgeErasesTheChunksThatAnInterruptedRemovalLeft(t *testing.T) {
 	finishPurge(d.purgePath("film/purged").ID, d)
 	requireErased(generateClip(1), d)
 	d.waitForFile("film/kept", shared+generateClip(3))
+}
+
+func TestListReportsAPurgedFileThatWasIgnoredAfterItSynced(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d, directory := devices[0], t.TempDir()
+	d.WriteFile("film/raw/day1/a.mov", generateClip(1))
+	d.WriteFile("film/raw/kept.mov", generateClip(2))
+	_, err := d.AddFolder(t.Context(), "film", directory)
+	testutil.RequireNoError(t, err)
+	d.SyncProjects()
+	d.WriteFile("film/.pmeshignore", "raw/\n")
+	waitForLocalNames(t, directory, ".pmeshignore", "raw")
+	d.SyncProjects()
+	finishPurge(d.purgePath("film/raw/day1/a.mov").ID, d)
+
+	waitForReason := func(expected string) {
+		t.Helper()
+		testutil.WaitUntil(t, func() error {
+			list, err := d.Node.Purges().SurveyPurges(t.Context())
+			testutil.RequireNoError(t, err)
+			if actual := list.Purges[0].Devices[0]; actual.State != apitype.PurgeDeleted || actual.Reason != expected {
+				return fmt.Errorf("expected the state deleted with the reason %q, actual %+v", expected, actual)
+			}
+			return nil
+		})
+	}
+	waitForReason(`a synced folder still has 1 ignored file, starting with "raw/day1/a.mov"`)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "raw", "day1", "a.mov")))
+	waitForReason("")
 }

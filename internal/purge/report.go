@@ -82,9 +82,6 @@ func (s *Service) describePurges(purges []catalog.Purge) []apitype.Purge {
 	return described
 }
 
-// SetFolderTest installs the function that reports whether a synced folder of a project is blocked or paused.
-func (s *Service) SetFolderTest(test func(claim.ProjectID) bool) { s.folderTest.Store(&test) }
-
 // progressReader reads the rows of each project once.
 type progressReader struct {
 	*Service
@@ -130,7 +127,7 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 		progress.Reason = "the list of its versions has not arrived"
 	case bytes.Equal(project.erasures[purge.ID], project.revision[:]):
 		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted}
-		if test := r.folderTest.Load(); test != nil && !purge.IsPrune && (*test)(purge.Project) {
+		if folders := r.folders.Load(); folders != nil && !purge.IsPrune && (*folders).HasStalledFolder(purge.Project) {
 			progress.Reason = `a blocked or paused folder may still have the files; see "pmesh folder list" there`
 		}
 	case progress.State == apitype.PurgeWaiting:

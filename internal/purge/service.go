@@ -74,8 +74,8 @@ type Service struct {
 	hasStoredVersions map[blob.Ref]bool
 	// repeatedProjects has the arguments of RepeatErasures as its keys.
 	repeatedProjects sync.Map
-	// folderTest is nil until SetFolderTest.
-	folderTest atomic.Pointer[func(claim.ProjectID) bool]
+	// folders is nil until SetFolders.
+	folders atomic.Pointer[Folders]
 
 	mutex sync.Mutex
 	// obstacles says why the last attempt to erase a purge failed.

@@ -68,6 +68,9 @@ func (s *Service) answerSurvey(ctx context.Context, request surveyRequest) []dev
 		} else if answers[index].PurgeProgress = progress.getProgress(purge); request.IsCancel {
 			answers[index].HeldCount = s.countHeld(purge)
 		}
+		if answer := &answers[index]; answer.State == apitype.PurgeDeleted && answer.Reason == "" {
+			answer.Reason = s.describeIgnoredCopies(purge)
+		}
 	}
 	return answers
 }

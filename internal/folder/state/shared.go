@@ -1,6 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"fmt"
+	"math"
 	"sync"
 
 	"go.etcd.io/bbolt"
@@ -61,4 +64,48 @@ func (s *Store) FindMovedPermanode(info localfs.Info) (permanode blob.Ref, isFou
 		}
 	}
 	return permanode, false
+}
+
+// FindIgnored returns the recorded versions of those entries of permanodes that an ignore rule covers, by their
+// slash-separated local paths. It is safe for concurrent use, also with Close.
+func (s *Store) FindIgnored(permanodes []blob.Ref) (map[string]Version, error) {
+	versions := map[string]Version{}
+	return versions, catchDamage(func() error {
+		return s.database.View(func(tx *bbolt.Tx) error {
+			t := openBuckets(tx)
+			if t.index == nil {
+				return nil // Nothing has been committed.
+			}
+			for _, permanode := range permanodes {
+				for _, id := range t.searchIndex(encodePermanodePrefix(permanode), math.MaxInt) {
+					record, err := t.getRecord(id)
+					if err != nil {
+						return err
+					}
+					if record == nil || !record.IsIgnored || record.Permanode != permanode {
+						continue
+					}
+					localPath, err := t.buildLocalPath(record)
+					if err != nil {
+						return err
+					}
+					versions[localPath] = record.Version
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func (t transaction) buildLocalPath(record *Record) (string, error) {
+	localPath, isVisited := record.LocalName, map[ID]bool{}
+	for id := record.Parent; id != RootID; {
+		parent, err := t.getRecord(id)
+		if parent == nil || isVisited[id] || err != nil {
+			return "", cmp.Or(err, fmt.Errorf("%w: the ancestors of record %d do not lead to the root", errDamaged, record.ID))
+		}
+		isVisited[id] = true
+		localPath, id = parent.LocalName+"/"+localPath, parent.Parent
+	}
+	return localPath, nil
 }
