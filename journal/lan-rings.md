@@ -15,6 +15,9 @@ That was rejected without a run. The ring uses what mDNS has found. The fetch ru
 A fixed owner for each part, by hash, needs no messages, but the owner may have no neighbor that holds the part. So a device reserves a part when it is about to request it,
 and waits a few milliseconds for a conflicting reservation. The first run gave 1.06 copies, of which about 0.04 are packet headers.
 
+At first a fetched part also counted as external. The LAN then uploaded 0.03 to 0.09 copies, and all 27 keepers took 112 to 142 s. Now it passes each part on once: 1.17 copies in, 1.03 to 1.07 out,
+and 115 to 125 s. Release 0.1.0 moves 2.4 to 2.7 in and 1.3 to 1.4 out, but takes 90 s. I had guessed that the idle uplink explained that difference. It does not, and the cause is unknown.
+
 ## Outbound
 
 The outside keepers must wait for each other although the LAN could serve them, so every mistake costs a timeout and then duplicates.
@@ -27,7 +30,8 @@ The outside keepers must wait for each other although the LAN could serve them, 
 | A LAN link is recognized even if its first round trip was slow | 2.13, 1.94 | 176, 165 s |
 | Parts are released when their link closes while the remote watches the tree | 1.71 to 1.87 | 154 to 166 s |
 | They are released even if the remote had stopped watching | 1.35, 1.16 | 93, 87 s |
-| A lease lasts while a reply is awaited (chosen) | 1.18 | 87 s |
+| A lease lasts while a reply is awaited | 1.18 to 1.57 | 87 to 99 s |
+| An idle link that closes releases no old parts (chosen) | 1.06 to 1.08 | 88 to 97 s |
 
 A log of every request showed three causes, none of which the simulated mesh has, where the first version already gave 1.03:
 

@@ -84,11 +84,44 @@ delaying the end of a file.
 | Idle distant source | `TestNextChunkIsRequestedEarlyOnlyIfTheSourceWouldIdleLong` | Yes, on the previous code |
 | Repeats through one relay | `TestRequestIsNotRepeatedThroughTheSameRelay` | Yes, on the previous code |
 
-## Not done
-
-T33, a ring for each LAN. Comparisons with Syncthing. Three runs of each row on a quiet machine. T15 with a 1 s queue or with loss.
-
 ## On idle machines
 
 Three runs of commit `7ec6c07` on idle 8-core VMs gave the figures in [Performance](../docs/performance.md#shared-and-distant-links). The edits' p99
 and the rate with 1% loss, both missed under load, were met there. The ping at 5 Mbit/s and the share beside a CUBIC upload were still missed.
+
+## The ping at 5 Mbit/s
+
+Edits to eight keepers take about an eighth of this link, in bursts. A log of the epochs showed delivery rates from 350 to 610 kB/s. A high one raised the rate although there was a queue,
+and the floor at 90% of the peak let that queue drain only slowly. Several trials shared each idle VM.
+
+| Step | Median ping | Simulated |
+| --- | --- | --- |
+| Before | 113 ms | 168 ms of queue after the rate falls tenfold |
+| Control writes postpone bulk data (dropped) | 156 ms | |
+| The peak falls to the current rate after a second of excess delay | 106 ms | 43 ms after the fall |
+| Also no floor after 300 ms of excess (dropped) | 101, 110 ms | |
+| Instead, a correction never starts above the pacing rate (dropped) | 87, 96 ms | 78% of the link with 40 links |
+| Instead, it never starts above the peak | 93, 100 ms | |
+| And a floor at 87% (chosen) | 86 to 95 ms | 84% of the link with stalled receivers, against 97% before |
+
+The simulation's bounds for 1 Mbit/s and for a falling rate had been loosened when the floor was added, and are restored. The first is sensitive: a floor at 88% gives 189 ms, and 85% and 87% give 92 and 84 ms.
+
+## The share beside CUBIC (still missed)
+
+The goal is 10%. Syncthing, which does not yield at all, gets 12 to 23% in this benchmark, so that is about the limit for one TCP connection. The round trip is 1 s. A log showed that the window first
+shrinks to 20 kB, that the rate then needs 15 s to grow, and that each drain with its measurement stops the growth for over 2 s of every 5. The figures are bytes sent; stored bytes are 1 to 3 points lower.
+
+| Step | Share |
+| --- | --- |
+| Before | 4 to 6% |
+| The kernel's round trip caps the delay, to ignore loss recovery (dropped) | 3, 4% |
+| The first drain at once, and then one every 15 s | 7 to 12% |
+| And an eighth more of the ambient delay in the target (chosen) | 5 to 9%; 7 and 13% in runs of 100 s |
+| And a window for twice the ambient delay (dropped) | 5 to 12% |
+| Instead, a window of at least 256 KiB (dropped) | 10 to 13%; 13 and 16% in runs of 100 s |
+| That, and tripling the rate while there is no own queue (dropped) | 9 to 15% |
+
+The large window meets the goal. But the pacer can mistake its own queue for a competitor, and the windows are what bounds that error: simulated, the queue was 1.7 s after the link's rate fell.
+It needs a reliable test for a competitor first.
+
+Syncthing's trials often did not finish at round trips of 150 and 600 ms, for an unknown reason. They were repeated with a timeout, and its figures are those of the trials that finished.
