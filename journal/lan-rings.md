@@ -15,8 +15,8 @@ That was rejected without a run. The ring uses what mDNS has found. The fetch ru
 A fixed owner for each part, by hash, needs no messages, but the owner may have no neighbor that holds the part. So a device reserves a part when it is about to request it,
 and waits a few milliseconds for a conflicting reservation. The first run gave 1.06 copies, of which about 0.04 are packet headers.
 
-At first a fetched part also counted as external. The LAN then uploaded 0.03 to 0.09 copies, and all 27 keepers took 112 to 142 s. Now it passes each part on once: 1.17 copies in, 1.03 to 1.07 out,
-and 115 to 125 s. Release 0.1.0 moves 2.4 to 2.7 in and 1.3 to 1.4 out, but takes 90 s. I had guessed that the idle uplink explained that difference. It does not, and the cause is unknown.
+At first a fetched part also counted as external. The LAN then uploaded 0.03 to 0.09 copies, and all 27 keepers took 112 to 142 s. Now it passes each part on once: 1.09 to 1.17 copies in, 1.03 to 1.07 out,
+and 90 to 125 s. Release 0.1.0 moves 2.4 to 3.2 in and 1.3 to 1.5 out, but takes 90 to 95 s. I had guessed that the idle uplink explained that difference. It does not, and the cause is unknown.
 
 ## Outbound
 
