@@ -41,6 +41,10 @@ the tree's nodes before the reservation, and the other hosts could no longer pre
 The checker saw a host's frees only through the final state. It now reads every file from the full and the leaving hosts five times a second during
 the load, and asks all other peers when one disappears.
 
+With the clone fix, the same seeds, 15001 to 15200 at 20 to 40 peers, had no violation, and 1,399 copies disappeared in them (lost disks included).
+At 1,000 peers the workload needs one machine, and the largest had eight cores, at a load above 1,000. Seeds 15301 and 16035 had no violation. Seeds 16222 and 16223
+ran on VMs half as fast, and had 42 and 29; those that I read were restarts that exceeded their timeout. All four preceded the clone fix.
+
 ## T25: missed
 
 | Hosts | Repair | All uplinks together need | The holders' uplinks need |
