@@ -18,6 +18,9 @@ The last two are gone. The rest appeared only at 700 peers. Each row is one run 
 Counting leases by caller found it, and I should have done that first. A new subscriber now waits for all of its neighbors, so readiness spreads more slowly,
 and after 2 s every waiting peer linked to three random subscribers a second: 9,000 leases. Their channels then carried a duplicate of each claim.
 
+At 1,000 peers (beccc41, three alternating runs), links are now 19 to 22 against 25 to 29, and CPU time is equal. The p99 is still 178 to 340 ms against
+156 to 235, and was worse with each seed; I did not find why. T8 and T9 ran once, at 039099c and not alternately, and their ratios go both ways by a factor of two.
+
 ## T19: a few peers that are cut off together
 
 Five of 600 peers had a p99 of 20.7 s, against 3 s. A silent link is closed only after about 4 s, which is the limit for an edit at the moment of the cut. The rest is
