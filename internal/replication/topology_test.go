@@ -89,3 +89,30 @@ func TestSubscriberWithAReadyNeighborSeeksNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestSimultaneousSubscribersWaitForTheirRingsBeforeSearching(t *testing.T) {
+	simtest.Run(t, 40, func(t *testing.T, mesh *simtest.Mesh) {
+		creator, subscribers := mesh.Nodes[0], mesh.Nodes[1:]
+		project := mesh.CreateProject("film", creator)
+		mesh.Advance(time.Minute)
+		creator.Stop()
+		mesh.Advance(time.Minute)
+		countLinks := func() (count int64) {
+			for _, node := range subscribers {
+				count += node.LinkCount()
+			}
+			return count
+		}
+		for _, node := range subscribers {
+			node.Subscribe("film", catalog.ModeKeep)
+		}
+		mesh.Advance(3 * time.Second)
+		expected := countLinks()
+		mesh.Advance(7 * time.Second)
+		if actual := countLinks(); actual > expected {
+			t.Errorf("expected no more than %d links, actual %d", expected, actual)
+		}
+		creator.Start()
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+	})
+}
