@@ -69,3 +69,17 @@ With `purges` as the only feature it found that one in 2 of 2 seeds, and the rea
 
 Pruning 100,000 versions left the p99 of edits at 29-59 ms, against 31-70 ms before it. Lists have 1,024 versions and erasure transactions 128, to bound
 the time under the commit lock; no other sizes were tried.
+
+## Bytes that stayed after `deleted`
+
+The `mixed` workload found purged bytes in the packs of two kinds of device. `leftover_test.go` has a test for each of the three causes below, and each failed before its fix.
+
+**Peers with a folder** (seeds 1043, 1160 and 1164). The small files of one round shared a writer, so one file that waited pinned all others. Each now has its own pin.
+The folder also repeated the erasure only for a copy that it had identified. Now the close of any writer does so if it has an erased tree.
+
+**Hosts that had left the pool** (seeds 1130, 1132 and 2089). The collector removes parents first, so an interruption left chunks that no node led to.
+Removing children first would need a node without referrer rows to stay stored, which changes the invariants that prevent a wrong free. Fetching the nodes again fails once the other devices have
+erased them, and sweeping unreferenced blobs would free more than the purge names. So the batch that removes a node writes its children to the index until they are examined.
+
+That cause is not proven for those three seeds. The first guess was a kill during the free, but the host of seed 2089 was never killed. Each host kept the bytes of 11 to 25 versions,
+purged or not, which fits the chunks of one release batch. None of 24 runs of the three seeds left purged bytes with the fix; how often they fail without it was not measured.

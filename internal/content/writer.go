@@ -27,8 +27,8 @@ const (
 // no parent yet, and the children of the nodes that are not durable yet.
 type Writer struct {
 	manager *Manager
-	// beforeClose gets the finished roots while they are still pinned.
-	beforeClose func([]tree.Root)
+	// beforeClose gets the finished roots while they are still pinned, and afterClose once they are not.
+	beforeClose, afterClose func([]tree.Root)
 
 	mutex sync.Mutex
 	roots []tree.Root
@@ -51,11 +51,12 @@ type writeRequest struct {
 }
 
 // OpenWriter returns a writer for one command. The caller writes files, calls Flush, commits the
-// claims that reference them, and calls Close, which passes the roots of the files to beforeClose.
-func (m *Manager) OpenWriter(beforeClose func([]tree.Root)) *Writer {
+// claims that reference them, and calls Close, which passes the roots of the files to beforeClose and afterClose.
+func (m *Manager) OpenWriter(beforeClose, afterClose func([]tree.Root)) *Writer {
 	writer := &Writer{
 		manager:      m,
 		beforeClose:  beforeClose,
+		afterClose:   afterClose,
 		files:        map[*fileWriter]struct{}{},
 		openRequests: map[store.Lane]*writeRequest{},
 		requests:     map[*writeRequest]struct{}{},
@@ -126,6 +127,7 @@ func (w *Writer) Close() {
 	roots := w.roots
 	w.mutex.Unlock()
 	w.beforeClose(roots)
+	defer w.afterClose(roots)
 	w.manager.writersMutex.Lock()
 	defer w.manager.writersMutex.Unlock()
 	delete(w.manager.writers, w)

@@ -116,8 +116,6 @@ func (p *peerProject) IsHidden(version state.Version) (bool, error) {
 	return p.peer.Fold().IsHidden(p.id, version.Permanode, version.Claim)
 }
 
-func (p *peerProject) RepeatErasures() { p.peer.Purges().RepeatErasures(p.id) }
-
 func (p *peerProject) IsErased(version state.Version) (bool, error) {
 	return p.peer.Retention().IsErased(p.id, completeness.Version{Root: version.Content.Root, Permanode: version.Permanode, Claim: version.Claim}, false)
 }

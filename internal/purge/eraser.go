@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/fold"
 	"github.com/permanode-mesh/pmesh/internal/retention"
 	"github.com/permanode-mesh/pmesh/internal/timing"
+	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
 const (
@@ -47,10 +48,16 @@ func (s *Service) runEraser(ctx context.Context) {
 	}
 }
 
-// RepeatErasures carries the finished purges of a project out again, because their bytes were stored without a claim. It does not block.
-func (s *Service) RepeatErasures(project claim.ProjectID) {
-	s.repeatedProjects.Store(project, true)
-	s.erasureDue.Notify()
+// repeatErasures carries the finished purges of project out again if roots, which a writer has stored or pinned, include an erased tree.
+func (s *Service) repeatErasures(project claim.ProjectID, roots []tree.Root) {
+	for _, root := range roots {
+		isErased, err := s.options.Retention.IsErasedTree(project, root)
+		if s.logFailure("look up a written tree among the erased ones", err); isErased {
+			s.repeatedProjects.Store(project, true)
+			s.erasureDue.Notify()
+			return
+		}
+	}
 }
 
 // eraseProject returns the time until it must be called again, or 0 if the project has no unfinished purge.

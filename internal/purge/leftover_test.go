@@ -109,3 +109,27 @@ func TestListReportsAPurgedFileThatWasIgnoredAfterItSynced(t *testing.T) {
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "raw", "day1", "a.mov")))
 	waitForReason("")
 }
+
+// A folder abandons such a write if a copy changes or disappears before it is identified.
+func TestPurgedContentOfAnAbandonedWriteIsErasedAgain(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/a.mov", generateClip(1))
+	id := d.purgePath("film/a.mov").ID
+	finishPurge(id, d)
+	writer := d.Node.Content().NewWriter(mesh.project)
+	_, err := writer.WriteFile(t.Context(), strings.NewReader(generateClip(1)))
+	testutil.RequireNoError(t, errors.Join(err, writer.Flush(t.Context()), d.Node.Retention().ReopenErasures(mesh.project)))
+	d.WriteFile("film/b.mov", generateClip(2))
+	d.waitForState(d.purgePath("film/b.mov").ID, apitype.PurgeDeleted, "")
+	d.waitForState(id, apitype.PurgeDeleted, "")
+	requireStored(generateClip(1), d)
+
+	writer.Close()
+	testutil.WaitUntil(t, func() error {
+		if foundCount, _ := countSamples(t, d.Node.Options.Directory, generateClip(1)); foundCount > 0 {
+			return fmt.Errorf("the store has %d samples of the purged content", foundCount)
+		}
+		return nil
+	})
+}

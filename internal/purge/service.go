@@ -72,7 +72,7 @@ type Service struct {
 	changed, erasureDue workqueue.Signal
 	// hasStoredVersions has the pending purges that forgetAbsentVersions has examined. Only runEraser uses it.
 	hasStoredVersions map[blob.Ref]bool
-	// repeatedProjects has the arguments of RepeatErasures as its keys.
+	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
 	// folders is nil until SetFolders.
 	folders atomic.Pointer[Folders]
@@ -90,6 +90,7 @@ func Start(options Options) *Service {
 		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
 	}
 	startTasks := sync.OnceFunc(func() {
+		options.Content.SetUnpinHandler(s.repeatErasures)
 		s.tasks.Go(func() { s.runListing(s.tasks.Context()) })
 		s.tasks.Go(func() { s.runEraser(s.tasks.Context()) })
 	})

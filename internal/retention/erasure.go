@@ -94,6 +94,18 @@ func (p *Policy) isErased(state *projectState, version completeness.Version, isM
 	return !isCurrent && err == nil, err
 }
 
+// IsErasedTree reports whether root is the tree of an erased version of project, and of no other version.
+func (s *Service) IsErasedTree(project claim.ProjectID, root tree.Root) (bool, error) {
+	if state, err := s.loadProject(project); err != nil || root.IsEmpty() || !state.mayHaveErasures.Load() {
+		return false, err
+	}
+	if isErased, err := indexrow.Exists(s.index, tree.AppendRoot(encodeErasureKey(project, erasureVersion, nil), root)); !isErased {
+		return false, err
+	}
+	isReferenced, err := s.tracker.IsReferenced(project, root)
+	return !isReferenced && err == nil, err
+}
+
 // IsErasedReference implements completeness.Policy. A move is only deferred, so that one which becomes listed keeps its bytes.
 func (p *Policy) IsErasedReference(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error) {
 	state, err := p.loadProject(project)

@@ -16,8 +16,6 @@ import (
 type pin struct {
 	writer         Writer
 	referenceCount int
-	// afterClose, if not nil, runs once the writer's blobs can be freed.
-	afterClose func()
 }
 
 func newPin(writer Writer) *pin { return &pin{writer: writer, referenceCount: 1} }
@@ -28,9 +26,7 @@ func (p *pin) release() {
 		return
 	}
 	if p.referenceCount--; p.referenceCount == 0 {
-		if p.writer.Close(); p.afterClose != nil {
-			p.afterClose()
-		}
+		p.writer.Close()
 	}
 }
 
@@ -171,10 +167,6 @@ func (e *Engine) finishRead(node *plan.Node, content claim.Content, pinned *pin)
 // releaseWork drops what was read from, or is being transferred for, the local entry of node.
 func (e *Engine) releaseWork(node *plan.Node) {
 	if w := e.scheduler.works[node]; w != nil {
-		// Other nodes can share the pin.
-		if w.pin != nil && node.IsStored && (node.IsPurgedCopy || e.isSyncedErased(node)) {
-			w.pin.afterClose = e.options.Project.RepeatErasures
-		}
 		w.pin.release()
 		w.pin, node.IsStored = nil, false
 		e.discardJob(node)

@@ -48,8 +48,6 @@ type Content interface {
 	IsErased(version state.Version) (bool, error)
 	// IsHidden reports whether a purge, and not only a prune, covers version.
 	IsHidden(version state.Version) (bool, error)
-	// RepeatErasures reports that the folder has stored bytes of a purged version, and no longer needs them.
-	RepeatErasures()
 	// RequestContent makes sure that an incomplete version is being fetched.
 	RequestContent(version state.Version) error
 	// OfferContent announces a tree that a claim references and that was just read from the disk.

@@ -204,7 +204,6 @@ func (r *replica) OpenTree(root tree.Root) (leaf.Reader, error) {
 }
 
 func (r *replica) IsComplete(root tree.Root) (bool, error) { return r.contents[root] != "", nil }
-func (r *replica) RepeatErasures()                         {}
 func (r *replica) IsHidden(state.Version) (bool, error)    { return false, nil }
 func (r *replica) IsErased(state.Version) (bool, error)    { return false, nil }
 func (r *replica) RequestContent(state.Version) error      { return nil }
