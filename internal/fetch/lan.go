@@ -32,8 +32,8 @@ const (
 	// A complete holder with more watchers than maxServedWatcherCount sends each part once even without LAN neighbors.
 	// All stalled keepers link to the author of a file, and would otherwise all request its last parts.
 	maxServedWatcherCount = 16
-	// exportSettleTime is the age from which a part that was sent completely is assumed to have been passed on.
-	exportSettleTime = 10 * time.Second
+	// exportForwardDelay is the age from which a part that was sent completely is assumed to have been passed on.
+	exportForwardDelay = 10 * time.Second
 )
 
 // lanState is what a holder has said about its LAN's uplink.
@@ -43,7 +43,7 @@ type lanState struct {
 	// externalParts are those that an outside neighbor prefers not to send. externalTime is when the set last grew.
 	externalParts partSet
 	externalTime  time.Time
-	// timedOutParts are the external parts for for which the transfer no longer waits.
+	// timedOutParts are the external parts for which the transfer no longer waits.
 	timedOutParts partSet
 }
 
@@ -229,7 +229,7 @@ func (s *Source) releaseExportsLocked() {
 	wasSending := len(s.remoteCalls) > 0 || s.link.QueuedBytes(transport.ClassBulk) > 0
 	for key, exports := range s.fetcher.exports {
 		s.fetcher.exports[key] = slices.DeleteFunc(exports, func(sent export) bool {
-			if sent.recipient == s && (wasSending || time.Since(sent.requestTime) < exportSettleTime) {
+			if sent.recipient == s && (wasSending || time.Since(sent.requestTime) < exportForwardDelay) {
 				s.fetcher.announceExternalLocked(key, sent.partIndex, false)
 			}
 			return sent.recipient == s
