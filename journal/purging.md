@@ -81,5 +81,6 @@ The folder also repeated the erasure only for a copy that it had identified. Now
 Removing children first would need a node without referrer rows to stay stored, which changes the invariants that prevent a wrong free. Fetching the nodes again fails once the other devices have
 erased them, and sweeping unreferenced blobs would free more than the purge names. So the batch that removes a node writes its children to the index until they are examined.
 
-That cause is not proven for those three seeds. The first guess was a kill during the free, but the host of seed 2089 was never killed. Each host kept the bytes of 11 to 25 versions,
-purged or not, which fits the chunks of one release batch. None of 24 runs of the three seeds left purged bytes with the fix; how often they fail without it was not measured.
+The first guess for the interruption was a kill, but the host of seed 2089 was never killed. Each host kept the bytes of 11 to 25 versions, purged or not, which fits one release batch.
+A hold ends before its tree is freed, and a leaving host stopped as soon as it had no hold, which canceled the last batch. It now waits for that batch;
+`TestHostLeavesThePoolOnlyAfterItsLastCopyIsFreed` failed before. That this happened in the three seeds is inferred. None of 24 runs of the three seeds left purged bytes with the fix; how often they fail without it was not measured.

@@ -132,6 +132,8 @@ func (s *Service) settleHosting(ctx context.Context) (isSettled bool, err error)
 	if hosting.Served = hosting.Accepted.Union(held); hosting.Served.Equal(previous) {
 		return true, nil
 	}
+	// A hold ends before its tree is freed, and stopping the host would cancel that.
+	s.options.Retention.WaitForReleases()
 	if err := s.commitHosting(ctx, hosting); err != nil {
 		return false, err
 	}

@@ -10,3 +10,10 @@ import (
 func (s *Service) RecordDrop(ctx context.Context, project claim.ProjectID) error {
 	return s.writeRecord(ctx, record{action: actionDropProject, project: project})
 }
+
+// SetAfterMarking installs a function that each collection calls before its removals.
+func (s *Service) SetAfterMarking(afterMarking func()) {
+	s.collector.mutex.Lock()
+	defer s.collector.mutex.Unlock()
+	s.collector.afterMarking = afterMarking
+}

@@ -163,6 +163,12 @@ func (s *Service) freePooled(ctx context.Context, project claim.ProjectID, confi
 	return err
 }
 
+// WaitForReleases returns once ReleasePooled has finished freeing the trees whose holds it had ended before the call.
+func (s *Service) WaitForReleases() {
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+}
+
 // FreeCached frees those of versions that are cached and that another device confirms.
 func (s *Service) FreeCached(ctx context.Context, project claim.ProjectID, versions []completeness.Version) error {
 	if err := s.cache.lock.Acquire(ctx, 1); err != nil {
