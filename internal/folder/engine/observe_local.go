@@ -25,6 +25,8 @@ type localObserver struct {
 	realNames map[string]string
 	// verifiesTwins makes the files be read whose stamp could be another file's.
 	verifiesTwins bool
+	// lacksSidecars reports that the scan which is being observed has listed no name of a sidecar file.
+	lacksSidecars bool
 }
 
 // findOccupant returns the node that the local tree has under localName, or nil.
@@ -90,7 +92,7 @@ func (e *Engine) observeNames(parent *plan.Node, hints map[string]hint) {
 
 // observeListing observes observedNames, which are among all names of parent.
 func (e *Engine) observeListing(parent *directory, names, observedNames []string, verifiesTwins bool) {
-	observer := localObserver{Engine: e, parent: parent, verifiesTwins: verifiesTwins}
+	observer := localObserver{Engine: e, parent: parent, verifiesTwins: verifiesTwins, lacksSidecars: !slices.ContainsFunc(names, isSidecarName)}
 	observer.setListing(names)
 	for _, child := range e.trees.ListLoadedChildren(parent.node) {
 		if child.Local != nil && child.Local.Parent == parent.node && !observer.listing[child.Local.LocalName] {
@@ -128,7 +130,7 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 		}
 		return o.observeAbsence(occupant, hint)
 	}
-	at.IsDirectory = at.IsDirectory || o.isRenamedPlainDirectory(at, name)
+	at.IsDirectory, at.LacksSidecars = at.IsDirectory || o.isRenamedPlainDirectory(at, name), o.lacksSidecars
 	info, err := o.options.Leaves.Stat(at, func(localPath string, info localfs.Info) {
 		o.options.Watcher.Add(slashpath.Join(parent.localPath, localPath), formatLabel(parent.node, localName), info)
 	})

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -278,9 +279,17 @@ func (e *Engine) runInParallel(count int, run func(index int) error) (err error)
 		return err
 	}
 	var workers errgroup.Group
-	workers.SetLimit(e.options.WorkerCount)
-	for index := range count {
-		workers.Go(func() error { return run(index) })
+	var startedCount atomic.Int64
+	for range min(count, e.options.WorkerCount) {
+		workers.Go(func() (err error) {
+			for {
+				index := int(startedCount.Add(1)) - 1
+				if index >= count {
+					return err
+				}
+				err = cmp.Or(err, run(index))
+			}
+		})
 	}
 	return workers.Wait()
 }
