@@ -112,13 +112,12 @@ func (r *round) changeDisk() error {
 		next.intent = buildDiskIntent(next)
 		r.state.SetRecord(next.Node.ID, next.intent)
 	}
-	installs := interleaveDirectories(r.diskTasks)
-	err := r.runInParallel(len(installs)+1, func(index int) error {
+	err := r.runInParallel(2, func(index int) error {
 		if index == 0 {
 			// The new marker reveals a backup of the state that lacks these intents, even if the round is interrupted.
 			return r.commitRecords()
 		}
-		r.stageLeaf(installs[index-1])
+		r.stageLeaves(interleaveDirectories(r.diskTasks))
 		return nil
 	})
 	if err != nil {
@@ -209,14 +208,30 @@ func groupByDirectory(tasks []*task) (groups [][]*task) {
 	return groups
 }
 
+// stagedFilesPerWorker bounds the files that are open while they wait for the fsyncs of their batch.
+const stagedFilesPerWorker = 4
+
+func (r *round) stageLeaves(installs []*task) {
+	if r.options.WorkerCount == 1 || len(installs) == 1 {
+		for _, install := range installs {
+			r.stageLeaf(install, nil)
+		}
+		return
+	}
+	for batch := range slices.Chunk(installs, stagedFilesPerWorker*r.options.WorkerCount) {
+		localfs.RunBatch(len(batch), r.options.WorkerCount, func(index int, waitForBatch func()) { r.stageLeaf(batch[index], waitForBatch) })
+	}
+}
+
 // stageLeaf is safe for concurrent use.
-func (r *round) stageLeaf(install *task) {
+func (r *round) stageLeaf(install *task, waitForBatch func()) {
 	if w := r.scheduler.works[install.Node]; w.job != nil {
 		install.temporaryName, install.before = w.job.temporaryName, w.job.staged
 		return
 	}
-	install.temporaryName = localfs.NewTemporaryName()
-	install.before, install.err = r.options.Leaves.Stage(r.ctx, install.getDestination(), install.temporaryName, install.Node.Remote.Content, r.options.Project.OpenTree)
+	at := install.getDestination()
+	install.temporaryName, at.WaitForBatch = localfs.NewTemporaryName(), waitForBatch
+	install.before, install.err = r.options.Leaves.Stage(r.ctx, at, install.temporaryName, install.Node.Remote.Content, r.options.Project.OpenTree)
 }
 
 // runTasks changes no directory that a program has moved, and records no change in one that it moves

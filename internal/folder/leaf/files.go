@@ -92,7 +92,9 @@ func (f Files) Stage(ctx context.Context, at Location, temporaryName string, val
 	if value.IsSymlink {
 		err = createSymlink(at.Parent, temporaryName, reader, value.Root.Size)
 	} else {
-		options := localfs.WriteOptions{Size: value.Root.Size, ModTime: time.Unix(0, value.ModTime), IsExecutable: value.IsExecutable, Template: at.Name}
+		options := localfs.WriteOptions{
+			Size: value.Root.Size, ModTime: time.Unix(0, value.ModTime), IsExecutable: value.IsExecutable, Template: at.Name, WaitForBatch: at.WaitForBatch,
+		}
 		err = localfs.WriteFile(at.Parent, temporaryName, options, func(output io.Writer) error {
 			_, err := reader.WriteTo(contextWriter{ctx, output})
 			return err

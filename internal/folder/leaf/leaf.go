@@ -33,6 +33,8 @@ type Location struct {
 	LacksSidecars bool
 	// IsPurged tells Handler.Remove that a purge covers Known, so that an ignored entry must not keep its bytes on the disk.
 	IsPurged bool
+	// WaitForBatch is the localfs.WriteOptions.WaitForBatch of a file that Handler.Stage writes. It may be nil.
+	WaitForBatch func()
 }
 
 // Writer stores content. It is a *content.Writer outside of simulations.

@@ -27,6 +27,8 @@ type WriteOptions struct {
 	IsExecutable bool
 	// Template names a file of the directory that probably has most of the bytes, or is empty.
 	Template string
+	// WaitForBatch, if set, is called between the last write and the fsync. See RunBatch.
+	WaitForBatch func()
 }
 
 // WriteFile creates a durable, sparse file with the bytes that produce writes. After an error the
@@ -60,6 +62,12 @@ func WriteFile(directory Directory, name string, options WriteOptions, produce f
 	}
 	if err := directory.SetModTime(name, options.ModTime); err != nil {
 		return err
+	}
+	if options.WaitForBatch != nil {
+		if err := file.StartWriteback(); err != nil {
+			return err
+		}
+		options.WaitForBatch()
 	}
 	return file.Sync()
 }
