@@ -236,8 +236,10 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 			remote.Members = slices.Clone(previous.Members)
 		}
 	}
-	if path, _ := r.remote.mirror.Locate(entry.Permanode); node.IsDirectory && p.Kind == plan.KindPublishEntry && path != "" {
-		r.scanner.invalidateDirectory(node, false) // The project had it already.
+	if node.IsDirectory && p.Kind == plan.KindPublishEntry {
+		if path, _ := r.remote.mirror.Locate(entry.Permanode); path != "" {
+			r.scanner.invalidateDirectory(node, false) // The project had it already.
+		}
 	}
 	if r.trees.SetRemote(node, remote); p.KeepsSubstitute || (p.UsesSubstitute && p.location.Name == node.Local.LocalName) {
 		local := *node.Local
