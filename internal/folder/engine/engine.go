@@ -58,7 +58,7 @@ type Options struct {
 	IsMergePending func(mirror *namespace.Mirror, permanode blob.Ref) bool
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
 	ClaimTimeout time.Duration
-	// WorkerCount bounds the goroutines and the open directories of a step. With 1, a step starts no goroutine.
+	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.
 	WorkerCount int
 	// MaxInlineSize is the size of the largest leaf that a step reads or writes itself, and not in a job.
 	MaxInlineSize int64
