@@ -12,6 +12,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/namespace"
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
@@ -129,4 +130,15 @@ func TestSymlinksPassThroughADeviceWithoutThem(t *testing.T) {
 	a.stopPeer()
 	c.startSync()
 	c.waitForFiles(files)
+}
+
+func TestEntryGetsItsNameOnceAnotherEntrysSubstituteHasLeftIt(t *testing.T) {
+	a, b := startPair(t, windows, snapshot{"why?": "v1"})
+	name := localname.FormatSubstitute("why?")
+	b.waitForFiles(snapshot{name: "v1"})
+	a.node.PutFile(a.project, name, []byte("v2"))
+	b.waitForFiles(snapshot{name: "v1", localname.FormatSubstitute(name): "v2"})
+	syncDevices(a, b)
+	a.RemovePath("why?")
+	expectFiles(snapshot{name: "v2"}, a, b)
 }

@@ -239,9 +239,14 @@ func (e *Engine) removeLocalChildren(directory *plan.Node, hint hint) {
 	}
 }
 
-// releaseName lets the entries with a substitute try the name that previous has left.
+// releaseName lets the entries with a substitute try the name that previous has left on the disk, which can be
+// a substitute itself.
 func (e *Engine) releaseName(previous *plan.Local) {
-	for _, other := range e.trees.ListGroup(previous.GetSlot()) {
+	group := e.trees.ListGroup(previous.GetSlot())
+	if previous.LocalName != previous.Name {
+		group = append(group, e.trees.ListGroup(plan.Location{Parent: previous.Parent, Name: previous.LocalName}.GetSlot())...)
+	}
+	for _, other := range group {
 		if other.IsNameTaken {
 			other.IsNameTaken = false
 			e.scheduler.enqueueNode(other)
