@@ -97,3 +97,12 @@ planning is the next thing to try. 256 workers instead of 64 gained nothing (5.6
 
 TestEditWhoseClaimWasWipedIsPublishedAgain once lacked the conflict copy that it expected. The output was not kept. The unchanged code passed 7,048 runs with 60 processes on 4 cores, and
 I found no cause by reading. The test now expects no conflict copy and the history of both versions.
+
+## A third sweep
+
+Seeds 14001 to 14200 of `folder-faults` passed 199 of 200 on `dcfb2df`. In seed 14044 all four folder peers lost or restored their stores. One kept a
+version whose claim was lost at `reels/7-13/18-16`, and reported it. It lacked `reels/14-13/8-20/18-16`, which the other three had, and reported nothing
+at that path. No saved bytes were missing from the mesh. The cause was not found; the probable one is that its node for the lost version hides the remote entry.
+
+`TestRandomOperationsUnderFaults` failed once because an entry kept a substitute name after its real name was free. That name had been another entry's
+substitute, and a leaving entry woke only the nodes of its real name. `TestEntryGetsItsNameOnceAnotherEntrysSubstituteHasLeftIt` failed before the fix.

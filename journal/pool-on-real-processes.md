@@ -43,7 +43,7 @@ the load, and asks all other peers when one disappears.
 
 With the clone fix, the same seeds, 15001 to 15200 at 20 to 40 peers, had no violation, and 1,399 copies disappeared in them (lost disks included).
 At 1,000 peers the workload needs one machine, and the largest had eight cores, at a load above 1,000. Seeds 15301 and 16035 had no violation. Seeds 16222 and 16223
-ran on VMs half as fast, and had 42 and 29, all of them restarts that exceeded their timeout. Those four preceded the clone fix. After it, seed 17035 had none.
+ran on VMs half as fast, and had 42 and 29, all of them restarts that exceeded their timeout. Those four preceded the clone fix. After it, seeds 17034 to 17036 had none.
 Such a run completes only 150 to 300 saves, so it is weak evidence.
 
 ## T25: missed
