@@ -357,3 +357,36 @@ func TestMembersThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
 	testutil.RequireNoError(t, second.installVersion(first.readVersion()))
 	testutil.RequireEqual(t, fileMap{"frame1": "B", "frame2": "A"}, readTree(t, second.path))
 }
+
+func TestBundlesThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
+	f, _ := createFixtures(t)
+	f.parent.Directory = inodelessDirectory{f.parent.Directory}
+	readNamed := func(name string) claim.Content {
+		at := leaf.Location{Parent: f.parent, Name: name, Path: name}
+		info, err := f.Stat(at, nil)
+		testutil.RequireNoError(t, err)
+		value, err := f.Read(t.Context(), at, leaf.ReadOptions{Expected: info.Stamp}, f.writer)
+		testutil.RequireNoError(t, err)
+		return value
+	}
+	renameBundle := func(name, newName string) {
+		testutil.RequireNoError(t, os.Rename(filepath.Join(f.path, name), filepath.Join(f.path, newName)))
+	}
+	for _, event := range []string{"A", "B"} {
+		f.writeFiles(fileMap{"event": event, "clip": "equal in both bundles"})
+		for _, member := range []string{"event", "clip"} {
+			testutil.RequireNoError(t, os.Chtimes(f.getPath(member), time.Time{}, time.Unix(1000, 0)))
+		}
+		renameBundle(libraryName, event+".fcpbundle")
+	}
+	versionA, versionB := readNamed("A.fcpbundle"), readNamed("B.fcpbundle")
+	renameBundle("A.fcpbundle", libraryName)
+	renameBundle("B.fcpbundle", "A.fcpbundle")
+	renameBundle(libraryName, "B.fcpbundle")
+	f.writer.byteCount.Store(0)
+	testutil.RequireEqual(t, versionB, readNamed("A.fcpbundle"))
+	// Both caches now have the members of versionB, so they no longer show the twins to a new handler.
+	f.Handler = NewHandler(f.options)
+	testutil.RequireEqual(t, versionA, readNamed("B.fcpbundle"))
+	testutil.RequireIdentical(t, "bytes read", int64(2), f.writer.byteCount.Load())
+}

@@ -73,7 +73,8 @@ func (c cache) encode() []byte {
 }
 
 // writeCache does not fsync, because the checksum detects a partial file.
-func writeCache(path string, members cache) {
+func (h *Handler) writeCache(path string, members cache) {
+	h.twins.recordMembers(members)
 	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
 		_ = os.WriteFile(path, members.encode(), 0o600)
 	}
@@ -85,10 +86,13 @@ func removeCache(path string) {
 	_ = os.Remove(path + skippedSuffix)
 }
 
+// isCacheName is false for the other files of the cache directory, which have a suffix.
+func isCacheName(name string) bool { return filepath.Ext(name) == "" }
+
 func pruneCaches(directory string) {
 	files, _ := os.ReadDir(directory)
 	for _, file := range files {
-		if info, err := file.Info(); err == nil && filepath.Ext(file.Name()) != skippedSuffix && time.Since(info.ModTime()) > maxCacheAge {
+		if info, err := file.Info(); err == nil && isCacheName(file.Name()) && time.Since(info.ModTime()) > maxCacheAge {
 			_ = os.Remove(filepath.Join(directory, file.Name()))
 		}
 	}
@@ -105,7 +109,7 @@ func (c cache) selectCurrent(s *scan) cache {
 	})
 	current := make(cache, len(c))
 	for _, next := range s.entries {
-		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && !isTwin(next.stamp) {
+		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && !isTwin(next.stamp) && !s.twins.hasTwin(next) {
 			current[next.path] = member
 		}
 	}

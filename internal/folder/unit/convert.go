@@ -69,7 +69,7 @@ func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conver
 			members[file.Path] = cachedMember{stamp: file.Stamp, content: file.Content}
 		}
 	}
-	writeCache(cachePath, members.selectCurrent(scanned))
+	h.writeCache(cachePath, members.selectCurrent(scanned))
 	result.Info, at.Known = scanned.getInfo(), claim.Content{}
 	options := leaf.ReadOptions{Expected: result.Info.Stamp}
 	// The first read stores the synced files that this device has evicted, which the synced state is composed of.

@@ -50,6 +50,7 @@ type Handler struct {
 	options Options
 	// sessionID is random.
 	sessionID int64
+	twins     *twinIndex
 	// stagings maps the temporary name of each staged bundle to its *staging.
 	stagings sync.Map
 }
@@ -62,7 +63,7 @@ func NewHandler(options Options) *Handler {
 		options.GetRemovalAge = time.Since
 	}
 	pruneCaches(options.CacheDirectory)
-	return &Handler{options: options, sessionID: rand.Int64()}
+	return &Handler{options: options, sessionID: rand.Int64(), twins: &twinIndex{cacheDirectory: options.CacheDirectory}}
 }
 
 // getBundleName returns the last name of path without its conflict markers.

@@ -55,7 +55,7 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 	}
 	err = r.readMembers(ctx, options.AllowsWriter)
 	// What was read counts even if the bundle has changed, so that a long copy into it is not read again and again.
-	if writeCache(cachePath, r.members); err != nil {
+	if h.writeCache(cachePath, r.members); err != nil {
 		return claim.Content{}, errors.Join(convertAbsence(err), writer.(bundle.Writer).Flush(ctx))
 	}
 	if again, err := h.scanBundle(at, scanOptions{}); err != nil || again.getInfo().Stamp != options.Expected {

@@ -99,6 +99,7 @@ type scanOptions struct {
 	// entersIgnored also lists the descendants of the directories that are not members.
 	entersIgnored bool
 	sessionID     int64
+	twins         *twinIndex
 }
 
 // scan is the state of a bundle on the disk.
@@ -114,7 +115,7 @@ type scan struct {
 }
 
 func (h *Handler) scanBundle(at leaf.Location, options scanOptions) (*scan, error) {
-	options.sessionID = h.sessionID
+	options.sessionID, options.twins = h.sessionID, h.twins
 	s, err := scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
 	if err == nil && at.Known.IsBundle() {
 		s.loadSkipped(h.getSkippedPath(at.Path, s.root.Inode))

@@ -174,7 +174,7 @@ func (h *Handler) finishInstall(at leaf.Location, plan *staging) error {
 // updateCache saves those of members that the bundle still has.
 func (h *Handler) updateCache(at leaf.Location, members cache) {
 	if scanned, err := h.scanBundle(at, scanOptions{}); err == nil {
-		writeCache(h.getCachePath(at.Path, scanned.root.Inode), members.followLinks(scanned))
+		h.writeCache(h.getCachePath(at.Path, scanned.root.Inode), members.followLinks(scanned))
 	}
 }
 
