@@ -188,7 +188,7 @@ func (g *actionGroup) checkHostedVersions() {
 	}
 	for _, result := range g.results {
 		for ref, hash := range selectAudited(result, history.AuditedRef) {
-			if hash != "" {
+			if hash != "" && hasKey(result.Files, history.AuditedRoot+ref) { // The members of a bundle can be readable without its root.
 				keys = append(keys, history.AuditedRoot+ref)
 			}
 		}
