@@ -3,10 +3,8 @@
 package folder_test
 
 import (
-	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/claim"
@@ -51,24 +49,6 @@ func TestOfflineEditsOfADocumentMergeWithoutAConflictCopy(t *testing.T) {
 	devices[0].WriteFiles(snapshot{scriptName: "ONE\nTWO\nTHREE\nFOUR\n"})
 	expectFiles(snapshot{scriptName: "ONE\nTWO\nTHREE\nFOUR\n"}, devices...)
 	testutil.RequireEqual(t, 0, len(devices[0].getFolder().ListStaleSaves()))
-}
-
-func TestEditAfterAnUnrecordedInstallMerges(t *testing.T) {
-	const installed = "ONE\ntwo\nthree\nfour\n"
-	a, b := startPair(t, linux, snapshot{scriptName: "one\ntwo\nthree\nfour\n"})
-	b.disk.SetHook(func(operation, _ string) error {
-		if content, _ := os.ReadFile(b.GetPath(scriptName)); operation == "Sync" && string(content) == installed {
-			return syscall.EIO
-		}
-		return nil
-	})
-	a.WriteFile(scriptName, installed)
-	b.waitForFiles(snapshot{scriptName: installed})
-	b.stopSync()
-	b.disk.SetHook(nil)
-	b.WriteFile(scriptName, "ONE\ntwo\nthree\nFOUR\n")
-	b.startSync()
-	expectFiles(snapshot{scriptName: "ONE\ntwo\nthree\nFOUR\n"}, a, b)
 }
 
 func TestOverlappingEditsOfADocumentGiveAConflictCopy(t *testing.T) {

@@ -209,12 +209,6 @@ func (e *Engine) convertStoredVersion(version namespace.Version) state.Version {
 	return e.convertVersion(&namespace.Entry{Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content})
 }
 
-func (v *storeView) IsReplaced(version state.Version) bool {
-	return v.HasClaim(version) && !slices.ContainsFunc(v.engine.remote.mirror.View().ListVersions(version.Permanode), func(listed fold.Head) bool {
-		return listed.Content().Root == version.Content.Root
-	})
-}
-
 // HadLocation also accepts the substitutes and derived names of a location.
 func (v *storeView) HadLocation(node *plan.Node) bool {
 	e, local := v.engine, node.Local

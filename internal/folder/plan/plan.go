@@ -38,8 +38,6 @@ type Store interface {
 	IsErased(version state.Version) bool
 	// IsHidden reports whether a purge, and not only a prune, covers version.
 	IsHidden(version state.Version) bool
-	// IsReplaced reports whether the project has the claim of version, and no listed version of its file has its bytes.
-	IsReplaced(version state.Version) bool
 	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
 	HadLocation(node *Node) bool
 }
@@ -298,9 +296,6 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
 		record.SetVersion(*synced.Intended)
 		record.Stamp = local.Stamp
-	case synced.Intended != nil && synced.Intended.Permanode == synced.Permanode && p.Header.Recovery == state.RecoveryNone &&
-		!synced.Content.IsBundle() && p.Store.IsReplaced(synced.Version):
-		// The edit of either side of an interrupted install descends from the recorded version, so it can merge with the intended one.
 	default:
 		// The file may be unrelated to the recorded version, so it must not supersede it.
 		return Operation{Kind: KindForget}
