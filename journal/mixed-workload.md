@@ -1,0 +1,30 @@
+# Testing the features together
+
+**Problem.** Folders, merges, the pool and purges each had a workload in projects of their own, and bundles had none. Nothing tested
+a file that is in a folder, pooled, evicted and purged at once.
+
+**Choice.** `mixed` gives nine peers one project and reuses the actors and rules of the other features. A bundle is a document that is split
+into four members and must never be merged, so the rules of documents apply to it. A folder's editor keeps the file open from before its
+read until its single write. No incoming version may replace it meanwhile, so a lost row is always a violation.
+
+**Results.** The first 164 seeds at 20 peers had 42 failures, some of them caused by the new rules. Each test below failed without its fix.
+
+| Fault | Test |
+| --- | --- |
+| A peer that restarted behind a partition was reported as a clone, and as a host took no copies. | `TestRestartedPeerThatAnswersAPingIsNotAClone` |
+| A folder waited indefinitely for a version that was evicted before it was written. | `TestVersionThatIsEvictedBeforeItIsWrittenReachesTheFolder` |
+| It also did so after the cancel of a purge that its device had carried out. | `TestFolderOfAFollowerRegainsAFileThatItsDeviceHadErased` |
+| A bundle was exchanged although a program had opened a hard-linked member. | `TestUnchangedMemberThatIsOpenedWhileItIsLinkedPreventsTheSwap` |
+
+Purges also left the chunks of an interrupted removal (`TestChunksOfAnInterruptedRemovalAreFreedAsOrphans`). The first guess was that this
+needs a kill, but `pool leave` interrupted its own last removal.
+
+**Not fixed.** The checker still reports these:
+
+- After a kill during an install, an edit of that file becomes a new file and does not merge (about 1 seed in 20). Giving it the recorded version
+  as its base was tried and reverted: it supersedes a version that the user may not have changed, which the folder simulation forbids.
+- A file that is moved to the path of a blocked copy of a purged version stays at its old path, for which the folder reports nothing (about 1 in 100).
+- A program can open an unchanged member between a bundle's last check and its exchange, which gives a state that nobody saved (2 in about 500).
+  Checking again afterwards cannot tell which version the program has read. Removing the name for a moment would end the race.
+- A wiped or restored folder can publish a merge again without its label (2 in about 500).
+- After a restore and a wipe of one peer, its edits remained only in a merge in the history, beside a listed version without content (1 in about 500).
