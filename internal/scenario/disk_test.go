@@ -168,7 +168,7 @@ func TestStatesOfDevicesThatReturnWithoutTheOthers(t *testing.T) {
 	for _, process := range cluster.Peers()[1:] {
 		intact.requireNoError(process.WipeDisk())
 		// With this record, the devices would also await "film/old" for a minute.
-		intact.requireNoError(os.RemoveAll(filepath.Join(process.Directory, "catch-up", "catch-up", "last-claims")))
+		intact.requireNoError(os.RemoveAll(filepath.Join(process.Directory, "catch-up", "last-claims")))
 	}
 	for index := range devices {
 		cluster.RestartPeer(index)
