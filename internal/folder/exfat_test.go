@@ -102,10 +102,14 @@ func TestExFATImageThatIsRemountedBetweenChanges(t *testing.T) {
 	testutil.RequireEqual(t, clip, b.getEntry("best").Permanode)
 
 	b.WriteFiles(snapshot{"monday/notes": "v2", "added": "v3"})
+	b.requireNoError(os.Chtimes(b.GetPath("added"), time.Now(), time.Unix(1_600_000_000, 0)))
 	b.RemovePath(getFramePath(3))
 	b.RenamePath(getFramePath(4), "frames/a much longer name.dpx")
 	expected := b.readBytes()
 	syncDevices(b, a)
 	testutil.RequireEqual(t, true, fmt.Sprint(expected) == fmt.Sprint(a.readBytes()))
 	requireNoClaims()
+	info, err := os.Stat(a.GetPath("added"))
+	a.requireNoError(err)
+	testutil.RequireEqual(t, int64(1_600_000_000), info.ModTime().Unix())
 }

@@ -86,7 +86,7 @@ func (f *existingFile) keepFile(directory *os.Root, name string, member tarstrea
 		copyAccess(directory, name, f.info, member.IsExecutable)
 	}
 	if !f.info.ModTime().Equal(member.ModTime) {
-		if err := directory.Chtimes(name, time.Time{}, member.ModTime); err != nil {
+		if err := directory.Chtimes(name, time.Now(), member.ModTime); err != nil {
 			return err
 		}
 	}

@@ -123,7 +123,7 @@ func createFile(directory *os.Root, name string, member tarstream.Member, previo
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	err = directory.Chtimes(name, time.Time{}, member.ModTime)
+	err = directory.Chtimes(name, time.Now(), member.ModTime)
 	if previous != nil {
 		copyAccess(directory, name, previous, member.IsExecutable)
 	}

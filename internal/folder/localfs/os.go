@@ -154,7 +154,7 @@ func (d *osDirectory) CreateSymlink(name, target string) error {
 }
 
 func (d *osDirectory) SetModTime(name string, modTime time.Time) error {
-	return d.root.Chtimes(name, time.Time{}, modTime)
+	return d.root.Chtimes(name, time.Now(), modTime) // exfat-fuse ignores a call that omits the access time.
 }
 
 func (d *osDirectory) GetFreeBytes() (int64, error) {
