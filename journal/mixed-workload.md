@@ -28,3 +28,4 @@ needs a kill, but `pool leave` interrupted its own last removal.
   Checking again afterwards cannot tell which version the program has read. Removing the name for a moment would end the race.
 - A wiped or restored folder can publish a merge again without its label (2 in about 500).
 - After a restore and a wipe of one peer, its edits remained only in a merge in the history, beside a listed version without content (1 in about 500).
+- A `recovered-*` bundle shares hard-linked members with the bundle that replaced it, so later writes in place change both (seen once).
