@@ -24,8 +24,9 @@ needs a kill, but `pool leave` interrupted its own last removal.
 - After a kill during an install, an edit of that file becomes a new file and does not merge (about 1 seed in 20). Giving it the recorded version
   as its base was tried and reverted: it supersedes a version that the user may not have changed, which the folder simulation forbids.
 - A file that is moved to the path of a blocked copy of a purged version stays at its old path, for which the folder reports nothing (about 1 in 100).
-- A program can open an unchanged member between a bundle's last check and its exchange, which gives a state that nobody saved (2 in about 500).
+- A program can open an unchanged member between a bundle's last check and its exchange, which gives a state that nobody saved (about 1 in 200).
   Checking again afterwards cannot tell which version the program has read. Removing the name for a moment would end the race.
 - A wiped or restored folder can publish a merge again without its label (2 in about 500).
 - After a restore and a wipe of one peer, its edits remained only in a merge in the history, beside a listed version without content (1 in about 500).
 - A `recovered-*` bundle shares hard-linked members with the bundle that replaced it, so later writes in place change both (seen once).
+- A host kept chunks of a version that was saved while its purge was running (seen once; the cause is unknown).
