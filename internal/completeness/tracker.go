@@ -67,8 +67,8 @@ type Tracker struct {
 	auditMutex                   sync.Mutex
 	// runningWalks maps the mark key of a tree to a channel that is closed when its walk ends.
 	runningWalks sync.Map
-	// unpinHandler is nil until SetUnpinHandler.
-	unpinHandler atomic.Pointer[func(claim.ProjectID, []tree.Root)]
+	// writtenTreeHandler is nil until SetWrittenTreeHandler.
+	writtenTreeHandler atomic.Pointer[func(claim.ProjectID, []tree.Root)]
 }
 
 // New returns a tracker and installs the store's damage handler. Call Start after Store.Recover.
@@ -138,16 +138,19 @@ func (t *Tracker) NewWriter(project claim.ProjectID) *content.Writer {
 				t.logger.Warn("cannot resolve a written tree", "root", root.Ref, "error", err)
 			}
 		}
-	}, func(roots []tree.Root) {
-		if handler := t.unpinHandler.Load(); handler != nil {
-			(*handler)(project, roots)
-		}
-	})
+	}, func(roots []tree.Root) { t.ReportWrittenTrees(project, roots...) })
 }
 
-// SetUnpinHandler installs the function that gets the trees of each writer after its Close has released them.
-func (t *Tracker) SetUnpinHandler(handler func(claim.ProjectID, []tree.Root)) {
-	t.unpinHandler.Store(&handler)
+// ReportWrittenTrees is called once a writer or a download has stopped adding blobs of roots to the store.
+func (t *Tracker) ReportWrittenTrees(project claim.ProjectID, roots ...tree.Root) {
+	if handler := t.writtenTreeHandler.Load(); handler != nil {
+		(*handler)(project, roots)
+	}
+}
+
+// SetWrittenTreeHandler installs the function that gets the trees of ReportWrittenTrees.
+func (t *Tracker) SetWrittenTreeHandler(handler func(claim.ProjectID, []tree.Root)) {
+	t.writtenTreeHandler.Store(&handler)
 }
 
 func (t *Tracker) resolveIfMissing(project claim.ProjectID, root tree.Root) error {

@@ -142,6 +142,10 @@ func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 	f.group.Go(func() {
 		defer cancel()
 		err := f.runDownload(ctx, download)
+		// An aborted download is left to whoever aborted it.
+		if ctx.Err() == nil {
+			f.options.Content.ReportWrittenTrees(download.key.project, download.key.root)
+		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.setSlotLocked(download, false)

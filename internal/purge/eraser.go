@@ -48,7 +48,7 @@ func (s *Service) runEraser(ctx context.Context) {
 	}
 }
 
-// repeatErasures carries the finished purges of project out again if roots, which a writer has stored or pinned, include an erased tree.
+// repeatErasures carries the finished purges of project out again if roots, which a writer or a download has stored or pinned, include an erased tree.
 func (s *Service) repeatErasures(project claim.ProjectID, roots []tree.Root) {
 	for _, root := range roots {
 		isErased, err := s.options.Retention.IsErasedTree(project, root)

@@ -126,8 +126,24 @@ func TestPurgedContentOfAnAbandonedWriteIsErasedAgain(t *testing.T) {
 	requireStored(generateClip(1), d)
 
 	writer.Close()
+	waitUntilErased(t, generateClip(1), d)
+}
+
+func TestPurgedContentOfALateDownloadIsErasedAgain(t *testing.T) {
+	mesh, devices := startMesh(t, 2)
+	holder, d := devices[0], devices[1]
+	root := holder.Node.PutFile(mesh.project, "a.mov", []byte(generateClip(1))).Content.Root
+	id := holder.purgePath("film/a.mov").ID
+	syncAll(devices...)
+	finishPurge(id, d)
+	testutil.RequireNoError(t, d.Node.Replication().FetchTree(t.Context(), mesh.project, root))
+	waitUntilErased(t, generateClip(1), d)
+}
+
+func waitUntilErased(t *testing.T, content string, d *device) {
+	t.Helper()
 	testutil.WaitUntil(t, func() error {
-		if foundCount, _ := countSamples(t, d.Node.Options.Directory, generateClip(1)); foundCount > 0 {
+		if foundCount, _ := countSamples(t, d.Node.Options.Directory, content); foundCount > 0 {
 			return fmt.Errorf("the store has %d samples of the purged content", foundCount)
 		}
 		return nil

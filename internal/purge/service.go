@@ -90,7 +90,7 @@ func Start(options Options) *Service {
 		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
 	}
 	startTasks := sync.OnceFunc(func() {
-		options.Content.SetUnpinHandler(s.repeatErasures)
+		options.Content.SetWrittenTreeHandler(s.repeatErasures)
 		s.tasks.Go(func() { s.runListing(s.tasks.Context()) })
 		s.tasks.Go(func() { s.runEraser(s.tasks.Context()) })
 	})
