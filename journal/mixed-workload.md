@@ -21,10 +21,10 @@ needs a kill, but `pool leave` interrupted its own last removal.
 
 **Not fixed.** The checker still reports these:
 
-- After a kill during an install, an edit of that file becomes a new file and does not merge (about 1 seed in 20). Giving it the recorded version
+- After a kill during an install, an edit of that file becomes a new file and does not merge (12 of the last 200 seeds). Giving it the recorded version
   as its base was tried and reverted: it supersedes a version that the user may not have changed, which the folder simulation forbids.
-- A file that is moved to the path of a blocked copy of a purged version stays at its old path, for which the folder reports nothing (about 1 in 100).
-- A program can open an unchanged member between a bundle's last check and its exchange, which gives a state that nobody saved (about 1 in 200).
+- A file that is moved to the path of a blocked copy of a purged version stays at its old path, for which the folder reports nothing (4 of them).
+- A program can open an unchanged member between a bundle's last check and its exchange, which gives a state that nobody saved (3 of them).
   Checking again afterwards cannot tell which version the program has read. Removing the name for a moment would end the race.
 - A wiped or restored folder can publish a merge again without its label (2 in about 500).
 - After a restore and a wipe of one peer, its edits remained only in a merge in the history, beside a listed version without content (1 in about 500).
