@@ -19,6 +19,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Compressing blobs once](compression.md)
 - [Holding records, placement and repair in the pool](pool.md)
 - [One fsync for a small put](shared-fsync.md)
+- [The pool on real processes and machines](pool-on-real-processes.md)
+- [Purging without a wrong free](purging.md)
 
 ## Claims and commands
 
@@ -33,6 +35,10 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [How far a revocation reaches](revocation-scope.md)
 - [Storing a SQLite database as one image](sqlite-images.md)
 - [Resolutions, restores and reverts follow ancestry](true-ancestry.md)
+- [The diff and the three-way merge of text](text-merge.md)
+- [Merge records, and who writes them](merge-records.md)
+- [Reading the log without an index of its own](log-index.md)
+- [Parts of bundles, renames to a bundle's name, and killed programs](partial-bundles.md)
 
 ## Replication
 
@@ -50,6 +56,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Projects that require a feature](required-features.md)
 - [Catching up by store incarnation](store-incarnation.md)
 - [Placeholders for cards that are not declared yet](upload-placeholders.md)
+- [5,000 peers: hubs, and what the rings cost](five-thousand-peers.md)
 
 ## Content transfer
 
@@ -60,6 +67,11 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [One large file over slow uplinks (T14)](slow-uplinks.md)
 - [One order for all transfers (T15)](transfer-order.md)
 - [The urgent path and deltas (T15, T16)](urgent-path.md)
+- [Striping urgent files, and pacing them (T15)](striping.md)
+- [Matching for deltas: a block index instead of a zstd dictionary](delta-matching.md)
+- [Memory of stalled transfers, large files in folders, and waiting files (T17, T18, T23)](transfer-costs.md)
+- [Devices that share a LAN (T33)](lan-rings.md)
+- [Sixty peers on a mixed network](mixed-network.md)
 
 ## Transport
 
@@ -89,6 +101,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [A folder engine with three trees](folder-engine.md)
 - [Dialing in a mesh that is mostly asleep](sleeping-mesh.md)
 - [Recovery rules for bundles and databases](unit-recovery.md)
+- [Writing a batch of files before fsyncing any](folder-fsync-batches.md)
 
 ## Checking
 
@@ -105,6 +118,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Checking the commands that lose data](wider-checker.md)
 - [Simulating folders](folder-simulation.md)
 - [What a trial from the manual found](user-trial.md)
+- [Power cuts, lost claims and a stricter oracle for folders](folder-power-cuts.md)
+- [Testing the features together](mixed-workload.md)
 
 ## Measurements
 
@@ -112,3 +127,5 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Figures beside Syncthing and restic](competitor-figures.md)
 - [Every command on a million files](million-files.md)
 - [Two peers with 70 million chunks](seventy-million-chunks.md)
+- [Why format 2 had more links, and the uneven workloads](format-2-regressions.md)
+- [Which speed tricks stay](speed-tricks.md)
