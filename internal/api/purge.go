@@ -30,7 +30,7 @@ func (s *Server) prunePath(call *call, request apitype.PruneRequest) (apitype.Pu
 }
 
 func (s *Server) listPurges(call *call) (apitype.PurgeList, error) {
-	return s.peer.Purges().SurveyPurges(call.ctx)
+	return s.peer.Purges().QueryPurges(call.ctx)
 }
 
 func (s *Server) cancelPurge(call *call, request apitype.PurgeCancelRequest) (apitype.Purge, error) {

@@ -99,7 +99,7 @@ func (v *View) checkCompleteness(project claim.ProjectID, entries []namespace.En
 func (v *View) OpenFile(ctx context.Context, project claim.ProjectID, path string, options namespace.OpenOptions) (*namespace.File, error) {
 	at, err := v.findBundle(ctx, project, path, options.Version)
 	if at == nil || err != nil {
-		// The namespace repeats the error, or serves an early write in spite of it.
+		// The namespace repeats the error, or serves a catch-up write in spite of it.
 		return v.namespace.OpenFile(ctx, project, path, options)
 	}
 	if at.memberPath == "" {

@@ -17,8 +17,8 @@ import (
 const (
 	// caughtUpFileName lists the ids of the caught-up projects, one a line.
 	caughtUpFileName = "caught-up"
-	// earlyTokenFileName holds the token of the writes made while catching up. It becomes the incarnation.
-	earlyTokenFileName    = "early-write-token"
+	// writeTokenFileName holds the token of the writes made while catching up. It becomes the incarnation.
+	writeTokenFileName    = "early-write-token"
 	subscriptionsFileName = "subscriptions.json"
 )
 
@@ -33,7 +33,7 @@ func readFormat1State(peerDirectory string) (state, error) {
 		return data
 	}
 	migrated := newState()
-	if token := readFile(earlyTokenFileName); len(token) == len(Incarnation{}) && Incarnation(token) != (Incarnation{}) {
+	if token := readFile(writeTokenFileName); len(token) == len(Incarnation{}) && Incarnation(token) != (Incarnation{}) {
 		migrated.Incarnation = Incarnation(token)
 	}
 	for line := range strings.Lines(string(readFile(caughtUpFileName))) {

@@ -67,7 +67,7 @@ func Open(peerDirectory string, logger *slog.Logger) (*Tracker, error) {
 	t.loadRecord()
 	err := t.replaceWitness()
 	if err == nil {
-		err = removeFormat1Files(peerDirectory, caughtUpFileName, earlyTokenFileName, subscriptionsFileName)
+		err = removeFormat1Files(peerDirectory, caughtUpFileName, writeTokenFileName, subscriptionsFileName)
 	}
 	t.logFailure(err)
 	return t, nil
@@ -101,7 +101,7 @@ func (t *Tracker) RecordLoss() error {
 	t.state.Incarnation = newIncarnation()
 	t.mutex.Unlock()
 	// A removal needs no free space. On a read-only disk, each start finds the same loss again.
-	err := errors.Join(t.removeWitnessesLocked(""), removeFormat1Files(filepath.Dir(t.directory), caughtUpFileName, earlyTokenFileName))
+	err := errors.Join(t.removeWitnessesLocked(""), removeFormat1Files(filepath.Dir(t.directory), caughtUpFileName, writeTokenFileName))
 	if err != nil && !platform.IsReadOnlyDisk(err) {
 		return fmt.Errorf("record the loss of claims: %w", err)
 	}

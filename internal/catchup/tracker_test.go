@@ -152,7 +152,7 @@ func TestFormat1FilesMigrate(t *testing.T) {
 	directory, token := t.TempDir(), "0123456789abcdef"
 	for name, text := range map[string]string{
 		caughtUpFileName:      fmt.Sprintf("%s\r\n%.63s\n", film, other),
-		earlyTokenFileName:    token,
+		writeTokenFileName:    token,
 		subscriptionsFileName: fmt.Sprintf(`{"kept_names":["film"],"other_devices":["%s"],"unsynced":{"modes":{"film":1}}}`, claim.DeviceID{7}),
 	} {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))

@@ -158,7 +158,7 @@ func readFolderRecords(t *testing.T, peerDirectory string) (records []string) {
 		slices.SortFunc(children, func(a, b *state.Record) int { return strings.Compare(a.Name, b.Name) })
 		for _, record := range children {
 			records = append(records, fmt.Sprintf("%s as %s: permanode %s, claim %s, tree %s, timestamp %d, inode %d",
-				prefix+record.Name, record.LocalName, record.Permanode, record.Claim, record.Content.Root.Ref, record.Timestamp, record.Stamp.Inode))
+				prefix+record.Name, record.LocalName, record.Permanode, record.Claim, record.Content.Root.Ref, record.Timestamp, record.StatSignature.Inode))
 		}
 		for _, record := range children {
 			appendDescendants(record.ID, prefix+record.Name+"/")

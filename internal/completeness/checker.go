@@ -15,13 +15,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
-// completeness is what a mark says about a node's subtree. Chunks have no marks: the store's
+// completeness is what a node state says about a node's subtree. Chunks have no node states: the store's
 // location row already says whether one is present.
 //
-// A mark carries the store's removal epoch from before the walk that made it. The store raises the
+// A node state carries the store's removal epoch from before the walk that made it. The store raises the
 // epoch in the index batch that removes a blob, so no crash can keep a removal and leave older
-// marks valid. An older mark counts again only if it says resolved, and an audit has since found
-// every blob of the project's content set present; otherwise the audit deletes the marks.
+// node states valid. An older node state counts again only if it says resolved, and a reindex has since found
+// every blob of the project's content set present; otherwise the reindex deletes the node states.
 type completeness uint8
 
 const (
@@ -32,15 +32,15 @@ const (
 	resolved
 )
 
-// maxUnsavedMarks bounds the memory of a walk.
-const maxUnsavedMarks = 1024
+// maxUnsavedNodeStates bounds the memory of a walk.
+const maxUnsavedNodeStates = 1024
 
 // checker determines the completeness of a project's trees as of one removal epoch.
 type checker struct {
 	tracker *Tracker
 	project *projectState
 	epoch   uint64
-	// unsaved holds the subtrees that were found stored and have no mark yet. With the marks, it
+	// unsaved holds the subtrees that were found stored and have no node state yet. With the node states, it
 	// makes a walk visit a repeated subtree once.
 	unsaved map[tree.Root]struct{}
 }
@@ -61,7 +61,7 @@ func (t *Tracker) IsComplete(project claim.ProjectID, root tree.Root) (bool, err
 	if err != nil && !errors.Is(err, errcode.Invalid) {
 		return false, err
 	}
-	return isComplete, checker.saveMarks()
+	return isComplete, checker.saveNodeStates()
 }
 
 // AreComplete is IsComplete for each of roots. It looks the one-chunk files up together.
@@ -99,7 +99,7 @@ func (c *checker) checkTree(ctx context.Context, root tree.Root) (isStored bool,
 	if _, isVisited := c.unsaved[root]; isVisited {
 		return true, nil
 	}
-	if mark, err := c.readMark(root); mark != unknown || err != nil {
+	if nodeState, err := c.readNodeState(root); nodeState != unknown || err != nil {
 		return err == nil, err
 	}
 	children, err := c.tracker.ReadChildren(root)
@@ -110,8 +110,8 @@ func (c *checker) checkTree(ctx context.Context, root tree.Root) (isStored bool,
 	if isStored, err := c.checkChildren(ctx, children); !isStored {
 		return false, err
 	}
-	if len(c.unsaved) == maxUnsavedMarks {
-		if err := c.saveMarks(); err != nil {
+	if len(c.unsaved) == maxUnsavedNodeStates {
+		if err := c.saveNodeStates(); err != nil {
 			return false, err
 		}
 	}
@@ -142,34 +142,34 @@ func (c *checker) checkChildren(ctx context.Context, children []tree.Root) (isSt
 	return err == nil, err
 }
 
-func (c *checker) readMark(node tree.Root) (completeness, error) {
-	// An audit deletes stale marks before it finishes, so its state is read before the mark.
-	isAudited := c.project.isAudited(c.epoch)
+func (c *checker) readNodeState(node tree.Root) (completeness, error) {
+	// A reindex deletes stale node states before it finishes, so its state is read before the node state.
+	isReindexed := c.project.isReindexed(c.epoch)
 	value, isPresent, err := indexrow.Read(c.tracker.index, encodeTreeKey(tableCompleteness, c.project.id, node))
 	if !isPresent {
 		return unknown, err
 	}
 	decoder := codec.NewDecoder(value)
-	mark, epoch := completeness(decoder.ReadUint8()), decoder.ReadUvarint()
-	if epoch == c.epoch || (mark == resolved && isAudited) {
-		return mark, decoder.Finish()
+	nodeState, epoch := completeness(decoder.ReadUint8()), decoder.ReadUvarint()
+	if epoch == c.epoch || (nodeState == resolved && isReindexed) {
+		return nodeState, decoder.Finish()
 	}
 	return unknown, nil
 }
 
-func (c *checker) writeMark(batch *pebble.Batch, node tree.Root, mark completeness) error {
-	return batch.Set(encodeTreeKey(tableCompleteness, c.project.id, node), binary.AppendUvarint([]byte{byte(mark)}, c.epoch), nil)
+func (c *checker) writeNodeState(batch *pebble.Batch, node tree.Root, nodeState completeness) error {
+	return batch.Set(encodeTreeKey(tableCompleteness, c.project.id, node), binary.AppendUvarint([]byte{byte(nodeState)}, c.epoch), nil)
 }
 
-// saveMarks needs no lock: if it replaces a concurrent resolved mark, that subtree is resolved again.
-func (c *checker) saveMarks() error {
+// saveNodeStates needs no lock: if it replaces a concurrent resolved node state, that subtree is resolved again.
+func (c *checker) saveNodeStates() error {
 	if len(c.unsaved) == 0 {
 		return nil
 	}
 	batch := c.tracker.index.NewBatch()
 	defer batch.Close()
 	for node := range c.unsaved {
-		if err := c.writeMark(batch, node, stored); err != nil {
+		if err := c.writeNodeState(batch, node, stored); err != nil {
 			return err
 		}
 	}

@@ -36,11 +36,11 @@ type ClaimRemoval struct {
 // rows and requests a scan, which restores those of any remaining claims. (2) It removes the claims from
 // the store and the claim set, like lost claims, whose effects the fold retains. (3) It calls DeleteRows.
 func (t *Tracker) RemoveClaims(ctx context.Context, request ClaimRemoval) error {
-	defer t.auditor.RequestRun()
-	t.auditMutex.Lock()
-	defer t.auditMutex.Unlock()
-	err := errNotAudited
-	for errors.Is(err, errNotAudited) {
+	defer t.reindexer.RequestRun()
+	t.reindexMutex.Lock()
+	defer t.reindexMutex.Unlock()
+	err := errNotReindexed
+	for errors.Is(err, errNotReindexed) {
 		err = t.removeClaimsLocked(ctx, request)
 	}
 	if errors.Is(err, errResubscribed) {
@@ -52,7 +52,7 @@ func (t *Tracker) RemoveClaims(ctx context.Context, request ClaimRemoval) error 
 
 func (t *Tracker) removeClaimsLocked(ctx context.Context, request ClaimRemoval) error {
 	project, err := t.loadProject(request.Project)
-	if err := errors.Join(err, t.auditProjectsLocked(ctx)); err != nil {
+	if err := errors.Join(err, t.reindexProjectsLocked(ctx)); err != nil {
 		return err
 	}
 	if err := t.commitIfUnsubscribed(request, func(tx *transaction) error { return t.deleteContentRows(tx, project) }); err != nil {

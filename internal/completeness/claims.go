@@ -107,11 +107,11 @@ func (c *checker) resolveWithoutWalk(tx *transaction, claimRef blob.Ref, referen
 	return true, c.tracker.addRootRow(tx, c.project, claimRef, reference)
 }
 
-// isResolved reports whether root is a node with a resolved mark or a stored chunk.
+// isResolved reports whether root is a node with a resolved node state or a stored chunk.
 func (c *checker) isResolved(root tree.Root) (bool, error) {
 	if root.Depth > 0 {
-		mark, err := c.readMark(root)
-		return mark == resolved && err == nil, err
+		nodeState, err := c.readNodeState(root)
+		return nodeState == resolved && err == nil, err
 	}
 	isStored, err := c.tracker.checkChunk(root)
 	if errors.Is(err, errcode.Invalid) {

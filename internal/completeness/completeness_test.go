@@ -72,7 +72,7 @@ func TestClaimRacesWithItsContent(t *testing.T) {
 }
 
 func TestDamageMakesTreesMissingInEveryProject(t *testing.T) {
-	for _, isAuditInterrupted := range []bool{false, true} {
+	for _, isReindexInterrupted := range []bool{false, true} {
 		f := completenesstest.New(t, 256, nil)
 		data := testutil.GenerateBytes(1, 100_000)
 		_, records := f.BuildTree(data)
@@ -85,7 +85,7 @@ func TestDamageMakesTreesMissingInEveryProject(t *testing.T) {
 		actual, err := f.ReadFile(f.Project, root)
 		testutil.RequireErrorIs(t, errcode.Incomplete, err)
 		testutil.RequireEqual(t, true, bytes.HasPrefix(data, actual))
-		if isAuditInterrupted {
+		if isReindexInterrupted {
 			f.CloseStore()
 			f.OpenStore()
 		}
@@ -95,7 +95,7 @@ func TestDamageMakesTreesMissingInEveryProject(t *testing.T) {
 			f.ExpectComplete(f.Project, root, false)
 			f.ExpectComplete(f.OtherProject, otherRoot, false)
 			f.ExpectComplete(f.Project, intact, true)
-			testutil.RequireErrorIs(t, nil, f.AuditProjects(t.Context()))
+			testutil.RequireErrorIs(t, nil, f.ReindexProjects(t.Context()))
 		}
 		testutil.RequireEqual(t, 2, handlerCallCount.Load())
 		testutil.RequireEqual(t, [2]int64{1, 1}, [2]int64{f.CountMissing(f.Project), f.CountMissing(f.OtherProject)})

@@ -12,11 +12,11 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
-// UpdatePolicy commits a change of the policy's rows that no mark record causes. It waits for a running audit,
+// UpdatePolicy commits a change of the policy's rows that no decision record causes. It waits for a running reindex,
 // which would otherwise act on what the policy said before.
 func (t *Tracker) UpdatePolicy(change func(Update) error) error {
-	t.auditMutex.Lock()
-	defer t.auditMutex.Unlock()
+	t.reindexMutex.Lock()
+	defer t.reindexMutex.Unlock()
 	return t.commitTransaction(t.index.NewIndexedBatch(), func(tx *transaction) error { return change(Update{t, tx}) })
 }
 

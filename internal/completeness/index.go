@@ -10,7 +10,7 @@ import (
 
 // The index tables. Every key continues with the project's prefix.
 const (
-	tableProject      = 0x20 // -> project id, audited epoch, whether a reference scan is due
+	tableProject      = 0x20 // -> project id, reindexed epoch, whether a reference scan is due
 	tableCompleteness = 0x21 // node root -> completeness, removal epoch
 	tableMissing      = 0x22 // root, claim, permanode -> author, whether the claim is in tablePendingClaim, whether it is a move
 	tablePendingClaim = 0x23 // claim -> number of its rows in tableMissing and tableDeferred, if it had several

@@ -6,7 +6,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/store"
 )
 
-// IndexOwner describes the content sets and the tables that IndexClaims and IndexMarks write,
+// IndexOwner describes the content sets and the tables that IndexClaims and IndexDecisions write,
 // those of the Policy included. Raise the
 // version with any change of their keys or values.
 func IndexOwner() store.IndexOwner {

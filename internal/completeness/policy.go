@@ -17,8 +17,8 @@ type Policy interface {
 	IsDeferred(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
 	// IsErasedReference reports whether a reference gets no row at all. See Update.ForgetVersions.
 	IsErasedReference(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
-	// IndexMark applies a mark record. It reports each change of IsDeferred to update.
-	IndexMark(update Update, record store.Record) error
+	// IndexDecision applies a decision record. It reports each change of IsDeferred to update.
+	IndexDecision(update Update, record store.Record) error
 	// BeginRead is called when a reader is opened, and its result whenever that is closed.
 	BeginRead(project claim.ProjectID, root tree.Root) (endRead func())
 }
@@ -32,21 +32,21 @@ func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Refer
 func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
-func (noPolicy) IndexMark(Update, store.Record) error        { return nil }
+func (noPolicy) IndexDecision(Update, store.Record) error    { return nil }
 func (noPolicy) BeginRead(claim.ProjectID, tree.Root) func() { return func() {} }
 
-// Update is the transaction in which a mark record takes effect.
+// Update is the transaction in which a decision record takes effect.
 type Update struct {
 	tracker *Tracker
 	tx      *transaction
 }
 
-// IndexMarks runs in the store's indexer and passes mark records to the policy, in order. batch must be
+// IndexDecisions runs in the store's indexer and passes decision records to the policy, in order. batch must be
 // indexed. Like IndexClaims, it blocks Resolve until finish.
-func (t *Tracker) IndexMarks(batch *pebble.Batch, records []store.Record) (finish func(commitErr error), err error) {
+func (t *Tracker) IndexDecisions(batch *pebble.Batch, records []store.Record) (finish func(commitErr error), err error) {
 	return t.joinIndexerBatch(batch, func(tx *transaction) error {
 		for _, record := range records {
-			if err := t.policy.IndexMark(Update{t, tx}, record); err != nil {
+			if err := t.policy.IndexDecision(Update{t, tx}, record); err != nil {
 				return err
 			}
 		}
@@ -87,13 +87,13 @@ func (u Update) ReclassifyTrees(id claim.ProjectID, roots []tree.Root) error {
 	return err
 }
 
-// ReclassifyProject is ReclassifyTrees for all versions of a project. It takes effect in the next audit.
+// ReclassifyProject is ReclassifyTrees for all versions of a project. It takes effect in the next reindex.
 func (u Update) ReclassifyProject(id claim.ProjectID) error {
 	project, err := u.tracker.loadProject(id)
 	if err != nil {
 		return err
 	}
 	err = u.tx.requestScan(project)
-	u.OnCommit(u.tracker.auditor.RequestRun)
+	u.OnCommit(u.tracker.reindexer.RequestRun)
 	return err
 }

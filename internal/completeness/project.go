@@ -10,9 +10,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/indexrow"
 )
 
-// auditState records how much of the store's history of removals a project's rows reflect.
-type auditState struct {
-	// epoch is the removal epoch at which the last finished audit began.
+// reindexState records how much of the store's history of removals a project's rows reflect.
+type reindexState struct {
+	// epoch is the removal epoch at which the last finished reindex began.
 	epoch uint64
 	// needsScan is set while trees may be incomplete without being recorded as missing.
 	needsScan bool
@@ -21,25 +21,25 @@ type auditState struct {
 // projectState caches a project's rows. It changes only under Tracker.commitMutex.
 type projectState struct {
 	id claim.ProjectID
-	// audit is nil until the project has a row in tableProject.
-	audit        atomic.Pointer[auditState]
+	// reindex is nil until the project has a row in tableProject.
+	reindex      atomic.Pointer[reindexState]
 	missingCount atomic.Int64
 	// missingRevision rises after each transaction that changes tableMissing.
 	missingRevision atomic.Uint64
 	mayHaveDeferred atomic.Bool
 	usage           atomic.Pointer[Usage]
-	// scanRequestCount is positive while audit.needsScan is set.
+	// scanRequestCount is positive while reindex.needsScan is set.
 	scanRequestCount atomic.Int64
 }
 
-func (p *projectState) isAudited(epoch uint64) bool {
-	audit := p.audit.Load()
-	return audit != nil && *audit == auditState{epoch: epoch}
+func (p *projectState) isReindexed(epoch uint64) bool {
+	reindex := p.reindex.Load()
+	return reindex != nil && *reindex == reindexState{epoch: epoch}
 }
 
-func decodeProjectRow(value []byte) (claim.ProjectID, auditState) {
+func decodeProjectRow(value []byte) (claim.ProjectID, reindexState) {
 	decoder := codec.NewDecoder(value)
-	return claim.ProjectID(decoder.ReadRef()), auditState{epoch: decoder.ReadUvarint(), needsScan: decoder.ReadBool()}
+	return claim.ProjectID(decoder.ReadRef()), reindexState{epoch: decoder.ReadUvarint(), needsScan: decoder.ReadBool()}
 }
 
 func (t *Tracker) loadProject(id claim.ProjectID) (*projectState, error) {
@@ -56,10 +56,10 @@ func (t *Tracker) loadProject(id claim.ProjectID) (*projectState, error) {
 	needsScan, legacyErr := indexrow.Exists(t.index, id.AppendIndexPrefix(nil, tableLegacyScan))
 	if err := errors.Join(
 		indexrow.Scan(t.index, id.AppendIndexPrefix(nil, tableProject), func(_, value []byte) bool {
-			_, audit := decodeProjectRow(value)
-			needsScan = needsScan || audit.needsScan
-			audit.needsScan = needsScan
-			project.audit.Store(&audit)
+			_, reindex := decodeProjectRow(value)
+			needsScan = needsScan || reindex.needsScan
+			reindex.needsScan = needsScan
+			project.reindex.Store(&reindex)
 			return false
 		}),
 		indexrow.Scan(t.index, id.AppendIndexPrefix(nil, tableMissing), func(_, _ []byte) bool {
@@ -77,10 +77,10 @@ func (t *Tracker) loadProject(id claim.ProjectID) (*projectState, error) {
 	return project, nil
 }
 
-// IsAudited reports whether the rows of a project reflect every removal of a blob so far.
-func (t *Tracker) IsAudited(project claim.ProjectID) bool {
+// IsReindexed reports whether the rows of a project reflect every removal of a blob so far.
+func (t *Tracker) IsReindexed(project claim.ProjectID) bool {
 	state, err := t.loadProject(project)
-	return err == nil && state.isAudited(t.store.RemovalEpoch())
+	return err == nil && state.isReindexed(t.store.RemovalEpoch())
 }
 
 // GetMissingRevision returns a number that rises whenever the missing trees of a project have changed.
@@ -104,7 +104,7 @@ func (t *Tracker) ListProjects() (projects []claim.ProjectID, err error) {
 
 // registerProject gives a new project its row. The caller read epoch before it looked at any blob.
 func (tx *transaction) registerProject(project *projectState, epoch uint64) error {
-	if project.audit.Load() != nil {
+	if project.reindex.Load() != nil {
 		return nil
 	}
 	if tx.batch.Indexed() {
@@ -112,11 +112,11 @@ func (tx *transaction) registerProject(project *projectState, epoch uint64) erro
 			return err
 		}
 	}
-	return tx.setAuditState(project, auditState{epoch: epoch})
+	return tx.setReindexState(project, reindexState{epoch: epoch})
 }
 
-func (tx *transaction) setAuditState(project *projectState, audit auditState) error {
-	tx.onCommit = append(tx.onCommit, func() { project.audit.Store(&audit) })
-	value := codec.AppendBool(binary.AppendUvarint(project.id[:], audit.epoch), audit.needsScan)
+func (tx *transaction) setReindexState(project *projectState, reindex reindexState) error {
+	tx.onCommit = append(tx.onCommit, func() { project.reindex.Store(&reindex) })
+	value := codec.AppendBool(binary.AppendUvarint(project.id[:], reindex.epoch), reindex.needsScan)
 	return tx.batch.Set(project.id.AppendIndexPrefix(nil, tableProject), value, nil)
 }

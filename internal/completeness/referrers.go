@@ -16,7 +16,7 @@ import (
 // blob is shared without marking from all trees. A blob without a suffix is the top of a resolved tree
 // that no indexed claim referenced at the time. A new blob costs one row and no lookup, with any suffix.
 //
-// Invariants, for a project that is audited at the current removal epoch:
+// Invariants, for a project that is reindexed at the current removal epoch:
 //   - Each reference of a claim to a well-formed tree has a root row, or a row in tableMissing or
 //     tableDeferred. The exceptions are an erased version, and a move of a tree that was released or erased.
 //   - Each blob below a root row has a parent row for each of its parents in that tree.

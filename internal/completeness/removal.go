@@ -22,7 +22,7 @@ import (
 // takes one in each project.
 const maxLockedLookups = 2048
 
-var errNotAudited = errors.New("the referrer rows are not audited at the current removal epoch")
+var errNotReindexed = errors.New("the referrer rows are not audited at the current removal epoch")
 
 // Guard keeps the blobs that are in use although no referrer row says so.
 type Guard interface {
@@ -125,9 +125,9 @@ func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guar
 	if err := readNodes(subtrees); err != nil {
 		return nil, nil, err
 	}
-	request := removal{kind: store.KindContent, guard: guard, addChanges: func(tx *transaction, removed []blob.Ref, markedNodes []tree.Root) error {
+	request := removal{kind: store.KindContent, guard: guard, addChanges: func(tx *transaction, removed []blob.Ref, recordedNodes []tree.Root) error {
 		// A blob that was passed as a chunk can be a node of another tree, whose rows keep its children.
-		err := readNodes(markedNodes)
+		err := readNodes(recordedNodes)
 		for _, ref := range removed {
 			if node, children := nodesByRef[ref], childrenByRef[ref]; children != nil {
 				removedNodes, orphans = append(removedNodes, node), append(orphans, children...)
@@ -137,10 +137,10 @@ func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guar
 		return err
 	}}
 	for {
-		if err := t.removeBlobs(ctx, request, tree.ListRefs(subtrees)); !errors.Is(err, errNotAudited) {
+		if err := t.removeBlobs(ctx, request, tree.ListRefs(subtrees)); !errors.Is(err, errNotReindexed) {
 			return removedNodes, orphans, err
 		}
-		if err := t.AuditProjects(ctx); err != nil {
+		if err := t.ReindexProjects(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -150,14 +150,14 @@ func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guar
 type removal struct {
 	kind  store.Kind
 	guard Guard
-	// ignoredProject, if not nil, has no content set rows and is not audited.
+	// ignoredProject, if not nil, has no content set rows and is not reindexed.
 	ignoredProject *projectState
-	// addChanges runs just before the commit. markedNodes are the removed blobs that had a completeness mark.
-	addChanges func(tx *transaction, removed []blob.Ref, markedNodes []tree.Root) error
+	// addChanges runs just before the commit. recordedNodes are the removed blobs that had a node state.
+	addChanges func(tx *transaction, removed []blob.Ref, recordedNodes []tree.Root) error
 }
 
 // removeBlobs drops the candidates that nothing uses, in one batch with their rows. No tree with a resolved
-// mark loses a blob, so the projects stay audited.
+// node state loses a blob, so the projects stay reindexed.
 func (t *Tracker) removeBlobs(ctx context.Context, request removal, candidates []blob.Ref) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -179,40 +179,40 @@ func (t *Tracker) removeBlobs(ctx context.Context, request removal, candidates [
 		}
 		lockCommits()
 		endRemoval, epoch, tx.batch = end, t.store.RemovalEpoch(), batch
-		if projects, err = t.listAuditedProjects(epoch, request.ignoredProject); err != nil {
+		if projects, err = t.listReindexedProjects(epoch, request.ignoredProject); err != nil {
 			return nil, err
 		}
-		var markedNodes []tree.Root
-		if removed, markedNodes, err = t.deleteUnreferencedRows(tx, projects, unused); err != nil {
+		var recordedNodes []tree.Root
+		if removed, recordedNodes, err = t.deleteUnreferencedRows(tx, projects, unused); err != nil {
 			return nil, err
 		}
-		return removed, errors.Join(request.addChanges(tx, removed, markedNodes), tx.writeUsages())
+		return removed, errors.Join(request.addChanges(tx, removed, recordedNodes), tx.writeUsages())
 	})
 	if endRemoval(); err != nil {
 		return err
 	}
 	t.applyEffects(tx)
 	if len(removed) == 0 || t.store.RemovalEpoch() != epoch+1 {
-		return nil // Any other increase is due to damage, which needs an audit.
+		return nil // Any other increase is due to damage, which needs a reindex.
 	}
 	return t.commitTransactionLocked(t.index.NewBatch(), func(tx *transaction) (err error) {
 		for _, project := range projects {
-			err = errors.Join(err, tx.setAuditState(project, auditState{epoch: epoch + 1}))
+			err = errors.Join(err, tx.setReindexState(project, reindexState{epoch: epoch + 1}))
 		}
 		return err
 	})
 }
 
-// listAuditedProjects returns errNotAudited unless the invariants of the referrer rows hold in all projects but ignored.
-func (t *Tracker) listAuditedProjects(epoch uint64, ignored *projectState) (projects []*projectState, err error) {
+// listReindexedProjects returns errNotReindexed unless the invariants of the referrer rows hold in all projects but ignored.
+func (t *Tracker) listReindexedProjects(epoch uint64, ignored *projectState) (projects []*projectState, err error) {
 	ids, err := t.ListProjects()
 	for _, id := range ids {
 		switch project, err := t.loadProject(id); {
 		case err != nil:
 			return nil, err
 		case project == ignored:
-		case !project.isAudited(epoch):
-			return nil, errNotAudited
+		case !project.isReindexed(epoch):
+			return nil, errNotReindexed
 		default:
 			projects = append(projects, project)
 		}
@@ -221,8 +221,8 @@ func (t *Tracker) listAuditedProjects(epoch uint64, ignored *projectState) (proj
 }
 
 // deleteUnreferencedRows returns the candidates that no project refers to, and deletes their content set
-// rows and completeness marks.
-func (t *Tracker) deleteUnreferencedRows(tx *transaction, projects []*projectState, candidates []blob.Ref) (unreferenced []blob.Ref, markedNodes []tree.Root, err error) {
+// rows and node states.
+func (t *Tracker) deleteUnreferencedRows(tx *transaction, projects []*projectState, candidates []blob.Ref) (unreferenced []blob.Ref, recordedNodes []tree.Root, err error) {
 	keys := make([][]byte, len(candidates))
 	for index := range candidates {
 		keys[index] = candidates[index][:]
@@ -234,20 +234,20 @@ func (t *Tracker) deleteUnreferencedRows(tx *transaction, projects []*projectSta
 	}
 	for _, project := range projects {
 		members, err := t.removeFromContentSet(tx, project, keys)
-		nodes, marksErr := t.deleteMarks(tx, project.id, members)
-		if err := errors.Join(err, marksErr); err != nil {
+		nodes, nodeStatesErr := t.deleteNodeStates(tx, project.id, members)
+		if err := errors.Join(err, nodeStatesErr); err != nil {
 			return nil, nil, err
 		}
-		markedNodes = append(markedNodes, nodes...)
+		recordedNodes = append(recordedNodes, nodes...)
 	}
 	for _, key := range keys {
 		unreferenced = append(unreferenced, blob.Ref(key))
 	}
-	return unreferenced, markedNodes, nil
+	return unreferenced, recordedNodes, nil
 }
 
-// deleteMarks looks each ref up, because the bytes of a chunk can be a node of another tree.
-func (t *Tracker) deleteMarks(tx *transaction, project claim.ProjectID, refs [][]byte) (nodes []tree.Root, err error) {
+// deleteNodeStates looks each ref up, because the bytes of a chunk can be a node of another tree.
+func (t *Tracker) deleteNodeStates(tx *transaction, project claim.ProjectID, refs [][]byte) (nodes []tree.Root, err error) {
 	prefixes := make([][]byte, len(refs))
 	for index, ref := range refs {
 		prefixes[index] = append(project.AppendIndexPrefix(nil, tableCompleteness), ref...)

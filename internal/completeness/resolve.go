@@ -54,7 +54,7 @@ func (t *Tracker) ResolveChunks(project claim.ProjectID, chunks []tree.Root) (is
 	return t.ResolveChunks(project, chunks)
 }
 
-// resolveTree waits for a running walk of a large tree, whose marks then shorten its own. The writer,
+// resolveTree waits for a running walk of a large tree, whose node states then shorten its own. The writer,
 // the resolve queue and the fetcher all resolve a new local file at once.
 func (t *Tracker) resolveTree(ctx context.Context, project claim.ProjectID, root tree.Root) (bool, error) {
 	if root.Depth > 1 {
@@ -83,7 +83,7 @@ func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, r
 			}))
 		}
 		if !isStored {
-			return false, errors.Join(err, checker.saveMarks())
+			return false, errors.Join(err, checker.saveNodeStates())
 		}
 		update := &setUpdate{checker: checker}
 		if err := update.commitTree(ctx, root); !errors.Is(err, errEpochChanged) {
@@ -94,11 +94,11 @@ func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, r
 }
 
 // setUpdate adds the blobs of a stored tree to the content set, children first, so that every
-// prefix of its batches leaves only true marks.
+// prefix of its batches leaves only true node states.
 type setUpdate struct {
 	*checker
 	rows []parentRow
-	// nodes get a resolved mark in the batch of rows.
+	// nodes get a resolved node state in the batch of rows.
 	nodes map[tree.Root]bool
 }
 
@@ -109,7 +109,7 @@ func (u *setUpdate) commitTree(ctx context.Context, root tree.Root) error {
 		return err
 	}
 	if !wasResolved {
-		u.addMark(root)
+		u.addNodeState(root)
 	}
 	return u.commitRoots(root)
 }
@@ -137,7 +137,7 @@ func (u *setUpdate) addDescendants(ctx context.Context, root tree.Root) (wasReso
 	if root.Depth == 0 || u.nodes[root] {
 		return root.Depth > 0, nil
 	}
-	if mark, err := u.readMark(root); mark == resolved || err != nil {
+	if nodeState, err := u.readNodeState(root); nodeState == resolved || err != nil {
 		return true, err
 	}
 	children, err := u.tracker.ReadChildren(root)
@@ -161,12 +161,12 @@ func (u *setUpdate) addChild(ctx context.Context, child, parent tree.Root) error
 		err = u.tracker.commitTransaction(u.tracker.index.NewBatch(), u.writeRows)
 	}
 	if u.rows = append(u.rows, encodeParentRow(child.Ref, parent.Ref)); !wasResolved {
-		u.addMark(child)
+		u.addNodeState(child)
 	}
 	return err
 }
 
-func (u *setUpdate) addMark(subtree tree.Root) {
+func (u *setUpdate) addNodeState(subtree tree.Root) {
 	if subtree.Depth == 0 {
 		return
 	}
@@ -176,7 +176,7 @@ func (u *setUpdate) addMark(subtree tree.Root) {
 	u.nodes[subtree] = true
 }
 
-// writeRows moves the collected rows and marks to tx.
+// writeRows moves the collected rows and node states to tx.
 func (u *setUpdate) writeRows(tx *transaction) error {
 	if u.tracker.store.RemovalEpoch() != u.epoch {
 		return errEpochChanged
@@ -188,7 +188,7 @@ func (u *setUpdate) writeRows(tx *transaction) error {
 	slices.SortFunc(rows, bytes.Compare)
 	err := tx.registerProject(u.project, u.epoch)
 	for node := range u.nodes {
-		err = errors.Join(err, u.writeMark(tx.batch, node, resolved))
+		err = errors.Join(err, u.writeNodeState(tx.batch, node, resolved))
 	}
 	u.rows = u.rows[:0]
 	clear(u.nodes)

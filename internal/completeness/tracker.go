@@ -29,7 +29,7 @@ type Options struct {
 	Store *store.Store
 	Sets  *reconcile.Sets
 	Bus   *event.Bus
-	// Policy may be nil, which defers no version and ignores mark records.
+	// Policy may be nil, which defers no version and ignores decision records.
 	Policy Policy
 	// ChunkSize is the mesh's mean chunk size in bytes.
 	ChunkSize int
@@ -63,9 +63,9 @@ type Tracker struct {
 	// resolveMutex serializes the calls of ResolveQueuedTrees.
 	resolveMutex sync.Mutex
 
-	resolver, refresher, auditor *workqueue.Worker
-	auditMutex                   sync.Mutex
-	// runningWalks maps the mark key of a tree to a channel that is closed when its walk ends.
+	resolver, refresher, reindexer *workqueue.Worker
+	reindexMutex                   sync.Mutex
+	// runningWalks maps the node state key of a tree to a channel that is closed when its walk ends.
 	runningWalks sync.Map
 	// writtenTreeHandler is nil until SetWrittenTreeHandler.
 	writtenTreeHandler atomic.Pointer[func(claim.ProjectID, []tree.Root)]
@@ -84,14 +84,14 @@ func New(options Options) (*Tracker, error) {
 		projects: map[claim.ProjectID]*projectState{},
 	}
 	t.resolver = workqueue.NewWorker(t.logger.With("task", "resolve trees"), t.ResolveQueuedTrees)
-	t.auditor = workqueue.NewWorker(t.logger.With("task", "audit content"), t.AuditProjects)
+	t.reindexer = workqueue.NewWorker(t.logger.With("task", "audit content"), t.ReindexProjects)
 	t.refresher = workqueue.NewWorker(t.logger.With("task", "refresh fingerprints"), t.refreshFingerprints)
 	t.store.SetDamageHandler(t.handleDamage)
 	return t, nil
 }
 
 func (t *Tracker) handleDamage(ref blob.Ref, kind store.Kind) {
-	t.auditor.RequestRun()
+	t.reindexer.RequestRun()
 	if handler := t.damageHandler.Load(); handler != nil {
 		(*handler)(store.Damage{Ref: ref, Kind: kind})
 	}
@@ -113,19 +113,19 @@ func (t *Tracker) reportMissing(project claim.ProjectID) {
 	}
 }
 
-// Start enables background work, beginning with the audit of any loss that recovery found or that
+// Start enables background work, beginning with the reindex of any loss that recovery found or that
 // a crash left unprocessed.
 func (t *Tracker) Start() {
-	t.auditor.RequestRun()
+	t.reindexer.RequestRun()
 	t.resolver.Start()
-	t.auditor.Start()
+	t.reindexer.Start()
 	t.refresher.Start()
 }
 
 // Close stops background work. The caller closes the store afterwards.
 func (t *Tracker) Close() {
 	t.resolver.Stop()
-	t.auditor.Stop()
+	t.reindexer.Stop()
 	t.refresher.Stop()
 }
 

@@ -66,7 +66,7 @@ func (t *Tracker) commitTransactionLocked(batch *pebble.Batch, build func(*trans
 }
 
 // joinIndexerBatch runs build on a batch that the store commits, and holds commitMutex until finish.
-// Resolve therefore either precedes the batch, which then sees its marks, or follows it and sees its rows.
+// Resolve therefore either precedes the batch, which then sees its node states, or follows it and sees its rows.
 func (t *Tracker) joinIndexerBatch(batch *pebble.Batch, build func(*transaction) error) (finish func(commitErr error), err error) {
 	if t.indexerDepth++; t.indexerDepth == 1 {
 		t.commitMutex.Lock()

@@ -80,7 +80,7 @@ func (f *fileWriter) writeChunksInSteps(ctx context.Context, source io.Reader) (
 		}
 		isLast, cutSize := size < spoolSize, int64(0)
 		err = m.runStep(func() error {
-			defer f.writer.submitOpenRequest(f.lane) // It would hold a segment until the next step.
+			defer f.writer.submitOpenRequest(f.packClass) // It would hold a segment until the next step.
 			return f.writeChunks(ctx, io.NewSectionReader(spool, 0, size), func(chunkSize int) bool {
 				cutSize += int64(chunkSize)
 				return isLast || cutSize+lookAhead <= size

@@ -13,7 +13,7 @@ func newIncompleteError(subtree tree.Root) error {
 }
 
 // appendChunk appends the verified bytes of chunk. The store removes a damaged blob and raises its
-// removal epoch, which invalidates the completeness marks and starts an audit.
+// removal epoch, which invalidates the completeness marks and starts a reindex.
 func (m *Manager) appendChunk(buffer []byte, chunk tree.Root) ([]byte, error) {
 	extended, err := m.store.AppendBlob(buffer, chunk.Ref)
 	if errors.Is(err, errcode.NotFound) {

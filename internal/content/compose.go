@@ -10,11 +10,11 @@ import (
 // composeLookupCount is the number of blobs that ComposeTree looks up together.
 const composeLookupCount = 4096
 
-func selectLane(size int) store.Lane {
+func selectPackClass(size int) store.PackClass {
 	if size <= SmallFileSize {
-		return store.LaneSmall
+		return store.PackClassSmall
 	}
-	return store.LaneBulk
+	return store.PackClassBulk
 }
 
 func (f *fileWriter) startBuilder(ctx context.Context) {
@@ -27,7 +27,7 @@ func (w *Writer) WriteChunks(ctx context.Context, chunks [][]byte) (root tree.Ro
 	for _, chunk := range chunks {
 		size += len(chunk)
 	}
-	file := w.startFile(selectLane(size))
+	file := w.startFile(selectPackClass(size))
 	file.startBuilder(ctx)
 	for _, chunk := range chunks {
 		if err := file.addChunk(ctx, tree.ComputeChunkRoot(chunk), chunk, nil); err != nil {
@@ -46,8 +46,8 @@ func (w *Writer) ComposeTree(ctx context.Context, parts []tree.Root) (root tree.
 		return tree.Root{}, err
 	}
 	// A file that is never finished pins the parts until Close.
-	w.startFile(store.LaneBulk, parts...)
-	file := w.startFile(selectLane(len(parts) * len(root.Ref)))
+	w.startFile(store.PackClassBulk, parts...)
+	file := w.startFile(selectPackClass(len(parts) * len(root.Ref)))
 	file.startBuilder(ctx)
 	var pending []tree.Root
 	addBlob := func(subtree tree.Root) (err error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tree"
 )
 
-// SmallFileSize is the size in bytes up to which a file uses store.LaneSmall.
+// SmallFileSize is the size in bytes up to which a file uses store.PackClassSmall.
 const SmallFileSize = 64 << 10
 
 // maxBufferedFileSize is the size up to which a file is cut in memory, without the buffers of a stream.
@@ -18,9 +18,9 @@ const maxBufferedFileSize = stepBufferSize - 2*bytes.MinRead
 
 // fileWriter is one unfinished file of a Writer.
 type fileWriter struct {
-	writer  *Writer
-	lane    store.Lane
-	builder *tree.Builder
+	writer    *Writer
+	packClass store.PackClass
+	builder   *tree.Builder
 	// pins holds the subtrees that have no parent yet. Writer.mutex guards it.
 	pins []tree.Root
 }
@@ -38,17 +38,17 @@ func (w *Writer) WriteFile(ctx context.Context, source io.Reader) (tree.Root, er
 	if _, err := head.ReadFrom(io.LimitReader(source, SmallFileSize+1)); err != nil {
 		return tree.Root{}, err
 	}
-	lane := store.LaneBulk
+	packClass := store.PackClassBulk
 	if head.Len() <= SmallFileSize {
-		lane = store.LaneSmall
+		packClass = store.PackClassSmall
 	}
-	file := w.startFile(lane)
+	file := w.startFile(packClass)
 	root, err := file.writeTree(ctx, head, source)
 	return root, file.finish(root, err)
 }
 
-func (w *Writer) startFile(lane store.Lane, pins ...tree.Root) *fileWriter {
-	file := &fileWriter{writer: w, lane: lane, pins: pins}
+func (w *Writer) startFile(packClass store.PackClass, pins ...tree.Root) *fileWriter {
+	file := &fileWriter{writer: w, packClass: packClass, pins: pins}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.files[file] = struct{}{}
@@ -68,7 +68,7 @@ func (f *fileWriter) finish(root tree.Root, err error) error {
 
 func (f *fileWriter) writeTree(ctx context.Context, head *bytes.Buffer, rest io.Reader) (_ tree.Root, err error) {
 	f.builder = tree.NewBuilder(func(node tree.Root, data []byte) error { return f.writer.addBlob(ctx, f, node, data, nil) })
-	if f.lane != store.LaneSmall {
+	if f.packClass != store.PackClassSmall {
 		if _, err := head.ReadFrom(io.LimitReader(rest, maxBufferedFileSize+1-int64(head.Len()))); err != nil {
 			return tree.Root{}, err
 		}

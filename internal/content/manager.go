@@ -21,7 +21,7 @@ type Manager struct {
 
 	hasher       blob.Hasher
 	segments     sync.Pool // of *segment
-	writeSlots   map[store.Lane]chan struct{}
+	writeSlots   map[store.PackClass]chan struct{}
 	streamMemory *semaphore.Weighted
 	stepSlots    chan struct{}
 
@@ -39,9 +39,9 @@ func New(packs *store.Store, chunkSize int) (*Manager, error) {
 	return &Manager{
 		store: packs, chunker: chunker, writers: map[*Writer]struct{}{},
 		streamMemory: semaphore.NewWeighted(streamMemory), stepSlots: make(chan struct{}, maxStepCount),
-		writeSlots: map[store.Lane]chan struct{}{
-			store.LaneSmall: make(chan struct{}, writeSlotCount),
-			store.LaneBulk:  make(chan struct{}, writeSlotCount),
+		writeSlots: map[store.PackClass]chan struct{}{
+			store.PackClassSmall: make(chan struct{}, writeSlotCount),
+			store.PackClassBulk:  make(chan struct{}, writeSlotCount),
 		},
 	}, nil
 }

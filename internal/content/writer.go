@@ -15,7 +15,7 @@ const (
 	minRequestSize = 1 << 20
 	// recordOverhead is the memory that a record takes in a request beyond its data, rounded up.
 	recordOverhead = 128
-	// writeSlotCount bounds a lane's full requests in flight, over all writers.
+	// writeSlotCount bounds a pack class's full requests in flight, over all writers.
 	writeSlotCount = 16
 )
 
@@ -33,8 +33,8 @@ type Writer struct {
 	mutex sync.Mutex
 	roots []tree.Root
 	files map[*fileWriter]struct{}
-	// openRequests holds each lane's request that is still collecting records.
-	openRequests map[store.Lane]*writeRequest
+	// openRequests holds each pack class's request that is still collecting records.
+	openRequests map[store.PackClass]*writeRequest
 	// requests holds the open requests and those in flight.
 	requests map[*writeRequest]struct{}
 	// err is the first failure of a request.
@@ -58,7 +58,7 @@ func (m *Manager) OpenWriter(beforeClose, afterClose func([]tree.Root)) *Writer 
 		beforeClose:  beforeClose,
 		afterClose:   afterClose,
 		files:        map[*fileWriter]struct{}{},
-		openRequests: map[store.Lane]*writeRequest{},
+		openRequests: map[store.PackClass]*writeRequest{},
 		requests:     map[*writeRequest]struct{}{},
 	}
 	m.writersMutex.Lock()
@@ -70,7 +70,7 @@ func (m *Manager) OpenWriter(beforeClose, afterClose func([]tree.Root)) *Writer 
 // AdoptTree pins a stored tree and verifies it, like a write that deduplicates every blob. The error
 // is errcode.Incomplete if a blob is absent or damaged.
 func (w *Writer) AdoptTree(ctx context.Context, root tree.Root) error {
-	file := w.startFile(store.LaneBulk, root)
+	file := w.startFile(store.PackClassBulk, root)
 	return file.finish(root, w.manager.VerifyTree(ctx, root))
 }
 
@@ -85,7 +85,7 @@ func (w *Writer) PinTree(root tree.Root) {
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mutex.Lock()
 	open := w.openRequests
-	w.openRequests = map[store.Lane]*writeRequest{}
+	w.openRequests = map[store.PackClass]*writeRequest{}
 	pending := make([]chan struct{}, 0, len(w.requests))
 	for request := range w.requests {
 		pending = append(pending, request.done)
@@ -111,11 +111,11 @@ func (w *Writer) Flush(ctx context.Context) error {
 func (w *Writer) TakeSmallFile() []store.Record {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request := w.openRequests[store.LaneSmall]
+	request := w.openRequests[store.PackClassSmall]
 	if request == nil || len(request.Records) != 1 || len(w.roots) != 1 || w.roots[0].Depth > 0 || request.Records[0].Ref != w.roots[0].Ref {
 		return nil
 	}
-	delete(w.openRequests, store.LaneSmall)
+	delete(w.openRequests, store.PackClassSmall)
 	delete(w.requests, request)
 	close(request.done)
 	return request.Records
@@ -149,10 +149,10 @@ func (w *Writer) listPins() []tree.Root {
 // addBlob pins a blob of file and queues it for the store. owner is the segment that holds data, or nil.
 func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, data []byte, owner *segment) error {
 	w.mutex.Lock()
-	request := w.openRequests[file.lane]
+	request := w.openRequests[file.packClass]
 	if request == nil {
-		request = &writeRequest{WriteRequest: store.WriteRequest{Lane: file.lane, IsLocal: true}, done: make(chan struct{})}
-		w.openRequests[file.lane], w.requests[request] = request, struct{}{}
+		request = &writeRequest{WriteRequest: store.WriteRequest{PackClass: file.packClass, IsLocal: true}, done: make(chan struct{})}
+		w.openRequests[file.packClass], w.requests[request] = request, struct{}{}
 	}
 	// A node's children are exactly the trailing pins of lower depth.
 	firstChild := len(file.pins)
@@ -165,7 +165,7 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	request.addRecord(store.Record{Kind: store.KindContent, Ref: root.Ref, Data: data}, owner)
 	isFull, err := request.size >= max(minRequestSize, w.manager.chunker.MaxChunkSize()), w.err
 	if isFull {
-		delete(w.openRequests, file.lane)
+		delete(w.openRequests, file.packClass)
 	}
 	w.mutex.Unlock()
 	if isFull {
@@ -184,10 +184,10 @@ func (r *writeRequest) addRecord(record store.Record, owner *segment) {
 	}
 }
 
-func (w *Writer) submitOpenRequest(lane store.Lane) {
+func (w *Writer) submitOpenRequest(packClass store.PackClass) {
 	w.mutex.Lock()
-	request := w.openRequests[lane]
-	delete(w.openRequests, lane)
+	request := w.openRequests[packClass]
+	delete(w.openRequests, packClass)
 	w.mutex.Unlock()
 	if request != nil {
 		w.submitFullRequest(request)
@@ -196,7 +196,7 @@ func (w *Writer) submitOpenRequest(lane store.Lane) {
 
 // submitFullRequest waits for a slot. It cannot be cancelled, because the request may hold other files' blobs.
 func (w *Writer) submitFullRequest(request *writeRequest) {
-	slots := w.manager.writeSlots[request.Lane]
+	slots := w.manager.writeSlots[request.PackClass]
 	slots <- struct{}{}
 	w.manager.store.Submit(request.WriteRequest, func(err error) {
 		w.finishRequest(request, err)

@@ -26,7 +26,7 @@ func (s *Service) waitForCancels(ctx context.Context, q query) error {
 // CheckCancels returns errcode.Conflict if a purge was canceled since the confirmer was created, which voids its
 // confirmations. Call it just before acting on them.
 func (c *Confirmer) CheckCancels() error {
-	if c.survey.service.options.Catalog.ComputeCancelDigest(c.project) != c.cancelDigest {
+	if c.replicaQuery.service.options.Catalog.ComputeCancelDigest(c.project) != c.cancelDigest {
 		return errcode.Conflict.Errorf("nothing was removed, because a purge was canceled during the confirmation; repeat the command")
 	}
 	return nil
@@ -34,7 +34,7 @@ func (c *Confirmer) CheckCancels() error {
 
 // CountHolders returns for each of versions the number of devices, this one included, that have a required copy. It stops asking at target.
 func (s *Service) CountHolders(ctx context.Context, project claim.ProjectID, versions []Version, target int, needsVerification bool) (counts []int, err error) {
-	devices, q := s.newSurvey(project, surveyOptions{needsRequired: true}), query{kind: queryStored, project: project}
+	devices, q := s.newReplicaQuery(project, replicaQueryOptions{needsRequired: true}), query{kind: queryStored, project: project}
 	if needsVerification {
 		q.kind = queryVerified
 	}

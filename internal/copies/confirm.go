@@ -21,14 +21,14 @@ const (
 
 // Confirmer counts the required copies on other devices, for one attempt to free content. It is for one goroutine.
 type Confirmer struct {
-	survey       *survey
+	replicaQuery *replicaQuery
 	project      claim.ProjectID
 	cancelDigest blob.Ref
 }
 
 // NewConfirmer returns a confirmer that asks the project's keepers and hosts, and the followers that have an open link.
 func (s *Service) NewConfirmer(project claim.ProjectID) *Confirmer {
-	return &Confirmer{survey: s.newSurvey(project, surveyOptions{needsRequired: true}), project: project, cancelDigest: s.options.Catalog.ComputeCancelDigest(project)}
+	return &Confirmer{replicaQuery: s.newReplicaQuery(project, replicaQueryOptions{needsRequired: true}), project: project, cancelDigest: s.options.Catalog.ComputeCancelDigest(project)}
 }
 
 // CountStored returns, for up to MaxQueryVersions versions, how many other devices have a required copy in their
@@ -39,9 +39,9 @@ func (c *Confirmer) CountStored(ctx context.Context, versions []Version, target 
 	}
 	q := query{kind: queryStored, project: c.project, versions: versions}
 	for retryCount := 0; ; retryCount++ {
-		c.survey.hasSeen[StatusMissing], c.survey.hasSeen[StatusPinned] = false, false
+		c.replicaQuery.hasSeen[StatusMissing], c.replicaQuery.hasSeen[StatusPinned] = false, false
 		counts, err := c.countCopies(ctx, q, target)
-		mayBeInTransit := (c.survey.hasSeen[StatusMissing] || c.survey.hasSeen[StatusPinned]) && len(c.survey.listUsableDevices(q)) >= target
+		mayBeInTransit := (c.replicaQuery.hasSeen[StatusMissing] || c.replicaQuery.hasSeen[StatusPinned]) && len(c.replicaQuery.listUsableDevices(q)) >= target
 		if err != nil || !mayBeInTransit || slices.Min(counts) >= target || retryCount == maxRetryCount {
 			return counts, err
 		}
@@ -62,21 +62,21 @@ func (c *Confirmer) countCopies(ctx context.Context, q query, target int) ([]int
 	}
 	counts := make([]int, len(q.versions))
 	q.fingerprint = c.cancelDigest
-	return counts, c.survey.addCopies(ctx, q, counts, target)
+	return counts, c.replicaQuery.addCopies(ctx, q, counts, target)
 }
 
 // HasSeenIntent reports whether a device withheld a confirmation because it is trying to free the same bytes.
-func (c *Confirmer) HasSeenIntent() bool { return c.survey.hasSeen[StatusEvicting] }
+func (c *Confirmer) HasSeenIntent() bool { return c.replicaQuery.hasSeen[StatusEvicting] }
 
 // DescribeReasons says why fewer than target devices have confirmed a version.
 func (c *Confirmer) DescribeReasons(target int) string {
 	var reasons []string
-	for _, device := range c.survey.devices {
+	for _, device := range c.replicaQuery.devices {
 		if device.reason != "" && len(reasons) < maxListedReasons {
-			reasons = append(reasons, fmt.Sprintf("%q %s", c.survey.service.getDeviceName(device.id), device.reason))
+			reasons = append(reasons, fmt.Sprintf("%q %s", c.replicaQuery.service.getDeviceName(device.id), device.reason))
 		}
 	}
-	if c.survey.keeperCount+c.survey.hostCount < target {
+	if c.replicaQuery.keeperCount+c.replicaQuery.hostCount < target {
 		reasons = append(reasons, "too few other devices keep the project")
 	}
 	return strings.Join(reasons, "; ")

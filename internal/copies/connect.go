@@ -13,16 +13,16 @@ import (
 )
 
 const (
-	// maxDialCount bounds the concurrent dials of a survey, and dialInterval spreads their handshakes.
+	// maxDialCount bounds the concurrent dials of a query, and dialInterval spreads their handshakes.
 	maxDialCount = 1024
 	dialInterval = time.Millisecond
 	// dialTimeout is the time that sendQuery gives a silent device.
 	dialTimeout = probeInterval + probeTimeout
 )
 
-// connectDevices probes devices at once and returns those that answer. A survey that has to ask them all then
+// connectDevices probes devices at once and returns those that answer. A query that has to ask them all then
 // waits for the silent ones once, instead of once in each round.
-func (v *survey) connectDevices(ctx context.Context, devices []*holder) []*holder {
+func (v *replicaQuery) connectDevices(ctx context.Context, devices []*holder) []*holder {
 	var dials errgroup.Group
 	dials.SetLimit(maxDialCount)
 	for _, device := range devices {

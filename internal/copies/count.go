@@ -35,9 +35,9 @@ type SavedVersion struct {
 
 // counter is one run of CountCopies.
 type counter struct {
-	survey *survey
-	self   *holder
-	target int
+	replicaQuery *replicaQuery
+	self         *holder
+	target       int
 	// batch holds the files that are not counted yet, and paths their remote paths.
 	batch  query
 	paths  []string
@@ -50,7 +50,7 @@ type counter struct {
 
 // CountCopies asks this device and the project's other subscribers which of the files at or below path they hold.
 func (s *Service) CountCopies(ctx context.Context, project claim.ProjectID, path string, options CountOptions) (apitype.Copies, error) {
-	c := s.newCounter(s.newSurvey(project, surveyOptions{asksAllFollowers: true, preferred: options.PreferredDevices, excluded: options.ExcludedDevices}), project, options)
+	c := s.newCounter(s.newReplicaQuery(project, replicaQueryOptions{asksAllFollowers: true, preferred: options.PreferredDevices, excluded: options.ExcludedDevices}), project, options)
 	return c.finishReport(ctx, c.addFiles(ctx, path, func() bool { return false }))
 }
 
@@ -60,7 +60,7 @@ func (s *Service) CountVersionCopies(ctx context.Context, project claim.ProjectI
 	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return apitype.Copies{}, err
 	}
-	c := s.newCounter(s.newSurvey(project, surveyOptions{preferred: options.PreferredDevices}), project, options)
+	c := s.newCounter(s.newReplicaQuery(project, replicaQueryOptions{preferred: options.PreferredDevices}), project, options)
 	rootsByClaim := map[blob.Ref]map[blob.Ref]tree.Root{}
 	c.listsVersions = true
 	for _, saved := range versions {
@@ -93,9 +93,9 @@ func indexRoots(source *claim.Claim) map[blob.Ref]tree.Root {
 	return roots
 }
 
-func (s *Service) newCounter(devices *survey, project claim.ProjectID, options CountOptions) *counter {
+func (s *Service) newCounter(devices *replicaQuery, project claim.ProjectID, options CountOptions) *counter {
 	c := &counter{
-		survey: devices, self: &holder{id: s.options.Self}, target: cmp.Or(options.Minimum, math.MaxInt), batch: query{project: project},
+		replicaQuery: devices, self: &holder{id: s.options.Self}, target: cmp.Or(options.Minimum, math.MaxInt), batch: query{project: project},
 		report: apitype.Copies{Minimum: cmp.Or(options.Minimum, s.options.MinCopies), Verified: options.NeedsVerification, BelowMinimum: []apitype.FileCopies{}},
 	}
 	if options.NeedsVerification {
@@ -106,7 +106,7 @@ func (s *Service) newCounter(devices *survey, project claim.ProjectID, options C
 
 // addFiles adds the listed files at or below path, until isFinished returns true.
 func (c *counter) addFiles(ctx context.Context, path string, isFinished func() bool) error {
-	s, project := c.survey.service, c.batch.project
+	s, project := c.replicaQuery.service, c.batch.project
 	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
 	}
@@ -132,12 +132,12 @@ func (c *counter) addVersion(ctx context.Context, item Version, remotePath strin
 func (c *counter) countBatch(ctx context.Context) error {
 	report, deviceIDs := &c.report, make([][]string, len(c.paths))
 	if c.listsVersions {
-		c.survey.recordCopy = func(device *holder, index int) { deviceIDs[index] = append(deviceIDs[index], device.id.String()) }
+		c.replicaQuery.recordCopy = func(device *holder, index int) { deviceIDs[index] = append(deviceIDs[index], device.id.String()) }
 	}
 	// A copy that a host is releasing does not count, but it stays readable until other devices have the file.
 	isReleasing := make([]bool, len(c.paths))
-	c.survey.recordReleasing = func(index int) { isReleasing[index] = true }
-	counts, err := c.survey.countCopies(ctx, c.self, c.batch, c.target)
+	c.replicaQuery.recordReleasing = func(index int) { isReleasing[index] = true }
+	counts, err := c.replicaQuery.countCopies(ctx, c.self, c.batch, c.target)
 	for index, count := range counts {
 		if report.FileCount == 0 || count < report.CopyCount {
 			report.CopyCount = count
@@ -168,13 +168,13 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 	if err == nil && len(c.paths) > 0 {
 		err = c.countBatch(ctx)
 	}
-	s := c.survey.service
+	s := c.replicaQuery.service
 	copyCount, _ := s.options.Catalog.GetCopyCount(c.batch.project)
-	c.report.MaxCopyCount = min(copyCount, c.survey.hostCount)
+	c.report.MaxCopyCount = min(copyCount, c.replicaQuery.hostCount)
 	if project, _ := s.options.Catalog.GetProject(c.batch.project); project.IsHosted {
 		c.self.isHost = true
 	}
-	for _, device := range append([]*holder{c.self}, c.survey.devices...) {
+	for _, device := range append([]*holder{c.self}, c.replicaQuery.devices...) {
 		if device != c.self && !device.isRelevant() {
 			continue
 		}

@@ -18,7 +18,7 @@ func (s *Service) SetLocator(locator Locator) { s.locator.Store(&locator) }
 
 // selectHosts removes from devices the hosts that neither hold a version of q nor have an open link, and moves the
 // holders to the front. It changes nothing if one round can ask all hosts.
-func (v *survey) selectHosts(ctx context.Context, q query, devices []*holder) []*holder {
+func (v *replicaQuery) selectHosts(ctx context.Context, q query, devices []*holder) []*holder {
 	locator := v.service.locator.Load()
 	if v.hostCount <= minRoundSize || locator == nil || q.kind == queryProject {
 		return devices
@@ -49,7 +49,7 @@ func countPreferred(devices []*holder) (count int) {
 // FindSources returns for each of up to MaxQueryVersions versions the devices that were found to have a copy. It asks
 // preferred first, then the keepers and the connected followers, and with asksAllFollowers the other followers too.
 func (s *Service) FindSources(ctx context.Context, project claim.ProjectID, versions []Version, preferred []claim.DeviceID, asksAllFollowers bool) ([][]claim.DeviceID, error) {
-	v := s.newSurvey(project, surveyOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
+	v := s.newReplicaQuery(project, replicaQueryOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
 	sources := make([][]claim.DeviceID, len(versions))
 	v.recordCopy = func(device *holder, index int) { sources[index] = append(sources[index], device.id) }
 	return sources, v.addCopies(ctx, query{kind: queryStored, project: project, versions: versions}, make([]int, len(versions)), 1)
@@ -77,7 +77,7 @@ func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, v
 			}
 		}
 		members := make([][]string, len(indexes))
-		c.survey.acceptCopy = func(device *holder, index int, status Status) bool {
+		c.replicaQuery.acceptCopy = func(device *holder, index int, status Status) bool {
 			confirmer, _ := s.options.Catalog.GetDevice(device.id)
 			extended, isAccepted := rule.addConfirmer(members[index], confirmer.MemberName)
 			if isAccepted = isAccepted && !confirmer.IsRevoked && (status == StatusPooled || !rule.NeedsHosts); isAccepted {

@@ -37,15 +37,15 @@ const (
 func (s *Service) SummarizeProjects(ctx context.Context) (apitype.CopiesSummary, error) {
 	projects := slices.DeleteFunc(s.options.Catalog.ListProjects(), func(project catalog.Project) bool { return s.options.Catalog.GetPooledCopyCount(project.ID) > 0 })
 	results, outcomes := make([]apitype.ProjectCopies, len(projects)), make([]projectOutcome, len(projects))
-	var surveys errgroup.Group
-	surveys.SetLimit(summaryConcurrency)
+	var replicaQueries errgroup.Group
+	replicaQueries.SetLimit(summaryConcurrency)
 	for index, project := range projects {
-		surveys.Go(func() (err error) {
+		replicaQueries.Go(func() (err error) {
 			results[index], outcomes[index], err = s.summarizeProject(ctx, project)
 			return err
 		})
 	}
-	err := surveys.Wait()
+	err := replicaQueries.Wait()
 	summary := apitype.CopiesSummary{MinCopies: s.options.MinCopies, BelowMinCopies: []apitype.ProjectCopies{}}
 	for index, result := range results {
 		switch {
@@ -70,7 +70,7 @@ func (s *Service) summarizeProject(ctx context.Context, project catalog.Project)
 	if project.Mode == catalog.ModeNone {
 		return result, outcomeSufficient, nil
 	}
-	devices := s.newSurvey(project.ID, surveyOptions{asksAllFollowers: true})
+	devices := s.newReplicaQuery(project.ID, replicaQueryOptions{asksAllFollowers: true})
 	fullCopyCount, err := s.countFullCopies(ctx, devices, project)
 	if result.CopyCount = fullCopyCount; errors.Is(err, errcode.CatchingUp) {
 		result.IsCatchingUp = true
@@ -103,7 +103,7 @@ func (s *Service) summarizeProject(ctx context.Context, project catalog.Project)
 	return result, outcomeSufficient, nil
 }
 
-func (s *Service) countFullCopies(ctx context.Context, devices *survey, project catalog.Project) (int, error) {
+func (s *Service) countFullCopies(ctx context.Context, devices *replicaQuery, project catalog.Project) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	// Without all claims, no count means anything.

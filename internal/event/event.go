@@ -17,7 +17,7 @@ type Type string
 
 const (
 	// Applied means that Claim is durable and visible. It sets Author, IsLocal and Permanodes,
-	// which are those of its operations and the cycle breakers that it moves.
+	// which are those of its operations and the cycle cycle roots that it moves.
 	Applied Type = "applied"
 	// Readable means that every tree that Claim references is complete. It follows Applied.
 	Readable Type = "readable"

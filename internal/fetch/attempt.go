@@ -124,12 +124,12 @@ func (a *attempt) storeTreeReply(ctx context.Context, body []byte) error {
 		return err
 	} else if err != nil {
 		// The blobs up to the malformed node are the evidence that ends the wait for the tree.
-		return cmp.Or(a.storeRecords(ctx, store.LaneSmall, verified.Records), err)
+		return cmp.Or(a.storeRecords(ctx, store.PackClassSmall, verified.Records), err)
 	}
 	if verified.IsWhole {
 		a.fetcher.forwardReply(a.download, body, tree.Root{})
 	}
-	if err := a.storeRecords(ctx, store.LaneSmall, verified.Records); err != nil || verified.IsComplete {
+	if err := a.storeRecords(ctx, store.PackClassSmall, verified.Records); err != nil || verified.IsComplete {
 		return err
 	}
 	return errRefused
@@ -162,9 +162,9 @@ func (a *attempt) storeDelta(ctx context.Context, body []byte) error {
 		if a.unit != nil {
 			release() // The unit's size covers the records, so many such writes may share an fsync.
 		}
-		return a.storeRecords(ctx, store.LaneSmall, records)
+		return a.storeRecords(ctx, store.PackClassSmall, records)
 	}
-	return a.storeRecords(ctx, store.LaneBulk, records)
+	return a.storeRecords(ctx, store.PackClassBulk, records)
 }
 
 func (a *attempt) fetchBlobs(ctx context.Context) error {
@@ -174,7 +174,7 @@ func (a *attempt) fetchBlobs(ctx context.Context) error {
 	reserved := a.reserveBlobs()
 	absent, err := a.fetcher.listAbsent(reserved)
 	if err == nil && len(absent) > 0 {
-		err = a.requestBlobs(ctx, store.LaneBulk, absent)
+		err = a.requestBlobs(ctx, store.PackClassBulk, absent)
 	}
 	if err == nil && len(reserved) < len(a.unit.blobs) {
 		return errDeferred
@@ -182,7 +182,7 @@ func (a *attempt) fetchBlobs(ctx context.Context) error {
 	return err
 }
 
-func (a *attempt) requestBlobs(ctx context.Context, lane store.Lane, roots []tree.Root) error {
+func (a *attempt) requestBlobs(ctx context.Context, packClass store.PackClass, roots []tree.Root) error {
 	request := blobRequest{watchID: a.watchID, partIndex: a.unit.partIndex, priority: a.job.priority, maxSize: a.unit.size, refs: tree.ListRefs(roots), mayDefer: a.mayDefer}
 	received := a.callSource(ctx, request.encode)
 	defer transport.ReleaseMessage(received.message) // Store.Write does not retain the records.
@@ -196,7 +196,7 @@ func (a *attempt) requestBlobs(ctx context.Context, lane store.Lane, roots []tre
 	if err != nil || len(records) < len(received.blobs) {
 		return a.rejectSource()
 	}
-	if err := a.storeRecords(ctx, lane, records); err != nil || len(records) == len(roots) {
+	if err := a.storeRecords(ctx, packClass, records); err != nil || len(records) == len(roots) {
 		return err
 	}
 	return errRefused
@@ -207,12 +207,12 @@ func (a *attempt) rejectSource() error {
 	return errRefused
 }
 
-func (a *attempt) storeRecords(ctx context.Context, lane store.Lane, records []store.Record) error {
+func (a *attempt) storeRecords(ctx context.Context, packClass store.PackClass, records []store.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
 	// Verified content is kept even if the attempt was canceled meanwhile.
-	request := store.WriteRequest{Lane: lane, Records: records, BypassesCache: a.bypassesCache}
+	request := store.WriteRequest{PackClass: packClass, Records: records, BypassesCache: a.bypassesCache}
 	if err := a.fetcher.options.Store.Write(context.WithoutCancel(ctx), request); err != nil {
 		return err
 	}

@@ -148,7 +148,7 @@ func (b *batch) fetchAbsentChunks() (isOverdue bool) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = b.requestBlobs(ctx, store.LaneSmall, absent)
+		_ = b.requestBlobs(ctx, store.PackClassSmall, absent)
 	}()
 	for ticks := time.Tick(bulkHedgeDelay / 4); ; {
 		select {

@@ -35,7 +35,7 @@ type Arrival struct {
 }
 
 // PrefetchClaim starts fetching the small and the urgent trees of a claim. That only saves time: whatever is
-// missing afterwards is fetched in the background. It reports whether content for store.LaneSmall is under way.
+// missing afterwards is fetched in the background. It reports whether content for store.PackClassSmall is under way.
 func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 	references := arrival.Claim.ListReferences()
 	isLive := arrival.IsLive && len(references) <= MaxLiveReferenceCount

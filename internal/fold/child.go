@@ -10,7 +10,7 @@ import (
 // page is one sequential scan.
 type Child struct {
 	Permanode blob.Ref
-	// Name is the real name, or the derived name of an orphan or a cycle's breaker.
+	// Name is the real name, or the derived name of an orphan or a cycle root.
 	Name string
 	// Primary is the primary version of a listed file. Otherwise its Value is nil.
 	Primary Head
@@ -25,7 +25,7 @@ const (
 	childHasChildren
 	childHasMetadata
 	childIsOrphan
-	childIsBreaker
+	childIsCycleRoot
 	childIsDeleted
 )
 
@@ -50,8 +50,8 @@ func (c *Child) HasMetadata() bool { return c.flags&childHasMetadata != 0 }
 // IsOrphan reports whether the permanode is listed in the root because it has no location.
 func (c *Child) IsOrphan() bool { return c.flags&childIsOrphan != 0 }
 
-// IsBreaker reports whether the permanode is listed in the root to break a cycle.
-func (c *Child) IsBreaker() bool { return c.flags&childIsBreaker != 0 }
+// IsCycleRoot reports whether the permanode is listed in the root to break a cycle.
+func (c *Child) IsCycleRoot() bool { return c.flags&childIsCycleRoot != 0 }
 
 // GetRoot returns the root directory. Its flags are conservative, because the root has no child row.
 func GetRoot() Child { return Child{flags: childHasChildren | childHasMetadata} }
@@ -75,7 +75,7 @@ func (n *node) computeRowState() (state rowState) {
 	switch {
 	case n.isListed():
 		state.table = tableChildren
-		state.isCandidate = n.isSecondary || n.isBreaker || !n.location.hasHeads() || n.content.countHeads() > 1 ||
+		state.isCandidate = n.isSecondary || n.isCycleRoot || !n.location.hasHeads() || n.content.countHeads() > 1 ||
 			n.location.countHeads() > 1 || n.contestedMetadataCount > 0 || (n.parent.IsZero() && n.height == MaxDepth)
 	case n.location.hasHeads():
 		state.table = tableDeletedChildren
@@ -93,7 +93,7 @@ func (n *node) computeRowState() (state rowState) {
 	state.flags = selectFlag(childIsFile, isFile) | selectFlag(childHasOneHead, hasOneHead) |
 		selectFlag(childHasOtherVersions, n.hasSeveralVersions()) | selectFlag(childHasChildren, n.listedChildCount > 0) |
 		selectFlag(childHasMetadata, n.metadataCount > 0) | selectFlag(childIsOrphan, !n.location.hasHeads()) |
-		selectFlag(childIsBreaker, n.isBreaker) | selectFlag(childIsDeleted, state.table == tableDeletedChildren)
+		selectFlag(childIsCycleRoot, n.isCycleRoot) | selectFlag(childIsDeleted, state.table == tableDeletedChildren)
 	return state
 }
 

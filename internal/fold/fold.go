@@ -42,28 +42,28 @@ func New(db *pebble.DB) *Fold {
 	return &Fold{db: db, cache: newRowCache(), filter: keyFilter{hasher: keyHasher{maphash.MakeSeed(), maphash.MakeSeed()}}}
 }
 
-// MovedBreakers maps a claim to the permanodes that it makes or ceases to make the breaker of a cycle.
+// MovedCycleRoots maps a claim to the permanodes that it makes or ceases to make the root of a cycle.
 // Their paths change even if the claim has no operation on them.
-type MovedBreakers map[blob.Ref][]blob.Ref
+type MovedCycleRoots map[blob.Ref][]blob.Ref
 
 // Apply adds the effect of claims to batch, which it does not read. A claim that was already applied
 // has no effect. Before the next call, the caller commits or discards the batch and passes finish the error
 // that prevented the commit, or nil.
-func (f *Fold) Apply(batch *pebble.Batch, claims []*claim.Claim) (movedBreakers MovedBreakers, finish func(commitErr error), err error) {
+func (f *Fold) Apply(batch *pebble.Batch, claims []*claim.Claim) (movedCycleRoots MovedCycleRoots, finish func(commitErr error), err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	claimsByProject := map[claim.ProjectID][]*claim.Claim{}
 	for _, c := range claims {
 		claimsByProject[c.Project] = append(claimsByProject[c.Project], c)
 	}
-	movedBreakers = MovedBreakers{}
+	movedCycleRoots = MovedCycleRoots{}
 	for project, projectClaims := range claimsByProject {
-		if err := f.applyClaims(batch, project, projectClaims, movedBreakers); err != nil {
+		if err := f.applyClaims(batch, project, projectClaims, movedCycleRoots); err != nil {
 			f.cache = newRowCache()
 			return nil, nil, fmt.Errorf("fold %d claims of project %s: %w", len(projectClaims), project, err)
 		}
 	}
-	return movedBreakers, f.finishCommit, nil
+	return movedCycleRoots, f.finishCommit, nil
 }
 
 func (f *Fold) finishCommit(commitErr error) {

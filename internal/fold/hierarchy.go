@@ -12,15 +12,15 @@ import (
 const MaxDepth = 256
 
 // relocateNode runs assign, which changes the location register of n, and repairs the hierarchy.
-// It returns the breakers of the cycles that this dissolves and creates.
+// It returns the cycle roots of the cycles that this dissolves and creates.
 //
 // Each node has one claimed parent, so a node is in at most one cycle, and a change to n can dissolve
 // or create only a cycle through n. The steps keep the parent links acyclic throughout:
 //
-//  1. Link n to the root, and give the breaker of its old cycle its claimed parent back.
+//  1. Link n to the root, and give the cycle root of its old cycle its claimed parent back.
 //  2. If the new claimed parent descends from n, link the cycle's greatest member to the root.
 //  3. Link n to its claimed parent, unless it is that member.
-func (t *transaction) relocateNode(n *node, assign func()) (breakers []blob.Ref) {
+func (t *transaction) relocateNode(n *node, assign func()) (cycleRoots []blob.Ref) {
 	oldParent, oldClaim := n.getClaimedParent(), n.getLocationClaim()
 	assign()
 	if n.getLocationClaim() == oldClaim {
@@ -32,12 +32,12 @@ func (t *transaction) relocateNode(n *node, assign func()) (breakers []blob.Ref)
 		return nil
 	}
 	t.linkNode(n, blob.Ref{})
-	n.isBreaker = false
+	n.isCycleRoot = false
 	for _, member := range oldCycle {
-		if member.isBreaker {
-			member.isBreaker = false
+		if member.isCycleRoot {
+			member.isCycleRoot = false
 			t.linkNode(member, member.getClaimedParent())
-			breakers = append(breakers, member.ref)
+			cycleRoots = append(cycleRoots, member.ref)
 		}
 	}
 	if !newParent.IsZero() {
@@ -46,15 +46,15 @@ func (t *transaction) relocateNode(n *node, assign func()) (breakers []blob.Ref)
 		}
 	}
 	if newCycle := t.findCycle(n, newParent); newCycle != nil {
-		breaker := slices.MaxFunc(newCycle, compareMoves)
-		breaker.isBreaker = true
-		t.linkNode(breaker, blob.Ref{})
-		breakers = append(breakers, breaker.ref)
+		cycleRoot := slices.MaxFunc(newCycle, compareMoves)
+		cycleRoot.isCycleRoot = true
+		t.linkNode(cycleRoot, blob.Ref{})
+		cycleRoots = append(cycleRoots, cycleRoot.ref)
 	}
-	if !n.isBreaker {
+	if !n.isCycleRoot {
 		t.linkNode(n, newParent)
 	}
-	return breakers
+	return cycleRoots
 }
 
 func (n *node) getLocationClaim() blob.Ref {
@@ -69,21 +69,21 @@ func compareMoves(a, b *node) int {
 }
 
 // findCycle returns the members of the cycle that n is in if its claimed parent is parent, or nil.
-// Every other cycle has a breaker, so a walk that enters one ends on its second visit to that node.
+// Every other cycle has a cycle root, so a walk that enters one ends on its second visit to that node.
 func (t *transaction) findCycle(n *node, parent blob.Ref) []*node {
 	if !n.wasParent {
 		return nil
 	}
-	members, hasPassedBreaker := []*node{n}, false
+	members, hasPassedCycleRoot := []*node{n}, false
 	for parent != n.ref {
 		if parent.IsZero() {
 			return nil
 		}
 		ancestor := t.loadNode(parent)
-		if ancestor.isBreaker && hasPassedBreaker {
+		if ancestor.isCycleRoot && hasPassedCycleRoot {
 			return nil
 		}
-		hasPassedBreaker = hasPassedBreaker || ancestor.isBreaker
+		hasPassedCycleRoot = hasPassedCycleRoot || ancestor.isCycleRoot
 		members, parent = append(members, ancestor), ancestor.getClaimedParent()
 	}
 	return members

@@ -36,14 +36,14 @@ type node struct {
 	tags   tagList
 	// searchRow is one more than the number of the node's valid search row, or 0 if it has none.
 	searchRow uint64
-	// isBreaker marks the member of a cycle of locations that was moved last.
-	isBreaker bool
+	// isCycleRoot marks the member of a cycle of locations that was moved last.
+	isCycleRoot bool
 	// wasParent is set once a primary location has pointed here. Only such a node can be in a cycle.
 	wasParent bool
 	// isSecondary marks a node that found its location occupied; its child key ends in its ref.
 	isSecondary bool
 
-	// parent is the parent under which the node is listed: the root for a breaker or a node without a
+	// parent is the parent under which the node is listed: the root for a cycle root or a node without a
 	// location. These links never form a cycle. It is derived, not stored.
 	parent blob.Ref
 	// stored is what the derived rows said when the transaction loaded the node.
@@ -55,7 +55,7 @@ type node struct {
 
 const (
 	nodeHasNonce = 1 << iota
-	nodeIsBreaker
+	nodeIsCycleRoot
 	nodeWasParent
 	nodeIsSecondary
 	nodeHasDerivedVersions
@@ -134,14 +134,14 @@ func (n *node) getListedLocation() claim.Location {
 		return claim.Location{Name: FormatOrphanName(n.ref)}
 	}
 	name := formatListedName(n.location.getPrimaryValue()[blob.RefSize:], n.ref)
-	if n.isBreaker {
+	if n.isCycleRoot {
 		name = FormatConflictName(name, n.ref)
 	}
 	return claim.Location{Parent: n.parent, Name: name}
 }
 
 func appendNode(buffer []byte, n *node) []byte {
-	buffer = append(buffer, selectFlag(nodeHasNonce, n.nonce != nil)|selectFlag(nodeIsBreaker, n.isBreaker)|
+	buffer = append(buffer, selectFlag(nodeHasNonce, n.nonce != nil)|selectFlag(nodeIsCycleRoot, n.isCycleRoot)|
 		selectFlag(nodeWasParent, n.wasParent)|selectFlag(nodeIsSecondary, n.isSecondary)|selectFlag(nodeHasDerivedVersions, n.derived != nil)|
 		selectFlag(nodeHasPurges, n.hasPurges))
 	buffer = binary.AppendUvarint(append(buffer, n.nonce...), uint64(n.listedChildCount))
@@ -164,7 +164,7 @@ func appendNode(buffer []byte, n *node) []byte {
 func decodeNode(n *node, encoded []byte) error {
 	decoder := codec.NewDecoder(encoded)
 	flags := decoder.ReadUint8()
-	n.isBreaker, n.wasParent, n.isSecondary = flags&nodeIsBreaker != 0, flags&nodeWasParent != 0, flags&nodeIsSecondary != 0
+	n.isCycleRoot, n.wasParent, n.isSecondary = flags&nodeIsCycleRoot != 0, flags&nodeWasParent != 0, flags&nodeIsSecondary != 0
 	if flags&nodeHasNonce != 0 {
 		n.nonce = decoder.ReadFixed(len(claim.Nonce{}))
 	}
@@ -182,7 +182,7 @@ func decodeNode(n *node, encoded []byte) error {
 	}
 	if n.location.hasHeads() && len(n.location.getPrimaryValue()) <= blob.RefSize {
 		decoder.Fail("location has no name")
-	} else if !n.isBreaker {
+	} else if !n.isCycleRoot {
 		n.parent = n.getClaimedParent()
 	}
 	return decoder.Finish()

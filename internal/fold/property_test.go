@@ -249,7 +249,7 @@ func compareChildren(t *testing.T, view *View, parents []blob.Ref, state foldtes
 			for _, c := range group {
 				actual[c.Permanode] = childSummary{claim.Location{Parent: parent, Name: c.Name}, c.Primary.Claim, c.HasOtherVersions(), c.HasChildren(), c.HasMetadata()}
 				hasCandidate = hasCandidate || slices.Contains(candidates, c.Permanode)
-				needsCandidate = needsCandidate || c.HasOtherVersions() || c.IsBreaker() || c.IsOrphan()
+				needsCandidate = needsCandidate || c.HasOtherVersions() || c.IsCycleRoot() || c.IsOrphan()
 			}
 			if rowCount += len(group); needsCandidate && !hasCandidate {
 				t.Fatalf("no conflict candidate among %v", group)

@@ -35,8 +35,8 @@ type transaction struct {
 	metadata  map[registerID]*metadataRegister
 	overflows map[registerID]*overflowChanges
 	// dirtyNodes is in the order of first change.
-	dirtyNodes    []*node
-	movedBreakers MovedBreakers
+	dirtyNodes      []*node
+	movedCycleRoots MovedCycleRoots
 	*rowBuffers
 	// lookupCount counts the rows that were looked up in Pebble.
 	lookupCount int
@@ -64,9 +64,9 @@ func (r *metadataRegister) isContested(key claim.Key) bool {
 	return r.countHeads() > 1
 }
 
-func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) *transaction {
+func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, movedCycleRoots MovedCycleRoots) *transaction {
 	t := &transaction{
-		movedBreakers:   movedBreakers,
+		movedCycleRoots: movedCycleRoots,
 		cache:           f.cache,
 		contended:       &f.contended,
 		valueBuffer:     f.valueBuffer[:0],
@@ -82,8 +82,8 @@ func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, 
 	return t
 }
 
-func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedBreakers MovedBreakers) error {
-	t := f.startTransaction(project, claims, movedBreakers)
+func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedCycleRoots MovedCycleRoots) error {
+	t := f.startTransaction(project, claims, movedCycleRoots)
 	if len(claims) >= minPrefetchCount && !t.coverage.isCached {
 		t.prefetchRows(claims)
 	}
@@ -125,8 +125,8 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 	}
 	n := t.modifyNode(id.permanode)
 	if id.key == claim.KeyLocation {
-		if breakers := t.relocateNode(n, func() { t.assignRegister(id, &n.location, c, operation) }); breakers != nil {
-			t.movedBreakers[c.Ref] = append(t.movedBreakers[c.Ref], breakers...)
+		if cycleRoots := t.relocateNode(n, func() { t.assignRegister(id, &n.location, c, operation) }); cycleRoots != nil {
+			t.movedCycleRoots[c.Ref] = append(t.movedCycleRoots[c.Ref], cycleRoots...)
 		}
 		return
 	}

@@ -187,7 +187,7 @@ func (v *View) ScanMetadataKeys() iter.Seq[claim.Key] {
 // on the arrival order.
 func (v *View) GetHeightBound(permanode blob.Ref) int { return int(v.loadNode(permanode).height) }
 
-// ScanConflictCandidates yields every orphan and breaker, every listed permanode with several content heads,
+// ScanConflictCandidates yields every orphan and cycle root, every listed permanode with several content heads,
 // locations or values of an attribute, every permanode that was deleted during a move or changed during
 // a transfer, every one with a result of ListLostRemovals or FindUnseenMetadata,
 // every child of the root with a descendant below MaxDepth, and at least one of the listed

@@ -45,20 +45,20 @@ func TestOrphanLeavesADirectoryWithItsConflictName(t *testing.T) {
 	expectFiles(snapshot{conflictName + "/copy": "v2"}, a)
 }
 
-// No claim that forms or dissolves the cycle names its breaker, and the breaker's path is recorded throughout.
-func TestCycleBreakerJoinsAndLeavesADirectoryWithItsConflictName(t *testing.T) {
+// No claim that forms or dissolves the cycle names its cycle root, and the cycle root's path is recorded throughout.
+func TestCycleCycleRootJoinsAndLeavesADirectoryWithItsConflictName(t *testing.T) {
 	devices, _ := startDevices(t, linux)
 	a := devices[0]
-	breaker, breakerCreation := a.signDirectory("day1")
+	cycleRoot, cycleRootCreation := a.signDirectory("day1")
 	member, memberCreation := a.signDirectory("ignored.tmp")
-	conflictName := fold.FormatConflictName("day1", breaker)
-	a.importClaims(breakerCreation, memberCreation, a.signRepresentative(conflictName, breaker))
+	conflictName := fold.FormatConflictName("day1", cycleRoot)
+	a.importClaims(cycleRootCreation, memberCreation, a.signRepresentative(conflictName, cycleRoot))
 	a.WriteFiles(snapshot{"day1/clip": "v1", conflictName + "/copy": "v2"})
 	a.scanFolder()
-	a.importClaims(a.signClaim(3, nil, setLocation(breaker, member, "day1", breakerCreation.Ref)))
+	a.importClaims(a.signClaim(3, nil, setLocation(cycleRoot, member, "day1", cycleRootCreation.Ref)))
 	expectFiles(snapshot{conflictName + "/copy": "v2"}, a)
 
-	earlierMove := a.signClaim(2, nil, setLocation(member, breaker, "ignored.tmp", memberCreation.Ref))
+	earlierMove := a.signClaim(2, nil, setLocation(member, cycleRoot, "ignored.tmp", memberCreation.Ref))
 	a.importClaims(earlierMove)
 	expectFiles(snapshot{conflictName + "/clip": "v1", conflictName + "/copy": "v2"}, a)
 

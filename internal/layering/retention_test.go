@@ -61,7 +61,7 @@ func TestOnlyRetentionDecidesFromTheSubscriptionMode(t *testing.T) {
 		"catchup/subscriptions.go":     "validates a stored mode",
 		"cli/get.go":                   "selects how long a command waits",
 		"copies/summary.go":            "counts keepers",
-		"copies/survey.go":             "orders the devices to ask",
+		"copies/replica_query.go":      "orders the devices to ask",
 		"peer/subscription_state.go":   "remembers subscriptions across a wipe",
 		"replication/groups.go":        "selects neighbors",
 		"replication/holder_search.go": "orders the devices to ask",
@@ -84,7 +84,7 @@ func TestOnlyRetentionRemovesBlobsOrRecordsDecisions(t *testing.T) {
 		"RemoveUnreferenced": {"completeness", "retention"},
 		"RemoveClaims":       {"retention"},
 		"ReleaseVersions":    {"retention"},
-		"KindMark":           {"replica", "retention", "scrub"},
+		"KindDecision":       {"replica", "retention", "scrub"},
 	}
 	isUsed := map[string]bool{}
 	visitProductFiles(t, func(filePath string, file *ast.File) {

@@ -18,8 +18,8 @@ type Batch struct {
 	namespace *Namespace
 	project   claim.ProjectID
 	options   BatchOptions
-	// refusesEarly makes AddFile return the refusal of its path before it reads the source.
-	refusesEarly bool
+	// refusesCatchUpWrite makes AddFile return the refusal of its path before it reads the source.
+	refusesCatchUpWrite bool
 	// deleteTimestamp is that of all groups with a delete, by which Restore sees them as one command.
 	deleteTimestamp int64
 
@@ -33,10 +33,10 @@ type Batch struct {
 
 // NewBatch starts a batch. The caller adds items, calls Commit, and always calls Close.
 func (n *Namespace) NewBatch(ctx context.Context, project claim.ProjectID, options BatchOptions) (*Batch, error) {
-	if _, err := n.admitEarly(ctx, project); err != nil {
+	if _, err := n.admitCatchUpWrite(ctx, project); err != nil {
 		return nil, err
 	}
-	return &Batch{namespace: n, project: project, options: options, refusesEarly: options.OnResult == nil}, nil
+	return &Batch{namespace: n, project: project, options: options, refusesCatchUpWrite: options.OnResult == nil}, nil
 }
 
 func (n *Namespace) runBatch(ctx context.Context, project claim.ProjectID, options BatchOptions, addItems func(*Batch) error) (Summary, error) {
@@ -153,7 +153,7 @@ func (b *Batch) saveGroup(ctx context.Context, g *batchGroup) (err error) {
 	if err := g.writer.Flush(ctx); err != nil {
 		return err
 	}
-	if options.isCatchingUp, err = b.namespace.admitEarly(ctx, b.project); err != nil {
+	if options.isCatchingUp, err = b.namespace.admitCatchUpWrite(ctx, b.project); err != nil {
 		return err
 	}
 	summary, err := b.namespace.runLocked(ctx, b.project, g.paths, options, func(p *plan) error {

@@ -14,7 +14,7 @@ import (
 // AddFile stores the bytes of source and adds a put of them.
 func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, options PutOptions) error {
 	return b.addItem(ctx, false, []string{path}, func(g *batchGroup, paths []string) (planStep, error) {
-		if hasBase := options.Base != (Base{}); !hasBase || b.refusesEarly {
+		if hasBase := options.Base != (Base{}); !hasBase || b.refusesCatchUpWrite {
 			current, err := g.start.findPutTarget(paths[0])
 			if current != nil && current.head.Content().IsBundle() {
 				return nil, newIsDirectoryError(paths[0])
@@ -22,7 +22,7 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 			if err == nil {
 				err = checkCondition(options.Condition, current) // This saves the upload; planPut decides.
 			}
-			if indexErr := g.start.view.Err(); indexErr != nil || (err != nil && b.refusesEarly) {
+			if indexErr := g.start.view.Err(); indexErr != nil || (err != nil && b.refusesCatchUpWrite) {
 				return nil, cmp.Or(indexErr, err)
 			}
 			if !hasBase {

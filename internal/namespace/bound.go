@@ -47,7 +47,7 @@ type BoundBatch struct {
 
 // NewBoundBatch starts a batch. The caller stores content, calls Commit, and always calls Close.
 func (n *Namespace) NewBoundBatch(ctx context.Context, project claim.ProjectID) (*BoundBatch, error) {
-	if _, err := n.admitEarly(ctx, project); err != nil {
+	if _, err := n.admitCatchUpWrite(ctx, project); err != nil {
 		return nil, err
 	}
 	return &BoundBatch{namespace: n, project: project, writer: n.options.Content.NewWriter(project)}, nil
@@ -82,7 +82,7 @@ func (b *BoundBatch) Commit(ctx context.Context, files []BoundFile) ([]ItemResul
 func (b *BoundBatch) tryCommit(ctx context.Context, files []BoundFile) (results []ItemResult, err error) {
 	n := b.namespace
 	options := commandOptions{timestamp: n.options.Now().UnixNano()}
-	if options.isCatchingUp, err = n.admitEarly(ctx, b.project); err != nil {
+	if options.isCatchingUp, err = n.admitCatchUpWrite(ctx, b.project); err != nil {
 		return nil, err
 	}
 	paths, entries, results := make([]string, len(files)), make([]*Entry, len(files)), make([]ItemResult, len(files))

@@ -121,7 +121,7 @@ func (s *conflictScan) visitCopy(conflictCopy, primary *item) error {
 
 func (s *conflictScan) visitRealItem(listed *item) (err error) {
 	switch {
-	case slices.ContainsFunc(listed.members, func(member fold.Child) bool { return member.IsBreaker() }):
+	case slices.ContainsFunc(listed.members, func(member fold.Child) bool { return member.IsCycleRoot() }):
 		err = s.reportItem(listed, Conflict{Kind: apitype.ConflictCycle})
 	case slices.ContainsFunc(listed.members, func(member fold.Child) bool { return member.IsOrphan() }):
 		err = s.reportItem(listed, Conflict{Kind: apitype.ConflictOrphan})
@@ -176,7 +176,7 @@ type lostMove struct {
 func (r *resolver) listLostMoves(listed *item) (moves []lostMove) {
 	for _, member := range listed.members {
 		for index, head := range r.view.ListGreatestHeads(member.Permanode, claim.KeyLocation, maxAttributeHeads) {
-			if index == 0 || member.IsBreaker() {
+			if index == 0 || member.IsCycleRoot() {
 				continue
 			}
 			location, _ := claim.DecodeLocation(head.Value) // The fold stores only valid values.

@@ -251,7 +251,7 @@ func (m *Mirror) ListChildNames(parents []blob.Ref, moves MoveIndex) (names []st
 	return slices.Compact(names)
 }
 
-// findDisplaced returns the directories that the root may have listed as name, as an orphan or as the breaker of a cycle.
+// findDisplaced returns the directories that the root may have listed as name, as an orphan or as the root of a cycle.
 func findDisplaced(name string, moves MoveIndex) (directories []blob.Ref) {
 	for location, permanodes := range moves {
 		for _, permanode := range append(slices.Clip(permanodes), location.Parent) {

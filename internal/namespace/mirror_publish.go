@@ -165,10 +165,10 @@ func (p *plan) moveMirrored(change Change) (*Entry, error) {
 	if moved.setPath(change.Path); !source.isDirectory() {
 		return p.moveFile(source, moved), nil
 	}
-	// Each move at or below the breaker of a cycle assigns its location, and a second assignment would start another claim.
+	// Each move at or below the root of a cycle assigns its location, and a second assignment would start another claim.
 	topName, _, _ := strings.Cut(change.Source, "/")
 	if _, group := p.findGroup(topName); slices.ContainsFunc(group, func(member fold.Child) bool {
-		return member.IsBreaker() && p.isAssigned[registerID{permanode: member.Permanode, key: claim.KeyLocation}]
+		return member.IsCycleRoot() && p.isAssigned[registerID{permanode: member.Permanode, key: claim.KeyLocation}]
 	}) {
 		return nil, ErrStale
 	}

@@ -118,14 +118,14 @@ func (p *plan) moveDirectory(source *item, destination string) {
 	for _, member := range source.members {
 		p.relocateDirectory(member.Permanode, location)
 	}
-	// If this move opens a cycle, its breaker must stay where the user sees it.
+	// If this move opens a cycle, its cycle root must stay where the user sees it.
 	topName, _, isNested := strings.Cut(source.path, "/")
 	if !isNested {
 		return
 	}
 	_, group := p.findGroup(topName)
 	for _, member := range group {
-		if member.IsBreaker() {
+		if member.IsCycleRoot() {
 			p.relocateDirectory(member.Permanode, claim.Location{Name: topName}.Encode())
 		}
 	}

@@ -79,8 +79,8 @@ func New(options Options) *Namespace {
 	return &Namespace{options: options}
 }
 
-// admitEarly is WaitUntilReady for the requests that a project accepts while it is catching up.
-func (n *Namespace) admitEarly(ctx context.Context, project claim.ProjectID) (isCatchingUp bool, err error) {
+// admitCatchUpWrite is WaitUntilReady for the requests that a project accepts while it is catching up.
+func (n *Namespace) admitCatchUpWrite(ctx context.Context, project claim.ProjectID) (isCatchingUp bool, err error) {
 	err = n.options.Syncer.WaitUntilReady(ctx, project)
 	if errors.Is(err, errcode.CatchingUp) {
 		return true, nil
@@ -111,7 +111,7 @@ func (n *Namespace) runQuery(ctx context.Context, project claim.ProjectID, path 
 }
 
 // readItem calls read with the item at path. While the project is catching up it does so only for
-// early writes, and passes the errcode.CatchingUp error for what read cannot serve.
+// catch-up writes, and passes the errcode.CatchingUp error for what read cannot serve.
 func (n *Namespace) readItem(ctx context.Context, project claim.ProjectID, path string, read func(r *resolver, found *item, catchingUpErr error) error) error {
 	path, readyErr := n.admitRequest(ctx, project, path)
 	if readyErr != nil && !errors.Is(readyErr, errcode.CatchingUp) {
@@ -119,7 +119,7 @@ func (n *Namespace) readItem(ctx context.Context, project claim.ProjectID, path 
 	}
 	return n.readSnapshot(project, func(r *resolver) error {
 		found, err := r.requireItem(path)
-		if readyErr != nil && (err != nil || !n.isEarlyWrite(r, found)) {
+		if readyErr != nil && (err != nil || !n.isCatchUpWrite(r, found)) {
 			return readyErr
 		}
 		if err != nil {

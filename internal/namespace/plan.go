@@ -108,7 +108,7 @@ func (n *Namespace) runPlan(ctx context.Context, r *resolver, options commandOpt
 	p.body = claim.Body{Project: r.project, Timestamp: options.timestamp}
 	p.commitBody = func(body claim.Body) (*claim.Claim, error) {
 		if options.isCatchingUp {
-			n.markEarlyWrite(&body)
+			n.markCatchUpWrite(&body)
 		}
 		content := p.pendingContent
 		p.pendingContent = nil

@@ -23,7 +23,7 @@ func (n *Namespace) PutFile(ctx context.Context, project claim.ProjectID, path s
 	var result ItemResult
 	batchOptions := BatchOptions{WriteUnchanged: true, OnResult: func(saved ItemResult) { result = saved }}
 	_, err := n.runBatch(ctx, project, batchOptions, func(batch *Batch) error {
-		batch.refusesEarly = true
+		batch.refusesCatchUpWrite = true
 		return batch.AddFile(ctx, path, source, options)
 	})
 	return result.Entry, cmp.Or(err, result.Err)

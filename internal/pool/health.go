@@ -26,7 +26,7 @@ const (
 	healthConcurrency = 16
 	// A project is unknown if counting its records, or asking its devices, takes longer than these.
 	recordsTimeout = 15 * time.Second
-	surveyTimeout  = 2 * time.Minute
+	queryTimeout   = 2 * time.Minute
 )
 
 // healthQuery asks for the health of one project.
@@ -72,7 +72,7 @@ func (s *Service) countLocally(ctx context.Context, q healthQuery) (health apity
 	project, _ := s.options.Catalog.GetProject(q.project)
 	switch h := s.host.Load(); {
 	case q.minimum > 0:
-		health, err = s.surveyProject(ctx, q)
+		health, err = s.queryProject(ctx, q)
 	case h == nil || !project.IsHosted:
 		err = errNoHost
 	case s.options.Catalog.GetPooledCopyCount(q.project) == 0:
@@ -85,8 +85,8 @@ func (s *Service) countLocally(ctx context.Context, q healthQuery) (health apity
 	return health, err
 }
 
-// surveyProject asks the devices about the listed files.
-func (s *Service) surveyProject(ctx context.Context, q healthQuery) (apitype.ProjectHealth, error) {
+// queryProject asks the devices about the listed files.
+func (s *Service) queryProject(ctx context.Context, q healthQuery) (apitype.ProjectHealth, error) {
 	if claims, err := s.options.Sets.GetClaimSet(q.project).Summarize(); claims.Count < q.claimCount || err != nil {
 		return apitype.ProjectHealth{}, cmp.Or(err, errUninformed)
 	}
@@ -122,7 +122,7 @@ func (s *Service) getProjectHealth(ctx context.Context, project catalog.Project,
 		q.minimum = s.options.MinCopies
 	}
 	if q.minimum > 0 {
-		timeout = surveyTimeout
+		timeout = queryTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -97,7 +97,7 @@ func TestListReportsAPurgedFileThatWasIgnoredAfterItSynced(t *testing.T) {
 	waitForReason := func(expected string) {
 		t.Helper()
 		testutil.WaitUntil(t, func() error {
-			list, err := d.Node.Purges().SurveyPurges(t.Context())
+			list, err := d.Node.Purges().QueryPurges(t.Context())
 			testutil.RequireNoError(t, err)
 			if actual := list.Purges[0].Devices[0]; actual.State != apitype.PurgeDeleted || actual.Reason != expected {
 				return fmt.Errorf("expected the state deleted with the reason %q, actual %+v", expected, actual)

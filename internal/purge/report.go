@@ -48,8 +48,8 @@ func isUnfinished(state apitype.PurgeState) bool {
 	return state == apitype.PurgePending || state == apitype.PurgeWaiting
 }
 
-// SurveyPurges is ListPurges for all projects, with the state on each subscriber and the surviving files.
-func (s *Service) SurveyPurges(ctx context.Context) (apitype.PurgeList, error) {
+// QueryPurges is ListPurges for all projects, with the state on each subscriber and the surviving files.
+func (s *Service) QueryPurges(ctx context.Context) (apitype.PurgeList, error) {
 	if err := s.options.Engine.WaitUntilReady(ctx, s.catalog.ProjectID()); err != nil {
 		return apitype.PurgeList{}, err
 	}

@@ -16,7 +16,7 @@ import (
 type recordGroup struct {
 	catalogClaims []*claim.Claim
 	fileClaims    []*claim.Claim
-	marks         []store.Record
+	decisions     []store.Record
 	events        []event.Event
 	// finishers run in order after the batch has committed or failed.
 	finishers []func(error)
@@ -51,8 +51,8 @@ func (g *recordGroup) addFinisher(finisher func(error), err error) error {
 func (r *Replica) groupRecords(records []store.Record) *recordGroup {
 	group := &recordGroup{fileClaims: make([]*claim.Claim, 0, len(records)), events: make([]event.Event, 0, len(records))}
 	for _, record := range records {
-		if record.Kind == store.KindMark {
-			group.marks = append(group.marks, record)
+		if record.Kind == store.KindDecision {
+			group.decisions = append(group.decisions, record)
 			continue
 		}
 		submitted, err := r.decodeRecord(record)
@@ -127,10 +127,10 @@ func (r *Replica) foldClaims(batch *pebble.Batch, group *recordGroup) error {
 	if len(group.fileClaims) == 0 {
 		return nil
 	}
-	movedBreakers, finish, err := r.options.Fold.Apply(batch, group.fileClaims)
+	movedCycleRoots, finish, err := r.options.Fold.Apply(batch, group.fileClaims)
 	for index := range group.events {
 		applied := &group.events[index]
-		applied.Permanodes = append(applied.Permanodes, movedBreakers[applied.Claim]...)
+		applied.Permanodes = append(applied.Permanodes, movedCycleRoots[applied.Claim]...)
 	}
 	return group.addFinisher(finish, err)
 }
@@ -157,8 +157,8 @@ func (r *Replica) indexContent(batch *pebble.Batch, group *recordGroup) error {
 			return err
 		}
 	}
-	if len(group.marks) > 0 {
-		return group.addFinisher(r.options.Content.IndexMarks(batch, group.marks))
+	if len(group.decisions) > 0 {
+		return group.addFinisher(r.options.Content.IndexDecisions(batch, group.decisions))
 	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (r *Replica) SubmitReceived(claims []*claim.Claim, content []store.Record, 
 }
 
 func (r *Replica) prepareWrite(claims []*claim.Claim, isLocal bool) store.WriteRequest {
-	request := store.WriteRequest{Lane: store.LaneSmall, Records: make([]store.Record, len(claims)), IsLocal: isLocal}
+	request := store.WriteRequest{PackClass: store.PackClassSmall, Records: make([]store.Record, len(claims)), IsLocal: isLocal}
 	r.submittedMutex.Lock()
 	defer r.submittedMutex.Unlock()
 	for index, signed := range claims {

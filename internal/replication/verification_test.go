@@ -16,11 +16,11 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
-// blockClaimWrites blocks the store lane of claims in a completion callback until unblock is called.
+// blockClaimWrites blocks the store pack class of claims in a completion callback until unblock is called.
 func blockClaimWrites(node *peertest.Node) (unblock func()) {
 	blocked, released, data := make(chan struct{}), make(chan struct{}), []byte("blocker")
 	records := []store.Record{{Kind: store.KindContent, Ref: blob.ComputeRef(data), Data: data}}
-	node.Store().Submit(store.WriteRequest{Lane: store.LaneSmall, Records: records}, func(error) {
+	node.Store().Submit(store.WriteRequest{PackClass: store.PackClassSmall, Records: records}, func(error) {
 		close(blocked)
 		<-released
 	})
@@ -53,9 +53,9 @@ func TestContentRemovedWhileItsClaimIsStoredIsFetched(t *testing.T) {
 		}
 		return err
 	})
-	// Reclaim does the same to a blob without an indexed claim, but its compaction would wait for the blocked lane.
+	// Reclaim does the same to a blob without an indexed claim, but its compaction would wait for the blocked pack class.
 	err = keeper.Store().DropBlobs(store.KindContent, func(*pebble.Batch) ([]blob.Ref, error) { return []blob.Ref{root.Ref}, nil })
-	testutil.RequireNoError(t, errors.Join(err, keeper.Content().AuditProjects(t.Context())))
+	testutil.RequireNoError(t, errors.Join(err, keeper.Content().ReindexProjects(t.Context())))
 	testutil.RequireEqual(t, 0, keeper.Content().CountMissing(project))
 	unblock()
 

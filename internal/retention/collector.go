@@ -85,10 +85,10 @@ func (c *collector) runCollection(ctx context.Context, markProject func(*collect
 // plus one sequential row for each missing version. Missing claims cannot make it lose data, because other
 // devices have every blob that it removes.
 func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, confirmed *versionSet) error {
-	// A queued tree or an audit that is due would give the versions their root rows again. A tree that
+	// A queued tree or a reindex that is due would give the versions their root rows again. A tree that
 	// cannot be resolved stays queued, and must not prevent an eviction on a full disk.
 	_ = c.tracker.ResolveQueuedTrees(ctx)
-	if err := c.tracker.AuditProjects(ctx); err != nil {
+	if err := c.tracker.ReindexProjects(ctx); err != nil {
 		return err
 	}
 	if err := confirmed.visitPages(func(page []completeness.Version) error { return c.tracker.ReleaseVersions(project, page) }); err != nil {
@@ -126,12 +126,12 @@ func (c *collector) freeClaims(ctx context.Context, request completeness.ClaimRe
 func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.Context) error) error {
 	for {
 		// A completeness check stops at a valid mark, so it would not queue a repaired node below one.
-		// After the audit, and until the epoch changes, no valid mark covers an absent node.
+		// After the reindex, and until the epoch changes, no valid mark covers an absent node.
 		epoch := c.store.RemovalEpoch()
 		if err := checkClaims(ctx); err != nil {
 			return err
 		}
-		if err := c.tracker.AuditProjects(ctx); err != nil {
+		if err := c.tracker.ReindexProjects(ctx); err != nil {
 			return err
 		}
 		err := c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {

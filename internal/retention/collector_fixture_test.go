@@ -82,7 +82,7 @@ func (f *fixture) reclaimWithCallback(afterMarking func()) (freedBytes int64) {
 	f.T.Helper()
 	err := f.newCollector(sync.OnceFunc(afterMarking)).freeUnclaimed(f.T.Context(), func(context.Context) error { return nil })
 	report, compactErr := f.Store.Compact(context.Background())
-	testutil.RequireNoError(f.T, errors.Join(err, compactErr, f.AuditProjects(f.T.Context())))
+	testutil.RequireNoError(f.T, errors.Join(err, compactErr, f.ReindexProjects(f.T.Context())))
 	return report.FreedBytes
 }
 

@@ -87,7 +87,7 @@ func TestFreeVersionsFreesExactlyWhatASweepWould(t *testing.T) {
 				countRows := func() [3]int {
 					return [3]int{int(f.Store.Stats().BlobCount), f.CountContent(f.Project), f.CountContent(f.OtherProject)}
 				}
-				testutil.RequireNoError(t, f.AuditProjects(t.Context()))
+				testutil.RequireNoError(t, f.ReindexProjects(t.Context()))
 				actual := countRows()
 				f.reclaimSpace()
 				testutil.RequireEqual(t, countRows(), actual)
@@ -101,7 +101,7 @@ func TestFreeVersionsFreesExactlyWhatASweepWould(t *testing.T) {
 	}
 }
 
-func TestFreeVersionsNeitherSweepsTheStoreNorNeedsAnAudit(t *testing.T) {
+func TestFreeVersionsNeitherSweepsTheStoreNorNeedsAnReindex(t *testing.T) {
 	f := newFixture(t, 256)
 	f.StopBackgroundWork()
 	f.abortWrite([]byte("aborted"))
@@ -112,7 +112,7 @@ func TestFreeVersionsNeitherSweepsTheStoreNorNeedsAnAudit(t *testing.T) {
 	f.expectUsage(f.Project, completeness.Usage{VersionCount: 1, VersionBytes: 8})
 	testutil.RequireEqual(t, 4, f.Store.Stats().BlobCount) // two chunks and two claims
 	testutil.RequireEqual(t, 1, f.CountContent(f.Project))
-	testutil.RequireEqual(t, true, f.IsAudited(f.Project))
+	testutil.RequireEqual(t, true, f.IsReindexed(f.Project))
 }
 
 func TestFreeVersionsKeepsTheBlobsOfUnresolvedTrees(t *testing.T) {
@@ -207,7 +207,7 @@ func TestCountsSurviveDamageAndRepair(t *testing.T) {
 		f.DamageBlob(damaged.Data)
 		_, err = f.Store.Read(damaged.Ref)
 		testutil.RequireErrorIs(t, errcode.NotFound, err)
-		testutil.RequireNoError(t, f.AuditProjects(t.Context()))
+		testutil.RequireNoError(t, f.ReindexProjects(t.Context()))
 		if damaged.Ref != signed.Ref {
 			f.expectUsage(f.Project, completeness.Usage{})
 		}
@@ -237,7 +237,7 @@ func TestRemoveClaimsKeepsClaimsThatAreUnconfirmedOrContent(t *testing.T) {
 		testutil.RequireEqual(t, isSubscribed, isPresent)
 	}
 	f.ExpectFile(f.OtherProject, root, content.Data)
-	testutil.RequireNoError(t, f.AuditProjects(t.Context()))
+	testutil.RequireNoError(t, f.ReindexProjects(t.Context()))
 	testutil.RequireEqual(t, 2, f.CountMissing(f.Project))
 	f.WriteRecords(confirmed)
 	testutil.RequireEqual(t, 3, f.CountMissing(f.Project))

@@ -322,8 +322,8 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 	if err != nil {
 		return err
 	}
-	// The versions can be requested only once the audit has recorded them as missing.
-	return s.tracker.AuditProjects(ctx)
+	// The versions can be requested only once the reindex has recorded them as missing.
+	return s.tracker.ReindexProjects(ctx)
 }
 
 // RefetchPinned examines the pinned paths of a project again. Call it when versions have become listed without a new claim.
@@ -336,7 +336,7 @@ func (f *FetchPlanner) RefetchPinned(project claim.ProjectID) {
 // freeErased removes the candidates that no version needs. It runs twice, because a live set has false positives.
 func (c *collector) freeErased(ctx context.Context, candidates *versionSet, check func() error) error {
 	_ = c.tracker.ResolveQueuedTrees(ctx) // A tree that stays queued is marked as missing.
-	err := c.tracker.AuditProjects(ctx)
+	err := c.tracker.ReindexProjects(ctx)
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
 		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markMissing(ctx, project, nil) }, func(run *collection) error {
 			run.check = check

@@ -56,8 +56,8 @@ func deleteRows(batch *pebble.Batch, project claim.ProjectID, tables ...byte) (e
 	return err
 }
 
-// IndexMark implements completeness.Policy. Applying a record twice in a row equals applying it once.
-func (p *Policy) IndexMark(update completeness.Update, mark store.Record) error {
+// IndexDecision implements completeness.Policy. Applying a record twice in a row equals applying it once.
+func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) error {
 	decision, err := decodeRecord(mark.Data)
 	if err != nil {
 		p.options.Logger.Warn("ignoring an unknown mark record", "ref", mark.Ref, "error", err)
@@ -75,7 +75,7 @@ func (p *Policy) IndexMark(update completeness.Update, mark store.Record) error 
 	case actionRetainProject:
 		return errors.Join(deleteRows(batch, project, tableDropped, tableEvicted, tableEvictedRoots), update.ReclassifyProject(project))
 	case actionEndRootEvictions:
-		// An index of storage format 1 has no rows for evicted versions, which the audit adds.
+		// An index of storage format 1 has no rows for evicted versions, which the reindex adds.
 		return errors.Join(deleteRows(batch, project, tableEvictedRoots), update.ReclassifyProject(project))
 	case actionStartCaching:
 		return batch.Set(encodeSettingKey(project, settingCaching), nil, nil)

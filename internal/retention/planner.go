@@ -132,7 +132,7 @@ func (f *FetchPlanner) searchAwaitedVersion(project claim.ProjectID) (isFound bo
 // HoldsProject implements copies.Holdings.
 func (f *FetchPlanner) HoldsProject(project claim.ProjectID) bool {
 	hasEvictions, err := f.HasEvictions(project)
-	return f.isKept(project) && f.tracker.IsAudited(project) && !hasEvictions && err == nil && !f.IsAwaitingContent(project)
+	return f.isKept(project) && f.tracker.IsReindexed(project) && !hasEvictions && err == nil && !f.IsAwaitingContent(project)
 }
 
 // ScanAwaited visits one version of each missing tree that the device fetches by itself, until visit returns false.

@@ -143,11 +143,11 @@ func decodeRecord(data []byte) (record, error) {
 // take effect after it returns. It writes a record that protects data twice, so that damage to one changes nothing.
 func (p *Policy) writeRecord(ctx context.Context, decision record) error {
 	data := decision.encode()
-	records := []store.Record{{Kind: store.KindMark, Ref: blob.ComputeRef(data), Data: data}}
+	records := []store.Record{{Kind: store.KindDecision, Ref: blob.ComputeRef(data), Data: data}}
 	if decision.action.protectsData() {
 		records = append(records, records[0])
 	}
-	return p.options.Store.Write(context.WithoutCancel(ctx), store.WriteRequest{Lane: store.LaneSmall, Records: records, IsLocal: true})
+	return p.options.Store.Write(context.WithoutCancel(ctx), store.WriteRequest{PackClass: store.PackClassSmall, Records: records, IsLocal: true})
 }
 
 // recordWriter collects the versions of one action into records of bounded size.

@@ -24,17 +24,17 @@ func FuzzDecodeRecord(f *testing.F) {
 	})
 }
 
-// encodeFormat1Mark spells out the bytes that storage format 1 wrote.
-func encodeFormat1Mark(action byte, project claim.ProjectID, root tree.Root) store.Record {
+// encodeFormat1Decision spells out the bytes that storage format 1 wrote.
+func encodeFormat1Decision(action byte, project claim.ProjectID, root tree.Root) store.Record {
 	data := tree.AppendRoot(slices.Concat([]byte("PME\x01"), []byte{action}, project[:]), root)
-	return store.Record{Kind: store.KindMark, Ref: blob.ComputeRef(data), Data: data}
+	return store.Record{Kind: store.KindDecision, Ref: blob.ComputeRef(data), Data: data}
 }
 
 func TestFormat1EvictionsBecomeEvictionsOfVersions(t *testing.T) {
 	f := newFixture(t, 256)
 	evicted, retained := tree.ComputeChunkRoot([]byte("evicted")), tree.ComputeChunkRoot([]byte("retained"))
 	f.WriteRecords(f.SignClaim(f.Project, evicted, evicted, retained))
-	f.WriteRecords(encodeFormat1Mark(0, f.Project, evicted), encodeFormat1Mark(0, f.Project, retained), encodeFormat1Mark(1, f.Project, retained))
+	f.WriteRecords(encodeFormat1Decision(0, f.Project, evicted), encodeFormat1Decision(0, f.Project, retained), encodeFormat1Decision(1, f.Project, retained))
 	// Before the conversion, the old rule also covers a file that arrives later.
 	f.WriteRecords(f.SignClaim(f.Project, evicted))
 	testutil.RequireEqual(t, 1, f.CountMissing(f.Project))
@@ -42,7 +42,7 @@ func TestFormat1EvictionsBecomeEvictionsOfVersions(t *testing.T) {
 	testutil.RequireNoError(t, f.policy.ConvertRootEvictions(t.Context(), f.Tracker))
 	f.WriteRecords(f.SignClaim(f.Project, evicted))
 	for range 2 {
-		testutil.RequireNoError(t, errors.Join(f.policy.ConvertRootEvictions(t.Context(), f.Tracker), f.AuditProjects(t.Context())))
+		testutil.RequireNoError(t, errors.Join(f.policy.ConvertRootEvictions(t.Context(), f.Tracker), f.ReindexProjects(t.Context())))
 		testutil.RequireEqual(t, 2, f.CountMissing(f.Project))
 		f.RebuildIndex()
 	}

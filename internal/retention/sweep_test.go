@@ -29,7 +29,7 @@ func TestEvictionFreesUnsharedBlobsAndSurvivesRebuild(t *testing.T) {
 		f.RebuildIndex()
 	}
 
-	testutil.RequireErrorIs(t, nil, errors.Join(f.policy.writeRecord(t.Context(), record{action: actionRetainProject, project: f.Project}), f.AuditProjects(t.Context())))
+	testutil.RequireErrorIs(t, nil, errors.Join(f.policy.writeRecord(t.Context(), record{action: actionRetainProject, project: f.Project}), f.ReindexProjects(t.Context())))
 	testutil.RequireEqual(t, 1, f.CountMissing(f.Project))
 
 	f.evictTrees(f.Project, evicted)
@@ -106,7 +106,7 @@ func TestReclaimKeepsATreeThatCompletesAfterMarking(t *testing.T) {
 	f.ExpectFile(f.Project, root, data)
 }
 
-func TestReclaimKeepsATreeWhoseNodeIsRepairedBeforeTheAudit(t *testing.T) {
+func TestReclaimKeepsATreeWhoseNodeIsRepairedBeforeTheReindex(t *testing.T) {
 	for _, isDamageKnown := range []bool{false, true} {
 		f := newFixture(t, 256)
 		f.StopBackgroundWork()
@@ -119,7 +119,7 @@ func TestReclaimKeepsATreeWhoseNodeIsRepairedBeforeTheAudit(t *testing.T) {
 		}
 		f.reclaimWithCallback(func() {
 			f.WriteRecords(rootRecord)
-			testutil.RequireErrorIs(t, nil, f.AuditProjects(t.Context()))
+			testutil.RequireErrorIs(t, nil, f.ReindexProjects(t.Context()))
 			f.ExpectComplete(f.Project, root, true)
 		})
 		f.ExpectFile(f.Project, root, data)

@@ -51,7 +51,7 @@ func (s *search) addDamagedFiles(ctx context.Context, damaged damageSet) (err er
 
 // addMissingFiles covers the losses that leave no ref behind, such as a deleted pack.
 func (s *search) addMissingFiles(ctx context.Context) error {
-	err := s.options.Content.AuditProjects(ctx)
+	err := s.options.Content.ReindexProjects(ctx)
 	for _, project := range s.options.Catalog.ListProjects() {
 		if s.options.Retention.MayLackHeldContent(project.ID) && err == nil {
 			err = s.addFiles(ctx, project, apitype.DefectMissing, func(ref blob.Ref) (bool, error) {

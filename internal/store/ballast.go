@@ -19,7 +19,7 @@ const (
 )
 
 // ballast is a set of files whose only purpose is to be deleted when other programs have filled the disk, so
-// that the store can still start, write marks and compact. Each deletion takes only as many files as needed,
+// that the store can still start, write decisions and compact. Each deletion takes only as many files as needed,
 // because those programs may take the freed space too.
 type ballast struct {
 	directory *packDirectory

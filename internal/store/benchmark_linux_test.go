@@ -60,7 +60,7 @@ func ingestChunks(b *testing.B, s *Store, start, end, requestLength int) float64
 			for i := range records {
 				records[i] = makeNumberedChunk(first + i)
 			}
-			return s.Write(b.Context(), WriteRequest{Lane: LaneBulk, IsLocal: true, Records: records})
+			return s.Write(b.Context(), WriteRequest{PackClass: PackClassBulk, IsLocal: true, Records: records})
 		})
 	}
 	testutil.RequireNoError(b, writers.Wait())
@@ -126,7 +126,7 @@ func BenchmarkLargeChunks(b *testing.B) {
 			var writers errgroup.Group
 			writers.SetLimit(16)
 			for i := range records {
-				writers.Go(func() error { return s.writeLocal(LaneBulk, records[i]) })
+				writers.Go(func() error { return s.writeLocal(PackClassBulk, records[i]) })
 			}
 			testutil.RequireNoError(b, writers.Wait())
 		}
@@ -136,7 +136,7 @@ func BenchmarkLargeChunks(b *testing.B) {
 			b.StopTimer()
 			options := Options{Directory: b.TempDir()}
 			s := openFixture(b, options)
-			testutil.RequireNoError(b, s.writeLocal(LaneBulk, records[:maxReplayCost/chunkSize-1]...)) // the most that starts no flush
+			testutil.RequireNoError(b, s.writeLocal(PackClassBulk, records[:maxReplayCost/chunkSize-1]...)) // the most that starts no flush
 			s.abandon(b)
 			b.StartTimer()
 			openFixture(b, options).requireStored(b, records[0])
@@ -185,7 +185,7 @@ func BenchmarkIdleStores(b *testing.B) {
 	debug.FreeOSMemory()
 	startMemory, startGoroutines := readMemoryMiB(b, "RssAnon"), runtime.NumGoroutine()
 	for range storeCount {
-		testutil.RequireNoError(b, openFixture(b, Options{Directory: b.TempDir()}).writeLocal(LaneSmall, records...))
+		testutil.RequireNoError(b, openFixture(b, Options{Directory: b.TempDir()}).writeLocal(PackClassSmall, records...))
 	}
 	debug.FreeOSMemory()
 	startCPUTime := readCPUTime(b)

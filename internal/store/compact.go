@@ -137,15 +137,15 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 
 // packCopy is the replacement of a pack.
 type packCopy struct {
-	source    packName
-	writer    *packWriter // nil if there is nothing to copy
-	refs      []blob.Ref
-	offsets   []int64 // parallel to refs, in the new pack
-	markBytes int64
+	source        packName
+	writer        *packWriter // nil if there is nothing to copy
+	refs          []blob.Ref
+	offsets       []int64 // parallel to refs, in the new pack
+	decisionBytes int64
 }
 
 func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int64, err error) {
-	if err := s.Write(ctx, WriteRequest{Lane: pack.lane, packToClose: pack.id}); err != nil {
+	if err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack.id}); err != nil {
 		return 0, err
 	}
 	row, _ := s.locations.getPack(pack.id)
@@ -199,7 +199,7 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end 
 	return s.copyBatch(replacement, entries)
 }
 
-// copyBatch appends the marks and opaque records among entries, and the blobs that the index refers to, to the new pack.
+// copyBatch appends the decisions and opaque records among entries, and the blobs that the index refers to, to the new pack.
 func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 	if err := findPreviousLocations(s.locations, entries); err != nil {
 		return err
@@ -227,7 +227,7 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 	}
 	for i, copied := range entries {
 		if !isIndexed[i] {
-			replacement.markBytes += getEncodedSize(copied.Record)
+			replacement.decisionBytes += getEncodedSize(copied.Record)
 			continue
 		}
 		replacement.refs = append(replacement.refs, copied.Ref)
@@ -263,7 +263,7 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 	}
 	if c.writer != nil {
 		row := update.editRow(c.writer.pack.id)
-		row.cursor, row.markBytes = c.writer.durableLength, c.markBytes
+		row.cursor, row.decisionBytes = c.writer.durableLength, c.decisionBytes
 	}
 	row := update.editRow(c.source.id)
 	if row.blobCount != 0 {
@@ -300,7 +300,7 @@ func (s *Store) removeReplacedPack() error {
 // is free, it removes a bulk pack early, which is safe: a crash before the flush costs an index rebuild,
 // which finds the copy.
 func (s *Store) flushReplacement(source packName) error {
-	if source.lane != LaneBulk {
+	if source.packClass != PackClassBulk {
 		if err := s.index.flush(); !platform.IsDiskFull(err) {
 			return err
 		}

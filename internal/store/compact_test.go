@@ -29,14 +29,14 @@ func (f *fixture) requireCompaction(t *testing.T, live ...Record) CompactReport 
 	return report
 }
 
-func TestCompactKeepsClaimsAndMarksInOrder(t *testing.T) {
+func TestCompactKeepsClaimsAndDecisionsInOrder(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	files := makeRecords(KindContent, 0, 20, 20_000)
 	var ordered []Record
 	for i, file := range files {
-		ordered = append(ordered, makeRecord(KindClaim, i, 2000-90*i), makeRecord(KindMark, i%2, 10))
-		testutil.RequireNoError(t, f.writeLocal(LaneSmall, file, ordered[2*i], ordered[2*i+1]))
+		ordered = append(ordered, makeRecord(KindClaim, i, 2000-90*i), makeRecord(KindDecision, i%2, 10))
+		testutil.RequireNoError(t, f.writeLocal(PackClassSmall, file, ordered[2*i], ordered[2*i+1]))
 	}
 	var refs []blob.Ref
 	testutil.RequireNoError(t, f.ScanContent(t.Context(), func(ref blob.Ref, _ int) error {
@@ -61,7 +61,7 @@ func TestCompactFreesFullDisk(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 0, 12, minPackSize/4)
-	f.writeEach(t, LaneBulk, records...)
+	f.writeEach(t, PackClassBulk, records...)
 	f.requireStored(t, records...) // opens handles, which would keep the space allocated
 	capacity := fs.CountUsedBytes()
 	fs.SetCapacity(capacity)
@@ -86,7 +86,7 @@ func TestCompactHandlesDamagedLiveRecords(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 0, 4, 1000)
-	f.writeEach(t, LaneBulk, records...)
+	f.writeEach(t, PackClassBulk, records...)
 	f.dropRecords(t, records[0])
 	f.flipRecordBit(t, fs, records[1], recordHeaderSize)
 	f.flipRecordBit(t, fs, records[2], 0)
@@ -106,7 +106,7 @@ func TestPinnedWritesSurviveConcurrentReclamation(t *testing.T) {
 			for i := 0; !isDone.Load() && err == nil; i++ {
 				record := own[i%len(own)]
 				pins.Store(record.Ref, true)
-				if err = f.Write(t.Context(), WriteRequest{Lane: Lane(i % 2), IsLocal: i%3 == 0, Records: []Record{record}}); err == nil {
+				if err = f.Write(t.Context(), WriteRequest{PackClass: PackClass(i % 2), IsLocal: i%3 == 0, Records: []Record{record}}); err == nil {
 					_, err = f.Read(record.Ref)
 				}
 				pins.Delete(record.Ref)

@@ -8,7 +8,7 @@ import (
 const (
 	// compressionBytesPerWorker is the amount of compression that is worth a goroutine.
 	compressionBytesPerWorker = 128 << 10
-	// maxCompressorCount bounds the encoders of a lane, each of which takes up to 6 MB.
+	// maxCompressorCount bounds the encoders of a pack class, each of which takes up to 6 MB.
 	maxCompressorCount = 8
 )
 

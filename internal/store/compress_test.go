@@ -35,20 +35,20 @@ func TestOnlyContentThatShrinksIsCompressed(t *testing.T) {
 	f := openTestStore(t, faultfs.New())
 	text, footage, claim := makeTextRecord(1, 200_000), makeRecord(KindContent, 1, 200_000), makeTextRecord(2, 5000)
 	claim.Kind = KindClaim
-	testutil.RequireNoError(t, f.writeLocal(LaneSmall, footage, claim))
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, footage, claim))
 	requireEqual(t, "StoredBytes", int64(205_000), f.Stats().StoredBytes)
-	f.writeEach(t, LaneBulk, text, text)
+	f.writeEach(t, PackClassBulk, text, text)
 	f.requireCompressed(t, text)
 	f.requireIndexed(t, claim)
 	requireEqual(t, "BlobCount", int64(3), f.Stats().BlobCount)
 }
 
 func TestCompressedBlobsSurviveReplayCompactionAndIndexRebuild(t *testing.T) {
-	for _, lane := range []Lane{LaneSmall, LaneBulk} {
+	for _, packClass := range []PackClass{PackClassSmall, PackClassBulk} {
 		fs := faultfs.New()
 		f := openTestStore(t, fs)
 		records := []Record{makeTextRecord(0, 9000), makeTextRecord(1, 9000), wrapData(KindContent, make([]byte, blob.MaxSize))}
-		testutil.RequireNoError(t, f.writeLocal(lane, records...))
+		testutil.RequireNoError(t, f.writeLocal(packClass, records...))
 		fs = fs.CloneAfterCrash(faultfs.CrashDrop, 0)
 		f = openTestStore(t, fs)
 		f.requireCompressed(t, records...)
@@ -68,7 +68,7 @@ func TestCompressedBlobsSurviveReplayCompactionAndIndexRebuild(t *testing.T) {
 func TestEveryReaderReturnsCompressedBlobsCorrectly(t *testing.T) {
 	f := openTestStore(t, faultfs.New())
 	records := []Record{makeRecord(KindContent, 0, 3000), makeTextRecord(1, 3000), makeTextRecord(2, 3000)}
-	testutil.RequireNoError(t, f.writeLocal(LaneBulk, records...))
+	testutil.RequireNoError(t, f.writeLocal(PackClassBulk, records...))
 	var expected, fromRun, byArrival []byte
 	for _, record := range records {
 		expected = append(expected, record.Data...)
@@ -130,13 +130,13 @@ func TestDamageToCompressedBlobIsFoundAndRepaired(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", payloadOffset), func(t *testing.T) {
 				fs := faultfs.New()
 				f := openTestStore(t, fs)
-				f.writeEach(t, LaneBulk, text, dropped)
+				f.writeEach(t, PackClassBulk, text, dropped)
 				f.flipRecordBit(t, fs, text, recordHeaderSize+payloadOffset)
 				f = findDamage(t, f, fs)
 				_, isPresent, err := f.Stat(text.Ref)
 				testutil.RequireNoError(t, err)
 				requireEqual(t, "presence of the damaged blob", false, isPresent)
-				f.writeEach(t, LaneBulk, text)
+				f.writeEach(t, PackClassBulk, text)
 				f.requireCompressed(t, text)
 				f.requireConsistentIndex(t)
 			})
@@ -148,7 +148,7 @@ func TestScrubRewritesCompressedBlobWhoseHeaderIsDamaged(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	text := makeTextRecord(1, 9000)
-	f.writeEach(t, LaneBulk, text)
+	f.writeEach(t, PackClassBulk, text)
 	f.flipRecordBit(t, fs, text, 4)
 	f.requireScrubDamage(t)
 	f.reopenWithoutIndex(t, fs).requireCompressed(t, text)

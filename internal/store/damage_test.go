@@ -43,7 +43,7 @@ func TestRebuildSkipsOnlyTheRecordWithFlippedBit(t *testing.T) {
 			t.Run(fmt.Sprint(i, "/", offset), func(t *testing.T) {
 				fs := faultfs.New()
 				f := openTestStore(t, fs)
-				testutil.RequireNoError(t, f.writeLocal(LaneSmall, records...))
+				testutil.RequireNoError(t, f.writeLocal(PackClassSmall, records...))
 				f.flipRecordBit(t, fs, damaged, offset)
 				f = f.reopenWithoutIndex(t, fs)
 				f.requireClaimLoss(t, damaged.Kind == KindClaim || offset < recordHeaderSize)
@@ -52,7 +52,7 @@ func TestRebuildSkipsOnlyTheRecordWithFlippedBit(t *testing.T) {
 				}
 				f.requireAbsent(t, damaged)
 				f.requireStored(t, omitRecord(records, i)...)
-				f.writeEach(t, LaneSmall, damaged)
+				f.writeEach(t, PackClassSmall, damaged)
 				f.reopenWithoutIndex(t, fs).requireStored(t, records...)
 			})
 		}
@@ -63,7 +63,7 @@ func TestLaterRecordProvesDamageAfterCrash(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	claims := makeRecords(KindClaim, 0, 3, 100)
-	f.writeEach(t, LaneSmall, claims...)
+	f.writeEach(t, PackClassSmall, claims...)
 	f.flipRecordBit(t, fs, claims[1], 5)
 	f = openTestStore(t, fs.CloneAfterCrash(faultfs.CrashDrop, 0))
 	f.requireClaimLoss(t, true)
@@ -73,8 +73,8 @@ func TestLaterRecordProvesDamageAfterCrash(t *testing.T) {
 func TestStoredPackDataIsNeverTakenForRecords(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
-	claims, mark := makeRecords(KindClaim, 0, 3, 100), makeRecord(KindMark, 0, 10)
-	f.writeEach(t, LaneSmall, claims[0], mark)
+	claims, decision := makeRecords(KindClaim, 0, 3, 100), makeRecord(KindDecision, 0, 10)
+	f.writeEach(t, PackClassSmall, claims[0], decision)
 	path, _ := f.locateRecord(t, claims[0])
 	ownPack, err := fs.ReadFile(path)
 	testutil.RequireNoError(t, err)
@@ -82,9 +82,9 @@ func TestStoredPackDataIsNeverTakenForRecords(t *testing.T) {
 	foreignHeader := recordHeader{kind: KindClaim, size: 100, ref: claims[1].Ref}
 	foreign := appendRecordHeader(nil, foreignHeader, 0, int64(len(ownPack))+recordHeaderSize)
 	file := wrapData(KindContent, slices.Concat(foreign, claims[1].Data, ownPack))
-	f.writeEach(t, LaneSmall, file, claims[2])
+	f.writeEach(t, PackClassSmall, file, claims[2])
 	f.flipRecordBit(t, fs, file, 7)
-	f.reopenWithoutIndex(t, fs).requireIndexed(t, claims[0], mark, claims[2])
+	f.reopenWithoutIndex(t, fs).requireIndexed(t, claims[0], decision, claims[2])
 }
 
 func TestLostPackDataIsReportedOnce(t *testing.T) {
@@ -95,25 +95,25 @@ func TestLostPackDataIsReportedOnce(t *testing.T) {
 		"truncated in record": func(fs *faultfs.FS, path string, offset int64) error { return truncateFile(fs, path, offset+100) },
 	}
 	for name, applyFault := range faults {
-		for lane, kind := range map[Lane]Kind{LaneSmall: KindClaim, LaneBulk: KindContent} {
+		for packClass, kind := range map[PackClass]Kind{PackClassSmall: KindClaim, PackClassBulk: KindContent} {
 			records := makeRecords(kind, 0, 3, minPackSize) // one in each pack
 			for variant := range 2 * len(records) {
 				lostIndex, hasIndex := variant/2, variant%2 == 0
-				t.Run(fmt.Sprint(name, "/", lane, "/", variant), func(t *testing.T) {
+				t.Run(fmt.Sprint(name, "/", packClass, "/", variant), func(t *testing.T) {
 					fs := faultfs.New()
 					f := openTestStore(t, fs)
-					f.writeEach(t, lane, records...)
+					f.writeEach(t, packClass, records...)
 					path, offset := f.locateRecord(t, records[lostIndex])
 					testutil.RequireNoError(t, errors.Join(f.Close(), applyFault(fs, path, offset)))
 					if !hasIndex {
 						testutil.RequireNoError(t, fs.RemoveAll(testIndexPath))
 					}
-					for _, expectedLoss := range []bool{lane == LaneSmall, false} {
+					for _, expectedLoss := range []bool{packClass == PackClassSmall, false} {
 						f = openTestStore(t, fs)
 						f.requireClaimLoss(t, expectedLoss)
 						f.requireConsistentIndex(t)
 						f.requireStored(t, omitRecord(records, lostIndex)...)
-						f.writeEach(t, lane, records[lostIndex])
+						f.writeEach(t, packClass, records[lostIndex])
 						testutil.RequireNoError(t, f.Close())
 					}
 				})
@@ -126,7 +126,7 @@ func TestIndexFromBeforeCompactionIsNotLoss(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	claim, content := makeRecord(KindClaim, 0, 100), makeRecord(KindContent, 0, 100)
-	f.writeEach(t, LaneSmall, content, claim)
+	f.writeEach(t, PackClassSmall, content, claim)
 	testutil.RequireNoError(t, errors.Join(f.Close(), fs.Rename(testIndexPath, "saved")))
 	f = openTestStore(t, fs)
 	f.dropRecords(t, content)
@@ -142,10 +142,10 @@ func TestPacksOlderThanIndexAreLoss(t *testing.T) {
 		options := Options{Directory: t.TempDir(), packSize: minPackSize}
 		f := openFixture(t, options)
 		claims, savedPath := makeRecords(KindClaim, 0, 2, size), t.TempDir()
-		f.writeEach(t, LaneSmall, claims[0])
+		f.writeEach(t, PackClassSmall, claims[0])
 		testutil.RequireNoError(t, errors.Join(f.Close(), os.CopyFS(savedPath, os.DirFS(f.directory.path))))
 		f = openFixture(t, options)
-		f.writeEach(t, LaneSmall, claims[1])
+		f.writeEach(t, PackClassSmall, claims[1])
 		testutil.RequireNoError(t, errors.Join(f.Close(), os.RemoveAll(f.directory.path), os.CopyFS(f.directory.path, os.DirFS(savedPath))))
 		f = openFixture(t, options)
 		f.requireClaimLoss(t, true)
@@ -164,7 +164,7 @@ func TestEvidenceOfLossSurvivesFailedCallback(t *testing.T) {
 			fs := faultfs.New()
 			f := openTestStore(t, fs)
 			claims := makeRecords(KindClaim, 0, 2, 100)
-			f.writeEach(t, LaneSmall, claims...)
+			f.writeEach(t, PackClassSmall, claims...)
 			path, offset := f.locateRecord(t, claims[1])
 			testutil.RequireNoError(t, errors.Join(f.Close(), applyFault(fs, path, offset)))
 			options, expected := buildTestOptions(fs), errors.New("callback error")
@@ -182,7 +182,7 @@ func TestManifestDamageIsLossOnlyWithoutIndex(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	claim := makeRecord(KindClaim, 0, 100)
-	f.writeEach(t, LaneSmall, claim)
+	f.writeEach(t, PackClassSmall, claim)
 	testutil.RequireNoError(t, errors.Join(f.Close(), fs.FlipBit(testManifestPath, 10)))
 	f = openTestStore(t, fs)
 	f.requireClaimLoss(t, false)
@@ -196,7 +196,7 @@ func TestPackHeaderDamageIsIgnoredAndNewerVersionRefused(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	content := makeRecord(KindContent, 0, 100)
-	f.writeEach(t, LaneSmall, content)
+	f.writeEach(t, PackClassSmall, content)
 	path, _ := f.locateRecord(t, content)
 	testutil.RequireNoError(t, fs.FlipBit(path, int64(len(packMagic))))
 	f = f.reopenWithoutIndex(t, fs)
@@ -216,13 +216,13 @@ func TestReadDropsDamagedBlob(t *testing.T) {
 		f := openTestStore(t, fs)
 		f.claimLossCount.Store(0)
 		record := makeRecord(kind, 0, 100)
-		f.writeEach(t, LaneSmall, record)
+		f.writeEach(t, PackClassSmall, record)
 		f.flipRecordBit(t, fs, record, recordHeaderSize)
 		f.indexerHook = func() error { // the Indexer may be the reader that finds the damage
 			f.requireAbsent(t, record, record)
 			return nil
 		}
-		f.writeEach(t, LaneSmall, makeRecord(KindMark, 0, 10))
+		f.writeEach(t, PackClassSmall, makeRecord(KindDecision, 0, 10))
 		requireEqual(t, "reported damage", []Damage{{record.Ref, kind}}, f.damaged)
 		requireEqual(t, "OnClaimLoss calls", expectedLossCount, f.claimLossCount.Load())
 		requireEqual(t, "Stats", Stats{}, f.Stats())
@@ -238,16 +238,16 @@ func TestLocalWriteRepairsDamagedDuplicate(t *testing.T) {
 		fs := faultfs.New()
 		f := openTestStore(t, fs)
 		claim := makeRecord(KindClaim, int(offset), 100)
-		f.writeEach(t, LaneSmall, claim)
+		f.writeEach(t, PackClassSmall, claim)
 		f.flipRecordBit(t, fs, claim, offset)
-		f.writeEach(t, LaneSmall, claim)
+		f.writeEach(t, PackClassSmall, claim)
 		f.requireConsistentIndex(t)
 		f.requireIndexed(t, claim)
 
-		// The bulk lane cannot hold a claim, so there the repaired blob is only content.
+		// The bulk pack class cannot hold a claim, so there the repaired blob is only content.
 		f.flipRecordBit(t, fs, claim, offset)
 		f.claimLossCount.Store(0)
-		f.writeEach(t, LaneBulk, wrapData(KindContent, claim.Data))
+		f.writeEach(t, PackClassBulk, wrapData(KindContent, claim.Data))
 		requireEqual(t, "OnClaimLoss calls", 1, f.claimLossCount.Load())
 		f.requireStored(t, claim)
 		f.reopenWithoutIndex(t, fs).requireStored(t, claim)
@@ -260,7 +260,7 @@ func TestBlobsOutlastATemporarilyMovedDirectory(t *testing.T) {
 	}
 	directory := filepath.Join(t.TempDir(), "peer")
 	f, record := openFixture(t, Options{Directory: directory}), makeRecord(KindContent, 1, 100)
-	f.writeEach(t, LaneBulk, record)
+	f.writeEach(t, PackClassBulk, record)
 	testutil.RequireNoError(t, os.Rename(directory, directory+".moved"))
 	_, readErr := f.Read(record.Ref)
 	_, scrubErr := f.Scrub(t.Context(), ScrubOptions{})

@@ -23,7 +23,7 @@ func TestCrashKeepsNoLocalClaimWithoutTheContentOfItsRequest(t *testing.T) {
 	for _, mode := range faultfs.ListCrashModes() {
 		run := &scriptedRun{fs: faultfs.New()}
 		run.store = openTestStore(t, run.fs)
-		run.writeRecords(LaneSmall, makeRecord(KindClaim, 0, 100))
+		run.writeRecords(PackClassSmall, makeRecord(KindClaim, 0, 100))
 		var states []crashState
 		run.fs.SetInjector(func(operation faultfs.Operation) error {
 			for seed := uint64(0); operation.Kind == faultfs.OperationSync && seed < 40; seed++ {
@@ -32,7 +32,7 @@ func TestCrashKeepsNoLocalClaimWithoutTheContentOfItsRequest(t *testing.T) {
 			}
 			return nil
 		})
-		run.writeRecords(LaneSmall, content, claim)
+		run.writeRecords(PackClassSmall, content, claim)
 		run.fs.SetInjector(nil)
 		requireEqual(t, "crash states of one fsync", 40, len(states))
 		for _, state := range states {

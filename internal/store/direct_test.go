@@ -23,7 +23,7 @@ func TestDirectWritesMixWithCachedReadsAndWritesOnARealDisk(t *testing.T) {
 			records = append(records, makeRecord(KindContent, seed, size))
 		}
 		for index, group := range slices.Collect(slices.Chunk(records, groupLength)) {
-			testutil.RequireNoError(t, f.Write(t.Context(), WriteRequest{Lane: LaneBulk, Records: group, BypassesCache: index%4 != 3}))
+			testutil.RequireNoError(t, f.Write(t.Context(), WriteRequest{PackClass: PackClassBulk, Records: group, BypassesCache: index%4 != 3}))
 			f.requireStored(t, group...)
 		}
 		testutil.RequireNoError(t, f.Close())

@@ -122,10 +122,10 @@ func (d *packDirectory) removePack(pack packName) error {
 	return d.sync()
 }
 
-func generatePackName(id packID, lane Lane) packName {
+func generatePackName(id packID, packClass PackClass) packName {
 	var salt [8]byte
 	rand.Read(salt[:])
-	return packName{id: id, lane: lane, salt: binary.BigEndian.Uint64(salt[:])}
+	return packName{id: id, packClass: packClass, salt: binary.BigEndian.Uint64(salt[:])}
 }
 
 // createDirectory durably creates path and its missing ancestors.

@@ -26,12 +26,12 @@ func TestFailedWriteClosesPack(t *testing.T) {
 			fs := faultfs.New()
 			f := openTestStore(t, fs)
 			claims := makeRecords(KindClaim, 0, 3, 100)
-			f.writeEach(t, LaneSmall, claims[0])
+			f.writeEach(t, PackClassSmall, claims[0])
 			path, _ := f.locateRecord(t, claims[0])
 			fs.SetInjector(faultfs.FailAlways(test.kind, path, test.fault))
-			testutil.RequireErrorIs(t, test.expected, f.writeLocal(LaneSmall, claims[1]))
+			testutil.RequireErrorIs(t, test.expected, f.writeLocal(PackClassSmall, claims[1]))
 			f.requireAbsent(t, claims[1])
-			f.writeEach(t, LaneSmall, claims[2])
+			f.writeEach(t, PackClassSmall, claims[2])
 
 			// The page cache still has the failed write after a process crash.
 			restarted := openTestStore(t, fs.CloneAfterCrash(faultfs.CrashProcess, 0))
@@ -46,9 +46,9 @@ func TestIndexerErrorFailsWritePermanently(t *testing.T) {
 	f := openTestStore(t, fs)
 	claims, expected := makeRecords(KindClaim, 0, 2, 100), errors.New("indexer error")
 	f.indexerHook = func() error { return expected }
-	testutil.RequireErrorIs(t, expected, f.writeLocal(LaneSmall, claims[0]))
+	testutil.RequireErrorIs(t, expected, f.writeLocal(PackClassSmall, claims[0]))
 	f.indexerHook = nil
-	f.writeEach(t, LaneSmall, claims[1])
+	f.writeEach(t, PackClassSmall, claims[1])
 	f.reopenWithoutIndex(t, fs).requireIndexed(t, claims[1])
 }
 
@@ -56,7 +56,7 @@ func TestReadErrorDropsNothing(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	record := makeRecord(KindContent, 0, 100)
-	f.writeEach(t, LaneBulk, record)
+	f.writeEach(t, PackClassBulk, record)
 	fs.SetInjector(faultfs.FailOnce(faultfs.OperationRead, "bulk", syscall.EIO))
 	_, err := f.Read(record.Ref)
 	testutil.RequireErrorIs(t, syscall.EIO, err)
@@ -67,13 +67,13 @@ func TestFreeSpaceReserve(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	stored := makeRecord(KindContent, 0, 1000)
-	f.writeEach(t, LaneBulk, stored)
+	f.writeEach(t, PackClassBulk, stored)
 	// In order of increasing priority.
 	writers := []struct {
-		lane    Lane
-		kind    Kind
-		isLocal bool
-	}{{LaneBulk, KindContent, false}, {LaneBulk, KindContent, true}, {LaneSmall, KindContent, true}, {LaneSmall, KindClaim, false}, {LaneSmall, KindMark, true}}
+		packClass PackClass
+		kind      Kind
+		isLocal   bool
+	}{{PackClassBulk, KindContent, false}, {PackClassBulk, KindContent, true}, {PackClassSmall, KindContent, true}, {PackClassSmall, KindClaim, false}, {PackClassSmall, KindDecision, true}}
 	for freeBytes, refusedCount := range map[int]int{2 * testReserve: 0, testReserve: 1, testReserve / 2: 2, 2000: 4} {
 		for i, writer := range writers {
 			fs.SetCapacity(fs.CountUsedBytes() + int64(freeBytes))
@@ -83,9 +83,9 @@ func TestFreeSpaceReserve(t *testing.T) {
 				expected = errcode.DiskFull
 			}
 			records := []Record{makeRecord(writer.kind, freeBytes+i, 1000)}
-			testutil.RequireErrorIs(t, expected, f.Write(t.Context(), WriteRequest{Lane: writer.lane, IsLocal: writer.isLocal, Records: records}))
+			testutil.RequireErrorIs(t, expected, f.Write(t.Context(), WriteRequest{PackClass: writer.packClass, IsLocal: writer.isLocal, Records: records}))
 		}
-		testutil.RequireNoError(t, f.Write(t.Context(), WriteRequest{Lane: LaneBulk, Records: []Record{stored}}))
+		testutil.RequireNoError(t, f.Write(t.Context(), WriteRequest{PackClass: PackClassBulk, Records: []Record{stored}}))
 	}
 	fs.SetCapacity(1 << 30)
 }
@@ -99,9 +99,9 @@ func TestIndexBacklogFailsWritesWhileFlushesFail(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(batch.Set([]byte{0xff}, make([]byte, 1<<20), nil), f.index.commitBatch(batch)))
 	}
 	record := makeRecord(KindClaim, 0, 100)
-	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(LaneSmall, record))
+	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(PackClassSmall, record))
 	fs.SetInjector(nil)
-	for deadline := time.Now().Add(time.Minute); f.writeLocal(LaneSmall, record) != nil && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); f.writeLocal(PackClassSmall, record) != nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	f.requireIndexed(t, record)
@@ -112,21 +112,21 @@ func TestCompactionBacklogDrainsAfterRestart(t *testing.T) {
 	f := openTestStore(t, fs)
 	f.index.scheduler.isEnabled.Store(false)
 	for _, record := range makeRecords(KindClaim, 0, 2*maxLevel0Sublevels, 100) {
-		testutil.RequireNoError(t, errors.Join(f.writeLocal(LaneSmall, record), f.index.flush()))
+		testutil.RequireNoError(t, errors.Join(f.writeLocal(PackClassSmall, record), f.index.flush()))
 	}
 	requireEqual(t, "sublevels", 2*maxLevel0Sublevels, f.Index().Metrics().Levels[0].Sublevels)
 	testutil.RequireNoError(t, f.Close())
 	f = openTestStore(t, fs)
 	f.index.uncheckedBytes.Store(capacityCheckInterval)
 	defer time.AfterFunc(time.Minute, func() { f.index.setFailure(errors.New("no compaction was scheduled")) }).Stop()
-	f.writeEach(t, LaneSmall, makeRecord(KindContent, 0, 100))
+	f.writeEach(t, PackClassSmall, makeRecord(KindContent, 0, 100))
 }
 
 func TestIndexCorruptionAtRunTimeLeadsToRebuild(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	claims := makeRecords(KindClaim, 0, 10, 100)
-	f.writeEach(t, LaneSmall, claims...)
+	f.writeEach(t, PackClassSmall, claims...)
 	testutil.RequireNoError(t, f.index.flush())
 	for _, path := range listIndexFiles(t, fs, ".sst") {
 		testutil.RequireNoError(t, fs.FlipBit(path, 100))
@@ -136,7 +136,7 @@ func TestIndexCorruptionAtRunTimeLeadsToRebuild(t *testing.T) {
 		t.Fatalf("expected a corruption error, actual %v", err)
 	}
 	<-f.Failed()
-	testutil.RequireErrorIs(t, f.Err(), f.writeLocal(LaneSmall, makeRecord(KindClaim, 10, 100)))
+	testutil.RequireErrorIs(t, f.Err(), f.writeLocal(PackClassSmall, makeRecord(KindClaim, 10, 100)))
 	testutil.RequireNoError(t, f.Close())
 	f = openTestStore(t, fs)
 	requireEqual(t, "IsRebuilt", true, f.report.IsRebuilt)

@@ -130,22 +130,22 @@ func (f *fixture) requireIndexed(t testing.TB, expected ...Record) {
 	requireEqual(t, "records given to the Indexer", listRefs(expected), actual)
 }
 
-func (f *fixture) writeLocal(lane Lane, records ...Record) error {
-	return f.Write(context.Background(), WriteRequest{Lane: lane, Records: records, IsLocal: true})
+func (f *fixture) writeLocal(packClass PackClass, records ...Record) error {
+	return f.Write(context.Background(), WriteRequest{PackClass: packClass, Records: records, IsLocal: true})
 }
 
 // writeEach writes each record in a group of its own.
-func (f *fixture) writeEach(t testing.TB, lane Lane, records ...Record) {
+func (f *fixture) writeEach(t testing.TB, packClass PackClass, records ...Record) {
 	t.Helper()
 	for _, record := range records {
-		testutil.RequireNoError(t, f.writeLocal(lane, record))
+		testutil.RequireNoError(t, f.writeLocal(packClass, record))
 	}
 }
 
 func (f *fixture) requireStored(t testing.TB, records ...Record) {
 	t.Helper()
 	for _, record := range records {
-		if record.Kind == KindMark {
+		if record.Kind == KindDecision {
 			continue
 		}
 		if actual, err := f.Read(record.Ref); err != nil || !bytes.Equal(actual, record.Data) {

@@ -50,22 +50,22 @@ func readPackID(decoder *codec.Decoder) packID {
 // packName is everything that the file name of a pack encodes. The random salt is part of each record
 // checksum. It is in the name so that no damage inside the file can invalidate all records.
 type packName struct {
-	id   packID
-	lane Lane
-	salt uint64
+	id        packID
+	packClass PackClass
+	salt      uint64
 }
 
 func comparePackNames(left, right packName) int { return left.id.compare(right.id) }
 
-func (l Lane) String() string {
-	if l == LaneSmall {
+func (l PackClass) String() string {
+	if l == PackClassSmall {
 		return "small"
 	}
 	return "bulk"
 }
 
 func (n packName) String() string {
-	return fmt.Sprintf("%08d-%d-%s-%016x.pack", n.id.sequence, n.id.generation, n.lane, n.salt)
+	return fmt.Sprintf("%08d-%d-%s-%016x.pack", n.id.sequence, n.id.generation, n.packClass, n.salt)
 }
 
 func parsePackName(text string) (name packName, isValid bool) {
@@ -78,18 +78,18 @@ func parsePackName(text string) (name packName, isValid bool) {
 	generation, _ := strconv.ParseUint(fields[1], 10, 32)
 	name.id = packID{sequence: uint32(sequence), generation: uint32(generation)}
 	name.salt, _ = strconv.ParseUint(fields[3], 16, 64)
-	if fields[2] == LaneBulk.String() {
-		name.lane = LaneBulk
+	if fields[2] == PackClassBulk.String() {
+		name.packClass = PackClassBulk
 	}
 	return name, name.String() == text
 }
 
 func appendPackName(buffer []byte, name packName) []byte {
-	return binary.BigEndian.AppendUint64(append(appendPackID(buffer, name.id), byte(name.lane)), name.salt)
+	return binary.BigEndian.AppendUint64(append(appendPackID(buffer, name.id), byte(name.packClass)), name.salt)
 }
 
 func readPackName(decoder *codec.Decoder) packName {
-	return packName{id: readPackID(decoder), lane: Lane(decoder.ReadBounded(int64(LaneBulk))), salt: decoder.ReadUint64()}
+	return packName{id: readPackID(decoder), packClass: PackClass(decoder.ReadBounded(int64(PackClassBulk))), salt: decoder.ReadUint64()}
 }
 
 func appendIntegers(buffer []byte, values ...int64) []byte {
@@ -149,7 +149,7 @@ type recordHeader struct {
 
 // isOpaque reports whether a later release wrote the record with a kind or an encoding that this one does
 // not know. Such a record is not damage. It is not indexed, and compaction copies it as it is.
-func (h recordHeader) isOpaque() bool { return h.kind > KindMark || !h.encoding.isKnownFor(h.kind) }
+func (h recordHeader) isOpaque() bool { return h.kind > KindDecision || !h.encoding.isKnownFor(h.kind) }
 
 func (e encoding) isKnownFor(kind Kind) bool {
 	return e == encodingPlain || (e == encodingZstd && kind == KindContent)

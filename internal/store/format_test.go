@@ -16,7 +16,7 @@ func appendTestRecord(pack []byte, record Record, salt uint64) []byte {
 }
 
 func TestEncodingOfVersions1And2(t *testing.T) {
-	name := packName{id: packID{sequence: 300, generation: 2}, lane: LaneSmall, salt: 0x0123456789abcdef}
+	name := packName{id: packID{sequence: 300, generation: 2}, packClass: PackClassSmall, salt: 0x0123456789abcdef}
 	requireEqual(t, "name", "00000300-2-small-0123456789abcdef.pack", name.String())
 	const record = "b10be5010000000300000010ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ade3d8874c527a0d3e616263"
 	pack := appendTestRecord(encodeEnvelope(packMagic, nil), wrapData(KindClaim, []byte("abc")), name.salt)
@@ -74,7 +74,7 @@ func FuzzDecodeManifest(f *testing.F) {
 }
 
 func FuzzDecodeRows(f *testing.F) {
-	name := packName{id: packID{1, 2}, lane: LaneBulk, salt: 3}
+	name := packName{id: packID{1, 2}, packClass: PackClassBulk, salt: 3}
 	f.Add(appendPackName(nil, name), appendPackRow(nil, packRow{cursor: 1000, blobCount: 2}))
 	f.Add([]byte(name.String()), appendLocation(nil, location{position: position{name.id, 16}, size: 100, kind: KindClaim}))
 	f.Add([]byte{}, appendLocation(nil, location{position: position{name.id, 16}, size: 100, encoding: 1, plainSize: 900}))

@@ -20,16 +20,16 @@ func TestBallastLetsStoreStartAndFreeSpaceWithoutFreeByte(t *testing.T) {
 	options.KeepsBallast = true
 	f := openFixture(t, options)
 	records := makeRecords(KindContent, 0, 400, minPackSize/4)
-	testutil.RequireNoError(t, f.writeLocal(LaneSmall, makeRecord(KindClaim, 0, 100)))
-	f.writeEach(t, LaneBulk, records...)
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, makeRecord(KindClaim, 0, 100)))
+	f.writeEach(t, PackClassBulk, records...)
 	for range 2 { // Another program takes the space that each start leaves.
 		testutil.RequireNoError(t, f.Close())
 		fs.SetCapacity(fs.CountUsedBytes())
 		f = openFixture(t, options)
-		testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(LaneSmall, makeRecord(KindClaim, 1, 100)))
+		testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(PackClassSmall, makeRecord(KindClaim, 1, 100)))
 	}
 	fs.SetCapacity(fs.CountUsedBytes())
-	f.writeEach(t, LaneSmall, makeRecord(KindMark, 0, 250_000))
+	f.writeEach(t, PackClassSmall, makeRecord(KindDecision, 0, 250_000))
 	var kept []Record
 	for pack := range slices.Chunk(records, 4) {
 		f.dropRecords(t, pack[1:]...)
@@ -44,20 +44,20 @@ func TestBallastLetsStoreStartAndFreeSpaceWithoutFreeByte(t *testing.T) {
 }
 
 func TestCompactFreesFullDiskWhenNoCopyFits(t *testing.T) {
-	for _, lane := range []Lane{LaneSmall, LaneBulk} {
-		t.Run(lane.String(), func(t *testing.T) {
+	for _, packClass := range []PackClass{PackClassSmall, PackClassBulk} {
+		t.Run(packClass.String(), func(t *testing.T) {
 			disk := testutil.MountDisk(t, 64<<20, "rw")
 			options := Options{Directory: disk.Directory, KeepsBallast: true, packSize: 1 << 30}
 			f := openFixture(t, options)
 			claim, records := makeRecord(KindClaim, 0, 100), makeRecords(KindContent, 0, 20, 1<<20)
-			f.writeEach(t, LaneSmall, claim)
-			f.writeEach(t, lane, records...)
+			f.writeEach(t, PackClassSmall, claim)
+			f.writeEach(t, packClass, records...)
 			testutil.RequireNoError(t, f.Close())
 			disk.Fill(t)
 			f = openFixture(t, options)
 			disk.Fill(t)
-			mark := makeRecord(KindMark, 0, 100_000)
-			f.writeEach(t, LaneSmall, mark)
+			decision := makeRecord(KindDecision, 0, 100_000)
+			f.writeEach(t, PackClassSmall, decision)
 			f.dropRecords(t, records[3:9]...)
 			kept := slices.Concat(records[:3], records[9:])
 			disk.Fill(t)
@@ -75,7 +75,7 @@ func TestCompactFreesFullDiskWhenNoCopyFits(t *testing.T) {
 			testutil.RequireNoError(t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(disk.Directory, "index"))))
 			f = openFixture(t, options)
 			f.requireClaimLoss(t, false)
-			f.requireIndexed(t, claim, mark)
+			f.requireIndexed(t, claim, decision)
 			f.requireStored(t, kept...)
 			f.requireAbsent(t, records[3:9]...)
 		})
@@ -93,7 +93,7 @@ func TestStoreFailsWhenDiskTurnsReadOnlyAndReopensWithoutChangingIt(t *testing.T
 		}
 		return nil
 	})
-	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(LaneSmall, makeRecord(KindClaim, 100, 100)))
+	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(PackClassSmall, makeRecord(KindClaim, 100, 100)))
 	<-f.Failed()
 	_ = f.Close() // It cannot save the manifest.
 
@@ -104,7 +104,7 @@ func TestStoreFailsWhenDiskTurnsReadOnlyAndReopensWithoutChangingIt(t *testing.T
 	f.requireIndexed(t, indexed...)
 	f.requireStored(t, chunks...)
 	f.requireScrubDamage(t)
-	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(LaneSmall, makeRecord(KindMark, 100, 100)))
+	testutil.RequireErrorIs(t, errcode.DiskFull, f.writeLocal(PackClassSmall, makeRecord(KindDecision, 100, 100)))
 	_, err = f.Compact(t.Context())
 	testutil.RequireErrorIs(t, errcode.DiskFull, err)
 	requireEqual(t, "HasSpace", false, f.HasSpace(0))

@@ -28,10 +28,10 @@ func (e *entry) isOpaque() bool {
 }
 
 // isBlob reports whether the record gets a location. Compaction keeps all others.
-func (e *entry) isBlob() bool { return e.Kind != KindMark && !e.isOpaque() }
+func (e *entry) isBlob() bool { return e.Kind != KindDecision && !e.isOpaque() }
 
 func (e *entry) isForIndexer() bool {
-	return !e.isOpaque() && (e.Kind == KindMark || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
+	return !e.isOpaque() && (e.Kind == KindDecision || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
 }
 
 // groupBlob is the state of one distinct ref of a group.
@@ -44,8 +44,8 @@ type groupBlob struct {
 	entryIndex int
 }
 
-// group is the set of requests that share one fsync. The groups of a lane are serial, so a lookup sees
-// all earlier writes of that lane.
+// group is the set of requests that share one fsync. The groups of a pack class are serial, so a lookup sees
+// all earlier writes of that pack class.
 type group struct {
 	writes      []*pendingWrite
 	refs        []blob.Ref
@@ -67,7 +67,7 @@ func newGroup(writes []*pendingWrite) *group {
 	}
 	for _, write := range writes {
 		for _, record := range write.Records {
-			if record.Kind == KindMark {
+			if record.Kind == KindDecision {
 				continue
 			}
 			i, isKnown := g.blobIndexes[record.Ref]
@@ -82,19 +82,19 @@ func newGroup(writes []*pendingWrite) *group {
 	return g
 }
 
-// activeGroups detects a blob that both lanes are writing at once. Neither lane waits for the other:
+// activeGroups detects a blob that both pack classes are writing at once. Neither pack class waits for the other:
 // both append it, the index keeps one location, and compaction frees the other copy.
 type activeGroups struct {
 	mutex  sync.Mutex
-	groups [laneCount]*group
+	groups [packClassCount]*group
 }
 
-// register sets the group that lane is committing, or nil.
-func (a *activeGroups) register(lane Lane, active *group) {
+// register sets the group that pack class is committing, or nil.
+func (a *activeGroups) register(packClass PackClass, active *group) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.groups[lane] = active
-	small, bulk := a.groups[LaneSmall], a.groups[LaneBulk]
+	a.groups[packClass] = active
+	small, bulk := a.groups[PackClassSmall], a.groups[PackClassBulk]
 	if small != nil && bulk != nil && slices.ContainsFunc(small.refs, bulk.containsRef) {
 		small.needsSecondLookup.Store(true)
 		bulk.needsSecondLookup.Store(true)
@@ -188,7 +188,7 @@ func (s *Store) verifyDuplicates(g *group) error {
 }
 
 func (g *group) isNew(record Record) bool {
-	if record.Kind == KindMark {
+	if record.Kind == KindDecision {
 		return true
 	}
 	state := &g.blobs[g.blobIndexes[record.Ref]]
@@ -199,7 +199,7 @@ func (g *group) isNew(record Record) bool {
 }
 
 func (g *group) addRecord(record Record, bypassesCache, isDependent bool) {
-	if record.Kind == KindMark {
+	if record.Kind == KindDecision {
 		record.Ref = blob.ComputeRef(record.Data)
 		g.entries = append(g.entries, entry{Record: record, needsReadBack: true})
 		return

@@ -28,7 +28,7 @@ const (
 	blockSize      = 8 << 10
 
 	// The index is flushed whenever a replay would cost as much as reading and hashing maxReplayCost
-	// bytes. A record adds the cost of its lookup, and a claim or mark that of the Indexer.
+	// bytes. A record adds the cost of its lookup, and a claim or decision that of the Indexer.
 	maxReplayCost     = 256 << 20
 	recordReplayCost  = 4 << 10
 	indexerReplayCost = 28 << 10

@@ -26,11 +26,11 @@ const (
 
 var errIndexVersion = errors.New("the index has the layout of another release")
 
-// IndexOwner is a component that derives index tables from the claims and marks that the Indexer receives.
+// IndexOwner is a component that derives index tables from the claims and decisions that the Indexer receives.
 type IndexOwner struct {
 	Name string
 	// Version is positive. Raise it with any change of a key or a value: Open then clears Tables, and Recover
-	// passes all claims and marks to the Indexer again. Neither reads a bulk pack.
+	// passes all claims and decisions to the Indexer again. Neither reads a bulk pack.
 	Version uint64
 	// Tables lists the first bytes of the owner's keys, from 0x10 to 0xfe.
 	Tables []byte

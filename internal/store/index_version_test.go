@@ -22,8 +22,8 @@ func TestIndexOfAnotherVersionIsRebuiltOnce(t *testing.T) {
 			fs := faultfs.New()
 			f := openTestStore(t, fs)
 			claims, chunks := makeRecords(KindClaim, 0, 10, 100), makeRecords(KindContent, 10, 10, 100)
-			f.writeEach(t, LaneSmall, claims...)
-			f.writeEach(t, LaneBulk, chunks...)
+			f.writeEach(t, PackClassSmall, claims...)
+			f.writeEach(t, PackClassBulk, chunks...)
 			testutil.RequireNoError(t, changeVersion(f.Index()))
 			testutil.RequireNoError(t, f.Index().Set(obsoleteKey, nil, pebble.NoSync))
 			for _, expected := range []bool{true, false} {
@@ -53,15 +53,15 @@ func (f *fixture) hasOtherOwnerRow() bool {
 	return err == nil && closer.Close() == nil
 }
 
-// writeOwnerHistory fills several packs of each lane, and returns the claims and marks in order.
+// writeOwnerHistory fills several packs of each pack class, and returns the claims and decisions in order.
 func writeOwnerHistory(t *testing.T, f *fixture) (indexed, chunks []Record) {
 	t.Helper()
 	for i := range 6 {
-		indexed = append(indexed, makeRecord(KindClaim, i, minPackSize/3), makeRecord(KindMark, i, 20))
+		indexed = append(indexed, makeRecord(KindClaim, i, minPackSize/3), makeRecord(KindDecision, i, 20))
 	}
 	chunks = makeRecords(KindContent, 0, 4, minPackSize)
-	f.writeEach(t, LaneSmall, indexed...)
-	f.writeEach(t, LaneBulk, chunks...)
+	f.writeEach(t, PackClassSmall, indexed...)
+	f.writeEach(t, PackClassBulk, chunks...)
 	testutil.RequireNoError(t, f.Index().Set([]byte{tableOtherOwner}, nil, pebble.NoSync))
 	return indexed, chunks
 }
@@ -113,7 +113,7 @@ func TestOwnerRebuildSurvivesCrashAfterEachBatch(t *testing.T) {
 	indexed, _ := writeOwnerHistory(t, f)
 	testutil.RequireNoError(t, f.index.flush())
 	indexed = append(indexed, makeRecord(KindClaim, 100, 10)) // beyond the flushed index
-	f.writeEach(t, LaneSmall, indexed[len(indexed)-1])
+	f.writeEach(t, PackClassSmall, indexed[len(indexed)-1])
 	fs := original.CloneAfterCrash(faultfs.CrashDrop, 0)
 
 	rebuilding, err := Open(buildOwnerOptions(fs, 2, 1))
@@ -137,7 +137,7 @@ func TestOwnerRebuildDropsDamagedClaimAndKeepsOneWithDamagedHeader(t *testing.T)
 	fs := faultfs.New()
 	f := openFixture(t, buildOwnerOptions(fs, 1, 1))
 	claims := makeRecords(KindClaim, 0, 3, 100)
-	f.writeEach(t, LaneSmall, claims...)
+	f.writeEach(t, PackClassSmall, claims...)
 	f.flipRecordBit(t, fs, claims[0], 5)
 	f.flipRecordBit(t, fs, claims[2], recordHeaderSize)
 	testutil.RequireNoError(t, f.Close())

@@ -13,10 +13,10 @@ func TestLocateBlobsCombinesTheCacheAndTheIndex(t *testing.T) {
 	fs := faultfs.New()
 	records := makeRecords(KindContent, 0, 6*lookupsPerWorker, 40)
 	s := openTestStore(t, fs)
-	testutil.RequireNoError(t, s.writeLocal(LaneBulk, records[1:len(records)/2]...))
+	testutil.RequireNoError(t, s.writeLocal(PackClassBulk, records[1:len(records)/2]...))
 	testutil.RequireNoError(t, s.Close())
 	s = openTestStore(t, fs)
-	testutil.RequireNoError(t, s.writeLocal(LaneBulk, records[len(records)/2:]...))
+	testutil.RequireNoError(t, s.writeLocal(PackClassBulk, records[len(records)/2:]...))
 	s.dropRecords(t, records[len(records)-1])
 
 	located, err := s.LocateBlobs(listRefs(records))
@@ -30,7 +30,7 @@ func TestLocateBlobsCombinesTheCacheAndTheIndex(t *testing.T) {
 func TestAppendNextBlobVerifiesAFollowingRecord(t *testing.T) {
 	fs := faultfs.New()
 	s, records := openTestStore(t, fs), makeRecords(KindContent, 0, 8, 100)
-	testutil.RequireNoError(t, s.writeLocal(LaneBulk, records...))
+	testutil.RequireNoError(t, s.writeLocal(PackClassBulk, records...))
 	s.flipRecordBit(t, fs, records[4], recordHeaderSize+1)
 	var cursor ReadCursor
 	for _, i := range []int{0, 1, 3, 4, 5, 7, 2} {

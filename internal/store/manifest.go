@@ -26,7 +26,7 @@ type manifestEntry struct {
 	closedLength int64
 }
 
-// manifest lists the packs of the small lane and all closed packs. It is kept beside the packs so that
+// manifest lists the packs of the small pack class and all closed packs. It is kept beside the packs so that
 // a loss of claims is detectable without the index. The blobs are recoverable without it.
 type manifest struct {
 	directory *packDirectory
@@ -93,7 +93,7 @@ func (m *manifest) getEntry(pack packName) manifestEntry {
 	return m.entries[pack]
 }
 
-// wasCompacted reports whether the manifest lists a later pack but not this one of the small lane.
+// wasCompacted reports whether the manifest lists a later pack but not this one of the small pack class.
 func (m *manifest) wasCompacted(pack packName) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -108,7 +108,7 @@ func (m *manifest) wasCompacted(pack packName) bool {
 
 // setEntry ignores a bulk pack that is not closed, so the manifest does not grow with bulk content.
 func (m *manifest) setEntry(pack packName, entry manifestEntry) {
-	if pack.lane == LaneBulk && !entry.isClosed {
+	if pack.packClass == PackClassBulk && !entry.isClosed {
 		return
 	}
 	m.mutex.Lock()

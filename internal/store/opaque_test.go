@@ -27,15 +27,15 @@ func TestRecordOfLaterReleaseIsNotDamageAndSurvivesCompaction(t *testing.T) {
 	encoded := makeRecord(KindContent, 1, 100)
 	encoded.Data = encoded.Data[:50] // so the ref is not the hash of the payload
 	for name, later := range map[string]entry{"kind": {Record: makeRecord(200, 1, 100)}, "encoding": {Record: encoded, location: location{encoding: maxEncoding}}} {
-		for _, lane := range []Lane{LaneSmall, LaneBulk} {
-			t.Run(fmt.Sprint(name, "/", lane), func(t *testing.T) {
+		for _, packClass := range []PackClass{PackClassSmall, PackClassBulk} {
+			t.Run(fmt.Sprint(name, "/", packClass), func(t *testing.T) {
 				fs := faultfs.New()
 				f := openTestStore(t, fs)
 				chunks := makeRecords(KindContent, 2, 2, 1000)
-				f.writeEach(t, lane, chunks[0])
-				testutil.RequireNoError(t, f.writers[lane].appendDurably([]entry{later}))
+				f.writeEach(t, packClass, chunks[0])
+				testutil.RequireNoError(t, f.writers[packClass].appendDurably([]entry{later}))
 				f = openTestStore(t, fs.CloneAfterCrash(faultfs.CrashDrop, 0))
-				f.writeEach(t, lane, chunks[1])
+				f.writeEach(t, packClass, chunks[1])
 				f.requireClaimLoss(t, false)
 				requireEqual(t, "Damaged", nil, f.report.Damaged)
 				f.requireScrubDamage(t)
@@ -57,9 +57,9 @@ func TestBlobThatLaterReleaseEncodedAndIndexedIsKept(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	dropped, record := makeRecord(KindContent, 0, 1000), makeRecord(KindContent, 1, 100)
-	f.writeEach(t, LaneBulk, dropped)
+	f.writeEach(t, PackClassBulk, dropped)
 	entries := []entry{{Record: Record{Ref: record.Ref, Data: record.Data[:50]}, location: location{encoding: encodingZstd + 1}}}
-	testutil.RequireNoError(t, f.writers[LaneBulk].appendDurably(entries))
+	testutil.RequireNoError(t, f.writers[PackClassBulk].appendDurably(entries))
 	stored := entries[0].location
 	stored.plainSize = 100
 	testutil.RequireNoError(t, errors.Join(f.locations.commitUpdate(nil, func(update *locationUpdate) error {
@@ -83,7 +83,7 @@ func TestBlobThatLaterReleaseEncodedAndIndexedIsKept(t *testing.T) {
 func TestUpgradeFormatKeepsTheEvidenceOfALostManifest(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
-	f.writeEach(t, LaneSmall, makeRecord(KindClaim, 0, 100))
+	f.writeEach(t, PackClassSmall, makeRecord(KindClaim, 0, 100))
 	testutil.RequireNoError(t, errors.Join(f.Close(), fs.Remove(testManifestPath), UpgradeFormat(fs, testDirectory)))
 	data, err := fs.ReadFile(testManifestPath)
 	testutil.RequireNoError(t, err)

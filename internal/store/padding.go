@@ -12,14 +12,14 @@ const (
 	maxPaddingSize = 1 << 20
 )
 
-// extendPadding writes zeros beyond the next group of a small-lane pack, if that group uses up the previous
+// extendPadding writes zeros beyond the next group of a small-pack class pack, if that group uses up the previous
 // padding. Later groups overwrite allocated blocks, so their fsyncs write no file system metadata. Recovery
 // treats zeros at the end of a pack as free space. journal/edit-latency.md has the measurements.
 func (w *packWriter) extendPadding(groupSize int64, space spacePolicy) error {
 	start := w.length + groupSize
 	size := min(start/4, maxPaddingSize, space.packSize-start)
 	// Padding that holds fewer than two such groups would double the writes and save nothing.
-	if w.pack.lane != LaneSmall || start <= w.paddedLength || size < max(minPaddingSize, 2*groupSize) || space.getFreeBytes()-groupSize-size < space.reserve {
+	if w.pack.packClass != PackClassSmall || start <= w.paddedLength || size < max(minPaddingSize, 2*groupSize) || space.getFreeBytes()-groupSize-size < space.reserve {
 		return nil
 	}
 	zeros := pool.Get(int(size))
@@ -33,7 +33,7 @@ func (w *packWriter) extendPadding(groupSize int64, space spacePolicy) error {
 // hasIndexedPadding reports whether a pack has zeros in place of its last indexed record. The pack is then
 // older than the index, which its file size cannot show. Read errors are left to later reads and to Scrub.
 func (s *Store) hasIndexedPadding(row packRow) bool {
-	if row.name.lane != LaneSmall || row.cursor < packHeaderSize+recordHeaderSize || s.recovery.sizes[row.name] <= row.cursor {
+	if row.name.packClass != PackClassSmall || row.cursor < packHeaderSize+recordHeaderSize || s.recovery.sizes[row.name] <= row.cursor {
 		return false
 	}
 	var lastBytes, zeros [recordHeaderSize]byte

@@ -7,22 +7,22 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
-func (f *fixture) getPaddingSize(t *testing.T, lane Lane) int64 {
+func (f *fixture) getPaddingSize(t *testing.T, packClass PackClass) int64 {
 	t.Helper()
-	size, err := f.directory.getPackSize(f.writers[lane].pack)
+	size, err := f.directory.getPackSize(f.writers[packClass].pack)
 	testutil.RequireNoError(t, err)
-	return size - f.writers[lane].length
+	return size - f.writers[packClass].length
 }
 
-func TestOnlySmallGroupsOfTheSmallLaneArePadded(t *testing.T) {
+func TestOnlySmallGroupsOfTheSmallPackClassArePadded(t *testing.T) {
 	for _, test := range []struct {
-		lane                    Lane
+		packClass               PackClass
 		recordCount, recordSize int
 		expected                bool
-	}{{LaneSmall, 40, 500, true}, {LaneBulk, 40, 500, false}, {LaneSmall, 2, 10_000, false}} {
+	}{{PackClassSmall, 40, 500, true}, {PackClassBulk, 40, 500, false}, {PackClassSmall, 2, 10_000, false}} {
 		f := openTestStore(t, faultfs.New())
-		f.writeEach(t, test.lane, makeRecords(KindContent, 0, test.recordCount, test.recordSize)...)
-		if actual := f.getPaddingSize(t, test.lane); (actual > 0) != test.expected {
+		f.writeEach(t, test.packClass, makeRecords(KindContent, 0, test.recordCount, test.recordSize)...)
+		if actual := f.getPaddingSize(t, test.packClass); (actual > 0) != test.expected {
 			t.Errorf("%+v: the padding has %d bytes", test, actual)
 		}
 	}
@@ -32,7 +32,7 @@ func TestCrashWhilePaddingIsWrittenOrOverwrittenLosesNothing(t *testing.T) {
 	runForEachCrashMode(t, func(t *testing.T, mode faultfs.CrashMode) {
 		fs, records := faultfs.New(), makeRecords(KindClaim, 0, 30, 1000)
 		f := openTestStore(t, fs)
-		packPath := f.directory.getPackPath(f.writers[LaneSmall].pack)
+		packPath := f.directory.getPackPath(f.writers[PackClassSmall].pack)
 		var crashed []*faultfs.FS
 		fs.SetInjector(func(operation faultfs.Operation) error {
 			if operation.Kind == faultfs.OperationSync && operation.Path == packPath {
@@ -40,15 +40,15 @@ func TestCrashWhilePaddingIsWrittenOrOverwrittenLosesNothing(t *testing.T) {
 			}
 			return nil
 		})
-		f.writeEach(t, LaneSmall, records...)
+		f.writeEach(t, PackClassSmall, records...)
 		fs.SetInjector(nil)
-		requireEqual(t, "has padding", true, f.getPaddingSize(t, LaneSmall) > 0)
+		requireEqual(t, "has padding", true, f.getPaddingSize(t, PackClassSmall) > 0)
 		requireEqual(t, "crash count", len(records), len(crashed))
 		for lastSavedIndex, state := range crashed[1:] {
 			recovered := openTestStore(t, state)
 			recovered.requireClaimLoss(t, false)
 			recovered.requireStored(t, records[:lastSavedIndex+1]...)
-			testutil.RequireNoError(t, recovered.writeLocal(LaneSmall, records...))
+			testutil.RequireNoError(t, recovered.writeLocal(PackClassSmall, records...))
 			rebuilt := recovered.reopenWithoutIndex(t, state)
 			rebuilt.requireClaimLoss(t, false)
 			rebuilt.requireStored(t, records...)
@@ -60,11 +60,11 @@ func TestCrashWhilePaddingIsWrittenOrOverwrittenLosesNothing(t *testing.T) {
 func TestPackThatIsOlderThanTheIndexIsReportedAsClaimLoss(t *testing.T) {
 	fs, records := faultfs.New(), makeRecords(KindClaim, 0, 40, 500)
 	f := openTestStore(t, fs)
-	f.writeEach(t, LaneSmall, records[:39]...)
+	f.writeEach(t, PackClassSmall, records[:39]...)
 	packPath, _ := f.locateRecord(t, records[38])
 	olderPack, err := fs.ReadFile(packPath)
 	testutil.RequireNoError(t, err)
-	f.writeEach(t, LaneSmall, records[39])
+	f.writeEach(t, PackClassSmall, records[39])
 	testutil.RequireNoError(t, f.Close())
 	testutil.RequireNoError(t, fs.EditFile(packPath, func(data []byte) []byte {
 		requireEqual(t, "pack size", len(olderPack), len(data))
@@ -81,8 +81,8 @@ func TestLastRecordOfZerosIsNotTakenForPadding(t *testing.T) {
 	fs, zeros := faultfs.New(), make([]byte, 500)
 	records := append(makeRecords(KindClaim, 0, 39, 500), wrapData(KindContent, zeros))
 	f := openTestStore(t, fs)
-	f.writeEach(t, LaneSmall, records...)
-	requireEqual(t, "has padding", true, f.getPaddingSize(t, LaneSmall) > 0)
+	f.writeEach(t, PackClassSmall, records...)
+	requireEqual(t, "has padding", true, f.getPaddingSize(t, PackClassSmall) > 0)
 	testutil.RequireNoError(t, f.Close())
 
 	reopened := openTestStore(t, fs)

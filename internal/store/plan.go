@@ -25,15 +25,15 @@ type recoveryPlan struct {
 	recordedOwners []IndexOwner       // as the index had them
 	staleOwners    []IndexOwner       // whose tables are cleared
 	readers        map[packName]*salvageReader
-	// isIncomplete is set if a pack of the small lane was unreadable, so that no owner has all claims and marks.
+	// isIncomplete is set if a pack of the small pack class was unreadable, so that no owner has all claims and decisions.
 	isIncomplete bool
 }
 
 // planRecovery opens the index and compares it and the manifest with the packs.
 //
 // A pack that is missing, or shorter than the index says, leaves the index with its blobs, and what remains
-// of it is replayed. The removal epoch tells the owners about lost content. After a change in the small lane
-// their tables are rebuilt, because they were derived from other claims and marks than the packs now have.
+// of it is replayed. The removal epoch tells the owners about lost content. After a change in the small pack class
+// their tables are rebuilt, because they were derived from other claims and decisions than the packs now have.
 func (s *Store) planRecovery(indexPath string) error {
 	packs, err := s.directory.listPacks()
 	if err != nil {
@@ -106,7 +106,7 @@ func (s *Store) findLostPacks(isListed map[packName]bool) (lostPacks map[packID]
 			continue
 		}
 		s.logger.Warn("pack is missing or shorter than its indexed length", "pack", row.name, "length", row.cursor)
-		if lostPacks[row.name.id] = true; row.name.lane == LaneSmall {
+		if lostPacks[row.name.id] = true; row.name.packClass == PackClassSmall {
 			hasSmallPack = true
 			s.recovery.report.MayLackClaims = s.recovery.report.MayLackClaims || !s.manifest.wasCompacted(row.name)
 		}
@@ -114,18 +114,18 @@ func (s *Store) findLostPacks(isListed map[packName]bool) (lostPacks map[packID]
 	return lostPacks, hasSmallPack
 }
 
-// hasReturnedSmallPack reports whether the index lacks a pack of the small lane that precedes an indexed
-// one. A replay alone would pass its marks to the owners out of order.
+// hasReturnedSmallPack reports whether the index lacks a pack of the small pack class that precedes an indexed
+// one. A replay alone would pass its decisions to the owners out of order.
 func (s *Store) hasReturnedSmallPack(packs []packName) bool {
 	isIndexed, lastSequence := map[uint32]bool{}, uint32(0)
 	for id, row := range s.locations.packs {
-		if row.name.lane == LaneSmall {
+		if row.name.packClass == PackClassSmall {
 			isIndexed[id.sequence], lastSequence = true, max(lastSequence, id.sequence)
 		}
 	}
 	return slices.ContainsFunc(packs, func(pack packName) bool {
 		listed := s.manifest.getEntry(pack)
-		return pack.lane == LaneSmall && pack.id.sequence < lastSequence && !isIndexed[pack.id.sequence] &&
+		return pack.packClass == PackClassSmall && pack.id.sequence < lastSequence && !isIndexed[pack.id.sequence] &&
 			s.hasRecords(pack) && (!listed.isClosed || listed.closedLength > packHeaderSize)
 	})
 }
@@ -181,7 +181,7 @@ func (s *Store) readPackSizes(packs []packName) error {
 	s.recovery.sizes, s.recovery.statErrors = map[packName]int64{}, map[packName]error{}
 	indexedBulkCount := 0
 	for _, pack := range slices.Backward(packs) {
-		if _, isIndexed := s.locations.getPack(pack.id); isIndexed && pack.lane == LaneBulk {
+		if _, isIndexed := s.locations.getPack(pack.id); isIndexed && pack.packClass == PackClassBulk {
 			if indexedBulkCount++; indexedBulkCount > maxCheckedBulkPacks {
 				continue
 			}
@@ -215,7 +215,7 @@ func (s *Store) checkManifest(isListed map[packName]bool) {
 			continue
 		}
 		s.logger.Warn("pack is missing or truncated", "pack", pack)
-		s.recovery.report.MayLackClaims = s.recovery.report.MayLackClaims || pack.lane == LaneSmall
+		s.recovery.report.MayLackClaims = s.recovery.report.MayLackClaims || pack.packClass == PackClassSmall
 	}
 }
 
@@ -232,7 +232,7 @@ func (s *Store) registerPacks(packs []packName) error {
 			selected[pack.id.sequence] = pack
 			s.locations.registerPack(pack)
 		case other == pack:
-		case other.id == pack.id || other.lane != pack.lane:
+		case other.id == pack.id || other.packClass != pack.packClass:
 			return fmt.Errorf("packs %s and %s have the same sequence number; one belongs to another store", other, pack)
 		default:
 			s.recovery.superseded = append(s.recovery.superseded, pack)

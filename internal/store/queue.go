@@ -22,7 +22,7 @@ type pendingWrite struct {
 	err       error // the result, set by commitQueue.commit
 }
 
-// commitQueue forms the groups of one lane. At most one goroutine, the leader, commits at a time;
+// commitQueue forms the groups of one pack class. At most one goroutine, the leader, commits at a time;
 // requests that arrive meanwhile form the next group. An empty queue has no goroutine and no timer.
 type commitQueue struct {
 	maxGroupBytes int64
@@ -125,8 +125,8 @@ func (q *commitQueue) promoteLocalWritesLocked() int {
 			yielding, recordCount = append(yielding, write), recordCount+len(write.Records)
 			continue
 		}
-		if !write.IsLocal || slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindMark }) {
-			break // The meaning of a mark depends on the records before it.
+		if !write.IsLocal || slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindDecision }) {
+			break // The meaning of a decision depends on the records before it.
 		}
 		local = append(local, write)
 	}

@@ -13,7 +13,7 @@ func TestLocalWriteOvertakesLongReceivedWritesOnce(t *testing.T) {
 	long := newWrite(WriteRequest{YieldsToLocal: true}, KindClaim, maxSharedRecordCount+1)
 	short := newWrite(WriteRequest{YieldsToLocal: true}, KindClaim, 1)
 	first, second := newWrite(WriteRequest{IsLocal: true}, KindClaim, 1), newWrite(WriteRequest{IsLocal: true}, KindClaim, 1)
-	mark := newWrite(WriteRequest{IsLocal: true}, KindMark, 1)
+	decision := newWrite(WriteRequest{IsLocal: true}, KindDecision, 1)
 	queue := commitQueue{maxGroupBytes: maxGroupBytes}
 	for _, step := range []struct {
 		name            string
@@ -22,7 +22,7 @@ func TestLocalWriteOvertakesLongReceivedWritesOnce(t *testing.T) {
 		{"a long write yields", []*pendingWrite{long, first}, []*pendingWrite{first}},
 		{"it does not yield twice", []*pendingWrite{second}, []*pendingWrite{long, second}},
 		{"a short write shares the fsync", []*pendingWrite{short, first}, []*pendingWrite{short, first}},
-		{"a mark keeps its position", []*pendingWrite{long, mark, first}, []*pendingWrite{long, mark, first}},
+		{"a mark keeps its position", []*pendingWrite{long, decision, first}, []*pendingWrite{long, decision, first}},
 	} {
 		queue.writes = append(queue.writes, step.added...)
 		if actual := queue.takeGroup(); !slices.Equal(step.expected, actual) {

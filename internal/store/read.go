@@ -215,7 +215,7 @@ func (s *Store) notifyDamageHandler(ref blob.Ref, kind Kind) {
 }
 
 // SetDamageHandler sets the function that is called after a damaged blob has been dropped, and when Scrub
-// finds a damaged mark. It runs in the goroutine that found the damage.
+// finds a damaged decision. It runs in the goroutine that found the damage.
 func (s *Store) SetDamageHandler(handler func(ref blob.Ref, kind Kind)) {
 	s.damageHandler.Store(&handler)
 }

@@ -13,7 +13,7 @@ func TestReadByArrivalSkipsGapsAndDamagedRecords(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	claims := makeRecords(KindClaim, 0, 6, 100)
-	f.writeEach(t, LaneSmall, slices.Insert(slices.Clone(claims), 4, makeRecord(KindContent, 6, 2*maxSkippedBytes))...)
+	f.writeEach(t, PackClassSmall, slices.Insert(slices.Clone(claims), 4, makeRecord(KindContent, 6, 2*maxSkippedBytes))...)
 	f.flipRecordBit(t, fs, claims[1], recordHeaderSize)
 	var actual []blob.Ref
 	testutil.RequireNoError(t, f.ReadByArrival(listRefs(claims), func(_ blob.Ref, data []byte) bool {

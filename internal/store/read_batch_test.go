@@ -14,8 +14,8 @@ func TestAppendBlobsReturnsOnlyAVerifiedPrefix(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 1, 8, 100)
-	testutil.RequireNoError(t, f.writeLocal(LaneBulk, records[:6]...))
-	testutil.RequireNoError(t, f.writeLocal(LaneSmall, records[6]))
+	testutil.RequireNoError(t, f.writeLocal(PackClassBulk, records[:6]...))
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, records[6]))
 	requirePrefix := func(expectedCount, capacity int, requested []Record) {
 		t.Helper()
 		actual, sizes := f.AppendBlobs(append(make([]byte, 0, capacity), '!'), listRefs(requested))
@@ -37,7 +37,7 @@ func TestReadRunVisitsOnlyAVerifiedPrefix(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 1, 40, 300)
-	testutil.RequireNoError(t, f.writeLocal(LaneBulk, records[:39]...))
+	testutil.RequireNoError(t, f.writeLocal(PackClassBulk, records[:39]...))
 	requirePrefix := func(expectedCount int, requested []Record) {
 		t.Helper()
 		var actual [][]byte

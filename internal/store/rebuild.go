@@ -8,7 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/crashpoint"
 )
 
-// ownerRebuild passes the claims and marks that the index covers in one pack of the small lane to the
+// ownerRebuild passes the claims and decisions that the index covers in one pack of the small pack class to the
 // Indexer again, for the owners whose tables Open has cleared. It changes no location, except that it drops
 // damaged claims: each claim that stays indexed reaches the Indexer exactly once.
 type ownerRebuild struct {
@@ -48,8 +48,8 @@ func (r *ownerRebuild) addSpan(current *span) error {
 	case header.kind == KindContent || header.isOpaque():
 	case current.isIntact():
 		return r.addRecord(current.cloneRecord(), current.getLocation(r.pack.id))
-	case header.kind == KindMark:
-		r.store.recovery.report.addDamage(Damage{header.ref, KindMark})
+	case header.kind == KindDecision:
+		r.store.recovery.report.addDamage(Damage{header.ref, KindDecision})
 	default:
 		return r.dropClaim(header.ref, current.getLocation(r.pack.id))
 	}
@@ -101,7 +101,7 @@ func (r *ownerRebuild) commit() error {
 	}
 	var records []Record
 	for _, scanned := range r.entries {
-		if scanned.Kind == KindMark || scanned.previous == scanned.location {
+		if scanned.Kind == KindDecision || scanned.previous == scanned.location {
 			records = append(records, scanned.Record)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 type RecoveryReport struct {
 	// IsEmpty is true if the store has no blob.
 	IsEmpty bool
-	// MayLackClaims is true if durable data of the small lane is missing or damaged. A write that a
+	// MayLackClaims is true if durable data of the small pack class is missing or damaged. A write that a
 	// crash interrupted never sets it.
 	MayLackClaims bool
 	// IsRebuilt is true if the index covered no pack, so that all were replayed.
@@ -33,7 +33,7 @@ type RecoveryReport struct {
 	Damaged []Damage
 	// ReplayedBytes is the length of the pack data that the index did not cover.
 	ReplayedBytes int64
-	// RebuiltOwners names the owners that received the indexed claims and marks again.
+	// RebuiltOwners names the owners that received the indexed claims and decisions again.
 	RebuiltOwners []string
 }
 
@@ -43,7 +43,7 @@ func (r *RecoveryReport) addDamage(damage Damage) {
 	}
 }
 
-// Recover indexes the records that the index does not cover, all content before any claim or mark, rebuilds
+// Recover indexes the records that the index does not cover, all content before any claim or decision, rebuilds
 // the tables that Open has cleared, and installs indexer, which may be nil. Call it once, before the first write.
 func (s *Store) Recover(indexer Indexer) (RecoveryReport, error) {
 	if err := s.writes.begin(); err != nil {
@@ -82,15 +82,15 @@ func (s *Store) replayPacks() error {
 			s.recovery.report.RebuiltOwners = append(s.recovery.report.RebuiltOwners, owner.Name)
 		}
 	}
-	var lastRows [laneCount]*packRow
+	var lastRows [packClassCount]*packRow
 	for i := range rows {
 		row := &rows[i]
-		if row.name.lane == LaneSmall {
+		if row.name.packClass == PackClassSmall {
 			if err := s.replaySmallPack(*row, ends[i]); err != nil {
 				return fmt.Errorf("pack %s: %w", row.name, err)
 			}
 		}
-		row.cursor, lastRows[row.name.lane] = ends[i], row
+		row.cursor, lastRows[row.name.packClass] = ends[i], row
 	}
 	if err := s.recordOwnerVersions(s.recovery.staleOwners, !s.recovery.isIncomplete); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (s *Store) replayPacks() error {
 	return s.resumeWriting(lastRows)
 }
 
-// replaySmallPack passes the claims and marks of a pack, up to end, to the owners that lack them.
+// replaySmallPack passes the claims and decisions of a pack, up to end, to the owners that lack them.
 func (s *Store) replaySmallPack(row packRow, end int64) error {
 	if len(s.recovery.staleOwners) > 0 {
 		if err := s.rebuildOwners(row); err != nil {
@@ -123,8 +123,8 @@ func (s *Store) replaySmallPack(row packRow, end int64) error {
 	return err
 }
 
-// resumeWriting reopens the last pack of each lane, unless it is closed.
-func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
+// resumeWriting reopens the last pack of each pack class, unless it is closed.
+func (s *Store) resumeWriting(lastRows [packClassCount]*packRow) error {
 	if s.IsReadOnly() {
 		return nil
 	}
@@ -133,23 +133,23 @@ func (s *Store) resumeWriting(lastRows [laneCount]*packRow) error {
 	if err := s.directory.sync(); err != nil {
 		return err
 	}
-	for lane, row := range lastRows {
+	for packClass, row := range lastRows {
 		if row == nil || s.unreadablePacks[row.name] || s.manifest.getEntry(row.name).isClosed {
 			continue
 		}
 		file, err := s.openForAppending(row.name)
 		if isUnreadable(err) {
-			continue // The lane starts a new pack.
+			continue // The pack class starts a new pack.
 		} else if err != nil {
 			return err
 		}
-		s.writers[lane] = &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
-		if s.writers[lane].identity, err = s.directory.getPackIdentity(row.name); err != nil {
+		s.writers[packClass] = &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
+		if s.writers[packClass].identity, err = s.directory.getPackIdentity(row.name); err != nil {
 			return err
 		}
 	}
 	// Creating a pack takes four fsyncs, which the first edit should not wait for.
-	if _, err := s.getWriter(LaneSmall); err != nil && !platform.IsDiskFull(err) {
+	if _, err := s.getWriter(PackClassSmall); err != nil && !platform.IsDiskFull(err) {
 		return err
 	}
 	if err := s.manifest.save(); err != nil {
@@ -204,10 +204,10 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 	tail := newTailAnalysis(start, listed.intactLength)
 	batch := replayBatch{store: s, cursor: position{row.name.id, row.cursor}, maxCount: maxReplayContentCount}
 	err = s.openReplayWindow(row.name, size).scanSpans(start, func(current *span) error {
-		if !tail.addSpan(current) || !isReplayedAsContent(current.header, row.name.lane) {
+		if !tail.addSpan(current) || !isReplayedAsContent(current.header, row.name.packClass) {
 			return nil
 		}
-		if row.name.lane == LaneBulk && !tail.hasDamage() {
+		if row.name.packClass == PackClassBulk && !tail.hasDamage() {
 			batch.cursor.offset = current.start
 		}
 		return batch.add(current, nil)
@@ -228,17 +228,17 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 		return 0, err
 	}
 	end = max(tail.end, s.manifest.getEntry(row.name).closedLength) // covers reported damage, so that it is reported once
-	if row.name.lane == LaneBulk && end > start {
+	if row.name.packClass == PackClassBulk && end > start {
 		batch.cursor.offset = end
 	}
 	return end, batch.commit()
 }
 
 // isReplayedAsContent selects the pass that replays a record. An opaque record is counted by the pass that
-// moves the cursor of its lane.
-func isReplayedAsContent(header recordHeader, lane Lane) bool {
+// moves the cursor of its pack class.
+func isReplayedAsContent(header recordHeader, packClass PackClass) bool {
 	if header.isOpaque() {
-		return lane == LaneBulk
+		return packClass == PackClassBulk
 	}
 	return header.kind == KindContent
 }
@@ -274,7 +274,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 		s.logger.Warn("skipped a damaged record", "pack", row.name, "ref", damage.Ref)
 		report.addDamage(damage)
 	}
-	if row.name.lane == LaneSmall && tail.mayLackClaims() {
+	if row.name.packClass == PackClassSmall && tail.mayLackClaims() {
 		s.logger.Warn("pack has a damaged claim or record header", "pack", row.name)
 		report.MayLackClaims = true
 		if err := s.reportClaimLoss(); err != nil {
@@ -296,7 +296,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 	return nil
 }
 
-// replayClaims indexes the claims and marks from the cursor of a pack to end.
+// replayClaims indexes the claims and decisions from the cursor of a pack to end.
 func (s *Store) replayClaims(row packRow, end int64) error {
 	start := max(row.cursor, packHeaderSize)
 	if end <= start {
@@ -305,7 +305,7 @@ func (s *Store) replayClaims(row packRow, end int64) error {
 	batch := replayBatch{store: s, cursor: position{row.name.id, start}, maxCount: maxReplayClaimCount}
 	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name)}
 	err := s.openReplayWindow(row.name, end).scanSpans(start, func(current *span) error {
-		if isReplayedAsContent(current.header, LaneSmall) || !current.isIntact() {
+		if isReplayedAsContent(current.header, PackClassSmall) || !current.isIntact() {
 			return nil
 		}
 		if isOrphan, err := orphans.isOrphan(current); isOrphan || err != nil {

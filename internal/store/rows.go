@@ -101,15 +101,15 @@ type packRow struct {
 	cursor int64
 	// blobCount and blobBytes count the blobs whose location is in this pack.
 	blobCount, blobBytes int64
-	// markBytes is the length of the marks and the opaque records, with their headers.
-	markBytes int64
+	// decisionBytes is the length of the decisions and the opaque records, with their headers.
+	decisionBytes int64
 	// isDeleted makes an update delete the row.
 	isDeleted bool
 }
 
 // getLiveBytes returns the length of the records that compaction would keep.
 func (r packRow) getLiveBytes() int64 {
-	return r.blobBytes + r.blobCount*recordHeaderSize + r.markBytes
+	return r.blobBytes + r.blobCount*recordHeaderSize + r.decisionBytes
 }
 
 func appendPackKey(buffer []byte, pack packName) []byte {
@@ -117,7 +117,7 @@ func appendPackKey(buffer []byte, pack packName) []byte {
 }
 
 func appendPackRow(buffer []byte, row packRow) []byte {
-	return appendIntegers(buffer, row.cursor, row.blobCount, row.blobBytes, row.markBytes)
+	return appendIntegers(buffer, row.cursor, row.blobCount, row.blobBytes, row.decisionBytes)
 }
 
 func decodePackRow(key, value []byte) (packRow, error) {
@@ -125,7 +125,7 @@ func decodePackRow(key, value []byte) (packRow, error) {
 	keyDecoder.ReadUint8()
 	row := packRow{
 		name: readPackName(keyDecoder), cursor: readInteger(decoder),
-		blobCount: readInteger(decoder), blobBytes: readInteger(decoder), markBytes: readInteger(decoder),
+		blobCount: readInteger(decoder), blobBytes: readInteger(decoder), decisionBytes: readInteger(decoder),
 	}
 	return row, errors.Join(keyDecoder.Finish(), decoder.Finish())
 }

@@ -17,7 +17,7 @@ type history struct {
 	attempted    []Record
 }
 
-// scriptedRun covers creation, both lanes, pack rotation, deduplication, stored pack data, index
+// scriptedRun covers creation, both pack classes, pack rotation, deduplication, stored pack data, index
 // flushes, compression, compaction, direct writes and a restart. It continues after errors.
 type scriptedRun struct {
 	fs    *faultfs.FS
@@ -34,8 +34,8 @@ func (r *scriptedRun) cloneAfterCrash(mode faultfs.CrashMode, seed uint64) (*fau
 	return r.fs.CloneAfterCrash(mode, seed), history{slices.Clone(r.history.acknowledged), slices.Clone(r.history.attempted)}
 }
 
-func (r *scriptedRun) writeRecords(lane Lane, records ...Record) {
-	r.writeRequest(WriteRequest{Lane: lane, Records: records, IsLocal: true})
+func (r *scriptedRun) writeRecords(packClass PackClass, records ...Record) {
+	r.writeRequest(WriteRequest{PackClass: packClass, Records: records, IsLocal: true})
 }
 
 func (r *scriptedRun) writeRequest(request WriteRequest) {
@@ -78,25 +78,25 @@ func (r *scriptedRun) runScript() {
 var errFalseClaimLoss = errors.New("MayLackClaims is set although no durable data was damaged")
 
 func (r *scriptedRun) runSession(seed int) {
-	claims, marks := makeRecords(KindClaim, seed, 8, 700), makeRecords(KindMark, seed, 2, 40)
+	claims, decisions := makeRecords(KindClaim, seed, 8, 700), makeRecords(KindDecision, seed, 2, 40)
 	files, chunks := makeRecords(KindContent, seed, 2, 34_000), makeRecords(KindContent, seed+10, 4, 1500)
 	large := makeRecord(KindContent, seed+20, minUnbufferedSize)
 	texts := []Record{makeTextRecord(seed, 3000), makeTextRecord(seed+1, 20_000), makeTextRecord(seed+2, 3000)}
-	r.writeRecords(LaneSmall, claims[0], claims[1], marks[0], claims[2])
+	r.writeRecords(PackClassSmall, claims[0], claims[1], decisions[0], claims[2])
 	var smallPack []byte
-	if writer := r.store.writers[LaneSmall]; writer != nil {
+	if writer := r.store.writers[PackClassSmall]; writer != nil {
 		smallPack, _ = r.fs.ReadFile(r.store.directory.getPackPath(writer.pack))
 	}
-	r.writeRecords(LaneSmall, wrapData(KindContent, smallPack[:min(len(smallPack), 3000)]), claims[3])
-	r.writeRecords(LaneBulk, large)
-	r.writeRecords(LaneSmall, files[0], claims[4], files[1], texts[0])
+	r.writeRecords(PackClassSmall, wrapData(KindContent, smallPack[:min(len(smallPack), 3000)]), claims[3])
+	r.writeRecords(PackClassBulk, large)
+	r.writeRecords(PackClassSmall, files[0], claims[4], files[1], texts[0])
 	r.err = errors.Join(r.err, r.store.index.flush())
-	r.writeRecords(LaneBulk, chunks[0], texts[1], chunks[1], texts[2], chunks[2])
-	r.writeRecords(LaneSmall, chunks[0], marks[1], claims[5])
+	r.writeRecords(PackClassBulk, chunks[0], texts[1], chunks[1], texts[2], chunks[2])
+	r.writeRecords(PackClassSmall, chunks[0], decisions[1], claims[5])
 	r.reclaimRecords(large, files[0], files[1], chunks[1], texts[2])
-	r.writeRecords(LaneBulk, chunks[1], chunks[3])
-	r.writeRecords(LaneSmall, claims[6:]...)
-	r.writeRequest(WriteRequest{Lane: LaneBulk, Records: makeRecords(KindContent, seed+30, 2, directAlignment), IsLocal: true, BypassesCache: true})
+	r.writeRecords(PackClassBulk, chunks[1], chunks[3])
+	r.writeRecords(PackClassSmall, claims[6:]...)
+	r.writeRequest(WriteRequest{PackClass: PackClassBulk, Records: makeRecords(KindContent, seed+30, 2, directAlignment), IsLocal: true, BypassesCache: true})
 }
 
 // requireRecovery opens a crashed disk and checks it against the history. It returns the history with
@@ -117,7 +117,7 @@ func requireRecovery(t *testing.T, fs *faultfs.FS, known history) (*fixture, his
 	for _, record := range known.attempted {
 		_, isPresent, err := f.Stat(record.Ref)
 		testutil.RequireNoError(t, err)
-		if record.Kind == KindMark {
+		if record.Kind == KindDecision {
 			isPresent = slices.Contains(log, record.Ref) || slices.Contains(listRefs(known.acknowledged), record.Ref)
 		}
 		if isPresent {
@@ -139,8 +139,8 @@ func requireFullRecovery(t *testing.T, fs *faultfs.FS, known history) {
 	run.store, run.history = requireRecovery(t, fs, known)
 	crashed, visible := run.cloneAfterCrash(faultfs.CrashDrop, 0)
 	second, _ := requireRecovery(t, crashed, visible)
-	run.writeRecords(LaneSmall, makeRecord(KindClaim, 1000, 100))
-	run.writeRecords(LaneBulk, makeRecord(KindContent, 1000, 100))
+	run.writeRecords(PackClassSmall, makeRecord(KindClaim, 1000, 100))
+	run.writeRecords(PackClassBulk, makeRecord(KindContent, 1000, 100))
 	crashed, visible = run.cloneAfterCrash(faultfs.CrashDrop, 0)
 	testutil.RequireNoError(t, errors.Join(run.err, second.Close(), run.store.Close(), crashed.RemoveAll(testIndexPath)))
 	rebuilt, _ := requireRecovery(t, crashed, visible)

@@ -28,7 +28,7 @@ type ScrubOptions struct {
 type ScrubReport struct {
 	// BlobCount and ByteCount count the records that were read and their payloads.
 	BlobCount, ByteCount int64
-	// Damaged lists the blobs that were dropped, and the damaged marks.
+	// Damaged lists the blobs that were dropped, and the damaged decisions.
 	Damaged []Damage
 }
 
@@ -119,9 +119,9 @@ func (p *scrubPass) verifySpan(pack packID, record *span) error {
 	if record.header.isOpaque() {
 		return nil
 	}
-	if record.header.kind == KindMark {
+	if record.header.kind == KindDecision {
 		if !record.isIntact() {
-			p.reportDamagedMark(record.header.ref)
+			p.reportDamagedDecision(record.header.ref)
 		}
 		return nil
 	}
@@ -134,12 +134,12 @@ func (p *scrubPass) verifySpan(pack packID, record *span) error {
 	return err
 }
 
-// reportDamagedMark can drop nothing: the mark stays in its pack, and is reported by each pass, until a compaction.
-func (p *scrubPass) reportDamagedMark(ref blob.Ref) {
+// reportDamagedDecision can drop nothing: the decision stays in its pack, and is reported by each pass, until a compaction.
+func (p *scrubPass) reportDamagedDecision(ref blob.Ref) {
 	if len(p.report.Damaged) < maxReportedDamage {
-		p.report.Damaged = append(p.report.Damaged, Damage{ref, KindMark})
+		p.report.Damaged = append(p.report.Damaged, Damage{ref, KindDecision})
 	}
-	p.store.notifyDamageHandler(ref, KindMark)
+	p.store.notifyDamageHandler(ref, KindDecision)
 }
 
 func (p *scrubPass) waitForLimiter(ctx context.Context) error {
@@ -179,7 +179,7 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 	} else if err == nil {
 		row, _ := p.store.locations.getPack(stored.pack)
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
-		return true, p.store.Write(context.Background(), WriteRequest{Lane: row.name.lane, IsLocal: true, Records: []Record{record}})
+		return true, p.store.Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
 	}
 	if !isDamage(err) && !platform.IsMediumError(err) {
 		return false, err

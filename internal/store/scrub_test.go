@@ -28,7 +28,7 @@ func TestScrubFindsEveryKindOfDamage(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 0, 16, minPackSize/4)
-	f.writeEach(t, LaneBulk, records...)
+	f.writeEach(t, PackClassBulk, records...)
 	f.requireScrubDamage(t)
 
 	path, _ := f.locateRecord(t, records[12])
@@ -60,7 +60,7 @@ func TestScrubFindsEveryKindOfDamage(t *testing.T) {
 func TestScrubIsRateLimitedAndResumesAfterRestart(t *testing.T) {
 	options := Options{FS: faultfs.New()}
 	f := openFixture(t, options)
-	f.writeEach(t, LaneBulk, makeRecords(KindContent, 0, 5, scrubStepSize)...)
+	f.writeEach(t, PackClassBulk, makeRecords(KindContent, 0, 5, scrubStepSize)...)
 	// The limiter allows one step, and refuses the second because the wait would pass the deadline.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()

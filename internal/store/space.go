@@ -14,12 +14,12 @@ const (
 
 // spacePolicy divides the end of the free space. Received content stops at reserve and local bulk
 // content at bulkFloor, which leaves room to compact a pack. Claims and local edits stop at editFloor,
-// which leaves room to flush the index. Marks are never refused, because freeing space needs them.
+// which leaves room to flush the index. Decisions are never refused, because freeing space needs them.
 type spacePolicy struct {
 	directory                     *packDirectory
 	ballast                       *ballast
 	reserve, bulkFloor, editFloor int64
-	// packSize is the length after which a lane starts a new pack.
+	// packSize is the length after which a pack class starts a new pack.
 	packSize int64
 }
 
@@ -57,9 +57,9 @@ func (p spacePolicy) getFreeBytes() int64 {
 // getFloor returns the free space that must remain after request has stored a record of this kind.
 func (p spacePolicy) getFloor(request *WriteRequest, kind Kind) int64 {
 	switch {
-	case kind == KindMark, request.UsesBallast:
+	case kind == KindDecision, request.UsesBallast:
 		return math.MinInt64
-	case kind == KindClaim, request.IsLocal && request.Lane == LaneSmall:
+	case kind == KindClaim, request.IsLocal && request.PackClass == PackClassSmall:
 		return p.editFloor
 	case request.IsLocal:
 		return p.bulkFloor

@@ -5,7 +5,7 @@
 //   - A record is fsynced before the index refers to it.
 //   - The index has no write-ahead log, so after a crash it holds a prefix of the committed batches.
 //     Each batch includes the pack offset that it covers, and Recover replays the rest.
-//   - Claims and marks are only in the small lane, whose groups commit serially.
+//   - Claims and decisions are only in the small pack class, whose groups commit serially.
 package store
 
 import (
@@ -24,14 +24,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/blob"
 )
 
-// Lane selects one of two independent sequences of packs, so that an edit never queues behind bulk content.
-type Lane uint8
+// PackClass selects one of two independent sequences of packs, so that an edit never queues behind bulk content.
+type PackClass uint8
 
-// The lanes.
+// The pack classes.
 const (
-	LaneSmall Lane = iota // claims, marks and small files
-	LaneBulk              // other content
-	laneCount
+	PackClassSmall PackClass = iota // claims, decisions and small files
+	PackClassBulk                   // other content
+	packClassCount
 )
 
 // Kind is the type of a record.
@@ -39,12 +39,12 @@ type Kind uint8
 
 // The record kinds.
 const (
-	KindContent Kind = iota // a chunk or a tree node
-	KindClaim               // a signed claim
-	KindMark                // an opaque local record: replayed in order, never deduplicated, not readable by ref
+	KindContent  Kind = iota // a chunk or a tree node
+	KindClaim                // a signed claim
+	KindDecision             // an opaque local record: replayed in order, never deduplicated, not readable by ref
 )
 
-// Record is one blob or mark. Ref is the hash of its plain bytes.
+// Record is one blob or decision. Ref is the hash of its plain bytes.
 type Record struct {
 	Kind Kind
 	Ref  blob.Ref
@@ -57,23 +57,23 @@ type Record struct {
 // WriteRequest is a list of records that become visible together. A crash may keep only some of them, but it keeps
 // no local claim without the content that precedes it in Records.
 type WriteRequest struct {
-	Lane    Lane
-	Records []Record
+	PackClass PackClass
+	Records   []Record
 	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
 	IsLocal bool
-	// YieldsToLocal lets later local requests without marks complete first.
+	// YieldsToLocal lets later local requests without decisions complete first.
 	YieldsToLocal bool
-	// UsesBallast treats the records like marks on a full disk. It is for the few bytes that freeing space needs.
+	// UsesBallast treats the records like decisions on a full disk. It is for the few bytes that freeing space needs.
 	UsesBallast bool
 	// BypassesCache is a hint that the records are large and will not be read soon, so they need no page cache.
 	BypassesCache bool
-	// MaxDelay, if positive, is how long the request waits for another one to start an fsync on its lane.
+	// MaxDelay, if positive, is how long the request waits for another one to start an fsync on its pack class.
 	MaxDelay time.Duration
 
-	packToClose packID // set by compaction: the lane stops appending to this pack
+	packToClose packID // set by compaction: the pack class stops appending to this pack
 }
 
-// Indexer receives each group of newly durable claims and marks, serially and in pack order, with the
+// Indexer receives each group of newly durable claims and decisions, serially and in pack order, with the
 // unindexed batch that commits their locations. It receives a claim that is already indexed only for
 // the owners of IsIndexing. A non-nil finish is called after the commit or the failure. Neither function may call Write or DropBlobs.
 type Indexer func(batch *pebble.Batch, records []Record) (finish func(commitErr error), err error)
@@ -127,8 +127,8 @@ type Store struct {
 	locations     *locationTable
 	handles       *handleCache
 	mediumHandles *handleCache // their reads bypass the page cache
-	queues        [laneCount]*commitQueue
-	writers       [laneCount]*packWriter // each is owned by the goroutine that runs its lane's queue
+	queues        [packClassCount]*commitQueue
+	writers       [packClassCount]*packWriter // each is owned by the goroutine that runs its pack class's queue
 	activeGroups  activeGroups
 	writes        operationTracker
 	operations    operationTracker // everything but writes; closed last, because the Indexer of a queued write reads
@@ -184,10 +184,10 @@ func (s *Store) open(options Options) (err error) {
 		s.space.ballast.release(metadataBytes)
 	}
 	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
-	for lane := range laneCount {
-		s.queues[lane] = &commitQueue{
+	for packClass := range packClassCount {
+		s.queues[packClass] = &commitQueue{
 			maxGroupBytes: min(maxGroupBytes, s.space.packSize),
-			commit:        func(writes []*pendingWrite) { s.commitGroup(lane, writes) },
+			commit:        func(writes []*pendingWrite) { s.commitGroup(packClass, writes) },
 		}
 	}
 	if s.manifest, err = readManifest(s.directory); err != nil {
@@ -230,7 +230,7 @@ func (s *Store) Close() error {
 	s.operations.refuseNew()
 	s.operations.running.Wait()
 	var err error
-	if writer := s.writers[LaneSmall]; writer != nil {
+	if writer := s.writers[PackClassSmall]; writer != nil {
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	}
 	if s.isRecovered.Load() {

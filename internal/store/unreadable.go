@@ -124,10 +124,10 @@ func (s *Store) skipUnreadablePack(pack packName, cause error) error {
 	}
 	s.unreadablePacks[pack] = true
 	s.logger.Error("skipped a pack until the next start", "pack", pack, "error", cause)
-	if pack.lane != LaneSmall {
+	if pack.packClass != PackClassSmall {
 		return nil
 	}
-	// The next start must pass this pack's marks to the owners before those of later packs.
+	// The next start must pass this pack's decisions to the owners before those of later packs.
 	s.recovery.isIncomplete, s.recovery.report.MayLackClaims = true, true
 	return errors.Join(s.recordOwnerVersions(s.owners, false), s.reportClaimLoss())
 }

@@ -24,20 +24,20 @@ func failSector(path string, badOffset int64) faultfs.Injector {
 }
 
 func TestBadSectorDuringRebuildCostsOnlyItsRecord(t *testing.T) {
-	for lane, kind := range map[Lane]Kind{LaneSmall: KindClaim, LaneBulk: KindContent} {
+	for packClass, kind := range map[PackClass]Kind{PackClassSmall: KindClaim, PackClassBulk: KindContent} {
 		for _, lostIndex := range []int{1, 2} {
 			fs := faultfs.New()
 			f := openTestStore(t, fs)
 			records := makeRecords(kind, 0, 3, 4*sectorSize)
-			f.writeEach(t, lane, records...)
+			f.writeEach(t, packClass, records...)
 			path, offset := f.locateRecord(t, records[lostIndex])
 			fs.SetInjector(failSector(path, offset+2*sectorSize))
 			f = f.reopenWithoutIndex(t, fs)
-			f.requireClaimLoss(t, lane == LaneSmall)
+			f.requireClaimLoss(t, packClass == PackClassSmall)
 			requireEqual(t, "Damaged", []Damage{{records[lostIndex].Ref, kind}}, f.report.Damaged)
 			f.requireAbsent(t, records[lostIndex])
 			f.requireStored(t, omitRecord(records, lostIndex)...)
-			f.writeEach(t, lane, records[lostIndex])
+			f.writeEach(t, packClass, records[lostIndex])
 			f.requireStored(t, records...)
 		}
 	}
@@ -46,16 +46,16 @@ func TestBadSectorDuringRebuildCostsOnlyItsRecord(t *testing.T) {
 func TestUnreadablePackIsSkippedAndReadAtTheNextStart(t *testing.T) {
 	for _, operationKind := range []faultfs.OperationKind{faultfs.OperationOpen, faultfs.OperationRead} {
 		for _, cause := range []error{syscall.EIO, syscall.EACCES} {
-			for lane, kind := range map[Lane]Kind{LaneSmall: KindClaim, LaneBulk: KindContent} {
-				t.Run(fmt.Sprint(operationKind, "/", cause, "/", lane), func(t *testing.T) {
+			for packClass, kind := range map[PackClass]Kind{PackClassSmall: KindClaim, PackClassBulk: KindContent} {
+				t.Run(fmt.Sprint(operationKind, "/", cause, "/", packClass), func(t *testing.T) {
 					fs := faultfs.New()
 					f := openTestStore(t, fs)
 					records := makeRecords(kind, 0, 3, minPackSize) // one in each pack
-					f.writeEach(t, lane, records...)
+					f.writeEach(t, packClass, records...)
 					path, _ := f.locateRecord(t, records[1])
 					fs.SetInjector(faultfs.FailAlways(operationKind, path, cause))
 					f = f.reopenWithoutIndex(t, fs)
-					f.requireClaimLoss(t, lane == LaneSmall)
+					f.requireClaimLoss(t, packClass == PackClassSmall)
 					f.requireStored(t, omitRecord(records, 1)...)
 					_, err := f.Compact(t.Context())
 					testutil.RequireNoError(t, errors.Join(err, f.Close()))
@@ -63,7 +63,7 @@ func TestUnreadablePackIsSkippedAndReadAtTheNextStart(t *testing.T) {
 					fs.SetInjector(nil)
 					f = openTestStore(t, fs)
 					f.requireStored(t, records...)
-					if lane == LaneSmall {
+					if packClass == PackClassSmall {
 						f.requireIndexed(t, records...)
 					}
 				})
@@ -108,12 +108,12 @@ func TestTransientErrorAtOpenKeepsTheIndex(t *testing.T) {
 }
 
 func TestMissingPackCostsOnlyItsBlobsAndMayReturn(t *testing.T) {
-	for _, lane := range []Lane{LaneSmall, LaneBulk} {
+	for _, packClass := range []PackClass{PackClassSmall, PackClassBulk} {
 		fs := faultfs.New()
 		f := openTestStore(t, fs)
 		indexed, chunks := writeOwnerHistory(t, f)
 		lost, remaining := chunks[:1], indexed
-		if lane == LaneSmall {
+		if packClass == PackClassSmall {
 			lost, remaining = indexed[:5], indexed[5:]
 		}
 		path, _ := f.locateRecord(t, lost[0])
@@ -125,7 +125,7 @@ func TestMissingPackCostsOnlyItsBlobsAndMayReturn(t *testing.T) {
 			return nil
 		})
 		f = openTestStore(t, fs)
-		f.requireClaimLoss(t, lane == LaneSmall)
+		f.requireClaimLoss(t, packClass == PackClassSmall)
 		requireEqual(t, "RemovalEpoch", 1, f.RemovalEpoch())
 		f.requireAbsent(t, lost...)
 		f.requireIndexed(t, remaining...)
@@ -139,12 +139,12 @@ func TestMissingPackCostsOnlyItsBlobsAndMayReturn(t *testing.T) {
 	}
 }
 
-func TestScrubReportsDamagedMark(t *testing.T) {
+func TestScrubReportsDamagedDecision(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
-	claim, mark := makeRecord(KindClaim, 0, 100), makeRecord(KindMark, 0, 100)
-	f.writeEach(t, LaneSmall, claim, mark)
+	claim, decision := makeRecord(KindClaim, 0, 100), makeRecord(KindDecision, 0, 100)
+	f.writeEach(t, PackClassSmall, claim, decision)
 	f.flipRecordBit(t, fs, claim, getEncodedSize(claim)+recordHeaderSize)
-	f.requireScrubDamage(t, mark)
-	requireEqual(t, "Damaged", []Damage{{mark.Ref, KindMark}}, f.reopenWithoutIndex(t, fs).report.Damaged)
+	f.requireScrubDamage(t, decision)
+	requireEqual(t, "Damaged", []Damage{{decision.Ref, KindDecision}}, f.reopenWithoutIndex(t, fs).report.Damaged)
 }

@@ -21,7 +21,7 @@ func TestVerifyBlobsReportsAbsentAndDamagedBlobs(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 0, 13, minPackSize/4)
-	f.writeEach(t, LaneBulk, records[:12]...)
+	f.writeEach(t, PackClassBulk, records[:12]...)
 	f.flipRecordBit(t, fs, records[1], recordHeaderSize)
 	f.flipRecordBit(t, fs, records[2], 5) // the payload is intact, so the record is written again
 	path, _ := f.locateRecord(t, records[4])
@@ -36,7 +36,7 @@ func TestVerificationReadsTheMediumUnderThePageCache(t *testing.T) {
 			disk := testutil.MountDisk(t, 32<<20, mountOptions)
 			f := openFixture(t, Options{Directory: disk.Directory})
 			records := makeRecords(KindContent, 0, 3, 300_000)
-			f.writeEach(t, LaneBulk, records...)
+			f.writeEach(t, PackClassBulk, records...)
 			f.requireFailedVerification(t, records)
 
 			f.requireStored(t, records...)

@@ -34,8 +34,8 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 	if err != nil {
 		return err
 	}
-	// On an idle lane the caller commits its own request, which saves two goroutine wake-ups.
-	queue := s.queues[request.Lane]
+	// On an idle pack class the caller commits its own request, which saves two goroutine wake-ups.
+	queue := s.queues[request.PackClass]
 	if queue.enqueue(write) && queue.commitOnce() {
 		go queue.commitAll()
 	}
@@ -51,14 +51,14 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests on one lane complete in the order of submission, except for YieldsToLocal.
+// block. Valid requests on one pack class complete in the order of submission, except for YieldsToLocal.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
 		done(err)
 		return
 	}
-	if queue := s.queues[request.Lane]; queue.enqueue(write) {
+	if queue := s.queues[request.PackClass]; queue.enqueue(write) {
 		go queue.commitAll()
 	}
 }
@@ -71,8 +71,8 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if err := s.checkWritable(); err != nil {
 		return nil, err
 	}
-	if request.Lane >= laneCount {
-		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.Lane)
+	if request.PackClass >= packClassCount {
+		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.PackClass)
 	}
 	write := &pendingWrite{WriteRequest: request, done: func(err error) {
 		done(err)
@@ -82,8 +82,8 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 		if len(record.Data) > blob.MaxSize {
 			return nil, errcode.TooLarge.Errorf("blob of %d bytes exceeds the maximum of %d", len(record.Data), blob.MaxSize)
 		}
-		if record.Kind > KindMark || (record.Kind != KindContent && request.Lane != LaneSmall) {
-			return nil, errcode.Invalid.Errorf("record kind %d is not allowed in the %s lane", record.Kind, request.Lane)
+		if record.Kind > KindDecision || (record.Kind != KindContent && request.PackClass != PackClassSmall) {
+			return nil, errcode.Invalid.Errorf("record kind %d is not allowed in the %s lane", record.Kind, request.PackClass)
 		}
 		if record.IsCompressed && (record.Kind != KindContent || record.Payload().PlainSize() == 0) {
 			return nil, errcode.Invalid.Errorf("compressed record %s must be content and state a valid size", record.Ref)
@@ -99,25 +99,25 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 func getEncodedSize(record Record) int64 { return recordHeaderSize + int64(len(record.Data)) }
 
 // commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
-func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
+func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
 	group := newGroup(writes)
-	s.activeGroups.register(lane, group)
-	defer s.activeGroups.register(lane, nil)
+	s.activeGroups.register(packClass, group)
+	defer s.activeGroups.register(packClass, nil)
 	err := s.index.waitForCapacity()
 	if err == nil {
 		err = s.selectEntries(group)
 	}
 	if err == nil && len(group.entries) > 0 {
 		release := s.compressEntries(group.entries)
-		err = s.appendGroup(lane, group)
+		err = s.appendGroup(packClass, group)
 		release()
 	}
 	if platform.IsReadOnlyDisk(err) {
 		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
 	}
 	for _, write := range writes {
-		if writer := s.writers[lane]; writer != nil && writer.pack.id == write.packToClose {
-			write.err = s.closeWriter(lane)
+		if writer := s.writers[packClass]; writer != nil && writer.pack.id == write.packToClose {
+			write.err = s.closeWriter(packClass)
 		}
 		if write.err == nil {
 			write.err = classifyError(err)
@@ -125,15 +125,15 @@ func (s *Store) commitGroup(lane Lane, writes []*pendingWrite) {
 	}
 }
 
-func (s *Store) appendGroup(lane Lane, group *group) error {
-	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindMark }) ||
+func (s *Store) appendGroup(packClass PackClass, group *group) error {
+	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindDecision }) ||
 		slices.ContainsFunc(group.writes, func(write *pendingWrite) bool { return write.UsesBallast }) {
 		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
 	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
 		s.space.ballast.restore()
 		s.compactionMutex.Unlock()
 	}
-	writer, err := s.getWriter(lane)
+	writer, err := s.getWriter(packClass)
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
 	}
@@ -151,22 +151,22 @@ func (s *Store) appendGroup(lane Lane, group *group) error {
 		// After a failed fsync the page cache can hold bytes that will never reach the disk, so no replay
 		// may trust them. If the manifest cannot be saved now, getWriter saves it before the next write.
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: previousLength, isClosed: true, closedLength: previousLength})
-		s.writers[lane] = nil
+		s.writers[packClass] = nil
 		s.logger.Error("closed a pack after a failed write", "pack", writer.pack, "error", errors.Join(err, writer.file.Close(), s.manifest.save()))
 		return fmt.Errorf("write pack %s: %w", writer.pack, err)
 	}
 	return nil
 }
 
-// getWriter returns the writer of lane, with a new pack if the last one is full or closed.
-func (s *Store) getWriter(lane Lane) (*packWriter, error) {
-	if writer := s.writers[lane]; writer != nil && writer.length < s.space.packSize {
+// getWriter returns the writer of pack class, with a new pack if the last one is full or closed.
+func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
+	if writer := s.writers[packClass]; writer != nil && writer.length < s.space.packSize {
 		return writer, nil
 	}
-	if err := s.closeWriter(lane); err != nil {
+	if err := s.closeWriter(packClass); err != nil {
 		return nil, err
 	}
-	pack := generatePackName(packID{sequence: s.directory.lastSequence.Add(1)}, lane)
+	pack := generatePackName(packID{sequence: s.directory.lastSequence.Add(1)}, packClass)
 	writer, err := createPack(s.directory, pack)
 	if err != nil {
 		return nil, err
@@ -177,17 +177,17 @@ func (s *Store) getWriter(lane Lane) (*packWriter, error) {
 		// The pack stays, because the manifest on disk may list it.
 		return nil, errors.Join(err, writer.file.Close())
 	}
-	s.writers[lane] = writer
+	s.writers[packClass] = writer
 	return writer, nil
 }
 
-// closeWriter ends the appends to the current pack of lane, if there is one.
-func (s *Store) closeWriter(lane Lane) error {
-	writer := s.writers[lane]
+// closeWriter ends the appends to the current pack of pack class, if there is one.
+func (s *Store) closeWriter(packClass PackClass) error {
+	writer := s.writers[packClass]
 	if writer == nil {
 		return nil
 	}
-	s.writers[lane] = nil
+	s.writers[packClass] = nil
 	s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	return writer.file.Close()
 }
@@ -259,7 +259,7 @@ func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error
 	for _, entry := range sorted {
 		switch {
 		case !entry.isBlob():
-			update.editRow(entry.location.pack).markBytes += recordHeaderSize + entry.location.size
+			update.editRow(entry.location.pack).decisionBytes += recordHeaderSize + entry.location.size
 		case entry.Kind == KindClaim || entry.previous.kind != KindClaim:
 			update.setLocation(entry.Ref, entry.previous, entry.location)
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
-// syncBlocker blocks the fsyncs of one lane until release is called, and counts them.
+// syncBlocker blocks the fsyncs of one pack class until release is called, and counts them.
 type syncBlocker struct {
 	blocked   chan struct{}
 	release   func()
@@ -69,14 +69,14 @@ func TestRoundTripOnRealDisk(t *testing.T) {
 		records = append(records, makeRecord(KindContent, size, size))
 	}
 	claims := makeRecords(KindClaim, 0, 3, 300)
-	testutil.RequireNoError(t, errors.Join(f.writeLocal(LaneBulk, records...), f.writeLocal(LaneSmall, claims...)))
+	testutil.RequireNoError(t, errors.Join(f.writeLocal(PackClassBulk, records...), f.writeLocal(PackClassSmall, claims...)))
 	if _, err := Open(options); err == nil {
 		t.Fatal("a second Open of the directory succeeded")
 	}
 	testutil.RequireNoError(t, f.Close())
 	_, err := f.Read(records[0].Ref)
 	testutil.RequireErrorIs(t, ErrClosed, err)
-	testutil.RequireErrorIs(t, ErrClosed, f.writeLocal(LaneSmall, claims...))
+	testutil.RequireErrorIs(t, ErrClosed, f.writeLocal(PackClassSmall, claims...))
 
 	f = openFixture(t, options)
 	requireEqual(t, "report", RecoveryReport{}, f.report)
@@ -90,11 +90,11 @@ func TestRoundTripOnRealDisk(t *testing.T) {
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	f := openTestStore(t, faultfs.New())
-	testutil.RequireErrorIs(t, errcode.TooLarge, f.writeLocal(LaneBulk, Record{Data: make([]byte, blob.MaxSize+1)}))
-	testutil.RequireErrorIs(t, errcode.TooLarge, f.writeLocal(LaneBulk, slices.Repeat([]Record{{Data: make([]byte, 1<<20)}}, 1024)...))
-	testutil.RequireErrorIs(t, errcode.Invalid, f.writeLocal(LaneBulk, makeRecord(KindClaim, 0, 10)))
-	testutil.RequireErrorIs(t, errcode.Invalid, f.writeLocal(laneCount))
-	testutil.RequireErrorIs(t, errDamaged, f.writeLocal(LaneSmall, Record{Ref: blob.Ref{1}, Data: []byte("other bytes")}))
+	testutil.RequireErrorIs(t, errcode.TooLarge, f.writeLocal(PackClassBulk, Record{Data: make([]byte, blob.MaxSize+1)}))
+	testutil.RequireErrorIs(t, errcode.TooLarge, f.writeLocal(PackClassBulk, slices.Repeat([]Record{{Data: make([]byte, 1<<20)}}, 1024)...))
+	testutil.RequireErrorIs(t, errcode.Invalid, f.writeLocal(PackClassBulk, makeRecord(KindClaim, 0, 10)))
+	testutil.RequireErrorIs(t, errcode.Invalid, f.writeLocal(packClassCount))
+	testutil.RequireErrorIs(t, errDamaged, f.writeLocal(PackClassSmall, Record{Ref: blob.Ref{1}, Data: []byte("other bytes")}))
 	requireEqual(t, "Stats", Stats{}, f.Stats())
 }
 
@@ -119,18 +119,18 @@ func TestQueuedRequestsShareOneSyncAndDeduplicate(t *testing.T) {
 	f.requireIndexed(t, claims...)
 }
 
-func TestSmallLaneOvertakesBulkWriteOfSameBlob(t *testing.T) {
+func TestSmallPackClassOvertakesBulkWriteOfSameBlob(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
-	f.writeEach(t, LaneBulk, makeRecord(KindContent, 0, 10))
+	f.writeEach(t, PackClassBulk, makeRecord(KindContent, 0, 10))
 	claim, content := makeRecord(KindClaim, 1, 100), makeRecord(KindContent, 2, 100)
 	blocker := blockSyncs(t, fs, "bulk")
-	result := f.submitRequest(WriteRequest{Lane: LaneBulk, Records: []Record{content, wrapData(KindContent, claim.Data)}})
+	result := f.submitRequest(WriteRequest{PackClass: PackClassBulk, Records: []Record{content, wrapData(KindContent, claim.Data)}})
 	<-blocker.blocked
-	f.writeEach(t, LaneSmall, content, claim)
+	f.writeEach(t, PackClassSmall, content, claim)
 	blocker.release()
 	testutil.RequireNoError(t, <-result)
-	f.writeEach(t, LaneSmall, claim)
+	f.writeEach(t, PackClassSmall, claim)
 	f.requireIndexed(t, claim)
 	f.requireConsistentIndex(t)
 }
@@ -138,13 +138,13 @@ func TestSmallLaneOvertakesBulkWriteOfSameBlob(t *testing.T) {
 func TestContentWithSameBytesDoesNotHideClaim(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
-	claims, mark := makeRecords(KindClaim, 0, 3, 100), makeRecord(KindMark, 0, 10)
-	f.writeEach(t, LaneBulk, wrapData(KindContent, claims[0].Data))
-	testutil.RequireNoError(t, f.writeLocal(LaneSmall, wrapData(KindContent, claims[1].Data), claims[0], mark, claims[1], mark, claims[2], wrapData(KindContent, claims[2].Data)))
+	claims, decision := makeRecords(KindClaim, 0, 3, 100), makeRecord(KindDecision, 0, 10)
+	f.writeEach(t, PackClassBulk, wrapData(KindContent, claims[0].Data))
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, wrapData(KindContent, claims[1].Data), claims[0], decision, claims[1], decision, claims[2], wrapData(KindContent, claims[2].Data)))
 	for range 2 {
-		f.writeEach(t, LaneSmall, claims...)
+		f.writeEach(t, PackClassSmall, claims...)
 		f.dropRecords(t, claims...)
-		f.requireIndexed(t, claims[0], mark, claims[1], mark, claims[2])
+		f.requireIndexed(t, claims[0], decision, claims[1], decision, claims[2])
 		requireEqual(t, "Stats", Stats{BlobCount: 3, StoredBytes: 300}, f.Stats())
 		f = f.reopenWithoutIndex(t, fs)
 	}
@@ -159,7 +159,7 @@ func TestMaxDelay(t *testing.T) {
 	defer cancel()
 	testutil.RequireErrorIs(t, context.DeadlineExceeded, f.Write(ctx, WriteRequest{Records: claims[4:], MaxDelay: time.Hour}))
 	f.requireIndexed(t, claims[0])
-	f.writeEach(t, LaneSmall, claims[2])
+	f.writeEach(t, PackClassSmall, claims[2])
 	testutil.RequireNoError(t, <-delayed)
 	f.requireIndexed(t, claims[:3]...)
 	delayed = f.submitRequest(WriteRequest{Records: claims[3:4], MaxDelay: time.Hour})
@@ -186,7 +186,7 @@ func TestConcurrentWritersStoreEachClaimOnce(t *testing.T) {
 	for writer := range 8 {
 		writers.Go(func() (err error) {
 			for i := range claims {
-				err = errors.Join(err, f.writeLocal(Lane(writer%2), chunks[i]), f.writeLocal(LaneSmall, claims[i]))
+				err = errors.Join(err, f.writeLocal(PackClass(writer%2), chunks[i]), f.writeLocal(PackClassSmall, claims[i]))
 			}
 			return err
 		})
@@ -210,9 +210,9 @@ func TestOpenPackHandlesAreBounded(t *testing.T) {
 	fs := faultfs.New()
 	f := openTestStore(t, fs)
 	records := makeRecords(KindContent, 0, 2*maxOpenPacks, minPackSize)
-	f.writeEach(t, LaneBulk, records...)
+	f.writeEach(t, PackClassBulk, records...)
 	f.requireStored(t, records...)
-	requireEqual(t, "open packs", maxOpenPacks+int(laneCount), fs.CountOpenFiles(".pack"))
+	requireEqual(t, "open packs", maxOpenPacks+int(packClassCount), fs.CountOpenFiles(".pack"))
 	testutil.RequireNoError(t, f.Close())
 	requireEqual(t, "open files after Close", 0, fs.CountOpenFiles(""))
 }
@@ -222,7 +222,7 @@ func TestAppendedBytesStartIndexFlush(t *testing.T) {
 	f := openTestStore(t, fs)
 	f.index.replayCost.Store(maxReplayCost - 1<<20)
 	blocker := blockSyncs(t, fs, ".sst")
-	f.writeEach(t, LaneBulk, makeRecord(KindContent, 0, 1<<20))
+	f.writeEach(t, PackClassBulk, makeRecord(KindContent, 0, 1<<20))
 	select {
 	case <-blocker.blocked:
 	case <-time.After(time.Minute):

@@ -33,8 +33,8 @@ type RevokedError struct{ error }
 // handshake is one side's state while a link opens:
 //
 //	dialer:   hello
-//	listener: hello, verdict
-//	dialer:   verdict
+//	listener: hello, decision
+//	dialer:   decision
 //
 // A proof is verified even if its sender is believed revoked, since it may hold the recovery statement
 // that reinstates it. A proof consists of catalog claims, so a refused dialer gets no hello.
@@ -90,7 +90,7 @@ func (h *handshake) runDialer(sequence uint64) error {
 	if err := h.readHello(h.readStep); err != nil {
 		return err
 	}
-	remoteRefusal := h.readVerdict()
+	remoteRefusal := h.readDecision()
 	refusal := h.verifyRemote()
 	switch {
 	case remoteRefusal != nil:
@@ -113,7 +113,7 @@ func (t *Transport) acceptLink(stream network.Stream) {
 		return
 	}
 	_ = stream.Close()
-	if !errors.Is(err, errRemoteIsDialing) { // The dialer of a duplicate closes it, once it has read the verdict.
+	if !errors.Is(err, errRemoteIsDialing) { // The dialer of a duplicate closes it, once it has read the decision.
 		t.options.Logger.Debug("inbound handshake failed", "device", h.device, "error", err)
 		p2phost.Abort(stream.Conn())
 	}
@@ -138,7 +138,7 @@ func (h *handshake) runListener() error {
 	if err := h.sendPackets(ownHello, h.encodeAcceptance(sequence)); err != nil {
 		return err
 	}
-	if err := h.readVerdict(); err != nil {
+	if err := h.readDecision(); err != nil {
 		return err
 	}
 	_ = h.stream.SetDeadline(time.Time{})
@@ -177,7 +177,7 @@ func (h *handshake) sendRefusal(reason error, timeout time.Duration) {
 	}
 }
 
-// readStep reads a hello or a verdict, in whose place the remote side may have sent a refusal.
+// readStep reads a hello or a decision, in whose place the remote side may have sent a refusal.
 func (h *handshake) readStep() ([]byte, error) {
 	packet, err := readPacket(h.stream, maxHelloSize)
 	if err != nil {
@@ -211,7 +211,7 @@ func (t *Transport) checkMesh(meshID blob.Ref) error {
 	return nil
 }
 
-func (h *handshake) readVerdict() error {
+func (h *handshake) readDecision() error {
 	data, err := h.readStep()
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ var errRemoteIsDialing = errors.New("the remote device is opening the link")
 //
 //   - A device starts no handshake while it is accepting one from the same remote device.
 //   - While its own handshake runs, the device with the lower id refuses the other's as a duplicate.
-//   - Each handshake message has a sequence number. A hello that was sent before the verdict that
+//   - Each handshake message has a sequence number. A hello that was sent before the decision that
 //     opened the current link is a late duplicate. A newer hello replaces that link, because its
 //     sender has lost the link or has found a better path.
 type linkTable struct {
@@ -40,7 +40,7 @@ type neighbor struct {
 	links         []*Link // Oldest first. A closed link stays until its session is closed.
 	isDialing     [2]bool // By dialMode.
 	isHandshaking bool    // An outbound handshake is running.
-	acceptCount   int     // Inbound handshakes that wait for the remote verdict.
+	acceptCount   int     // Inbound handshakes that wait for the remote decision.
 	dialError     error
 	isOutdated    bool // The device has dialed with protocol 1, which explains more than a failed dial to it.
 	search        relaySearch
@@ -177,7 +177,7 @@ func (table *linkTable) beginOutbound(ctx context.Context, device claim.DeviceID
 	return link, sequence, err
 }
 
-// beginInbound returns the sequence number of an accepting verdict, and the caller must decrement
+// beginInbound returns the sequence number of an accepting decision, and the caller must decrement
 // acceptCount. It returns 0 for a duplicate.
 func (table *linkTable) beginInbound(device claim.DeviceID, remote hello) (sequence uint64) {
 	table.mutex.Lock()

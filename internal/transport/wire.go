@@ -131,7 +131,7 @@ func decodeHello(data []byte) (hello, error) {
 	return decoded, decoder.Finish()
 }
 
-// acceptance is the value of a verdict that accepts the link.
+// acceptance is the value of a decision that accepts the link.
 type acceptance struct {
 	// sequence is 0 if the sender accepts the device but is opening a link to it itself.
 	sequence uint64

@@ -14,7 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
 )
 
-// derivedPattern matches what a peer inserts into the name of a conflict copy, orphan or cycle breaker.
+// derivedPattern matches what a peer inserts into the name of a conflict copy, orphan or cycle cycle root.
 var derivedPattern = regexp.MustCompile(`\.conflict-[0-9a-f]{12}`)
 
 // pathIndex finds the requests of a project by normalized path. Each list is ordered by Start.

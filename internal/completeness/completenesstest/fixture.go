@@ -84,10 +84,10 @@ func (f *Fixture) CloseStore() {
 
 func (f *Fixture) indexRecords(batch *pebble.Batch, records []store.Record) (func(error), error) {
 	var claims []*claim.Claim
-	var marks []store.Record
+	var nodeStates []store.Record
 	for _, record := range records {
-		if record.Kind == store.KindMark {
-			marks = append(marks, record)
+		if record.Kind == store.KindDecision {
+			nodeStates = append(nodeStates, record)
 			continue
 		}
 		decoded, err := claim.Decode(record.Data)
@@ -98,8 +98,8 @@ func (f *Fixture) indexRecords(batch *pebble.Batch, records []store.Record) (fun
 	indexed := f.Store.Index().NewIndexedBatch()
 	defer indexed.Close()
 	finishClaims, claimsErr := f.IndexClaims(indexed, claims)
-	finishMarks, marksErr := f.IndexMarks(indexed, marks)
-	return func(err error) { finishClaims(err); finishMarks(err) }, errors.Join(claimsErr, marksErr, batch.Apply(indexed, nil))
+	finishNodeStates, nodeStatesErr := f.IndexDecisions(indexed, nodeStates)
+	return func(err error) { finishClaims(err); finishNodeStates(err) }, errors.Join(claimsErr, nodeStatesErr, batch.Apply(indexed, nil))
 }
 
 // SignClaim returns a claim that gives each of roots to a file of its own.

@@ -86,8 +86,8 @@ func (s State) getClaimedLocation(permanode blob.Ref) (claim.Location, bool) {
 	return location, err == nil
 }
 
-// IsBreaker reports whether permanode is the member of a cycle that was moved last.
-func (s State) IsBreaker(permanode blob.Ref) bool {
+// IsCycleRoot reports whether permanode is the member of a cycle that was moved last.
+func (s State) IsCycleRoot(permanode blob.Ref) bool {
 	var chain []blob.Ref
 	next := permanode
 	for !slices.Contains(chain, next) {
@@ -111,7 +111,7 @@ func (s State) ResolveLocations() map[blob.Ref]claim.Location {
 		}
 		for !permanode.IsZero() && locations[permanode].Name == "" {
 			location, ok := s.getClaimedLocation(permanode)
-			if !ok || s.IsBreaker(permanode) {
+			if !ok || s.IsCycleRoot(permanode) {
 				location = claim.Location{Name: deriveName(location.Name, permanode)}
 			}
 			locations[permanode], permanode = location, location.Parent

@@ -186,7 +186,7 @@ func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Durati
 	type fingerprint struct{ size, modTime int64 }
 	var isBeingRead map[fingerprint]bool
 	return func(missing *plan.Node, age time.Duration) bool {
-		if missing.IsDirectory || missing.Synced.Stamp.Inode != 0 {
+		if missing.IsDirectory || missing.Synced.StatSignature.Inode != 0 {
 			return false
 		}
 		if isBeingRead == nil {
@@ -198,7 +198,7 @@ func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Durati
 				}
 			}
 		}
-		hasJob, isCandidate := isBeingRead[fingerprint{missing.Synced.Stamp.Size, missing.Synced.Stamp.ModTime}]
+		hasJob, isCandidate := isBeingRead[fingerprint{missing.Synced.StatSignature.Size, missing.Synced.StatSignature.ModTime}]
 		return isCandidate && (hasJob || age < maxAbsenceDelay)
 	}
 }
@@ -213,7 +213,7 @@ func (e *Engine) isMassDelete(fileCount int) bool {
 		return false
 	}
 	for record := range e.state.ScanRecords {
-		if node := e.trees.GetNode(record.ID); !record.Stamp.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
+		if node := e.trees.GetNode(record.ID); !record.StatSignature.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
 			if keptCount += e.countFiles(record.Content); keptCount >= deletedCount {
 				return false
 			}

@@ -140,8 +140,8 @@ func (r *round) findOwner(directory *plan.Node) *plan.Node {
 	if isKnown {
 		return owner
 	}
-	isSettled := directory.Synced != nil && directory.GetSyncedLocation() == directory.Local.Location && !directory.Local.IsMountPoint
-	if owner = r.findOwner(directory.Local.Parent); owner == nil && isSettled &&
+	isStable := directory.Synced != nil && directory.GetSyncedLocation() == directory.Local.Location && !directory.Local.IsMountPoint
+	if owner = r.findOwner(directory.Local.Parent); owner == nil && isStable &&
 		(r.options.Units.HasBundleName(directory.Local.Name) || r.findIncomingBundle(directory) != nil || r.findRenamedBundle(directory) != nil) {
 		owner = directory
 	}
@@ -212,7 +212,7 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 		conversion.ProjectPath = r.getRemotePath(attempt.location)
 	}
 	info, err := r.statEntry(at)
-	if err != nil || info.Kind != localfs.KindUnit || plan.GetSettleDelay(r.now, info.Stamp) > 0 {
+	if err != nil || info.Kind != localfs.KindUnit || plan.GetDebounceInterval(r.now, info.StatSignature) > 0 {
 		return errors.Join(err, localfs.ErrChanged)
 	}
 	r.describeDescendants(directory, "", &conversion, attempt)
@@ -235,7 +235,7 @@ func (r *round) describeDescendants(directory *plan.Node, path string, conversio
 	for _, node := range r.trees.ListChildren(directory) {
 		attempt.found.addNode(node, r.state.Header.Recovery)
 		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) {
-			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), Stamp: local.Stamp, Content: *local.Content})
+			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), StatSignature: local.StatSignature, Content: *local.Content})
 		}
 		if node.SyncedParent != directory {
 			continue

@@ -18,8 +18,8 @@ type diskResult struct {
 	// intent is the record that is saved while the outcome is unknown.
 	intent        *state.Record
 	temporaryName string
-	// before is the stamp of the staged or renamed leaf, and after describes the entry that results.
-	before localfs.Stamp
+	// before is the stat signature of the staged or renamed leaf, and after describes the entry that results.
+	before localfs.StatSignature
 	after  localfs.Info
 	// isAttempted reports that the visible entry may have changed, whatever err is.
 	isAttempted bool
@@ -58,7 +58,7 @@ func (r *round) addDiskTask(added *task) {
 	case node.IsDirectory:
 		added.err = r.removeSystemFiles(node)
 	default:
-		added.localName, added.err = node.Local.LocalName, r.options.Leaves.CheckIdle(added.getSource(), node.Local.Stamp)
+		added.localName, added.err = node.Local.LocalName, r.options.Leaves.CheckIdle(added.getSource(), node.Local.StatSignature)
 	}
 	isSameName := added.Kind == plan.KindRename && added.source == added.destination && added.localName == node.Local.LocalName
 	switch {
@@ -169,14 +169,14 @@ func buildDiskIntent(planned *task) *state.Record {
 		record := &state.Record{
 			ID: node.ID, Parent: node.Remote.Parent.ID, Name: node.Remote.Name, LocalName: planned.localName, Version: node.Remote.Version, Doubt: state.DoubtContent,
 		}
-		if record.Stamp.Size, record.Stamp.ModTime = record.Content.Root.Size, record.Content.ModTime; node.IsDirectory {
-			record.Stamp.Kind = localfs.KindDirectory
+		if record.StatSignature.Size, record.StatSignature.ModTime = record.Content.Root.Size, record.Content.ModTime; node.IsDirectory {
+			record.StatSignature.Kind = localfs.KindDirectory
 		}
 		return record
 	}
 	record := *node.Synced
 	switch record.Doubt = state.DoubtContent; {
-	case planned.Kind == plan.KindRename && record.Stamp.Inode != 0:
+	case planned.Kind == plan.KindRename && record.StatSignature.Inode != 0:
 		record.Doubt = state.DoubtPresence
 	case planned.Kind == plan.KindInstall:
 		record.Intended = new(node.Remote.Version)
@@ -289,7 +289,7 @@ func (e *Engine) statEntry(at leaf.Location) (localfs.Info, error) {
 // runTask changes only the disk and next.
 func (r *round) runTask(next *task) (err error) {
 	node, leaves := next.Node, r.options.Leaves
-	// Without inode numbers, another file with the same stamp may have taken the name since the read.
+	// Without inode numbers, another file with the same stat signature may have taken the name since the read.
 	if node.Local != nil && node.Local.Inode == 0 && node.Local.FileID != 0 {
 		if actual, err := next.source.Stat(node.Local.LocalName); err != nil || actual.FileID != node.Local.FileID {
 			return cmp.Or(err, localfs.ErrChanged)
@@ -301,13 +301,13 @@ func (r *round) runTask(next *task) (err error) {
 	case next.Kind == plan.KindRemove:
 		at := next.getSource()
 		at.IsPurged = r.isSyncedPurged(node)
-		return leaves.Remove(at, node.Local.Stamp)
+		return leaves.Remove(at, node.Local.StatSignature)
 	case next.Kind == plan.KindCreateDirectory:
 		err = next.destination.CreateDirectory(next.localName)
 	case next.Kind == plan.KindInstall && node.Local == nil:
 		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, nil)
 	case next.Kind == plan.KindInstall:
-		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, &node.Local.Stamp)
+		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, &node.Local.StatSignature)
 	case next.Kind == plan.KindSetMetadata:
 		err = r.setMetadata(next)
 	default:
@@ -332,7 +332,7 @@ func (r *round) renameLocal(next *task) error {
 	if err != nil || actual.Kind != expected.Kind || actual.Inode != expected.Inode {
 		return cmp.Or(err, localfs.ErrChanged)
 	}
-	if next.before = actual.Stamp; next.source == next.destination && next.localName == expected.LocalName {
+	if next.before = actual.StatSignature; next.source == next.destination && next.localName == expected.LocalName {
 		return nil // The substitute of the previous name is the new name.
 	}
 	return r.renameEntry(next.Node, next.getSource(), next.getDestination())
@@ -341,20 +341,20 @@ func (r *round) renameLocal(next *task) error {
 // setMetadata leaves next.before zero after a new mtime, which would hide a concurrent write.
 func (r *round) setMetadata(next *task) error {
 	local, synced, value := next.Node.Local, next.Node.Synced.Content, next.Node.Remote.Content
-	if err := r.options.Leaves.CheckIdle(next.getSource(), local.Stamp); err != nil {
+	if err := r.options.Leaves.CheckIdle(next.getSource(), local.StatSignature); err != nil {
 		return err
 	}
-	if next.before = local.Stamp; value.IsExecutable != synced.IsExecutable {
+	if next.before = local.StatSignature; value.IsExecutable != synced.IsExecutable {
 		// Not every disk stores the bit.
 		if next.source.SetExecutable(local.LocalName, value.IsExecutable) == nil {
 			actual, _ := next.source.Stat(local.LocalName)
 			next.before.IsExecutable = actual.IsExecutable
 		}
 	}
-	if value.ModTime == synced.ModTime || plan.HasModTime(local.Stamp, value.ModTime) {
+	if value.ModTime == synced.ModTime || plan.HasModTime(local.StatSignature, value.ModTime) {
 		return nil
 	}
-	next.before = localfs.Stamp{}
+	next.before = localfs.StatSignature{}
 	return next.source.SetModTime(local.LocalName, time.Unix(0, value.ModTime))
 }
 
@@ -406,15 +406,15 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
 		record.SetVersion(node.Remote.Version)
-		record.Stamp = cmp.Or(done.before, local.Stamp)
+		record.StatSignature = cmp.Or(done.before, local.StatSignature)
 	}
-	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.Stamp && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
+	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.StatSignature && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
 	case node.IsDirectory:
-		record.Stamp, local.IsMountPoint, local.Volume = local.Stamp, record.IsMountPoint, record.Volume
-	case isUnchanged && local.EqualsAfterRename(done.before) && !plan.CanHideWrite(r.options.Now(), local.Stamp):
-		record.Stamp, local.Content = local.Stamp, &record.Content
+		record.StatSignature, local.IsMountPoint, local.Volume = local.StatSignature, record.IsMountPoint, record.Volume
+	case isUnchanged && local.EqualsAfterRename(done.before) && !plan.CanHideWrite(r.options.Now(), local.StatSignature):
+		record.StatSignature, local.Content = local.StatSignature, &record.Content
 	case isUnchanged:
-		record.Stamp.ChangeTime = 0 // That makes it differ from the disk, also after a restart.
+		record.StatSignature.ChangeTime = 0 // That makes it differ from the disk, also after a restart.
 	}
 	return &record
 }

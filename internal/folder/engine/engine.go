@@ -83,7 +83,7 @@ type Engine struct {
 	marker          string
 	isMarkerDurable bool
 	rules           atomic.Pointer[ignore.Rules]
-	rulesStamp      localfs.Stamp
+	rulesSignature  localfs.StatSignature
 
 	scanner   scanner
 	scheduler *scheduler
@@ -198,7 +198,7 @@ func (e *Engine) newPlanner() *plan.Planner {
 }
 
 func (e *Engine) finishStep() error {
-	if e.isSettled() {
+	if e.isStable() {
 		e.endRecovery()
 	}
 	if e.state.HasChanges() {
@@ -217,8 +217,8 @@ func (e *Engine) finishStep() error {
 	return nil
 }
 
-// isSettled reports whether every known change has been observed and planned.
-func (e *Engine) isSettled() bool {
+// isStable reports whether every known change has been observed and planned.
+func (e *Engine) isStable() bool {
 	return e.scanner.isComplete() && !e.scheduler.hasQueuedNodes() && e.absences.dueTime.IsZero()
 }
 

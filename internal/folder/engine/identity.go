@@ -60,7 +60,7 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 // taken. That ancestor then needs a node of its own, below which the entry is observed again.
 func (o *localObserver) disownAncestor(local *plan.Local) bool {
 	for ancestor := local.Parent; ancestor.Local != nil; ancestor = ancestor.Local.Parent {
-		if ancestor.Synced != nil && ancestor.Local.Inode != ancestor.Synced.Stamp.Inode && local.Inode != 0 &&
+		if ancestor.Synced != nil && ancestor.Local.Inode != ancestor.Synced.StatSignature.Inode && local.Inode != 0 &&
 			findVolume(ancestor.SyncedParent) == findVolume(local.Parent) && o.hasIdentity(ancestor, local) {
 			o.scanner.markLocal(ancestor.Local.Parent, ancestor.Local.LocalName, hintNone)
 			o.removeLocal(ancestor, hintNone)
@@ -86,7 +86,7 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 	case local.IsMountPoint || local.Kind == localfs.KindSpecial:
 		return nil
 	case local.Inode != 0:
-		return plan.FindNode(o.trees.FindByIdentity(local.Stamp), func(node *plan.Node) bool {
+		return plan.FindNode(o.trees.FindByIdentity(local.StatSignature), func(node *plan.Node) bool {
 			return o.isMoveCandidate(node, local) && o.hasIdentity(node, local) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				info, err := parent.Stat(node.Local.LocalName)
 				return (err == nil && info.Inode == local.Inode) || (err != nil && !isRace(err))
@@ -101,7 +101,7 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 			// Children that the folder may have moved one by one are no evidence. Nor are twins, against a directory that has the name already.
 			sample := o.state.ListChildren(node.ID, probeSize)
 			isAmbiguous := !slices.ContainsFunc(sample, func(child *state.Record) bool { return child.Doubt == state.DoubtNone }) ||
-				(hasOccupant && slices.ContainsFunc(sample, func(child *state.Record) bool { return o.state.HasTwins(child.Stamp) }))
+				(hasOccupant && slices.ContainsFunc(sample, func(child *state.Record) bool { return o.state.HasTwins(child.StatSignature) }))
 			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.mayBeUnmoved(node, opened) })
 			})
@@ -129,7 +129,7 @@ func findVolume(directory *plan.Node) *plan.Node {
 
 // hasIdentity tells a renamed entry from a new one that reuses the inode of a deleted one.
 func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
-	recorded := node.Synced.Stamp
+	recorded := node.Synced.StatSignature
 	recorded.IsExecutable = local.IsExecutable
 	switch {
 	case recorded.Inode != local.Inode:
@@ -137,14 +137,14 @@ func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
 	case !node.IsDirectory:
 		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone
 		isOlder := local.BirthTime != 0 && local.BirthTime <= recorded.ChangeTime && recorded.Kind == local.Kind && local.Kind == localfs.KindFile
-		return !isRebound && (isOlder || (recorded.EqualsAfterRename(local.Stamp) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)))
+		return !isRebound && (isOlder || (recorded.EqualsAfterRename(local.StatSignature) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)))
 	case local.BirthTime != 0:
 		return local.BirthTime <= recorded.ChangeTime
 	}
 	return recorded.ModTime == local.ModTime || o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
 		return slices.ContainsFunc(o.state.ListChildren(node.ID, sampleSize), func(child *state.Record) bool {
 			info, err := opened.Stat(child.LocalName)
-			return err == nil && info.Inode == child.Stamp.Inode
+			return err == nil && info.Inode == child.StatSignature.Inode
 		})
 	})
 }
@@ -185,14 +185,14 @@ func (e *Engine) hasRecordedChildren(node *plan.Node, opened localfs.Directory) 
 func (e *Engine) mayBeUnmoved(node *plan.Node, opened localfs.Directory) bool {
 	sample := e.state.ListChildren(node.ID, probeSize)
 	present := selectPresent(sample, opened)
-	return 2*len(present) > len(sample) || slices.ContainsFunc(present, func(child *state.Record) bool { return !child.Stamp.IsDirectory() })
+	return 2*len(present) > len(sample) || slices.ContainsFunc(present, func(child *state.Record) bool { return !child.StatSignature.IsDirectory() })
 }
 
 // selectPresent returns the records whose names opened has, with the same kind and, for a file, size and mtime.
 func selectPresent(records []*state.Record, opened localfs.Directory) (present []*state.Record) {
 	for _, child := range records {
 		info, err := opened.Stat(child.LocalName)
-		if err == nil && info.Kind == child.Stamp.Kind && (info.IsDirectory() || (info.Size == child.Stamp.Size && info.ModTime == child.Stamp.ModTime)) {
+		if err == nil && info.Kind == child.StatSignature.Kind && (info.IsDirectory() || (info.Size == child.StatSignature.Size && info.ModTime == child.StatSignature.ModTime)) {
 			present = append(present, child)
 		}
 	}
@@ -208,7 +208,7 @@ func (e *Engine) probeDirectory(opened localfs.Directory, depth int) (candidates
 	for _, name := range names[:min(len(names), probeSize)] {
 		var children []*plan.Node
 		if info, err := opened.Stat(name); err == nil && !info.IsDirectory() {
-			children = e.trees.FindByIdentity(info.Stamp)
+			children = e.trees.FindByIdentity(info.StatSignature)
 		} else if err == nil && depth > 1 && !hasDescended {
 			hasDescended = e.inspectDirectory(opened, name, func(child localfs.Directory) bool {
 				children = e.probeDirectory(child, depth-1)
@@ -270,7 +270,7 @@ func (o *localObserver) isMountMissing(node *plan.Node, local *plan.Local) bool 
 	}
 	// A new volume hides the recorded files; nobody has deleted them.
 	if local != nil && local.IsMountPoint && node.Synced != nil && node.IsDirectory && !node.Local.IsMountPoint && !node.Synced.IsMountPoint &&
-		(local.Inode != node.Synced.Stamp.Inode || local.Device != o.parent.info.Device) {
+		(local.Inode != node.Synced.StatSignature.Inode || local.Device != o.parent.info.Device) {
 		o.startRecovery(node)
 	}
 	return false

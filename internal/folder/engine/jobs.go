@@ -30,11 +30,11 @@ func (p *pin) release() {
 	}
 }
 
-// jobKey identifies what a job does. A read has a stamp, and a write has a parent and a value.
+// jobKey identifies what a job does. A read has a stat signature, and a write has a parent and a value.
 type jobKey struct {
-	stamp  localfs.Stamp
-	parent *plan.Node
-	value  claim.Content
+	signature localfs.StatSignature
+	parent    *plan.Node
+	value     claim.Content
 }
 
 // job reads or stages one large leaf while steps go on. It changes no tree and no visible file.
@@ -48,7 +48,7 @@ type job struct {
 	isFinished bool
 	content    claim.Content
 	pin        *pin
-	staged     localfs.Stamp
+	staged     localfs.StatSignature
 	err        error
 	elapsed    time.Duration
 }
@@ -75,7 +75,7 @@ func (e *Engine) startJob(node, parent *plan.Node, key jobKey, transfer func(con
 	started, w := &job{node: node, key: key, cancel: cancel, temporaryName: localfs.NewTemporaryName()}, e.scheduler.openWork(node)
 	w.job, e.jobs.isOwnedName[started.temporaryName] = started, true
 	steps, rootInfo := listSteps(parent), e.root.info
-	e.options.Jobs.Submit(max(key.stamp.Size, key.value.Root.Size), w.lane == laneUrgent, func() {
+	e.options.Jobs.Submit(max(key.signature.Size, key.value.Root.Size), w.priority == priorityUrgent, func() {
 		if startTime := e.options.Now(); ctx.Err() == nil {
 			started.err = e.runInDirectory(rootInfo, steps, func(opened *directory) error { return transfer(ctx, started, opened) })
 			started.elapsed = e.options.Now().Sub(startTime)
@@ -107,10 +107,10 @@ func (e *Engine) runInDirectory(rootInfo localfs.Info, steps []pathStep, run fun
 func (e *Engine) startRead(operation plan.Operation) {
 	node := operation.Node
 	local, known := node.Local, describeNode(node)
-	e.startJob(node, local.Parent, jobKey{stamp: local.Stamp}, func(ctx context.Context, running *job, parent *directory) (err error) {
+	e.startJob(node, local.Parent, jobKey{signature: local.StatSignature}, func(ctx context.Context, running *job, parent *directory) (err error) {
 		at := parent.completeLocation(known, local.LocalName, local.Name)
 		running.pin = newPin(e.options.Project.NewWriter())
-		if running.content, err = e.options.Leaves.Read(ctx, at, leaf.ReadOptions{Expected: local.Stamp, AllowsWriter: operation.AllowsWriter}, running.pin.writer); err != nil {
+		if running.content, err = e.options.Leaves.Read(ctx, at, leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: operation.AllowsWriter}, running.pin.writer); err != nil {
 			return err
 		}
 		return running.pin.writer.Flush(ctx)
@@ -148,7 +148,7 @@ func (e *Engine) collectJobs() {
 	}
 }
 
-// finishRead gives node the value that its present stamp had.
+// finishRead gives node the value that its present stat signature had.
 func (e *Engine) finishRead(node *plan.Node, content claim.Content, pinned *pin) {
 	w, local := e.scheduler.openWork(node), *node.Local
 	w.pin.release()

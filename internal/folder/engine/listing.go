@@ -67,14 +67,14 @@ func excludeItems[Item any](items []Item, isExcluded []bool) (others []Item) {
 	return others
 }
 
-// isLocalUnchanged reports whether the disk has a recorded file with its stamp. It is safe for concurrent use.
+// isLocalUnchanged reports whether the disk has a recorded file with its stat signature. It is safe for concurrent use.
 func (e *Engine) isLocalUnchanged(parent *directory, record *state.Record, lacksSidecars bool) bool {
-	if record.Stamp.Kind != localfs.KindFile || record.Doubt != state.DoubtNone || record.IsIgnored || record.LocalName != record.Name || e.isIgnored(parent.path, record.Name, false) {
+	if record.StatSignature.Kind != localfs.KindFile || record.Doubt != state.DoubtNone || record.IsIgnored || record.LocalName != record.Name || e.isIgnored(parent.path, record.Name, false) {
 		return false
 	}
 	at := parent.completeLocation(leaf.Location{Known: record.Content, Remote: record.Content, LacksSidecars: lacksSidecars}, record.LocalName, record.Name)
 	info, err := e.statEntry(at)
-	return err == nil && info.Stamp == record.Stamp && !info.IsOutdated && e.options.Leaves.FindOwner(at) == record.LocalName
+	return err == nil && info.StatSignature == record.StatSignature && !info.IsOutdated && e.options.Leaves.FindOwner(at) == record.LocalName
 }
 
 // isRemoteUnchanged reports whether entry is what plan.Trees.AssumeSynced makes of record, and the store has its content.

@@ -105,7 +105,7 @@ func (e *Engine) hasRecordedFiles(parent state.ID, opened localfs.Directory, emp
 			switch {
 			case checkedCount == sampleSize:
 				return
-			case !record.Stamp.IsDirectory():
+			case !record.StatSignature.IsDirectory():
 				if checkedCount++; opened != nil && hasEntryOfSize(opened, record) {
 					foundCount++
 				}
@@ -129,7 +129,7 @@ func (e *Engine) hasRecordedFiles(parent state.ID, opened localfs.Directory, emp
 
 func hasEntryOfSize(parent localfs.Directory, record *state.Record) bool {
 	info, err := parent.Stat(record.LocalName)
-	return err == nil && (info.Size == record.Stamp.Size || info.IsDirectory())
+	return err == nil && (info.Size == record.StatSignature.Size || info.IsDirectory())
 }
 
 // commitRecords commits the state with a new marker.

@@ -23,7 +23,7 @@ type localObserver struct {
 	listing map[string]bool
 	// realNames maps substitutes to the names of the remote children. It is nil until one is needed.
 	realNames map[string]string
-	// verifiesTwins makes the files be read whose stamp could be another file's.
+	// verifiesTwins makes the files be read whose stat signature could be another file's.
 	verifiesTwins bool
 	// lacksSidecars reports that the scan which is being observed has listed no name of a sidecar file.
 	lacksSidecars bool
@@ -202,7 +202,7 @@ func (o *localObserver) observeAbsence(node *plan.Node, hint hint) *plan.Node {
 func (o *localObserver) reportUnreadable(node *plan.Node, local *plan.Local, err error) *plan.Node {
 	if node == nil {
 		// The placeholder matches no record and no remote entry.
-		node, local.Info = o.trees.NewNode(false), localfs.Info{Stamp: localfs.Stamp{Kind: localfs.KindSpecial}}
+		node, local.Info = o.trees.NewNode(false), localfs.Info{StatSignature: localfs.StatSignature{Kind: localfs.KindSpecial}}
 		o.trees.SetLocal(node, local)
 	}
 	o.setObstacle(node, o.classifyError(err, 0))
@@ -264,7 +264,7 @@ func (e *Engine) noteOrigin(node *plan.Node, hint hint, isLiveParent bool) {
 }
 
 func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint) {
-	if node.Synced == nil || local.Size <= node.Synced.Stamp.Size {
+	if node.Synced == nil || local.Size <= node.Synced.StatSignature.Size {
 		node.GrowthTime = time.Time{}
 	} else if node.GrowthTime.IsZero() {
 		node.GrowthTime = o.now
@@ -283,7 +283,7 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 		}
 	} else {
 		local.Content = o.findKnownContent(node, last, local, hint)
-		isChanged = isChanged || previous.Stamp != local.Stamp || previous.Content != local.Content || local.IsOutdated || previous.HasOnlyIgnoredFiles != local.HasOnlyIgnoredFiles
+		isChanged = isChanged || previous.StatSignature != local.StatSignature || previous.Content != local.Content || local.IsOutdated || previous.HasOnlyIgnoredFiles != local.HasOnlyIgnoredFiles
 	}
 	if o.trees.SetLocal(node, local); node.Obstacle != nil {
 		o.setObstacle(node, nil)
@@ -298,7 +298,7 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 		o.scanner.markLocal(previous.Parent, previous.LocalName, hint)
 		o.releaseName(previous)
 	}
-	if !node.IsDirectory && (last == nil || last.Stamp != local.Stamp || local.Content == nil) {
+	if !node.IsDirectory && (last == nil || last.StatSignature != local.StatSignature || local.Content == nil) {
 		o.releaseWork(node)
 	}
 	if node.Synced != nil || previous == nil || hint == hintWrite {
@@ -314,14 +314,14 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 
 // markHardLinks schedules the other names of a file, which get no event of their own.
 func (e *Engine) markHardLinks(node *plan.Node) {
-	for _, other := range e.trees.FindByIdentity(node.Local.Stamp) {
+	for _, other := range e.trees.FindByIdentity(node.Local.StatSignature) {
 		if other != node && other.Local != nil {
 			e.scanner.markLocal(other.Local.Parent, other.Local.LocalName, hintRelated)
 		}
 	}
 }
 
-// findKnownContent returns the value of a leaf if its stamp vouches for it, or else nil. last is the
+// findKnownContent returns the value of a leaf if its stat signature vouches for it, or else nil. last is the
 // previous local side, which may be nil.
 func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Local, hint hint) *claim.Content {
 	switch {
@@ -329,7 +329,7 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 		return nil
 	case local.Inode == 0 && (hint == hintEvent || (node.IsStored && last.FileID != local.FileID) || (o.verifiesTwins && o.mayHaveTwin(local))):
 		return nil
-	case last.Stamp == local.Stamp:
+	case last.StatSignature == local.StatSignature:
 		return last.Content
 	case !o.isMetadataEvent(last, local, hint):
 		return nil
@@ -339,19 +339,19 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 	return &value
 }
 
-// mayHaveTwin reports whether another file may have the stamp of local. A twin that was never recorded
+// mayHaveTwin reports whether another file may have the stat signature of local. A twin that was never recorded
 // is unknown, so all small files count in a directory that has changed since the last session.
 func (o *localObserver) mayHaveTwin(local *plan.Local) bool {
 	hasChanged := o.parent.isRoot || o.parent.info.ModTime+int64(plan.CoarseTimeStep) >= o.scanner.lastSessionTime
-	return (hasChanged && local.Size <= o.options.MaxInlineSize) || o.state.HasTwins(local.Stamp)
+	return (hasChanged && local.Size <= o.options.MaxInlineSize) || o.state.HasTwins(local.StatSignature)
 }
 
 // isMetadataEvent reports whether a new ctime comes from a rename or a change of attributes. A program
 // can write and then restore the mtime, so that is known only while every write raises an event.
 func (o *localObserver) isMetadataEvent(last, local *plan.Local, hint hint) bool {
-	expected := last.Stamp
+	expected := last.StatSignature
 	expected.IsExecutable = local.IsExecutable
-	return hint == hintEvent && local.Kind == localfs.KindFile && local.Size > o.options.MaxInlineSize && expected.EqualsAfterRename(local.Stamp) &&
+	return hint == hintEvent && local.Kind == localfs.KindFile && local.Size > o.options.MaxInlineSize && expected.EqualsAfterRename(local.StatSignature) &&
 		!local.HasHardLinks && local.BirthTime <= last.ChangeTime && o.scanner.startTime.IsZero() && o.options.Watcher.Err() == nil
 }
 

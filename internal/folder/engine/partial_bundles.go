@@ -72,7 +72,7 @@ func (r *round) prepareRename(at leaf.Location, attempt *conversionAttempt) (err
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return r.options.Leaves.CheckIdle(at, attempt.Info.Stamp)
+	return r.options.Leaves.CheckIdle(at, attempt.Info.StatSignature)
 }
 
 // renamePartialCopy gives the local directory a conflict name, under which it is published as a new bundle. At its

@@ -114,7 +114,7 @@ func (e *Engine) resolveIntents() error {
 		case intent.IsDelete:
 			e.state.SetRecord(record.ID, nil)
 		default:
-			if record.Claim.IsZero() && !record.Stamp.IsDirectory() {
+			if record.Claim.IsZero() && !record.StatSignature.IsDirectory() {
 				record.Claim, record.Timestamp, record.IsOwn = written.Claim, written.Timestamp, true
 			}
 			e.state.SetRecord(record.ID, record)
@@ -191,7 +191,7 @@ func (e *Engine) findCopiedVersion(node *plan.Node, permanodes []blob.Ref) *stat
 		return nil
 	}
 	versions := slices.DeleteFunc(mirror.ListVersions(permanodes), func(version namespace.Version) bool {
-		return (isReplay && !e.isLaterVersion(version)) || plan.IsSavedAgain(e.state.Header, node.Local.Stamp, version.Content.ModTime)
+		return (isReplay && !e.isLaterVersion(version)) || plan.IsSavedAgain(e.state.Header, node.Local.StatSignature, version.Content.ModTime)
 	})
 	index := slices.IndexFunc(versions, func(version namespace.Version) bool { return plan.HasEqualBytes(version.Content, *node.Local.Content) })
 	if index < 0 {
@@ -253,7 +253,7 @@ func (e *Engine) detectReplay() {
 		record := *node.Synced
 		record.Doubt = max(record.Doubt, state.DoubtLocation)
 		if slices.ContainsFunc(mirror.ListVersions([]blob.Ref{record.Permanode}), func(version namespace.Version) bool {
-			return e.isLaterVersion(version) && version.Claim != record.Claim && cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == node.Local.Size && plan.HasModTime(node.Local.Stamp, version.Content.ModTime)
+			return e.isLaterVersion(version) && version.Claim != record.Claim && cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == node.Local.Size && plan.HasModTime(node.Local.StatSignature, version.Content.ModTime)
 		}) {
 			record.Doubt = state.DoubtContent
 		}
@@ -279,14 +279,14 @@ func (e *Engine) isRolledBack(node *plan.Node) bool {
 		parent := node.SyncedParent
 		info, isKnown := e.root.info, parent.IsRoot()
 		if !isKnown && parent.Local != nil && parent.Local.FileID != 0 {
-			info, isKnown = parent.Local.Info, parent.Local.Inode == parent.Synced.Stamp.Inode
+			info, isKnown = parent.Local.Info, parent.Local.Inode == parent.Synced.StatSignature.Inode
 		}
-		return isKnown && info.Inode != 0 && info.ModTime < info.ChangeTime && info.ModTime < synced.Stamp.ChangeTime
+		return isKnown && info.Inode != 0 && info.ModTime < info.ChangeTime && info.ModTime < synced.StatSignature.ChangeTime
 	case node.IsDirectory || local.IsSpecial() || !node.IsOnDisk():
 		return false
 	case e.isUnitRolledBack(node):
 		return true
-	case synced != nil && (local.Kind == localfs.KindUnit || local.ModTime == synced.Stamp.ModTime):
+	case synced != nil && (local.Kind == localfs.KindUnit || local.ModTime == synced.StatSignature.ModTime):
 		return false
 	case synced != nil:
 		permanodes = []blob.Ref{synced.Permanode}
@@ -297,7 +297,7 @@ func (e *Engine) isRolledBack(node *plan.Node) bool {
 	}
 	return slices.ContainsFunc(e.remote.mirror.ListVersions(permanodes), func(version namespace.Version) bool {
 		return cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == local.Size && version.Content.ModTime < e.getLastSessionTime() &&
-			plan.HasModTime(local.Stamp, version.Content.ModTime) && !e.isLaterVersion(version) && !e.remote.mirror.IsCurrent(version) && (synced == nil || version.Claim != synced.Claim)
+			plan.HasModTime(local.StatSignature, version.Content.ModTime) && !e.isLaterVersion(version) && !e.remote.mirror.IsCurrent(version) && (synced == nil || version.Claim != synced.Claim)
 	})
 }
 

@@ -44,7 +44,7 @@ func (r *round) guardRemoval(operation plan.Operation) plan.Operation {
 // hasListedFile reports whether the remote tree still has a recorded leaf.
 func (e *Engine) hasListedFile() bool {
 	for record := range e.state.ScanRecords {
-		if node := e.trees.GetNode(record.ID); !record.Stamp.IsDirectory() && !record.IsIgnored && (node == nil || node.Remote != nil) {
+		if node := e.trees.GetNode(record.ID); !record.StatSignature.IsDirectory() && !record.IsIgnored && (node == nil || node.Remote != nil) {
 			return true
 		}
 	}

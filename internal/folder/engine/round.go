@@ -82,7 +82,7 @@ func (e *Engine) runRound() error {
 		directories: map[*plan.Node]*directory{}, unsynced: nodeSet{},
 	}
 	defer r.closeDirectories()
-	r.planLane(e.scheduler.selectLane())
+	r.planPriority(e.scheduler.selectPriority())
 	for _, phase := range []func() error{r.readLeaves, r.applyRecords, r.publishChanges, r.changeDisk, r.finishConversions, r.syncDirectories} {
 		if err := e.getQueryError(); err != nil {
 			return err
@@ -98,11 +98,11 @@ func (e *Engine) runRound() error {
 	return nil
 }
 
-func (r *round) planLane(lane lane) {
+func (r *round) planPriority(priority priority) {
 	// The project may be ahead of its events. An edit or a move must be planned from where its entry is now.
 	var nodes []*plan.Node
 	for limit := r.limiter.getLimit(r.now); len(nodes) < limit; {
-		node := r.scheduler.takeNode(lane)
+		node := r.scheduler.takeNode(priority)
 		if node == nil {
 			break
 		}
@@ -114,7 +114,7 @@ func (r *round) planLane(lane lane) {
 	r.planner = r.newPlanner()
 	for index, node := range nodes {
 		if len(r.directories) >= r.options.WorkerCount+minRoundDirectories || r.byteCount >= maxRoundBytes {
-			r.scheduler.returnNodes(lane, nodes[index:])
+			r.scheduler.returnNodes(priority, nodes[index:])
 			break
 		}
 		r.planNode(node)
@@ -160,11 +160,11 @@ func (r *round) awaitJob(operation plan.Operation) bool {
 	node, key, activity := operation.Node, jobKey{}, "being read into the store"
 	switch operation.Kind {
 	case plan.KindRead:
-		key.stamp = node.Local.Stamp
+		key.signature = node.Local.StatSignature
 	case plan.KindInstall:
 		key.parent, key.value, activity = node.GetLocation().Parent, node.Remote.Content, "being written to the disk"
 	}
-	if max(key.stamp.Size, key.value.Root.Size) <= r.options.MaxInlineSize {
+	if max(key.signature.Size, key.value.Root.Size) <= r.options.MaxInlineSize {
 		r.discardJob(node)
 		return false
 	}
@@ -249,7 +249,7 @@ func (r *round) addTask(added *task) {
 		r.addDiskTask(added)
 	}
 	isEdit := added.Kind == plan.KindPublishContent || (added.Kind == plan.KindInstall && node.Local != nil)
-	if isEdit && r.scheduler.lastLane == laneUrgent {
+	if isEdit && r.scheduler.lastPriority == priorityUrgent {
 		r.limiter.lastEditTime = r.now
 	}
 }
@@ -314,7 +314,7 @@ func (r *round) readLeaves() error {
 	shared := r.options.Project.NewWriter()
 	_ = r.runInParallel(len(reads), func(index int) error {
 		if read, local := reads[index], reads[index].Node.Local; read.err == nil {
-			options := leaf.ReadOptions{Expected: local.Stamp, AllowsWriter: read.AllowsWriter}
+			options := leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: read.AllowsWriter}
 			read.content, read.err = r.options.Leaves.Read(r.ctx, read.source.getLocation(local.LocalName, local.Name, read.Node), options, shared)
 		}
 		return nil

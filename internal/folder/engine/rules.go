@@ -23,17 +23,17 @@ import (
 func (e *Engine) GetRules() *ignore.Rules { return e.rules.Load() }
 
 // loadRules reads the ignore rules if they have changed. While the file is being saved it may be
-// empty or absent, so the previous rules stay until it has settled.
+// empty or absent, so the previous rules stay until it has become stable.
 func (e *Engine) loadRules() error {
 	info, err := e.root.Stat(ignore.FileName)
-	isSettling := info.Size == 0 && plan.GetSettleDelay(e.now, info.Stamp) > 0
+	isDebouncing := info.Size == 0 && plan.GetDebounceInterval(e.now, info.StatSignature) > 0
 	if errors.Is(err, fs.ErrNotExist) {
 		info, err = localfs.Info{}, nil
-		isSettling = e.rulesStamp != info.Stamp && nil != e.trees.FindInGroup(plan.Location{Parent: e.trees.Root, Name: ignore.FileName}, func(node *plan.Node) bool {
+		isDebouncing = e.rulesSignature != info.StatSignature && nil != e.trees.FindInGroup(plan.Location{Parent: e.trees.Root, Name: ignore.FileName}, func(node *plan.Node) bool {
 			return node.Synced != nil && node.Synced.Name == ignore.FileName
 		})
 	}
-	if err == nil && e.GetRules() != nil && (info.Stamp == e.rulesStamp || isSettling) {
+	if err == nil && e.GetRules() != nil && (info.StatSignature == e.rulesSignature || isDebouncing) {
 		return nil
 	}
 	if info.Size > ignore.MaxFileSize {
@@ -44,7 +44,7 @@ func (e *Engine) loadRules() error {
 		return fmt.Errorf("read the ignore rules: %w", err)
 	}
 	header, digest := &e.state.Header, blob.ComputeRef([]byte(text)).String()
-	if e.rulesStamp = info.Stamp; e.GetRules() != nil && digest == header.RulesDigest {
+	if e.rulesSignature = info.StatSignature; e.GetRules() != nil && digest == header.RulesDigest {
 		return nil
 	}
 	// A file that was ignored has no record, and may be an old copy.
@@ -83,7 +83,7 @@ func (e *Engine) reviewIgnored(parent *directory) {
 		// An event may have been observed since the rules changed.
 		occupant := e.findOccupant(parent.node, record.LocalName)
 		e.trees.SetSynced(node, &record)
-		if e.trees.AssumeSynced(node); record.Stamp.Inode == 0 && !node.IsDirectory {
+		if e.trees.AssumeSynced(node); record.StatSignature.Inode == 0 && !node.IsDirectory {
 			e.invalidateContent(node)
 		}
 		if e.scheduler.notifyChange(node); occupant != nil && occupant.Synced == nil {

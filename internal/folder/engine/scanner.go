@@ -32,7 +32,7 @@ const (
 	maxUrgentCount = 64
 )
 
-// hint is what is known about a local name besides its stamp. Each value includes the lesser ones.
+// hint is what is known about a local name besides its stat signature. Each value includes the lesser ones.
 type hint uint8
 
 const (
@@ -348,7 +348,7 @@ func (e *Engine) hasNewListing(opened *directory, names []string) bool {
 		}
 	}
 	previous := e.scanner.listingDigests[opened.node]
-	if e.scanner.listingDigests[opened.node] = cmp.Or(digest, 1); !opened.isRoot && plan.CanHideWrite(e.now, opened.info.Stamp) {
+	if e.scanner.listingDigests[opened.node] = cmp.Or(digest, 1); !opened.isRoot && plan.CanHideWrite(e.now, opened.info.StatSignature) {
 		delete(e.scanner.listingDigests, opened.node)
 	}
 	return previous != cmp.Or(digest, 1)

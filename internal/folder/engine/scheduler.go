@@ -14,18 +14,18 @@ type nodeSet map[*plan.Node]struct{}
 
 func (s nodeSet) listNodes() []*plan.Node { return plan.SortNodes(slices.Collect(maps.Keys(s))) }
 
-// lane is a priority class. Rounds alternate between the lanes, so an edit waits for at most one round of an import.
-type lane uint8
+// priority selects a queue. Rounds alternate between the priorities, so an edit waits for at most one round of an import.
+type priority uint8
 
 const (
-	laneBulk lane = iota
-	laneUrgent
-	laneCount
+	priorityBulk priority = iota
+	priorityUrgent
+	priorityCount
 )
 
 // work is what the engine holds for a node whose sides differ.
 type work struct {
-	lane     lane
+	priority priority
 	isQueued bool
 	// wait is nil unless the node's last plan was to wait.
 	wait       *plan.Wait
@@ -60,11 +60,11 @@ func (h *timerHeap) Pop() any {
 type scheduler struct {
 	works map[*plan.Node]*work
 	// queues and timers can have entries that no longer apply.
-	queues      [laneCount][]*plan.Node
-	queuedCount int
-	lastLane    lane
-	timers      timerHeap
-	conditions  [plan.ConditionCount]nodeSet
+	queues       [priorityCount][]*plan.Node
+	queuedCount  int
+	lastPriority priority
+	timers       timerHeap
+	conditions   [plan.ConditionCount]nodeSet
 	// idleNodes were found to need nothing.
 	idleNodes []*plan.Node
 
@@ -99,7 +99,7 @@ func (s *scheduler) hasQueuedNodes() bool { return s.queuedCount > 0 }
 // enqueueNode makes a round plan node.
 func (s *scheduler) enqueueNode(node *plan.Node) {
 	if w := s.openWork(node); !w.isQueued {
-		w.isQueued, s.queues[w.lane] = true, append(s.queues[w.lane], node)
+		w.isQueued, s.queues[w.priority] = true, append(s.queues[w.priority], node)
 		s.queuedCount++
 	}
 }
@@ -108,11 +108,11 @@ func (s *scheduler) enqueueNode(node *plan.Node) {
 func (s *scheduler) makeUrgent(node *plan.Node) {
 	for ; node != nil && !node.IsRoot(); node = node.GetLocation().Parent {
 		w := s.works[node]
-		if w == nil || w.lane == laneUrgent {
+		if w == nil || w.priority == priorityUrgent {
 			return
 		}
-		if w.lane = laneUrgent; w.isQueued {
-			s.queues[laneUrgent] = append(s.queues[laneUrgent], node)
+		if w.priority = priorityUrgent; w.isQueued {
+			s.queues[priorityUrgent] = append(s.queues[priorityUrgent], node)
 		}
 	}
 }
@@ -143,28 +143,28 @@ func (s *scheduler) wakeNodes(set *nodeSet) {
 	*set = nil
 }
 
-func (s *scheduler) selectLane() lane {
-	if s.lastLane = laneUrgent - s.lastLane; s.peekNode(s.lastLane) == nil {
-		s.lastLane = laneUrgent - s.lastLane
+func (s *scheduler) selectPriority() priority {
+	if s.lastPriority = priorityUrgent - s.lastPriority; s.peekNode(s.lastPriority) == nil {
+		s.lastPriority = priorityUrgent - s.lastPriority
 	}
-	return s.lastLane
+	return s.lastPriority
 }
 
-func (s *scheduler) peekNode(lane lane) *plan.Node {
-	for queue := &s.queues[lane]; len(*queue) > 0; *queue = (*queue)[1:] {
-		if w := s.works[(*queue)[0]]; w != nil && w.isQueued && w.lane == lane {
+func (s *scheduler) peekNode(priority priority) *plan.Node {
+	for queue := &s.queues[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
+		if w := s.works[(*queue)[0]]; w != nil && w.isQueued && w.priority == priority {
 			return (*queue)[0]
 		}
 	}
-	s.queues[lane] = nil
+	s.queues[priority] = nil
 	return nil
 }
 
-// takeNode returns nil if the lane is empty.
-func (s *scheduler) takeNode(lane lane) *plan.Node {
-	node := s.peekNode(lane)
+// takeNode returns nil if the priority is empty.
+func (s *scheduler) takeNode(priority priority) *plan.Node {
+	node := s.peekNode(priority)
 	if node != nil {
-		s.works[node].isQueued, s.queues[lane] = false, s.queues[lane][1:]
+		s.works[node].isQueued, s.queues[priority] = false, s.queues[priority][1:]
 		s.queuedCount--
 	}
 	return node
@@ -229,7 +229,7 @@ func (s *scheduler) takeDueNode(now time.Time) *plan.Node {
 func (s *scheduler) markIdle(node *plan.Node) {
 	s.setWait(node, nil)
 	if s.idleNodes = append(s.idleNodes, node); !s.works[node].isQueued {
-		s.works[node].lane = laneBulk
+		s.works[node].priority = priorityBulk
 	}
 }
 
@@ -258,12 +258,12 @@ func (s *scheduler) listWaiting(causes ...plan.Cause) (nodes []*plan.Node) {
 	return plan.SortNodes(nodes)
 }
 
-// returnNodes puts taken nodes back at the front of their lane.
-func (s *scheduler) returnNodes(lane lane, nodes []*plan.Node) {
-	rest := s.queues[lane]
-	s.queues[lane] = nil
+// returnNodes puts taken nodes back at the front of their priority.
+func (s *scheduler) returnNodes(priority priority, nodes []*plan.Node) {
+	rest := s.queues[priority]
+	s.queues[priority] = nil
 	for _, node := range nodes {
 		s.enqueueNode(node)
 	}
-	s.queues[lane] = append(s.queues[lane], rest...)
+	s.queues[priority] = append(s.queues[priority], rest...)
 }

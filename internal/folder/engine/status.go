@@ -118,6 +118,6 @@ func getReportedPath(node *plan.Node, cause plan.Cause) string {
 
 func (e *Engine) reportProgress() {
 	e.scheduler.updateStatus(func(status *Status) {
-		status.IsIdle, status.HeldDeleteCount, status.IsRollbackHeld = e.isSettled(), e.absences.heldCount, e.state.Header.IsRollbackHeld
+		status.IsIdle, status.HeldDeleteCount, status.IsRollbackHeld = e.isStable(), e.absences.heldCount, e.state.Header.IsRollbackHeld
 	})
 }

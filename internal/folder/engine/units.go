@@ -117,14 +117,14 @@ func (e *Engine) countFiles(value claim.Content) int {
 // Their sizes and mtimes need not equal those of a version, because a checkpoint or a reader changes them.
 func (e *Engine) isUnitRolledBack(node *plan.Node) bool {
 	synced, local := node.Synced, node.Local
-	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.Stamp.ChangeTime {
+	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.StatSignature.ChangeTime {
 		return false
 	}
-	hasChanged := local.Size != synced.Stamp.Size || !plan.HasModTime(local.Stamp, synced.Stamp.ModTime)
+	hasChanged := local.Size != synced.StatSignature.Size || !plan.HasModTime(local.StatSignature, synced.StatSignature.ModTime)
 	if local.Kind == localfs.KindUnit {
 		return hasChanged
 	}
-	return (hasChanged || local.Signature != synced.Stamp.Signature) && e.options.Units.IsStoredDatabase(synced.Content)
+	return (hasChanged || local.Signature != synced.StatSignature.Signature) && e.options.Units.IsStoredDatabase(synced.Content)
 }
 
 // findCopiedBundle returns the index of a version whose members differ from those of the local bundle at most

@@ -49,7 +49,7 @@ func (Files) Read(ctx context.Context, at Location, options ReadOptions, writer 
 	if err != nil {
 		return value, err
 	}
-	if actual, err := at.Parent.Stat(at.Name); err != nil || actual.Stamp != expected {
+	if actual, err := at.Parent.Stat(at.Name); err != nil || actual.StatSignature != expected {
 		return value, cmp.Or(err, localfs.ErrChanged)
 	}
 	return value, nil
@@ -63,7 +63,7 @@ func readFile(ctx context.Context, at Location, options ReadOptions, writer Writ
 	}
 	defer file.Close()
 	expected := options.Expected
-	if actual, err := file.Stat(); err != nil || actual.Stamp != expected {
+	if actual, err := file.Stat(); err != nil || actual.StatSignature != expected {
 		return tree.Root{}, cmp.Or(err, localfs.ErrChanged)
 	}
 	if !options.AllowsWriter && file.HasWriter() {
@@ -83,10 +83,10 @@ func readFile(ctx context.Context, at Location, options ReadOptions, writer Writ
 }
 
 // Stage implements Handler.
-func (f Files) Stage(ctx context.Context, at Location, temporaryName string, value claim.Content, open OpenTree) (localfs.Stamp, error) {
+func (f Files) Stage(ctx context.Context, at Location, temporaryName string, value claim.Content, open OpenTree) (localfs.StatSignature, error) {
 	reader, err := open(value.Root)
 	if err != nil {
-		return localfs.Stamp{}, err
+		return localfs.StatSignature{}, err
 	}
 	defer reader.Close()
 	if value.IsSymlink {
@@ -104,7 +104,7 @@ func (f Files) Stage(ctx context.Context, at Location, temporaryName string, val
 	if err = cmp.Or(err, statErr); err != nil {
 		_ = f.CleanUp(at.Parent, temporaryName) // The next listing tries again.
 	}
-	return info.Stamp, err
+	return info.StatSignature, err
 }
 
 func createSymlink(parent localfs.Directory, name string, reader io.Reader, size int64) error {
@@ -137,12 +137,12 @@ func (w contextWriter) Write(data []byte) (int, error) {
 }
 
 // CheckIdle implements Handler.
-func (Files) CheckIdle(at Location, expected localfs.Stamp) error {
+func (Files) CheckIdle(at Location, expected localfs.StatSignature) error {
 	return localfs.CheckUnchanged(at.Parent, at.Name, expected)
 }
 
 // Install implements Handler.
-func (Files) Install(at Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
+func (Files) Install(at Location, temporaryName string, staged localfs.StatSignature, replaced *localfs.StatSignature) error {
 	if replaced == nil {
 		return at.Parent.Rename(temporaryName, at.Parent, at.Name)
 	}
@@ -155,7 +155,7 @@ func (Files) Rename(source, destination Location) error {
 }
 
 // Remove implements Handler.
-func (Files) Remove(at Location, expected localfs.Stamp) error {
+func (Files) Remove(at Location, expected localfs.StatSignature) error {
 	return localfs.RemoveUnchanged(at.Parent, at.Name, expected)
 }
 

@@ -57,8 +57,8 @@ type WatchDirectory func(localPath string, info localfs.Info)
 
 // ReadOptions describes the state of a leaf that is to be read.
 type ReadOptions struct {
-	// Expected is the stamp that the leaf must have throughout.
-	Expected localfs.Stamp
+	// Expected is the stat signature that the leaf must have throughout.
+	Expected localfs.StatSignature
 	// AllowsWriter permits the read while a program has the leaf open for writing.
 	AllowsWriter bool
 }
@@ -77,21 +77,21 @@ type Handler interface {
 	// FindOwner returns the name of the leaf that the entry belongs to, which is at.Name for most. An
 	// entry with another owner is neither sent nor received, and its events count for the owner.
 	FindOwner(at Location) string
-	// Stat describes an entry of any kind. The stamp of a leaf changes whenever its content may have.
+	// Stat describes an entry of any kind. The stat signature of a leaf changes whenever its content may have.
 	Stat(at Location, watch WatchDirectory) (localfs.Info, error)
 	// Read makes a leaf durable on the disk, stores it, and returns its value. A result with the bytes and
 	// the ModTime of at.Known is no change.
 	Read(ctx context.Context, at Location, options ReadOptions, writer Writer) (claim.Content, error)
-	// Stage writes value durably under temporaryName in at.Parent, and returns its stamp. It leaves nothing after an error.
-	Stage(ctx context.Context, at Location, temporaryName string, value claim.Content, open OpenTree) (localfs.Stamp, error)
-	// CheckIdle returns nil if the leaf has the expected stamp and may be replaced or removed now.
-	CheckIdle(at Location, expected localfs.Stamp) error
-	// Install moves a staged leaf to at.Name. replaced is the stamp of the leaf there, or nil if the name must be free.
-	Install(at Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error
+	// Stage writes value durably under temporaryName in at.Parent, and returns its stat signature. It leaves nothing after an error.
+	Stage(ctx context.Context, at Location, temporaryName string, value claim.Content, open OpenTree) (localfs.StatSignature, error)
+	// CheckIdle returns nil if the leaf has the expected stat signature and may be replaced or removed now.
+	CheckIdle(at Location, expected localfs.StatSignature) error
+	// Install moves a staged leaf to at.Name. replaced is the stat signature of the leaf there, or nil if the name must be free.
+	Install(at Location, temporaryName string, staged localfs.StatSignature, replaced *localfs.StatSignature) error
 	// Rename moves a leaf to a free name.
 	Rename(source, destination Location) error
 	// Remove removes a leaf unless it differs from expected.
-	Remove(at Location, expected localfs.Stamp) error
+	Remove(at Location, expected localfs.StatSignature) error
 	// CleanUp disposes of an entry whose name starts with localfs.ReservedPrefix and that no operation uses.
 	CleanUp(parent localfs.Directory, name string) error
 }

@@ -24,9 +24,9 @@ const (
 	KindUnit
 )
 
-// Stamp is the metadata by which a change to an entry is detected. Times are in nanoseconds since the
+// StatSignature is the metadata by which a change to an entry is detected. Times are in nanoseconds since the
 // Unix epoch.
-type Stamp struct {
+type StatSignature struct {
 	Kind                      Kind
 	IsExecutable              bool
 	Size, ModTime, ChangeTime int64
@@ -37,17 +37,17 @@ type Stamp struct {
 }
 
 // IsDirectory reports whether the entry is a directory.
-func (s Stamp) IsDirectory() bool { return s.Kind == KindDirectory }
+func (s StatSignature) IsDirectory() bool { return s.Kind == KindDirectory }
 
 // EqualsAfterRename compares all fields but ChangeTime, which a rename updates.
-func (s Stamp) EqualsAfterRename(other Stamp) bool {
+func (s StatSignature) EqualsAfterRename(other StatSignature) bool {
 	s.ChangeTime = other.ChangeTime
 	return s == other
 }
 
-// Info describes an entry. Device and FileID are not part of the stamp, because they can change at each mount.
+// Info describes an entry. Device and FileID are not part of the stat signature, because they can change at each mount.
 type Info struct {
-	Stamp
+	StatSignature
 	Device, FileID uint64
 	// BirthTime is zero if the file system does not report it.
 	BirthTime    int64

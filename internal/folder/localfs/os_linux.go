@@ -35,8 +35,8 @@ func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
 		return convertStat(&basic, hasStableInodes), err
 	}
 	info := Info{
-		Stamp:  Stamp{Size: int64(stat.Size), ModTime: convertTime(stat.Mtime), ChangeTime: convertTime(stat.Ctime)},
-		Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), HasHardLinks: stat.Nlink > 1, IsMountRoot: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+		StatSignature: StatSignature{Size: int64(stat.Size), ModTime: convertTime(stat.Mtime), ChangeTime: convertTime(stat.Ctime)},
+		Device:        unix.Mkdev(stat.Dev_major, stat.Dev_minor), HasHardLinks: stat.Nlink > 1, IsMountRoot: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}
 	if stat.Mask&unix.STATX_BTIME != 0 {
 		info.BirthTime = convertTime(stat.Btime)

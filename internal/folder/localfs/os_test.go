@@ -19,8 +19,8 @@ func TestFileWithAWriterIsNotRemoved(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	info, err := directory.Stat("clip")
 	testutil.RequireNoError(t, err)
-	testutil.RequireErrorIs(t, ErrInUse, RemoveUnchanged(directory, "clip", info.Stamp))
-	testutil.RequireNoError(t, errors.Join(writer.Close(), RemoveUnchanged(directory, "clip", info.Stamp), directory.Sync()))
+	testutil.RequireErrorIs(t, ErrInUse, RemoveUnchanged(directory, "clip", info.StatSignature))
+	testutil.RequireNoError(t, errors.Join(writer.Close(), RemoveUnchanged(directory, "clip", info.StatSignature), directory.Sync()))
 }
 
 // scannedDirectory has no extended attributes, and a virus scanner prevents each removal.

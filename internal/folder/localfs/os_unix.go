@@ -39,7 +39,7 @@ func isUnsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EINVAL)
 }
 
-func (s *Stamp) setMode(mode uint32) {
+func (s *StatSignature) setMode(mode uint32) {
 	switch s.Kind = KindSpecial; mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		s.Kind, s.IsExecutable = KindFile, mode&unix.S_IXUSR != 0
@@ -52,7 +52,7 @@ func (s *Stamp) setMode(mode uint32) {
 
 //nolint:unconvert // The sizes of the fields differ between systems.
 func convertStat(stat *unix.Stat_t, hasStableInodes bool) Info {
-	info := Info{Stamp: Stamp{Size: stat.Size, ModTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
+	info := Info{StatSignature: StatSignature{Size: stat.Size, ModTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
 	info.setMode(uint32(stat.Mode))
 	info.setFileID(stat.Ino, hasStableInodes)
 	return info

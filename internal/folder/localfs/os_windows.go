@@ -31,9 +31,9 @@ func (d *osDirectory) Stat(name string) (Info, error) {
 		return Info{}, err
 	case info.Mode()&fs.ModeSymlink != 0:
 		modTime := info.ModTime().UnixNano()
-		return Info{Stamp: Stamp{Kind: KindSymlink, ModTime: modTime, ChangeTime: modTime}}, nil
+		return Info{StatSignature: StatSignature{Kind: KindSymlink, ModTime: modTime, ChangeTime: modTime}}, nil
 	case info.Mode().Type()&^fs.ModeDir != 0:
-		return Info{Stamp: Stamp{Kind: KindSpecial}}, nil
+		return Info{StatSignature: StatSignature{Kind: KindSpecial}}, nil
 	}
 	file, err := d.root.Open(name)
 	if err != nil {
@@ -52,14 +52,14 @@ func (f osFile) Stat() (Info, error) {
 	err := cmp.Or(windows.GetFileInformationByHandle(handle, &info),
 		windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&basic)), uint32(unsafe.Sizeof(basic))))
 	changeTime := cmp.Or(basic.changeTime, info.LastWriteTime) // FAT has no change time.
-	stamp := Stamp{
+	signature := StatSignature{
 		Size:    int64(info.FileSizeHigh)<<32 | int64(info.FileSizeLow),
 		ModTime: info.LastWriteTime.Nanoseconds(), ChangeTime: changeTime.Nanoseconds(),
 	}
 	if info.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY != 0 {
-		stamp.Kind = KindDirectory
+		signature.Kind = KindDirectory
 	}
-	result := Info{Stamp: stamp, Device: uint64(info.VolumeSerialNumber), BirthTime: info.CreationTime.Nanoseconds(), HasHardLinks: info.NumberOfLinks > 1}
+	result := Info{StatSignature: signature, Device: uint64(info.VolumeSerialNumber), BirthTime: info.CreationTime.Nanoseconds(), HasHardLinks: info.NumberOfLinks > 1}
 	result.setFileID(uint64(info.FileIndexHigh)<<32|uint64(info.FileIndexLow), f.hasStableInodes)
 	return result, wrapError("stat", f.Name(), err)
 }

@@ -31,19 +31,21 @@ func NewTemporaryName() string { return temporaryPrefix + rand.Text() }
 // IsTemporaryName reports whether name is from NewTemporaryName.
 func IsTemporaryName(name string) bool { return strings.HasPrefix(name, temporaryPrefix) }
 
-func formatFingerprint(stamp Stamp) string { return fmt.Sprintf("(%x,%x)", stamp.Size, stamp.ModTime) }
+func formatFingerprint(signature StatSignature) string {
+	return fmt.Sprintf("(%x,%x)", signature.Size, signature.ModTime)
+}
 
-func newDisplacedName(disposable ...Stamp) string {
+func newDisplacedName(disposable ...StatSignature) string {
 	name := displacedPrefix + rand.Text()
-	for _, stamp := range disposable {
-		name += formatFingerprint(stamp)
+	for _, signature := range disposable {
+		name += formatFingerprint(signature)
 	}
 	return name
 }
 
-// checkUnchanged returns nil if name has no writer and isExpected accepts its stamp. In this order,
+// checkUnchanged returns nil if name has no writer and isExpected accepts its stat signature. In this order,
 // a writer that closes the file between the two checks is noticed by the second.
-func checkUnchanged(directory Directory, name string, kind Kind, isExpected func(Stamp) bool) error {
+func checkUnchanged(directory Directory, name string, kind Kind, isExpected func(StatSignature) bool) error {
 	if kind == KindFile {
 		file, err := directory.OpenFile(name)
 		if err != nil {
@@ -54,19 +56,19 @@ func checkUnchanged(directory Directory, name string, kind Kind, isExpected func
 			return ErrInUse
 		}
 	}
-	if actual, err := directory.Stat(name); err != nil || !isExpected(actual.Stamp) {
+	if actual, err := directory.Stat(name); err != nil || !isExpected(actual.StatSignature) {
 		return cmp.Or(err, ErrChanged)
 	}
 	return nil
 }
 
-// CheckUnchanged returns nil if name has the expected stamp and no writer.
-func CheckUnchanged(directory Directory, name string, expected Stamp) error {
-	return checkUnchanged(directory, name, expected.Kind, func(actual Stamp) bool { return actual == expected })
+// CheckUnchanged returns nil if name has the expected stat signature and no writer.
+func CheckUnchanged(directory Directory, name string, expected StatSignature) error {
+	return checkUnchanged(directory, name, expected.Kind, func(actual StatSignature) bool { return actual == expected })
 }
 
-// Replace renames temporaryName, whose stamp is incoming, over name, unless that differs from expected.
-func Replace(directory Directory, temporaryName string, incoming Stamp, name string, expected Stamp) error {
+// Replace renames temporaryName, whose stat signature is incoming, over name, unless that differs from expected.
+func Replace(directory Directory, temporaryName string, incoming StatSignature, name string, expected StatSignature) error {
 	if err := CheckUnchanged(directory, name, expected); err != nil {
 		return err
 	}
@@ -100,7 +102,7 @@ func SwapEntries(directory Directory, displacedName, name string) error {
 }
 
 // RemoveUnchanged removes the file or symlink called name, unless it differs from expected.
-func RemoveUnchanged(directory Directory, name string, expected Stamp) error {
+func RemoveUnchanged(directory Directory, name string, expected StatSignature) error {
 	if err := CheckUnchanged(directory, name, expected); err != nil {
 		return err
 	}
@@ -126,7 +128,7 @@ func CleanUp(directory Directory, name string) error {
 		return nil
 	case err != nil:
 		return err
-	case isDisplaced && !strings.Contains(name, formatFingerprint(info.Stamp)):
+	case isDisplaced && !strings.Contains(name, formatFingerprint(info.StatSignature)):
 		return directory.Rename(name, directory, recoveredPrefix+rand.Text())
 	}
 	return directory.Remove(name)

@@ -21,7 +21,7 @@ func TestCleanUpRestoresADisplacedEdit(t *testing.T) {
 	displace := func() string {
 		write("x", "synced")
 		info, err := directory.Stat("x")
-		name := newDisplacedName(info.Stamp)
+		name := newDisplacedName(info.StatSignature)
 		testutil.RequireNoError(t, errors.Join(err, directory.Rename("x", directory, name)))
 		return name
 	}

@@ -39,7 +39,7 @@ func TestWriterOfAnotherUsersFileIsFound(t *testing.T) {
 	defer directory.Close()
 	info, err := directory.Stat("clip")
 	testutil.RequireNoError(t, err)
-	testutil.RequireErrorIs(t, ErrInUse, RemoveUnchanged(directory, "clip", info.Stamp))
+	testutil.RequireErrorIs(t, ErrInUse, RemoveUnchanged(directory, "clip", info.StatSignature))
 	testutil.RequireNoError(t, errors.Join(input.Close(), writer.Wait()))
-	testutil.WaitUntil(t, func() error { return RemoveUnchanged(directory, "clip", info.Stamp) })
+	testutil.WaitUntil(t, func() error { return RemoveUnchanged(directory, "clip", info.StatSignature) })
 }

@@ -27,12 +27,12 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 	switch _, isListed := node.GetRemotePath(); {
 	case local.Location == node.GetSyncedLocation() || (remote != nil && remote.Location == local.Location):
 		return record
-	case !node.IsDirectory && getRemainingDelay(p.Now, local.Stamp, minSettleDelay) > 0:
+	case !node.IsDirectory && getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval) > 0:
 		// A program that renames a file to a backup name is about to write the original name again.
-		return p.waitForProgram(getRemainingDelay(p.Now, local.Stamp, minSettleDelay))
+		return p.waitForProgram(getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval))
 	case remote == nil && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
 		return record // A move does not save a purged file.
-	case remote == nil && node.Absence == AbsenceRenamed && local.Inode != 0 && !local.EqualsAfterRename(node.Synced.Stamp):
+	case remote == nil && node.Absence == AbsenceRenamed && local.Inode != 0 && !local.EqualsAfterRename(node.Synced.StatSignature):
 		return Operation{Kind: KindRebind} // A delete then supersedes the edited version, which is now a conflict copy.
 	case remote == nil:
 		return p.planAddition(node) // A move survives a concurrent delete.
@@ -63,7 +63,7 @@ func (p *Planner) planAddition(node *Node) Operation {
 	if node.IsDirectory {
 		return p.takeRemoteName(node, KindPublishEntry)
 	}
-	if operation := p.requireSettledContent(node); operation.Kind != KindNone {
+	if operation := p.requireStableContent(node); operation.Kind != KindNone {
 		return operation
 	}
 	operation := p.takeRemoteName(node, KindPublishEntry)

@@ -26,7 +26,7 @@ type Local struct {
 	IsMountPoint bool
 	// Volume is the marker of a mount point.
 	Volume string
-	// Content is the value of a leaf with this stamp, or nil if it has to be read.
+	// Content is the value of a leaf with this stat signature, or nil if it has to be read.
 	Content *claim.Content
 }
 
@@ -197,7 +197,7 @@ func (n *Node) HasLocalChange() bool {
 	if n.Synced == nil || n.Local == nil {
 		return n.Local != nil || n.IsMissing()
 	}
-	return n.Local.Location != n.GetSyncedLocation() || (!n.IsDirectory && (n.Local.Stamp != n.Synced.Stamp || n.Local.Content == nil))
+	return n.Local.Location != n.GetSyncedLocation() || (!n.IsDirectory && (n.Local.StatSignature != n.Synced.StatSignature || n.Local.Content == nil))
 }
 
 // IsOutdated reports whether the local leaf of a node with all three sides lacks a part of its remote value, although
@@ -205,7 +205,7 @@ func (n *Node) HasLocalChange() bool {
 func (n *Node) IsOutdated() bool {
 	local, ownTime, sidecarTime := n.Local, n.Remote.Content.ModTime, n.Remote.Sidecar.Content.ModTime
 	return local.IsOutdated || (n.Remote.Sidecar.Content.Root.Size > 0 && sidecarTime > ownTime && local.Signature == 0 &&
-		HasModTime(local.Stamp, ownTime) && !HasModTime(local.Stamp, sidecarTime))
+		HasModTime(local.StatSignature, ownTime) && !HasModTime(local.StatSignature, sidecarTime))
 }
 
 // GetKnownContent returns the synced value, or else the remote one.
@@ -224,7 +224,7 @@ func (n *Node) BuildRecord(version state.Version) *state.Record {
 	local := n.Local
 	record := &state.Record{
 		ID: n.ID, Parent: local.Parent.ID, Name: local.Name, LocalName: local.LocalName, Version: version,
-		Stamp: local.Stamp, IsMountPoint: local.IsMountPoint, Volume: local.Volume,
+		StatSignature: local.StatSignature, IsMountPoint: local.IsMountPoint, Volume: local.Volume,
 	}
 	if n.Synced != nil && n.Synced.Claim == version.Claim {
 		record.Ancestry = n.Synced.Ancestry
@@ -237,7 +237,7 @@ func (n *Node) BuildMovedRecord(location Location, localName string) *state.Reco
 	record := *n.Synced
 	record.Parent, record.Name, record.LocalName = location.Parent.ID, location.Name, localName
 	if n.IsDirectory {
-		record.Stamp = n.Local.Stamp
+		record.StatSignature = n.Local.StatSignature
 	}
 	return &record
 }

@@ -134,10 +134,10 @@ func hasPlainName(local *Local) bool {
 // isReplacedDirectory reports whether a recorded directory was matched by its name only. Its identity may yet turn up elsewhere.
 func isReplacedDirectory(node *Node) bool {
 	synced, local := node.Synced, node.Local
-	return node.IsDirectory && (local.Inode != synced.Stamp.Inode || local.IsMountPoint != synced.IsMountPoint || local.Volume != synced.Volume)
+	return node.IsDirectory && (local.Inode != synced.StatSignature.Inode || local.IsMountPoint != synced.IsMountPoint || local.Volume != synced.Volume)
 }
 
-// FindUnverifiedAncestor returns the directory whose own state must be settled before that of node, or nil.
+// FindUnverifiedAncestor returns the directory whose own state must be become stable before that of node, or nil.
 func FindUnverifiedAncestor(node *Node) *Node {
 	parent := node.GetLocation().Parent
 	if node.IsMissing() {
@@ -235,7 +235,7 @@ func (p *Planner) isRenamedConflictCopy(node *Node) bool {
 // findRenameSource returns a missing file with the bytes and the mtime of node, or nil.
 func (p *Planner) findRenameSource(node *Node) (source *Node) {
 	for _, candidate := range p.Trees.missing[node.Local.Content.Root] {
-		if HasEqualBytes(candidate.Synced.Content, *node.Local.Content) && candidate.Synced.Stamp.ModTime == node.Local.ModTime && (source == nil || candidate.ID < source.ID) {
+		if HasEqualBytes(candidate.Synced.Content, *node.Local.Content) && candidate.Synced.StatSignature.ModTime == node.Local.ModTime && (source == nil || candidate.ID < source.ID) {
 			source = candidate
 		}
 	}
@@ -277,7 +277,7 @@ func hasRemoteMove(node *Node) bool {
 // planDoubted decides what a local entry is whose record may be older or newer than the disk.
 func (p *Planner) planDoubted(node *Node) Operation {
 	synced, local := node.Synced, node.Local
-	if (node.IsDirectory || local.Stamp != synced.Stamp) && !p.IsScanComplete {
+	if (node.IsDirectory || local.StatSignature != synced.StatSignature) && !p.IsScanComplete {
 		return waitForScan()
 	}
 	record := *synced
@@ -287,15 +287,15 @@ func (p *Planner) planDoubted(node *Node) Operation {
 		if deadline := node.ChangeTime.Add(AbsenceDelay); isReplacedDirectory(node) && p.Now.Before(deadline) {
 			return newWait(Wait{Cause: CauseBusy, Deadline: deadline})
 		}
-		record.Stamp, record.IsMountPoint, record.Volume = local.Stamp, local.IsMountPoint, local.Volume
+		record.StatSignature, record.IsMountPoint, record.Volume = local.StatSignature, local.IsMountPoint, local.Volume
 	case synced.Doubt < state.DoubtContent:
 	case local.Content == nil:
 		return p.planRead(node)
-	case HasEqualBytes(*local.Content, synced.Content) && !IsSavedAgain(p.Header, local.Stamp, synced.Stamp.ModTime):
-		record.Stamp = local.Stamp
+	case HasEqualBytes(*local.Content, synced.Content) && !IsSavedAgain(p.Header, local.StatSignature, synced.StatSignature.ModTime):
+		record.StatSignature = local.StatSignature
 	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
 		record.SetVersion(*synced.Intended)
-		record.Stamp = local.Stamp
+		record.StatSignature = local.StatSignature
 	default:
 		// The file may be unrelated to the recorded version, so it must not supersede it.
 		return Operation{Kind: KindForget}
@@ -317,8 +317,8 @@ func (p *Planner) planDoubted(node *Node) Operation {
 
 // IsSavedAgain reports whether a file with the bytes of a version that has modTime was written by a user
 // after the last sync of a lost state.
-func IsSavedAgain(header state.Header, stamp localfs.Stamp, modTime int64) bool {
-	return header.SyncedUntil != 0 && stamp.ModTime > header.SyncedUntil && !HasModTime(stamp, modTime)
+func IsSavedAgain(header state.Header, signature localfs.StatSignature, modTime int64) bool {
+	return header.SyncedUntil != 0 && signature.ModTime > header.SyncedUntil && !HasModTime(signature, modTime)
 }
 
 // planLocalName returns what the local name of a recorded entry needs: a rename, a wait, a notice or nothing.

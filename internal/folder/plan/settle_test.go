@@ -22,8 +22,8 @@ func TestFileWithAWriterIsReadOnlyIfItIsNoStalledSave(t *testing.T) {
 		"grown":              {101, time.Minute, false},
 		"grown long ago":     {101, time.Hour, true},
 	} {
-		stamp := localfs.Stamp{Size: test.size, ChangeTime: now.Add(-test.age).UnixNano()}
-		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, stamp, 100))
+		signature := localfs.StatSignature{Size: test.size, ChangeTime: now.Add(-test.age).UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, signature, 100))
 	}
 }
 
@@ -41,7 +41,7 @@ func TestTimeZoneShiftOfAFATDiskIsNoNewModTime(t *testing.T) {
 		"a year on FAT":        {0, 365 * 24 * time.Hour, true},
 		"an hour with a ctime": {1, time.Hour, true},
 	} {
-		recorded := localfs.Stamp{ModTime: recordedTime.UnixNano(), ChangeTime: 1, Inode: test.inode}
+		recorded := localfs.StatSignature{ModTime: recordedTime.UnixNano(), ChangeTime: 1, Inode: test.inode}
 		actual := recorded
 		actual.ModTime += int64(test.shift)
 		testutil.RequireIdentical(t, name, test.expected, isModTimeChange(now, recorded, actual))
@@ -60,8 +60,8 @@ func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
 		"recording after a while": {2e9, 1, time.Hour, 0},
 		"changed in place":        {2e9, 0, time.Second, 0},
 	} {
-		synced := localfs.Stamp{Size: test.size}
-		stamp := localfs.Stamp{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
-		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, now.Add(-test.growthAge), stamp, synced))
+		synced := localfs.StatSignature{Size: test.size}
+		signature := localfs.StatSignature{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, now.Add(-test.growthAge), signature, synced))
 	}
 }

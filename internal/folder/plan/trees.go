@@ -139,7 +139,7 @@ func (t *Trees) LoadRecord(record *state.Record) *Node {
 func (t *Trees) loadRecord(record *state.Record) *Node {
 	node := t.nodes[record.ID]
 	if node == nil {
-		node = t.addNode(&Node{ID: record.ID, IsDirectory: record.Stamp.IsDirectory(), Synced: record, SyncedParent: t.nodes[record.Parent]})
+		node = t.addNode(&Node{ID: record.ID, IsDirectory: record.StatSignature.IsDirectory(), Synced: record, SyncedParent: t.nodes[record.Parent]})
 		t.AssumeSynced(node)
 	}
 	return node
@@ -151,7 +151,7 @@ func (t *Trees) AssumeSynced(node *Node) {
 	if record, location := node.Synced, node.GetSyncedLocation(); !record.IsIgnored {
 		node.Remote = &Remote{Location: location, Version: record.Version}
 		node.Local = &Local{
-			Location: location, LocalName: record.LocalName, Info: localfs.Info{Stamp: record.Stamp},
+			Location: location, LocalName: record.LocalName, Info: localfs.Info{StatSignature: record.StatSignature},
 			IsMountPoint: record.IsMountPoint, Volume: record.Volume, Content: &record.Content,
 		}
 	}
@@ -290,9 +290,9 @@ func FindNode(nodes []*Node, isMatch func(*Node) bool) *Node {
 	return nil
 }
 
-// FindByIdentity returns the nodes whose records may be of the local entry with stamp.
-func (t *Trees) FindByIdentity(stamp localfs.Stamp) []*Node {
-	return t.loadRecords(t.records.FindByIdentity(stamp))
+// FindByIdentity returns the nodes whose records may be of the local entry with stat signature.
+func (t *Trees) FindByIdentity(signature localfs.StatSignature) []*Node {
+	return t.loadRecords(t.records.FindByIdentity(signature))
 }
 
 // FindByPermanode returns the nodes that have permanode in their record or on their remote side.

@@ -11,8 +11,8 @@ import (
 
 const (
 	orphanReason = "it was moved to a directory whose claim has not arrived"
-	// continuationMargin is added to the claim timeout, for which the continuation of a version may be waiting.
-	continuationMargin = 2 * time.Second
+	// move destinationMargin is added to the claim timeout, for which the move destination of a version may be waiting.
+	moveDestinationMargin = 2 * time.Second
 )
 
 // planValue handles the content of a recorded entry that the disk has at its recorded location.
@@ -30,7 +30,7 @@ func (p *Planner) planValue(node *Node) Operation {
 		return newRecord(node.BuildRecord(remote.Version))
 	case !HasEqualBytes(*local.Content, synced.Content):
 		return p.planEdit(node)
-	case local.Stamp != synced.Stamp:
+	case local.StatSignature != synced.StatSignature:
 		return p.planMetadataEdit(node, isRemoteEqual)
 	case !isRemoteEqual || node.IsOutdated():
 		return p.planReplacement(node)
@@ -75,30 +75,30 @@ func (p *Planner) planDirectory(node *Node) Operation {
 }
 
 func (p *Planner) planRead(node *Node) Operation {
-	stamp := node.Local.Stamp
-	delay := getReadDelay(p.Now, stamp)
+	signature := node.Local.StatSignature
+	delay := getReadDelay(p.Now, signature)
 	if node.Synced != nil {
-		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, stamp, node.Synced.Stamp))
+		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, signature, node.Synced.StatSignature))
 	}
 	if delay > 0 {
 		return p.waitForProgram(delay)
 	}
-	if stamp.Size > tree.MaxFileSize {
-		return newWait(Wait{Cause: CauseFault, Reason: fmt.Sprintf("not synced: its %d bytes exceed the limit of %d", stamp.Size, tree.MaxFileSize)})
+	if signature.Size > tree.MaxFileSize {
+		return newWait(Wait{Cause: CauseFault, Reason: fmt.Sprintf("not synced: its %d bytes exceed the limit of %d", signature.Size, tree.MaxFileSize)})
 	}
-	return Operation{Kind: KindRead, AllowsWriter: node.Synced != nil && allowsWriter(p.Now, stamp, node.Synced.Stamp.Size)}
+	return Operation{Kind: KindRead, AllowsWriter: node.Synced != nil && allowsWriter(p.Now, signature, node.Synced.StatSignature.Size)}
 }
 
 func (p *Planner) waitForProgram(delay time.Duration) Operation {
 	return newWait(Wait{Cause: CauseBusy, Reason: localfs.ErrChanged.Error(), Deadline: p.Now.Add(delay)})
 }
 
-// requireSettledContent returns KindNone once the local content may be published.
-func (p *Planner) requireSettledContent(node *Node) Operation {
+// requireStableContent returns KindNone once the local content may be published.
+func (p *Planner) requireStableContent(node *Node) Operation {
 	if node.Local.Content == nil || !node.IsStored {
 		return p.planRead(node)
 	}
-	if delay := GetSettleDelay(p.Now, node.Local.Stamp); delay > 0 {
+	if delay := GetDebounceInterval(p.Now, node.Local.StatSignature); delay > 0 {
 		return p.waitForProgram(delay)
 	}
 	return Operation{}
@@ -108,14 +108,14 @@ func (p *Planner) requireSettledContent(node *Node) Operation {
 // not every disk stores it. On a disk without a ctime it comes from the mount options.
 func getLocalContent(node *Node) claim.Content {
 	value, local, synced := *node.Local.Content, node.Local, node.Synced
-	if synced != nil && synced.Stamp.Kind == local.Kind && (synced.Stamp.IsExecutable == local.IsExecutable || (local.Inode == 0 && local.ChangeTime == local.ModTime)) {
+	if synced != nil && synced.StatSignature.Kind == local.Kind && (synced.StatSignature.IsExecutable == local.IsExecutable || (local.Inode == 0 && local.ChangeTime == local.ModTime)) {
 		value.IsExecutable = synced.Content.IsExecutable
 	}
 	return value
 }
 
 func (p *Planner) planEdit(node *Node) Operation {
-	if operation := p.requireSettledContent(node); operation.Kind != KindNone {
+	if operation := p.requireStableContent(node); operation.Kind != KindNone {
 		return operation
 	}
 	if _, isListed := node.GetRemotePath(); isListed {
@@ -128,11 +128,11 @@ func (p *Planner) planEdit(node *Node) Operation {
 	return operation
 }
 
-// planMetadataEdit handles a file with its recorded bytes and another stamp. A new mtime or executable bit
+// planMetadataEdit handles a file with its recorded bytes and another stat signature. A new mtime or executable bit
 // yields to a remote change of the bytes, because as a concurrent version it would be a conflict.
 func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	synced, value := node.Synced, getLocalContent(node)
-	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict && isModTimeChange(p.Now, synced.Stamp, node.Local.Stamp)
+	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict && isModTimeChange(p.Now, synced.StatSignature, node.Local.StatSignature)
 	hasNewMode := value.IsExecutable != synced.Content.IsExecutable
 	if _, isListed := node.GetRemotePath(); !isRemoteEqual || !isListed || (!hasNewModTime && !hasNewMode) {
 		return newRecord(node.BuildRecord(synced.Version))
@@ -165,7 +165,7 @@ func (p *Planner) planReplacement(node *Node) Operation {
 	case remote != nil && !p.isComplete(remote):
 		return Operation{Kind: KindFetch}
 	case !node.IsStored && (node.Local.Inode == 0 || (!p.Store.IsComplete(synced.Content.Root) && !p.Store.IsErased(synced.Version))):
-		// The stamp may hide a change, or the file may be the last copy of an evicted version.
+		// The stat signature may hide a change, or the file may be the last copy of an evicted version.
 		return p.planRead(node)
 	case p.IsStarting:
 		return waitForScan()
@@ -175,9 +175,9 @@ func (p *Planner) planReplacement(node *Node) Operation {
 		deadline = p.OrphanDeadline
 	}
 	// The timeout covers a name that cannot be written.
-	if deadline = deadline.Add(p.ClaimTimeout + continuationMargin); p.Now.Before(deadline) {
-		if continuation := p.findContinuation(node); continuation != nil {
-			return newWait(Wait{Cause: CauseIncomplete, Reason: "kept until its version is written under its new name", Blocker: continuation, Deadline: deadline})
+	if deadline = deadline.Add(p.ClaimTimeout + moveDestinationMargin); p.Now.Before(deadline) {
+		if moveDestination := p.findMoveDestination(node); moveDestination != nil {
+			return newWait(Wait{Cause: CauseIncomplete, Reason: "kept until its version is written under its new name", Blocker: moveDestination, Deadline: deadline})
 		}
 	}
 	if remote == nil {
@@ -186,9 +186,9 @@ func (p *Planner) planReplacement(node *Node) Operation {
 	return Operation{Kind: KindInstall}
 }
 
-// findContinuation returns a node that will bring the recorded bytes of node to the disk again. It returns
+// findMoveDestination returns a node that will bring the recorded bytes of node to the disk again. It returns
 // nil if that would wait for a long chain of others, as in a swap or a renumbering.
-func (p *Planner) findContinuation(node *Node) *Node {
+func (p *Planner) findMoveDestination(node *Node) *Node {
 	const maxChainLength = 8
 	first := p.findIncoming(node)
 	for next, length := first, 0; next != nil && next.Local != nil && next.Synced != nil; next, length = p.findIncoming(next), length+1 {

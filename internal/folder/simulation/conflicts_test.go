@@ -23,7 +23,7 @@ func TestChangesToBothSidesOfAConflictAreAllPublished(t *testing.T) {
 					}
 					for _, d := range first.devices {
 						d.savePath("a/file")
-						d.runFor(settleDuration)
+						d.runFor(convergenceDuration)
 					}
 					if first.converge(); isStopped {
 						first.stopEngine()

@@ -134,8 +134,8 @@ func (d *disk) remount() {
 
 func (d *disk) describe(node *inode) localfs.Info {
 	info := localfs.Info{
-		Stamp:  localfs.Stamp{Size: int64(len(node.data)), ModTime: node.modTime, ChangeTime: node.changeTime, Inode: node.fileID},
-		FileID: node.fileID, BirthTime: node.birthTime,
+		StatSignature: localfs.StatSignature{Size: int64(len(node.data)), ModTime: node.modTime, ChangeTime: node.changeTime, Inode: node.fileID},
+		FileID:        node.fileID, BirthTime: node.birthTime,
 	}
 	if node.children != nil {
 		info.Kind = localfs.KindDirectory

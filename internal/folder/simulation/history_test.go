@@ -294,7 +294,7 @@ func (d *device) runUserAction(kind actionKind, random *rand.Rand) {
 	}
 }
 
-// formatSave returns new content of one of two sizes, so that stamps are often equal on a disk with coarse times.
+// formatSave returns new content of one of two sizes, so that stat signatures are often equal on a disk with coarse times.
 func (w *world) formatSave(isLarge bool) string {
 	if isLarge {
 		return w.formatSave(false) + " in a job"

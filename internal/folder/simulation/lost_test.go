@@ -8,13 +8,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/testutil"
 )
 
-const settleDuration = 3 * time.Second
+const convergenceDuration = 3 * time.Second
 
 // sendChanges publishes the changes of the device, and lets destination apply them.
 func (d *device) sendChanges(destination *device) {
-	d.runFor(settleDuration)
+	d.runFor(convergenceDuration)
 	destination.receiveAll(d)
-	destination.runFor(settleDuration)
+	destination.runFor(convergenceDuration)
 }
 
 func TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName(t *testing.T) {
@@ -25,7 +25,7 @@ func TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName(t *test
 		first.sendChanges(second)
 		first.loseClaims(nil)
 		first.deleteEntry(first.findEntry("b"))
-		first.runFor(settleDuration)
+		first.runFor(convergenceDuration)
 		first.movePath("a", "b")
 		first.sendChanges(second)
 		testutil.RequireEqual(t, ` b/ b/nested/ b/nested/lost="save 001" b/nested/moved="save 000"`, second.describeFiles())
@@ -43,7 +43,7 @@ func TestLostEditSupersedesItsPredecessors(t *testing.T) {
 				saveRepeatedly := func(count int) {
 					for range count {
 						first.savePath("file")
-						first.runFor(settleDuration)
+						first.runFor(convergenceDuration)
 					}
 				}
 				saveRepeatedly(counts.sent)
@@ -65,7 +65,7 @@ func TestLostEditConflictsWithAConcurrentOne(t *testing.T) {
 		first.converge()
 		for _, d := range []*device{second, first, first} {
 			d.savePath("file")
-			d.runFor(settleDuration)
+			d.runFor(convergenceDuration)
 		}
 		first.loseClaims(second.replica.claims)
 		first.converge()

@@ -103,7 +103,7 @@ func TestDeletedDirectoriesThatTradePlacesCloseNoSyncedCycle(t *testing.T) {
 		first.converge()
 		first.movePath("a/b", "b")
 		first.deleteEntry(first.findEntry("a"))
-		first.runFor(settleDuration)
+		first.runFor(convergenceDuration)
 		second.movePath("a/b", "c")
 		second.movePath("a", "c/a")
 		second.movePath("file", "c/a/file")
@@ -112,12 +112,12 @@ func TestDeletedDirectoriesThatTradePlacesCloseNoSyncedCycle(t *testing.T) {
 	})
 }
 
-func TestMovesBelowTheBreakerOfACycleSaveTheirIntents(t *testing.T) {
+func TestMovesBelowTheCycleRootOfACycleSaveTheirIntents(t *testing.T) {
 	runScript(t, []string{"a/c", "a/d", "b"}, func(first, second *device) {
 		first.movePath("a", "b/a")
 		second.movePath("b", "a/b")
-		first.runFor(settleDuration)
-		second.runFor(settleDuration)
+		first.runFor(convergenceDuration)
+		second.runFor(convergenceDuration)
 		first.converge()
 		for _, present := range listEntries(first.disk.root, "") {
 			if present.name == "c" || present.name == "d" {
@@ -156,7 +156,7 @@ func TestDeleteOfDirectoriesThatHaveTradedPlacesIsPublished(t *testing.T) {
 func TestLocalMoveDoesNotWaitForADeletedDirectoryInARemoteCycle(t *testing.T) {
 	runScript(t, []string{"a/b", "c"}, func(first, second *device) {
 		first.runCommands("mv a/b b, mv a b/a, mv c b/a/c")
-		first.runFor(settleDuration)
+		first.runFor(convergenceDuration)
 		second.runCommands("mv a/b c/b, rm a")
 		second.receiveAll(first)
 	})
@@ -180,7 +180,7 @@ func TestDeletedDirectoryWithANewFileMergesWithTheOneThatIsMovedToItsName(t *tes
 		first.converge()
 		for _, command := range []string{"rm b", "mv a b"} {
 			first.runCommands(command)
-			first.runFor(settleDuration)
+			first.runFor(convergenceDuration)
 		}
 		second.savePath("b/new")
 		first.converge()
@@ -197,7 +197,7 @@ func TestCycleOfLocalAndRemoteMovesEndsAfterARestoreOfTheState(t *testing.T) {
 		first.runCommands("mv c/b b, mv c b/c")
 		first.converge()
 		first.runCommands("mv a b/c/a")
-		first.runFor(settleDuration)
+		first.runFor(convergenceDuration)
 		second.restoreBackup(partState)
 		second.runCommands("mv b a/b")
 		second.receiveAll(first)

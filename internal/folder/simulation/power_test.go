@@ -58,7 +58,7 @@ func (d *disk) undoWrites(random *rand.Rand) {
 	d.freeFileIDs = nil
 }
 
-// cutPower follows the crash of the peer. A file whose data was not fsynced may keep its new stamp and have other bytes.
+// cutPower follows the crash of the peer. A file whose data was not fsynced may keep its new stat signature and have other bytes.
 func (d *device) cutPower(random *rand.Rand) {
 	before := d.listContents(d.disk.root)
 	lastData, writtenData := map[*inode]string{}, map[*inode]string{}
@@ -108,7 +108,7 @@ func TestPowerCutAfterACrashDoesNotBringARemovedFileBack(t *testing.T) {
 			second.interruption, second.accessCountdown = func() { panic(errCrash) }, accessCount
 			first.sendChanges(second)
 			second.accessCountdown = 0
-			second.runFor(settleDuration)
+			second.runFor(convergenceDuration)
 			second.killEngine()
 			second.cutPower(rand.New(rand.NewPCG(uint64(accessCount), 0)))
 		})

@@ -101,11 +101,11 @@ func (r *replica) applyClaim(applied *claim.Claim) {
 	}
 	batch := r.index.store.Index().NewBatch()
 	defer batch.Close()
-	breakers, finish, err := r.fold.Apply(batch, []*claim.Claim{applied})
+	cycleRoots, finish, err := r.fold.Apply(batch, []*claim.Claim{applied})
 	testutil.RequireNoError(r.device.t, err)
 	testutil.RequireNoError(r.device.t, batch.Commit(pebble.NoSync))
 	finish(nil)
-	r.claims, r.byRef[applied.Ref], r.events = append(r.claims, applied), applied, append(r.events, breakers[applied.Ref]...)
+	r.claims, r.byRef[applied.Ref], r.events = append(r.claims, applied), applied, append(r.events, cycleRoots[applied.Ref]...)
 	for _, operation := range applied.Operations {
 		r.events = append(r.events, operation.Permanode)
 	}

@@ -77,7 +77,7 @@ func (s *Store) convertRecords(records *bbolt.Bucket, header format1Header) erro
 		if err := decodeValue([]byte(path), value, func(decoder *codec.Decoder) { epoch = readFormat1Record(decoder, record) }); err != nil {
 			return err
 		}
-		if record.Doubt = header.selectDoubt(path, epoch); record.Stamp.IsDirectory() {
+		if record.Doubt = header.selectDoubt(path, epoch); record.StatSignature.IsDirectory() {
 			directories[path] = record.ID
 		}
 		s.SetRecord(record.ID, record)
@@ -102,18 +102,18 @@ func (h format1Header) selectDoubt(path string, epoch int64) Doubt {
 }
 
 func readFormat1Record(decoder *codec.Decoder, record *Record) (epoch int64) {
-	content, stamp := &record.Content, &record.Stamp
+	content, signature := &record.Content, &record.StatSignature
 	record.LocalName = string(decoder.ReadBytes())
 	record.Permanode, record.Claim, content.Root = decoder.ReadRef(), decoder.ReadRef(), tree.ReadRoot(decoder)
-	stamp.Kind, stamp.Inode = localfs.Kind(decoder.ReadUint8()), decoder.ReadUvarint()
-	for _, value := range [...]*int64{&record.Timestamp, &stamp.Size, &stamp.ModTime, &stamp.ChangeTime, &epoch} {
+	signature.Kind, signature.Inode = localfs.Kind(decoder.ReadUint8()), decoder.ReadUvarint()
+	for _, value := range [...]*int64{&record.Timestamp, &signature.Size, &signature.ModTime, &signature.ChangeTime, &epoch} {
 		*value = int64(decoder.ReadUint64())
 	}
-	for _, flag := range [...]*bool{&content.IsExecutable, &record.IsConflict, &record.IsOwn, &record.IsMountPoint, &stamp.IsExecutable} {
+	for _, flag := range [...]*bool{&content.IsExecutable, &record.IsConflict, &record.IsOwn, &record.IsMountPoint, &signature.IsExecutable} {
 		*flag = decoder.ReadBool()
 	}
-	if content.IsSymlink = stamp.Kind == localfs.KindSymlink; !stamp.IsDirectory() {
-		content.ModTime = stamp.ModTime // The version's own mtime replaces it when the folder next lists the claim.
+	if content.IsSymlink = signature.Kind == localfs.KindSymlink; !signature.IsDirectory() {
+		content.ModTime = signature.ModTime // The version's own mtime replaces it when the folder next lists the claim.
 	}
 	return epoch
 }

@@ -56,15 +56,15 @@ const (
 	DoubtContent
 )
 
-// Record is a node of the synced tree: the local entry with Stamp had the content of Version.
+// Record is a node of the synced tree: the local entry with StatSignature had the content of Version.
 type Record struct {
 	ID, Parent ID
 	// Name is the project's name, and LocalName the one on the disk.
 	Name, LocalName string
 	Version
-	Ancestry     Ancestry
-	Stamp        localfs.Stamp
-	IsMountPoint bool
+	Ancestry      Ancestry
+	StatSignature localfs.StatSignature
+	IsMountPoint  bool
 	// Volume is the marker of the volume that is mounted here, or empty if it could not be marked.
 	Volume string
 	// IsIgnored is set while the entry or an ancestor matches an ignore rule.
@@ -141,15 +141,15 @@ func readVersion(decoder *codec.Decoder) (version Version) {
 }
 
 func (r *Record) listIntegers() [3]*int64 {
-	return [...]*int64{&r.Stamp.Size, &r.Stamp.ModTime, &r.Stamp.ChangeTime}
+	return [...]*int64{&r.StatSignature.Size, &r.StatSignature.ModTime, &r.StatSignature.ChangeTime}
 }
 
 func (r *Record) listFlags() [3]*bool {
-	return [...]*bool{&r.IsMountPoint, &r.IsIgnored, &r.Stamp.IsExecutable}
+	return [...]*bool{&r.IsMountPoint, &r.IsIgnored, &r.StatSignature.IsExecutable}
 }
 
 func appendRecord(data []byte, record *Record) []byte {
-	for _, value := range [...]uint64{uint64(record.ID), uint64(record.Parent), record.Stamp.Inode, record.Stamp.Signature} {
+	for _, value := range [...]uint64{uint64(record.ID), uint64(record.Parent), record.StatSignature.Inode, record.StatSignature.Signature} {
 		data = binary.AppendUvarint(data, value)
 	}
 	localName := record.LocalName
@@ -157,7 +157,7 @@ func appendRecord(data []byte, record *Record) []byte {
 		localName = ""
 	}
 	data = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(data, record.Name), localName), record.Volume)
-	data = append(appendVersion(data, &record.Version), byte(record.Stamp.Kind), byte(record.Doubt))
+	data = append(appendVersion(data, &record.Version), byte(record.StatSignature.Kind), byte(record.Doubt))
 	for _, value := range record.listIntegers() {
 		data = binary.BigEndian.AppendUint64(data, uint64(*value))
 	}
@@ -175,12 +175,12 @@ func appendRecord(data []byte, record *Record) []byte {
 
 func readRecord(decoder *codec.Decoder, record *Record) {
 	record.ID, record.Parent = ID(decoder.ReadUvarint()), ID(decoder.ReadUvarint())
-	record.Stamp.Inode, record.Stamp.Signature = decoder.ReadUvarint(), decoder.ReadUvarint()
+	record.StatSignature.Inode, record.StatSignature.Signature = decoder.ReadUvarint(), decoder.ReadUvarint()
 	record.Name, record.LocalName, record.Volume = string(decoder.ReadBytes()), string(decoder.ReadBytes()), string(decoder.ReadBytes())
 	if record.LocalName == "" {
 		record.LocalName = record.Name
 	}
-	record.Version, record.Stamp.Kind, record.Doubt = readVersion(decoder), localfs.Kind(decoder.ReadUint8()), Doubt(decoder.ReadUint8())
+	record.Version, record.StatSignature.Kind, record.Doubt = readVersion(decoder), localfs.Kind(decoder.ReadUint8()), Doubt(decoder.ReadUint8())
 	for _, value := range record.listIntegers() {
 		*value = int64(decoder.ReadUint64())
 	}

@@ -17,7 +17,7 @@ import (
 const maxDeletedCount = 1 << 15
 
 type deletedRecord struct {
-	stamp     localfs.Stamp
+	signature localfs.StatSignature
 	permanode blob.Ref
 }
 
@@ -30,7 +30,7 @@ type deletedRecords struct {
 func (d *deletedRecords) addRecord(record *Record) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.records.Put(record.Stamp.Inode, deletedRecord{stamp: record.Stamp, permanode: record.Permanode}, maxDeletedCount)
+	d.records.Put(record.StatSignature.Inode, deletedRecord{signature: record.StatSignature, permanode: record.Permanode}, maxDeletedCount)
 }
 
 func (d *deletedRecords) findRecord(inode uint64) deletedRecord {
@@ -48,18 +48,18 @@ func (s *Store) FindMovedPermanode(info localfs.Info) (permanode blob.Ref, isFou
 	_ = catchDamage(func() error {
 		return s.database.View(func(tx *bbolt.Tx) error {
 			t := openBuckets(tx)
-			for _, id := range t.searchIndex(encodeIdentity(indexIdentity, info.Stamp), maxIdentityMatches) {
+			for _, id := range t.searchIndex(encodeIdentity(indexIdentity, info.StatSignature), maxIdentityMatches) {
 				if record, err := t.getRecord(id); err == nil && record != nil {
-					candidates = append(candidates, deletedRecord{stamp: record.Stamp, permanode: record.Permanode})
+					candidates = append(candidates, deletedRecord{signature: record.StatSignature, permanode: record.Permanode})
 				}
 			}
 			return nil
 		})
 	})
 	for _, candidate := range append(candidates, s.deleted.findRecord(info.Inode)) {
-		recorded := candidate.stamp
+		recorded := candidate.signature
 		isSameDirectory := recorded.IsDirectory() && info.IsDirectory() && recorded.Inode == info.Inode && info.BirthTime != 0
-		if info.Inode != 0 && info.BirthTime <= recorded.ChangeTime && (isSameDirectory || recorded.EqualsAfterRename(info.Stamp)) {
+		if info.Inode != 0 && info.BirthTime <= recorded.ChangeTime && (isSameDirectory || recorded.EqualsAfterRename(info.StatSignature)) {
 			return candidate.permanode, true
 		}
 	}

@@ -31,7 +31,7 @@ func listNames(records []*Record) (names []string) {
 func TestIndexesFollowMovesAndDeletes(t *testing.T) {
 	store := openStore(t, filepath.Join(t.TempDir(), "state"))
 	setRecord := func(id, parent ID, name string, kind localfs.Kind) {
-		store.SetRecord(id, &Record{ID: id, Parent: parent, Name: name, Version: Version{Permanode: blob.Ref{byte(id)}}, Stamp: localfs.Stamp{Kind: kind, Inode: uint64(id)}})
+		store.SetRecord(id, &Record{ID: id, Parent: parent, Name: name, Version: Version{Permanode: blob.Ref{byte(id)}}, StatSignature: localfs.StatSignature{Kind: kind, Inode: uint64(id)}})
 	}
 	setRecord(1, RootID, "day", localfs.KindDirectory)
 	setRecord(2, 1, "cut.txt", localfs.KindFile)
@@ -46,9 +46,9 @@ func TestIndexesFollowMovesAndDeletes(t *testing.T) {
 	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListChildren(RootID, 10)))
 	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListDirectories()))
 	testutil.RequireEqual(t, []string{"cut.txt", "CUT.conflict-0123456789ab.txt"}, listNames(store.ListGroup(1, GetGroup("Cut.txt"))))
-	testutil.RequireEqual(t, []string{"cut.txt2"}, listNames(store.FindByIdentity(localfs.Stamp{Inode: 3})))
+	testutil.RequireEqual(t, []string{"cut.txt2"}, listNames(store.FindByIdentity(localfs.StatSignature{Inode: 3})))
 	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.FindByPermanode(blob.Ref{1})))
-	testutil.RequireEqual(t, 0, len(store.FindByPermanode(blob.Ref{4}))+len(store.FindByIdentity(localfs.Stamp{Inode: 4})))
+	testutil.RequireEqual(t, 0, len(store.FindByPermanode(blob.Ref{4}))+len(store.FindByIdentity(localfs.StatSignature{Inode: 4})))
 	testutil.RequireNoError(t, store.Err())
 }
 
@@ -66,7 +66,7 @@ func TestIntentsLastUntilTheNextCommit(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add(appendRecord(nil, &Record{Name: "x", LocalName: "X", Version: Version{Timestamp: -1, IsOwn: true}, Stamp: localfs.Stamp{Size: 5, Inode: 1 << 40}}))
+	f.Add(appendRecord(nil, &Record{Name: "x", LocalName: "X", Version: Version{Timestamp: -1, IsOwn: true}, StatSignature: localfs.StatSignature{Size: 5, Inode: 1 << 40}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var record, decoded Record
 		decoder := codec.NewDecoder(data)

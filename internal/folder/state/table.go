@@ -44,9 +44,9 @@ func newDamageError(key []byte, cause error) error {
 }
 
 // encodeIdentity uses the size and the mtime where there is no inode number.
-func encodeIdentity(index byte, stamp localfs.Stamp) []byte {
+func encodeIdentity(index byte, signature localfs.StatSignature) []byte {
 	const multiplier = 0x9e3779b97f4a7c15
-	return binary.BigEndian.AppendUint64([]byte{index}, cmp.Or(stamp.Inode, uint64(stamp.Size)*multiplier^uint64(stamp.ModTime)))
+	return binary.BigEndian.AppendUint64([]byte{index}, cmp.Or(signature.Inode, uint64(signature.Size)*multiplier^uint64(signature.ModTime)))
 }
 
 func encodePermanodePrefix(permanode blob.Ref) []byte {
@@ -54,8 +54,8 @@ func encodePermanodePrefix(permanode blob.Ref) []byte {
 }
 
 func (r *Record) listIndexKeys() [][]byte {
-	keys := [][]byte{appendID(encodeIdentity(indexIdentity, r.Stamp), r.ID), appendID(encodePermanodePrefix(r.Permanode), r.ID)}
-	if r.Stamp.IsDirectory() {
+	keys := [][]byte{appendID(encodeIdentity(indexIdentity, r.StatSignature), r.ID), appendID(encodePermanodePrefix(r.Permanode), r.ID)}
+	if r.StatSignature.IsDirectory() {
 		keys = append(keys, appendID([]byte{indexDirectory}, r.ID))
 	}
 	return keys
@@ -90,7 +90,7 @@ func (t transaction) setRecord(id ID, record *Record) error {
 	}
 	for _, added := range subtractKeys(indexKeys, previousIndexKeys) {
 		if err = cmp.Or(err, t.index.Put(added, nil)); added[0] == indexIdentity {
-			err = cmp.Or(err, t.markTwins(record.Stamp))
+			err = cmp.Or(err, t.markTwins(record.StatSignature))
 		}
 	}
 	if bytes.Equal(key, previousKey) {
@@ -111,11 +111,11 @@ func subtractKeys(keys, others [][]byte) [][]byte {
 	})
 }
 
-func (t transaction) markTwins(stamp localfs.Stamp) error {
-	if stamp.Inode != 0 || stamp.IsDirectory() || len(t.searchIndex(encodeIdentity(indexIdentity, stamp), 2)) < 2 {
+func (t transaction) markTwins(signature localfs.StatSignature) error {
+	if signature.Inode != 0 || signature.IsDirectory() || len(t.searchIndex(encodeIdentity(indexIdentity, signature), 2)) < 2 {
 		return nil
 	}
-	return t.index.Put(encodeIdentity(indexTwin, stamp), []byte{1})
+	return t.index.Put(encodeIdentity(indexTwin, signature), []byte{1})
 }
 
 func (t transaction) searchIndex(prefix []byte, limit int) (ids []ID) {
@@ -180,9 +180,9 @@ func (s *Store) ListDirectories() []*Record {
 	return s.findRecords([]byte{indexDirectory}, math.MaxInt)
 }
 
-// FindByIdentity returns records that may have the inode of stamp or, if it has none, its size and mtime.
-func (s *Store) FindByIdentity(stamp localfs.Stamp) []*Record {
-	return s.findRecords(encodeIdentity(indexIdentity, stamp), maxIdentityMatches)
+// FindByIdentity returns records that may have the inode of stat signature or, if it has none, its size and mtime.
+func (s *Store) FindByIdentity(signature localfs.StatSignature) []*Record {
+	return s.findRecords(encodeIdentity(indexIdentity, signature), maxIdentityMatches)
 }
 
 // FindByPermanode returns the records of permanode: that of its real name and those of its conflict copies.
@@ -191,11 +191,11 @@ func (s *Store) FindByPermanode(permanode blob.Ref) []*Record {
 	return slices.DeleteFunc(records, func(record *Record) bool { return record.Permanode != permanode })
 }
 
-// HasTwins reports whether two files without an inode number have had the size and mtime of stamp, so
-// that one can take the other's name without a change of the stamp.
-func (s *Store) HasTwins(stamp localfs.Stamp) (hasTwins bool) {
+// HasTwins reports whether two files without an inode number have had the size and mtime of stat signature, so
+// that one can take the other's name without a change of the stat signature.
+func (s *Store) HasTwins(signature localfs.StatSignature) (hasTwins bool) {
 	s.runQuery(func(t transaction) error {
-		hasTwins = stamp.Inode == 0 && t.index.Get(encodeIdentity(indexTwin, stamp)) != nil
+		hasTwins = signature.Inode == 0 && t.index.Get(encodeIdentity(indexTwin, signature)) != nil
 		return nil
 	})
 	return hasTwins

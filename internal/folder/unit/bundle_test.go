@@ -133,7 +133,7 @@ func (f *fixture) readVersion() claim.Content {
 	testutil.WaitUntil(f.t, func() error {
 		info, err := f.Stat(f.getLocation(), nil)
 		testutil.RequireNoError(f.t, err)
-		value, err := f.Read(f.t.Context(), f.getLocation(), leaf.ReadOptions{Expected: info.Stamp}, f.writer)
+		value, err := f.Read(f.t.Context(), f.getLocation(), leaf.ReadOptions{Expected: info.StatSignature}, f.writer)
 		if !errors.Is(err, localfs.ErrChanged) {
 			testutil.RequireNoError(f.t, err)
 			f.known = value
@@ -144,9 +144,9 @@ func (f *fixture) readVersion() claim.Content {
 }
 
 func (f *fixture) installVersion(value claim.Content) error {
-	var replaced *localfs.Stamp
+	var replaced *localfs.StatSignature
 	if info, err := f.Stat(f.getLocation(), nil); err == nil {
-		replaced = &info.Stamp
+		replaced = &info.StatSignature
 	}
 	temporaryName := localfs.NewTemporaryName()
 	staged, err := f.Stage(f.t.Context(), f.getLocation(), temporaryName, value, func(root tree.Root) (leaf.Reader, error) {
@@ -298,9 +298,9 @@ func TestIgnoredMemberKeepsABundleFromBeingRemoved(t *testing.T) {
 	f.writeFiles(fileMap{"event": "1", "Render Files/frame": "local", ".DS_Store": ""})
 	info, err := f.Stat(f.getLocation(), nil)
 	testutil.RequireNoError(t, err)
-	testutil.RequireErrorText(t, "Render Files/frame", f.Remove(f.getLocation(), info.Stamp))
+	testutil.RequireErrorText(t, "Render Files/frame", f.Remove(f.getLocation(), info.StatSignature))
 	testutil.RequireNoError(t, os.Remove(f.getPath("Render Files/frame")))
-	testutil.RequireNoError(t, f.Remove(f.getLocation(), info.Stamp))
+	testutil.RequireNoError(t, f.Remove(f.getLocation(), info.StatSignature))
 	testutil.RequireEqual(t, fileMap{}, readTree(t, f.path))
 }
 
@@ -353,7 +353,7 @@ func TestMembersThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
 	writeFrames(fileMap{"frame1": "B", "frame2": "A"})
 	first.Handler = NewHandler(first.options)
 	after, _ := first.Stat(first.getLocation(), nil)
-	testutil.RequireIdentical(t, "stamps are equal", false, before.Stamp == after.Stamp)
+	testutil.RequireIdentical(t, "stamps are equal", false, before.StatSignature == after.StatSignature)
 	testutil.RequireNoError(t, second.installVersion(first.readVersion()))
 	testutil.RequireEqual(t, fileMap{"frame1": "B", "frame2": "A"}, readTree(t, second.path))
 }
@@ -365,7 +365,7 @@ func TestBundlesThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
 		at := leaf.Location{Parent: f.parent, Name: name, Path: name}
 		info, err := f.Stat(at, nil)
 		testutil.RequireNoError(t, err)
-		value, err := f.Read(t.Context(), at, leaf.ReadOptions{Expected: info.Stamp}, f.writer)
+		value, err := f.Read(t.Context(), at, leaf.ReadOptions{Expected: info.StatSignature}, f.writer)
 		testutil.RequireNoError(t, err)
 		return value
 	}

@@ -22,10 +22,10 @@ const (
 	maxCacheAge = 365 * 24 * time.Hour
 )
 
-// cachedMember says that a file has content for as long as it has stamp.
+// cachedMember says that a file has content for as long as it has stat signature.
 type cachedMember struct {
-	stamp   localfs.Stamp
-	content claim.Content
+	signature localfs.StatSignature
+	content   claim.Content
 }
 
 // cache maps the paths of a bundle's files to what they were when they were last read or written.
@@ -49,7 +49,7 @@ func readCache(path string) cache {
 	members := cache{}
 	for decoder := codec.NewDecoder(data[len(cacheMagic):end]); decoder.Len() > 0; {
 		memberPath := string(decoder.ReadBytes())
-		stamp := localfs.Stamp{
+		signature := localfs.StatSignature{
 			Kind: localfs.Kind(decoder.ReadUint8()), IsExecutable: decoder.ReadBool(), Size: int64(decoder.ReadUint64()), ModTime: int64(decoder.ReadUint64()),
 			ChangeTime: int64(decoder.ReadUint64()), Inode: decoder.ReadUint64(), Signature: decoder.ReadUint64(),
 		}
@@ -57,7 +57,7 @@ func readCache(path string) cache {
 		if err != nil || decoder.Err() != nil {
 			return nil
 		}
-		members[memberPath] = cachedMember{stamp: stamp, content: value}
+		members[memberPath] = cachedMember{signature: signature, content: value}
 	}
 	return members
 }
@@ -65,9 +65,9 @@ func readCache(path string) cache {
 func (c cache) encode() []byte {
 	data := []byte(cacheMagic)
 	for memberPath, member := range c {
-		stamp := member.stamp
-		data = codec.AppendBool(append(codec.AppendBytes(data, memberPath), byte(stamp.Kind)), stamp.IsExecutable)
-		data = codec.AppendBytes(appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature)), member.content.Encode())
+		signature := member.signature
+		data = codec.AppendBool(append(codec.AppendBytes(data, memberPath), byte(signature.Kind)), signature.IsExecutable)
+		data = codec.AppendBytes(appendNumbers(data, signature.Size, signature.ModTime, signature.ChangeTime, int64(signature.Inode), int64(signature.Signature)), member.content.Encode())
 	}
 	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
 }
@@ -100,29 +100,29 @@ func pruneCaches(directory string) {
 
 // selectCurrent returns the cached members whose files are known to be unchanged in s.
 func (c cache) selectCurrent(s *scan) cache {
-	isTwin := findTwins(func(yield func(localfs.Stamp) bool) {
+	isTwin := findTwins(func(yield func(localfs.StatSignature) bool) {
 		for _, member := range c {
-			if !yield(member.stamp) {
+			if !yield(member.signature) {
 				return
 			}
 		}
 	})
 	current := make(cache, len(c))
 	for _, next := range s.entries {
-		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.stamp == next.stamp && !isTwin(next.stamp) && !s.twins.hasTwin(next) {
+		if member, isCached := c[next.path]; isCached && next.role == roleMember && member.signature == next.signature && !isTwin(next.signature) && !s.twins.hasTwin(next) {
 			current[next.path] = member
 		}
 	}
 	return current
 }
 
-// followLinks returns those members whose files differ in s at most in their ctime, with the stamps of s.
+// followLinks returns those members whose files differ in s at most in their ctime, with the stat signatures of s.
 // Adding and removing a hard link changes the ctime.
 func (c cache) followLinks(s *scan) cache {
 	current := make(cache, len(c))
 	for _, next := range s.entries {
-		if member, isCached := c[next.path]; isCached && member.stamp.EqualsAfterRename(next.stamp) {
-			current[next.path] = cachedMember{stamp: next.stamp, content: member.content}
+		if member, isCached := c[next.path]; isCached && member.signature.EqualsAfterRename(next.signature) {
+			current[next.path] = cachedMember{signature: next.signature, content: member.content}
 		}
 	}
 	return current

@@ -17,9 +17,9 @@ import (
 
 // PlainFile is a file on the disk whose content is known. Path is relative to its future bundle.
 type PlainFile struct {
-	Path    string
-	Stamp   localfs.Stamp
-	Content claim.Content
+	Path          string
+	StatSignature localfs.StatSignature
+	Content       claim.Content
 }
 
 // Conversion describes a directory with a bundle's name that a folder has so far synced file by file.
@@ -66,12 +66,12 @@ func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conver
 	members := readCache(cachePath).selectCurrent(scanned)
 	for _, file := range conversion.Files {
 		if _, isCached := members[file.Path]; !isCached {
-			members[file.Path] = cachedMember{stamp: file.Stamp, content: file.Content}
+			members[file.Path] = cachedMember{signature: file.StatSignature, content: file.Content}
 		}
 	}
 	h.writeCache(cachePath, members.selectCurrent(scanned))
 	result.Info, at.Known = scanned.getInfo(), claim.Content{}
-	options := leaf.ReadOptions{Expected: result.Info.Stamp}
+	options := leaf.ReadOptions{Expected: result.Info.StatSignature}
 	// The first read stores the synced files that this device has evicted, which the synced state is composed of.
 	if result.Content, err = h.readBundle(ctx, at, options, writer); err != nil {
 		return result, err

@@ -58,8 +58,8 @@ func convertDatabaseError(err error) error {
 	return err
 }
 
-func isDatabase(directory localfs.Directory, name string, stamp localfs.Stamp) bool {
-	return stamp.Kind == localfs.KindFile && sqlitefile.IsDatabaseSize(stamp.Size) && sqlitefile.IsDatabase(databaseDirectory{directory}, name)
+func isDatabase(directory localfs.Directory, name string, signature localfs.StatSignature) bool {
+	return signature.Kind == localfs.KindFile && sqlitefile.IsDatabaseSize(signature.Size) && sqlitefile.IsDatabase(databaseDirectory{directory}, name)
 }
 
 // FindOwner implements leaf.Handler.
@@ -98,7 +98,7 @@ func (h *Handler) readStoredHeader(value claim.Content) []byte {
 }
 
 // addSidecars returns the info of a file with the state of its log and its journal. Those are empty while
-// programs only read the database, which therefore changes no stamp.
+// programs only read the database, which therefore changes no stat signature.
 func addSidecars(directory localfs.Directory, name string, info localfs.Info) localfs.Info {
 	if info.Kind != localfs.KindFile || !sqlitefile.IsDatabaseSize(info.Size) {
 		return info
@@ -115,7 +115,7 @@ func addSidecars(directory localfs.Directory, name string, info localfs.Info) lo
 			states, changeTime = fmt.Append(states, suffix, sidecar.Size, sidecar.ModTime, sidecar.Inode), max(changeTime, sidecar.ModTime)
 		}
 	}
-	if states != nil && isDatabase(directory, name, info.Stamp) {
+	if states != nil && isDatabase(directory, name, info.StatSignature) {
 		info.Signature, info.ChangeTime, info.WriteTime = xxhash.Sum64(states)|1, changeTime, writeTime
 	}
 	return info
@@ -145,11 +145,11 @@ func (h *Handler) readFile(ctx context.Context, at leaf.Location, options leaf.R
 			}
 		}
 	}
-	return value, checkStamp(at.Parent, at.Name, options.Expected)
+	return value, checkSignature(at.Parent, at.Name, options.Expected)
 }
 
-func checkStamp(directory localfs.Directory, name string, expected localfs.Stamp) error {
-	if actual, err := directory.Stat(name); err != nil || addSidecars(directory, name, actual).Stamp != expected {
+func checkSignature(directory localfs.Directory, name string, expected localfs.StatSignature) error {
+	if actual, err := directory.Stat(name); err != nil || addSidecars(directory, name, actual).StatSignature != expected {
 		return cmp.Or(err, localfs.ErrChanged)
 	}
 	return nil
@@ -158,7 +158,7 @@ func checkStamp(directory localfs.Directory, name string, expected localfs.Stamp
 func isOpenElsewhere(directory localfs.Directory, name string) bool {
 	file, err := directory.OpenFile(name)
 	if err != nil {
-		return false // No lease can be had on it, and its stamp still shows any change.
+		return false // No lease can be had on it, and its stat signature still shows any change.
 	}
 	defer file.Close()
 	return file.IsOpenElsewhere()
@@ -166,14 +166,14 @@ func isOpenElsewhere(directory localfs.Directory, name string) bool {
 
 // releaseDatabase returns nil once the file called name, if it is a database, is idle and has no sidecar files. After
 // merging some that have content it returns localfs.ErrChanged, so that the result is read before it is given up.
-func releaseDatabase(directory localfs.Directory, name string, expected localfs.Stamp) error {
+func releaseDatabase(directory localfs.Directory, name string, expected localfs.StatSignature) error {
 	if !isDatabase(directory, name, expected) {
 		return nil
 	}
 	if isOpenElsewhere(directory, name) {
 		return inUseError(sqlitefile.ErrInUse.Error())
 	}
-	if err := checkStamp(directory, name, expected); err != nil {
+	if err := checkSignature(directory, name, expected); err != nil {
 		return err
 	}
 	if err := sqlitefile.DetachSidecars(databaseDirectory{directory}, name); err != nil || expected.Signature != 0 {
@@ -194,7 +194,7 @@ func removeOrphanedSidecars(at leaf.Location, size int64) error {
 }
 
 // prepareInstall keeps a database and a sidecar file of different origins from meeting at the name of a staged file.
-func prepareInstall(at leaf.Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
+func prepareInstall(at leaf.Location, temporaryName string, staged localfs.StatSignature, replaced *localfs.StatSignature) error {
 	if _, hasSuffix := sqlitefile.CutSuffix(at.Name); hasSuffix {
 		if header, _ := sqlitefile.ReadHeader(databaseDirectory{at.Parent}, temporaryName); sqlitefile.HasSidecarHeader(header) {
 			return localfs.ErrChanged // Its content has arrived since IsStoredSidecar was asked.

@@ -113,7 +113,7 @@ func (h *Handler) Read(ctx context.Context, at leaf.Location, options leaf.ReadO
 }
 
 // Stage implements leaf.Handler.
-func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.Stamp, error) {
+func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.StatSignature, error) {
 	if value.IsBundle() {
 		return h.stageBundle(ctx, at, temporaryName, value, open)
 	}
@@ -124,7 +124,7 @@ func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName str
 }
 
 // CheckIdle implements leaf.Handler.
-func (h *Handler) CheckIdle(at leaf.Location, expected localfs.Stamp) error {
+func (h *Handler) CheckIdle(at leaf.Location, expected localfs.StatSignature) error {
 	if expected.Kind == localfs.KindUnit {
 		_, err := h.scanIdleBundle(at, &expected)
 		return err
@@ -136,7 +136,7 @@ func (h *Handler) CheckIdle(at leaf.Location, expected localfs.Stamp) error {
 }
 
 // Install implements leaf.Handler.
-func (h *Handler) Install(at leaf.Location, temporaryName string, staged localfs.Stamp, replaced *localfs.Stamp) error {
+func (h *Handler) Install(at leaf.Location, temporaryName string, staged localfs.StatSignature, replaced *localfs.StatSignature) error {
 	plan, isBundle := h.stagings.Load(temporaryName)
 	switch {
 	case isBundle && replaced != nil && replaced.Kind == localfs.KindUnit:
@@ -165,7 +165,7 @@ func (h *Handler) Rename(source, destination leaf.Location) error {
 	case info.Kind == localfs.KindUnit:
 		_, err = h.scanIdleBundle(source, nil)
 	case info.Kind == localfs.KindFile:
-		if err = releaseDatabase(source.Parent, source.Name, info.Stamp); err == nil {
+		if err = releaseDatabase(source.Parent, source.Name, info.StatSignature); err == nil {
 			err = removeOrphanedSidecars(destination, info.Size)
 		}
 	}
@@ -176,7 +176,7 @@ func (h *Handler) Rename(source, destination leaf.Location) error {
 }
 
 // Remove implements leaf.Handler.
-func (h *Handler) Remove(at leaf.Location, expected localfs.Stamp) error {
+func (h *Handler) Remove(at leaf.Location, expected localfs.StatSignature) error {
 	if expected.Kind == localfs.KindUnit {
 		return h.removeBundle(at, expected)
 	}

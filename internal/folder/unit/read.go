@@ -38,10 +38,10 @@ type bundleRead struct {
 }
 
 // readBundle reads only the members that are not cached. The result is a state that the bundle had, because
-// two scans with equal stamps enclose the read.
+// two scans with equal stat signatures enclose the read.
 func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf.ReadOptions, writer leaf.Writer) (claim.Content, error) {
 	scanned, err := h.scanBundle(at, scanOptions{})
-	if err != nil || scanned.getInfo().Stamp != options.Expected {
+	if err != nil || scanned.getInfo().StatSignature != options.Expected {
 		return claim.Content{}, cmp.Or(err, localfs.ErrChanged)
 	}
 	cachePath := h.getCachePath(at.Path, scanned.root.Inode)
@@ -58,14 +58,14 @@ func (h *Handler) readBundle(ctx context.Context, at leaf.Location, options leaf
 	if h.writeCache(cachePath, r.members); err != nil {
 		return claim.Content{}, errors.Join(convertAbsence(err), writer.(bundle.Writer).Flush(ctx))
 	}
-	if again, err := h.scanBundle(at, scanOptions{}); err != nil || again.getInfo().Stamp != options.Expected {
+	if again, err := h.scanBundle(at, scanOptions{}); err != nil || again.getInfo().StatSignature != options.Expected {
 		return claim.Content{}, cmp.Or(err, writer.(bundle.Writer).Flush(ctx), localfs.ErrChanged)
 	}
 	return r.selectVersion(ctx)
 }
 
 // isBeingEmptied reports whether files are gone and a directory has only just changed. The engine waits
-// for the newest file to settle, but nothing in the stamp dates a removal.
+// for the newest file to settle, but nothing in the stat signature dates a removal.
 func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration) bool {
 	remainingCount, changeTime, interval := 0, s.root.ChangeTime, pureRemovalDebounceInterval
 	for _, next := range s.entries {
@@ -73,9 +73,9 @@ func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration
 		if isCached {
 			remainingCount++
 		}
-		if next.role == roleMember && next.stamp.IsDirectory() {
-			changeTime = max(changeTime, next.stamp.ChangeTime)
-		} else if next.role == roleMember && !member.stamp.EqualsAfterRename(next.stamp) {
+		if next.role == roleMember && next.signature.IsDirectory() {
+			changeTime = max(changeTime, next.signature.ChangeTime)
+		} else if next.role == roleMember && !member.signature.EqualsAfterRename(next.signature) {
 			interval = removalDebounceInterval
 		}
 	}
@@ -84,7 +84,7 @@ func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration
 
 // readMembers stores the files that r.members lacks, or whose trees the store lacks, and adds them.
 func (r *bundleRead) readMembers(ctx context.Context, allowsWriter bool) error {
-	files := slices.DeleteFunc(slices.Clone(r.entries), func(next entry) bool { return next.role != roleMember || next.stamp.IsDirectory() })
+	files := slices.DeleteFunc(slices.Clone(r.entries), func(next entry) bool { return next.role != roleMember || next.signature.IsDirectory() })
 	roots := make([]tree.Root, len(files))
 	for index, file := range files {
 		roots[index] = cmp.Or(r.members[file.path].content.Root, tree.GetEmptyRoot())
@@ -103,7 +103,7 @@ func (r *bundleRead) readMembers(ctx context.Context, allowsWriter bool) error {
 		}
 		workers.Go(func() error {
 			return useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) error {
-				value, err := r.readFile(ctx, leaf.Location{Parent: directory, Name: name}, leaf.ReadOptions{Expected: file.stamp, AllowsWriter: allowsWriter}, r.writer)
+				value, err := r.readFile(ctx, leaf.Location{Parent: directory, Name: name}, leaf.ReadOptions{Expected: file.signature, AllowsWriter: allowsWriter}, r.writer)
 				if err != nil {
 					return fmt.Errorf("member %q: %w", file.path, err)
 				}
@@ -118,7 +118,7 @@ func (r *bundleRead) readMembers(ctx context.Context, allowsWriter bool) error {
 	err = cmp.Or(workers.Wait(), ctx.Err())
 	for index, value := range values {
 		if value != nil {
-			r.members[files[index].path] = cachedMember{stamp: files[index].stamp, content: *value}
+			r.members[files[index].path] = cachedMember{signature: files[index].signature, content: *value}
 		}
 	}
 	return err
@@ -203,7 +203,7 @@ func (r *bundleRead) buildManifest(previous bundle.Manifest) (bundle.Manifest, e
 		if _, isTaken := draft[next.path]; isTaken {
 			return nil, errcode.Invalid.Errorf("two members have the name %+q in Unicode form NFC; rename one", next.path)
 		}
-		member := bundle.Member{Path: next.path, IsDirectory: next.stamp.IsDirectory()}
+		member := bundle.Member{Path: next.path, IsDirectory: next.signature.IsDirectory()}
 		if !member.IsDirectory {
 			member.Content = r.mergeContent(next, known.Content)
 		}
@@ -226,7 +226,7 @@ func (r *bundleRead) buildManifest(previous bundle.Manifest) (bundle.Manifest, e
 func (r *bundleRead) mergeContent(file entry, known claim.Content) claim.Content {
 	value := r.members[file.path].content
 	// These disks store no executable bit.
-	if runtime.GOOS == "windows" || file.stamp.Inode == 0 {
+	if runtime.GOOS == "windows" || file.signature.Inode == 0 {
 		value.IsExecutable = known.IsExecutable
 	}
 	if value.IsSymlink == known.IsSymlink && value.IsExecutable == known.IsExecutable && (value.Root == known.Root || r.isRefreshedGitIndex(file, known.Root)) {
@@ -236,13 +236,13 @@ func (r *bundleRead) mergeContent(file entry, known claim.Content) claim.Content
 }
 
 func (r *bundleRead) isRefreshedGitIndex(file entry, known tree.Root) bool {
-	if r.bundleName != bundle.GitDirectoryName || !bundle.MayBeGitIndex(file.path) || known.Size == 0 || max(known.Size, file.stamp.Size) > bundle.MaxGitIndexSize {
+	if r.bundleName != bundle.GitDirectoryName || !bundle.MayBeGitIndex(file.path) || known.Size == 0 || max(known.Size, file.signature.Size) > bundle.MaxGitIndexSize {
 		return false
 	}
 	previous := r.readGitIndex(known)
 	var current string
 	return previous != nil && useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) (err error) {
 		current, err = localfs.ReadOptionalFile(directory, name, bundle.MaxGitIndexSize)
-		return cmp.Or(err, checkStamp(directory, name, file.stamp))
+		return cmp.Or(err, checkSignature(directory, name, file.signature))
 	}) == nil && bundle.AreGitIndexesEquivalent(previous, []byte(current))
 }

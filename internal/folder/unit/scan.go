@@ -41,7 +41,7 @@ const (
 type entry struct {
 	// path is in Unicode form NFC, and localPath is spelled as on the disk. Both are relative to the bundle.
 	path, localPath string
-	stamp           localfs.Stamp
+	signature       localfs.StatSignature
 	fileID          uint64
 	// writeTime is localfs.Info.WriteTime.
 	writeTime int64
@@ -183,7 +183,7 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 	if err != nil {
 		return err
 	}
-	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), stamp: info.Stamp, fileID: info.FileID, role: parent.role}
+	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), signature: info.StatSignature, fileID: info.FileID, role: parent.role}
 	if added.role == roleMember {
 		added.role = s.classifyPath(added.path, info.IsDirectory())
 	}
@@ -197,7 +197,7 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 			return err
 		}
 		unitInfo := addSidecars(directory, name, info)
-		if added.stamp, added.writeTime = unitInfo.Stamp, unitInfo.WriteTime; isSidecar {
+		if added.signature, added.writeTime = unitInfo.StatSignature, unitInfo.WriteTime; isSidecar {
 			added.role = roleSidecar
 		}
 	}
@@ -214,25 +214,27 @@ func appendNumbers(data []byte, numbers ...int64) []byte {
 	return data
 }
 
-// findTwins returns a function that reports whether a stamp cannot tell its file from another member. Without inode
+// findTwins returns a function that reports whether a stat signature cannot tell its file from another member. Without inode
 // numbers, files of equal size and mtime can take each other's names unnoticed, so only their bytes can tell.
-func findTwins(stamps iter.Seq[localfs.Stamp]) func(localfs.Stamp) bool {
+func findTwins(signatures iter.Seq[localfs.StatSignature]) func(localfs.StatSignature) bool {
 	counts := map[[2]int64]int{}
-	for stamp := range stamps {
-		if stamp.Inode == 0 && !stamp.IsDirectory() {
-			counts[[2]int64{stamp.Size, stamp.ModTime}]++
+	for signature := range signatures {
+		if signature.Inode == 0 && !signature.IsDirectory() {
+			counts[[2]int64{signature.Size, signature.ModTime}]++
 		}
 	}
-	return func(stamp localfs.Stamp) bool { return counts[[2]int64{stamp.Size, stamp.ModTime}] > 1 }
+	return func(signature localfs.StatSignature) bool {
+		return counts[[2]int64{signature.Size, signature.ModTime}] > 1
+	}
 }
 
-// getInfo returns the stamp of the whole bundle. It leaves out the times of directories, which the files
+// getInfo returns the stat signature of the whole bundle. It leaves out the times of directories, which the files
 // that are not members change too.
 func (s *scan) getInfo() localfs.Info {
 	info, digest := s.root, xxhash.New()
-	info.Stamp, info.WriteTime, info.IsOutdated = localfs.Stamp{Kind: localfs.KindUnit, Inode: s.root.Inode}, s.root.ModTime, len(s.outdated) > 0
-	isTwin := findTwins(func(yield func(localfs.Stamp) bool) {
-		for index := 0; index < len(s.entries) && yield(s.entries[index].stamp); {
+	info.StatSignature, info.WriteTime, info.IsOutdated = localfs.StatSignature{Kind: localfs.KindUnit, Inode: s.root.Inode}, s.root.ModTime, len(s.outdated) > 0
+	isTwin := findTwins(func(yield func(localfs.StatSignature) bool) {
+		for index := 0; index < len(s.entries) && yield(s.entries[index].signature); {
 			index++
 		}
 	})
@@ -241,13 +243,13 @@ func (s *scan) getInfo() localfs.Info {
 		if next.role != roleMember {
 			continue
 		}
-		info.WriteTime = max(info.WriteTime, next.stamp.ModTime, next.writeTime)
-		data = append(append(data[:0], next.localPath...), 0, byte(next.stamp.Kind))
-		if stamp := next.stamp; !stamp.IsDirectory() {
-			data = appendNumbers(data, stamp.Size, stamp.ModTime, stamp.ChangeTime, int64(stamp.Inode), int64(stamp.Signature))
-			info.Size, info.ModTime, info.ChangeTime = info.Size+stamp.Size, max(info.ModTime, stamp.ModTime), max(info.ChangeTime, stamp.ChangeTime)
+		info.WriteTime = max(info.WriteTime, next.signature.ModTime, next.writeTime)
+		data = append(append(data[:0], next.localPath...), 0, byte(next.signature.Kind))
+		if signature := next.signature; !signature.IsDirectory() {
+			data = appendNumbers(data, signature.Size, signature.ModTime, signature.ChangeTime, int64(signature.Inode), int64(signature.Signature))
+			info.Size, info.ModTime, info.ChangeTime = info.Size+signature.Size, max(info.ModTime, signature.ModTime), max(info.ChangeTime, signature.ChangeTime)
 		}
-		if isTwin(next.stamp) {
+		if isTwin(next.signature) {
 			// A file id shows a rename only until the disk is mounted again, which ends the session.
 			data = appendNumbers(data, int64(next.fileID), s.sessionID)
 		}
@@ -260,7 +262,7 @@ func (s *scan) getInfo() localfs.Info {
 // findFile returns the path of the first file with fileRole, or "".
 func (s *scan) findFile(fileRole role) string {
 	for _, next := range s.entries {
-		if next.role == fileRole && !next.stamp.IsDirectory() {
+		if next.role == fileRole && !next.signature.IsDirectory() {
 			return next.path
 		}
 	}
@@ -273,8 +275,8 @@ func (s *scan) computeFingerprint() string {
 	digest := xxhash.New()
 	var data []byte
 	for _, next := range s.entries {
-		if data = append(append(data[:0], next.localPath...), 0); !next.stamp.IsDirectory() {
-			data = appendNumbers(data, next.stamp.Size, next.stamp.ModTime)
+		if data = append(append(data[:0], next.localPath...), 0); !next.signature.IsDirectory() {
+			data = appendNumbers(data, next.signature.Size, next.signature.ModTime)
 		}
 		_, _ = digest.Write(data) // It cannot fail.
 	}

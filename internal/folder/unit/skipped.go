@@ -19,7 +19,7 @@ import (
 // A skipped member is one that a synced version has, but that an ignore rule has kept this disk from receiving. The
 // disk lacks it or has an old copy, and neither is a change when the rule goes. The bundle is then written again.
 //
-// A bundle with skipped members has a file that lists them in the encoding of a cache. Of the stamp only the kind
+// A bundle with skipped members has a file that lists them in the encoding of a cache. Of the stat signature only the kind
 // is used, and the content is what the disk had when the member was last synced, or else empty.
 const skippedSuffix = ".skipped"
 
@@ -41,7 +41,7 @@ func (f filter) isSkipped(path string, isDirectory bool) bool {
 func (s *scan) loadSkipped(path string) {
 	s.skipped, s.outdated = cache{}, cache{}
 	for memberPath, member := range readCache(path) {
-		if s.isSkipped(memberPath, member.stamp.IsDirectory()) {
+		if s.isSkipped(memberPath, member.signature.IsDirectory()) {
 			s.skipped[memberPath] = member
 		} else {
 			s.outdated[memberPath] = member
@@ -57,7 +57,7 @@ func (c cache) addSkipped(ignored bundle.Manifest, lastSynced cache) {
 		}
 		added := cachedMember{content: claim.Content{Root: cmp.Or(lastSynced[member.Path].content.Root, tree.GetEmptyRoot())}}
 		if member.IsDirectory {
-			added.stamp.Kind = localfs.KindDirectory
+			added.signature.Kind = localfs.KindDirectory
 		}
 		c[member.Path] = added
 	}

@@ -21,8 +21,8 @@ import (
 
 // staging describes a staged bundle. That has all directories, and the files that the local bundle lacks.
 type staging struct {
-	// base is the stamp of the local bundle. It is zero if there was none.
-	base localfs.Stamp
+	// base is the stat signature of the local bundle. It is zero if there was none.
+	base localfs.StatSignature
 	// reused maps the local paths of the files that stay to their paths in the new version.
 	reused map[string]string
 	// members has all files of the new version.
@@ -36,36 +36,36 @@ func newStaging() *staging {
 	return &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}}
 }
 
-func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.Stamp, error) {
+func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.StatSignature, error) {
 	manifest, err := bundle.ReadManifest(h.options.Store.OpenPartialTree, value.Bundle)
 	if err != nil {
-		return localfs.Stamp{}, err
+		return localfs.StatSignature{}, err
 	}
 	manifest, ignored := h.newFilter(at).splitManifest(manifest)
 	plan := newStaging()
 	if info, err := at.Parent.Stat(at.Name); err == nil && info.IsDirectory() && at.Known.IsBundle() {
 		local, err := h.scanBundle(at, scanOptions{})
 		if err != nil {
-			return localfs.Stamp{}, err
+			return localfs.StatSignature{}, err
 		}
 		plan.selectReused(local, readCache(h.getCachePath(at.Path, local.root.Inode)).selectCurrent(local), manifest)
 		maps.Copy(plan.skipped, local.skipped)
 	}
 	plan.skipped.addSkipped(ignored, nil)
 	if err := at.Parent.CreateDirectory(temporaryName); err != nil {
-		return localfs.Stamp{}, err
+		return localfs.StatSignature{}, err
 	}
 	if err := h.writeMembers(ctx, at.Parent, temporaryName, plan, manifest, open); err != nil {
 		_ = removeTree(at.Parent, temporaryName) // The next listing tries again.
-		return localfs.Stamp{}, err
+		return localfs.StatSignature{}, err
 	}
 	h.stagings.Store(temporaryName, plan)
-	return localfs.Stamp{Kind: localfs.KindUnit, Size: value.Bundle.Size, ModTime: value.ModTime}, nil
+	return localfs.StatSignature{Kind: localfs.KindUnit, Size: value.Bundle.Size, ModTime: value.ModTime}, nil
 }
 
 // selectReused keeps each file whose bytes the new version has at the same path or, with its mtime, at another.
 func (s *staging) selectReused(local *scan, current cache, manifest bundle.Manifest) {
-	s.base = local.getInfo().Stamp
+	s.base = local.getInfo().StatSignature
 	type identity struct {
 		root                    tree.Root
 		isSymlink, isExecutable bool
@@ -74,11 +74,11 @@ func (s *staging) selectReused(local *scan, current cache, manifest bundle.Manif
 	unused := map[claim.Content]entry{}
 	for _, file := range local.entries {
 		cached, isCached := current[file.path]
-		if !isCached || file.role != roleMember || file.stamp.Signature != 0 {
+		if !isCached || file.role != roleMember || file.signature.Signature != 0 {
 			continue
 		}
 		if member, _ := manifest.FindMember(file.path); getIdentity(member.Content) == getIdentity(cached.content) {
-			s.reused[file.localPath], s.members[file.path] = file.path, cachedMember{stamp: file.stamp, content: member.Content}
+			s.reused[file.localPath], s.members[file.path] = file.path, cachedMember{signature: file.signature, content: member.Content}
 		} else {
 			unused[cached.content] = file
 		}
@@ -86,7 +86,7 @@ func (s *staging) selectReused(local *scan, current cache, manifest bundle.Manif
 	for _, member := range manifest {
 		_, isReused := s.members[member.Path]
 		if file, isUnused := unused[member.Content]; isUnused && !isReused {
-			s.reused[file.localPath], s.members[member.Path] = member.Path, cachedMember{stamp: file.stamp, content: member.Content}
+			s.reused[file.localPath], s.members[member.Path] = member.Path, cachedMember{signature: file.signature, content: member.Content}
 			delete(unused, member.Content)
 		}
 	}
@@ -111,10 +111,10 @@ func (h *Handler) writeMembers(ctx context.Context, parent localfs.Directory, te
 		member := absent[index]
 		workers.Go(func() error {
 			return describeMemberError(member.Path, useParent(parent, slashpath.Join(temporaryName, member.Path), func(directory localfs.Directory, name string) error {
-				stamp, err := h.files.Stage(workerContext, leaf.Location{Parent: directory}, name, member.Content, open)
+				signature, err := h.files.Stage(workerContext, leaf.Location{Parent: directory}, name, member.Content, open)
 				membersMutex.Lock()
 				defer membersMutex.Unlock()
-				plan.members[member.Path] = cachedMember{stamp: stamp, content: member.Content}
+				plan.members[member.Path] = cachedMember{signature: signature, content: member.Content}
 				return err
 			}))
 		})

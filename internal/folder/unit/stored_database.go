@@ -39,10 +39,10 @@ type imageReader struct{ *sqlitefile.Image }
 func (r imageReader) WriteTo(output io.Writer) (int64, error) { return io.Copy(output, r.Image) }
 
 // stageImage stages the image of the database value and at.Sidecar, with the later of their mtimes.
-func (h *Handler) stageImage(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content) (localfs.Stamp, error) {
+func (h *Handler) stageImage(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content) (localfs.StatSignature, error) {
 	image, err := sqlitefile.OpenImage(storedDirectory{store: h.options.Store, database: value.Root, sidecar: at.Sidecar.Root}, "")
 	if err != nil {
-		return localfs.Stamp{}, err
+		return localfs.StatSignature{}, err
 	}
 	value.Root.Size, value.ModTime = image.Size(), max(value.ModTime, at.Sidecar.ModTime)
 	return h.files.Stage(ctx, at, temporaryName, value, func(tree.Root) (leaf.Reader, error) { return imageReader{image}, nil })

@@ -72,11 +72,11 @@ func (e slowCheckError) Unwrap() error { return e.error }
 func (e slowCheckError) Duration() time.Duration { return e.duration }
 
 // scanIdleBundle returns all descendants of a bundle that no program uses, and whose databases have no sidecar files.
-// It checks the stamp unless expected is nil.
-func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*scan, error) {
+// It checks the stat signature unless expected is nil.
+func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.StatSignature) (*scan, error) {
 	startTime := time.Now()
 	scanned, err := h.scanBundle(at, scanOptions{entersIgnored: true})
-	if err != nil || (expected != nil && scanned.getInfo().Stamp != *expected) {
+	if err != nil || (expected != nil && scanned.getInfo().StatSignature != *expected) {
 		return nil, cmp.Or(err, localfs.ErrChanged)
 	}
 	if err := scanned.checkUnused(at.Parent, at.Name, nil); err != nil {
@@ -86,9 +86,9 @@ func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*sc
 		return scanned, nil
 	}
 	for _, next := range scanned.entries {
-		if next.role == roleMember && next.stamp.Kind == localfs.KindFile {
+		if next.role == roleMember && next.signature.Kind == localfs.KindFile {
 			err = errors.Join(err, useParent(at.Parent, slashpath.Join(at.Name, next.localPath), func(directory localfs.Directory, name string) error {
-				return releaseDatabase(directory, name, next.stamp)
+				return releaseDatabase(directory, name, next.signature)
 			}))
 		}
 	}
@@ -96,7 +96,7 @@ func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*sc
 		return nil, convertAbsence(err)
 	}
 	again, err := h.scanBundle(at, scanOptions{entersIgnored: true})
-	if err != nil || again.getInfo().Stamp != scanned.getInfo().Stamp {
+	if err != nil || again.getInfo().StatSignature != scanned.getInfo().StatSignature {
 		return nil, cmp.Or(err, localfs.ErrChanged)
 	}
 	return again, nil
@@ -107,10 +107,10 @@ func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.Stamp) (*sc
 func (s *scan) checkUnused(parent localfs.Directory, name string, skipped map[string]string) error {
 	files := map[string][]string{}
 	for _, next := range s.entries {
-		if _, isSkipped := skipped[next.localPath]; next.stamp.Kind != localfs.KindFile || isSkipped {
+		if _, isSkipped := skipped[next.localPath]; next.signature.Kind != localfs.KindFile || isSkipped {
 			continue
 		}
-		if bundle.IsLockFile(s.bundleName, next.path) && time.Since(time.Unix(0, next.stamp.ModTime)).Abs() < lockTimeout {
+		if bundle.IsLockFile(s.bundleName, next.path) && time.Since(time.Unix(0, next.signature.ModTime)).Abs() < lockTimeout {
 			return inUseError(fmt.Sprintf("a program holds the lock file %q", next.path))
 		}
 		directoryPath, fileName := slashpath.Split(next.localPath)
@@ -189,7 +189,7 @@ type replacement struct {
 }
 
 // replaceBundle keeps the staged bundle for another attempt only if it has not touched it.
-func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *staging, expected localfs.Stamp) error {
+func (h *Handler) replaceBundle(at leaf.Location, temporaryName string, plan *staging, expected localfs.StatSignature) error {
 	local, err := h.scanIdleBundle(at, &expected)
 	if err != nil {
 		return err
@@ -236,14 +236,14 @@ func (r *replacement) prepareDirectories() error {
 				return err
 			}
 		}
-		if isCarried && next.stamp.IsDirectory() {
+		if isCarried && next.signature.IsDirectory() {
 			if err := r.createDirectory(next.path); err != nil {
 				return err
 			}
 		} else if isCarried {
 			r.carried[next.localPath] = next.path
 		}
-		if _, isCarried := r.carried[next.localPath]; (next.stamp.IsDirectory() && r.directories[next.path]) || (next.stamp.Kind == localfs.KindFile && isFile && !isCarried) {
+		if _, isCarried := r.carried[next.localPath]; (next.signature.IsDirectory() && r.directories[next.path]) || (next.signature.Kind == localfs.KindFile && isFile && !isCarried) {
 			_ = parent.CopyDescendantMetadata(target, source)
 		}
 	}
@@ -359,7 +359,7 @@ func (s *scan) displaceBundle(at leaf.Location) (displacedName string, err error
 	return displacedName, nil
 }
 
-func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
+func (h *Handler) removeBundle(at leaf.Location, expected localfs.StatSignature) error {
 	local, err := h.scanIdleBundle(at, &expected)
 	if err != nil {
 		return err
@@ -378,7 +378,7 @@ func (h *Handler) removeBundle(at leaf.Location, expected localfs.Stamp) error {
 }
 
 // removeMembers exchanges a bundle for one that has only its ignored entries.
-func (h *Handler) removeMembers(at leaf.Location, expected localfs.Stamp) error {
+func (h *Handler) removeMembers(at leaf.Location, expected localfs.StatSignature) error {
 	temporaryName := localfs.NewTemporaryName()
 	if err := at.Parent.CreateDirectory(temporaryName); err != nil {
 		return err

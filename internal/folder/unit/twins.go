@@ -30,8 +30,8 @@ type twinIndex struct {
 	savedCount int
 }
 
-func computeTwinKey(memberPath string, stamp localfs.Stamp) uint64 {
-	return xxhash.Sum64(appendNumbers([]byte(memberPath), stamp.Size, stamp.ModTime))
+func computeTwinKey(memberPath string, signature localfs.StatSignature) uint64 {
+	return xxhash.Sum64(appendNumbers([]byte(memberPath), signature.Size, signature.ModTime))
 }
 
 // loadIndex does nothing after its first call. The caller holds the mutex.
@@ -55,11 +55,11 @@ func (x *twinIndex) loadIndex() {
 // addMembers skips the members that have an inode number. The caller holds the mutex.
 func (x *twinIndex) addMembers(members cache) {
 	for memberPath, member := range members {
-		if member.stamp.Inode != 0 {
+		if member.signature.Inode != 0 {
 			continue
 		}
 		x.loadIndex()
-		key, digest := computeTwinKey(memberPath, member.stamp), xxhash.Sum64(claim.Content{Root: member.content.Root}.Encode())
+		key, digest := computeTwinKey(memberPath, member.signature), xxhash.Sum64(claim.Content{Root: member.content.Root}.Encode())
 		if previous, isKnown := x.digests[key]; isKnown && previous != digest {
 			x.isTwin[key] = true
 		}
@@ -84,11 +84,11 @@ func (x *twinIndex) recordMembers(members cache) {
 }
 
 func (x *twinIndex) hasTwin(member entry) bool {
-	if member.stamp.Inode != 0 {
+	if member.signature.Inode != 0 {
 		return false
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.loadIndex()
-	return x.isTwin[computeTwinKey(member.path, member.stamp)]
+	return x.isTwin[computeTwinKey(member.path, member.signature)]
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// serviceName ends in the version of the messages, which are a surveyRequest and its []deviceAnswer in JSON.
+	// serviceName ends in the version of the messages, which are a queryRequest and its []deviceAnswer in JSON.
 	serviceName = "purges/1"
 	// maxRequestPurges bounds the ids of one request. The statements of the devices stand in for older purges.
 	maxRequestPurges = 1024
@@ -31,7 +31,7 @@ const (
 	cancelPollInterval = 20 * time.Millisecond
 )
 
-type surveyRequest struct {
+type queryRequest struct {
 	Purges []blob.Ref `json:"purges"`
 	// IsCancel asks about one canceled purge, and for the number of its versions that the device has.
 	IsCancel bool `json:"cancel"`
@@ -43,14 +43,14 @@ type deviceAnswer struct {
 }
 
 func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, data []byte) ([]byte, error) {
-	var request surveyRequest
+	var request queryRequest
 	if err := json.Unmarshal(data, &request); err != nil || len(request.Purges) > maxRequestPurges || (request.IsCancel && len(request.Purges) != 1) {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed or names too many purges", len(data))
 	}
-	return json.Marshal(s.answerSurvey(ctx, request))
+	return json.Marshal(s.answerQuery(ctx, request))
 }
 
-func (s *Service) answerSurvey(ctx context.Context, request surveyRequest) []deviceAnswer {
+func (s *Service) answerQuery(ctx context.Context, request queryRequest) []deviceAnswer {
 	if request.IsCancel {
 		ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
 		defer cancel()
@@ -91,16 +91,16 @@ func (s *Service) countHeld(purge catalog.Purge) (count int64) {
 	return min(count, purge.VersionCount)
 }
 
-// deviceSurvey is the request to one device, and the entries that its answers fill.
-type deviceSurvey struct {
-	request surveyRequest
+// deviceQueryResult is the request to one device, and the entries that its answers fill.
+type deviceQueryResult struct {
+	request queryRequest
 	entries []*apitype.PurgeDevice
 }
 
 // addDevices fills the Devices of described, which is parallel to purges. It dials no device that has stated its deletions,
 // but asks a linked one, which may since have been restored from a backup.
 func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, described []apitype.Purge, isCancel bool) error {
-	isLinked, surveys := map[claim.DeviceID]bool{s.options.Self: true}, map[claim.DeviceID]*deviceSurvey{}
+	isLinked, deviceQueries := map[claim.DeviceID]bool{s.options.Self: true}, map[claim.DeviceID]*deviceQueryResult{}
 	for _, link := range s.options.Transport.ListLinks() {
 		isLinked[link.Remote()] = true
 	}
@@ -124,20 +124,20 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 			if entry.State = apitype.PurgeDeleted; !hasDeleted[device.ID] {
 				entry.State, entry.Reason = apitype.PurgeUnconfirmed, "it did not answer"
 			}
-			if surveys[device.ID] == nil {
-				surveys[device.ID] = &deviceSurvey{request: surveyRequest{IsCancel: isCancel}}
+			if deviceQueries[device.ID] == nil {
+				deviceQueries[device.ID] = &deviceQueryResult{request: queryRequest{IsCancel: isCancel}}
 			}
-			if survey := surveys[device.ID]; (isLinked[device.ID] || !hasDeleted[device.ID]) && len(survey.entries) < maxRequestPurges {
-				survey.request.Purges, survey.entries = append(survey.request.Purges, purge.ID), append(survey.entries, entry)
+			if deviceQuery := deviceQueries[device.ID]; (isLinked[device.ID] || !hasDeleted[device.ID]) && len(deviceQuery.entries) < maxRequestPurges {
+				deviceQuery.request.Purges, deviceQuery.entries = append(deviceQuery.request.Purges, purge.ID), append(deviceQuery.entries, entry)
 			}
 		}
 	}
 	var calls errgroup.Group
 	calls.SetLimit(maxCallCount)
-	for device, survey := range surveys {
+	for device, deviceQuery := range deviceQueries {
 		calls.Go(func() error {
-			for index, answer := range s.askDevice(ctx, device, survey.request) {
-				survey.entries[index].PurgeProgress, survey.entries[index].HeldCount = answer.PurgeProgress, answer.HeldCount
+			for index, answer := range s.askDevice(ctx, device, deviceQuery.request) {
+				deviceQuery.entries[index].PurgeProgress, deviceQuery.entries[index].HeldCount = answer.PurgeProgress, answer.HeldCount
 			}
 			return ctx.Err()
 		})
@@ -152,12 +152,12 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 }
 
 // askDevice returns an answer for each purge of request, or none.
-func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request surveyRequest) (answers []deviceAnswer) {
+func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request queryRequest) (answers []deviceAnswer) {
 	if len(request.Purges) == 0 {
 		return nil
 	}
 	if device == s.options.Self {
-		return s.answerSurvey(ctx, request)
+		return s.answerQuery(ctx, request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

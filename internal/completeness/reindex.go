@@ -10,37 +10,37 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/errcode"
 )
 
-// AuditProjects brings every project up to date with the blobs that the store has removed: it takes
+// ReindexProjects brings every project up to date with the blobs that the store has removed: it takes
 // them out of the content sets and records the affected trees as missing. It runs in the background
 // after damage; a caller that needs the outcome calls it directly.
 //
-// A crash can lose the refs of the removed blobs, so the audit looks up each blob of a project's content
-// set, and walks the project's trees if one is absent. Until then the project's older marks do not count.
-func (t *Tracker) AuditProjects(ctx context.Context) error {
-	t.auditMutex.Lock()
-	defer t.auditMutex.Unlock()
-	return t.auditProjectsLocked(ctx)
+// A crash can lose the refs of the removed blobs, so the reindex looks up each blob of a project's content
+// set, and walks the project's trees if one is absent. Until then the project's older node states do not count.
+func (t *Tracker) ReindexProjects(ctx context.Context) error {
+	t.reindexMutex.Lock()
+	defer t.reindexMutex.Unlock()
+	return t.reindexProjectsLocked(ctx)
 }
 
-func (t *Tracker) auditProjectsLocked(ctx context.Context) error {
+func (t *Tracker) reindexProjectsLocked(ctx context.Context) error {
 	// Transactions that looked at blobs before this epoch began have committed once the lock is free.
 	t.commitMutex.Lock()
 	epoch := t.store.RemovalEpoch()
 	t.commitMutex.Unlock()
 	ids, err := t.ListProjects()
 	for _, id := range ids {
-		err = errors.Join(err, t.auditProject(ctx, id, epoch))
+		err = errors.Join(err, t.reindexProject(ctx, id, epoch))
 	}
 	return err
 }
 
-// auditProject allows for a concurrent RemoveUnreferenced, which advances an audited project beyond epoch.
-func (t *Tracker) auditProject(ctx context.Context, id claim.ProjectID, epoch uint64) error {
+// reindexProject allows for a concurrent RemoveUnreferenced, which advances a reindexed project beyond epoch.
+func (t *Tracker) reindexProject(ctx context.Context, id claim.ProjectID, epoch uint64) error {
 	project, err := t.loadProject(id)
-	if err != nil || project.audit.Load() == nil {
+	if err != nil || project.reindex.Load() == nil {
 		return err
 	}
-	if project.audit.Load().epoch < epoch {
+	if project.reindex.Load().epoch < epoch {
 		prune := func(keys [][]byte) error { return t.pruneContentSet(project, keys) }
 		if err := scanSetPages(ctx, t.sets.GetContentSet(id), prune); err != nil {
 			return err
@@ -50,19 +50,19 @@ func (t *Tracker) auditProject(ctx context.Context, id claim.ProjectID, epoch ui
 	}
 	requestCount := project.scanRequestCount.Load()
 	if requestCount > 0 {
-		if _, err := t.ScanClaims(ctx, id, func(source *claim.Claim) error { return t.auditClaim(ctx, project, source) }); err != nil {
+		if _, err := t.ScanClaims(ctx, id, func(source *claim.Claim) error { return t.reindexClaim(ctx, project, source) }); err != nil {
 			return err
 		}
 	}
 	return t.commitTransaction(t.index.NewBatch(), func(tx *transaction) (err error) {
-		audit := *project.audit.Load()
-		audit.epoch = max(audit.epoch, epoch)
+		reindex := *project.reindex.Load()
+		reindex.epoch = max(reindex.epoch, epoch)
 		// A request during the scan has also requested another run.
 		if requestCount > 0 && project.scanRequestCount.Load() == requestCount {
 			tx.onCommit = append(tx.onCommit, func() { project.scanRequestCount.Store(0) })
-			audit.needsScan, err = false, deleteRows(tx.batch, tableLegacyScan, id)
+			reindex.needsScan, err = false, deleteRows(tx.batch, tableLegacyScan, id)
 		}
-		return errors.Join(err, tx.setAuditState(project, audit))
+		return errors.Join(err, tx.setReindexState(project, reindex))
 	})
 }
 
@@ -81,7 +81,7 @@ func (t *Tracker) filterAbsent(keys [][]byte) (absent [][]byte, err error) {
 }
 
 // pruneContentSet removes the keys whose blobs are absent. The same batch deletes the project's
-// marks and requests the scan, so a crash cannot separate them.
+// node states and requests the scan, so a crash cannot separate them.
 func (t *Tracker) pruneContentSet(project *projectState, keys [][]byte) error {
 	keys, err := t.filterAbsent(keys)
 	if len(keys) == 0 {
@@ -97,15 +97,15 @@ func (t *Tracker) pruneContentSet(project *projectState, keys [][]byte) error {
 
 func (tx *transaction) requestScan(project *projectState) error {
 	tx.onCommit = append(tx.onCommit, func() { project.scanRequestCount.Add(1) })
-	audit := auditState{needsScan: true}
-	if previous := project.audit.Load(); previous != nil {
-		audit.epoch = previous.epoch
+	reindex := reindexState{needsScan: true}
+	if previous := project.reindex.Load(); previous != nil {
+		reindex.epoch = previous.epoch
 	}
-	return tx.setAuditState(project, audit)
+	return tx.setReindexState(project, reindex)
 }
 
-// auditClaim resolves the trees of source, and gives each a root row, a missing row or a deferred row.
-func (t *Tracker) auditClaim(ctx context.Context, project *projectState, source *claim.Claim) error {
+// reindexClaim resolves the trees of source, and gives each a root row, a missing row or a deferred row.
+func (t *Tracker) reindexClaim(ctx context.Context, project *projectState, source *claim.Claim) error {
 	complete, incomplete, err := t.resolveReferences(ctx, project.id, source)
 	if len(complete)+len(incomplete) == 0 || err != nil {
 		return err

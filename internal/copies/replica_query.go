@@ -11,13 +11,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/claim"
 )
 
-// A survey queries minRoundSize devices at once, and then four times as many in each round.
+// A query queries minRoundSize devices at once, and then four times as many in each round.
 const (
 	minRoundSize = 8
 	maxRoundSize = 128
 )
 
-// holder is what one device has answered during a survey.
+// holder is what one device has answered during a query.
 type holder struct {
 	id                                      claim.DeviceID
 	isKeeper, isHost, isLinked, isPreferred bool
@@ -38,8 +38,8 @@ func (h *holder) isRelevant() bool {
 	return h.isKeeper || h.versionCount > 0 || h.isReleasing || (h.isHost && h.hasFailed)
 }
 
-// surveyOptions selects the devices and the copies of a survey.
-type surveyOptions struct {
+// replicaQueryOptions selects the devices and the copies of a query.
+type replicaQueryOptions struct {
 	// asksAllFollowers includes those without an open link, each of which may take seconds to time out.
 	asksAllFollowers bool
 	// needsRequired counts only the copies that can confirm an eviction.
@@ -51,10 +51,10 @@ type surveyOptions struct {
 	excluded []claim.DeviceID
 }
 
-// survey queries a project's other subscribers for one command. A device id occurs in it once and never
+// replicaQuery asks a project's other subscribers for one command. A device id occurs in it once and never
 // is this device's, so clones of a device add no copies.
-type survey struct {
-	surveyOptions
+type replicaQuery struct {
+	replicaQueryOptions
 	service *Service
 	// devices has the preferred ones, then the keepers and hosts, then the followers, each starting with those that have an open link.
 	devices []*holder
@@ -70,7 +70,7 @@ type survey struct {
 	acceptCopy func(device *holder, index int, status Status) bool
 }
 
-func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *survey {
+func (s *Service) newReplicaQuery(project claim.ProjectID, options replicaQueryOptions) *replicaQuery {
 	const linked, keeper, preferred = 1, 2, 4
 	priorities := map[claim.DeviceID]int{}
 	for _, link := range s.options.Transport.ListLinks() {
@@ -79,7 +79,7 @@ func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *sur
 	for _, device := range options.preferred {
 		priorities[device] |= preferred
 	}
-	v := &survey{surveyOptions: options, service: s, recordCopy: func(*holder, int) {}}
+	v := &replicaQuery{replicaQueryOptions: options, service: s, recordCopy: func(*holder, int) {}}
 	for _, subscriber := range s.options.Catalog.ListSubscribers(project) {
 		if subscriber.Device == s.options.Self || slices.Contains(options.excluded, subscriber.Device) {
 			continue
@@ -104,13 +104,13 @@ func (s *Service) newSurvey(project claim.ProjectID, options surveyOptions) *sur
 }
 
 // listUsableDevices returns the devices that can still answer q.
-func (v *survey) listUsableDevices(q query) []*holder {
+func (v *replicaQuery) listUsableDevices(q query) []*holder {
 	return slices.DeleteFunc(slices.Clone(v.devices), func(device *holder) bool { return device.hasFailed || (q.kind == queryProject && !device.isKeeper) })
 }
 
 // addCopies adds the other devices' confirmations to counts, which has an element for each status of
 // q. It stops once every count has reached target.
-func (v *survey) addCopies(ctx context.Context, q query, counts []int, target int) error {
+func (v *replicaQuery) addCopies(ctx context.Context, q query, counts []int, target int) error {
 	if slices.Min(counts) >= target {
 		return ctx.Err()
 	}
@@ -135,7 +135,7 @@ func (v *survey) addCopies(ctx context.Context, q query, counts []int, target in
 }
 
 // runRound queries devices in parallel about the versions whose count is below target.
-func (v *survey) runRound(ctx context.Context, devices []*holder, q query, counts []int, target int) {
+func (v *replicaQuery) runRound(ctx context.Context, devices []*holder, q query, counts []int, target int) {
 	var pendingIndexes []int
 	pending := q
 	pending.versions = nil
@@ -172,7 +172,7 @@ func (v *survey) runRound(ctx context.Context, devices []*holder, q query, count
 }
 
 // recordStatuses adds the answer of device to counts. getIndex maps a position in response to one in counts.
-func (v *survey) recordStatuses(device *holder, q query, response answer, counts []int, getIndex func(position int) int) {
+func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, counts []int, getIndex func(position int) int) {
 	device.hasAnswered, device.incarnation = true, cmp.Or(device.incarnation, response.incarnation)
 	for position, status := range response.statuses {
 		if status == StatusReleasing && v.recordReleasing != nil {
@@ -196,7 +196,7 @@ func (v *survey) recordStatuses(device *holder, q query, response answer, counts
 }
 
 // countCopies returns the number of copies for each status of q, on this device, which self records, and on the others.
-func (v *survey) countCopies(ctx context.Context, self *holder, q query, target int) ([]int, error) {
+func (v *replicaQuery) countCopies(ctx context.Context, self *holder, q query, target int) ([]int, error) {
 	response, err := v.service.answerQuery(ctx, q)
 	if err != nil {
 		return nil, err
