@@ -3,7 +3,7 @@
 // Refs, claims, permanodes and device ids are 64 hexadecimal digits. A remote path is PROJECT/PATH.
 package apitype
 
-import "github.com/permanode-mesh/pmesh/internal/errcode"
+import "github.com/permanode-mesh/pmesh/internal/base/errcode"
 
 // ErrorCode is the class of an API error. errors.Is(err, apitype.CodeNotFound) tests for one.
 type ErrorCode = errcode.Code

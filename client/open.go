@@ -1,6 +1,6 @@
 package client
 
-import "github.com/permanode-mesh/pmesh/internal/config"
+import "github.com/permanode-mesh/pmesh/internal/base/config"
 
 // Open returns a client of the peer whose directory is directory. It does not connect yet. It sends the
 // token only to a server that proves that it has the token, and otherwise fails with ErrUnverifiedPeer.

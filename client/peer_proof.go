@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/config"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 )
 
 const maxProofResponseSize = 16 << 10

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 )
 
 // DeclareUpload creates the directories of an upload, and makes the peer durably record what it is to contain.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/config"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 )
 
 // CreateSignInLink returns a URL of the web page that signs in one browser, within five minutes.

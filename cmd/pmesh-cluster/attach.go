@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/permanode-mesh/pmesh/client"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 func (f *runFlags) runAttached(command *cobra.Command, plan *schedule.Schedule) (err error) {

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/check"
-	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/check"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // recordAttachedRun kills peer 1 twice under load, and calls changeDisk during the second outage.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/bench"
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/bench"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 )
 
 const maxBenchScale = 5

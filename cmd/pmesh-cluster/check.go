@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/check"
-	"github.com/permanode-mesh/pmesh/internal/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/cluster/report"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/check"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/report"
 )
 
 const (

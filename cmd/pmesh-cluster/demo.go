@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/demo"
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/demo"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 )
 
 func newDemoCommand(flags *clusterFlags) *cobra.Command {

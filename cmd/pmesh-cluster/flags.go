@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 )
 
 // clusterFlags are common to the commands that start peers.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/workload"
-	"github.com/permanode-mesh/pmesh/internal/units"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/workload"
 )
 
 func newGenerateCommand() *cobra.Command {

@@ -14,12 +14,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/cluster/network"
-	"github.com/permanode-mesh/pmesh/internal/cluster/runner"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
-	"github.com/permanode-mesh/pmesh/internal/timing"
-	"github.com/permanode-mesh/pmesh/internal/units"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/runner"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 // The files in the output directory through which the operator coordinates the machines.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 const singlePutSchedule = `{"duration_ms":0,"chunk_size":4096,"projects":["film"],"peers":[{"peer":0,"keeps":"all"}]}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/cluster/network"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // mainVariable makes the test binary act as pmesh-cluster.

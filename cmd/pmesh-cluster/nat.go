@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/netlab"
-	"github.com/permanode-mesh/pmesh/internal/cluster/runner"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
-	"github.com/permanode-mesh/pmesh/internal/config"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/netlab"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/runner"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 // natFlags put every peer of a run in its own network namespace.

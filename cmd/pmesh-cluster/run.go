@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/cluster/network"
-	"github.com/permanode-mesh/pmesh/internal/cluster/runner"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/runner"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 // binaryVariable holds the path of pmesh in the copy of this process that runs in a network namespace.

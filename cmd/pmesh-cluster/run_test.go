@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/cluster/report"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/report"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 const everyOperationPath = "testdata/every-operation.jsonl"

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/cluster/schedule"
-	"github.com/permanode-mesh/pmesh/internal/units"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 func newUpCommand(flags *clusterFlags) *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // writeDispatcher returns a script that runs peer 0 natively, and peers 1 and 2 as emulated arm64 and arm processes.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/permanode-mesh/pmesh/internal/cli"
-	"github.com/permanode-mesh/pmesh/internal/service"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/cli"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/service"
 )
 
 const controlFormat = `Package: pmesh

@@ -117,7 +117,7 @@ func buildBinary(ctx context.Context, version string, target platform, buildFlag
 	}
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, binary.path)
-	linkerFlags := "-ldflags=-s -w -X " + modulePath + "/internal/cli.releaseVersion=v" + version
+	linkerFlags := "-ldflags=-s -w -X " + modulePath + "/internal/interfaces/cli.releaseVersion=v" + version
 	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"build"}, buildFlags, []string{linkerFlags, "-o", path, modulePath + "/cmd/pmesh"})...)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+target.system, "GOARCH="+target.architecture, "GOARM=7")
 	if output, err := command.CombinedOutput(); err != nil {

@@ -39,7 +39,7 @@ func readSource(ctx context.Context, requestedVersion string) (source sourceTree
 	if source.version, err = selectVersion(checkout, requestedVersion); err != nil {
 		return source, err
 	}
-	if source.icon, err = fs.ReadFile(checkout, "internal/web/assets/logo.svg"); err != nil {
+	if source.icon, err = fs.ReadFile(checkout, "internal/interfaces/web/assets/logo.svg"); err != nil {
 		return source, err
 	}
 	pages, _ := fs.Glob(checkout, "docs/[^.]*.*") // Only a malformed pattern is an error.

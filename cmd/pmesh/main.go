@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/permanode-mesh/pmesh/internal/cli"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/cli"
 )
 
 func main() {

@@ -3,9 +3,9 @@ package peer
 import (
 	"errors"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/transport"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
 // authenticator implements transport.Authenticator.

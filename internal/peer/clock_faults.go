@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
 // HasFaultHooks reports whether the binary was built with the tag "faults".

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 func FuzzParseInviteToken(f *testing.F) {

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
 func generateKey() ed25519.PrivateKey {

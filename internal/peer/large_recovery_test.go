@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func TestHandshakesSucceedAfterManyLargeRecoveries(t *testing.T) {

@@ -3,8 +3,8 @@ package peer
 import (
 	"context"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 )
 
 // runOnCatalogChange runs task once now and again after changes of the catalog, which may be merged.

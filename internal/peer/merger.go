@@ -1,9 +1,9 @@
 package peer
 
 import (
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/merger"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/merger"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // Merger returns the service that merges concurrent edits of documents.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/permanode-mesh/pmesh/internal/config"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 )
 
 // networkSettings holds the settings that can change while the peer runs.

@@ -11,19 +11,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/completeness"
-	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/fold"
-	"github.com/permanode-mesh/pmesh/internal/namespace"
-	"github.com/permanode-mesh/pmesh/internal/platform"
-	"github.com/permanode-mesh/pmesh/internal/reconcile"
-	"github.com/permanode-mesh/pmesh/internal/replica"
-	"github.com/permanode-mesh/pmesh/internal/replication"
-	"github.com/permanode-mesh/pmesh/internal/retention"
-	"github.com/permanode-mesh/pmesh/internal/store"
-	"github.com/permanode-mesh/pmesh/internal/transport"
-	"github.com/permanode-mesh/pmesh/internal/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/replica"
+	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
+	"github.com/permanode-mesh/pmesh/internal/network/replication"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 // Options are the parameters of Open.

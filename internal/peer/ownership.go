@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 // checkOwner refuses a process, such as one under sudo, whose new files the owner of the device key could not

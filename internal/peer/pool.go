@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/pool"
+	"github.com/permanode-mesh/pmesh/internal/archive/pool"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // Pool returns the hosts, the health of the copies and the status of the devices.

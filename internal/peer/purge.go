@@ -3,9 +3,9 @@ package peer
 import (
 	"context"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/namespace"
-	"github.com/permanode-mesh/pmesh/internal/purge"
+	"github.com/permanode-mesh/pmesh/internal/archive/purge"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
 // Purges returns purging, pruning and the use of space.

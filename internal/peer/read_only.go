@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/platform"
-	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
 )
 
 // readOnlyState describes a peer whose directory cannot be written. Its store refuses all writes. Its other

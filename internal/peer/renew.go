@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // RenewIdentity gives the stopped peer in directory a new device key and name, for a directory that was

@@ -4,10 +4,10 @@ import (
 	"context"
 	"math"
 
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/copies"
-	"github.com/permanode-mesh/pmesh/internal/retention"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // Copies returns the queries that count copies.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/catalog"
-	"github.com/permanode-mesh/pmesh/internal/config"
-	"github.com/permanode-mesh/pmesh/internal/errcode"
-	"github.com/permanode-mesh/pmesh/internal/transport/addressbook"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
 )
 
 // setup is a peer directory under construction. The new device key is written first, under a pending

@@ -7,10 +7,10 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func initMesh(directory string, chunkSize int) error {

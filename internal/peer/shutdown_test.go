@@ -6,7 +6,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // This test is not parallel, because it would see the goroutines of other tests.

@@ -3,7 +3,7 @@ package peer
 import (
 	"sync"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 )
 
 // snapshotFile stores versioned in-memory state. Concurrent savers share one write and its fsyncs.

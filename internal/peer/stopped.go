@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/permanode-mesh/pmesh/internal/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 )
 
 // openStopped locks a peer directory and opens its store and its whole catalog, without any link.

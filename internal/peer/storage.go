@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"github.com/permanode-mesh/pmesh/internal/scrub"
+	"github.com/permanode-mesh/pmesh/internal/archive/scrub"
 )
 
 // Scrubber returns the verifier of the store.

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/cluster/network"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // addressPool holds loopback addresses outside the ephemeral port range, so no other socket takes the

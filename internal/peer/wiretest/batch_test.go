@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
-	"github.com/permanode-mesh/pmesh/internal/store"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
-	"github.com/permanode-mesh/pmesh/internal/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // signManyFiles returns one claim of enough one-chunk files for a batch. Each file is named by its index.

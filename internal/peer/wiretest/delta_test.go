@@ -8,13 +8,13 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/permanode-mesh/pmesh/internal/blob"
-	"github.com/permanode-mesh/pmesh/internal/claim"
-	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
-	"github.com/permanode-mesh/pmesh/internal/transport"
-	"github.com/permanode-mesh/pmesh/internal/tree"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // encodeChunkDelta returns the two blobs of a delta without nodes: prefixSize bytes of base, and then frame.

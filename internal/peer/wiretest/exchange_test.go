@@ -6,11 +6,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
-	"github.com/permanode-mesh/pmesh/internal/store/faultfs"
-	"github.com/permanode-mesh/pmesh/internal/testutil"
-	"github.com/permanode-mesh/pmesh/internal/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // A start after its refusal would leave the remote with an exchange that nothing answers or ends.

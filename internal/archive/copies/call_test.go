@@ -1,0 +1,53 @@
+package copies_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestQueryIsRepeatedAfterItsLinkCloses(t *testing.T) {
+	f := newFixture(t, 2, 2)
+	f.replicateFile("clip", []byte("footage"))
+	remote := f.nodes[1].Transport()
+	var hasClosedLinks atomic.Bool
+	remote.HandleCalls("copies/2", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+		if len(request) == 0 {
+			return nil, nil
+		}
+		if !hasClosedLinks.Swap(true) {
+			for _, link := range remote.ListLinks() {
+				link.Close(transport.ErrClosed)
+			}
+			<-ctx.Done()
+		}
+		return nil, errcode.CatchingUp
+	})
+	f.expectRefusal(f.evictPath(0, "clip"), `"peer1" is catching up`)
+}
+
+func TestRefusalOfARevokedDeviceIsQuotedWhole(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.replicateFile("clip", []byte("footage"))
+	administrator, lost := f.nodes[0], f.nodes[1]
+	lost.Stop()
+	device, err := administrator.Catalog().FindDevice("peer1")
+	testutil.RequireNoError(t, err)
+	_, err = administrator.RevokeDevice(t.Context(), catalog.RevocationOptions{Device: device.ID})
+	testutil.RequireNoError(t, err)
+	lost.Start()
+	testutil.WaitUntil(t, func() error {
+		if err := f.evictPath(1, "clip"); !strings.Contains(fmt.Sprint(err), "is not a member: it is revoked)") {
+			return fmt.Errorf("expected the whole refusal, actual %w", err)
+		}
+		return nil
+	})
+}

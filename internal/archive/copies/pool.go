@@ -1,0 +1,107 @@
+package copies
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// Locator returns the hosts whose records say that they hold some of roots, with the number that each holds.
+// Its result only selects whom to ask.
+type Locator func(ctx context.Context, project claim.ProjectID, roots []tree.Root) (map[claim.DeviceID]int, error)
+
+// SetLocator installs locator.
+func (s *Service) SetLocator(locator Locator) { s.locator.Store(&locator) }
+
+// selectHosts removes from devices the hosts that neither hold a version of q nor have an open link, and moves the
+// holders to the front. It changes nothing if one round can ask all hosts.
+func (v *replicaQuery) selectHosts(ctx context.Context, q query, devices []*holder) []*holder {
+	locator := v.service.locator.Load()
+	if v.hostCount <= minRoundSize || locator == nil || q.kind == queryProject {
+		return devices
+	}
+	roots := make([]tree.Root, len(q.versions))
+	for index, item := range q.versions {
+		roots[index] = item.Root
+	}
+	heldCounts, err := (*locator)(ctx, q.project, roots)
+	if err != nil {
+		return devices
+	}
+	devices = slices.DeleteFunc(devices, func(device *holder) bool {
+		return device.isHost && !device.isKeeper && !device.isLinked && !device.isPreferred && heldCounts[device.id] == 0
+	})
+	others := devices[countPreferred(devices):]
+	slices.SortStableFunc(others, func(a, b *holder) int { return cmp.Compare(heldCounts[b.id], heldCounts[a.id]) })
+	return devices
+}
+
+func countPreferred(devices []*holder) (count int) {
+	for count < len(devices) && devices[count].isPreferred {
+		count++
+	}
+	return count
+}
+
+// FindSources returns for each of up to MaxQueryVersions versions the devices that were found to have a copy. It asks
+// preferred first, then the keepers and the connected followers, and with asksAllFollowers the other followers too.
+func (s *Service) FindSources(ctx context.Context, project claim.ProjectID, versions []Version, preferred []claim.DeviceID, asksAllFollowers bool) ([][]claim.DeviceID, error) {
+	v := s.newReplicaQuery(project, replicaQueryOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
+	sources := make([][]claim.DeviceID, len(versions))
+	v.recordCopy = func(device *holder, index int) { sources[index] = append(sources[index], device.id) }
+	return sources, v.addCopies(ctx, query{kind: queryStored, project: project, versions: versions}, make([]int, len(versions)), 1)
+}
+
+// ReleaseRule says which confirmations a host needs before it frees a copy.
+type ReleaseRule struct {
+	// CopyCount other devices must confirm, and belong to at least MemberCount members.
+	CopyCount, MemberCount int
+	// NeedsHosts counts only the copies that are held for the pool.
+	NeedsHosts bool
+}
+
+// ConfirmRelease reports for each of up to MaxQueryVersions versions whether other devices verify it now as rule requires.
+// reason describes the failures.
+func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, versions []Version, rule ReleaseRule) (isConfirmed []bool, reason string, err error) {
+	c := s.NewConfirmer(project)
+	isConfirmed = slices.Repeat([]bool{true}, len(versions))
+	for _, kind := range []queryKind{queryStored, queryVerified} {
+		q := query{kind: kind, project: project}
+		var indexes []int
+		for index, item := range versions {
+			if isConfirmed[index] {
+				indexes, q.versions = append(indexes, index), append(q.versions, item)
+			}
+		}
+		members := make([][]string, len(indexes))
+		c.replicaQuery.acceptCopy = func(device *holder, index int, status Status) bool {
+			confirmer, _ := s.options.Catalog.GetDevice(device.id)
+			extended, isAccepted := rule.addConfirmer(members[index], confirmer.MemberName)
+			if isAccepted = isAccepted && !confirmer.IsRevoked && (status == StatusPooled || !rule.NeedsHosts); isAccepted {
+				members[index] = extended
+			}
+			return isAccepted
+		}
+		counts, err := c.countCopies(ctx, q, rule.CopyCount)
+		if err != nil {
+			return nil, "", err
+		}
+		for position, count := range counts {
+			isConfirmed[indexes[position]] = count >= rule.CopyCount
+		}
+	}
+	if err := c.CheckCancels(); err != nil {
+		return nil, "", err
+	}
+	return isConfirmed, c.DescribeReasons(rule.CopyCount), nil
+}
+
+// addConfirmer adds the member of a confirming device to members, which has one element for each earlier one. It refuses a
+// repeated member if CopyCount confirmations could then span fewer than MemberCount members.
+func (r ReleaseRule) addConfirmer(members []string, member string) (extended []string, isAccepted bool) {
+	repeatCount := len(members) - len(slices.Compact(slices.Sorted(slices.Values(members))))
+	return append(slices.Clip(members), member), !slices.Contains(members, member) || repeatCount < r.CopyCount-r.MemberCount
+}

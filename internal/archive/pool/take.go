@@ -1,0 +1,392 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+const (
+	// A host downloads at most maxDownloadCount trees at once, and at most maxLargeCount that exceed smallTreeSize.
+	maxDownloadCount = 1024
+	maxLargeCount    = 12
+	smallTreeSize    = 256 << 10
+	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
+	maxRequestCount = 3
+	// relinkInterval renews the links to the holders, whose leases would end while a download waits for its turn.
+	relinkInterval = 3 * time.Second
+	maxSearchCount = 4
+	// sourceLifetime is how long a device that was found to have a tree is taken to be reachable.
+	sourceLifetime = time.Minute
+	// Each allFollowersPeriod-th retry also asks the followers without a link.
+	allFollowersPeriod = 4
+	// maxVersionsChecked bounds the versions of one tree that are looked at to tell whether it is current.
+	maxVersionsChecked = 16
+)
+
+// candidate is a tree that this host should take.
+type candidate struct {
+	key     treeKey
+	version retention.PooledVersion
+	// rank is the number of copies that precede this host's.
+	rank              int
+	isOld, isDeclined bool
+	// order breaks ties. It is random, so that no retry starves.
+	order uint32
+}
+
+func compareCandidates(a, b *candidate) int {
+	return cmp.Or(compareBools(a.isDeclined, b.isDeclined), cmp.Compare(a.rank, b.rank), compareBools(a.isOld, b.isOld), cmp.Compare(a.order, b.order))
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// download is a reservation. It has not been requested while requestCount is 0.
+type download struct {
+	*candidate
+	requestCount int
+	requestTime  time.Time
+	// isWaiting is set while a handoff makes room for it.
+	isWaiting bool
+}
+
+// foundSource is the outcome of a search for one tree. It has no devices while the search runs.
+type foundSource struct {
+	devices []claim.DeviceID
+	time    time.Time
+}
+
+// takingState holds the trees that this host is about to take or is fetching.
+type takingState struct {
+	queue map[treeKey]*candidate
+	// isTruncated is set if the queue lacks candidates, which the next scan finds.
+	isTruncated bool
+	// cutoff is nil, or the last candidate that was kept at a truncation in this step.
+	cutoff        *candidate
+	downloads     map[treeKey]*download
+	reservedBytes int64
+	largeCount    int
+	sources       map[treeKey]foundSource
+	// deliveryTimes has when each author last confirmed or delivered a tree.
+	deliveryTimes map[claim.DeviceID]time.Time
+	searchCount   int
+	relinkTime    time.Time
+	// refreshCount counts the running calls of refreshKnowledge.
+	refreshCount int
+}
+
+func newTakingState() takingState {
+	return takingState{queue: map[treeKey]*candidate{}, downloads: map[treeKey]*download{}, sources: map[treeKey]foundSource{}, deliveryTimes: map[claim.DeviceID]time.Time{}}
+}
+
+func (t *takingState) hasSource(key treeKey) bool { return len(t.sources[key].devices) > 0 }
+
+// isOld reports whether no version of a tree is listed.
+func (h *host) isOld(key treeKey, root tree.Root) (isOld bool, version retention.PooledVersion, err error) {
+	versions, err := listVersions(h.ledger.index, key, root, maxVersionsChecked)
+	for _, item := range versions {
+		if isCurrent, err := h.options.Fold.MayBeCurrent(key.project, item.Permanode, root); isCurrent || err != nil {
+			return false, item, err
+		}
+	}
+	if version.Root = root; len(versions) == 0 || err != nil {
+		return true, version, err
+	}
+	return len(versions) < maxVersionsChecked, versions[0], nil
+}
+
+func (p *planner) newCandidate(item examined) (*candidate, error) {
+	isOld, version, err := p.isOld(item.key, item.root)
+	return &candidate{
+		key: item.key, version: version, rank: item.CountCopies() + max(0, slices.Index(item.Takers, p.key)),
+		isOld: isOld, isDeclined: item.own == placement.Declined, order: rand.Uint32(),
+	}, err
+}
+
+func (p *planner) queueCandidate(item examined) error {
+	t, rank := &p.taking, item.CountCopies()+slices.Index(item.Takers, p.key)
+	if queued := t.queue[item.key]; queued != nil {
+		queued.rank = rank
+		return nil
+	}
+	if len(t.queue) == 2*maxListedCount {
+		sorted := slices.SortedFunc(maps.Values(t.queue), compareCandidates)
+		for _, dropped := range sorted[maxListedCount:] {
+			delete(t.queue, dropped.key)
+		}
+		t.isTruncated, t.cutoff = true, sorted[maxListedCount-1]
+	}
+	if t.cutoff != nil && !t.cutoff.isOld && !t.cutoff.isDeclined && rank >= t.cutoff.rank {
+		return nil
+	}
+	added, err := p.newCandidate(item)
+	if err == nil {
+		t.queue[item.key] = added
+	}
+	return err
+}
+
+// startDownloads reserves the best candidates that have a reachable source, and searches sources for the others.
+func (p *planner) startDownloads(ctx context.Context) error {
+	t := &p.taking
+	t.cutoff = nil
+	maps.DeleteFunc(t.sources, func(_ treeKey, found foundSource) bool {
+		return found.devices != nil && time.Since(found.time) > sourceLifetime
+	})
+	if t.isTruncated && len(t.queue) < maxListedCount/2 {
+		p.scan.isRequested = true
+	}
+	p.refreshRoom()
+	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
+	isUnannounced := p.scan.demand.IsScarce(p.hosts.sumRoom()) && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
+	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 {
+		return p.requestDownloads(ctx)
+	}
+	var unsourced []*candidate
+	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
+		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
+			break
+		}
+		found, isSearched := t.sources[next.key]
+		if (isSearched && found.devices == nil) || (next.version.Root.Size > smallTreeSize && t.largeCount >= maxLargeCount) {
+			continue
+		}
+		if !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
+			p.scan.needsReview = true
+			continue
+		}
+		item, isKnown, err := p.examineTree(next.key)
+		if err != nil {
+			return err
+		}
+		if !isKnown || !slices.Contains(item.Takers, p.key) {
+			delete(t.queue, next.key)
+			continue
+		}
+		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
+			continue
+		}
+		// A search costs more than a small tree, so an author that has just had others is taken to have this one.
+		if author := next.version.Author; !next.isDeclined && item.Size <= smallTreeSize && item.SourceCount == 0 && time.Since(t.deliveryTimes[author]) < relinkInterval {
+			t.sources[next.key] = foundSource{[]claim.DeviceID{author}, time.Now()}
+		}
+		if !p.hasSource(item) {
+			unsourced = append(unsourced, next)
+			continue
+		}
+		delete(t.queue, next.key)
+		p.trackDownload(next)
+		p.setState(next.key, item.Size, item.own, placement.Reserved)
+		p.hosts.hosts[p.key].RoomBytes -= item.Size
+	}
+	p.searchSources(unsourced)
+	return p.requestDownloads(ctx)
+}
+
+// hasSource reports whether this device, a reachable host or a device that was just asked has a tree.
+func (p *planner) hasSource(item examined) bool {
+	if p.taking.hasSource(item.key) || len(p.hosts.listDevices(item.Holdings, placement.State.HasBytes)) > 0 {
+		return true
+	}
+	isComplete, _ := p.options.Content.IsComplete(item.key.project, item.root)
+	return isComplete
+}
+
+// searchSources asks the authors of trees, and then other subscribers, whether they have them. Those that none has are declined.
+func (p *planner) searchSources(candidates []*candidate) {
+	t, byProject := &p.taking, map[claim.ProjectID][]*candidate{}
+	for _, item := range candidates[:min(len(candidates), copies.MaxQueryVersions)] {
+		byProject[item.key.project] = append(byProject[item.key.project], item)
+	}
+	for project, group := range byProject {
+		if t.searchCount == maxSearchCount || len(t.sources) > 4*maxListedCount {
+			return
+		}
+		t.searchCount++
+		versions, authors := make([]copies.Version, len(group)), map[claim.DeviceID]bool{}
+		for index, item := range group {
+			versions[index], authors[item.version.Author] = copies.Version{Claim: item.version.Claim, Root: item.version.Root}, true
+			t.sources[item.key] = foundSource{}
+		}
+		asksAll := group[len(group)-1].isDeclined && p.scan.retryCount%allFollowersPeriod == 1
+		p.runInBackground(func(ctx context.Context) func() error {
+			sources, _ := p.options.Copies.FindSources(ctx, project, versions, slices.Collect(maps.Keys(authors)), asksAll) // Only ctx can fail it.
+			return func() error { return p.finishSearch(group, sources) }
+		})
+	}
+}
+
+func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) error {
+	t := &p.taking
+	t.searchCount--
+	for _, searched := range group {
+		delete(t.sources, searched.key)
+	}
+	for index, searched := range group {
+		if slices.Contains(sources[index], searched.version.Author) {
+			t.deliveryTimes[searched.version.Author] = time.Now()
+		}
+		if len(sources[index]) > 0 {
+			if t.sources[searched.key] = (foundSource{sources[index], time.Now()}); searched.isDeclined {
+				p.scan.retryCount, p.scan.retryTime = 0, time.Time{}
+			}
+			continue
+		}
+		item, isKnown, err := p.examineTree(searched.key)
+		if err != nil {
+			return err
+		}
+		if isKnown && item.own == placement.None && !p.hasSource(item) {
+			p.setState(searched.key, item.Size, item.own, placement.Declined)
+		}
+		if !isKnown || !p.hasSource(item) {
+			delete(t.queue, searched.key)
+			p.handoff.removeStuck(searched.key)
+		}
+	}
+	return p.publishEntries()
+}
+
+func (p *planner) trackDownload(next *candidate) *download {
+	t := &p.taking
+	t.downloads[next.key] = &download{candidate: next}
+	if t.reservedBytes += next.version.Root.Size; next.version.Root.Size > smallTreeSize {
+		t.largeCount++
+	}
+	return t.downloads[next.key]
+}
+
+// endDownload ends a reservation with the given state.
+func (p *planner) endDownload(d *download, state placement.State) {
+	t, root := &p.taking, d.version.Root
+	delete(t.downloads, d.key)
+	if state == placement.Held && slices.Contains(t.sources[d.key].devices, d.version.Author) {
+		t.deliveryTimes[d.version.Author] = time.Now()
+	}
+	delete(t.sources, d.key)
+	if t.reservedBytes -= root.Size; root.Size > smallTreeSize {
+		t.largeCount--
+	}
+	if state != placement.Held && d.requestCount > 0 {
+		p.options.Engine.AbortDownload(d.key.project, root)
+	}
+	p.setState(d.key, root.Size, placement.Reserved, state)
+}
+
+// requestDownloads passes the new reservations to the fetcher, and links to those who have or are fetching their trees.
+func (p *planner) requestDownloads(ctx context.Context) error {
+	t, devices := &p.taking, map[claim.ProjectID][]claim.DeviceID{}
+	isRelinkDue := time.Since(t.relinkTime) > relinkInterval
+	if isRelinkDue {
+		t.relinkTime = time.Now()
+	}
+	holders := map[*download][]claim.DeviceID{} // It has a key for each download to request.
+	for key, d := range t.downloads {
+		if d.isWaiting || (!isRelinkDue && !d.requestTime.IsZero()) {
+			continue
+		}
+		row, err := readRow(p.ledger.index, key)
+		if err != nil {
+			return err
+		}
+		if !row.isClaimed() {
+			p.endDownload(d, placement.None)
+			continue
+		}
+		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
+		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(p.hosts.listHoldings(row), func(state placement.State) bool {
+			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
+		})...)
+		if d.requestTime.IsZero() {
+			known := append(p.hosts.listDevices(p.hosts.listHoldings(row), placement.State.HasBytes), t.sources[key].devices...)
+			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+			holders[d] = known
+		}
+	}
+	for project, linked := range devices {
+		slices.SortFunc(linked, claim.DeviceID.Compare)
+		p.options.Engine.LinkDevices(project, slices.Compact(linked)...)
+	}
+	// The fetcher's queue may be full, and the planner must not wait for it.
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	for d, known := range holders {
+		switch isErased, err := p.isErased(d.candidate); {
+		case err != nil:
+			return err
+		case isErased:
+			p.endDownload(d, placement.None)
+		case p.options.Engine.FetchForPool(ctx, d.key.project, d.version.Version, known) == nil:
+			d.requestCount, d.requestTime = d.requestCount+1, time.Now()
+		}
+	}
+	return nil
+}
+
+// finishDownloads holds the trees that have arrived, and cancels the reservations that make no progress or are not allowed any more.
+func (p *planner) finishDownloads(ctx context.Context) error {
+	ended, isOverCapacity := map[claim.ProjectID][]tree.Root{}, p.getSpareBytes() < 0 && !p.handoff.isActive()
+	for key, d := range p.taking.downloads {
+		role, isServed := p.hosts.getView(key.project).FindRole(p.key)
+		switch state := p.options.Engine.GetDownloadState(key.project, d.version.Root); {
+		case !isServed || role.IsLeaving || (isOverCapacity && p.getSpareBytes() < 0):
+			p.endDownload(d, placement.Declined)
+		case d.requestTime.IsZero():
+		case state == fetch.DownloadNone:
+			ended[key.project] = append(ended[key.project], d.version.Root)
+		case state != fetch.DownloadActive:
+			if err := p.declineDownload(d); err != nil {
+				return err
+			}
+		}
+	}
+	for project, roots := range ended {
+		held, err := p.options.Retention.HoldPooled(ctx, project, roots)
+		if err != nil {
+			return err
+		}
+		for _, root := range held {
+			p.endDownload(p.taking.downloads[treeKey{project, computeTreeID(root)}], placement.Held)
+		}
+		for _, root := range roots {
+			if d := p.taking.downloads[treeKey{project, computeTreeID(root)}]; d != nil && d.requestCount >= maxRequestCount {
+				p.endDownload(d, placement.Declined)
+			} else if d != nil {
+				d.requestTime = time.Time{}
+			}
+		}
+	}
+	return nil
+}
+
+// declineDownload also probes the hosts that should have been sources.
+func (p *planner) declineDownload(d *download) error {
+	p.endDownload(d, placement.Declined)
+	row, err := readRow(p.ledger.index, d.key)
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	for _, holding := range row.holdings {
+		if log := p.ledger.logs[holding.Host]; log != nil && holding.State.HasBytes() && log.ID != p.self && time.Since(log.probeTime) > baseProbeDelay {
+			p.startProbeLocked(log, func() {})
+		}
+	}
+	return err
+}

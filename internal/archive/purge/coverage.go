@@ -1,0 +1,184 @@
+package purge
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// coveredVersions is the versions that one list covers and whose claims are here.
+type coveredVersions struct {
+	// listed has those that must stay, because a listing shows them or merges them.
+	unlisted, listed []retention.ErasedVersion
+	// hidden has the versions of a prune that a cancel could list. The purge that hides them erases them, after its own delay.
+	hidden []retention.ErasedVersion
+}
+
+// readListedFiles visits the files that the list ref of a purge names.
+func (s *Service) readListedFiles(purge catalog.Purge, ref blob.Ref, visit func(*fold.View, claim.PurgedFile)) error {
+	list, err := s.listing.readList(purge.Project, ref)
+	if err != nil {
+		return err
+	}
+	return s.fold.Read(purge.Project, func(view *fold.View) error {
+		for _, file := range list.ListPurgedFiles() {
+			visit(view, file)
+		}
+		return nil
+	})
+}
+
+// scanCovered visits the versions of each list of a purge, whether or not it is in force.
+func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) error) error {
+	for _, ref := range purge.Lists {
+		var page coveredVersions
+		isAdded := map[completeness.Version]bool{}
+		err := s.readListedFiles(purge, ref, func(view *fold.View, file claim.PurgedFile) {
+			for _, version := range listCovered(view, file, purge.IsPrune) {
+				switch {
+				case isAdded[version.Version]:
+				case view.IsListedVersion(version.Permanode, version.Claim, version.Root):
+					page.listed = append(page.listed, version)
+				case purge.IsPrune && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
+					page.hidden = append(page.hidden, version)
+				default:
+					page.unlisted = append(page.unlisted, version)
+				}
+				isAdded[version.Version] = true
+			}
+		})
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// examineSpared returns the versions that a prune names and must not erase. Nobody can notice that a listed version
+// is pruned, so the delay starts again if such a version may have ceased to be listed since the previous call.
+func (s *Service) examineSpared(purge catalog.Purge) (isSpared map[completeness.Version]bool, isRestarted bool, err error) {
+	if !purge.IsPrune {
+		return nil, false, nil
+	}
+	isSpared, digest := map[completeness.Version]bool{}, blob.ComputeRef(nil)
+	err = s.scanCovered(purge, func(page coveredVersions) error {
+		for _, version := range slices.Concat(page.listed, page.hidden) {
+			isSpared[version.Version], digest = true, blob.ComputeRef(slices.Concat(digest[:], version.Permanode[:], version.Claim[:]))
+		}
+		return s.tasks.Context().Err()
+	})
+	if isRestarted = err == nil && s.delays.recordSpared(purge.ID, digest); err == nil {
+		s.changed.Notify() // runListing counts and saves the delays.
+	}
+	return isSpared, isRestarted, err
+}
+
+// listCovered returns the named versions of a file and, unless isPrune, the merges of them. A move that is not named
+// needs no entry, because it shares the erasure of the version that it repeats.
+func listCovered(view *fold.View, file claim.PurgedFile, isPrune bool) (versions []retention.ErasedVersion) {
+	addVersion := func(key claim.Key, head *fold.Head) {
+		if head.Value != nil {
+			versions = append(versions, retention.ErasedVersion{Version: newVersion(file.Permanode, head), IsMove: key == claim.KeyMovedContent, Bundle: head.Content().Bundle})
+		}
+	}
+	isNamed := make(map[blob.Ref]bool, len(file.Claims))
+	for _, claimRef := range file.Claims {
+		isNamed[claimRef] = true
+		for _, key := range listVersionKeys() {
+			head, _ := view.GetOperation(file.Permanode, key, claimRef)
+			addVersion(key, &head)
+		}
+	}
+	if isPrune {
+		return versions
+	}
+	for record := range view.ScanHistory(file.Permanode, claim.KeyMerge) {
+		if slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return isNamed[input] }) {
+			addVersion(claim.KeyMerge, &record)
+		}
+	}
+	return versions
+}
+
+// listVersionKeys returns the registers whose values refer to content.
+func listVersionKeys() []claim.Key {
+	return []claim.Key{claim.KeyContent, claim.KeyMerge, claim.KeyMovedContent}
+}
+
+func newVersion(permanode blob.Ref, head *fold.Head) completeness.Version {
+	return completeness.Version{Root: head.Content().Root, Permanode: permanode, Claim: head.Claim, Author: head.Author}
+}
+
+// CheckReadable returns errcode.NotFound if a claim has purged versions, and none that stays has the tree root or is a bundle that may contain it.
+func (s *Service) CheckReadable(project claim.ProjectID, claimRef blob.Ref, root tree.Root) error {
+	if s.catalog.GetPurgeRevision() == 0 {
+		return nil
+	}
+	return s.fold.Read(project, func(view *fold.View) error {
+		if !view.MayHavePurged(claimRef) {
+			return nil
+		}
+		source, err := s.listing.options.Replica.ReadClaim(claimRef)
+		if err != nil {
+			return err
+		}
+		for _, operation := range source.Operations {
+			if !operation.Key.HasContentValue() || operation.Value == nil {
+				continue
+			}
+			if value, _ := claim.DecodeContent(operation.Value); (value.Root == root || value.IsBundle()) && !view.IsVersionPurged(operation.Permanode, claimRef) {
+				return nil
+			}
+		}
+		return errcode.NotFound.Errorf("version %s was purged or pruned", claimRef)
+	})
+}
+
+// CheckBlobReadable returns errcode.NotFound if complete versions contain the blob ref, and purges cover all of them. It disregards prunes.
+func (s *Service) CheckBlobReadable(ref blob.Ref) error {
+	if s.catalog.GetPurgeRevision() == 0 {
+		return nil
+	}
+	isReferenced := false
+	for _, project := range s.catalog.ListSubscribedProjects() {
+		versions, err := s.options.Content.FindContainingVersions(project.ID, ref)
+		if !versions.IsEmpty() && err == nil {
+			isReferenced, err = true, s.removePurgedVersions(project.ID, versions)
+		}
+		if !versions.IsEmpty() || err != nil {
+			return err
+		}
+	}
+	if isReferenced {
+		return errcode.NotFound.Errorf("blob %s belongs only to purged versions", ref)
+	}
+	return nil
+}
+
+// removePurgedVersions reads only the unfinished purges, because an erased version is not complete.
+func (s *Service) removePurgedVersions(project claim.ProjectID, versions completeness.ContainingVersions) error {
+	erasures, err := s.options.Retention.ListErasures(project)
+	folded, readErr := s.readFolded(project)
+	for _, purge := range s.catalog.ListPurges(project) {
+		if err == nil && !purge.IsPrune && !purge.IsCanceled && erasures[purge.ID] == nil && folded.hasAllLists(purge) {
+			err = s.scanCovered(purge, func(page coveredVersions) error {
+				for _, version := range page.unlisted {
+					versions.RemoveVersion(version.Version)
+				}
+				return nil
+			})
+		}
+	}
+	return errors.Join(err, readErr)
+}

@@ -1,0 +1,283 @@
+package purge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+const (
+	// exchangeTimeout bounds the wait for neighbors that do not finish an exchange.
+	exchangeTimeout      = 30 * time.Second
+	catchUpRetryInterval = time.Second
+	maxRetryInterval     = 15 * time.Second
+)
+
+// runEraser does steps 3 and 4, and undoes step 4 for the purges that were canceled.
+func (s *Service) runEraser(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-s.erasureDue:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		var retryTime time.Time
+		for _, project := range s.catalog.ListSubscribedProjects() {
+			if interval := s.eraseProject(ctx, project.ID); interval > 0 {
+				retryTime = timing.SelectEarliest(retryTime, time.Now().Add(interval))
+			}
+		}
+		if retry = nil; !retryTime.IsZero() {
+			retry = time.After(time.Until(retryTime))
+		}
+	}
+}
+
+// repeatErasures carries the finished purges of project out again if roots, which a writer or a download has stored or pinned, include an erased tree.
+func (s *Service) repeatErasures(project claim.ProjectID, roots []tree.Root) {
+	for _, root := range roots {
+		isErased, err := s.options.Retention.IsErasedTree(project, root)
+		if s.logFailure("look up a written tree among the erased ones", err); isErased {
+			s.repeatedProjects.Store(project, true)
+			s.erasureDue.Notify()
+			return
+		}
+	}
+}
+
+// eraseProject returns the time until it must be called again, or 0 if the project has no unfinished purge.
+func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (retryInterval time.Duration) {
+	if len(s.catalog.ListPurges(project)) == 0 {
+		return 0
+	}
+	if _, isRepeated := s.repeatedProjects.LoadAndDelete(project); isRepeated {
+		s.logFailure("repeat the purges", s.options.Retention.ReopenErasures(project))
+	}
+	unfinished, err := s.listUnerasedPurges(project)
+	if len(unfinished) == 0 && err == nil {
+		return 0
+	}
+	if s.options.Engine.IsCatchingUp(project) {
+		retryInterval = catchUpRetryInterval
+	}
+	due := slices.DeleteFunc(unfinished, func(purge catalog.Purge) bool {
+		isDue := s.delays.getRemaining(purge.ID) == 0
+		if !s.delays.hasSparedDigest(purge.ID) && err == nil {
+			_, _, err = s.examineSpared(purge)
+		}
+		if !isDue && err == nil {
+			isDue, err = s.forgetAbsentVersions(ctx, purge)
+		}
+		return !isDue
+	})
+	if s.logFailure("examine the purges", err); len(due) > 0 && err == nil {
+		s.erasePurges(ctx, project, due)
+	}
+	return cmp.Or(retryInterval, min(s.delays.tickInterval, maxRetryInterval))
+}
+
+func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due []catalog.Purge) {
+	// The delays of these purges have ended, so the exchanges begin after them.
+	attempt := erasureAttempt{Service: s, project: project, incarnation: s.options.CatchUp.Incarnation()}
+	exchangeErr := attempt.exchangeClaims(ctx)
+	var erased []blob.Ref
+	for _, purge := range due {
+		err := exchangeErr
+		if err == nil {
+			err = attempt.erasePurge(ctx, purge)
+		}
+		if s.recordObstacle(purge.ID, err); err == nil {
+			erased = append(erased, purge.ID)
+		}
+	}
+	if len(erased) == 0 {
+		return
+	}
+	err := s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
+	for _, id := range erased {
+		if s.recordObstacle(id, err); err == nil {
+			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)
+		}
+	}
+}
+
+// listUnerasedPurges omits the purges that lack a list. It first ends the erasures of the purges that are not in force.
+func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, error) {
+	erasures, err := s.options.Retention.ListErasures(project)
+	for id := range erasures {
+		if s.checkInForce(id) != nil && err == nil {
+			if err := s.options.Retention.CancelErasure(s.tasks.Context(), project, id); err != nil {
+				return nil, err
+			}
+			return s.listUnerasedPurges(project)
+		}
+	}
+	folded, readErr := s.readFolded(project)
+	return slices.DeleteFunc(s.catalog.ListPurges(project), func(purge catalog.Purge) bool {
+		return purge.IsCanceled || bytes.Equal(erasures[purge.ID], folded.revision[:]) || !folded.hasAllLists(purge)
+	}), errors.Join(err, readErr)
+}
+
+func (s *Service) checkInForce(id blob.Ref) error {
+	if purge, isKnown := s.catalog.GetPurge(id); !isKnown || purge.IsCanceled {
+		return errors.New("the purge is canceled")
+	}
+	return nil
+}
+
+func (s *Service) recordObstacle(id blob.Ref, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		delete(s.obstacles, id)
+	} else if s.obstacles[id] != err.Error() && s.tasks.Context().Err() == nil {
+		s.obstacles[id] = err.Error()
+		s.options.Logger.Info("a purge waits", "purge", id, "reason", err)
+	}
+}
+
+// erasureAttempt is one attempt to erase the due purges of a project.
+type erasureAttempt struct {
+	*Service
+	project     claim.ProjectID
+	incarnation catchup.Incarnation
+	// catalogDevices and projectDevices were ready in the exchanges. revision is that of the fold after them.
+	catalogDevices, projectDevices []claim.DeviceID
+	revision                       blob.Ref
+}
+
+func (a *erasureAttempt) exchangeClaims(ctx context.Context) (err error) {
+	if err := a.checkDevice(ctx); err != nil {
+		return err
+	}
+	// The catalog is last, because it has the cancels.
+	if a.projectDevices, err = a.exchangeProject(ctx, a.project); err != nil {
+		return err
+	}
+	if a.catalogDevices, err = a.exchangeProject(ctx, a.catalog.ProjectID()); err != nil {
+		return err
+	}
+	folded, err := a.readFolded(a.project)
+	a.revision = folded.revision
+	return cmp.Or(err, a.checkDevice(ctx))
+}
+
+func (s *Service) exchangeProject(ctx context.Context, project claim.ProjectID) ([]claim.DeviceID, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	return s.options.Engine.SyncWithReadyDevices(ctx, project)
+}
+
+// checkDevice returns an error if this device may lack a cancel that it once had, or could not receive one.
+func (a *erasureAttempt) checkDevice(ctx context.Context) error {
+	switch engine := a.options.Engine; {
+	case a.options.IsRevoked():
+		return errors.New("this device is revoked")
+	case a.listing.options.Store.IsReadOnly():
+		return errors.New("the disk is read-only")
+	default:
+		return cmp.Or(engine.CheckNoLostClaims(ctx), engine.WaitUntilReady(ctx, a.catalog.ProjectID()), engine.WaitUntilReady(ctx, a.project), ctx.Err())
+	}
+}
+
+// checkExchanges applies the rule of step 3. A revoked device counts as one that the mesh has had, because a thief can revoke all others.
+func (a *erasureAttempt) checkExchanges(purge catalog.Purge) error {
+	isOther := func(device claim.DeviceID) bool { return device != a.options.Self && device != purge.Author }
+	hasOtherDevice := slices.ContainsFunc(a.catalog.ListDevices(), func(device catalog.Device) bool { return isOther(device.ID) })
+	hasOtherSubscriber := slices.ContainsFunc(a.catalog.ListSubscribers(a.project), func(subscriber catalog.Subscriber) bool { return isOther(subscriber.Device) })
+	switch {
+	case hasOtherSubscriber && !slices.ContainsFunc(a.projectDevices, isOther):
+		return errors.New("it must first sync with a subscriber of the project other than the purge's author")
+	case hasOtherDevice && !slices.ContainsFunc(a.catalogDevices, isOther):
+		return errors.New("it must first sync with a device other than the purge's author")
+	}
+	return nil
+}
+
+func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) error {
+	check := func() error {
+		if a.options.CatchUp.Incarnation() != a.incarnation || !a.catalog.IsMember(a.options.Self) || !a.listing.isSubscribed(a.project) {
+			return errors.New("this device has lost claims, was revoked or has dropped the project")
+		}
+		return a.checkInForce(purge.ID)
+	}
+	if err := cmp.Or(check(), a.checkExchanges(purge)); err != nil {
+		return err
+	}
+	if err := a.restoreListed(purge); err != nil {
+		return err
+	}
+	isSpared, isRestarted, err := a.examineSpared(purge)
+	if isRestarted || err != nil {
+		return cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
+	}
+	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, isSpared, check))
+}
+
+func (s *Service) newErasure(purge catalog.Purge, isSpared map[completeness.Version]bool, check func() error) retention.Erasure {
+	return retention.Erasure{
+		Project: purge.Project, Purge: purge.ID, Check: check,
+		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
+			return s.scanCovered(purge, func(page coveredVersions) error {
+				return visit(slices.DeleteFunc(page.unlisted, func(version retention.ErasedVersion) bool { return isSpared[version.Version] }))
+			})
+		},
+	}
+}
+
+// restoreListed undoes an earlier erasure of the purge if a late move has made one of its versions listed.
+func (a *erasureAttempt) restoreListed(purge catalog.Purge) error {
+	erasures, err := a.options.Retention.ListErasures(a.project)
+	if _, hasBegun := erasures[purge.ID]; !hasBegun || err != nil {
+		return err
+	}
+	return a.scanCovered(purge, func(page coveredVersions) error {
+		for _, version := range page.listed {
+			if isErased, err := a.options.Retention.IsErased(a.project, version.Version, version.IsMove); err != nil {
+				return err
+			} else if isErased {
+				a.erasureDue.Notify()
+				return a.options.Retention.CancelErasure(a.tasks.Context(), a.project, purge.ID)
+			}
+		}
+		return nil
+	})
+}
+
+// stateDeletion writes the claim by which "purge --list" knows of a device that is offline.
+func (s *Service) stateDeletion(ctx context.Context, project claim.ProjectID, purges []blob.Ref) error {
+	var operations []claim.Operation
+	err := s.fold.Read(project, func(view *fold.View) error {
+		for _, id := range purges {
+			if !view.ListPurgeDeleters(id)[s.options.Self] {
+				operations = append(operations, claim.Operation{Permanode: id, Key: claim.KeyPurgeDeleted, Value: []byte{}})
+			}
+		}
+		return nil
+	})
+	for page := range slices.Chunk(operations, maxListVersions) {
+		if err == nil {
+			_, err = s.commitToProject(ctx, project, page)
+		}
+	}
+	return err
+}
+
+func (s *Service) commitToProject(ctx context.Context, project claim.ProjectID, operations []claim.Operation) (*claim.Claim, error) {
+	return s.options.Committer.CommitWithContent(ctx, claim.Body{Project: project, Timestamp: s.options.Now().UnixNano(), Operations: operations}, nil)
+}

@@ -1,0 +1,210 @@
+package purge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/mergegraph"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// historyEntry is a version or a delete of a file.
+type historyEntry struct {
+	fold.Operation
+	// successorCount counts the operations that name this one, and endTime is the latest write time among them and this one.
+	successorCount int
+	endTime        int64
+	// isPurged describes the state before this prune. isSelected means that the policy does not keep the version.
+	isPurged, isSelected bool
+	// hasSafeSuccessor is set once a later version that stays, or a later delete, has confirmed copies.
+	hasSafeSuccessor bool
+}
+
+// prunedFile is a file of which the policy selects some versions.
+type prunedFile struct {
+	path      string
+	permanode blob.Ref
+	// entries is ordered newest first.
+	entries        []*historyEntry
+	entriesByClaim map[blob.Ref]*historyEntry
+	// merges has the merge records that are neither listed nor purged.
+	merges []fold.Head
+}
+
+// PrunePath selects the replaced and deleted versions at or below path that policy does not keep, and purges them if isConfirmed.
+func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path string, policy Policy, isConfirmed bool) (apitype.PurgePlan, error) {
+	selected, err := s.startSelection(ctx, project, path, true, isConfirmed)
+	if err != nil {
+		return apitype.PurgePlan{}, err
+	}
+	var files []*prunedFile
+	now := s.options.Now()
+	err = s.options.Namespace.WalkFileHistories(ctx, project.ID, path, func(source namespace.FileHistory) error {
+		if source.Side != nil {
+			return errcode.Invalid.Errorf("%.200q is a conflict copy, which has no old versions of its own; name the file instead", path)
+		}
+		file := readPrunedFile(source)
+		selected.plan.SparedCount += file.selectVersions(source.View, policy, now)
+		if slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected }) {
+			files = append(files, file)
+		}
+		return nil
+	})
+	// The last operations of a file usually have their copies, so the other kept versions are rarely read.
+	for _, asksLast := range []bool{true, false} {
+		if err == nil {
+			err = s.confirmSuccessors(ctx, project.ID, files, asksLast, isConfirmed)
+		}
+	}
+	for ; len(files) > 0 && err == nil; files = files[1:] {
+		err = selected.addPrunedFile(files[0])
+	}
+	if err != nil {
+		return apitype.PurgePlan{}, err
+	}
+	return selected.finishPlan(ctx, isConfirmed)
+}
+
+func readPrunedFile(source namespace.FileHistory) *prunedFile {
+	view, file := source.View, &prunedFile{path: source.Path, permanode: source.Permanode, entriesByClaim: map[blob.Ref]*historyEntry{}}
+	for _, operation := range view.ListOperations(file.permanode, claim.KeyContent) {
+		entry := &historyEntry{Operation: operation, endTime: operation.WriteTime, isPurged: view.IsPurged(file.permanode, claim.KeyContent, &operation.Head)}
+		file.entries, file.entriesByClaim[entry.Claim] = append(file.entries, entry), entry
+	}
+	for _, entry := range file.entries {
+		for _, predecessor := range file.listPredecessors(entry) {
+			predecessor.successorCount++
+			predecessor.endTime = max(predecessor.endTime, entry.WriteTime)
+		}
+	}
+	slices.SortFunc(file.entries, func(a, b *historyEntry) int {
+		return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), b.Claim.Compare(a.Claim))
+	})
+	for record := range view.ScanHistory(file.permanode, claim.KeyMerge) {
+		if record.Value != nil && !view.IsListedVersion(file.permanode, record.Claim, record.Content().Root) && !view.IsPurged(file.permanode, claim.KeyMerge, &record) {
+			file.merges = append(file.merges, record)
+		}
+	}
+	return file
+}
+
+func (f *prunedFile) listPredecessors(entry *historyEntry) (predecessors []*historyEntry) {
+	for _, ref := range slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(entry.Supersedes, entry.Repeats)), blob.Ref.Compare)) {
+		if predecessor := f.entriesByClaim[ref]; predecessor != nil {
+			predecessors = append(predecessors, predecessor)
+		}
+	}
+	return predecessors
+}
+
+// selectVersions applies the policy, and returns the number of versions that it spares for a merge.
+func (f *prunedFile) selectVersions(view *fold.View, policy Policy, now time.Time) (sparedCount int64) {
+	var versions []*historyEntry
+	var lifetimes []lifetime
+	for _, entry := range f.entries {
+		if entry.Value == nil || entry.isPurged {
+			continue
+		}
+		current := lifetime{writeTime: time.Unix(0, entry.WriteTime)}
+		if entry.successorCount > 0 && !view.IsListedVersion(f.permanode, entry.Claim, entry.Content().Root) {
+			current.endTime = time.Unix(0, entry.endTime)
+		}
+		versions, lifetimes = append(versions, entry), append(lifetimes, current)
+	}
+	var bases []blob.Ref
+	if len(view.ListGreatestHeads(f.permanode, claim.KeyContent, 2)) > 1 {
+		bases = mergegraph.Load(view, f.permanode).ListBases(view.ListVersions(f.permanode))
+	}
+	isBase := func(head fold.Head) bool { return slices.Contains(bases, head.Claim) }
+	f.merges = slices.DeleteFunc(f.merges, isBase)
+	for index, isKept := range policy.selectKept(lifetimes, now) {
+		if !isKept && isBase(versions[index].Head) {
+			sparedCount++
+		} else {
+			versions[index].isSelected = !isKept
+		}
+	}
+	return sparedCount
+}
+
+// confirmSuccessors counts the copies of the operations that stay: with asksLast those without a successor, and otherwise the others.
+func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID, files []*prunedFile, asksLast, needsVerification bool) error {
+	var versions []copies.Version
+	var markSafe []func()
+	for _, file := range files {
+		if !slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected && !entry.hasSafeSuccessor }) {
+			continue
+		}
+		for _, entry := range file.entries {
+			if entry.isSelected || entry.isPurged || entry.hasSafeSuccessor || (entry.successorCount == 0) != asksLast {
+				continue
+			}
+			version := copies.Version{Claim: entry.Claim, Root: tree.GetEmptyRoot()}
+			if entry.Value != nil {
+				version.Root = entry.Content().Root
+			}
+			versions, markSafe = append(versions, version), append(markSafe, func() { file.markAncestors(entry) })
+		}
+	}
+	target := s.countRequiredCopies(project)
+	counts, err := s.options.Copies.CountHolders(ctx, project, versions, target, needsVerification)
+	for index, count := range counts {
+		if count >= target {
+			markSafe[index]()
+		}
+	}
+	return err
+}
+
+// countRequiredCopies returns min_copies, or the number of copies that the project's keepers and hosts can make if that is less.
+func (s *Service) countRequiredCopies(project claim.ProjectID) int {
+	keeperCount, hostCount := 0, 0
+	for _, subscriber := range s.catalog.ListSubscribers(project) {
+		if s.options.Retention.FetchesAll(project, subscriber.Mode) {
+			keeperCount++
+		} else if subscriber.IsHost {
+			hostCount++
+		}
+	}
+	return max(1, min(s.options.MinCopies, keeperCount+min(hostCount, s.catalog.GetPooledCopyCount(project))))
+}
+
+func (f *prunedFile) markAncestors(entry *historyEntry) {
+	for pending := f.listPredecessors(entry); len(pending) > 0; pending = pending[1:] {
+		if !pending[0].hasSafeSuccessor {
+			pending[0].hasSafeSuccessor = true
+			pending = append(pending, f.listPredecessors(pending[0])...)
+		}
+	}
+}
+
+// addPrunedFile adds a merge record once all of its inputs are gone.
+func (s *selection) addPrunedFile(file *prunedFile) (err error) {
+	for _, entry := range file.entries {
+		if entry.isSelected && entry.hasSafeSuccessor {
+			err = cmp.Or(err, s.addVersion(file.path, file.permanode, &entry.Head, false))
+		} else if entry.isSelected {
+			s.plan.SparedCount++
+		}
+	}
+	isRemaining := func(input blob.Ref) bool {
+		entry := file.entriesByClaim[input]
+		return entry == nil || (!entry.isPurged && (!entry.isSelected || !entry.hasSafeSuccessor))
+	}
+	for _, record := range file.merges {
+		if !slices.ContainsFunc(record.Inputs, isRemaining) {
+			err = cmp.Or(err, s.addVersion(file.path, file.permanode, &record, false))
+		}
+	}
+	return err
+}

@@ -1,0 +1,198 @@
+package retention
+
+import (
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// Class says how firmly a device holds a version. A greater class is firmer. The values are stored.
+type Class uint8
+
+// The classes.
+const (
+	// ClassCached is no copy. It is freed once one other device confirms, automatically when space is short.
+	ClassCached Class = iota
+	// ClassPinned is a copy that only evict and drop free. It cannot confirm, because a pin ends without asking.
+	ClassPinned
+	// ClassRequired is a copy that can confirm the eviction of another.
+	ClassRequired
+)
+
+// reason is one cause to hold a version. A version has the greatest class of its reasons.
+type reason uint8
+
+const (
+	// reasonKept applies to the versions of a kept project.
+	reasonKept reason = 1 << iota
+	// reasonWritten applies to the versions that this device wrote.
+	reasonWritten
+	// reasonRecorded applies to what a follower had as a keeper, or has saved again without a new version.
+	reasonRecorded
+	// reasonPinnedPath applies to the current versions at or below a pinned path.
+	reasonPinnedPath
+	// reasonFetched applies to the current versions of the fetch command.
+	reasonFetched
+	// reasonModeChange applies to all versions until the records reflect a new subscription mode. It lets a
+	// follower free nothing that it confirmed as a keeper, and a keeper confirm nothing that is recorded as cached.
+	reasonModeChange
+
+	requiredReasons = reasonKept | reasonWritten | reasonRecorded
+	// fetchingReasons make a device fetch a version that it lacks.
+	fetchingReasons = reasonKept | reasonPinnedPath
+)
+
+// holding is the outcome of classifying one version. An evicted or erased version has no reasons.
+type holding struct {
+	reasons   reason
+	isEvicted bool
+	// isErased is set once a purge has taken effect here. No other device can confirm such a version.
+	isErased bool
+}
+
+func (h holding) getClass() Class {
+	switch {
+	case h.reasons&requiredReasons != 0:
+		return ClassRequired
+	case h.reasons != 0:
+		return ClassPinned
+	}
+	return ClassCached
+}
+
+// classifier classifies versions of one project under one reading of its subscription and pins.
+type classifier struct {
+	policy      *Policy
+	state       *projectState
+	settings    *projectSettings
+	mode        catalog.Mode
+	pinnedPaths PinnedPaths
+}
+
+func (p *Policy) newClassifier(project claim.ProjectID) (*classifier, error) {
+	state, err := p.loadProject(project)
+	if err != nil {
+		return nil, err
+	}
+	c := &classifier{policy: p, state: state, mode: p.options.GetMode(project), settings: state.settings.Load()}
+	c.pinnedPaths, err = p.resolvePins(project, c.settings.pins)
+	return c, err
+}
+
+// classifyVersion is the one place that turns subscriptions and records into reasons. isMove is as in claim.Reference.
+func (c *classifier) classifyVersion(version completeness.Version, isMove bool) (result holding, err error) {
+	if result.isErased, err = c.policy.isErased(c.state, version, isMove); result.isErased || err != nil {
+		return result, err
+	}
+	if result.isEvicted, err = c.state.isEvicted(c.policy.index, version, isMove); result.isEvicted || err != nil {
+		return result, err
+	}
+	isKept := c.mode == catalog.ModeKeep
+	switch {
+	case c.mode == catalog.ModeNone && c.settings.isDropped:
+		return result, nil
+	case isKept == c.settings.isCaching:
+		result.reasons = reasonModeChange
+	case isKept:
+		return holding{reasons: reasonKept}, nil
+	}
+	if version.Author == c.policy.options.Self && !isMove {
+		result.reasons |= reasonWritten
+	}
+	hold, hasHold, err := indexrow.Read(c.policy.index, encodeVersionKey(tableHolds, c.state.id, newVersionKey(version)))
+	if err != nil {
+		return result, err
+	}
+	var whileCurrent reason
+	if hasHold && Class(hold[0]) == ClassRequired {
+		result.reasons |= reasonRecorded
+	} else if hasHold {
+		whileCurrent = reasonFetched
+	}
+	pinReasons, err := c.findPinReasons(version, whileCurrent)
+	result.reasons |= pinReasons
+	return result, err
+}
+
+// findPinReasons returns reasons and any reasonPinnedPath, or none unless the version is current.
+func (c *classifier) findPinReasons(version completeness.Version, reasons reason) (reason, error) {
+	if reasons == 0 && len(c.pinnedPaths) == 0 {
+		return 0, nil
+	}
+	path, isListed, err := c.policy.options.Fold.GetPath(c.state.id, version.Permanode)
+	if c.pinnedPaths.Contains(path) {
+		reasons |= reasonPinnedPath
+	}
+	if reasons == 0 || !isListed || err != nil {
+		return 0, err
+	}
+	if isCurrent, err := c.policy.options.Fold.IsCurrent(c.state.id, version.Permanode, version.Root); !isCurrent {
+		return 0, err
+	}
+	return reasons, nil
+}
+
+// isFetched reports whether the device fetches a version with this holding without a read.
+func (c *classifier) isFetched(result holding) bool {
+	return result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted && !result.isErased)
+}
+
+// ClassifyTrees implements copies.Holdings. It reads the intents first, because an eviction is recorded before its intent ends.
+func (p *Policy) ClassifyTrees(source *claim.Claim, roots []tree.Root) ([]copies.Status, error) {
+	hasIntent, err := p.intents.findCovered(source.Project, roots)
+	if err != nil {
+		return nil, err
+	}
+	c, err := p.newClassifier(source.Project)
+	if err != nil {
+		return nil, err
+	}
+	holdings := make(map[tree.Root]holding, len(roots))
+	for _, root := range roots {
+		holdings[root] = holding{}
+	}
+	// One claim can give equal bytes to several files. The bytes are held as firmly as any of them.
+	isReferenced := map[tree.Root]bool{}
+	for _, reference := range source.ListReferences() {
+		isReferenced[reference.Root] = true
+		if merged, isRequested := holdings[reference.Root]; isRequested && merged.getClass() != ClassRequired {
+			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
+			if err != nil {
+				return nil, err
+			}
+			holdings[reference.Root] = holding{reasons: merged.reasons | result.reasons, isEvicted: merged.isEvicted || result.isEvicted}
+		}
+	}
+	if c.mode == catalog.ModeKeep && slices.ContainsFunc(roots, tree.Root.IsEmpty) {
+		holdings[tree.GetEmptyRoot()] = holding{reasons: reasonKept}
+	}
+	statuses := make([]copies.Status, len(roots))
+	for index, root := range roots {
+		if statuses[index], err = p.applyPoolStatus(source.Project, root, selectStatus(holdings[root], hasIntent[index]), hasIntent[index]); err != nil {
+			return nil, err
+		}
+		if !isReferenced[root] && !root.IsEmpty() {
+			statuses[index] = copies.StatusNotHeld
+		}
+	}
+	return statuses, nil
+}
+
+func selectStatus(result holding, hasIntent bool) copies.Status {
+	switch class := result.getClass(); {
+	case class == ClassCached && result.isEvicted:
+		return copies.StatusEvicted
+	case class == ClassCached:
+		return copies.StatusNotHeld
+	case hasIntent:
+		return copies.StatusEvicting
+	case class == ClassPinned:
+		return copies.StatusPinned
+	}
+	return copies.StatusRequired
+}

@@ -1,0 +1,297 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// maxBatchTrees bounds the trees that are looked up or examined together.
+const maxBatchTrees = 1024
+
+var errMarksStale = errors.New("a blob was damaged during the marking")
+
+// collector is the garbage collector. It removes a candidate blob unless a complete version refers to it, which
+// the referrer rows of the tracker tell, or the live set has it. The live set covers the open writers, the
+// versions that are not complete, and all that gains a reference during the collection.
+//
+// The candidates are the blobs of versions that other devices have just confirmed, those of erased versions, or
+// those that no claim references at all. The caller compacts the store afterwards.
+type collector struct {
+	tracker *completeness.Tracker
+	store   *store.Store
+	// mutex serializes collections, because the tracker has one observer.
+	mutex sync.Mutex
+	// afterMarking, if not nil, runs between the marking and the removals. Tests set it.
+	afterMarking func()
+}
+
+// collection is one run of the collector. It implements completeness.Guard.
+type collection struct {
+	*collector
+	live *liveSet
+	// unreadableCount counts the tree nodes that the marking could not read.
+	unreadableCount atomic.Int64
+	// check, if not nil, is Erasure.Check.
+	check func() error
+}
+
+// runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
+func (c *collector) runCollection(ctx context.Context, markProject func(*collection, claim.ProjectID) error, remove func(*collection) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	projects, err := c.tracker.ListProjects()
+	if err != nil {
+		return err
+	}
+	elementCount := c.store.Stats().BlobCount
+	for _, project := range projects {
+		elementCount += 2 * c.tracker.CountMissing(project) // its root and that root's absence key
+	}
+	run := &collection{collector: c, live: newLiveSet(elementCount)}
+	c.tracker.InstallObserver(run.live)
+	defer c.tracker.InstallObserver(nil)
+	if err := run.markTrees(ctx, c.tracker.ListWriterTrees()...); err != nil {
+		return err
+	}
+	if projects, err = c.tracker.ListProjects(); err != nil {
+		return err
+	}
+	for _, project := range projects {
+		if err := markProject(run, project); err != nil {
+			return err
+		}
+	}
+	if c.afterMarking != nil {
+		c.afterMarking()
+	}
+	return remove(run)
+}
+
+// freeVersions removes the blobs of confirmed versions that no other version needs. Its cost follows their size,
+// plus one sequential row for each missing version. Missing claims cannot make it lose data, because other
+// devices have every blob that it removes.
+func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, confirmed *versionSet) error {
+	// A queued tree or a reindex that is due would give the versions their root rows again. A tree that
+	// cannot be resolved stays queued, and must not prevent an eviction on a full disk.
+	_ = c.tracker.ResolveQueuedTrees(ctx)
+	if err := c.tracker.ReindexProjects(ctx); err != nil {
+		return err
+	}
+	if err := confirmed.visitPages(func(page []completeness.Version) error { return c.tracker.ReleaseVersions(project, page) }); err != nil {
+		return err
+	}
+	return c.runCollection(ctx, func(run *collection, marked claim.ProjectID) error {
+		if marked != project {
+			return run.markMissing(ctx, marked, nil)
+		}
+		return run.markMissing(ctx, marked, confirmed)
+	}, func(run *collection) error {
+		if err := c.store.Index().Set(orphanKey, nil, pebble.NoSync); err != nil {
+			return err
+		}
+		return confirmed.visitPages(func(page []completeness.Version) error { return run.removeTrees(ctx, listRoots(page)) })
+	})
+}
+
+// freeClaims removes the claims of a dropped project. One whose bytes are a chunk of another project stays.
+func (c *collector) freeClaims(ctx context.Context, request completeness.ClaimRemoval) error {
+	return c.runCollection(ctx, func(run *collection, marked claim.ProjectID) error {
+		if marked == request.Project {
+			return nil
+		}
+		return run.markMissing(ctx, marked, nil)
+	}, func(run *collection) error {
+		request.Guard = run
+		return c.tracker.RemoveClaims(ctx, request)
+	})
+}
+
+// freeUnclaimed removes the blobs that no claim references, which are those of aborted writes and of interrupted
+// collections. checkClaims runs before and after the marking. It must fail if the device may have lost claims,
+// whose content would look unused.
+func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.Context) error) error {
+	for {
+		// A completeness check stops at a valid mark, so it would not queue a repaired node below one.
+		// After the reindex, and until the epoch changes, no valid mark covers an absent node.
+		epoch := c.store.RemovalEpoch()
+		if err := checkClaims(ctx); err != nil {
+			return err
+		}
+		if err := c.tracker.ReindexProjects(ctx); err != nil {
+			return err
+		}
+		err := c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
+			if err := checkClaims(ctx); err != nil {
+				return err
+			}
+			if c.store.RemovalEpoch() != epoch {
+				return errMarksStale
+			}
+			if err := run.sweepStore(ctx); err != nil {
+				return err
+			}
+			return c.store.Index().Delete(orphanKey, pebble.NoSync)
+		})
+		if !errors.Is(err, errMarksStale) {
+			return err
+		}
+	}
+}
+
+// markClaims marks every version of a project, whatever its class.
+func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
+	lostCount, err := c.tracker.ScanClaims(ctx, project, func(source *claim.Claim) (err error) {
+		unreadableCount := c.unreadableCount.Load()
+		for references := source.ListReferences(); len(references) > 0 && err == nil; references = references[1:] {
+			err = c.markTrees(ctx, references[0].Root)
+		}
+		if err != nil || c.unreadableCount.Load() == unreadableCount {
+			return err
+		}
+		return c.markMembers(ctx, source)
+	})
+	if lostCount > 0 {
+		return errcode.CatchingUp.Errorf("%d damaged claims of project %s have to be fetched again", lostCount, project)
+	}
+	return err
+}
+
+// markMembers marks the manifest of each bundle in source and the members that it lists. They are fetched
+// independently of the tree nodes that connect them to the claim.
+func (c *collection) markMembers(ctx context.Context, source *claim.Claim) error {
+	var roots []tree.Root
+	for _, operation := range source.Operations {
+		if !operation.Key.HasContentValue() {
+			continue
+		}
+		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.
+		roots = append(roots, listBundleTrees(c.tracker, value.Bundle)...)
+	}
+	return c.markTrees(ctx, roots...)
+}
+
+// listBundleTrees returns the manifest of a bundle and the members that it lists, or nothing for the zero value.
+func listBundleTrees(tracker *completeness.Tracker, info claim.BundleInfo) []tree.Root {
+	if info == (claim.BundleInfo{}) {
+		return nil
+	}
+	roots := []tree.Root{info.Manifest}
+	manifest, _ := bundle.ReadManifest(tracker.OpenPartialTree, info) // No member is fetched without a readable manifest.
+	for _, member := range manifest {
+		if !member.IsDirectory {
+			roots = append(roots, member.Content.Root)
+		}
+	}
+	return roots
+}
+
+// markMissing marks the stored parts of the missing versions that are not in excluded, which may be nil.
+// A move adds nothing to the row of the version that it moves.
+func (c *collection) markMissing(ctx context.Context, project claim.ProjectID, excluded *versionSet) (err error) {
+	var nodes []tree.Root
+	scanErr := c.tracker.ScanMissingVersions(project, blob.Ref{}, func(version completeness.Version, isMove bool) bool {
+		isExcluded := isMove
+		if excluded != nil && !isMove {
+			isExcluded, err = excluded.containsVersion(version)
+		}
+		if isExcluded || err != nil {
+			return err == nil
+		}
+		if c.live.AddBlob(version.Root.Ref); version.Root.Depth > 0 {
+			c.live.AddBlob(deriveAbsenceKey(version.Root.Ref))
+			nodes = append(nodes, version.Root)
+		}
+		if len(nodes) == maxBatchTrees {
+			nodes, err = nodes[:0], c.markStoredTrees(ctx, nodes)
+		}
+		return err == nil
+	})
+	return errors.Join(err, scanErr, c.markStoredTrees(ctx, nodes))
+}
+
+func (c *collection) markStoredTrees(ctx context.Context, nodes []tree.Root) error {
+	nodes = slices.Compact(nodes)
+	located, err := c.store.LocateBlobs(tree.ListRefs(nodes))
+	for index, result := range located {
+		if result.IsPresent() && err == nil {
+			err = c.markTrees(ctx, nodes[index])
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
+	walk := content.TreeWalk{
+		VisitBlob: func(subtree tree.Root) error {
+			c.live.AddBlob(subtree.Ref)
+			return nil
+		},
+		VisitUnreadable: func(node tree.Root, _ error) error {
+			c.unreadableCount.Add(1)
+			c.live.AddBlob(deriveAbsenceKey(node.Ref))
+			// The node may have arrived, and been checked, just before that.
+			children, _ := c.tracker.ReadChildren(node)
+			return c.markTrees(ctx, children...)
+		},
+	}
+	for _, root := range roots {
+		if err := c.tracker.WalkTree(ctx, root, walk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) sweepStore(ctx context.Context) error {
+	var candidates []tree.Root
+	err := c.store.ScanContent(ctx, func(ref blob.Ref, _ int) (err error) {
+		if !c.live.mayContain(ref) {
+			candidates = append(candidates, tree.Root{Ref: ref})
+		}
+		if len(candidates) == maxBatchTrees {
+			candidates, err = nil, c.removeTrees(ctx, candidates)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.removeTrees(ctx, candidates)
+}
+
+func (c *collection) removeTrees(ctx context.Context, roots []tree.Root) error {
+	// Marking before the store takes its commit lock leaves little to mark under it.
+	if err := c.markTrees(ctx, c.live.takeTrees()...); err != nil {
+		return err
+	}
+	return c.tracker.RemoveUnreferenced(ctx, roots, c)
+}
+
+// FilterUnused implements completeness.Guard.
+func (c *collection) FilterUnused(ctx context.Context, candidates []blob.Ref) (unused []blob.Ref, endRemoval func(), err error) {
+	if c.check != nil {
+		if err := c.check(); err != nil {
+			return nil, nil, err
+		}
+	}
+	c.live.removalMutex.Lock()
+	if err := c.markTrees(ctx, c.live.takeTrees()...); err != nil {
+		c.live.removalMutex.Unlock()
+		return nil, nil, err
+	}
+	return slices.DeleteFunc(candidates, c.live.mayContain), c.live.removalMutex.Unlock, nil
+}

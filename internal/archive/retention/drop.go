@@ -1,0 +1,185 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/event"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// maxDropPassCount bounds the passes over the claims that a drop makes while writes continue.
+const maxDropPassCount = 8
+
+var errNewClaims = errors.New("claims were added during the confirmation")
+
+// DropProject ends this device's subscription to a project and frees the space of its content and claims.
+// Unless enough other devices verify every claim and every version that this device has, it changes
+// nothing and returns errcode.Conflict. It keeps the blobs of the versions that partialVersions excludes.
+// Repeating an interrupted drop finishes it.
+func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
+	if known, _ := s.options.Catalog.GetProject(project); known.IsHosted {
+		return s.dropHostedProject(ctx, known)
+	}
+	return s.runEviction(ctx, project, true, func(e *eviction) error { return e.unsubscribeProject(ctx) }, func(e *eviction) error { return e.removeClaims(ctx) })
+}
+
+// dropHostedProject ends all reasons but the pool's, for which the device goes on following the project.
+func (s *Service) dropHostedProject(ctx context.Context, project catalog.Project) (apitype.Eviction, error) {
+	result, err := s.EvictPath(ctx, project.ID, "")
+	if err != nil || project.OwnMode == catalog.ModeNone {
+		return result, err
+	}
+	result.Notices = append(result.Notices, "kept the claims and the copies for the pool, because this device is a host of the project")
+	return result, s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err)
+}
+
+// unsubscribeProject confirms the whole project, ends the subscription and records the drop.
+func (e *eviction) unsubscribeProject(ctx context.Context) error {
+	s := e.service
+	if err := s.options.Syncer.WaitUntilReady(ctx, e.project); err != nil && !errors.Is(err, errcode.NotSubscribed) {
+		// A project that is not ready can be dropped if nothing of it is here.
+		if hasClaims, scanErr := s.hasClaims(e.project); hasClaims || scanErr != nil || ctx.Err() != nil {
+			return errors.Join(err, scanErr)
+		}
+	}
+	if err := e.confirmAndUnsubscribe(ctx); err != nil {
+		return err
+	}
+	defer s.updatePinWatch(e.project)
+	return e.recordDecision(func() error { return s.writeRecord(ctx, record{action: actionDropProject, project: e.project}) })
+}
+
+// confirmAndUnsubscribe ends the subscription only once every local write is confirmed, so a refusal changes nothing.
+// A claim that arrives from another device after the last pass stays, with its content as a cache.
+func (e *eviction) confirmAndUnsubscribe(ctx context.Context) error {
+	s := e.service
+	applied := s.bus.Subscribe(event.Filter{Project: e.project, Types: []event.Type{event.Applied}}, maxWatchedCount)
+	defer applied.Close()
+	for passCount := 1; ; passCount++ {
+		if err := e.confirmNewClaims(ctx); err != nil || s.getMode(e.project) == catalog.ModeNone {
+			return err
+		}
+		err := s.options.SetModeIf(ctx, s.getProjectName(e.project), catalog.ModeNone, func() error {
+			events, hasOverflowed := applied.TakeEvents()
+			if hasOverflowed || slices.ContainsFunc(events, func(added event.Event) bool { return added.IsLocal || passCount == 1 }) {
+				return errNewClaims
+			}
+			return nil
+		})
+		if !errors.Is(err, errNewClaims) {
+			return err
+		}
+		if passCount == maxDropPassCount {
+			return errcode.Conflict.Errorf("nothing was removed: project %q was written to during each of %d confirmations; stop its writers first", s.getProjectName(e.project), passCount)
+		}
+	}
+}
+
+func (s *Service) hasClaims(project claim.ProjectID) (hasClaims bool, err error) {
+	err = s.options.Sets.GetClaimSet(project).Scan(nil, func([]byte) bool {
+		hasClaims = true
+		return false
+	})
+	return hasClaims, err
+}
+
+// newClaimKey returns the element of eviction.claims for a claim.
+func newClaimKey(ref blob.Ref) completeness.Version {
+	return completeness.Version{Root: tree.Root{Ref: ref}}
+}
+
+// confirmNewClaims confirms the claims that are not in e.claims and their versions, and adds them to it.
+func (e *eviction) confirmNewClaims(ctx context.Context) error {
+	_, err := e.service.tracker.ScanClaims(ctx, e.project, func(source *claim.Claim) error {
+		added, err := e.claims.addVersions(newClaimKey(source.Ref))
+		if len(added) == 0 || err != nil {
+			return err
+		}
+		err = visitReferences(source, func(item fileVersion) error {
+			if item.Root.IsEmpty() {
+				return nil
+			}
+			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove})
+		})
+		if err != nil {
+			return err
+		}
+		return e.addCandidate(ctx, candidate{Version: completeness.Version{Claim: source.Ref, Root: tree.GetEmptyRoot()}})
+	})
+	if err == nil {
+		err = e.partial.flushCandidates(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return e.confirmCandidates(ctx)
+}
+
+func (e *eviction) removeClaims(ctx context.Context) error {
+	s := e.service
+	if err := s.options.ForgetProject(e.project); errors.Is(err, errcode.Conflict) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.collector.freeClaims(ctx, completeness.ClaimRemoval{
+		Project:      e.project,
+		IsConfirmed:  func(ref blob.Ref) (bool, error) { return e.claims.containsVersion(newClaimKey(ref)) },
+		IsSubscribed: func() bool { return s.getMode(e.project) != catalog.ModeNone },
+		DeleteRows: func(batch *pebble.Batch) error {
+			return errors.Join(s.Policy.options.Fold.DeleteProject(batch, e.project), deleteRows(batch, e.project, tableEvicted, tableEvictedRoots, tableReadTimes, tableErasures))
+		},
+	})
+}
+
+// RetainResubscribedProjects ends the evictions of the dropped projects that this device has subscribed to
+// again. Call it at the start and after each change of the catalog.
+func (s *Service) RetainResubscribedProjects(ctx context.Context) (err error) {
+	if err := s.evictionLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.evictionLock.Release(1)
+	for _, project := range s.options.Catalog.ListSubscribedProjects() {
+		err = errors.Join(err, s.retainIfResubscribed(ctx, project.ID))
+	}
+	return err
+}
+
+// retainIfResubscribed needs evictionLock.
+func (s *Service) retainIfResubscribed(ctx context.Context, project claim.ProjectID) error {
+	if !s.getSettings(project).isDropped || s.getMode(project) == catalog.ModeNone {
+		return nil
+	}
+	return s.writeRecord(ctx, record{action: actionRetainProject, project: project})
+}
+
+// FollowUnconfirmedDrops follows the projects that have claims here and no subscription, although this
+// store has not finished a drop. The drop was interrupted, or the store is from a backup that precedes it,
+// so those claims can include acknowledged writes that no other device has. The caller must have waited
+// for the commits that began before the subscriptions changed.
+func (s *Service) FollowUnconfirmedDrops(ctx context.Context) (err error) {
+	if err := s.evictionLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.evictionLock.Release(1)
+	for _, project := range s.options.Catalog.ListProjects() {
+		if project.Mode != catalog.ModeNone {
+			continue
+		}
+		hasClaims, scanErr := s.hasClaims(project.ID)
+		if err = errors.Join(err, scanErr); hasClaims && !s.getSettings(project.ID).isDropped {
+			err = errors.Join(err, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err))
+		}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+)
+
+// EvictPath ends all reasons to hold the files at or below path and their earlier versions, and frees the
+// space. Unless enough other devices verify all of them, it changes nothing and returns errcode.Conflict.
+func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path string) (apitype.Eviction, error) {
+	path, err := namespace.NormalizePath(path)
+	if err != nil {
+		return apitype.Eviction{}, err
+	}
+	return s.runEviction(ctx, project, false, func(e *eviction) error {
+		err := s.walkVersions(ctx, project, path, true, func(item fileVersion) error {
+			if item.Root.IsEmpty() {
+				return nil
+			}
+			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
+		})
+		if err == nil {
+			err = e.partial.flushCandidates(ctx)
+		}
+		if err == nil {
+			err = e.confirmCandidates(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return e.recordDecision(func() error { return s.recordEviction(ctx, project, path, e.versions) })
+	}, func(*eviction) error { return nil })
+}
+
+func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet) error {
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+	evicted := s.newRecordWriter(project, actionEvict)
+	err := confirmed.visitPages(func(page []completeness.Version) (err error) {
+		for ; len(page) > 0 && err == nil; page = page[1:] {
+			err = evicted.addVersion(ctx, page[0])
+		}
+		return err
+	})
+	if err == nil {
+		err = evicted.flushVersions(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.removeUserPinsLocked(ctx, project, path)
+}
+
+// ReclaimSpace frees the evicted versions that were read again and that another device confirms, and the blobs that
+// no claim references, unless the device may have lost claims. With freesCache, or if the disk is full, it frees
+// the cached versions of followed projects too.
+func (s *Service) ReclaimSpace(ctx context.Context, freesCache bool) (result apitype.Eviction, err error) {
+	scope := scopeGivenUp
+	if freesCache || s.isShortOfSpace() {
+		scope = scopeCached
+	}
+	outcome, err := s.cache.freeAll(ctx, scope)
+	if err != nil {
+		return result, err
+	}
+	if outcome.unconfirmedCount > 0 {
+		result.Notices = append(result.Notices, fmt.Sprintf("kept %s that no other device confirmed", english.Plural(outcome.unconfirmedCount, "cached file version", "")))
+	}
+	if err := s.collector.freeUnclaimed(ctx, s.options.CheckClaims); errors.Is(err, errcode.CatchingUp) {
+		result.Notices = append(result.Notices, "kept the blobs that no claim references, because "+err.Error())
+	} else if err != nil {
+		return result, err
+	}
+	freedBytes, err := s.compactStore(ctx)
+	result.FreedBytes = outcome.freedBytes + freedBytes
+	return result, err
+}

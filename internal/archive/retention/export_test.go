@@ -1,0 +1,19 @@
+package retention
+
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// RecordDrop gives a subscribed project the records that it has between a new subscription and RetainResubscribedProjects.
+func (s *Service) RecordDrop(ctx context.Context, project claim.ProjectID) error {
+	return s.writeRecord(ctx, record{action: actionDropProject, project: project})
+}
+
+// SetAfterMarking installs a function that each collection calls before its removals.
+func (s *Service) SetAfterMarking(afterMarking func()) {
+	s.collector.mutex.Lock()
+	defer s.collector.mutex.Unlock()
+	s.collector.afterMarking = afterMarking
+}

@@ -1,0 +1,23 @@
+package retention
+
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+)
+
+// orphanKey is present from an eviction or a host's release until the next sweep of the store. Those remove parents first, so an
+// erasure cannot reach the chunks that they leave, for example after an interruption.
+var orphanKey = encodeErasureKey(claim.ProjectID{}, erasureOrphans, nil)
+
+// freeOrphans is freeUnclaimed if orphanKey is present. It runs twice, because a live set has false positives.
+func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Context) error) error {
+	c.mutex.Lock()
+	_, hasOrphans, err := indexrow.Read(c.store.Index(), orphanKey)
+	c.mutex.Unlock()
+	for runCount := 0; runCount < 2 && hasOrphans && err == nil; runCount++ {
+		err = c.freeUnclaimed(ctx, checkClaims)
+	}
+	return err
+}

@@ -1,0 +1,209 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// A host holds a tree for the pool, and thereby every version of the project with that tree. This reason is independent
+// of all others: only ReleasePooled ends it, and no collection removes a blob of such a tree.
+
+// ReleaseTest reports whether this host has announced that it must release its copy of a tree.
+type ReleaseTest func(claim.ProjectID, tree.Root) bool
+
+// SetReleaseTest installs test.
+func (p *Policy) SetReleaseTest(test ReleaseTest) { p.releaseTest.Store(&test) }
+
+// IsPooled reports whether this device holds a tree for the pool.
+func (p *Policy) IsPooled(project claim.ProjectID, root tree.Root) (bool, error) {
+	state, err := p.loadProject(project)
+	if err != nil || !state.mayHavePooled.Load() {
+		return false, err
+	}
+	_, isPooled, err := indexrow.Read(p.index, encodeRootKey(tablePooled, project, root))
+	return isPooled, err
+}
+
+// ScanPooled visits the trees of a project that this device holds for the pool, until visit returns an error.
+func (p *Policy) ScanPooled(project claim.ProjectID, visit func(tree.Root) error) (err error) {
+	prefix := encodePrefix(tablePooled, project)
+	scanErr := indexrow.Scan(p.index, prefix, func(key, _ []byte) bool {
+		err = visit(tree.ReadRoot(codec.NewDecoder(key[len(prefix):])))
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}
+
+// applyPoolStatus returns the status of a tree whose other reasons give it status.
+func (p *Policy) applyPoolStatus(project claim.ProjectID, root tree.Root, status copies.Status, hasIntent bool) (copies.Status, error) {
+	isPooled, err := p.IsPooled(project, root)
+	test := p.releaseTest.Load()
+	switch {
+	case root.IsEmpty() && !hasIntent && p.options.IsHosted(project):
+		return copies.StatusRequired, err // A host has all claims.
+	case !isPooled:
+		return status, err
+	case hasIntent:
+		return copies.StatusEvicting, nil
+	case test != nil && !(*test)(project, root):
+		return copies.StatusPooled, nil
+	case status == copies.StatusRequired || status == copies.StatusPinned:
+		return status, nil
+	}
+	return copies.StatusReleasing, nil
+}
+
+// HoldPooled durably holds those of roots for the pool that are complete, and returns them.
+func (s *Service) HoldPooled(ctx context.Context, project claim.ProjectID, roots []tree.Root) (held []tree.Root, err error) {
+	s.poolMutex.Lock()
+	defer s.poolMutex.Unlock()
+	pooled := s.newRecordWriter(project, actionHoldPooled)
+	for _, root := range roots {
+		// Resolve restores the root rows of a tree that was released while other versions kept its blobs.
+		isComplete, err := s.tracker.Resolve(project, root)
+		if isComplete {
+			held, err = append(held, root), pooled.addVersion(ctx, completeness.Version{Root: root})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := pooled.flushVersions(ctx); err != nil {
+		return nil, err
+	}
+	return held, nil
+}
+
+// PooledTree is a tree with the versions that have it, of which there is at least one.
+type PooledTree struct {
+	Root     tree.Root
+	Versions []PooledVersion
+}
+
+// PooledVersion is one reference of a claim.
+type PooledVersion struct {
+	completeness.Version
+	IsMove bool
+}
+
+// ReleasePooled ends the pool's hold of those of up to copies.MaxQueryVersions trees that other devices verify as rule and
+// min_copies require, and frees them unless the device holds them for another reason. reason says why others were kept.
+func (s *Service) ReleasePooled(ctx context.Context, project claim.ProjectID, trees []PooledTree, rule copies.ReleaseRule) (released []tree.Root, reason string, err error) {
+	intended, err := s.versionSets.newSet()
+	if err != nil {
+		return nil, "", err
+	}
+	defer func() { err = errors.Join(err, intended.deleteRows()) }()
+	defer s.intents.addIntent(&intent{project: project, versions: intended})()
+	asked := make([]completeness.Version, len(trees))
+	for index, item := range trees {
+		asked[index] = item.Versions[0].Version
+	}
+	if _, err := intended.addVersions(asked...); err != nil {
+		return nil, "", err
+	}
+	rule.CopyCount = max(rule.CopyCount, s.options.MinCopies)
+	isConfirmed, reason, err := s.options.Copies.ConfirmRelease(ctx, project, convertVersions(asked), rule)
+	var confirmed []PooledTree
+	for index := range isConfirmed {
+		if isConfirmed[index] {
+			confirmed, released = append(confirmed, trees[index]), append(released, trees[index].Root)
+		}
+	}
+	if len(confirmed) == 0 || err != nil {
+		return nil, reason, err
+	}
+	return released, reason, s.freePooled(ctx, project, confirmed)
+}
+
+func (s *Service) freePooled(ctx context.Context, project claim.ProjectID, confirmed []PooledTree) (err error) {
+	unheld, err := s.versionSets.newSet()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unheld.deleteRows()) }()
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+	c, err := s.newClassifier(project)
+	if err != nil {
+		return err
+	}
+	ended := s.newRecordWriter(project, actionReleasePooled)
+	var versions []completeness.Version
+	for _, item := range confirmed {
+		// A tree that is being read stays as a cached copy.
+		isHeld := s.reads.hasReader(treeKey{project, item.Root})
+		for _, version := range item.Versions {
+			result, classifyErr := c.classifyVersion(version.Version, version.IsMove)
+			isHeld, err = isHeld || result.reasons != 0, errors.Join(err, classifyErr)
+		}
+		if err := errors.Join(err, ended.addVersion(ctx, completeness.Version{Root: item.Root})); err != nil {
+			return err
+		}
+		for index := 0; index < len(item.Versions) && !isHeld; index++ {
+			versions = append(versions, item.Versions[index].Version)
+		}
+	}
+	_, err = unheld.addVersions(versions...)
+	if err := errors.Join(err, ended.flushVersions(ctx)); err != nil {
+		return err
+	}
+	if err := s.freeVersions(ctx, project, unheld); err != nil {
+		return err
+	}
+	_, err = s.compactStore(ctx)
+	return err
+}
+
+// WaitForReleases returns once ReleasePooled has finished freeing the trees whose holds it had ended before the call.
+func (s *Service) WaitForReleases() {
+	s.decisionMutex.Lock()
+	defer s.decisionMutex.Unlock()
+}
+
+// FreeCached frees those of versions that are cached and that another device confirms.
+func (s *Service) FreeCached(ctx context.Context, project claim.ProjectID, versions []completeness.Version) error {
+	if err := s.cache.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.cache.lock.Release(1)
+	pass := &cachePass{Service: s, scope: scopeCached, confirmers: map[claim.ProjectID]*copies.Confirmer{}}
+	entries := make([]cacheEntry, len(versions))
+	for index, version := range versions {
+		entries[index] = cacheEntry{project: project, Version: version}
+	}
+	return pass.freeEntries(ctx, entries)
+}
+
+// excludePooled removes the versions of pooled trees from versions. The caller holds poolMutex until it has freed the others.
+func (s *Service) excludePooled(project claim.ProjectID, versions *versionSet) error {
+	if state, err := s.loadProject(project); err != nil || !state.mayHavePooled.Load() {
+		return err
+	}
+	return versions.visitPages(func(page []completeness.Version) (err error) {
+		return errors.Join(versions.removeVersions(slices.DeleteFunc(page, func(version completeness.Version) bool {
+			isPooled, lookupErr := s.IsPooled(project, version.Root)
+			err = errors.Join(err, lookupErr)
+			return !isPooled
+		})), err)
+	})
+}
+
+// getEvictionTarget returns the number of other devices that must confirm a copy before evict or drop frees it.
+func (s *Service) getEvictionTarget(project claim.ProjectID) int {
+	return max(s.options.MinCopies, s.options.Catalog.GetPooledCopyCount(project))
+}
+
+// HasRecordedMode reports whether the records reflect the project's subscription mode. Until then, a follower takes
+// whatever it stores for a copy from its time as a keeper.
+func (p *Policy) HasRecordedMode(project claim.ProjectID) bool {
+	return p.isKept(project) != p.getSettings(project).isCaching
+}

@@ -1,0 +1,72 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// walkNewBlobs adds the blobs of roots to visited, and passes those that are new to visit, as versions with only a root.
+// It includes absent blobs, but cannot look below an absent or malformed node.
+func (s *Service) walkNewBlobs(ctx context.Context, visited *versionSet, roots []tree.Root, visit func([]completeness.Version) error) error {
+	// A page of nodes has up to 512 times as many children.
+	const pageSize = 256
+	slices.SortFunc(roots, compareRoots)
+	for page := range slices.Chunk(roots, pageSize) {
+		blobs := make([]completeness.Version, len(page))
+		for index, root := range page {
+			blobs[index].Root = root
+		}
+		added, err := visited.addVersions(blobs...)
+		if err := cmp.Or(err, ctx.Err(), visit(added)); err != nil {
+			return err
+		}
+		var descendants []tree.Root
+		for _, node := range added {
+			if node.Root.Depth == 0 {
+				continue
+			}
+			children, err := s.tracker.ReadKnownChildren(node.Root)
+			if err != nil && !errors.Is(err, errcode.Invalid) {
+				return err
+			}
+			descendants = append(descendants, children...)
+		}
+		if err := s.walkNewBlobs(ctx, visited, descendants, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StorageMeter adds up the space that trees take on this device. It counts each blob once.
+type StorageMeter struct {
+	service *Service
+	visited *versionSet
+}
+
+// NewStorageMeter returns a meter, which the caller closes.
+func (s *Service) NewStorageMeter() (*StorageMeter, error) {
+	visited, err := s.versionSets.newSet()
+	return &StorageMeter{service: s, visited: visited}, err
+}
+
+// AddTrees returns the stored bytes of the blobs of roots that no earlier call has counted. It sorts roots.
+func (m *StorageMeter) AddTrees(ctx context.Context, roots []tree.Root) (byteCount int64, err error) {
+	err = m.service.walkNewBlobs(ctx, m.visited, roots, func(blobs []completeness.Version) error {
+		located, err := m.service.store.LocateBlobs(tree.ListRefs(listRoots(blobs)))
+		for _, result := range located {
+			byteCount += result.StoredSize()
+		}
+		return err
+	})
+	return byteCount, err
+}
+
+// Close deletes the meter's index rows.
+func (m *StorageMeter) Close() error { return m.visited.deleteRows() }

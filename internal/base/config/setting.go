@@ -1,0 +1,96 @@
+package config
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+)
+
+const maxMinCopies = 1000
+
+// setting binds one key of the file to a field of a Config.
+type setting struct {
+	key     string
+	comment string
+	// text is the field's value at the time of listSettings, in a form that parse accepts.
+	text     string
+	isQuoted bool
+	parse    func(text string) error
+}
+
+func (c *Config) listSettings() []setting {
+	return []setting{
+		bindString("listen", "HOST:PORT on which other peers connect.", &c.Listen, parseAddress, strings.TrimSpace),
+		bindString("api", "HOST:PORT of the HTTP API. It has no TLS, so keep it on loopback.", &c.API, parseAddress, strings.TrimSpace),
+		bindValue("mdns", "Whether to discover peers on the LAN.", &c.MDNS, units.ParseBool, strconv.FormatBool),
+		bindValue("port_mapping", "Whether to ask the router to forward the port, by UPnP or NAT-PMP.", &c.PortMapping, units.ParseBool, strconv.FormatBool),
+		bindString("public_address", "External HOST:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
+		bindValue("min_copies", "Copies that other devices must confirm before content is evicted.", &c.MinCopies, parseMinCopies, strconv.Itoa),
+		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseDelay, formatDays),
+		bindString("purge_delay", "Running time between the arrival of a purge and the deletion of its bytes.", &c.PurgeDelay, parseDelay, formatDays),
+		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
+		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
+		bindString("upload_limit", `Upload rate outside the LAN, such as "10 Mbit/s", or "off".`, &c.UploadLimit, ParseLimit, formatRate),
+		bindString("download_limit", `Download rate outside the LAN, or "off".`, &c.DownloadLimit, ParseLimit, formatRate),
+		bindValue("paused", "Whether syncing is paused.", &c.Paused, units.ParseBool, strconv.FormatBool),
+	}
+}
+
+type fieldType interface {
+	string | bool | int | int64 | time.Duration
+}
+
+func bindValue[T fieldType](key, comment string, field *T, parse func(string) (T, error), format func(T) string) setting {
+	return setting{key: key, comment: comment, text: format(*field), parse: func(text string) (err error) {
+		*field, err = parse(text)
+		return err
+	}}
+}
+
+func bindString[T fieldType](key, comment string, field *T, parse func(string) (T, error), format func(T) string) setting {
+	bound := bindValue(key, comment, field, parse, format)
+	bound.isQuoted = true
+	return bound
+}
+
+// formatLiteral returns the value in TOML syntax. Valid values are printable ASCII, which Go and TOML quote alike.
+func (s setting) formatLiteral() string {
+	if s.isQuoted {
+		return strconv.Quote(s.text)
+	}
+	return s.text
+}
+
+func (s setting) appendAssignment(data []byte) []byte {
+	if len(data) > 0 {
+		data = append(data, '\n')
+	}
+	return fmt.Appendf(data, "# %s\n%s = %s\n", s.comment, s.key, s.formatLiteral())
+}
+
+func parseDelay(text string) (time.Duration, error) {
+	value, err := units.ParseDuration(text)
+	if err == nil && value < time.Second {
+		err = fmt.Errorf("value %.80q is less than 1s", text)
+	}
+	return value, err
+}
+
+func formatDays(value time.Duration) string {
+	const day = 24 * time.Hour
+	if value > 0 && value%day == 0 {
+		return fmt.Sprintf("%dd", value/day)
+	}
+	return value.String()
+}
+
+func parseMinCopies(text string) (int, error) {
+	value, err := strconv.Atoi(strings.TrimSpace(text))
+	if err != nil || value < 1 || value > maxMinCopies {
+		return 0, fmt.Errorf("value %.80q is not an integer from 1 to %d", text, maxMinCopies)
+	}
+	return value, nil
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+func (s *Server) countCopies(call *call) (apitype.Copies, error) {
+	query := call.parseQuery()
+	options := copies.CountOptions{Minimum: parseOption(query, "minimum", parseLimit), NeedsVerification: parseOption(query, "verify", units.ParseBool)}
+	target, err := s.resolveOperand(call, query)
+	if err != nil {
+		return apitype.Copies{}, err
+	}
+	return s.peer.Copies().CountCopies(call.ctx, target.project.ID, target.path, options)
+}
+
+func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesRequest) (report apitype.Copies, err error) {
+	if len(request.Versions) > apitype.MaxRequestVersions {
+		return report, errcode.TooLarge.Errorf("field versions has %d elements, and the limit is %d", len(request.Versions), apitype.MaxRequestVersions)
+	}
+	if request.Minimum < 0 {
+		return report, errcode.Invalid.Errorf("field minimum is %d, which is negative", request.Minimum)
+	}
+	options, versions := copies.CountOptions{Minimum: request.Minimum, NeedsVerification: request.Verify}, make([]copies.SavedVersion, len(request.Versions))
+	for index, version := range request.Versions {
+		claimRef, claimErr := blob.ParseRef(version.Claim)
+		ref, err := blob.ParseRef(version.Ref)
+		if err := cmp.Or(claimErr, err); err != nil {
+			return report, errcode.Invalid.Errorf("element %d of field versions: %w", index, err)
+		}
+		versions[index] = copies.SavedVersion{Path: version.Path, Claim: claimRef, Ref: ref}
+	}
+	for _, text := range request.Devices {
+		id, err := blob.ParseRef(text)
+		if err != nil {
+			return report, errcode.Invalid.Errorf("field devices: %w", err)
+		}
+		options.PreferredDevices = append(options.PreferredDevices, claim.DeviceID(id))
+	}
+	project, err := s.resolveProject(call.ctx, request.Project)
+	if err != nil {
+		return report, err
+	}
+	return s.peer.Copies().CountVersionCopies(call.ctx, project.ID, versions, options)
+}
+
+func (s *Server) summarizeCopies(call *call) (apitype.CopiesSummary, error) {
+	return s.peer.Copies().SummarizeProjects(call.ctx)
+}

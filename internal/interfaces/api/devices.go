@@ -1,0 +1,134 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/peer"
+)
+
+func (s *Server) listDevices(call *call) (apitype.DeviceList, error) {
+	devices := s.peer.Catalog().ListDevices()
+	list := apitype.DeviceList{Devices: s.describeDevices(devices)}
+	return list, s.addDeviceStatuses(call.ctx, devices, list.Devices)
+}
+
+func (s *Server) revokeDevice(call *call, request apitype.RevokeRequest) (apitype.MembershipChange, error) {
+	since, err := parseField("since", request.Since, s.parseTime)
+	if err != nil {
+		return apitype.MembershipChange{}, err
+	}
+	device, err := s.peer.Catalog().FindDevice(request.Device)
+	if err != nil {
+		return apitype.MembershipChange{}, err
+	}
+	options := catalog.RevocationOptions{Device: device.ID, Since: since, IsRecursive: request.Recursive}
+	if request.DryRun {
+		return s.describeMembershipChange(s.peer.PreviewRevocation(call.ctx, options))
+	}
+	return s.describeMembershipChange(s.peer.RevokeDevice(call.ctx, options))
+}
+
+func (s *Server) listMembershipWarnings() []string {
+	warnings := []string{}
+	if s.peer.IsRevoked() {
+		warnings = append(warnings, "this device is revoked, so it neither sends nor receives changes: "+peer.RevokedAdvice)
+	}
+	return append(warnings, formatPartlyRevoked(s.peer.Catalog().ListPartlyRevokedDevices())...)
+}
+
+func formatPartlyRevoked(devices []catalog.Device) (warnings []string) {
+	for _, device := range devices {
+		warnings = append(warnings, fmt.Sprintf(`the administrator device %s is revoked only by an ordinary device, so its admissions of other members, `+
+			`future ones included, stay in force until an administrator runs "pmesh device revoke %.12s"`, device.Name, device.ID.String()))
+	}
+	return warnings
+}
+
+func (s *Server) recoverMesh(call *call, request apitype.RecoverRequest) (apitype.MembershipChange, error) {
+	recoveryKey, err := peer.DecodeKey(strings.NewReader(request.Key), "field key")
+	if err != nil {
+		return apitype.MembershipChange{}, err
+	}
+	if request.Device == "" {
+		if request.Since != "" || len(request.Trust)+len(request.Distrust) > 0 || request.VoidAllRevocations || request.DryRun {
+			return apitype.MembershipChange{}, errcode.Invalid.Errorf("field device is empty, but every other field except key needs it")
+		}
+		ref, err := s.peer.PromoteDevice(call.ctx, recoveryKey)
+		return s.describeMembershipChange(peer.MembershipChange{Claim: ref}, err)
+	}
+	options, err := s.parseRecoveryOptions(request)
+	if err != nil {
+		return apitype.MembershipChange{}, err
+	}
+	return s.describeMembershipChange(s.peer.RecoverMesh(call.ctx, recoveryKey, options, request.DryRun))
+}
+
+func (s *Server) parseRecoveryOptions(request apitype.RecoverRequest) (options catalog.RecoveryOptions, err error) {
+	stolen, err := s.peer.Catalog().FindDevice(request.Device)
+	if err != nil {
+		return options, err
+	}
+	options.Device, options.VoidAllRevocations = stolen.ID, request.VoidAllRevocations
+	if options.Since, err = parseField("since", request.Since, s.parseTime); err != nil {
+		return options, err
+	}
+	if options.Since.IsZero() {
+		return options, errcode.Invalid.Errorf("field since, the time of the theft, is required with field device")
+	}
+	if options.Trusted, err = s.findDeviceIDs(request.Trust); err != nil {
+		return options, err
+	}
+	options.Distrusted, err = s.findDeviceIDs(request.Distrust)
+	return options, err
+}
+
+func (s *Server) findDeviceIDs(namesOrIDs []string) (ids []claim.DeviceID, err error) {
+	for _, text := range namesOrIDs {
+		device, err := s.peer.Catalog().FindDevice(text)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, device.ID)
+	}
+	return ids, nil
+}
+
+func (s *Server) describeMembershipChange(change peer.MembershipChange, err error) (apitype.MembershipChange, error) {
+	mutation, err := describeMutation(change.Claim, err)
+	described := apitype.MembershipChange{
+		Mutation: mutation, Revoked: s.describeDevices(change.Revoked), Reinstated: s.describeDevices(change.Reinstated),
+		Retained: s.describeDevices(change.Retained), StillRevoked: s.describeDevices(change.StillRevoked),
+		Warnings: formatPartlyRevoked(change.PartlyRevoked),
+	}
+	if change.Target != (claim.DeviceID{}) {
+		described.Target = change.Target.String()
+	}
+	return described, err
+}
+
+func (s *Server) describeDevices(devices []catalog.Device) []apitype.Device {
+	described := make([]apitype.Device, len(devices))
+	for index, device := range devices {
+		described[index] = apitype.Device{
+			ID: device.ID.String(), Name: device.Name, Member: device.MemberName, Admin: device.IsAdministrator,
+			Revoked: device.IsRevoked, Self: device.ID == s.peer.DeviceID(), AdmittedAt: device.AdmissionTime,
+		}
+		if device.Issuer != (claim.DeviceID{}) {
+			described[index].AdmittedBy = device.Issuer.String()
+		}
+	}
+	return described
+}
+
+// getDeviceName falls back to the id for a device whose admission has not arrived.
+func (s *Server) getDeviceName(id claim.DeviceID) string {
+	if device, isKnown := s.peer.Catalog().GetDevice(id); isKnown {
+		return device.Name
+	}
+	return id.String()
+}

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+func (s *Server) getPoolStatus(call *call) (apitype.PoolStatus, error) {
+	return s.describePool(call.ctx, nil, nil)
+}
+
+func (s *Server) describePool(ctx context.Context, notices []string, err error) (apitype.PoolStatus, error) {
+	if err != nil {
+		return apitype.PoolStatus{}, err
+	}
+	status := s.peer.Pool().GetStatus(ctx)
+	status.Notices = append(notices, status.Notices...)
+	return status, nil
+}
+
+// resolveProjectNames returns the distinct projects with the given names.
+func (s *Server) resolveProjectNames(ctx context.Context, names []string) (projects []catalog.Project, err error) {
+	for _, name := range names {
+		id, err := s.peer.ResolveProject(ctx, strings.TrimSuffix(name, "/"))
+		if err != nil {
+			return nil, err
+		}
+		if project, _ := s.peer.Catalog().GetProject(id); !slices.Contains(projects, project) {
+			projects = append(projects, project)
+		}
+	}
+	return projects, nil
+}
+
+func (s *Server) joinPool(call *call, request apitype.PoolJoinRequest) (apitype.PoolStatus, error) {
+	projects, err := s.resolveProjectNames(call.ctx, request.Projects)
+	if err != nil {
+		return apitype.PoolStatus{}, err
+	}
+	accepted := catalog.ProjectSet{IsAll: len(projects) == 0}
+	for _, project := range projects {
+		accepted.Names = append(accepted.Names, project.Name)
+	}
+	notices, err := s.peer.Pool().Join(call.ctx, request.CapacityBytes, accepted)
+	return s.describePool(call.ctx, notices, err)
+}
+
+func (s *Server) leavePool(call *call, request apitype.PoolLeaveRequest) (apitype.PoolStatus, error) {
+	timeout, err := parseField("timeout", request.Timeout, units.ParseDuration)
+	if err != nil {
+		return apitype.PoolStatus{}, err
+	}
+	ctx := call.ctx
+	if request.Timeout != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	notices, err := s.peer.Pool().Leave(ctx)
+	return s.describePool(call.ctx, notices, err)
+}
+
+func (s *Server) updateProject(call *call, request apitype.ProjectSettingsRequest) (apitype.Mutation, error) {
+	if request.Copies == nil {
+		return apitype.Mutation{}, errcode.Invalid.Errorf("field copies is required")
+	}
+	id, err := s.peer.ResolveProject(call.ctx, strings.TrimSuffix(call.operand, "/"))
+	if err != nil {
+		return apitype.Mutation{}, err
+	}
+	return describeMutation(s.peer.Pool().SetCopyCount(call.ctx, id, *request.Copies))
+}
+
+func (s *Server) getHealth(call *call) (apitype.Health, error) {
+	query := call.request.URL.Query()
+	// Without the catalog, projects and hosts may be missing from the answer.
+	if err := s.peer.Replication().WaitUntilReady(call.ctx, s.peer.Catalog().ProjectID()); err != nil {
+		return apitype.Health{}, err
+	}
+	without, err := s.findDeviceIDs(query["without"])
+	if err != nil {
+		return apitype.Health{}, err
+	}
+	projects := s.peer.Catalog().ListProjects()
+	if query.Has("project") {
+		if projects, err = s.resolveProjectNames(call.ctx, query["project"]); err != nil {
+			return apitype.Health{}, err
+		}
+	}
+	return s.peer.Pool().GetHealth(call.ctx, projects, without), call.ctx.Err()
+}
+
+func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) (apitype.MemberRemoval, error) {
+	devices, err := s.peer.ListMemberDevices(call.ctx, request.Member)
+	if err != nil {
+		return apitype.MemberRemoval{}, err
+	}
+	ids := make([]claim.DeviceID, len(devices))
+	for index, device := range devices {
+		ids[index] = device.ID
+	}
+	removal := apitype.MemberRemoval{Devices: s.describeDevices(devices), AtRisk: s.peer.Pool().ListProjectsAtRisk(call.ctx, ids)}
+	if request.DryRun {
+		return removal, call.ctx.Err()
+	}
+	if len(removal.AtRisk) > 0 && !request.Force {
+		return removal, errcode.Conflict.Errorf("nothing was changed: the devices of member %q may have the only copies of files in project %q",
+			request.Member, removal.AtRisk[0].Project)
+	}
+	for index := range removal.Devices {
+		removal.Devices[index].Revoked = true
+	}
+	return removal, s.peer.RemoveMember(call.ctx, devices)
+}
+
+// addDeviceStatuses fills the fields of described, which is parallel to devices, that come from status records and the pool.
+func (s *Server) addDeviceStatuses(ctx context.Context, devices []catalog.Device, described []apitype.Device) error {
+	statuses, err := s.peer.Pool().ListDeviceStatuses(ctx)
+	for index, device := range devices {
+		if status, isKnown := statuses[device.ID]; isKnown {
+			described[index].LastSeen, described[index].Release, described[index].FreeBytes = status.LastSeen, status.Release, &status.FreeBytes
+		}
+		described[index].Host = !device.IsRevoked && !s.peer.Catalog().GetHosting(device.ID).Served.IsEmpty()
+	}
+	return err
+}
+
+func (r metricRegistry) addHealth(summary *apitype.HealthSummary) {
+	if summary == nil {
+		return
+	}
+	r.addGauge("pool_projects", "Projects in the pool.", nil, int64(summary.ProjectCount))
+	r.addGauge("pool_short_projects", "Projects in the pool that are short of copies.", nil, int64(summary.ShortProjectCount))
+	r.addGauge("pool_unknown_projects", "Projects in the pool whose copies no host has counted.", nil, int64(summary.UnknownProjectCount))
+	r.addGauge("pool_short_versions", "Versions that are short of copies.", nil, summary.ShortCount)
+	r.addGauge("pool_no_copy_versions", "Versions that no host has.", nil, summary.NoCopyCount)
+	r.addGauge("pool_missing_bytes", "Size of the copies that the pool lacks.", nil, summary.MissingBytes)
+}

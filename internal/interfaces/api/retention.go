@@ -1,0 +1,80 @@
+package api
+
+import (
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+)
+
+func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Eviction, error) {
+	target, err := s.resolvePath(call.ctx, request.Path)
+	if err != nil {
+		return apitype.Eviction{}, err
+	}
+	return s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path)
+}
+
+func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.FetchResult, error) {
+	target, err := s.resolvePath(call.ctx, request.Path)
+	if err != nil {
+		return apitype.FetchResult{}, err
+	}
+	return s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+}
+
+// dropProject accepts a project without a subscription, whose drop may have been interrupted.
+func (s *Server) dropProject(call *call) (apitype.Eviction, error) {
+	project, err := s.peer.ResolveProject(call.ctx, call.operand)
+	if err != nil {
+		return apitype.Eviction{}, err
+	}
+	return s.peer.Retention().DropProject(call.ctx, project)
+}
+
+func (s *Server) reclaimSpace(call *call) (apitype.Eviction, error) {
+	query := call.parseQuery()
+	freesCache := parseOption(query, "cache", units.ParseBool)
+	if query.err != nil {
+		return apitype.Eviction{}, query.err
+	}
+	return s.peer.Retention().ReclaimSpace(call.ctx, freesCache)
+}
+
+func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinResult, error) {
+	target, err := s.resolvePath(call.ctx, request.Path)
+	if err != nil {
+		return apitype.PinResult{}, err
+	}
+	result, err := s.peer.Retention().PinPath(call.ctx, target.project.ID, target.path)
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+}
+
+func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.PinList, error) {
+	target, err := s.resolvePath(call.ctx, request.Path)
+	if err != nil {
+		return apitype.PinList{}, err
+	}
+	hasChanged, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
+	if err != nil {
+		return apitype.PinList{}, err
+	}
+	list, err := s.listPins(call)
+	list.Unchanged = !hasChanged
+	return list, err
+}
+
+func (s *Server) listPins(*call) (apitype.PinList, error) { return s.peer.Retention().ListPins() }
+
+// newLocalDescriber returns describeEntry with the fields that say what this device holds of a project. An index error
+// leaves them empty, because the lookups of the listing itself report it.
+func (s *Server) newLocalDescriber(project claim.ProjectID) func(namespace.Entry) apitype.Entry {
+	pinnedPaths, _ := s.peer.Retention().ListPinnedPaths(project)
+	return func(entry namespace.Entry) apitype.Entry {
+		described := describeEntry(entry)
+		if described.Pinned = !entry.IsDeleted && pinnedPaths.Contains(entry.Path); !entry.IsComplete && !entry.Claim.IsZero() {
+			described.Availability, _ = s.peer.Retention().GetAvailability(project, entry.Claim, entry.Content.Root)
+		}
+		return described
+	}
+}

@@ -1,0 +1,237 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+)
+
+// maxParallelFetches bounds the incomplete files that one read of a tree waits for at a time.
+const maxParallelFetches = 128
+
+// treeExport is one read of a directory tree.
+type treeExport struct {
+	namespace *namespace.Namespace
+	bundles   *bundleview.View
+	root      location
+	options   readOptions
+	// includes, if not empty, limits the export to the entries at and below these paths, which are relative to root.
+	includes []string
+	// rootEntry is set by a walk without includes.
+	rootEntry namespace.Entry
+	// isPartial reports the entries that cannot be read in the stream, instead of failing.
+	isPartial bool
+	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
+	failures map[string]error
+	// cache is nil unless the files do not fit on the disk together.
+	cache *cacheReader
+}
+
+func (s *Server) getTree(call *call) error {
+	options, err := parseReadOptions(call)
+	if err != nil {
+		return err
+	}
+	query := call.parseQuery()
+	export := &treeExport{namespace: s.peer.Namespace(), bundles: s.bundles, options: options, includes: query.values["include"]}
+	if export.isPartial = parseOption(query, "partial", units.ParseBool); query.err != nil {
+		return query.err
+	}
+	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
+		export.root = root
+		return export.prepareFiles(call.ctx, s.newCacheReader(root.project.ID))
+	})
+	if err != nil {
+		return err
+	}
+	// A directory that is stored file by file must not be merged with another state of its bundle either.
+	patterns, err := s.bundles.GetPatterns(call.ctx, export.root.project.ID)
+	if err != nil && !errors.Is(err, errcode.CatchingUp) {
+		return err
+	}
+	hasBundleName := func(entry namespace.Entry) bool {
+		return entry.Type == apitype.TypeDirectory && entry.BundlePath == "" && entry.Path != "" && len(export.includes) == 0 && patterns.MatchName(entry.RealName)
+	}
+	call.writer.Header().Set("Content-Type", "application/x-tar")
+	call.writer.Header().Set(apitype.HeaderTreeSize, strconv.FormatInt(byteCount, 10))
+	if export.rootEntry.Content.IsBundle() || hasBundleName(export.rootEntry) {
+		call.writer.Header().Set(apitype.HeaderBundle, "true")
+	}
+	if options.allowPrevious && options.version.IsZero() && s.bundles.IsInIncompleteBundle(call.ctx, export.root.project.ID, export.root.path) {
+		call.writer.Header().Set(apitype.HeaderPrevious, "true")
+	}
+	var onFailure func(*tarstream.Failure)
+	if export.isPartial {
+		onFailure = func(*tarstream.Failure) {}
+		call.writer.Header().Set(apitype.HeaderUnavailableCount, strconv.Itoa(len(export.failures)))
+	}
+	return tarstream.WritePartial(call.ctx, call, func(int64) {}, onFailure, func(submit submitFunc) error {
+		return export.walkDescendants(call.ctx, func(name string, entry namespace.Entry) error {
+			if err := export.failures[name]; err != nil {
+				return submit(name, func() (tarstream.Member, error) { return tarstream.Member{}, err })
+			}
+			if entry.Content.IsBundle() {
+				return export.submitCachedBundle(call.ctx, name, entry, submit)
+			}
+			return submit(name, func() (tarstream.Member, error) {
+				member, err := export.openAhead(call.ctx, name, entry)
+				member.IsBundle = hasBundleName(entry)
+				return member, err
+			})
+		})
+	})
+}
+
+type submitFunc = func(name string, open tarstream.Opener) error
+
+// submitCachedBundle is submitBundle. The cache frees a bundle as a whole, so one that it serves is fetched
+// only after the earlier members are sent, and is held until its own are.
+func (e *treeExport) submitCachedBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
+	if e.cache == nil {
+		return e.submitBundle(ctx, name, entry, submit)
+	}
+	if err := submit(name, nil); err != nil {
+		return err
+	}
+	defer e.cache.holdEntry(ctx, entry)()
+	if err := e.submitBundle(ctx, name, entry, submit); err != nil {
+		return err
+	}
+	return submit(name, nil)
+}
+
+// submitBundle submits a bundle as a directory, and then the members of one complete version of it.
+func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
+	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
+	err := submit(name, func() (tarstream.Member, error) {
+		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious && e.isPartial}, listErr
+	})
+	for index := 0; index < len(members) && err == nil; index++ {
+		member, memberName := members[index], name+members[index].Path[len(entry.Path):]
+		err = submit(memberName, func() (tarstream.Member, error) { return e.openAhead(ctx, memberName, member) })
+	}
+	return err
+}
+
+// prepareFiles returns the total size once every file is readable or in e.failures, so an incomplete tree fails before its first byte.
+// If the files that only a read fetches do not fit together, it leaves the rest of them to cache.
+func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byteCount int64, err error) {
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxParallelFetches)
+	var failuresMutex sync.Mutex
+	var failedBytes int64
+	e.failures = map[string]error{}
+	isOversized := false
+	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
+		if byteCount += entry.Content.GetSize(); entry.IsComplete {
+			return nil
+		}
+		if fits, err := cache.reserveSpace(entry); !fits || err != nil {
+			isOversized = true
+			return err
+		}
+		fetches.Go(func() error {
+			member, err := e.openMember(ctx, name, entry)
+			if err == nil {
+				return member.Content.Close()
+			}
+			if !e.isPartial || ctx.Err() != nil || errors.Is(err, errcode.CatchingUp) {
+				return err
+			}
+			failuresMutex.Lock()
+			defer failuresMutex.Unlock()
+			e.failures[name], failedBytes = err, failedBytes+entry.Content.GetSize()
+			return nil
+		})
+		return ctx.Err()
+	})
+	if err = cmp.Or(fetches.Wait(), err); isOversized {
+		e.cache = cache
+	}
+	return byteCount - failedBytes, err
+}
+
+// walkDescendants visits the entries below the root. name is the path relative to the root.
+func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
+	if len(e.includes) > 0 {
+		return e.walkIncludes(ctx, visit)
+	}
+	isRoot, rootPath := true, ""
+	return e.bundles.Walk(ctx, e.root.project.ID, e.root.path, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
+		if !isRoot {
+			return visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry)
+		}
+		if isRoot, rootPath, e.rootEntry = false, entry.Path, entry; !bundleview.IsDirectory(entry) {
+			return errcode.Invalid.Errorf("%q is not a directory", entry.Path)
+		}
+		return nil
+	})
+}
+
+func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, entry namespace.Entry) error) error {
+	rootPath, err := namespace.NormalizePath(e.root.path)
+	if err != nil {
+		return err
+	}
+	for _, include := range e.includes {
+		if strings.Trim(include, "/") == "" {
+			return errcode.Invalid.Errorf("parameter include is empty")
+		}
+		isRoot := true
+		err := e.bundles.Walk(ctx, e.root.project.ID, rootPath+"/"+include, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
+			isFirst := isRoot
+			isRoot = false
+			if err := visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry); err != nil || !isFirst || !entry.Content.IsBundle() {
+				return err
+			}
+			return fs.SkipAll // The walk would enter a bundle that is its root, whose members visit has covered.
+		})
+		if err != nil && !errors.Is(err, fs.SkipAll) {
+			return err
+		}
+	}
+	return nil
+}
+
+// openAhead is openMember for the stream's read-ahead. That must fetch no large file if the cache has to free one for the next.
+func (e *treeExport) openAhead(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
+	open := func() (tarstream.Member, error) { return e.openMember(ctx, name, entry) }
+	if e.cache != nil && entry.Content.Root.Size > e.cache.maxReadAheadSize {
+		return tarstream.Member{OpenInOrder: open}, nil
+	}
+	return open()
+}
+
+func (e *treeExport) openMember(ctx context.Context, name string, entry namespace.Entry) (tarstream.Member, error) {
+	if entry.Type == apitype.TypeDirectory {
+		return tarstream.Member{Name: name, IsDirectory: true}, nil
+	}
+	options := e.options.buildOpenOptions()
+	if e.cache != nil {
+		defer e.cache.holdEntry(ctx, entry)()
+		options.Wait = max(options.Wait, time.Nanosecond) // Zero would wait a second time.
+	}
+	file, err := e.namespace.OpenEntry(ctx, e.root.project.ID, entry, options)
+	if err != nil {
+		return tarstream.Member{}, err
+	}
+	content := file.Entry.Content
+	return tarstream.Member{
+		Name: name, IsSymlink: content.IsSymlink, IsExecutable: content.IsExecutable, ModTime: convertTime(content.ModTime),
+		Content: file, Size: content.Root.Size, IsPrevious: file.IsPrevious && e.isPartial,
+	}, nil
+}

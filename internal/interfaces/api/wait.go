@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+)
+
+func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apitype.ProjectList, error) {
+	timeout, err := parseField("timeout", request.Timeout, units.ParseDuration)
+	if err != nil {
+		return apitype.ProjectList{}, err
+	}
+	ctx := call.ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	// The catalog comes first, because it may add subscribers, and projects to a device that keeps all.
+	catalogProject := catalog.Project{ID: s.peer.Catalog().ProjectID()}
+	if pollUntil(ctx, func() bool { return s.getState(catalogProject) != apitype.StateCatchingUp }) != nil ||
+		s.peer.Replication().SyncProject(ctx, catalogProject.ID) != nil {
+		return apitype.ProjectList{}, errcode.CatchingUp.Errorf("timed out: the catalog of devices and projects is not synced")
+	}
+	projects, err := s.resolveProjects(call.ctx, request.Projects)
+	if err != nil {
+		return apitype.ProjectList{}, err
+	}
+	for _, project := range projects {
+		if err := s.waitForProjectAndFolders(ctx, project); err != nil {
+			return apitype.ProjectList{}, err
+		}
+	}
+	return s.describeProjects(projects)
+}
+
+// waitForProjectAndFolders waits a second time after a merge, so that the others have its record and the folders its result.
+func (s *Server) waitForProjectAndFolders(ctx context.Context, project catalog.Project) error {
+	if err := s.waitForProject(ctx, project); err != nil {
+		return err
+	}
+	hasWaited, err := s.peer.Merger().WaitForMerges(ctx, project.ID)
+	if err != nil {
+		return errcode.Incomplete.Errorf("timed out: concurrent edits in project %q are still being merged", project.Name)
+	}
+	if hasWaited {
+		if err := s.waitForProject(ctx, project); err != nil {
+			return err
+		}
+	}
+	return s.waitForFolders(ctx, project)
+}
+
+func (s *Server) waitForProject(ctx context.Context, project catalog.Project) error {
+	isSynced := func() bool { return s.getState(project) == apitype.StateSynced }
+	// The state does not know of claims that are still in flight, so a reconciliation confirms it.
+	if pollUntil(ctx, func() bool {
+		return s.getState(project) == apitype.StateUpgradeRequired ||
+			(isSynced() && s.peer.Replication().SyncProject(ctx, project.ID) == nil && isSynced())
+	}) == nil {
+		return s.peer.Replication().WaitUntilReady(ctx, project.ID)
+	}
+	pending, err := s.describePending(context.WithoutCancel(ctx), project, nil)
+	if err != nil {
+		return err
+	}
+	code := errcode.Incomplete
+	if pending.State == apitype.StateCatchingUp {
+		code = errcode.CatchingUp
+	}
+	return code.Errorf("timed out: project %q is not synced: %s", project.Name, pending.Reason)
+}
+
+// waitForFolders scans the folders of a synced project and waits until they are synced.
+func (s *Server) waitForFolders(ctx context.Context, project catalog.Project) error {
+	for _, synced := range s.folders.ListFolders() {
+		if synced.Project != project.ID {
+			continue
+		}
+		synced.Rescan()
+		var status folder.Status
+		if pollUntil(ctx, func() bool {
+			status = synced.GetStatus()
+			return status.State == apitype.FolderSynced || !slices.Contains(s.folders.ListFolders(), synced)
+		}) != nil {
+			return errcode.Incomplete.Errorf("timed out: folder %q is %s: %s", synced.LocalPath, status.State, cmp.Or(status.Reason, `see "pmesh folder list"`))
+		}
+		// The scan may have published changes that the neighbors lack.
+		if err := s.waitForProject(ctx, project); err != nil {
+			return err
+		}
+	}
+	return nil
+}

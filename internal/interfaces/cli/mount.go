@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/mount"
+)
+
+func newMountCommand(app *application) *cobra.Command {
+	options := mount.Options{Connect: app.openClient, Timeout: mount.DefaultTimeout}
+	command := &cobra.Command{
+		Use:   "mount LOCAL",
+		Short: "Show all subscribed projects as a read-only file system",
+		Long: `Mount all subscribed projects, read-only, on the empty directory LOCAL until Ctrl-C. Programs read
+from the peer's store, so nothing is stored twice. A file that this device lacks is fetched when it is opened.`,
+		Args: cobra.ExactArgs(1),
+		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, paths []string) error {
+			if options.Timeout <= 0 {
+				return newUsageError("--timeout is %v, but must be positive", options.Timeout)
+			}
+			if _, err := api.GetStatus(ctx); err != nil {
+				return err
+			}
+			options.Logger = slog.New(slog.NewTextHandler(app.Stderr, nil))
+			return mount.Serve(ctx, expandHome(paths[0]), options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
+		}),
+	}
+	command.Flags().BoolVar(&options.IsStreaming, "stream", false, "open incomplete files at once, and fetch the ranges that are read first")
+	addDurationFlag(command, &options.Timeout, "timeout", "fail a read after the peer was down, or no content arrived, for this long (default 30s)")
+	return command
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+)
+
+// standardStreamPath is the local path that means stdin or stdout.
+const standardStreamPath = "-"
+
+func newPutCommand(app *application) *cobra.Command {
+	var base string
+	var copies copiesRequirement
+	command := &cobra.Command{
+		Use:   "put LOCAL REMOTE",
+		Short: "Save a file, a directory tree or stdin (-)",
+		Long: `Save a file, a directory tree or stdin (-), and return once it is durable on this device.
+
+A directory's contents are merged into the directory REMOTE. A file is saved as REMOTE, or
+inside it if REMOTE is a directory or ends with a slash. A bundle, such as .git or
+NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.
+
+Entries that cannot be read or saved are named, the rest is saved, and the command fails.
+Peer directories are skipped, because they hold secret keys.`,
+		Example:           "  pmesh put ./day1 documentary/footage/day1\n  pmesh put cut.xml documentary/edits/",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
+		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
+			transfer.failures.app = app
+			if err := transfer.saveLocalPath(ctx); err != nil {
+				return err
+			}
+			if err := transfer.databases.deleteSidecars(ctx, api); err != nil {
+				return err
+			}
+			if err := transfer.failures.buildError("saved"); err != nil {
+				return err
+			}
+			return copies.waitForCopies(ctx, app, api, transfer.remotePath, transfer.versions)
+		}),
+	}
+	copies.addFlags(command)
+	addClaimFlag(command, &base, "base", "the version that the file was made from; a newer one is kept as a conflict copy")
+	return command
+}
+
+// upload is one run of put.
+type upload struct {
+	app       *application
+	api       *client.Client
+	localPath string
+	// remotePath is the path of the saved entry once saveLocalPath has returned.
+	remotePath string
+	base       string
+	// versions holds what was saved. For a tree it needs listsVersions.
+	versions      []apitype.SavedVersion
+	listsVersions bool
+	databases     databaseSet
+	failures      failureList
+}
+
+func (u *upload) saveLocalPath(ctx context.Context) error {
+	if u.localPath == standardStreamPath {
+		if isDirectorySpelling(u.remotePath) {
+			return newUsageError("REMOTE %q has no file name, which stdin needs", u.remotePath)
+		}
+		return u.saveFile(ctx, tarstream.Member{Content: io.NopCloser(u.app.Stdin)})
+	}
+	if isLocalDirectory(u.localPath) {
+		return u.saveTree(ctx)
+	}
+	member, isDatabase, err := openLocalFile(u.localPath)
+	if err != nil {
+		return err
+	}
+	defer member.Content.Close()
+	u.remotePath = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath))
+	if isDatabase {
+		u.databases.addPath(u.remotePath)
+	}
+	return u.saveFile(ctx, member)
+}
+
+func isLocalDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// openLocalFile opens a file, or a pipe or device, whose size is unknown. It follows a symlink unless that dangles.
+func openLocalFile(path string) (member tarstream.Member, isDatabase bool, err error) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		member, err := localtree.OpenSymlink(path, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = errcode.NotFound.Errorf("local path %q does not exist", path)
+		}
+		return member, false, err
+	case err == nil && info.Mode().IsRegular():
+		return localtree.OpenUnit(path, path)
+	}
+	file, err := os.Open(path)
+	return tarstream.Member{Content: file}, false, err
+}
+
+// isDirectorySpelling reports whether remotePath is a project's root or ends with a slash.
+func isDirectorySpelling(remotePath string) bool {
+	return !strings.Contains(remotePath, "/") || strings.HasSuffix(remotePath, "/")
+}
+
+// resolveDestination appends name to remotePath if that denotes a directory. If the lookup fails, the write
+// that follows either succeeds, as it does while the project is catching up, or reports the cause.
+func resolveDestination(ctx context.Context, api *client.Client, remotePath, name string) string {
+	if !isDirectorySpelling(remotePath) {
+		if entry, err := statEntry(ctx, api, remotePath); err != nil || entry.Type != apitype.TypeDirectory {
+			return remotePath
+		}
+	}
+	return strings.TrimSuffix(remotePath, "/") + "/" + name
+}
+
+// saveFile uploads member, which is a stream if it has no mtime.
+func (u *upload) saveFile(ctx context.Context, member tarstream.Member) error {
+	if member.ModTime.IsZero() {
+		member.Content = makeInterruptible(ctx, member.Content)
+		defer member.Content.Close()
+	}
+	bar := u.app.startSizedProgress(ctx, member.Size)
+	content := localtree.Upload{Content: member.Content, AddProgress: bar.addBytes}
+	entry, err := u.api.PutFile(ctx, u.remotePath, content, client.PutOptions{
+		Base: u.base, ModTime: member.ModTime, Executable: member.IsExecutable, Symlink: member.IsSymlink, Size: member.Size,
+	})
+	bar.stop()
+	if err != nil {
+		return err
+	}
+	u.versions = []apitype.SavedVersion{{Path: u.remotePath, Claim: entry.Claim, Ref: entry.Ref}}
+	return printResult(u.app, entry, func(rows table) { rows.addRow("Saved " + u.remotePath + ": " + formatSize(entry.Size)) })
+}
+
+func (u *upload) saveTree(ctx context.Context) error {
+	if u.base != "" {
+		return newUsageError("--base needs a file, but %q is a directory", u.localPath)
+	}
+	bar := u.app.startProgress(ctx, func(ctx context.Context) int64 {
+		byteCount, _ := localtree.MeasureDirectory(ctx, u.localPath) // The upload meets the same error.
+		return byteCount
+	})
+	result, err := u.streamTree(ctx, bar)
+	bar.stop()
+	if err != nil {
+		return err
+	}
+	for _, refusal := range result.Refusals {
+		u.failures.addFailure(&tarstream.Failure{Name: refusal.Name, Cause: refusal.Code.Errorf("%s", refusal.Message)})
+	}
+	for _, path := range result.PlainBundles {
+		u.app.printNotice("%q was saved file by file instead of as a bundle, because entries in it have tags or attributes", path)
+	}
+	for _, path := range result.SkippedBundles {
+		u.app.printNotice("skipped the bundle %q, which is saved only as a whole", path)
+	}
+	u.databases.removeUnsaved(u.remotePath, u.failures.names, result.SkippedBundles)
+	u.versions, result.Versions = result.Versions, nil
+	return printResult(u.app, result, func(rows table) {
+		rows.addRow("Saved " + u.remotePath + ": " + english.Plural(int(result.FileCount), "file", "") + ", " + formatSize(result.ByteCount))
+	})
+}
+
+func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.ImportResult, error) {
+	directory, err := filepath.Abs(u.localPath)
+	if err != nil {
+		return apitype.ImportResult{}, err
+	}
+	patterns := getBundlePatterns(ctx, u.api, u.remotePath)
+	isBundle := patterns.MatchName(filepath.Base(directory))
+	return tarstream.Pipe(func(output io.Writer) error {
+		return localtree.WriteArchive(ctx, output, directory, localtree.ArchiveOptions{
+			Patterns:       patterns,
+			IsBundle:       isBundle,
+			ReportDatabase: func(name string) { u.databases.addPath(u.remotePath + "/" + name) },
+			AddProgress:    bar.addBytes,
+			ReportSkipped:  func(path, reason string) { u.app.printNotice("skipped %q: %s", path, reason) },
+			ReportFailure:  u.failures.addFailure,
+		})
+	}, func(archive io.Reader) (apitype.ImportResult, error) {
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle, IsPartial: true})
+	})
+}

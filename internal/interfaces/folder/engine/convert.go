@@ -1,0 +1,324 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+)
+
+// A recorded directory with a bundle's name is synced file by file for as long as only the project changes it.
+// Its first local change publishes it as a bundle, and a bundle that arrives at its name takes it over. Either way
+// its records become the one record of a leaf. After a crash before that, the bundle has arrived and takes it over.
+
+var taggedMembersReason = bundleview.ErrHasMetadata.Error() + "; until they are removed, concurrent saves are merged file by file"
+
+// conversions is what one round has learned about such directories.
+type conversions struct {
+	// owners maps a directory to the outermost convertible one that contains or is it, or to nil.
+	owners   map[*plan.Node]*plan.Node
+	attempts map[*plan.Node]*conversionAttempt
+	// hasLocalChange caches the result of the method of that name.
+	hasLocalChange map[*plan.Node]bool
+}
+
+type conversionAttempt struct {
+	unit.ConversionResult
+	// incoming is the node of the bundle that the project has at the directory's name, or nil.
+	incoming *plan.Node
+	// location is where the bundle is published.
+	location plan.Location
+	// member is the recorded version of any file in the directory. It is zero if there is none.
+	member state.Version
+	// wait is set if the attempt has to be repeated.
+	wait    *plan.Wait
+	isPlain bool
+	found   foundMembers
+	// isPartialCopy reports that the directory may be an interrupted copy of the project's, which then stays as it is.
+	isPartialCopy bool
+	conflictName  string
+}
+
+func (a *conversionAttempt) isConverted() bool {
+	return a.wait == nil && !a.isPlain && (a.Published != nil || a.incoming != nil || (a.isPartialCopy && !a.IsUnchanged))
+}
+
+// guardBundle returns operation, unless that would change one file of a directory that has to be synced as a whole.
+func (r *round) guardBundle(operation plan.Operation) plan.Operation {
+	node := operation.Node
+	if reason, isPlain := r.plainReasons[node]; isPlain && operation.Kind == plan.KindNone {
+		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseNotice, Reason: reason}}
+	}
+	if renamed := r.findRenamedOwner(operation); renamed != nil {
+		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Blocker: renamed}}
+	}
+	directory := r.findConvertible(operation)
+	if directory == nil {
+		return operation
+	}
+	wait := plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Condition: plan.ConditionScanComplete}}
+	isPublication := operation.Kind >= plan.KindPublishContent
+	switch {
+	case !r.planner.IsScanComplete:
+		return wait
+	case !isPublication && r.findIncomingBundle(directory) == nil && !r.hasLocalChange(directory):
+		return operation
+	}
+	switch attempt := r.attemptConversion(directory); {
+	case attempt.wait != nil:
+		wait.Wait = *attempt.wait
+	case attempt.isConverted():
+		wait.Wait = plan.Wait{Cause: plan.CauseBusy, Blocker: directory}
+	case attempt.isPlain || (operation.Kind != plan.KindPublishContent && operation.Kind != plan.KindPublishEntry) || node == directory:
+		return operation
+	case node.Synced == nil:
+		wait.Wait = plan.Wait{Cause: plan.CauseNotice, Reason: "not sent: it is a lock or temporary file of its bundle"}
+	default:
+		// Only a reader has changed the file, as "git status" does to the index.
+		local := *node.Local
+		local.Content = new(node.Synced.Content)
+		r.trees.SetLocal(node, &local)
+		return plan.Operation{Kind: plan.KindRecord, Node: node, Record: node.BuildRecord(node.Synced.Version)}
+	}
+	return wait
+}
+
+// reviewPlainDirectory reports a directory with a bundle's name that cannot convert, before anybody saves it.
+func (e *Engine) reviewPlainDirectory(directory *plan.Node) {
+	path, isListed := directory.GetRemotePath()
+	if e.options.Units == nil || directory.IsRoot() {
+		return
+	}
+	_, wasReported := e.plainReasons[directory]
+	isReported := isListed && e.options.Units.HasBundleName(path) && errors.Is(e.options.Units.CheckConvertible(e.ctx, e.getProjectPath(path)), bundleview.ErrHasMetadata)
+	if delete(e.plainReasons, directory); isReported {
+		e.plainReasons[directory] = taggedMembersReason
+	}
+	if isReported != wasReported {
+		e.scheduler.enqueueNode(directory)
+	}
+}
+
+// findConvertible returns the directory with a bundle's name that operation would change a part of, or nil.
+func (r *round) findConvertible(operation plan.Operation) *plan.Node {
+	node := operation.Node
+	if r.options.Units == nil || operation.Kind < plan.KindInstall {
+		return nil
+	}
+	if r.conversions.owners == nil {
+		r.conversions = conversions{owners: map[*plan.Node]*plan.Node{}, attempts: map[*plan.Node]*conversionAttempt{}, hasLocalChange: map[*plan.Node]bool{}}
+	}
+	candidates := []*plan.Node{node.SyncedParent, node.GetLocation().Parent}
+	switch {
+	case node.IsDirectory && (operation.Kind == plan.KindRemove || operation.Kind == plan.KindPublishEntry):
+		candidates = append(candidates, node)
+	case node.Remote != nil && node.Synced == nil && node.Remote.Content.IsBundle():
+		candidates = append(candidates, r.trees.FindInGroup(node.Remote.Location, func(other *plan.Node) bool {
+			return other.IsDirectory && other.GetSyncedLocation() == node.Remote.Location
+		}))
+	}
+	for _, candidate := range candidates {
+		if owner := r.findOwner(candidate); owner != nil {
+			return owner
+		}
+	}
+	return nil
+}
+
+func (r *round) findOwner(directory *plan.Node) *plan.Node {
+	if directory == nil || directory.IsRoot() || !directory.IsOnDisk() {
+		return nil
+	}
+	owner, isKnown := r.conversions.owners[directory]
+	if isKnown {
+		return owner
+	}
+	isStable := directory.Synced != nil && directory.GetSyncedLocation() == directory.Local.Location && !directory.Local.IsMountPoint
+	if owner = r.findOwner(directory.Local.Parent); owner == nil && isStable &&
+		(r.options.Units.HasBundleName(directory.Local.Name) || r.findIncomingBundle(directory) != nil || r.findRenamedBundle(directory) != nil) {
+		owner = directory
+	}
+	r.conversions.owners[directory] = owner
+	return owner
+}
+
+func (r *round) findIncomingBundle(directory *plan.Node) *plan.Node {
+	location := directory.Local.Location
+	return r.trees.FindInGroup(location, func(node *plan.Node) bool {
+		return node.Synced == nil && node.Local == nil && node.Remote != nil && node.Remote.Location == location && node.Remote.Content.IsBundle()
+	})
+}
+
+// hasLocalChange looks only at the nodes that the scheduler holds, because every other one is synced.
+func (r *round) hasLocalChange(directory *plan.Node) bool {
+	hasChange, isKnown := r.conversions.hasLocalChange[directory]
+	if !isKnown {
+		for node := range r.scheduler.works {
+			isInside := node != directory && (directory.ContainsLocally(node) || directory.ContainsLocally(node.SyncedParent))
+			hasChange = hasChange || (isInside && node.HasLocalChange())
+		}
+		r.conversions.hasLocalChange[directory] = hasChange
+	}
+	return hasChange
+}
+
+// attemptConversion changes no tree, because tasks of the round may still use the directory's nodes.
+func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
+	attempt := r.conversions.attempts[directory]
+	if attempt != nil {
+		return attempt
+	}
+	attempt = &conversionAttempt{incoming: r.findIncomingBundle(directory), location: directory.Local.Location}
+	r.conversions.attempts[directory] = attempt
+	delete(r.plainReasons, directory)
+	switch err := r.convertDirectory(directory, attempt); {
+	case errors.Is(err, bundleview.ErrHasMetadata):
+		attempt.isPlain, r.plainReasons[directory] = true, taggedMembersReason
+		r.scheduler.enqueueNode(directory)
+	case attempt.found.unidentified != nil:
+		attempt.wait = &plan.Wait{Cause: plan.CauseBusy, Blocker: attempt.found.unidentified}
+	case err != nil:
+		attempt.wait = r.classifyError(err, 0)
+	}
+	return attempt
+}
+
+func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttempt) error {
+	parent, err := r.openCached(directory.Local.Parent)
+	if err != nil {
+		return err
+	}
+	at, conversion := parent.getLocation(directory.Local.LocalName, directory.Local.Name, nil), unit.Conversion{}
+	renamed := r.findRenamedBundle(directory)
+	switch _, isParentListed := directory.Local.Parent.GetRemotePath(); {
+	case attempt.incoming != nil:
+		at.Known = attempt.incoming.Remote.Content
+	case directory.Remote != nil:
+		attempt.location = directory.Remote.Location
+	case renamed != nil:
+		at.Known, attempt.location = renamed.Content, renamed.Location
+	case !isParentListed:
+		attempt.isPlain = true // Publishing a change first restores the parent.
+		return nil
+	}
+	if attempt.incoming == nil {
+		conversion.ProjectPath = r.getRemotePath(attempt.location)
+	}
+	info, err := r.statEntry(at)
+	if err != nil || info.Kind != localfs.KindUnit || plan.GetDebounceInterval(r.now, info.StatSignature) > 0 {
+		return errors.Join(err, localfs.ErrChanged)
+	}
+	r.describeDescendants(directory, "", &conversion, attempt)
+	if err := r.getQueryError(); err != nil || attempt.found.unidentified != nil {
+		return err
+	}
+	if attempt.isPartialCopy = attempt.incoming == nil && attempt.found.hasUnknown && attempt.found.lacksListed; attempt.isPartialCopy {
+		conversion.ProjectPath = ""
+	}
+	writer := r.options.Project.NewWriter()
+	defer writer.Close()
+	attempt.ConversionResult, err = r.options.Units.ConvertDirectory(r.ctx, at, conversion, writer)
+	if err == nil && attempt.isPartialCopy && !attempt.IsUnchanged {
+		return r.prepareRename(at, attempt)
+	}
+	return err
+}
+
+func (r *round) describeDescendants(directory *plan.Node, path string, conversion *unit.Conversion, attempt *conversionAttempt) {
+	for _, node := range r.trees.ListChildren(directory) {
+		attempt.found.addNode(node, r.state.Header.Recovery)
+		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) {
+			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), StatSignature: local.StatSignature, Content: *local.Content})
+		}
+		if node.SyncedParent != directory {
+			continue
+		}
+		entry := namespace.Entry{Path: slashpath.Join(path, node.Synced.Name), Type: apitype.TypeFile, Claim: node.Synced.Claim, Content: node.Synced.Content}
+		if node.IsDirectory {
+			entry.Type = apitype.TypeDirectory
+			r.describeDescendants(node, entry.Path, conversion, attempt)
+		} else {
+			attempt.member = node.Synced.Version
+		}
+		conversion.Synced = append(conversion.Synced, entry)
+	}
+}
+
+// finishConversions replaces the nodes of each converted directory by one leaf.
+func (r *round) finishConversions() error {
+	var directories []*plan.Node
+	for directory, attempt := range r.conversions.attempts {
+		if attempt.isConverted() {
+			directories = append(directories, directory)
+		}
+	}
+	for _, directory := range plan.SortNodes(directories) {
+		attempt := r.conversions.attempts[directory]
+		if attempt.isPartialCopy {
+			if err := r.renamePartialCopy(directory, attempt); err != nil {
+				return err
+			}
+			continue
+		}
+		local := &plan.Local{Location: directory.Local.Location, LocalName: directory.Local.LocalName, Info: attempt.Info, Content: &attempt.Content}
+		r.dropNodes(directory)
+		r.dropSides(directory, local.Parent, true)
+		node := attempt.incoming
+		if node == nil {
+			node = r.trees.NewNode(false)
+			r.trees.SetRemote(node, &plan.Remote{Location: attempt.location, Version: r.convertVersion(attempt.Published)})
+		}
+		r.trees.SetLocal(node, local)
+		switch version := node.Remote.Version; {
+		case attempt.Published != nil:
+			r.setSynced(node, node.BuildRecord(version))
+		case attempt.IsUnchanged:
+			// No version of the bundle has the claim of a member, so an edit before the install supersedes none.
+			if version.Content, version.IsOwn = attempt.Content, false; !attempt.member.Claim.IsZero() {
+				version.Claim, version.Timestamp = attempt.member.Claim, attempt.member.Timestamp
+			}
+			r.setSynced(node, node.BuildRecord(version))
+		default:
+			node.IsLive = true
+		}
+		r.unsynced[local.Parent] = struct{}{}
+		r.scanner.markNode(node)
+		r.scheduler.notifyChange(node)
+	}
+	return nil
+}
+
+// dropNodes takes the descendants of directory out of all three trees.
+func (r *round) dropNodes(directory *plan.Node) {
+	for _, node := range slices.Backward(r.trees.ListChildren(directory)) {
+		if node.IsDirectory && (node.SyncedParent == directory || node.GetLocation().Parent == directory) {
+			r.dropNodes(node)
+		}
+		r.dropSides(node, directory, node.SyncedParent == directory)
+	}
+}
+
+// dropSides removes the sides that node has in parent. One that is elsewhere is observed again, as a new entry.
+func (r *round) dropSides(node, parent *plan.Node, isRecordedHere bool) {
+	if node.Remote != nil {
+		r.scanner.markRemote(node.Remote.Location)
+		r.trees.SetRemote(node, nil)
+	}
+	if isRecordedHere {
+		r.setSynced(node, nil)
+	} else if node.Synced != nil {
+		r.scanner.permanodes = append(r.scanner.permanodes, node.Synced.Permanode)
+	}
+	if local := node.Local; local != nil && (local.Parent == parent || isRecordedHere) {
+		r.scanner.markLocal(local.Parent, local.LocalName, hintNone)
+		r.removeLocal(node, hintNone)
+	}
+	r.scheduler.notifyChange(node)
+}

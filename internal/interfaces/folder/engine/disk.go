@@ -1,0 +1,444 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+)
+
+// diskResult is the state of a task that changes the disk.
+type diskResult struct {
+	// intent is the record that is saved while the outcome is unknown.
+	intent        *state.Record
+	temporaryName string
+	// before is the stat signature of the staged or renamed leaf, and after describes the entry that results.
+	before localfs.StatSignature
+	after  localfs.Info
+	// isAttempted reports that the visible entry may have changed, whatever err is.
+	isAttempted bool
+}
+
+func (t *task) getSource() leaf.Location {
+	return t.source.getLocation(t.Node.Local.LocalName, t.Node.Local.Name, t.Node)
+}
+
+func (t *task) getDestination() leaf.Location {
+	return t.destination.getLocation(t.localName, t.getLocation().Name, t.Node)
+}
+
+// getLocation returns that of the entry which results.
+func (t *task) getLocation() plan.Location {
+	if t.Kind == plan.KindRename {
+		return t.Node.Remote.Location
+	}
+	return t.Node.GetLocation()
+}
+
+// isDirectoryChange is true for the tasks that run last and alone, because the others use open directories.
+func (t *task) isDirectoryChange() bool {
+	return t.Node.IsDirectory && t.Kind != plan.KindCreateDirectory
+}
+
+func (r *round) addDiskTask(added *task) {
+	node := added.Node
+	if added.err == nil {
+		added.destination, added.err = r.openCached(added.getLocation().Parent)
+	}
+	switch {
+	case added.err != nil:
+	case node.Local == nil || added.Kind == plan.KindRename:
+		added.localName, added.err = r.chooseLocalName(added)
+	case node.IsDirectory:
+		added.err = r.removeSystemFiles(node)
+	default:
+		added.localName, added.err = node.Local.LocalName, r.options.Leaves.CheckIdle(added.getSource(), node.Local.StatSignature)
+	}
+	isSameName := added.Kind == plan.KindRename && added.source == added.destination && added.localName == node.Local.LocalName
+	switch {
+	case r.reportFailure(added):
+	case node.KeptName != "" && added.Kind == plan.KindRemove, isSameName && node.Local.Name == node.Remote.Name:
+		node.IsNameTaken = isSameName
+		r.scheduler.notifyChange(node)
+	default:
+		if r.diskTasks = append(r.diskTasks, added); added.Kind == plan.KindInstall {
+			r.byteCount += min(node.Remote.Content.Root.Size, r.options.MaxInlineSize)
+		}
+	}
+}
+
+// removeSystemFiles empties a deleted directory that holds nothing else, or sets its KeptName.
+func (r *round) removeSystemFiles(node *plan.Node) error {
+	opened, err := r.openDirectory(node)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	names, err := opened.ListNames()
+	slices.Sort(names)
+	for _, name := range names {
+		if r.GetRules().IsSystemFile(name) {
+			continue
+		}
+		info, statErr := opened.Stat(name)
+		if r.findOccupant(node, name) == nil && (statErr != nil || localfs.IsTemporaryName(name) || !r.isIgnored(opened.path, name, info.IsDirectory())) {
+			r.scanner.markDirectory(node, false)
+			return localfs.ErrChanged
+		}
+		node.KeptName = name
+		return nil
+	}
+	for _, name := range names {
+		err = cmp.Or(err, opened.Remove(name))
+	}
+	return err
+}
+
+// changeDisk saves what it is about to do, does it, and records the outcome.
+func (r *round) changeDisk() error {
+	if len(r.diskTasks) == 0 {
+		return nil
+	}
+	if err := r.syncDirectories(); err != nil {
+		return err
+	}
+	for _, next := range r.diskTasks {
+		next.intent = buildDiskIntent(next)
+		r.state.SetRecord(next.Node.ID, next.intent)
+	}
+	err := r.runInParallel(2, func(index int) error {
+		if index == 0 {
+			// The new marker reveals a backup of the state that lacks these intents, even if the round is interrupted.
+			return r.commitRecords()
+		}
+		r.stageLeaves(interleaveDirectories(r.diskTasks))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	tasks := slices.DeleteFunc(slices.Clone(r.diskTasks), (*task).isDirectoryChange)
+	r.runTasks(tasks)
+	for _, next := range r.diskTasks {
+		if !next.isDirectoryChange() {
+			continue
+		}
+		// Windows neither renames nor removes a directory while it or a descendant is open.
+		if err := r.closeDescendants(next.Node); err != nil {
+			return err
+		}
+		if next.source, next.err = r.openCached(next.Node.Local.Parent); next.err == nil {
+			next.destination, next.err = r.openCached(next.getLocation().Parent)
+		}
+		r.runTasks([]*task{next})
+	}
+	return nil
+}
+
+// closeDescendants flushes and closes the open directories at and below node.
+func (r *round) closeDescendants(node *plan.Node) (err error) {
+	for _, descendant := range r.listOpenDirectories() {
+		if node.ContainsLocally(descendant) {
+			if _, isUnsynced := r.unsynced[descendant]; isUnsynced {
+				err = cmp.Or(err, r.directories[descendant].Sync())
+			}
+			r.directories[descendant].Close()
+			delete(r.directories, descendant)
+			delete(r.unsynced, descendant)
+		}
+	}
+	return err
+}
+
+func (r *round) listOpenDirectories() (nodes []*plan.Node) {
+	for node := range r.directories {
+		nodes = append(nodes, node)
+	}
+	return plan.SortNodes(nodes)
+}
+
+func buildDiskIntent(planned *task) *state.Record {
+	node := planned.Node
+	if node.Synced == nil {
+		record := &state.Record{
+			ID: node.ID, Parent: node.Remote.Parent.ID, Name: node.Remote.Name, LocalName: planned.localName, Version: node.Remote.Version, Doubt: state.DoubtContent,
+		}
+		if record.StatSignature.Size, record.StatSignature.ModTime = record.Content.Root.Size, record.Content.ModTime; node.IsDirectory {
+			record.StatSignature.Kind = localfs.KindDirectory
+		}
+		return record
+	}
+	record := *node.Synced
+	switch record.Doubt = state.DoubtContent; {
+	case planned.Kind == plan.KindRename && record.StatSignature.Inode != 0:
+		record.Doubt = state.DoubtPresence
+	case planned.Kind == plan.KindInstall:
+		record.Intended = new(node.Remote.Version)
+	}
+	return &record
+}
+
+// interleaveDirectories returns the installs in round-robin order of their directories. The kernel creates
+// one file at a time in a directory, so workers run in parallel only in different ones.
+func interleaveDirectories(tasks []*task) (installs []*task) {
+	groups := groupByDirectory(slices.DeleteFunc(slices.Clone(tasks), func(next *task) bool { return next.Kind != plan.KindInstall }))
+	for index := 0; len(groups) > 0; index++ {
+		for _, group := range groups {
+			installs = append(installs, group[index])
+		}
+		groups = slices.DeleteFunc(groups, func(group []*task) bool { return len(group) == index+1 })
+	}
+	return installs
+}
+
+func groupByDirectory(tasks []*task) (groups [][]*task) {
+	indexes := map[*directory]int{}
+	for _, next := range tasks {
+		if _, isPresent := indexes[next.destination]; !isPresent {
+			indexes[next.destination], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[next.destination]] = append(groups[indexes[next.destination]], next)
+	}
+	return groups
+}
+
+// stagedFilesPerWorker bounds the files that are open while they wait for the fsyncs of their batch.
+const stagedFilesPerWorker = 4
+
+func (r *round) stageLeaves(installs []*task) {
+	if r.options.WorkerCount == 1 || len(installs) == 1 {
+		for _, install := range installs {
+			r.stageLeaf(install, nil)
+		}
+		return
+	}
+	for batch := range slices.Chunk(installs, stagedFilesPerWorker*r.options.WorkerCount) {
+		localfs.RunBatch(len(batch), r.options.WorkerCount, func(index int, waitForBatch func()) { r.stageLeaf(batch[index], waitForBatch) })
+	}
+}
+
+// stageLeaf is safe for concurrent use.
+func (r *round) stageLeaf(install *task, waitForBatch func()) {
+	if w := r.scheduler.works[install.Node]; w.job != nil {
+		install.temporaryName, install.before = w.job.temporaryName, w.job.staged
+		return
+	}
+	at := install.getDestination()
+	install.temporaryName, at.WaitForBatch = localfs.NewTemporaryName(), waitForBatch
+	install.before, install.err = r.options.Leaves.Stage(r.ctx, at, install.temporaryName, install.Node.Remote.Content, r.options.Project.OpenTree)
+}
+
+// runTasks changes no directory that a program has moved, and records no change in one that it moves
+// meanwhile. If the directory went to the trash, its delete must not cover what the user never saw there.
+func (r *round) runTasks(tasks []*task) {
+	r.failDisplaced(tasks)
+	groups := groupByDirectory(tasks)
+	_ = r.runInParallel(len(groups), func(index int) error {
+		for _, next := range groups[index] {
+			if next.err == nil {
+				next.err = r.runTask(next)
+				next.isAttempted = next.isAttempted || (!isRace(next.err) && !errors.Is(next.err, localfs.ErrInUse))
+			}
+		}
+		return nil
+	})
+	succeeded := slices.DeleteFunc(slices.Clone(tasks), func(next *task) bool { return next.err != nil })
+	r.failDisplaced(succeeded)
+	for _, next := range succeeded {
+		// The entry may have a user's edit, so it must not leave the folder.
+		if next.err != nil && next.Kind == plan.KindRename && r.renameEntry(next.Node, next.getDestination(), next.getSource()) == nil {
+			next.isAttempted = false
+		}
+	}
+	for _, next := range tasks {
+		r.finishDiskTask(next)
+	}
+}
+
+func (r *round) failDisplaced(tasks []*task) {
+	isInPlace := map[*directory]bool{nil: true}
+	for _, next := range tasks {
+		for _, opened := range []*directory{next.source, next.destination} {
+			if _, isChecked := isInPlace[opened]; !isChecked {
+				isInPlace[opened] = r.isAtKnownPath(opened)
+			}
+			if !isInPlace[opened] {
+				next.err = cmp.Or(next.err, localfs.ErrChanged)
+			}
+		}
+	}
+}
+
+func (r *round) renameEntry(node *plan.Node, source, destination leaf.Location) error {
+	if node.IsDirectory {
+		return source.Parent.Rename(source.Name, destination.Parent, destination.Name)
+	}
+	return r.options.Leaves.Rename(source, destination)
+}
+
+func (e *Engine) statEntry(at leaf.Location) (localfs.Info, error) {
+	return e.options.Leaves.Stat(at, func(string, localfs.Info) {})
+}
+
+// runTask changes only the disk and next.
+func (r *round) runTask(next *task) (err error) {
+	node, leaves := next.Node, r.options.Leaves
+	// Without inode numbers, another file with the same stat signature may have taken the name since the read.
+	if node.Local != nil && node.Local.Inode == 0 && node.Local.FileID != 0 {
+		if actual, err := next.source.Stat(node.Local.LocalName); err != nil || actual.FileID != node.Local.FileID {
+			return cmp.Or(err, localfs.ErrChanged)
+		}
+	}
+	switch {
+	case next.Kind == plan.KindRemove && node.IsDirectory:
+		return next.source.RemoveDirectory(node.Local.LocalName)
+	case next.Kind == plan.KindRemove:
+		at := next.getSource()
+		at.IsPurged = r.isSyncedPurged(node)
+		return leaves.Remove(at, node.Local.StatSignature)
+	case next.Kind == plan.KindCreateDirectory:
+		err = next.destination.CreateDirectory(next.localName)
+	case next.Kind == plan.KindInstall && node.Local == nil:
+		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, nil)
+	case next.Kind == plan.KindInstall:
+		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, &node.Local.StatSignature)
+	case next.Kind == plan.KindSetMetadata:
+		err = r.setMetadata(next)
+	default:
+		err = r.renameLocal(next)
+	}
+	if err != nil {
+		return err
+	}
+	at := next.getDestination()
+	if next.isAttempted = true; next.Kind == plan.KindInstall {
+		at.Known = node.Remote.Content
+	}
+	if next.after, err = r.statEntry(at); err == nil && (next.after.IsDirectory() != node.IsDirectory || (next.isDirectoryChange() && next.after.Inode != next.before.Inode)) {
+		return localfs.ErrChanged
+	}
+	return err
+}
+
+func (r *round) renameLocal(next *task) error {
+	expected := next.Node.Local
+	actual, err := r.statEntry(next.getSource())
+	if err != nil || actual.Kind != expected.Kind || actual.Inode != expected.Inode {
+		return cmp.Or(err, localfs.ErrChanged)
+	}
+	if next.before = actual.StatSignature; next.source == next.destination && next.localName == expected.LocalName {
+		return nil // The substitute of the previous name is the new name.
+	}
+	return r.renameEntry(next.Node, next.getSource(), next.getDestination())
+}
+
+// setMetadata leaves next.before zero after a new mtime, which would hide a concurrent write.
+func (r *round) setMetadata(next *task) error {
+	local, synced, value := next.Node.Local, next.Node.Synced.Content, next.Node.Remote.Content
+	if err := r.options.Leaves.CheckIdle(next.getSource(), local.StatSignature); err != nil {
+		return err
+	}
+	if next.before = local.StatSignature; value.IsExecutable != synced.IsExecutable {
+		// Not every disk stores the bit.
+		if next.source.SetExecutable(local.LocalName, value.IsExecutable) == nil {
+			actual, _ := next.source.Stat(local.LocalName)
+			next.before.IsExecutable = actual.IsExecutable
+		}
+	}
+	if value.ModTime == synced.ModTime || plan.HasModTime(local.StatSignature, value.ModTime) {
+		return nil
+	}
+	next.before = localfs.StatSignature{}
+	return next.source.SetModTime(local.LocalName, time.Unix(0, value.ModTime))
+}
+
+func (r *round) finishDiskTask(done *task) {
+	node, previous := done.Node, done.Node.Local
+	if done.err != nil {
+		r.abortDiskTask(done)
+		return
+	}
+	if w := r.scheduler.openWork(node); w.job != nil {
+		delete(r.jobs.isOwnedName, w.job.temporaryName)
+		w.job.temporaryName = ""
+	}
+	if r.releaseWork(node); previous != nil {
+		r.unsynced[previous.Parent] = struct{}{}
+	}
+	if done.Kind == plan.KindRemove {
+		r.trees.SetLocal(node, nil)
+		r.setSynced(node, nil)
+		r.releaseName(previous)
+		r.scheduler.wakeDependents(node)
+		if previous.Kind == localfs.KindUnit {
+			r.scanner.markLocal(previous.Parent, previous.LocalName, hintNone) // A purged bundle leaves its ignored members.
+		}
+		if previous.Parent.KeptName != "" {
+			previous.Parent.KeptName = ""
+			r.scheduler.notifyChange(previous.Parent)
+		}
+		return
+	}
+	local := &plan.Local{Location: done.getLocation(), LocalName: done.localName, Info: done.after}
+	r.unsynced[local.Parent] = struct{}{}
+	record := r.buildDiskRecord(done, local)
+	r.trees.SetLocal(node, local)
+	if r.setSynced(node, record); previous != nil && done.Kind == plan.KindRename {
+		r.releaseName(previous)
+	}
+	switch {
+	case node.IsDirectory:
+		r.scanner.invalidateDirectory(node, true) // Its watches have new paths.
+	case local.Kind == localfs.KindUnit:
+		r.scanner.markLocal(local.Parent, local.LocalName, hintNone) // That watches the directories inside it.
+	}
+}
+
+// buildDiskRecord also sets local.Content, unless a program may have changed the leaf since the task did.
+func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
+	node, record := done.Node, *done.intent
+	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
+	if done.Kind != plan.KindRename {
+		record.SetVersion(node.Remote.Version)
+		record.StatSignature = cmp.Or(done.before, local.StatSignature)
+	}
+	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.StatSignature && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
+	case node.IsDirectory:
+		record.StatSignature, local.IsMountPoint, local.Volume = local.StatSignature, record.IsMountPoint, record.Volume
+	case isUnchanged && local.EqualsAfterRename(done.before) && !plan.CanHideWrite(r.options.Now(), local.StatSignature):
+		record.StatSignature, local.Content = local.StatSignature, &record.Content
+	case isUnchanged:
+		record.StatSignature.ChangeTime = 0 // That makes it differ from the disk, also after a restart.
+	}
+	return &record
+}
+
+// abortDiskTask leaves the doubt in the record if the outcome is unknown.
+func (r *round) abortDiskTask(failed *task) {
+	node := failed.Node
+	if failed.isAttempted {
+		r.setSynced(node, failed.intent)
+		r.scanner.markNode(node)
+		r.scanner.markLocal(failed.getLocation().Parent, failed.localName, hintNone)
+	} else {
+		r.state.SetRecord(node.ID, node.Synced)
+	}
+	if errors.Is(failed.err, fs.ErrExist) {
+		r.scanner.markDirectory(failed.getLocation().Parent, false)
+	}
+	// The leaf of a job outlasts a failure, so that a large file is not written again while a program holds the old one open.
+	if failed.Kind == plan.KindInstall && r.scheduler.openWork(node).job == nil {
+		_ = r.options.Leaves.CleanUp(failed.destination.Directory, failed.temporaryName) // The next listing tries again.
+	} else if failed.Kind == plan.KindInstall {
+		if _, err := failed.destination.Stat(failed.temporaryName); err != nil {
+			r.discardJob(node)
+		}
+	}
+	r.reportFailure(failed)
+}

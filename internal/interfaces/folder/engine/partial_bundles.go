@@ -1,0 +1,139 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// An interrupted copy or delete leaves a part of a bundle on the disk. That part must not replace the project's version.
+
+// commitFoundBundles publishes each bundle that was found without a record at the name of a listed one, and returns
+// the other publications. Nothing tells such a bundle from an interrupted copy, so it is dated before the listed
+// version, which keeps the name.
+func (r *round) commitFoundBundles(publications []*publication) (others []*publication, err error) {
+	for _, p := range publications {
+		node := p.Node
+		if node.Synced != nil || node.IsLive || !p.Content.IsBundle() || node.Remote == nil || !node.Remote.Content.IsBundle() {
+			others = append(others, p)
+			continue
+		}
+		p.change.IsConcurrent = true
+		// The resolution of a conflict repeats a version, which keeps the rank of its first claim.
+		writeTime := min(r.now.UnixNano(), node.Remote.Timestamp-1)
+		for _, version := range r.remote.mirror.ListVersions([]blob.Ref{node.Remote.Permanode}) {
+			if plan.HasEqualBytes(version.Content, node.Remote.Content) {
+				writeTime = min(writeTime, version.Timestamp-1)
+			}
+		}
+		if err := r.getQueryError(); err != nil {
+			return nil, err
+		}
+		if err := r.commitPublications([]*publication{p}, &writeTime); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
+}
+
+// foundMembers describes a plain directory with a bundle's name while the folder recovers.
+type foundMembers struct {
+	// unidentified is a descendant that may yet turn out to be a copy of a version, or nil.
+	unidentified *plan.Node
+	// hasUnknown reports a local descendant without a record, and lacksListed a remote one.
+	hasUnknown, lacksListed bool
+}
+
+func (f *foundMembers) addNode(node *plan.Node, recovery state.Recovery) {
+	if recovery == state.RecoveryNone || recovery == state.RecoveryReplayed || node.Synced != nil {
+		return
+	}
+	f.lacksListed = f.lacksListed || node.Remote != nil
+	if node.Local == nil || node.IsLive || node.Local.IsSpecial() {
+		return
+	}
+	if f.hasUnknown = true; !node.IsIdentified && node.Failure == nil && node.Obstacle == nil {
+		f.unidentified = node
+	}
+}
+
+// prepareRename chooses a free attempt.conflictName, and checks that no program uses the directory.
+func (r *round) prepareRename(at leaf.Location, attempt *conversionAttempt) (err error) {
+	for attempt.conflictName = at.Name; err == nil; _, err = at.Parent.Stat(attempt.conflictName) {
+		attempt.conflictName = fold.FormatConflictName(attempt.conflictName, attempt.Content.Root.Ref)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return r.options.Leaves.CheckIdle(at, attempt.Info.StatSignature)
+}
+
+// renamePartialCopy gives the local directory a conflict name, under which it is published as a new bundle. At its
+// own name a bundle would outrank the project's plain directory, whatever its time.
+func (r *round) renamePartialCopy(directory *plan.Node, attempt *conversionAttempt) error {
+	local := directory.Local
+	parent, err := r.openCached(local.Parent)
+	if err != nil {
+		return err
+	}
+	// The records go first. After a crash they would make the rename a move of the project's directory.
+	r.dropNodes(directory)
+	r.dropSides(directory, local.Parent, true)
+	if err := r.syncDirectories(); err != nil {
+		return err
+	}
+	if err := r.commitRecords(); err != nil {
+		return err
+	}
+	name := attempt.conflictName
+	r.scanner.markLocal(local.Parent, name, hintNone)
+	if err := r.options.Leaves.Rename(parent.getLocation(local.LocalName, local.Name, nil), parent.getLocation(name, name, nil)); err != nil && !isRace(err) && !errors.Is(err, localfs.ErrInUse) {
+		return fmt.Errorf("rename %.200q to %.200q: %w", local.LocalName, name, err)
+	}
+	return nil
+}
+
+// guardRemovedMembers returns operation, unless that publishes a bundle which has only lost most of its members.
+func (r *round) guardRemovedMembers(operation plan.Operation) plan.Operation {
+	if operation.Kind != plan.KindPublishContent || operation.Node.IsConfirmed {
+		return operation
+	}
+	removedCount := r.countHeldMembers(operation.Node)
+	if removedCount == 0 {
+		return operation
+	}
+	reason := fmt.Sprintf(`%d of its files were deleted here; "pmesh folder confirm" deletes them everywhere, and with --restore brings them back`, removedCount)
+	return plan.Operation{Kind: plan.KindWait, Node: operation.Node, Wait: plan.Wait{Cause: plan.CauseRemovedMembers, Reason: reason}}
+}
+
+// countHeldMembers applies the rule for mass deletes to the members of a recorded leaf. It is zero if the rule holds none.
+func (e *Engine) countHeldMembers(node *plan.Node) int {
+	if e.options.Units == nil || node.Synced == nil || node.Local == nil || node.Local.Content == nil {
+		return 0
+	}
+	removedCount, keptCount := e.options.Units.CountRemovedFiles(node.Local.Name, node.Synced.Content, *node.Local.Content)
+	if removedCount <= max(massDeleteCount, keptCount) {
+		return 0
+	}
+	return removedCount
+}
+
+// decideRemovedMembers answers the bundles that guardRemovedMembers holds.
+func (e *Engine) decideRemovedMembers(decision Decision) {
+	for _, node := range e.scheduler.listWaiting(plan.CauseRemovedMembers) {
+		if decision == DecisionRestore && e.countHeldMembers(node) > 0 {
+			// With the disk's state as the synced one, the project's version is an incoming change.
+			version := node.Synced.Version
+			version.Content = *node.Local.Content
+			e.setSynced(node, node.BuildRecord(version))
+		}
+		e.decideNode(node, decision)
+	}
+}

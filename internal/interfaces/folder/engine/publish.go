@@ -1,0 +1,251 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// publication is a task that changes the project.
+type publication struct {
+	*task
+	change namespace.Change
+	// location is that of the remote entry which results.
+	location plan.Location
+	// ancestry is that of the version which an edit creates.
+	ancestry state.Ancestry
+}
+
+// publishChanges commits the deletes apart, because all of one review share a write time. Restore then sees them as one command.
+func (r *round) publishChanges() error {
+	var changes, deletes []*publication
+	for _, next := range r.publications {
+		if r.reportFailure(next) {
+			continue
+		}
+		r.markUnsynced(next.Node)
+		if next.Kind != plan.KindPublishDelete {
+			changes = append(changes, r.buildPublication(next))
+			continue
+		}
+		deletion := r.buildPublication(next)
+		if next.Node.IsDirectory {
+			// A directory stays if the project has entries in it that this folder ignores.
+			if r.forgetIgnoredChildren(next.Node); len(r.remote.mirror.ListChildren(deletion.change.Path, nil)) > 0 {
+				r.forgetNode(next.Node)
+				continue
+			}
+		}
+		deletes = append(deletes, deletion)
+	}
+	if err := r.getQueryError(); err != nil || len(changes)+len(deletes) == 0 {
+		return err
+	}
+	if err := r.syncDirectories(); err != nil {
+		return err
+	}
+	changes, err := r.commitFoundBundles(changes)
+	if err != nil {
+		return err
+	}
+	if err := r.commitPublications(changes, new(int64)); err != nil {
+		return err
+	}
+	if err := r.commitPublications(deletes, &r.absences.writeTime); err != nil || r.options.Units == nil {
+		return err
+	}
+	return r.deleteStoredSidecars(append(changes, deletes...))
+}
+
+func (r *round) getRemotePath(location plan.Location) string {
+	parentPath, _ := location.Parent.GetRemotePath()
+	return r.getProjectPath(slashpath.Join(parentPath, location.Name))
+}
+
+func (r *round) buildPublication(planned *task) *publication {
+	node := planned.Node
+	p := &publication{task: planned, change: namespace.Change{Content: planned.Content, Base: namespace.Base{IsNone: true}}}
+	switch _, isListed := node.GetRemotePath(); {
+	case isListed && (planned.Kind == plan.KindPublishDelete || planned.Kind == plan.KindPublishContent):
+		p.location = node.Remote.Location
+	case planned.Kind == plan.KindPublishDelete:
+		p.location = node.GetSyncedLocation()
+	case planned.KeepsSubstitute && !node.Local.HasSubstitute():
+		// As for any second spelling, the substitute is that of the local name.
+		p.location = plan.Location{Parent: node.Local.Parent, Name: node.Local.LocalName}
+		p.location.Name = r.chooseRemoteSubstitute(p.location)
+	case planned.UsesSubstitute:
+		p.location = plan.Location{Parent: node.Local.Parent, Name: r.chooseRemoteSubstitute(node.Local.Location)}
+	default:
+		p.location = node.Local.Location
+	}
+	p.change.Path, p.change.Parent = r.getRemotePath(p.location), p.location.Parent.Remote.Permanode
+	switch planned.Kind {
+	case plan.KindPublishDelete:
+		p.change.Kind, p.change.Base = namespace.ChangeDelete, namespace.Base{Claim: node.Synced.Claim, Permanode: node.Synced.Permanode}
+		if node.IsDirectory {
+			p.change.Base.Permanode = node.Remote.Permanode
+		}
+	case plan.KindPublishMove:
+		source := r.selectMoveSource(node)
+		p.change.Kind, p.change.Source = namespace.ChangeMove, r.getRemotePath(source.Location)
+		p.change.Base = namespace.Base{Claim: source.Claim, Permanode: source.Permanode}
+	case plan.KindPublishContent:
+		base := r.selectEditBase(node)
+		// A version that has left the folder is not superseded: the edit becomes a new file.
+		if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
+			p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, extendAncestry(node, base)
+		}
+	default:
+		if node.IsDirectory {
+			p.change.Kind = namespace.ChangeCreateDirectory
+		}
+		if r.options.FindMetadata != nil && node.Synced == nil {
+			p.change.Template = r.options.FindMetadata(node.Local.Info)
+		}
+	}
+	return p
+}
+
+// selectEditBase returns the version that an edit supersedes. If the store has lost the recorded one, that is
+// the newest of its ancestors that the store has.
+func (r *round) selectEditBase(node *plan.Node) state.Version {
+	synced := node.Synced
+	if node.Remote != nil && plan.HasEqualBytes(node.Remote.Content, synced.Content) {
+		return node.Remote.Version
+	}
+	if !synced.Ancestry.Base.IsZero() && !r.store.HasClaim(synced.Version) {
+		for _, stored := range r.remote.mirror.ListVersions([]blob.Ref{synced.Permanode}) {
+			if version := r.convertStoredVersion(stored); synced.DescendsFrom(version) {
+				return version
+			}
+		}
+	}
+	return synced.Version
+}
+
+// extendAncestry returns the ancestry of an edit of node that supersedes base. A concurrent version starts a new series.
+func extendAncestry(node *plan.Node, base state.Version) state.Ancestry {
+	switch synced, remote := node.Synced, node.Remote; {
+	case remote == nil:
+		return state.Ancestry{Base: base.Claim, Timestamp: base.Timestamp}
+	case remote.Claim != synced.Claim || synced.Ancestry.Base.IsZero():
+		return state.Ancestry{Base: base.Claim, Timestamp: max(base.Timestamp, remote.Timestamp)}
+	}
+	return node.Synced.Ancestry
+}
+
+// selectMoveSource returns the entry with the version that the user has moved, if a conflict has since given that another name.
+func (r *round) selectMoveSource(node *plan.Node) *plan.Remote {
+	if !plan.HasEqualBytes(node.Remote.Content, node.Synced.Content) {
+		if conflictCopy := r.trees.FindInGroup(node.Remote.Location, func(other *plan.Node) bool {
+			remote := other.Remote
+			return remote != nil && remote.IsConflict && remote.Parent == node.Remote.Parent && remote.HasMember(node.Synced.Permanode) && plan.HasEqualBytes(remote.Content, node.Synced.Content)
+		}); conflictCopy != nil {
+			return conflictCopy.Remote
+		}
+	}
+	return node.Remote
+}
+
+func (r *round) chooseRemoteSubstitute(location plan.Location) string {
+	for {
+		location.Name = localname.FormatSubstitute(location.Name)
+		if r.trees.FindInGroup(location, func(node *plan.Node) bool { return node.Remote != nil && node.Remote.Location == location }) == nil {
+			return location.Name
+		}
+	}
+}
+
+// commitPublications sets writeTime if it is zero.
+func (r *round) commitPublications(publications []*publication, writeTime *int64) error {
+	if len(publications) == 0 {
+		return nil
+	}
+	changes := make([]namespace.Change, len(publications))
+	for index, p := range publications {
+		changes[index] = p.change
+	}
+	var intents []state.Intent
+	results, err := r.options.Project.PublishChanges(r.ctx, changes, namespace.PublishOptions{
+		WriteTime: *writeTime,
+		BeforeCommit: func(claimTime int64, first int, results []namespace.ChangeResult) error {
+			*writeTime, r.state.Header.LastWriteTime = claimTime, max(r.state.Header.LastWriteTime, claimTime)
+			for offset, result := range results {
+				if result.Err == nil {
+					intents = append(intents, r.buildIntent(publications[first+offset], result.Entry, claimTime))
+				}
+			}
+			return r.commitIntents(intents...)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	for index, p := range publications {
+		if p.err = results[index].Err; !r.reportFailure(p.task) {
+			r.finishPublication(p, results[index].Entry)
+		} else if isRace(p.err) {
+			r.scanner.markRemote(p.location)
+		}
+	}
+	return nil
+}
+
+func (r *round) buildIntent(p *publication, entry *namespace.Entry, writeTime int64) state.Intent {
+	if entry == nil {
+		return state.Intent{Record: *p.Node.Synced, IsDelete: true, Permanode: p.change.Base.Permanode, WriteTime: writeTime}
+	}
+	return state.Intent{Record: *r.buildPublishedRecord(p, entry), Permanode: entry.Permanode, WriteTime: writeTime}
+}
+
+func (r *round) buildPublishedRecord(p *publication, entry *namespace.Entry) (record *state.Record) {
+	node := p.Node
+	if p.Kind != plan.KindPublishMove {
+		record = node.BuildRecord(r.convertVersion(entry))
+		record.Ancestry = p.ancestry
+	} else if record = node.BuildMovedRecord(node.Local.Location, node.Local.LocalName); entry.Content == record.Content {
+		record.Version = r.convertVersion(entry)
+	}
+	// The record says that the local entry had the substitute too, so its real name is a move that is yet to be published.
+	if p.UsesSubstitute {
+		record.Name, record.LocalName = p.location.Name, p.location.Name
+	}
+	return record
+}
+
+func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
+	node, previous := p.Node, p.Node.Remote
+	r.scanner.markRemote(p.location)
+	if entry == nil {
+		r.trees.SetRemote(node, nil)
+		r.setSynced(node, nil)
+		return
+	}
+	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
+		r.absences.burstCount = max(r.absences.burstCount-r.countFiles(entry.Content), 0)
+	}
+	remote := &plan.Remote{Location: p.location, Version: r.convertVersion(entry)}
+	if previous != nil {
+		if r.scanner.markRemote(previous.Location); p.Kind == plan.KindPublishMove && node.IsDirectory {
+			remote.Members = slices.Clone(previous.Members)
+		}
+	}
+	if node.IsDirectory && p.Kind == plan.KindPublishEntry {
+		if path, _ := r.remote.mirror.Locate(entry.Permanode); path != "" {
+			r.scanner.invalidateDirectory(node, false) // The project had it already.
+		}
+	}
+	if r.trees.SetRemote(node, remote); p.KeepsSubstitute || (p.UsesSubstitute && p.location.Name == node.Local.LocalName) {
+		local := *node.Local
+		local.Name = p.location.Name
+		r.trees.SetLocal(node, &local)
+	}
+	node.Absence = plan.AbsenceRemoved
+	r.setSynced(node, r.buildPublishedRecord(p, entry))
+}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+)
+
+// manifestFetchTimeout bounds the time for which the identification of one bundle waits for other devices.
+const manifestFetchTimeout = 10 * time.Second
+
+// Units is the part of unit.Handler that concerns how the project stores bundles and databases.
+type Units interface {
+	HasBundleName(path string) bool
+	IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool
+	IsStoredDatabase(value claim.Content) bool
+	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
+	CountFiles(value claim.Content) int
+	CountRemovedFiles(path string, previous, current claim.Content) (removedCount, keptCount int)
+	CheckConvertible(ctx context.Context, projectPath string) error
+	ConvertDirectory(ctx context.Context, at leaf.Location, conversion unit.Conversion, writer leaf.Writer) (unit.ConversionResult, error)
+}
+
+// isStoredSidecar reports whether entry is a sidecar file of a database, which the folder does not receive.
+func (e *Engine) isStoredSidecar(entry *namespace.Entry) bool {
+	return e.options.Units != nil && e.options.Units.IsStoredSidecar(entry.RealName, entry.Content, func(name string) (value claim.Content) {
+		if siblings := e.remote.mirror.ListChildren(slashpath.GetParent(entry.Path), []string{name}); len(siblings) > 0 {
+			value = siblings[0].Content
+		}
+		return value
+	})
+}
+
+// findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version.
+// SQLite cannot tell whose a sidecar file is, and one of another version corrupts the database. It therefore
+// counts only if one claim stored both, or if it is a log by the same device that is not older than the database.
+func (e *Engine) findStoredSidecar(database *namespace.Entry) state.Version {
+	if e.options.Units == nil || database.IsConflict || !e.mayHaveStoredSidecar(database.Path, database.Content) {
+		return state.Version{}
+	}
+	names := []string{database.RealName + sqlitefile.SuffixJournal, database.RealName + sqlitefile.SuffixWAL}
+	for _, entry := range e.remote.mirror.ListChildren(slashpath.GetParent(database.Path), names) {
+		isLaterLog := entry.RealName == names[1] && entry.Author == database.Author && entry.Content.ModTime >= database.Content.ModTime
+		if (entry.Claim == database.Claim || isLaterLog) && entry.Content.Root.Size > 0 && e.isStoredSidecar(&entry.Entry) && e.options.Units.IsStoredDatabase(database.Content) {
+			return e.convertVersion(&entry.Entry)
+		}
+	}
+	return state.Version{}
+}
+
+// mayHaveStoredSidecar saves most lookups for the many files, such as frames, that merely have the size of a database.
+func (e *Engine) mayHaveStoredSidecar(projectPath string, value claim.Content) bool {
+	parentPath, name := slashpath.Split(projectPath)
+	return sqlitefile.IsDatabaseSize(value.Root.Size) && !e.remote.lacksSidecars[parentPath] && e.remote.mirror.HasChildWithPrefix(parentPath, name+"-")
+}
+
+func isSidecarName(name string) bool {
+	_, hasSuffix := sqlitefile.CutSuffix(name)
+	return hasSuffix
+}
+
+func hasStoredSidecar(node *plan.Node) bool {
+	return node.Remote != nil && node.Remote.Sidecar != state.Version{}
+}
+
+// markDatabase schedules the database, if there is one, whose sidecar file would be at a location that has changed.
+func (e *Engine) markDatabase(sidecar plan.Location) {
+	name, hasSuffix := sqlitefile.CutSuffix(sidecar.Name)
+	if !hasSuffix {
+		return
+	}
+	location := plan.Location{Parent: sidecar.Parent, Name: name}
+	e.scanner.markRemote(location)
+	if node := e.trees.FindInGroup(location, hasStoredSidecar); node != nil {
+		e.scheduler.enqueueNode(node)
+	}
+}
+
+func (e *Engine) requestContent(remote *plan.Remote) error {
+	err := e.options.Project.RequestContent(remote.Version)
+	if err == nil && remote.Sidecar != (state.Version{}) {
+		err = e.options.Project.RequestContent(remote.Sidecar)
+	}
+	return err
+}
+
+// isBindingInBundle reports whether a listed bundle contains or is the directory at path.
+func (e *Engine) isBindingInBundle(path string) bool {
+	for ; path != ""; path = slashpath.GetParent(path) {
+		parentPath, name := slashpath.Split(path)
+		if entries := e.remote.mirror.ListChildren(parentPath, []string{name}); len(entries) > 0 {
+			return entries[0].Content.IsBundle()
+		}
+	}
+	return false
+}
+
+// countFiles returns the number of files that value stands for.
+func (e *Engine) countFiles(value claim.Content) int {
+	if e.options.Units == nil || !value.IsBundle() {
+		return 1
+	}
+	return max(1, e.options.Units.CountFiles(value))
+}
+
+// isUnitRolledBack reports whether a bundle or a database has changed without any entry of it getting a new mtime.
+// Their sizes and mtimes need not equal those of a version, because a checkpoint or a reader changes them.
+func (e *Engine) isUnitRolledBack(node *plan.Node) bool {
+	synced, local := node.Synced, node.Local
+	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.StatSignature.ChangeTime {
+		return false
+	}
+	hasChanged := local.Size != synced.StatSignature.Size || !plan.HasModTime(local.StatSignature, synced.StatSignature.ModTime)
+	if local.Kind == localfs.KindUnit {
+		return hasChanged
+	}
+	return (hasChanged || local.Signature != synced.StatSignature.Signature) && e.options.Units.IsStoredDatabase(synced.Content)
+}
+
+// findCopiedBundle returns the index of a version whose members differ from those of the local bundle at most
+// in what a copy changes, or -1.
+func (e *Engine) findCopiedBundle(node *plan.Node, versions []namespace.Version) int {
+	if e.options.Units == nil || !node.Local.Content.IsBundle() {
+		return -1
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, manifestFetchTimeout)
+	defer cancel()
+	return slices.IndexFunc(versions, func(version namespace.Version) bool {
+		return e.options.Units.IsBundleCopy(ctx, node.GetPath(), *node.Local.Content, version)
+	})
+}
+
+// deleteStoredSidecars deletes the sidecar files beside each database that publications have replaced or
+// deleted. Together with the new version, they would corrupt a copy that "pmesh get" writes.
+func (r *round) deleteStoredSidecars(publications []*publication) error {
+	var deletes []namespace.Change
+	for _, p := range publications {
+		if p.err != nil || p.Node.IsDirectory || p.change.Kind == namespace.ChangeMove || (p.change.Kind == namespace.ChangePut && !r.mayHaveStoredSidecar(p.change.Path, p.Content)) {
+			continue
+		}
+		parentPath, name := slashpath.Split(p.change.Path)
+		for _, suffix := range sqlitefile.ListSuffixes() {
+			for _, entry := range r.remote.mirror.ListChildren(parentPath, []string{name + suffix}) {
+				if r.isStoredSidecar(&entry.Entry) {
+					base := namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode}
+					deletes = append(deletes, namespace.Change{Kind: namespace.ChangeDelete, Path: entry.Path, Parent: p.change.Parent, Base: base})
+				}
+			}
+		}
+	}
+	// Conflict copies of one name cannot share a command.
+	for index := range deletes {
+		options := namespace.PublishOptions{BeforeCommit: func(int64, int, []namespace.ChangeResult) error { return nil }}
+		if _, err := r.options.Project.PublishChanges(r.ctx, deletes[index:index+1], options); err != nil {
+			return err
+		}
+	}
+	return nil
+}

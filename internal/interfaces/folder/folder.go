@@ -1,0 +1,124 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/peer"
+)
+
+const (
+	// restartDelay is the interval at which a paused folder checks whether its fault has ended.
+	restartDelay = time.Second
+	// maxRestartDelay bounds the pause after a fault that keeps ending a long scan, such as a full disk.
+	maxRestartDelay = 30 * time.Second
+)
+
+// Decision is a user's answer to held changes or a missing drive.
+type Decision = engine.Decision
+
+const (
+	// DecisionDelete publishes the held deletes and other changes.
+	DecisionDelete = engine.DecisionPublish
+	// DecisionRestore writes the absent files again from the project.
+	DecisionRestore = engine.DecisionRestore
+)
+
+// Folder is one synced directory. Its methods are safe for concurrent use.
+type Folder struct {
+	Definition
+	manager *Manager
+	peer    *peer.Peer
+	group   *workqueue.Group
+	wake    workqueue.Signal
+
+	mutex sync.Mutex
+	// requestedScans counts the calls of Rescan, and finishedScans those whose work is done.
+	requestedScans, finishedScans int
+	decision                      Decision
+	// session is nil between two sessions. fault then says why the last one ended or did not start.
+	session *session
+	fault   error
+
+	staleSaves []StaleSave
+}
+
+func (m *Manager) newFolder(definition Definition) *Folder {
+	return &Folder{Definition: definition, manager: m, peer: m.options.Peer, group: workqueue.NewGroup(), wake: workqueue.NewSignal()}
+}
+
+// Rescan starts a scan of the whole folder. The status is not StateSynced until it has finished.
+func (f *Folder) Rescan() {
+	f.runLocked(func() { f.requestedScans++ })
+	f.wake.Notify()
+}
+
+// Confirm applies decision. The error is errcode.Conflict if nothing waits for that decision.
+func (f *Folder) Confirm(decision Decision) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isAwaited := decision == DecisionRestore && errors.Is(f.fault, engine.ErrUnmarkedRoot)
+	if f.session != nil {
+		isAwaited = f.session.engine.GetStatus().AwaitsDecision()
+	}
+	if !isAwaited && f.fault != nil {
+		return errcode.Conflict.Errorf("folder %.200q is paused: %v", f.LocalPath, f.fault)
+	} else if !isAwaited {
+		return errcode.Conflict.Errorf("folder %.200q has nothing to confirm", f.LocalPath)
+	}
+	f.decision = decision
+	f.requestedScans++
+	f.wake.Notify()
+	return nil
+}
+
+func (f *Folder) runLocked(access func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	access()
+}
+
+func (f *Folder) takeDecision() (decision Decision) {
+	f.runLocked(func() { decision, f.decision = f.decision, engine.DecisionNone })
+	return decision
+}
+
+func (f *Folder) runSessions() {
+	for ctx, lastMessage := f.group.Context(), ""; ; {
+		startTime, delay := time.Now(), restartDelay
+		err := f.runSession(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		f.runLocked(func() { f.session, f.fault = nil, platform.ExplainPrivacyError(err) })
+		if err.Error() != lastMessage {
+			lastMessage = err.Error()
+			f.manager.options.Logger.Warn("folder is paused", "path", f.LocalPath, "error", err)
+		} else {
+			delay = min(max(delay, time.Since(startTime)), maxRestartDelay)
+		}
+		if timing.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+func (f *Folder) getStatePath() string {
+	return filepath.Join(f.peer.Directory(), stateDirectoryName, f.ID+".db")
+}
+
+func (f *Folder) openState() (*state.Store, error) {
+	if err := os.MkdirAll(filepath.Dir(f.getStatePath()), 0o700); err != nil {
+		return nil, err
+	}
+	return state.Open(f.getStatePath(), state.Options{})
+}

@@ -1,0 +1,116 @@
+// Package ignore decides which entries of a synced folder are neither sent nor received.
+package ignore
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+)
+
+const (
+	// FileName is the file in a folder's root that holds its rules, in gitignore syntax.
+	FileName = apitype.IgnoreFileName
+	// MaxFileSize is the limit of that file in bytes.
+	MaxFileSize = 1 << 20
+
+	// systemFilePatterns match what operating systems create and can create again. They are deleted with their directory.
+	systemFilePatterns = ".DS_Store ._* .localized Icon[\r] Thumbs.db ehthumbs.db [Dd]esktop.ini .directory"
+	// systemDirectoryPatterns match the directories that operating systems and NAS servers keep on a drive.
+	systemDirectoryPatterns = ".Spotlight-V100 .fseventsd .Trashes .TemporaryItems .DocumentRevisions-V100 .Trash-* lost+found $RECYCLE.BIN " +
+		"System?Volume?Information .AppleDouble @eaDir [#]recycle @Recycle .@__thumb"
+	// temporaryPatterns match the temporary and lock files of applications.
+	temporaryPatterns = "*.tmp *.TMP *~ .*.sw[a-px] .#* ~$* .~lock.*# *.prlock *.lck *.crdownload *.part .fuse_hidden* .nfs[0-9a-f][0-9a-f]*"
+)
+
+// ListSystemPatterns returns the default patterns for the files and directories of operating systems, in gitignore syntax.
+func ListSystemPatterns() []string {
+	return strings.Split(systemFilePatterns+" "+systemDirectoryPatterns, " ")
+}
+
+// Rules is the default patterns and those of one rule file, which take precedence.
+type Rules struct{ all, systemFiles, systemDirectories []rule }
+
+// Parse returns the rules for the text of a rule file. They have the meaning that git gives them in
+// the .gitignore of a repository's root, after the defaults.
+func Parse(text string) *Rules {
+	lines := slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(text))
+	return &Rules{
+		all: parseRules(lines), systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " ")),
+	}
+}
+
+// splitLines removes a byte order mark and converts to the Unicode form of paths. A line ends with LF or
+// CRLF, or with CR in a text that has no LF.
+func splitLines(text string) []string {
+	text = norm.NFC.String(strings.TrimPrefix(text, "\ufeff"))
+	if !strings.Contains(text, "\n") {
+		return strings.Split(text, "\r")
+	}
+	return strings.Split(strings.ReplaceAll(text+"\n", "\r\n", "\n"), "\n")
+}
+
+// IsIgnored reports whether the entry at entryPath, whose ancestors are not ignored, is.
+func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
+	return isExcluded(r.all, entryPath, isDirectory)
+}
+
+// IsSystemFile reports whether an ignored file called name may be deleted with its directory.
+func (r *Rules) IsSystemFile(name string) bool { return isExcluded(r.systemFiles, name, false) }
+
+// IsSystemDirectory reports whether an operating system or a NAS server keeps directories called name.
+func (r *Rules) IsSystemDirectory(name string) bool {
+	return isExcluded(r.systemDirectories, name, true)
+}
+
+// rule is one line of a rule file.
+type rule struct {
+	glob
+	isNegated, isForDirectories bool
+	// isForPaths is set if glob applies to the whole path, and not only to the last name.
+	isForPaths bool
+}
+
+func parseRules(lines []string) (rules []rule) {
+	for _, line := range lines {
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		var parsed rule
+		line, parsed.isNegated = strings.CutPrefix(trimTrailingSpaces(line), "!")
+		line, parsed.isForDirectories = strings.CutSuffix(line, "/")
+		parsed.isForPaths = strings.Contains(line, "/")
+		var isValid bool
+		if parsed.glob, isValid = compileGlob(strings.TrimPrefix(line, "/"), parsed.isForPaths); isValid && line != "" {
+			rules = append(rules, parsed)
+		}
+	}
+	return rules
+}
+
+// trimTrailingSpaces keeps a space that a backslash escapes.
+func trimTrailingSpaces(line string) string {
+	trimmed := strings.TrimRight(line, " ")
+	if backslashCount := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashCount%2 == 1 && trimmed != line {
+		return trimmed + " "
+	}
+	return trimmed
+}
+
+// isExcluded applies the last of rules that matches.
+func isExcluded(rules []rule, entryPath string, isDirectory bool) bool {
+	_, name := slashpath.Split(entryPath)
+	for index := len(rules) - 1; index >= 0; index-- {
+		next, text := &rules[index], name
+		if next.isForPaths {
+			text = entryPath
+		}
+		if (isDirectory || !next.isForDirectories) && next.matchText(text) {
+			return !next.isNegated
+		}
+	}
+	return false
+}

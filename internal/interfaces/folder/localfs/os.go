@@ -1,0 +1,170 @@
+package localfs
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+)
+
+// osDirectory confines its operations with os.Root. That alone would follow a symlink to a sibling,
+// so each open also checks that it got the entry itself.
+type osDirectory struct {
+	root *os.Root
+	// self is the same directory, for the system calls that os.Root lacks.
+	self *os.File
+	// createMutex keeps concurrent creates from spinning on the kernel's lock of the directory.
+	createMutex sync.Mutex
+	// hasStableInodes is a property of the file system.
+	hasStableInodes bool
+}
+
+type osFile struct {
+	*os.File
+	hasStableInodes bool
+}
+
+// setFileID also sets Inode if the file system keeps that number for the life of the entry.
+func (i *Info) setFileID(fileID uint64, isStable bool) {
+	if i.FileID = fileID; isStable {
+		i.Inode = fileID
+	}
+}
+
+// Open opens a directory of the operating system. path itself may contain symlinks.
+func Open(path string) (Directory, error) {
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	return wrapRoot(root)
+}
+
+func wrapRoot(root *os.Root) (Directory, error) {
+	self, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &osDirectory{root: root, self: self, hasStableInodes: hasStableInodes(self)}, nil
+}
+
+func (d *osDirectory) Close() error { return errors.Join(d.self.Close(), d.root.Close()) }
+
+func (d *osDirectory) ListNames() ([]string, error) {
+	listing, err := d.root.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	return listing.Readdirnames(0)
+}
+
+func (d *osDirectory) OpenDirectory(name string) (Directory, error) {
+	expected, err := d.Stat(name)
+	if err != nil || !expected.IsDirectory() {
+		return nil, cmp.Or(err, ErrChanged)
+	}
+	root, err := d.root.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	child, err := wrapRoot(root)
+	if err != nil {
+		return nil, err
+	}
+	if actual, err := child.Stat("."); err != nil || actual.FileID != expected.FileID {
+		return nil, errors.Join(cmp.Or(err, ErrChanged), child.Close())
+	}
+	return child, nil
+}
+
+func (d *osDirectory) OpenFile(name string) (File, error) {
+	opened, err := d.openForReading(name)
+	if err != nil {
+		return nil, err
+	}
+	file := osFile{opened, d.hasStableInodes}
+	if info, err := file.Stat(); err != nil || info.Kind != KindFile {
+		return nil, errors.Join(cmp.Or(err, ErrChanged), file.Close())
+	}
+	return file, nil
+}
+
+func (d *osDirectory) CreateFile(name string, isExecutable bool) (File, error) {
+	mode := fs.FileMode(0o666)
+	if isExecutable {
+		mode = fs.ModePerm
+	}
+	d.createMutex.Lock()
+	defer d.createMutex.Unlock()
+	file, err := d.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	return osFile{file, d.hasStableInodes}, err
+}
+
+func (d *osDirectory) CopyMetadata(name, source string) error {
+	current, currentErr := d.root.Lstat(name)
+	template, err := d.root.Lstat(source)
+	if err = cmp.Or(currentErr, err); err != nil || !current.Mode().IsRegular() || !template.Mode().IsRegular() {
+		return err
+	}
+	// The attributes come first, because setting them needs write permission.
+	err = d.copyGroupAndAttributes(name, source)
+	return errors.Join(err, d.root.Chmod(name, selectMode(template.Mode(), current.Mode()&0o100 != 0)))
+}
+
+func (d *osDirectory) SetExecutable(name string, isExecutable bool) error {
+	current, err := d.root.Lstat(name)
+	if err != nil || !current.Mode().IsRegular() {
+		return cmp.Or(err, ErrChanged)
+	}
+	return d.root.Chmod(name, selectMode(current.Mode(), isExecutable))
+}
+
+// selectMode keeps the read and write permissions of template. Whoever can read an executable can execute it.
+func selectMode(template fs.FileMode, isExecutable bool) fs.FileMode {
+	mode := template & 0o666
+	if isExecutable {
+		mode |= mode & 0o444 >> 2
+	}
+	return mode
+}
+
+func (d *osDirectory) Sync() error { return platform.SyncDirectory(d.self) }
+
+func (d *osDirectory) ReadSymlink(name string) (string, error) {
+	target, err := d.root.Readlink(name)
+	return filepath.ToSlash(target), err
+}
+
+func (d *osDirectory) CreateDirectory(name string) error { return d.root.Mkdir(name, fs.ModePerm) }
+
+func (d *osDirectory) CreateSymlink(name, target string) error {
+	err := d.root.Symlink(filepath.FromSlash(target), name)
+	if errors.Is(err, errNoSymlinks) {
+		return errors.ErrUnsupported
+	}
+	return err
+}
+
+func (d *osDirectory) SetModTime(name string, modTime time.Time) error {
+	return d.root.Chtimes(name, time.Now(), modTime) // exfat-fuse ignores a call that omits the access time.
+}
+
+func (d *osDirectory) GetFreeBytes() (int64, error) {
+	usage, err := vfs.Default.GetDiskUsage(d.root.Name())
+	return int64(usage.AvailBytes), err
+}
+
+func wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: name, Err: err}
+}

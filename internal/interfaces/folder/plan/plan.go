@@ -1,0 +1,348 @@
+// Package plan decides how a synced folder gets from its three trees to three equal ones.
+//
+// The local tree is the disk, the remote tree is the project, and the synced tree is what the two last
+// had in common. A node has a location and a value in each. A local difference from the synced tree is
+// published with the synced version as its base, so the fold does all merging. A remote difference is
+// applied only to a local entry that equals the synced one.
+//
+// Planner.PlanNode is a pure function: it changes nothing, and reads neither the disk nor a clock.
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+const (
+	// AbsenceDelay lets a move or a save by rename finish, and gathers the deletes of one command.
+	AbsenceDelay = 200 * time.Millisecond
+	// OrphanTimeoutFactor makes an orphan wait longer than a conflict copy, because local files are moved into it.
+	OrphanTimeoutFactor = 15
+
+	restoredReason = "this device was restored and waits for a connection to learn which version is newer"
+)
+
+// Store is the planner's read-only view of this peer's claims and content.
+type Store interface {
+	IsComplete(root tree.Root) bool
+	HasClaim(version state.Version) bool
+	// NeedsRepair reports whether the store has lost content that it is meant to hold.
+	NeedsRepair(version state.Version) bool
+	// IsErased reports whether this device has given up the bytes of version because of a purge.
+	IsErased(version state.Version) bool
+	// IsHidden reports whether a purge, and not only a prune, covers version.
+	IsHidden(version state.Version) bool
+	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
+	HadLocation(node *Node) bool
+}
+
+// Planner is the input of PlanNode.
+type Planner struct {
+	Trees  *Trees
+	Store  Store
+	Header state.Header
+	Now    time.Time
+	// IsScanComplete reports that every known change has been observed. IsStarting holds until it first does.
+	IsScanComplete, IsStarting bool
+	// IsReconciled reports that this peer has compared claims with one that has caught up, or that there is no other.
+	IsReconciled bool
+	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
+	ClaimTimeout time.Duration
+	// OrphanDeadline is the latest time until which an orphan waits.
+	OrphanDeadline time.Time
+}
+
+// PlanNode returns the next operation of node.
+func (p *Planner) PlanNode(node *Node) Operation {
+	operation := p.selectOperation(node)
+	if operation.Kind == KindPublishDelete || operation.Kind == KindPublishMove || operation.Kind == KindPublishContent {
+		if conflictCopy := p.findChangedCopy(node); conflictCopy != nil {
+			operation = newWait(Wait{Cause: CauseBusy, Blocker: conflictCopy, Deadline: p.Now.Add(AbsenceDelay)})
+		}
+	}
+	if operation.Node == nil {
+		operation.Node = node
+	}
+	return operation
+}
+
+func (p *Planner) selectOperation(node *Node) Operation {
+	switch {
+	case node.IsRoot() || node.IsIgnored() || (node.Synced == nil && node.Local == nil && node.Remote == nil):
+		return Operation{}
+	case node.Obstacle != nil:
+		return newWait(*node.Obstacle)
+	case node.Failure != nil:
+		return newWait(*node.Failure)
+	case p.IsSynced(node):
+		return Operation{}
+	}
+	if blocker := FindUnverifiedAncestor(node); blocker != nil {
+		if blocker.Obstacle != nil && blocker.Obstacle.Cause == CauseNotice {
+			return newWait(Wait{Cause: CauseNotice, Blocker: blocker})
+		}
+		return waitForNode(blocker)
+	}
+	switch {
+	case node.Synced == nil && node.Local == nil:
+		return p.planIncoming(node)
+	case node.Synced == nil:
+		return p.planUnrecorded(node)
+	case node.Local == nil:
+		return p.planMissing(node)
+	case node.Synced.Doubt != state.DoubtNone || isReplacedDirectory(node):
+		return p.planDoubted(node)
+	case node.Local.Location != node.GetSyncedLocation() || node.Local.LocalName != node.Synced.LocalName:
+		return p.planLocalMove(node)
+	}
+	operation := p.planLocalName(node)
+	if operation.Kind == KindRename {
+		return operation
+	}
+	// An edit is published even while the entry cannot follow a remote move.
+	if next := p.planValue(node); next.Kind != KindNone {
+		return next
+	}
+	return operation
+}
+
+// IsSynced reports whether a node has three equal sides, and nothing about it is reported.
+func (p *Planner) IsSynced(node *Node) bool {
+	synced, local, remote := node.Synced, node.Local, node.Remote
+	if synced == nil || local == nil || remote == nil || synced.Doubt != state.DoubtNone || node.HasLocalChange() {
+		return false
+	}
+	if remote.Location != local.Location || remote.Version != synced.Version || local.LocalName != synced.LocalName || !hasPlainName(local) {
+		return false
+	}
+	if node.IsDirectory {
+		return !isReplacedDirectory(node)
+	}
+	return HasEqualBytes(*local.Content, synced.Content) && !node.IsOutdated() && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
+}
+
+func hasPlainName(local *Local) bool {
+	return local.LocalName == local.Name || norm.NFC.String(local.LocalName) == local.Name
+}
+
+// isReplacedDirectory reports whether a recorded directory was matched by its name only. Its identity may yet turn up elsewhere.
+func isReplacedDirectory(node *Node) bool {
+	synced, local := node.Synced, node.Local
+	return node.IsDirectory && (local.Inode != synced.StatSignature.Inode || local.IsMountPoint != synced.IsMountPoint || local.Volume != synced.Volume)
+}
+
+// FindUnverifiedAncestor returns the directory whose own state must be become stable before that of node, or nil.
+func FindUnverifiedAncestor(node *Node) *Node {
+	parent := node.GetLocation().Parent
+	if node.IsMissing() {
+		for parent = node.SyncedParent; !parent.IsOnDisk(); {
+			parent = parent.SyncedParent
+		}
+	}
+	for ; !parent.IsRoot(); parent = parent.Local.Parent {
+		if !parent.IsListed || parent.Local == nil || parent.Obstacle != nil || parent.Synced == nil || parent.Synced.Doubt != state.DoubtNone || isReplacedDirectory(parent) {
+			return parent
+		}
+	}
+	if !parent.IsListed {
+		return parent
+	}
+	return nil
+}
+
+// planIncoming handles a node that only the project has.
+func (p *Planner) planIncoming(node *Node) Operation {
+	if node.Remote.IsConflict && node.Remote.IsMergePending {
+		return newWait(Wait{Cause: CauseIncomplete})
+	}
+	if node.Remote.IsProvisional {
+		timeout, reason := p.ClaimTimeout, "not written: a claim that has not arrived may end this conflict"
+		if !node.Remote.IsConflict {
+			timeout, reason = OrphanTimeoutFactor*timeout, "not written: the claim with its location has not arrived"
+		}
+		if deadline := node.ChangeTime.Add(timeout); p.Now.Before(deadline) {
+			return newWait(Wait{Cause: CauseIncomplete, Reason: reason, Deadline: deadline})
+		}
+	}
+	if node.IsDirectory {
+		return p.takeLocalName(node, KindCreateDirectory)
+	}
+	if !p.isComplete(node.Remote) {
+		return Operation{Kind: KindFetch}
+	}
+	return p.takeLocalName(node, KindInstall)
+}
+
+func (p *Planner) isComplete(remote *Remote) bool {
+	return p.Store.IsComplete(remote.Content.Root) && (remote.Sidecar.Content.Root.Size == 0 || p.Store.IsComplete(remote.Sidecar.Content.Root))
+}
+
+// planUnrecorded handles a local entry without a record.
+func (p *Planner) planUnrecorded(node *Node) Operation {
+	local, remote := node.Local, node.Remote
+	switch {
+	case local.Kind == localfs.KindSpecial:
+		return newNotice("not synced: it is a socket, a pipe or a device")
+	case node.IsDirectory && !node.IsListed:
+		return waitForNode(node)
+	case local.HasOnlyIgnoredFiles && remote == nil:
+		return newNotice("not synced: all files of the bundle are ignored")
+	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle() && !p.isComplete(remote):
+		return Operation{Kind: KindFetch}
+	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle():
+		return Operation{Kind: KindInstall}
+	case !node.IsDirectory && local.Content == nil:
+		return p.planRead(node)
+	case remote != nil && (node.IsDirectory || HasEqualBytes(*local.Content, remote.Content)) && !p.isRenamedConflictCopy(node):
+		return newRecord(node.BuildRecord(remote.Version))
+	}
+	// Without inode numbers, bytes decide what was renamed.
+	if local.Inode == 0 && !node.IsDirectory {
+		if !p.IsScanComplete {
+			return waitForScan()
+		}
+		if source := p.findRenameSource(node); source != nil {
+			return Operation{Kind: KindRebind, Other: source}
+		}
+	}
+	if p.Header.Recovery == state.RecoveryRestored && !p.IsReconciled {
+		return waitForReconciliation(restoredReason)
+	}
+	if p.Header.Recovery != state.RecoveryNone && !node.IsIdentified && !node.IsLive {
+		return Operation{Kind: KindIdentify}
+	}
+	if node.IsIdentified && node.IsPurgedCopy {
+		return newWait(Wait{Cause: CauseFault, Reason: "not sent: it is a copy of a purged or pruned version; delete it, or rename it to publish it again"})
+	}
+	return p.planAddition(node)
+}
+
+// isRenamedConflictCopy reports whether node has the bytes of a missing conflict copy, whose delete would otherwise remove them.
+func (p *Planner) isRenamedConflictCopy(node *Node) bool {
+	if node.IsDirectory || node.Local.Inode != 0 {
+		return false
+	}
+	source := p.findRenameSource(node)
+	return source != nil && source.Synced.IsConflict
+}
+
+// findRenameSource returns a missing file with the bytes and the mtime of node, or nil.
+func (p *Planner) findRenameSource(node *Node) (source *Node) {
+	for _, candidate := range p.Trees.missing[node.Local.Content.Root] {
+		if HasEqualBytes(candidate.Synced.Content, *node.Local.Content) && candidate.Synced.StatSignature.ModTime == node.Local.ModTime && (source == nil || candidate.ID < source.ID) {
+			source = candidate
+		}
+	}
+	return source
+}
+
+// planMissing handles a record without a local entry.
+func (p *Planner) planMissing(node *Node) Operation {
+	if !node.IsAbsenceFinal {
+		return newWait(Wait{Cause: CauseIncomplete})
+	}
+	_, isDeleted := node.GetRemotePath()
+	if !node.IsDirectory {
+		_, hasParent := node.SyncedParent.GetRemotePath()
+		isDeleted = (isDeleted && !hasRemoteMove(node)) || (hasParent && node.Remote == nil && node.Absence == AbsenceRenamed)
+	}
+	if node.IsDirectory {
+		for _, child := range p.Trees.ListChildren(node) {
+			if child.SyncedParent == node && !child.IsIgnored() {
+				return waitForNode(child)
+			}
+			// Whatever the project has received meanwhile stays, and is written to the disk afterwards.
+			isDeleted = isDeleted && getRemoteParent(child) != node
+		}
+	}
+	if !isDeleted || node.IsAbsenceDoubted() {
+		return Operation{Kind: KindForget}
+	}
+	return p.checkPublishable(node, Operation{Kind: KindPublishDelete})
+}
+
+// hasRemoteMove reports whether a listed node was moved in the project, which a concurrent delete yields to.
+// It is false if only its directory has merged with another.
+func hasRemoteMove(node *Node) bool {
+	remote, parent := node.Remote, node.SyncedParent
+	return remote.Name != node.Synced.Name || (remote.Parent != parent && (parent.IsRoot() || !remote.Parent.Remote.HasMember(parent.Synced.Permanode)))
+}
+
+// planDoubted decides what a local entry is whose record may be older or newer than the disk.
+func (p *Planner) planDoubted(node *Node) Operation {
+	synced, local := node.Synced, node.Local
+	if (node.IsDirectory || local.StatSignature != synced.StatSignature) && !p.IsScanComplete {
+		return waitForScan()
+	}
+	record := *synced
+	record.Doubt, record.Intended = state.DoubtNone, nil
+	switch {
+	case node.IsDirectory:
+		if deadline := node.ChangeTime.Add(AbsenceDelay); isReplacedDirectory(node) && p.Now.Before(deadline) {
+			return newWait(Wait{Cause: CauseBusy, Deadline: deadline})
+		}
+		record.StatSignature, record.IsMountPoint, record.Volume = local.StatSignature, local.IsMountPoint, local.Volume
+	case synced.Doubt < state.DoubtContent:
+	case local.Content == nil:
+		return p.planRead(node)
+	case HasEqualBytes(*local.Content, synced.Content) && !IsSavedAgain(p.Header, local.StatSignature, synced.StatSignature.ModTime):
+		record.StatSignature = local.StatSignature
+	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
+		record.SetVersion(*synced.Intended)
+		record.StatSignature = local.StatSignature
+	default:
+		// The file may be unrelated to the recorded version, so it must not supersede it.
+		return Operation{Kind: KindForget}
+	}
+	if synced.Doubt != state.DoubtNone && local.Location != node.GetSyncedLocation() {
+		if p.Header.Recovery == state.RecoveryRestored && !p.IsReconciled {
+			return waitForReconciliation(restoredReason)
+		}
+		// Publishing the folder's own rename could revert a later move or delete.
+		switch hadLocation := p.Store.HadLocation(node); {
+		case hadLocation && !node.contains(local.Parent, getSyncedParent):
+			record.Parent, record.Name, record.LocalName = local.Parent.ID, local.Name, local.LocalName
+		case !hadLocation && !node.IsDirectory && synced.Doubt == state.DoubtContent:
+			return Operation{Kind: KindForget} // The rename may have been published as a new file.
+		}
+	}
+	return newRecord(&record)
+}
+
+// IsSavedAgain reports whether a file with the bytes of a version that has modTime was written by a user
+// after the last sync of a lost state.
+func IsSavedAgain(header state.Header, signature localfs.StatSignature, modTime int64) bool {
+	return header.SyncedUntil != 0 && signature.ModTime > header.SyncedUntil && !HasModTime(signature, modTime)
+}
+
+// planLocalName returns what the local name of a recorded entry needs: a rename, a wait, a notice or nothing.
+func (p *Planner) planLocalName(node *Node) Operation {
+	switch local := node.Local; {
+	case node.Remote != nil && node.Remote.Location != local.Location:
+		return p.planRemoteMove(node)
+	case hasPlainName(local):
+		return Operation{}
+	case !local.HasSubstitute():
+		return newNotice(fmt.Sprintf("stands for the local name %+q, which is not UTF-8 or clashes with another spelling", local.LocalName))
+	case node.IsNameTaken || node.Remote == nil:
+		return newNotice(fmt.Sprintf("is called %q here, because this disk cannot hold the name or it clashes with another", local.LocalName))
+	}
+	return Operation{Kind: KindRename}
+}
+
+// checkPublishable returns operation, unless the change may come from a backup that was restored while the peer was stopped.
+func (p *Planner) checkPublishable(node *Node, operation Operation) Operation {
+	switch {
+	case node.IsOffline && p.IsStarting:
+		return waitForScan()
+	case node.IsOffline && p.Header.IsRollbackHeld:
+		return newWait(Wait{Cause: CauseHeld, Reason: "changed while the peer was stopped", Condition: ConditionConfirmed})
+	}
+	return operation
+}

@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestFileWithAWriterIsReadOnlyIfItIsNoStalledSave(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	for name, test := range map[string]struct {
+		size     int64
+		age      time.Duration
+		expected bool
+	}{
+		"truncated":          {99, time.Minute, false},
+		"truncated long ago": {99, time.Hour, false},
+		"same size just now": {100, time.Second, false},
+		"same size":          {100, time.Minute, true},
+		"grown":              {101, time.Minute, false},
+		"grown long ago":     {101, time.Hour, true},
+	} {
+		signature := localfs.StatSignature{Size: test.size, ChangeTime: now.Add(-test.age).UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, signature, 100))
+	}
+}
+
+func TestTimeZoneShiftOfAFATDiskIsNoNewModTime(t *testing.T) {
+	now, recordedTime := time.Unix(1_800_000_000, 0), time.Unix(1_700_000_000, 0)
+	for name, test := range map[string]struct {
+		inode    uint64
+		shift    time.Duration
+		expected bool
+	}{
+		"an hour on FAT":       {0, time.Hour, false},
+		"Nepal's zone on FAT":  {0, -(5*time.Hour + 45*time.Minute), false},
+		"rounding on FAT":      {0, time.Second, false},
+		"a correction on FAT":  {0, 7 * time.Minute, true},
+		"a year on FAT":        {0, 365 * 24 * time.Hour, true},
+		"an hour with a ctime": {1, time.Hour, true},
+	} {
+		recorded := localfs.StatSignature{ModTime: recordedTime.UnixNano(), ChangeTime: 1, Inode: test.inode}
+		actual := recorded
+		actual.ModTime += int64(test.shift)
+		testutil.RequireIdentical(t, name, test.expected, isModTimeChange(now, recorded, actual))
+	}
+}
+
+func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	for name, test := range map[string]struct {
+		size, growth        int64
+		growthAge, expected time.Duration
+	}{
+		"small log":               {1e6, 1, time.Second, 0},
+		"recording":               {2e9, 1, time.Second, 10 * time.Second},
+		"very large recording":    {1e12, 1, time.Second, time.Minute},
+		"recording after a while": {2e9, 1, time.Hour, 0},
+		"changed in place":        {2e9, 0, time.Second, 0},
+	} {
+		synced := localfs.StatSignature{Size: test.size}
+		signature := localfs.StatSignature{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, now.Add(-test.growthAge), signature, synced))
+	}
+}

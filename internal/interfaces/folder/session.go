@@ -1,0 +1,183 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/watch"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+)
+
+const (
+	// debounceDelay lets the events of one save share a step, and bounds the rate of steps.
+	debounceDelay = 5 * time.Millisecond
+	// maxInlineSize is the size of the largest file that a step reads or writes itself.
+	maxInlineSize = 1 << 20
+	// maxWorkerCount is high because the workers mostly wait for fsyncs, which the disk then merges.
+	maxWorkerCount = 64
+	// descriptorsPerWorker leaves most of the process's descriptors to the store, the links and other folders.
+	descriptorsPerWorker = 48
+	// retentionPauseFactor times the duration of a failed attempt to keep or pin the files passes before the next.
+	retentionPauseFactor = 50
+)
+
+// session runs one engine, from its first scan until a fault that affects the whole folder.
+type session struct {
+	*Folder
+	engine  *engine.Engine
+	records *state.Store
+	project *peerProject
+	watcher rootWatcher
+	bundles *bundleview.View
+	// patterns is read by the jobs too.
+	patterns atomic.Pointer[bundle.Patterns]
+	// startedScans is the value of requestedScans that the engine has been told of.
+	startedScans int
+	// hasRetainedFiles and retentionErr are written under the folder's mutex, because GetStatus reads them.
+	hasRetainedFiles   bool
+	retentionErr       error
+	retentionRetryTime time.Time
+}
+
+// rootWatcher is a watcher that takes paths relative to rootPath.
+type rootWatcher struct {
+	*watch.Watcher
+	rootPath string
+}
+
+func (w rootWatcher) Add(localPath, label string, info localfs.Info) {
+	w.Watcher.Add(filepath.Join(w.rootPath, filepath.FromSlash(localPath)), label, info)
+}
+
+func (w rootWatcher) HasLostRoot() bool { return w.Err() == nil && !w.IsWatched(w.rootPath) }
+
+func (f *Folder) runSession(ctx context.Context) (err error) {
+	records, err := f.openState()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options, workerCount := f.manager.options, min(max(localfs.GetDescriptorLimit()/descriptorsPerWorker, 2), maxWorkerCount)
+	s := &session{Folder: f, records: records, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
+	defer s.project.close()
+	defer s.watcher.Close()
+	jobs := newJobPool(workerCount, f.wake.Notify)
+	units := s.newUnitHandler()
+	s.engine, err = engine.New(ctx, engine.Options{
+		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
+		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
+		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
+		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
+	})
+	if err != nil {
+		return err
+	}
+	for err == nil {
+		err = s.runStep(ctx)
+	}
+	cancel()
+	jobs.wait()
+	return errors.Join(err, s.engine.Close())
+}
+
+func (f *Folder) saveBinding(binding engine.Binding) error {
+	return f.manager.updateDefinition(f, func(definition *Definition) {
+		definition.RemoteDirectory, definition.RemotePath = binding.Permanode, binding.Path
+	})
+}
+
+// findMetadata returns the tags and attributes of an entry that a program has moved here from another folder.
+func (s *session) findMetadata(info localfs.Info) (entry namespace.Entry) {
+	for _, other := range s.manager.ListFolders() {
+		var source *session
+		if other.runLocked(func() { source = other.session }); source == nil || source == s {
+			continue
+		}
+		if permanode, isFound := source.records.FindMovedPermanode(info); isFound && other.isOnDevice(info.Device) {
+			// The entry is published without them if the other project cannot be read now.
+			_ = source.project.ReadMirror(s.group.Context(), func(mirror *namespace.Mirror) error {
+				entry = mirror.GetMetadata(permanode)
+				return nil
+			})
+			break
+		}
+	}
+	return entry
+}
+
+func (f *Folder) isOnDevice(device uint64) bool {
+	root, err := f.manager.options.OpenRoot(f.LocalPath)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	info, err := root.Stat(".")
+	return err == nil && info.Device == device
+}
+
+func (s *session) runStep(ctx context.Context) error {
+	requestedScans := s.startedScans
+	s.runLocked(func() { requestedScans = s.requestedScans })
+	if requestedScans != s.startedScans {
+		s.startedScans = requestedScans
+		s.engine.Decide(s.takeDecision())
+		s.engine.RequestScan()
+	}
+	if err := s.loadPatterns(ctx); err != nil {
+		return err
+	}
+	next, err := s.engine.Step()
+	if err != nil {
+		return err
+	}
+	progress := s.engine.GetProgress()
+	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles {
+		next = timing.SelectEarliest(next, s.attemptRetention(ctx))
+	}
+	s.runLocked(func() {
+		if s.session, s.fault = s, nil; progress.IsIdle {
+			s.finishedScans = s.startedScans
+		}
+	})
+	return s.waitForWork(ctx, next)
+}
+
+// attemptRetention returns the time of the next attempt, or zero. Until one succeeds, the folder requests each file itself.
+func (s *session) attemptRetention(ctx context.Context) time.Time {
+	if startTime := time.Now(); !startTime.Before(s.retentionRetryTime) {
+		err := s.retainFiles(ctx)
+		if s.runLocked(func() { s.hasRetainedFiles, s.retentionErr = err == nil, err }); err == nil {
+			return time.Time{}
+		}
+		s.retentionRetryTime = time.Now().Add(max(restartDelay, retentionPauseFactor*time.Since(startTime)))
+	}
+	return s.retentionRetryTime
+}
+
+func (s *session) waitForWork(ctx context.Context, deadline time.Time) error {
+	delay := time.Until(deadline)
+	if delay <= 0 {
+		return ctx.Err()
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(delay):
+	case <-s.project.subscription.Ready():
+	case <-s.wake:
+	}
+	time.Sleep(debounceDelay)
+	return nil
+}

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+const convergenceDuration = 3 * time.Second
+
+// sendChanges publishes the changes of the device, and lets destination apply them.
+func (d *device) sendChanges(destination *device) {
+	d.runFor(convergenceDuration)
+	destination.receiveAll(d)
+	destination.runFor(convergenceDuration)
+}
+
+func TestDirectoryThatKeepsALostVersionTakesInTheOneThatIsMovedToItsName(t *testing.T) {
+	runScript(t, []string{"a/nested", "b/nested"}, func(first, second *device) {
+		first.savePath("a/nested/moved")
+		first.converge()
+		first.savePath("b/nested/lost")
+		first.sendChanges(second)
+		first.loseClaims(nil)
+		first.deleteEntry(first.findEntry("b"))
+		first.runFor(convergenceDuration)
+		first.movePath("a", "b")
+		first.sendChanges(second)
+		testutil.RequireEqual(t, ` b/ b/nested/ b/nested/lost="save 001" b/nested/moved="save 000"`, second.describeFiles())
+	})
+}
+
+func TestLostEditSupersedesItsPredecessors(t *testing.T) {
+	for name, counts := range map[string]struct{ sent, lost, later int }{
+		"one edit": {lost: 1}, "several edits": {lost: 3}, "some were sent": {sent: 2, lost: 2}, "edited again": {sent: 1, lost: 1, later: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, nil, func(first, second *device) {
+				second.savePath("file")
+				second.converge()
+				saveRepeatedly := func(count int) {
+					for range count {
+						first.savePath("file")
+						first.runFor(convergenceDuration)
+					}
+				}
+				saveRepeatedly(counts.sent)
+				sent := slices.Clone(first.replica.claims)
+				saveRepeatedly(counts.lost)
+				first.loseClaims(sent)
+				saveRepeatedly(counts.later)
+				expected := ` file="` + first.findEntry("file").node.data + `"`
+				first.converge()
+				testutil.RequireEqual(t, expected, second.describeFiles())
+			})
+		})
+	}
+}
+
+func TestLostEditConflictsWithAConcurrentOne(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		for _, d := range []*device{second, first, first} {
+			d.savePath("file")
+			d.runFor(convergenceDuration)
+		}
+		first.loseClaims(second.replica.claims)
+		first.converge()
+		testutil.RequireEqual(t, 2, len(listEntries(second.disk.root, "")))
+	})
+}

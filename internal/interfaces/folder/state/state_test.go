@@ -1,0 +1,81 @@
+package state
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func openStore(t *testing.T, path string) *Store {
+	store, err := Open(path, Options{})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { store.database.Close() })
+	t.Cleanup(func() { _ = store.releaseSnapshot() })
+	return store
+}
+
+func listNames(records []*Record) (names []string) {
+	for _, record := range records {
+		names = append(names, record.Name)
+	}
+	return names
+}
+
+func TestIndexesFollowMovesAndDeletes(t *testing.T) {
+	store := openStore(t, filepath.Join(t.TempDir(), "state"))
+	setRecord := func(id, parent ID, name string, kind localfs.Kind) {
+		store.SetRecord(id, &Record{ID: id, Parent: parent, Name: name, Version: Version{Permanode: blob.Ref{byte(id)}}, StatSignature: localfs.StatSignature{Kind: kind, Inode: uint64(id)}})
+	}
+	setRecord(1, RootID, "day", localfs.KindDirectory)
+	setRecord(2, 1, "cut.txt", localfs.KindFile)
+	setRecord(3, 1, "cut.txt2", localfs.KindFile)
+	setRecord(4, 1, "deleted", localfs.KindFile)
+	testutil.RequireNoError(t, store.Commit())
+	setRecord(1, RootID, "renamed", localfs.KindDirectory)
+	setRecord(5, 1, "CUT.conflict-0123456789ab.txt", localfs.KindFile)
+	store.SetRecord(4, nil)
+	testutil.RequireNoError(t, store.Commit())
+
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListChildren(RootID, 10)))
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.ListDirectories()))
+	testutil.RequireEqual(t, []string{"cut.txt", "CUT.conflict-0123456789ab.txt"}, listNames(store.ListGroup(1, GetGroup("Cut.txt"))))
+	testutil.RequireEqual(t, []string{"cut.txt2"}, listNames(store.FindByIdentity(localfs.StatSignature{Inode: 3})))
+	testutil.RequireEqual(t, []string{"renamed"}, listNames(store.FindByPermanode(blob.Ref{1})))
+	testutil.RequireEqual(t, 0, len(store.FindByPermanode(blob.Ref{4}))+len(store.FindByIdentity(localfs.StatSignature{Inode: 4})))
+	testutil.RequireNoError(t, store.Err())
+}
+
+func TestIntentsLastUntilTheNextCommit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	store := openStore(t, path)
+	version := Version{Permanode: blob.Ref{1}, Content: claim.Content{Root: tree.ComputeChunkRoot([]byte("v1")), ModTime: 5}}
+	expected := []Intent{{Record: Record{ID: 1, Name: "x", LocalName: "X", Version: version, Intended: &version}, Permanode: blob.Ref{1}, WriteTime: 7}}
+	testutil.RequireNoError(t, store.Commit(expected...))
+	testutil.RequireNoError(t, store.Close())
+	store = openStore(t, path)
+	testutil.RequireEqual(t, expected, store.ListIntents())
+	testutil.RequireNoError(t, store.Commit())
+	testutil.RequireEqual(t, 0, len(store.ListIntents()))
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(appendRecord(nil, &Record{Name: "x", LocalName: "X", Version: Version{Timestamp: -1, IsOwn: true}, StatSignature: localfs.StatSignature{Size: 5, Inode: 1 << 40}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var record, decoded Record
+		decoder := codec.NewDecoder(data)
+		if readRecord(decoder, &record); decoder.Finish() != nil || record.Content.IsUnsupported || (record.Intended != nil && record.Intended.Content.IsUnsupported) {
+			return
+		}
+		expected := appendRecord(nil, &record)
+		if readRecord(codec.NewDecoder(expected), &decoded); !bytes.Equal(expected, appendRecord(nil, &decoded)) {
+			t.Fatalf("expected %x, actual %x", expected, appendRecord(nil, &decoded))
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
+)
+
+// Status describes a folder at one moment.
+type Status struct {
+	State apitype.FolderState
+	// Reason explains StateBlocked and StatePaused.
+	Reason string
+	// WatchWarning is set while changes are found by periodic scans.
+	WatchWarning    string
+	HeldDeleteCount int
+	// Problems has the first of the ProblemCount entries that are not synced or have a substitute name.
+	Problems     []engine.Problem
+	ProblemCount int
+}
+
+// GetStatus returns the folder's status.
+func (f *Folder) GetStatus() Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.fault != nil {
+		return Status{State: apitype.FolderPaused, Reason: f.fault.Error()}
+	}
+	if f.session == nil {
+		return Status{State: apitype.FolderSyncing}
+	}
+	progress := f.session.engine.GetStatus()
+	isRetaining := !f.session.hasRetainedFiles && progress.WaitCounts[plan.CauseBusy] == 0
+	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans && !isRetaining
+	status := Status{HeldDeleteCount: progress.HeldDeleteCount, Problems: progress.Problems, ProblemCount: progress.ProblemCount}
+	status.State, status.Reason = progress.GetState()
+	if status.State == apitype.FolderSynced && !f.session.hasRetainedFiles {
+		status.State = apitype.FolderSyncing // The subscription and the pin follow the engine's first idle step.
+	}
+	if err := f.session.retentionErr; err != nil && status.State != apitype.FolderBlocked && !errors.Is(err, errcode.CatchingUp) {
+		status.State, status.Reason = apitype.FolderBlocked, fmt.Sprintf("the store cannot keep or pin the files yet: %v", err)
+	}
+	if err := f.session.watcher.Err(); err != nil {
+		status.WatchWarning = fmt.Sprintf("watching is degraded, so changes are found by scanning: %v", err)
+	}
+	return status
+}
+
+// IsScanning reports whether a scan that Rescan started is still running.
+func (f *Folder) IsScanning() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.fault == nil && f.finishedScans != f.requestedScans
+}

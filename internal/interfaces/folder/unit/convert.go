@@ -1,0 +1,117 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+)
+
+// PlainFile is a file on the disk whose content is known. Path is relative to its future bundle.
+type PlainFile struct {
+	Path          string
+	StatSignature localfs.StatSignature
+	Content       claim.Content
+}
+
+// Conversion describes a directory with a bundle's name that a folder has so far synced file by file.
+type Conversion struct {
+	// ProjectPath is where the bundle is to be published. It is empty if the project already has a bundle there.
+	ProjectPath string
+	// Synced has the recorded descendants, with paths relative to the directory.
+	Synced []namespace.Entry
+	Files  []PlainFile
+}
+
+// ConversionResult describes the directory as a bundle.
+type ConversionResult struct {
+	Info    localfs.Info
+	Content claim.Content
+	// IsUnchanged reports that the disk has the state that Conversion.Synced describes.
+	IsUnchanged bool
+	// Published is nil unless Content has become a version of the project.
+	Published *namespace.Entry
+}
+
+// CheckConvertible returns bundleview.ErrHasMetadata if the directory at projectPath has to stay plain.
+func (h *Handler) CheckConvertible(ctx context.Context, projectPath string) error {
+	_, _, err := h.options.Bundles.ListPlainEntries(ctx, h.options.Project, projectPath)
+	return err
+}
+
+// ConvertDirectory reads the directory at a location as a bundle and, if that is requested, publishes it in place of
+// the synced files. The error is bundleview.ErrHasMetadata if the directory has to stay plain.
+func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conversion Conversion, writer leaf.Writer) (result ConversionResult, err error) {
+	directory, synced, err := h.listReplacedEntries(ctx, at, conversion)
+	if err != nil {
+		return result, err
+	}
+	plain, err := h.options.Bundles.NewPlainDirectory(ctx, h.options.Project, directory, synced)
+	if err != nil {
+		return result, err
+	}
+	scanned, err := h.scanBundle(at, scanOptions{})
+	if err != nil {
+		return result, err
+	}
+	cachePath := h.getCachePath(at.Path, scanned.root.Inode)
+	members := readCache(cachePath).selectCurrent(scanned)
+	for _, file := range conversion.Files {
+		if _, isCached := members[file.Path]; !isCached {
+			members[file.Path] = cachedMember{signature: file.StatSignature, content: file.Content}
+		}
+	}
+	h.writeCache(cachePath, members.selectCurrent(scanned))
+	result.Info, at.Known = scanned.getInfo(), claim.Content{}
+	options := leaf.ReadOptions{Expected: result.Info.StatSignature}
+	// The first read stores the synced files that this device has evicted, which the synced state is composed of.
+	if result.Content, err = h.readBundle(ctx, at, options, writer); err != nil {
+		return result, err
+	}
+	if at.Known, err = bundle.WriteBundle(ctx, writer.(bundle.Writer), plain.Manifest); err == nil {
+		result.Content, err = h.readBundle(ctx, at, options, writer)
+	}
+	if err != nil && !errors.Is(err, errcode.Incomplete) {
+		return result, err
+	}
+	if result.IsUnchanged = result.Content == at.Known; conversion.ProjectPath == "" || result.IsUnchanged {
+		return result, nil
+	}
+	published, err := h.options.Bundles.ConvertDirectory(ctx, h.options.Project, writer.(bundle.Writer), plain, result.Content)
+	result.Published = &published
+	return result, err
+}
+
+// listReplacedEntries returns the project's directory, and conversion.Synced with the descendants that this folder never receives.
+func (h *Handler) listReplacedEntries(ctx context.Context, at leaf.Location, conversion Conversion) (namespace.Entry, []namespace.Entry, error) {
+	absent := namespace.Entry{Path: conversion.ProjectPath}
+	if _, absent.Name = slashpath.Split(absent.Path); absent.Path == "" {
+		return absent, conversion.Synced, nil
+	}
+	directory, listed, err := h.options.Bundles.ListPlainEntries(ctx, h.options.Project, conversion.ProjectPath)
+	if errors.Is(err, errcode.NotFound) {
+		return absent, conversion.Synced, nil
+	}
+	isSynced, isSkipped, values, f := map[string]bool{}, map[string]bool{}, map[string]claim.Content{}, h.newFilter(at)
+	for _, entry := range conversion.Synced {
+		isSynced[entry.Path] = true
+	}
+	replaced := slices.Clone(conversion.Synced)
+	for _, entry := range listed {
+		values[entry.Path] = entry.Content
+		isSkipped[entry.Path] = isSkipped[slashpath.GetParent(entry.Path)] || f.classifyPath(entry.Path, entry.Type == apitype.TypeDirectory) != roleMember ||
+			h.IsStoredSidecar(entry.Path, entry.Content, func(path string) claim.Content { return values[path] })
+		if isSkipped[entry.Path] && !isSynced[entry.Path] {
+			replaced = append(replaced, entry)
+		}
+	}
+	return directory, replaced, err
+}

@@ -1,0 +1,55 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+)
+
+// getCachePath returns the directory in which the folder caches what the members of its bundles were when last read.
+func (f *Folder) getCachePath() string {
+	return filepath.Join(f.peer.Directory(), stateDirectoryName, f.ID+".cache")
+}
+
+func (s *session) newUnitHandler() *unit.Handler {
+	s.bundles = bundleview.New(s.peer.Namespace(), s.peer.Content(), s.peer.Retention())
+	return unit.NewHandler(unit.Options{
+		Project: s.Project, Store: s.peer.Content(), Bundles: s.bundles, CacheDirectory: s.getCachePath(),
+		GetPatterns: func() bundle.Patterns { return *s.patterns.Load() },
+		GetRules:    func() *ignore.Rules { return s.engine.GetRules() }, GetRemovalAge: s.manager.options.GetRemovalAge,
+	})
+}
+
+// loadPatterns precedes each step, and starts a scan if the project's patterns for bundles have changed.
+func (s *session) loadPatterns(ctx context.Context) error {
+	patterns, err := s.bundles.GetPatterns(ctx, s.Project)
+	if err != nil {
+		return err
+	}
+	if previous := s.patterns.Swap(&patterns); previous != nil && !previous.Equal(patterns) {
+		s.engine.RequestScan()
+	}
+	return nil
+}
+
+// checkOutsideBundles refuses a remote directory that is, or would become, a bundle or a part of one. The folder
+// would sync its members one by one.
+func (f *Folder) checkOutsideBundles(ctx context.Context) error {
+	patterns, err := bundleview.New(f.peer.Namespace(), f.peer.Content(), f.peer.Retention()).GetPatterns(ctx, f.Project)
+	if err != nil && !errors.Is(err, errcode.CatchingUp) {
+		return err
+	}
+	isInBundle, err := f.peer.Namespace().IsInBundle(f.Project, f.RemotePath)
+	if f.RemotePath != "" && (isInBundle || slices.ContainsFunc(strings.Split(f.RemotePath, "/"), patterns.MatchName)) {
+		return errcode.Conflict.Errorf("remote path %.200q is a bundle or a part of one, which syncs only as a whole; add a directory that contains the bundle", f.RemotePath)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+)
+
+// fileSystem is the state of one mount.
+type fileSystem struct {
+	options Options
+	// startTime is the mtime of a directory that has never been listed.
+	startTime      time.Time
+	directoryTimes directoryTimes
+	// tasks owns the transfers. Closing it also ends every request to the peer.
+	tasks   *workqueue.Group
+	blocks  *lru.Cache[blockKey, *block]
+	listed  *entryCache
+	buffers sync.Pool // of *[blockSize]byte
+	// staleOpens holds the opens that returned ESTALE and that the kernel has not repeated yet.
+	staleOpens *lru.Cache[openKey, struct{}]
+
+	clientMutex sync.Mutex
+	// client is nil after a connection has failed.
+	client *client.Client
+}
+
+// Serve mounts the file system on the empty directory mountPoint, which it creates if necessary, and
+// calls onMounted. It returns once another program has unmounted it, or it has done so because ctx ended.
+func Serve(ctx context.Context, mountPoint string, options Options, onMounted func()) error {
+	mountPoint, err := prepareMountPoint(mountPoint)
+	if err != nil {
+		return err
+	}
+	blocks, blocksErr := lru.New[blockKey, *block](maxCachedBlockCount)
+	listed, listedErr := newEntryCache()
+	observations, observationsErr := lru.New[string, observation](maxDirectoryTimeCount)
+	staleOpens, err := lru.New[openKey, struct{}](maxStaleOpenCount)
+	if err := errors.Join(blocksErr, listedErr, observationsErr, err); err != nil {
+		return err
+	}
+	system := &fileSystem{options: options, startTime: time.Now(), tasks: workqueue.NewGroup(), blocks: blocks, listed: listed, staleOpens: staleOpens}
+	system.directoryTimes.observations = observations
+	defer system.disconnectClient()
+	system.tasks.Go(system.watchChanges)
+	root := &directoryNode{node{system: system, entry: apitype.Entry{Type: apitype.TypeDirectory}}}
+	server, err := fs.Mount(mountPoint, root, buildFUSEOptions(options.Logger))
+	if err != nil {
+		system.tasks.Close()
+		return fmt.Errorf("cannot mount on %s, which needs %s: %w", mountPoint, fuseRequirement, err)
+	}
+	onMounted()
+	return system.waitForUnmount(ctx, server, mountPoint)
+}
+
+func (s *fileSystem) waitForUnmount(ctx context.Context, server *fuse.Server, mountPoint string) error {
+	mountContext, cancel := context.WithCancel(ctx)
+	go func() { // After detachMount, this ends when the last open file is closed or the process exits.
+		defer cancel()
+		server.Wait()
+	}()
+	<-mountContext.Done()
+	s.tasks.Close()
+	if ctx.Err() == nil || server.Unmount() == nil {
+		return nil
+	}
+	if err := detachMount(mountPoint); err != nil {
+		return fmt.Errorf("unmount %s: %w", mountPoint, err)
+	}
+	return nil
+}
+
+func buildFUSEOptions(logger *slog.Logger) *fs.Options {
+	return &fs.Options{
+		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
+		RootStableAttr: &fs.StableAttr{Ino: fuse.FUSE_ROOT_ID},
+		MountOptions: fuse.MountOptions{
+			FsName: "pmesh", Name: "pmesh", Options: []string{"ro"},
+			MaxWrite:      blockSize, // It also bounds the size of a read.
+			DisableXAttrs: true, EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
+			Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		},
+	}
+}
+
+// prepareMountPoint returns the absolute path, without symlinks, of an empty directory.
+func prepareMountPoint(path string) (string, error) {
+	children, err := os.ReadDir(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		err = os.MkdirAll(path, 0o755)
+	case errors.Is(err, syscall.ENOTCONN):
+		err = fmt.Errorf(`%s is still mounted by a process that has ended; unmount it with "fusermount -u" or "umount"`, path)
+	case len(children) > 0:
+		err = fmt.Errorf("mount point %s is not empty, or is already mounted", path)
+	}
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}

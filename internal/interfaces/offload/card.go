@@ -1,0 +1,191 @@
+package offload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/uncached"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/offload/mhl"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+)
+
+// cardFile is a file or symlink of the card.
+type cardFile struct {
+	// name is the slash-separated relative path in Unicode form NFC.
+	name      string
+	localPath string
+	isSymlink bool
+	size      int64
+	modTime   time.Time
+
+	// hashedFile has the bytes that manifests describe under this name: the file itself, or the file of the card
+	// that a symlink leads to. It is nil for any other symlink.
+	hashedFile *cardFile
+	// records are the statements of earlier manifests about the file, and linkRecords those about symlinks to it.
+	records, linkRecords []mhl.Record
+	// digests and storedEntry are set once the stored file has been compared with the card.
+	digests     mhl.Digests
+	storedEntry apitype.Entry
+	hasMismatch bool
+	// isImported is set if this run saved the file.
+	isImported bool
+}
+
+// card is the result of one scan.
+type card struct {
+	files       []*cardFile
+	filesByName map[string]*cardFile
+	// directoryNames has parents first.
+	directoryNames []string
+	directoryTimes map[string]time.Time
+	skippedNames   []string
+	// peerNames has the peer directories, which are not saved.
+	peerNames []string
+}
+
+func checkCardExists(directory string) error {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return errcode.NotFound.Errorf("card directory %q does not exist", directory)
+	}
+	return nil
+}
+
+func scanCard(ctx context.Context, directory string) (*card, error) {
+	if err := checkCardExists(directory); err != nil {
+		return nil, err
+	}
+	if config.IsPeerDirectoryPath(directory) {
+		return nil, fmt.Errorf("skipped %q and saved nothing: %s", directory, localtree.PeerDirectoryReason)
+	}
+	scanned := &card{filesByName: map[string]*cardFile{}, directoryTimes: map[string]time.Time{}}
+	err := localtree.WalkDirectory(directory, "", func(localPath, name string, entry fs.DirEntry) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return scanned.addEntry(localPath, norm.NFC.String(name), entry)
+	})
+	if err == nil && len(scanned.files) == 0 && len(scanned.peerNames) > 0 {
+		err = fmt.Errorf("skipped %q and saved nothing: %s", scanned.peerNames[0], localtree.PeerDirectoryReason)
+	} else if err == nil && len(scanned.files) == 0 {
+		err = fmt.Errorf("card directory %q has no files; is the card mounted?", directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return scanned, scanned.resolveSymlinks(directory)
+}
+
+func (c *card) resolveSymlinks(directory string) error {
+	root, err := filepath.EvalSymlinks(directory)
+	for _, file := range c.files {
+		if !file.isSymlink {
+			file.hashedFile = file
+		} else if target, err := filepath.EvalSymlinks(file.localPath); err == nil {
+			if name, err := filepath.Rel(root, target); err == nil {
+				file.hashedFile = c.filesByName[norm.NFC.String(filepath.ToSlash(name))]
+			}
+		}
+	}
+	return err
+}
+
+func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
+	switch {
+	case entry.IsDir() && isSkippedDirectory(localPath, name):
+		c.skippedNames = append(c.skippedNames, name)
+		return fs.SkipDir
+	case entry.IsDir() && config.IsPeerDirectoryPath(localPath):
+		c.peerNames = append(c.peerNames, name)
+		return fs.SkipDir
+	case !mhl.IsEncodablePath(name):
+		return fmt.Errorf("name %+q has invalid UTF-8 or a control character, which a manifest cannot hold", name)
+	case entry.Type()&^(fs.ModeSymlink|fs.ModeDir) != 0:
+		return fmt.Errorf("%q is not a file, symlink or directory, so it cannot be saved", localPath)
+	}
+	info, err := entry.Info()
+	if err != nil {
+		return err
+	}
+	if _, isDirectory := c.directoryTimes[name]; isDirectory || c.filesByName[name] != nil {
+		return fmt.Errorf("%q has two entries whose names differ only in their Unicode form; rename one", filepath.Dir(localPath))
+	}
+	if entry.IsDir() {
+		c.directoryNames, c.directoryTimes[name] = append(c.directoryNames, name), info.ModTime()
+		return nil
+	}
+	file := &cardFile{name: name, localPath: localPath, isSymlink: entry.Type() == fs.ModeSymlink, size: info.Size(), modTime: info.ModTime()}
+	c.files, c.filesByName[name] = append(c.files, file), file
+	return nil
+}
+
+// isSkippedDirectory selects what an operating system maintains in the root of a volume. Those
+// directories that can hold deleted or recovered clips are skipped only if access is denied.
+func isSkippedDirectory(localPath, name string) bool {
+	switch name {
+	case ".Spotlight-V100", ".fseventsd", "System Volume Information":
+		return true
+	case ".Trashes", ".TemporaryItems", "$RECYCLE.BIN", "lost+found":
+		_, err := os.ReadDir(localPath)
+		return errors.Is(err, fs.ErrPermission)
+	}
+	return false
+}
+
+// isSkipped reports whether name is at or below a skipped system directory.
+func (c *card) isSkipped(name string) bool {
+	topName, _, _ := strings.Cut(name, "/")
+	return slices.Contains(c.skippedNames, topName)
+}
+
+// findChangedFile returns the name of a file of later that c lacks or has in another state, or "".
+func (c *card) findChangedFile(later *card) string {
+	for _, file := range later.files {
+		if earlier := c.filesByName[file.name]; earlier == nil || earlier.size != file.size || !earlier.modTime.Equal(file.modTime) {
+			return file.name
+		}
+	}
+	return ""
+}
+
+func (f *cardFile) openMember() (tarstream.Member, error) {
+	if f.isSymlink {
+		return localtree.OpenSymlink(f.localPath, f.name)
+	}
+	return localtree.OpenFile(f.localPath, f.name)
+}
+
+// openOnMedium is openMember past the page cache, which may still have the bytes of the import.
+func (f *cardFile) openOnMedium() (tarstream.Member, error) {
+	if f.isSymlink {
+		return f.openMember()
+	}
+	file, err := uncached.Open(f.localPath)
+	if err != nil {
+		return tarstream.Member{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return tarstream.Member{}, errors.Join(err, file.Close())
+	}
+	return tarstream.Member{Name: f.name, Size: info.Size(), Content: file}, nil
+}
+
+func sumSizes(files []*cardFile) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.size
+	}
+	return byteCount
+}

@@ -1,0 +1,78 @@
+package offload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/offload/mhl"
+)
+
+// declarePlaceholder keeps the peer's verdict for RemotePath unsafe until this run has succeeded. Otherwise the web page
+// would show the verdict of an earlier card with the same mount point, or one that precedes the last check of the card.
+func (j *job) declarePlaceholder(ctx context.Context) (err error) {
+	if err := checkCardExists(j.options.CardDirectory); err != nil {
+		return err
+	}
+	if j.source, err = filepath.Abs(j.options.CardDirectory); err != nil {
+		return err
+	}
+	declared, err := j.api.DeclareUpload(ctx, apitype.UploadDeclaration{Path: j.options.RemotePath, Source: j.source, CopyCount: j.options.CopyCount, Placeholder: true})
+	j.placeholderID = declared.ID
+	return err
+}
+
+// requireFile adds a stored file to the verdict. The peer saves one that this run did not save again, so that it
+// survives a delete that has yet to arrive.
+func (j *job) requireFile(name string, entry apitype.Entry, isSavedByThisRun bool) {
+	file := apitype.DeclaredFile{Path: name, Size: entry.Size, ModTime: entry.ModTime, Ref: entry.Ref, Generated: j.isGenerated(name)}
+	if isSavedByThisRun {
+		file.Claim = entry.Claim
+	}
+	j.requiredFiles[name] = file
+}
+
+// isGenerated reports whether an offload wrote the stored file: a manifest that the card lacks, or a chain file.
+func (j *job) isGenerated(name string) bool {
+	return j.card.filesByName[name] == nil || strings.HasSuffix("/"+name, "/"+mhl.ChainPath)
+}
+
+// waitForVerdict declares the upload only after all checks of the card have passed, so that no other client of the
+// peer can call a card safe that this command would not.
+func (j *job) waitForVerdict(ctx context.Context) error {
+	for _, file := range j.card.files {
+		if _, isReplacedChain := j.requiredFiles[file.name]; !isReplacedChain {
+			j.requireFile(file.name, file.storedEntry, file.isImported)
+		}
+	}
+	declared, err := j.api.DeclareUpload(ctx, apitype.UploadDeclaration{
+		Path: j.options.RemotePath, Source: j.source, CopyCount: j.options.CopyCount, Directories: j.card.directoryNames,
+		Files: slices.SortedFunc(maps.Values(j.requiredFiles), func(a, b apitype.DeclaredFile) int { return strings.Compare(a.Path, b.Path) }),
+	})
+	var verdict apitype.Verdict
+	if err == nil {
+		verdict, err = j.api.WaitForVerdict(ctx, declared.ID, true, func(verdict apitype.Verdict) { j.options.Observer.ReportCopies(verdict.Copies) })
+	}
+	if errors.Is(err, errcode.Conflict) {
+		return fmt.Errorf(`a file was replaced or deleted during the offload; see "pmesh history" and "pmesh conflicts": %w`, err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := j.checkCardUnchanged(ctx); err != nil {
+		return errors.Join(err, j.api.ForgetUpload(ctx, declared.ID))
+	}
+	if err := j.api.ForgetUpload(ctx, j.placeholderID); err != nil && !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	// The directory may have been renamed during the wait.
+	j.result.Manifest = verdict.Path + strings.TrimPrefix(j.result.Manifest, j.options.RemotePath)
+	j.result.SafeToErase, j.result.Copies = verdict.SafeToErase, verdict.Copies
+	return nil
+}

@@ -1,0 +1,31 @@
+package web_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestSpaceShowsOldVersionsAndAPendingPurgeThatCanBeCanceled(t *testing.T) {
+	_, founder, _ := startMembers(t)
+	for seed := range byte(2) {
+		founder.WriteFile("film/takes/"+markup, apitest.GenerateContent(seed, 2000))
+	}
+	page := openPage(t, founder, "Space")
+	page.waitForText("#view", "This device stores 4 kB for 1 current file (2 kB) and 1 old version (2 kB).")
+	page.runActions(chromedp.Click("#view td a"))
+	page.waitForText("#view", "Up one level", "takes")
+
+	_, err := founder.Purge(t.Context(), apitype.PurgeRequest{Path: "film/takes/" + markup, Confirm: true})
+	testutil.RequireNoError(t, err)
+	page.waitForText("#header", "peer0 has purged 2 versions (4 kB) of “film/takes/"+markup, "once it has run for 7 days more")
+	page.waitForText("#view", "Pending purges")
+	page.checkView("space")
+	page.activateControls("Keep the versions", "Keep on all devices")
+	page.waitForText("body", "1 device holds all of the versions")
+	testutil.RequireEqual(t, apitest.GenerateContent(1, 2000), founder.ReadFile("film/takes/"+markup))
+}

@@ -1,0 +1,269 @@
+package bundleview
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
+)
+
+// edit is a change of some members of a bundle.
+type edit struct {
+	*location
+	writer *content.Writer
+	// base, unless it is zero, is the version of the bundle in which the client saw the member.
+	base blob.Ref
+	// condition, unless it is nil, applies to the member in the listed version.
+	condition namespace.Condition
+	// apply changes draft, which starts as manifest.
+	apply func(manifest bundle.Manifest, draft bundle.Draft) error
+}
+
+// applyEdit saves the changed bundle as a new version, and returns its entry.
+// It changes the listed version, unless that has another member than e.base: the result is then concurrent with it.
+func (v *View) applyEdit(ctx context.Context, e edit) (saved namespace.Entry, err error) {
+	mutex := &v.editMutexes[int(e.bundle.Permanode[0])%len(v.editMutexes)]
+	mutex.Lock()
+	defer mutex.Unlock()
+	start, manifest, err := v.selectStart(ctx, e)
+	if err != nil {
+		return saved, err
+	}
+	draft := bundle.NewDraft(manifest)
+	if err := e.apply(manifest, draft); err != nil {
+		return saved, err
+	}
+	if _, err := v.fetchVersion(ctx, e.project, start, namespace.OpenOptions{}); err != nil {
+		return saved, err
+	}
+	value, err := bundle.WriteBundle(ctx, e.writer, draft.BuildManifest())
+	if err != nil {
+		return saved, err
+	}
+	return v.saveVersion(ctx, e.project, start.Path, value, getBase(start))
+}
+
+func getBase(entry namespace.Entry) namespace.Base {
+	return namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode, IsNone: entry.Claim.IsZero()}
+}
+
+func (v *View) selectStart(ctx context.Context, e edit) (start namespace.Entry, manifest bundle.Manifest, err error) {
+	if start, err = v.namespace.GetEntry(ctx, e.project, e.bundle.Path); err != nil {
+		return start, nil, err
+	}
+	if !start.Content.IsBundle() {
+		return start, nil, errcode.Conflict.Errorf("the bundle %.200q was replaced during the request", start.Path)
+	}
+	if manifest, err = v.fetchManifest(ctx, e.project, start, 0); err == nil {
+		err = checkCondition(e.condition, start, manifest, e.memberPath)
+	}
+	if err != nil || e.base.IsZero() || e.base == start.Claim {
+		return start, manifest, err
+	}
+	base, err := v.findVersion(ctx, e.project, start.Path, e.base)
+	if err != nil || !base.Content.IsBundle() {
+		return start, nil, cmp.Or(err, errcode.Conflict.Errorf("base %s is not in the history of the bundle %.200q", e.base, start.Path))
+	}
+	baseManifest, err := v.fetchManifest(ctx, e.project, base, 0)
+	listed, _ := manifest.FindMember(e.memberPath)
+	if seen, _ := baseManifest.FindMember(e.memberPath); seen == listed && slices.Equal(baseManifest.ListDescendants(e.memberPath), manifest.ListDescendants(e.memberPath)) {
+		return start, manifest, err
+	}
+	return base, baseManifest, err
+}
+
+// GetPutOptions returns the options with which a batch saves value, a bundle, on base.
+func GetPutOptions(value claim.Content, base namespace.Base) namespace.PutOptions {
+	return namespace.PutOptions{Base: base, ModTime: time.Unix(0, value.ModTime), Bundle: value.Bundle}
+}
+
+func (v *View) saveVersion(ctx context.Context, project claim.ProjectID, path string, value claim.Content, base namespace.Base) (namespace.Entry, error) {
+	return v.commitItem(ctx, project, func(batch *namespace.Batch) error {
+		return batch.AddTree(ctx, namespace.Destination{Path: path}, value.Root, GetPutOptions(value, base))
+	})
+}
+
+// commitItem writes a claim even if the bundle is unchanged, so that the save survives a concurrent delete.
+func (v *View) commitItem(ctx context.Context, project claim.ProjectID, addItem func(*namespace.Batch) error) (namespace.Entry, error) {
+	var result namespace.ItemResult
+	batch, err := v.namespace.NewBatch(ctx, project, namespace.BatchOptions{WriteUnchanged: true, OnResult: func(saved namespace.ItemResult) { result = saved }})
+	if err != nil {
+		return namespace.Entry{}, err
+	}
+	defer batch.Close()
+	if err = addItem(batch); err == nil {
+		_, err = batch.Commit(ctx)
+	}
+	return result.Entry, cmp.Or(err, result.Err)
+}
+
+// changeMembers is applyEdit for a change that adds no content.
+func (v *View) changeMembers(ctx context.Context, e edit) (blob.Ref, error) {
+	e.writer = v.content.NewWriter(e.project)
+	defer e.writer.Close()
+	saved, err := v.applyEdit(ctx, e)
+	return saved.Claim, err
+}
+
+func writeMember(ctx context.Context, writer *content.Writer, path string, source io.Reader, options namespace.PutOptions) (bundle.Member, error) {
+	root, err := writer.WriteFile(ctx, source)
+	if options.ModTime.IsZero() {
+		options.ModTime = time.Now()
+	}
+	return bundle.Member{Path: path, Content: claim.Content{
+		Root: root, IsSymlink: options.IsSymlink, IsExecutable: options.IsExecutable, ModTime: int64(options.ModTime.Sub(time.Unix(0, 0))),
+	}}, err
+}
+
+// PutFile is Namespace.PutFile. In a bundle it saves a new version of the bundle, and returns the member's entry.
+func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string, source io.Reader, options namespace.PutOptions) (namespace.Entry, error) {
+	at, err := v.findBundle(ctx, project, path, blob.Ref{})
+	switch {
+	case err != nil:
+		return namespace.Entry{}, err
+	case at == nil:
+		return v.namespace.PutFile(ctx, project, path, source, options)
+	case at.memberPath == "":
+		return namespace.Entry{}, newIsDirectoryError(at.getPath())
+	}
+	writer := v.content.NewWriter(project)
+	defer writer.Close()
+	member, err := writeMember(ctx, writer, at.memberPath, source, options)
+	if err != nil {
+		return namespace.Entry{}, err
+	}
+	saved, err := v.applyEdit(ctx, edit{at, writer, cmp.Or(options.Base.Claim, at.bundle.Claim), options.Condition, func(_ bundle.Manifest, draft bundle.Draft) error {
+		if existing, exists := draft[member.Path]; exists && options.IsExclusive && existing.Content.Root != member.Content.Root {
+			return errcode.Conflict.Errorf("path %.200q already has different content", at.getPath())
+		}
+		return draft.PutMember(member)
+	}})
+	saved.IsComplete = true
+	return describeMember(saved, member), err
+}
+
+// CreateDirectory is Namespace.CreateDirectoryIf.
+func (v *View) CreateDirectory(ctx context.Context, project claim.ProjectID, path string, condition namespace.Condition) (blob.Ref, error) {
+	at, err := v.findBundle(ctx, project, path, blob.Ref{})
+	if at == nil && err == nil {
+		return v.namespace.CreateDirectoryIf(ctx, project, path, condition)
+	}
+	if err != nil {
+		return blob.Ref{}, err
+	}
+	if at.memberPath == "" {
+		return blob.Ref{}, namespace.Precondition{Condition: condition}.CheckEntry(at.bundle)
+	}
+	manifest, err := v.fetchManifest(ctx, project, at.bundle, 0)
+	if err != nil {
+		return blob.Ref{}, err
+	}
+	if existing, _ := manifest.FindMember(at.memberPath); existing.IsDirectory {
+		return blob.Ref{}, checkCondition(condition, at.bundle, manifest, at.memberPath)
+	}
+	return v.changeMembers(ctx, edit{location: at, condition: condition, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
+		return draft.PutMember(bundle.Member{Path: at.memberPath, IsDirectory: true})
+	}})
+}
+
+// Delete is Namespace.Delete. Like a directory that has children, a bundle needs options.IsRecursive, unless
+// options.Base names its version.
+func (v *View) Delete(ctx context.Context, project claim.ProjectID, path string, options namespace.DeleteOptions) (blob.Ref, error) {
+	at, err := v.findBundle(ctx, project, path, blob.Ref{})
+	switch {
+	case err != nil:
+		return blob.Ref{}, err
+	case at == nil || (at.memberPath == "" && (options.IsRecursive || !options.Base.Claim.IsZero())):
+		return v.namespace.Delete(ctx, project, path, options)
+	case at.memberPath == "":
+		return blob.Ref{}, errcode.Conflict.Errorf("path %.200q is a bundle; deleting it needs the option recursive", at.getPath())
+	}
+	return v.changeMembers(ctx, edit{location: at, base: options.Base.Claim, condition: options.Expected.Condition, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
+		if !options.IsRecursive && len(manifest.ListDescendants(at.memberPath)) > 0 {
+			return errcode.Conflict.Errorf("directory %.200q is not empty; deleting it needs the option recursive", at.getPath())
+		}
+		draft.RemoveSubtree(at.memberPath)
+		return checkMember(manifest, at, namespace.Precondition{Claim: options.Expected.Claim, Permanode: options.Expected.Permanode})
+	}})
+}
+
+// Move is Namespace.Move. A member moves only within its bundle, and a bundle neither replaces nor is replaced,
+// except by its own conflict copy.
+func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string, options namespace.MoveOptions) (blob.Ref, error) {
+	from, fromErr := v.findBundle(ctx, sourceProject, source, blob.Ref{})
+	to, toErr := v.findBundle(ctx, destinationProject, destination, blob.Ref{})
+	if err := cmp.Or(fromErr, toErr); err != nil {
+		return blob.Ref{}, err
+	}
+	isFromMember, isToMember := from != nil && from.memberPath != "", to != nil && to.memberPath != ""
+	switch {
+	case isFromMember && isToMember && sourceProject == destinationProject && from.bundle.Path == to.bundle.Path:
+		return v.changeMembers(ctx, edit{location: from, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
+			if err := checkMember(manifest, from, options.Expected); err != nil {
+				return err
+			}
+			if _, exists := draft[to.memberPath]; exists && options.IsExclusive {
+				return errcode.Conflict.Errorf("destination %.200q already exists", destination)
+			}
+			return moveMembers(manifest, draft, from, to)
+		}})
+	case isFromMember || isToMember:
+		return blob.Ref{}, errcode.Invalid.Errorf("source %.200q and destination %.200q are not in the same bundle; copy the entry with get and put instead", source, destination)
+	case from != nil && to != nil && from.bundle.IsConflict && (from.bundle.RealName == to.bundle.Name || from.bundle.Path == to.bundle.Path):
+	case from != nil || to != nil:
+		if _, err := v.namespace.GetEntry(ctx, destinationProject, destination); err == nil {
+			return blob.Ref{}, errcode.Conflict.Errorf("destination %.200q already exists", destination)
+		}
+	}
+	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination, options)
+}
+
+// checkCondition checks a member of the bundle owner, which may be absent, against condition, which may be nil.
+func checkCondition(condition namespace.Condition, owner namespace.Entry, manifest bundle.Manifest, memberPath string) error {
+	if condition == nil {
+		return nil
+	}
+	if member, exists := manifest.FindMember(memberPath); exists {
+		return condition.CheckCurrent(new(describeMember(owner, member)))
+	}
+	return condition.CheckCurrent(nil)
+}
+
+// checkMember returns an error unless the member at a location exists and satisfies expected.
+func checkMember(manifest bundle.Manifest, at *location, expected namespace.Precondition) error {
+	member, err := requireMember(manifest, at)
+	if err != nil {
+		return err
+	}
+	return expected.CheckEntry(describeMember(at.bundle, member))
+}
+
+func moveMembers(manifest bundle.Manifest, draft bundle.Draft, from, to *location) error {
+	moved, err := requireMember(manifest, from)
+	if err != nil {
+		return err
+	}
+	if slashpath.Contains(from.memberPath, to.memberPath) {
+		return errcode.Invalid.Errorf("destination %.200q is the source %.200q or inside it", to.getPath(), from.getPath())
+	}
+	if _, exists := draft[to.memberPath]; exists && moved.IsDirectory {
+		return errcode.Conflict.Errorf("destination %.200q already exists", to.getPath())
+	}
+	draft.RemoveSubtree(from.memberPath)
+	for _, member := range append(bundle.Manifest{moved}, manifest.ListDescendants(from.memberPath)...) {
+		member.Path = to.memberPath + member.Path[len(from.memberPath):]
+		if err := draft.PutMember(member); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package bundleview
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
+)
+
+// maxCachedDirectoryCount bounds the memory of an import of many directories.
+const maxCachedDirectoryCount = 4096
+
+// ImportOptions describes the tree that an Import saves.
+type ImportOptions struct {
+	// Root is the directory that the tree is merged into.
+	Root string
+	// IsWhole means that the tree is a whole bundle, and replaces the members of the one at Root.
+	IsWhole bool
+}
+
+// Import collects the members of the bundles in a tree, and saves each bundle as one version at the end.
+// A bundle below the root is replaced as a whole. One that contains or is the root keeps its other members.
+// An Import is for one goroutine.
+type Import struct {
+	view     *View
+	project  claim.ProjectID
+	options  ImportOptions
+	patterns bundle.Patterns
+	// isCatchingUp is set if nothing can be read. Each bundle is then concurrent with those that arrive later.
+	isCatchingUp bool
+	writer       *content.Writer
+	bundles      map[string]*importedBundle
+	isPlain      map[string]bool
+
+	// unmatched has, for each of TaggedDirectories, the listed descendants that the tree has not had so far.
+	unmatched map[string]map[string]namespace.Entry
+
+	// TaggedDirectories has the paths that stay plain for ErrHasMetadata.
+	TaggedDirectories []string
+}
+
+type importedBundle struct {
+	path string
+	// listed is the bundle that was at path when the import reached it, and plain the directory. Both may be zero.
+	listed  namespace.Entry
+	plain   *PlainDirectory
+	isWhole bool
+	draft   bundle.Draft
+	// isRejected is set if a member is missing from draft.
+	isRejected bool
+}
+
+// StartImport returns an import. The caller adds the entries, calls Commit, and always calls Close.
+func (v *View) StartImport(ctx context.Context, project claim.ProjectID, options ImportOptions) (_ *Import, err error) {
+	if options.Root, err = namespace.NormalizePath(options.Root); err != nil {
+		return nil, err
+	}
+	patterns, err := v.GetPatterns(ctx, project)
+	if err != nil && !errors.Is(err, errcode.CatchingUp) {
+		return nil, err
+	}
+	return &Import{
+		view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil,
+		writer: v.content.NewWriter(project), bundles: map[string]*importedBundle{}, isPlain: map[string]bool{},
+		unmatched: map[string]map[string]namespace.Entry{},
+	}, nil
+}
+
+// Close releases the content of the bundles that were not committed.
+func (i *Import) Close() { i.writer.Close() }
+
+// AddDirectory adds the directory at path. If no bundle contains or is it, the caller saves it.
+func (i *Import) AddDirectory(ctx context.Context, path string) (isAdded bool, err error) {
+	if path, err = namespace.NormalizePath(path); err != nil {
+		return false, err
+	}
+	owner, err := i.findOwner(ctx, path)
+	if i.matchPath(path); owner == nil || owner.path == path {
+		return owner != nil, err
+	}
+	return true, owner.draft.PutMember(bundle.Member{Path: path[len(owner.path)+1:], IsDirectory: true})
+}
+
+// AddFile adds the bytes of source at path. If no bundle contains path, it reads nothing and the caller saves the file.
+func (i *Import) AddFile(ctx context.Context, path string, source io.Reader, options namespace.PutOptions) (isAdded bool, err error) {
+	if path, err = namespace.NormalizePath(path); err != nil {
+		return false, err
+	}
+	owner, err := i.findOwner(ctx, slashpath.GetParent(path))
+	if i.matchPath(path); owner == nil {
+		return false, err
+	}
+	member, err := writeMember(ctx, i.writer, path[len(owner.path)+1:], source, options)
+	if err != nil {
+		return false, err
+	}
+	return true, owner.draft.PutMember(member)
+}
+
+// RejectOwner keeps the bundle that contains or is path, if there is one, from being saved, because the entry at path is missing.
+func (i *Import) RejectOwner(ctx context.Context, path string) error {
+	path, err := namespace.NormalizePath(path)
+	owner := i.bundles[path]
+	if owner == nil && err == nil {
+		owner, err = i.findOwner(ctx, slashpath.GetParent(path))
+	}
+	if owner != nil {
+		owner.isRejected = true
+	}
+	maps.DeleteFunc(i.unmatched, func(directory string, _ map[string]namespace.Entry) bool {
+		return slashpath.Contains(directory, path)
+	})
+	return err
+}
+
+// DropRejected passes each bundle of RejectOwner to onDropped, with the members that were added. It must precede Commit.
+func (i *Import) DropRejected(onDropped func(path string, members bundle.Manifest)) {
+	for _, path := range slices.Sorted(maps.Keys(i.bundles)) {
+		if imported := i.bundles[path]; imported.isRejected {
+			onDropped(path, imported.draft.BuildManifest())
+			delete(i.bundles, path)
+		}
+	}
+}
+
+// findOwner returns the outermost bundle that contains or is the directory at path, or nil.
+func (i *Import) findOwner(ctx context.Context, path string) (*importedBundle, error) {
+	if owner := i.bundles[path]; owner != nil || path == "" || i.isPlain[path] {
+		return owner, nil
+	}
+	owner, err := i.findOwner(ctx, slashpath.GetParent(path))
+	if owner != nil || err != nil {
+		return owner, err
+	}
+	if owner, err = i.startBundle(ctx, path); owner != nil {
+		i.bundles[path] = owner
+	} else if err == nil {
+		if len(i.isPlain) == maxCachedDirectoryCount {
+			clear(i.isPlain)
+		}
+		i.isPlain[path] = true
+	}
+	return owner, err
+}
+
+// startBundle returns nil if the directory at path is to be saved file by file.
+func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundle, err error) {
+	started := &importedBundle{path: path, draft: bundle.Draft{}}
+	isRoot, isAboveRoot := path == i.options.Root, len(path) < len(i.options.Root)
+	started.isWhole = !isAboveRoot && (!isRoot || i.options.IsWhole)
+	var listed namespace.Entry
+	if !i.isCatchingUp {
+		if listed, err = i.view.namespace.GetEntry(ctx, i.project, path); err != nil && !errors.Is(err, errcode.NotFound) {
+			return nil, err
+		}
+	}
+	_, name := slashpath.Split(path)
+	switch {
+	case listed.Content.IsBundle():
+		started.listed = listed
+		return started, nil
+	case isAboveRoot || !i.patterns.MatchName(name) || slices.Contains(i.TaggedDirectories, path):
+		return nil, nil
+	case listed.Path == "":
+		started.isWhole = true
+		return started, nil
+	case listed.Type != apitype.TypeDirectory || !started.isWhole:
+		return nil, nil
+	}
+	directory, descendants, err := i.view.ListPlainEntries(ctx, i.project, path)
+	if errors.Is(err, ErrHasMetadata) {
+		i.TaggedDirectories, i.unmatched[path] = append(i.TaggedDirectories, path), map[string]namespace.Entry{}
+		return nil, i.view.namespace.Walk(ctx, i.project, path, func(entry namespace.Entry) error {
+			if entry.Path != path {
+				i.unmatched[path][entry.Path] = entry
+			}
+			return nil
+		})
+	}
+	if err == nil {
+		started.plain, err = i.view.NewPlainDirectory(ctx, i.project, directory, descendants)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return started, nil
+}
+
+// Commit saves the bundles, and passes the entry of each to onSaved.
+func (i *Import) Commit(ctx context.Context, onSaved func(namespace.Entry)) error {
+	for _, path := range slices.Sorted(maps.Keys(i.bundles)) {
+		saved, err := i.saveBundle(ctx, i.bundles[path])
+		if err != nil {
+			return err
+		}
+		onSaved(saved)
+	}
+	return i.deleteUnmatched(ctx)
+}
+
+// matchPath keeps the entry at path, and its ancestors, in a directory that stays plain.
+func (i *Import) matchPath(path string) {
+	for _, entries := range i.unmatched {
+		for ancestor := path; ancestor != ""; ancestor = slashpath.GetParent(ancestor) {
+			delete(entries, ancestor)
+		}
+	}
+}
+
+// deleteUnmatched makes each directory that stays plain equal to the saved one. It leaves the conflict
+// copies, and what has changed since the import began.
+func (i *Import) deleteUnmatched(ctx context.Context) error {
+	for _, entries := range i.unmatched {
+		for _, path := range slices.Backward(slices.Sorted(maps.Keys(entries))) {
+			options := namespace.DeleteOptions{}
+			if entry := entries[path]; entry.IsConflict {
+				continue
+			} else if entry.Type != apitype.TypeDirectory {
+				options.Base = getBase(entry)
+			}
+			if _, err := i.view.namespace.Delete(ctx, i.project, path, options); err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Conflict) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (namespace.Entry, error) {
+	added := imported.draft.BuildManifest()
+	if !imported.isWhole {
+		at := &location{project: i.project, bundle: imported.listed}
+		return i.view.applyEdit(ctx, edit{location: at, writer: i.writer, apply: func(_ bundle.Manifest, draft bundle.Draft) (err error) {
+			for index := 0; index < len(added) && err == nil; index++ {
+				err = draft.PutMember(added[index])
+			}
+			return err
+		}})
+	}
+	value, err := bundle.WriteBundle(ctx, i.writer, added)
+	switch {
+	case err != nil:
+		return namespace.Entry{}, err
+	case imported.plain != nil:
+		return i.view.ConvertDirectory(ctx, i.project, i.writer, imported.plain, value)
+	}
+	return i.view.saveVersion(ctx, i.project, imported.path, value, getBase(imported.listed))
+}

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// RevocationOptions select a device to revoke and which of its admissions stay in force. By default all
+// known ones do. The admission that leads to the revoking device always does.
+type RevocationOptions struct {
+	Device claim.DeviceID
+	// Since, if set, also revokes the devices that Device admitted at or after that time.
+	Since time.Time
+	// IsRecursive also revokes all devices that Device admitted.
+	IsRecursive bool
+	// RemovedMember, if set, also ends the admissions that Device issued for that member.
+	RemovedMember string
+	// TrustedPurges holds the purges by Device that stay in force if Since is set. Otherwise all do.
+	TrustedPurges map[blob.Ref]bool
+}
+
+// BuildRevocation returns the claim body that revokes a device, if this device is entitled to.
+func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (claim.Body, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	target, err := c.findOtherDevice(options.Device)
+	if err != nil {
+		return claim.Body{}, err
+	}
+	authority, err := c.selectAuthority()
+	if err != nil {
+		return claim.Body{}, err
+	}
+	for _, g := range target.grants {
+		if !authority.canRevoke(g) && (g.isInForce() || !target.isMember()) {
+			return claim.Body{}, errcode.Invalid.Errorf("device %q belongs to member %q: this device is not an administrator, "+
+				"so it can only revoke devices of member %q", g.DeviceName, g.MemberName, authority.MemberName)
+		}
+	}
+	retained := c.listCopySettingsBefore(options.Device, options.Since)
+	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.Since.IsZero() || options.TrustedPurges[id] })...)
+	for _, g := range c.orderedGrants {
+		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.MemberName != options.RemovedMember && g.isBefore(options.Since))) {
+			retained = append(retained, g.ref)
+		}
+	}
+	return c.buildBody(now.UnixNano(), encodeRevocation(authority.ref, options.Device, retained)), nil
+}
+
+// PreviewRevocation returns the results that ListDevices and ListPartlyRevokedDevices would have after this
+// device has signed body, a result of BuildRevocation.
+func (c *Catalog) PreviewRevocation(body claim.Body) (devices, partlyRevoked []Device) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target := claim.DeviceID(body.Operations[0].Permanode)
+	proposed, _ := decodeRevocation(&claim.Claim{Body: body, Author: c.self.id})
+	revocations := c.revocationsByTarget[target]
+	c.revocationsByTarget[target] = append(slices.Clip(revocations), proposed)
+	c.evaluateGrants()
+	devices, partlyRevoked = c.listDevicesLocked(), c.listPartlyRevokedLocked()
+	c.revocationsByTarget[target] = revocations
+	c.evaluateGrants()
+	return devices, partlyRevoked
+}
+
+func (c *Catalog) findOtherDevice(id claim.DeviceID) (*device, error) {
+	switch found := c.devices[id]; {
+	case found == nil || len(found.grants) == 0:
+		return nil, errcode.NotFound.Errorf("device %s was never admitted", id)
+	case found == c.self:
+		return nil, errcode.Invalid.Errorf("device %q is this device: run the command on another one", found.grants[0].DeviceName)
+	default:
+		return found, nil
+	}
+}
+
+// descendsFrom reports whether ancestor is g or one of its ancestors.
+func (g *grant) descendsFrom(ancestor *grant) bool {
+	return g != nil && (g == ancestor || g.parent.descendsFrom(ancestor))
+}
+
+// isBefore reports whether the claim is dated before cutoff. The zero time is after every claim.
+func (o origin) isBefore(cutoff time.Time) bool {
+	return cutoff.IsZero() || time.Unix(0, o.timestamp).Before(cutoff)
+}

@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// BuildSubscriptions returns the claim bodies that set their author's subscription to the projects with
+// the given normalized names. It returns one body unless they exceed the size of a claim.
+func (c *Catalog) BuildSubscriptions(names []string, mode Mode, now time.Time) []claim.Body {
+	return c.packOperations(encodeSubscriptions(names, mode), now)
+}
+
+func (c *Catalog) packOperations(operations []claim.Operation, now time.Time) []claim.Body {
+	const maxOperationBytes = claim.MaxSize - 1024
+	var bodies []claim.Body
+	timestamp, size := c.selectTimestamp(now), maxOperationBytes
+	for _, operation := range operations {
+		if size += claim.EstimateSize(operation); size > maxOperationBytes {
+			bodies, size = append(bodies, c.buildBody(timestamp)), claim.EstimateSize(operation)
+		}
+		last := &bodies[len(bodies)-1]
+		last.Operations = append(last.Operations, operation)
+	}
+	return bodies
+}
+
+// BuildKeepAll returns the claim body that makes its author keep every project, present or future,
+// until a later subscription to one project overrides it there.
+func (c *Catalog) BuildKeepAll(now time.Time) claim.Body {
+	return c.buildBody(c.selectTimestamp(now), claim.Operation{Key: keyKeepAll, Value: []byte{}})
+}
+
+// selectTimestamp returns a timestamp above that of every known subscription of this device, so a
+// change takes effect even after the clock was set back.
+func (c *Catalog) selectTimestamp(now time.Time) int64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return max(now.UnixNano(), c.latestOwnTimestamp+1)
+}

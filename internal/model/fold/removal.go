@@ -1,0 +1,117 @@
+package fold
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// KeyDeletedWith is the register in which the delete of a file records the tags and attributes that it saw,
+// as 8 bytes of HashMetadata each. It affects no listing.
+const KeyDeletedWith claim.Key = "deleted_with"
+
+const metadataHashSize = 8
+
+// isRemoval reports whether an operation is a member's delete or untag. It is false for the tombstones of a
+// revert, and in format version 1, whose deletes record no metadata.
+func isRemoval(c *claim.Claim, operation *claim.Operation) bool {
+	return operation.Value == nil && len(operation.Repeats) == 0 && !c.IsVersion1
+}
+
+// mayHaveLostRemoval is false if the only head names no claim, as after the restore of a deleted file.
+func (r *register) mayHaveLostRemoval() bool {
+	return r.hasRemovals && (r.countHeads() > 1 || (r.hasHeads() && r.inline[0].ancestry != nil))
+}
+
+func (n *node) mayHaveLostDelete() bool {
+	return n.content.mayHaveLostRemoval() || (n.content.hasRemovals && !n.content.hasHeads() && n.movedContent.hasHeads())
+}
+
+func (n *node) mayHaveUnseenMetadata() bool {
+	if !n.content.hasRemovals || n.metadataCount == 0 || n.isListed() || n.movedTo.hasHeads() {
+		return false
+	}
+	difference := n.metadataDigest
+	for hash := range slices.Chunk(n.deletedWith.getPrimaryValue(), metadataHashSize) {
+		difference ^= binary.BigEndian.Uint64(hash)
+	}
+	return difference != 0
+}
+
+// EncodeMetadataHashes returns the value of KeyDeletedWith for the present tags and attributes of permanode.
+func (v *View) EncodeMetadataHashes(permanode blob.Ref) []byte {
+	value := []byte{}
+	for key, primary := range v.ScanMetadata(permanode) {
+		value = binary.BigEndian.AppendUint64(value, HashMetadata(key, primary.Value))
+	}
+	return value
+}
+
+// FindUnseenMetadata returns a tag or attribute of a deleted file that none of its deletes saw.
+func (v *View) FindUnseenMetadata(permanode blob.Ref) (key claim.Key, head Head, isFound bool) {
+	if !v.loadNode(permanode).mayHaveUnseenMetadata() {
+		return key, head, false
+	}
+	isSeen := map[uint64]bool{}
+	for _, record := range v.ListHeads(permanode, KeyDeletedWith) {
+		for hash := range slices.Chunk(record.Value, metadataHashSize) {
+			isSeen[binary.BigEndian.Uint64(hash)] = true
+		}
+	}
+	for key, primary := range v.ScanMetadata(permanode) {
+		// A revert repeats a value that the file had before its delete.
+		if !isSeen[HashMetadata(key, primary.Value)] && !primary.IsRepeat {
+			return key, primary.Head, true
+		}
+	}
+	return key, head, false
+}
+
+// ListLostRemovals returns the tombstones on a content or tag register that a concurrent change has overridden,
+// and that no resolution has superseded. A listed value descends from such a change, which the tombstone's author
+// had not seen, and which replaced or moved a value that the author had seen.
+func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones []Head) {
+	r, isContent := v.loadRegister(registerID{permanode: permanode, key: key}), key == claim.KeyContent
+	if !r.mayHaveLostRemoval() && (!isContent || !v.loadNode(permanode).mayHaveLostDelete()) {
+		return nil
+	}
+	history, isSuperseded := v.ListOperations(permanode, key), map[blob.Ref]bool{}
+	operations := make(map[blob.Ref]Operation, len(history))
+	for _, operation := range history {
+		operations[operation.Claim] = operation
+		for _, claimRef := range operation.Supersedes {
+			isSuperseded[claimRef] = true
+		}
+	}
+	listed := v.ListHeads(permanode, key)
+	if len(listed) == 0 {
+		listed = v.ListVersions(permanode)
+		for _, move := range v.ListOperations(permanode, claim.KeyMovedContent) {
+			operations[move.Claim] = Operation{Supersedes: move.Repeats}
+		}
+	}
+	successors := map[blob.Ref][]blob.Ref{}
+	for ancestor := range ComputeClosure(ListClaims(listed...), func(ref blob.Ref) []blob.Ref { return new(operations[ref]).ListParents() }) {
+		for _, replaced := range operations[ancestor].Supersedes {
+			if len(operations[ancestor].Repeats) == 0 {
+				successors[replaced] = append(successors[replaced], ancestor)
+			}
+		}
+	}
+	for _, operation := range history {
+		if operation.Value != nil || len(operation.Repeats) > 0 || isSuperseded[operation.Claim] {
+			continue
+		}
+		seen := ComputeClosure(operation.Supersedes, func(ref blob.Ref) []blob.Ref { return operations[ref].Supersedes })
+		for claimRef := range seen {
+			if slices.ContainsFunc(successors[claimRef], func(successor blob.Ref) bool { return !seen.Contains(successor) }) {
+				tombstones = append(tombstones, operation.Head)
+				break
+			}
+		}
+	}
+	slices.SortFunc(tombstones, func(a, b Head) int { return b.Compare(&a) })
+	return tombstones
+}

@@ -1,0 +1,217 @@
+package mergegraph
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+const (
+	// maxStepCount bounds the versions that one call merges, including those of bases.
+	maxStepCount = 20_000
+	// maxBaseDepth bounds the nesting of bases without a record. Each level holds one result in memory.
+	maxBaseDepth = 64
+	// maxCachedSize bounds the bytes of the bases that one call caches.
+	maxCachedSize = 64 << 20
+	// maxPairedCount is the number of listed versions of which ListBases also considers each pair.
+	maxPairedCount = 8
+)
+
+// The reasons for which ancestry prevents a merge.
+var (
+	ErrMissingClaim = errors.New("a version supersedes a claim that has not arrived")
+	ErrDiscarded    = errors.New("one version descends from a version that the other discarded")
+	ErrUnrelated    = errors.New("the versions have no common ancestor")
+	errWorkLimit    = fmt.Errorf("the merge needs more than %d steps, %d levels of bases or %d inputs", maxStepCount, maxBaseDepth, claim.MaxMergeInputCount)
+)
+
+// Contents reads and merges the bytes of versions.
+type Contents interface {
+	ReadVersion(version fold.Head) ([]byte, error)
+	// MergeTexts is a deterministic three-way merge. first is the side with the greater rank.
+	MergeTexts(base, first, second []byte) ([]byte, error)
+}
+
+// Result is the outcome of Merge.
+type Result struct {
+	Data []byte
+	// Inputs are the versions that Data combines, primary first.
+	Inputs []fold.Head
+	// IsNew reports that Data differs from at least one input.
+	IsNew bool
+	// Err is the reason why the first omitted version was omitted, or nil.
+	Err error
+}
+
+// side is a version, or the result of merging several.
+type side struct {
+	// ancestors includes the versions themselves. discarded has what they supersede without descending from it.
+	ancestors, discarded fold.ClaimSet
+}
+
+type computation struct {
+	*Graph
+	contents                     Contents
+	bases                        map[string][]byte
+	cachedSize, stepCount, depth int
+}
+
+// Merge merges the versions with the given claims in rank order, each against the nearest common ancestor of
+// it and the result so far. It omits each version that cannot be merged.
+func (g *Graph) Merge(claims []blob.Ref, contents Contents) Result {
+	return (&computation{Graph: g, contents: contents, bases: map[string][]byte{}}).mergeVersions(claims)
+}
+
+func (c *computation) mergeVersions(claims []blob.Ref) (result Result) {
+	var versions []fold.Head
+	for _, claimRef := range claims {
+		if operation := c.operations[claimRef]; operation != nil {
+			versions = append(versions, operation.Head)
+		} else {
+			result.Err = ErrMissingClaim
+		}
+	}
+	merged := side{ancestors: fold.ClaimSet{}, discarded: fold.ClaimSet{}}
+	for _, version := range sortByRank(versions) {
+		if err := c.addVersion(&result, merged, version); err != nil && result.Err == nil {
+			result.Err = err
+		}
+	}
+	return result
+}
+
+// addVersion changes result and merged, which describes it, only if it returns nil.
+func (c *computation) addVersion(result *Result, merged side, version fold.Head) error {
+	if c.stepCount++; c.stepCount > maxStepCount || c.depth > maxBaseDepth || len(result.Inputs) == claim.MaxMergeInputCount {
+		return errWorkLimit
+	}
+	next, err := c.computeSide(version.Claim)
+	if err != nil {
+		return err
+	}
+	if len(intersectSets(merged.discarded, next.ancestors))+len(intersectSets(next.discarded, merged.ancestors)) > 0 {
+		return ErrDiscarded
+	}
+	var base []byte
+	if len(result.Inputs) > 0 {
+		if base, err = c.getBase(c.findNearest(intersectSets(merged.ancestors, next.ancestors))); err != nil {
+			return err
+		}
+	}
+	data, err := c.contents.ReadVersion(version)
+	isDifferent := len(result.Inputs) > 0 && !bytes.Equal(result.Data, data)
+	if err == nil && isDifferent {
+		data, err = c.contents.MergeTexts(base, result.Data, data)
+	}
+	if err != nil {
+		return err
+	}
+	result.Data, result.Inputs, result.IsNew = data, append(result.Inputs, version), result.IsNew || isDifferent
+	maps.Copy(merged.ancestors, next.ancestors)
+	maps.Copy(merged.discarded, next.discarded)
+	return nil
+}
+
+func (g *Graph) computeSide(claimRef blob.Ref) (side, error) {
+	named, isComplete := g.computeClosure(listNamedClaims, claimRef)
+	if !isComplete {
+		return side{}, ErrMissingClaim
+	}
+	ancestors, _ := g.computeClosure((*fold.Operation).ListParents, claimRef)
+	// A revert does not discard the versions that it repeats in its other claims.
+	var repeated []blob.Ref
+	for ancestor := range ancestors {
+		if operation := g.operations[ancestor]; len(operation.Repeats) > 0 && len(g.repeated[getCommandID(operation)]) > len(operation.Repeats) {
+			repeated = append(repeated, g.repeated[getCommandID(operation)]...)
+		}
+	}
+	kept, _ := g.computeClosure((*fold.Operation).ListParents, repeated...)
+	maps.DeleteFunc(named, func(other blob.Ref, _ struct{}) bool { return ancestors.Contains(other) || kept.Contains(other) })
+	return side{ancestors: ancestors, discarded: named}, nil
+}
+
+// getBase is computeBase with a cache.
+func (c *computation) getBase(nearest []blob.Ref) ([]byte, error) {
+	var key []byte
+	for _, claimRef := range nearest {
+		key = append(key, claimRef[:]...)
+	}
+	if base, isCached := c.bases[string(key)]; isCached {
+		return base, nil
+	}
+	base, err := c.computeBase(nearest)
+	if err != nil {
+		return nil, err
+	}
+	if c.cachedSize += len(base); c.cachedSize > maxCachedSize {
+		c.bases, c.cachedSize = map[string][]byte{}, len(base)
+	}
+	c.bases[string(key)] = base
+	return base, nil
+}
+
+// computeBase returns the merge of all the sorted claims in nearest. A record of exactly those has that
+// merge already, which ends the recursion for members who edit concurrently again and again.
+func (c *computation) computeBase(nearest []blob.Ref) ([]byte, error) {
+	if len(nearest) == 0 {
+		return nil, ErrUnrelated
+	}
+	if index := slices.IndexFunc(c.records, func(record fold.Head) bool { return slices.Equal(record.Inputs, nearest) }); index >= 0 {
+		if base, err := c.contents.ReadVersion(c.records[index]); err == nil {
+			return base, nil
+		}
+	}
+	c.depth++
+	result := c.mergeVersions(nearest)
+	c.depth--
+	return result.Data, result.Err
+}
+
+// IsExecutable returns the executable bit of the merge of inputs: theirs if they agree, or else the one that differs from their base.
+func (g *Graph) IsExecutable(inputs []fold.Head) bool {
+	isExecutable := inputs[0].Content().IsExecutable
+	index := slices.IndexFunc(inputs, func(input fold.Head) bool { return input.Content().IsExecutable != isExecutable })
+	if index < 0 {
+		return isExecutable
+	}
+	first, _ := g.computeClosure((*fold.Operation).ListParents, inputs[0].Claim)
+	second, _ := g.computeClosure((*fold.Operation).ListParents, inputs[index].Claim)
+	var bases []fold.Head
+	for _, claimRef := range g.findNearest(intersectSets(first, second)) {
+		bases = append(bases, g.operations[claimRef].Head)
+	}
+	if len(bases) == 0 {
+		return isExecutable
+	}
+	return !g.IsExecutable(sortByRank(bases))
+}
+
+// readRecorder is a Contents in which all versions are equal. It collects the claims that are read.
+type readRecorder fold.ClaimSet
+
+func (r readRecorder) ReadVersion(version fold.Head) ([]byte, error) {
+	r[version.Claim] = struct{}{}
+	return nil, nil
+}
+
+func (readRecorder) MergeTexts(_, first, _ []byte) ([]byte, error) { return first, nil }
+
+// ListBases returns the claims of the versions and records whose bytes a merge of a file's listed versions
+// reads, including the heads. It also covers recomputing each listed merge, and merges that omit some versions.
+func (g *Graph) ListBases(versions []fold.Head) []blob.Ref {
+	reads := readRecorder{}
+	g.Merge(fold.ListClaims(versions...), reads)
+	for index, version := range versions {
+		g.Merge(fold.ListClaims(version), reads)
+		for other := 0; other < index && index < maxPairedCount; other++ {
+			g.Merge(fold.ListClaims(versions[other], version), reads)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(reads), blob.Ref.Compare)
+}

@@ -1,0 +1,124 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// OnDemandTimeout is how long a read without OpenOptions.Wait waits for content that nothing but
+// a read fetches: that of a followed project or an evicted file.
+const OnDemandTimeout = 30 * time.Second
+
+// OpenFile opens a version of the file at path. The error is errcode.Incomplete if its tree is not
+// complete in time and no other version was allowed. The caller closes the file.
+func (n *Namespace) OpenFile(ctx context.Context, project claim.ProjectID, path string, options OpenOptions) (*File, error) {
+	entry, err := n.GetEntry(ctx, project, path)
+	if !options.Version.IsZero() && (err != nil || entry.Claim != options.Version) {
+		err = n.runQuery(ctx, project, path, func(r *resolver, path string) error {
+			found, err := r.requireRevision(path, options.Version)
+			if err == nil {
+				entry = r.describeItem(&item{version: found.toVersion(), path: path, realName: found.owner.Name})
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	options.AllowPrevious = options.AllowPrevious && options.Version.IsZero()
+	return n.OpenEntry(ctx, project, entry, options)
+}
+
+// OpenEntry is OpenFile for the version that entry describes. It ignores options.Version.
+func (n *Namespace) OpenEntry(ctx context.Context, project claim.ProjectID, entry Entry, options OpenOptions) (*File, error) {
+	if entry.Type == apitype.TypeDirectory {
+		return nil, newIsDirectoryError(entry.Path)
+	}
+	file, err := n.openTree(project, entry)
+	if !errors.Is(err, errcode.Incomplete) {
+		return file, err
+	}
+	if root := entry.Content.Root; options.AllowPartial && !entry.Content.IsUnsupported && !entry.IsMerged {
+		if isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, root); err != nil {
+			return nil, err
+		} else if isOnDemand {
+			entry.IsComplete = false
+			return &File{Reader: n.options.Content.OpenIncompleteTree(project, root), Entry: entry}, nil
+		}
+	}
+	if err = n.fetchTree(ctx, project, entry, options.Wait); err == nil {
+		return n.openTree(project, entry)
+	}
+	if options.AllowPrevious && (errors.Is(err, errcode.Incomplete) || errors.Is(err, errcode.DiskFull)) {
+		return n.openPrevious(project, entry)
+	}
+	return nil, err
+}
+
+func newIsDirectoryError(path string) error {
+	return errcode.Conflict.Errorf("path %.200q is a directory", path)
+}
+
+func (n *Namespace) openTree(project claim.ProjectID, entry Entry) (*File, error) {
+	reader, err := n.options.Content.OpenTree(project, entry.Content.Root)
+	if err != nil {
+		return nil, err
+	}
+	entry.IsComplete = true
+	return &File{Reader: reader, Entry: entry}, nil
+}
+
+// fetchTree gives an incomplete tree the priority of a reader, and waits for it up to timeout.
+func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entry Entry, timeout time.Duration) error {
+	if entry.Content.IsUnsupported {
+		return errcode.Incomplete.Errorf("the content of %.200q was %w; upgrade this device", entry.Path, claim.ErrLaterVersion)
+	}
+	isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, entry.Content.Root)
+	if err != nil {
+		return err
+	}
+	if timeout == 0 && isOnDemand {
+		timeout = OnDemandTimeout
+	}
+	if entry.IsMerged && n.options.RequestMergeResult != nil {
+		n.options.RequestMergeResult(project, entry.Permanode, entry.Claim)
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := n.options.Syncer.FetchTree(fetchContext, project, entry.Content.Root); err == nil || fetchContext.Err() == nil {
+		return err
+	}
+	return cmp.Or(ctx.Err(), n.options.Retention.NewIncompleteError(project, entry.Claim, entry.Content.Root, fmt.Sprintf("the content of %.200q", entry.Path)))
+}
+
+// openPrevious opens the newest complete version of the listed files that share the real name of entry.
+// It never returns a deleted file.
+func (n *Namespace) openPrevious(project claim.ProjectID, entry Entry) (file *File, err error) {
+	err = n.readSnapshot(project, func(r *resolver) error {
+		_, group := r.findGroup(slashpath.Join(slashpath.GetParent(entry.Path), entry.RealName))
+		_, files := partitionChildren(group)
+		currentClaim := entry.Claim
+		for _, candidate := range r.listRevisions(files) {
+			if candidate.Value == nil {
+				continue
+			}
+			entry.setVersion(&candidate.Head)
+			if file, err = n.openTree(project, entry); err == nil {
+				file.IsPrevious = candidate.Claim != currentClaim
+			}
+			if !errors.Is(err, errcode.Incomplete) {
+				return err
+			}
+		}
+		return errcode.Incomplete.Errorf("the content of %.200q is incomplete on this peer, and so is every previous version", entry.Path)
+	})
+	return file, err
+}

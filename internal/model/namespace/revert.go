@@ -1,0 +1,211 @@
+package namespace
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// reversion gives registers the heads that they would have without the reverted operations. An operation
+// is reverted if a window covers it, if it only repeats reverted operations, or if it repeats a merge with a
+// reverted input. The windows include those of earlier reverts, so the order in which devices
+// are reverted does not matter.
+type reversion struct {
+	*resolver
+	windows []revertWindow
+	// prunedCount counts the files that stay as they are, because the version to bring back is pruned.
+	prunedCount int
+}
+
+// RevertDevice writes claims that undo the edits, adds, deletes, moves and metadata changes whose
+// author is device and whose write time is since or later. A since before 1970 covers every write time.
+// It keeps what other devices wrote, also on top of those changes. ChangedCount counts the undone
+// changes, one for each permanode of a claim.
+func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, device claim.DeviceID, since time.Time) (Summary, error) {
+	if err := n.options.Syncer.WaitUntilReady(ctx, project); err != nil {
+		return Summary{}, err
+	}
+	requested := revertWindow{device: device, since: convertTime(since), until: math.MaxInt64}
+	if requested.since < 0 {
+		requested.since = math.MinInt64
+	}
+	return n.runCommand(ctx, project, []string{""}, func(p *plan) error {
+		records := slices.DeleteFunc(n.listRevertRecords(p.resolver), func(record revertRecord) bool { return requested.coversHead(&record.head) })
+		r := reversion{resolver: p.resolver, windows: append(listWindows(records), requested)}
+		err := n.visitRevertedRegisters(ctx, &r, requested, func(changes []registerChange) error {
+			isCounted := map[blob.Ref]bool{}
+			for _, change := range changes {
+				p.applyChange(change)
+				isCounted[change.permanode] = true
+			}
+			p.summary.ChangedCount += len(isCounted)
+			return p.err
+		})
+		if p.summary.PurgedCount = r.prunedCount; err == nil {
+			p.recordRevert(requested, n.isRevoked(device), records)
+		}
+		return err
+	})
+}
+
+// ReadClaim returns a stored claim.
+func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
+	data, err := n.options.Store.Read(ref)
+	if err != nil {
+		return nil, err
+	}
+	return claim.DecodeWithRef(data, ref)
+}
+
+// visitRevertedRegisters calls visit, for each claim in window, with the changes that its registers still need.
+func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, window revertWindow, visit func([]registerChange) error) error {
+	isVisited := map[registerID]bool{}
+	for _, claimRef := range window.scanClaims(r.view) {
+		reverted, err := n.ReadClaim(claimRef)
+		if err != nil {
+			return err
+		}
+		var changes []registerChange
+		for _, operation := range reverted.Operations {
+			keys := []claim.Key{operation.Key}
+			if operation.Key == claim.KeyContent {
+				keys = append(keys, claim.KeyMovedContent) // Another device's move may repeat the version.
+			}
+			for _, key := range keys {
+				if id := (registerID{permanode: operation.Permanode, key: key}); !isVisited[id] && id.permanode != getRecordsPermanode() {
+					isVisited[id] = true
+					if change := r.computeChange(id); len(change.repeated)+len(change.superseded) > 0 {
+						changes = append(changes, change)
+					}
+				}
+			}
+		}
+		if err := cmp.Or(visit(changes), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// registerChange is what a revert writes to one register.
+type registerChange struct {
+	registerID
+	// repeated has the values that only reverted operations superseded, primary first. If there are none
+	// and superseded is not empty, it has the greatest head that stays.
+	repeated []fold.Head
+	// superseded has the reverted heads.
+	superseded []fold.Head
+}
+
+func (r *reversion) computeChange(id registerID) registerChange {
+	if id.key == claim.KeyMerge {
+		return r.computeMergeChange(id)
+	}
+	operations := r.view.ListOperations(id.permanode, id.key)
+	sources := operations
+	if id.key == claim.KeyMovedContent && len(operations) > 0 {
+		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
+	}
+	isReverted := r.findRevertedClaims(sources)
+	for index := range operations {
+		// A repeat does not descend from what it discards, so it does not replace what that superseded.
+		if operation := &operations[index]; len(operation.Repeats) > 0 {
+			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
+		}
+	}
+	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
+	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
+	expected = slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) })
+	hasEarlierValue := len(expected) > 0
+	expected = slices.DeleteFunc(expected, func(head fold.Head) bool {
+		return id.key == claim.KeyContent && r.view.IsPurged(id.permanode, id.key, &head)
+	})
+	if hasEarlierValue && len(expected) == 0 {
+		r.prunedCount++
+		return registerChange{registerID: id}
+	}
+	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
+	for _, head := range r.view.ListHeads(id.permanode, id.key) {
+		if isHead[head.Claim] = true; isReverted[head.Claim] {
+			change.superseded = append(change.superseded, head)
+		}
+	}
+	for _, head := range expected {
+		if !isHead[head.Claim] {
+			change.repeated = append(change.repeated, head)
+		}
+	}
+	if id.key == claim.KeyContent && len(change.repeated) > 1 {
+		// The inputs of a merge come back as that merge.
+		records := slices.DeleteFunc(slices.Clone(r.view.ListHeads(id.permanode, claim.KeyMerge)), func(record fold.Head) bool { return r.isCovered(&record) })
+		change.repeated = fold.ApplyMerges(change.repeated, records)
+	}
+	if index := slices.IndexFunc(expected, func(head fold.Head) bool { return isHead[head.Claim] }); index >= 0 && len(change.repeated) == 0 && len(change.superseded) > 0 {
+		change.repeated = expected[index : index+1]
+	}
+	if id.key == claim.KeyLocation && len(change.repeated) == 0 {
+		// A reverted device created the permanode. It keeps a location for its history and for others' additions.
+		change.superseded = nil
+	}
+	return change
+}
+
+func (r *reversion) isCovered(head *fold.Head) bool {
+	return slices.ContainsFunc(r.windows, func(window revertWindow) bool { return window.coversHead(head) })
+}
+
+func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref]bool {
+	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
+	var pending []blob.Ref
+	for _, operation := range operations {
+		if r.isCovered(&operation.Head) {
+			pending = append(pending, operation.Claim)
+		}
+		for _, source := range operation.Repeats {
+			repeaters[source] = append(repeaters[source], operation.Claim)
+			unrevertedCounts[operation.Claim]++
+		}
+	}
+	for _, repeater := range listRepeatedMerges(operations) {
+		unrevertedCounts[repeater] = 1
+	}
+	for index := 0; index < len(pending); index++ {
+		if source := pending[index]; !isReverted[source] {
+			isReverted[source] = true
+			for _, repeater := range repeaters[source] {
+				if unrevertedCounts[repeater]--; unrevertedCounts[repeater] == 0 {
+					pending = append(pending, repeater)
+				}
+			}
+		}
+	}
+	return isReverted
+}
+
+// applyChange supersedes the reverted heads last, so that an interrupted revert can be run again. A repeat
+// keeps its rank, so it does not displace what another device has saved since.
+func (p *plan) applyChange(change registerChange) {
+	if len(change.repeated) == 0 {
+		// Naming a head as repeated makes the tombstone count as reverted, unlike a member's delete. A later
+		// revert can then bring back a version that the heads superseded and that had not arrived yet.
+		tombstone := newOperation(change.permanode, change.key, nil, change.superseded)
+		tombstone.Repeats = fold.ListClaims(change.superseded[:1]...)
+		p.addOperations(tombstone)
+		p.exceedHeads(change.superseded...)
+	}
+	for index := range slices.Backward(change.repeated) {
+		kept := change.repeated[index : index+1]
+		superseded := kept
+		if index == 0 {
+			superseded = slices.Concat(kept, change.superseded)
+		}
+		p.addOperations(repeatHeads(change.permanode, change.key, kept, superseded))
+		p.exceedHeads(superseded...)
+	}
+}

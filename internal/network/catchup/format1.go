@@ -1,0 +1,59 @@
+package catchup
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// The files of a format 1 peer directory that the state file replaces.
+const (
+	// caughtUpFileName lists the ids of the caught-up projects, one a line.
+	caughtUpFileName = "caught-up"
+	// writeTokenFileName holds the token of the writes made while catching up. It becomes the incarnation.
+	writeTokenFileName    = "early-write-token"
+	subscriptionsFileName = "subscriptions.json"
+)
+
+// readFormat1State returns a new state if none of the files exists. Like format 1, it ignores damaged content.
+func readFormat1State(peerDirectory string) (state, error) {
+	var errs []error
+	readFile := func(name string) []byte {
+		data, err := os.ReadFile(filepath.Join(peerDirectory, name))
+		if !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, err)
+		}
+		return data
+	}
+	migrated := newState()
+	if token := readFile(writeTokenFileName); len(token) == len(Incarnation{}) && Incarnation(token) != (Incarnation{}) {
+		migrated.Incarnation = Incarnation(token)
+	}
+	for line := range strings.Lines(string(readFile(caughtUpFileName))) {
+		if id, err := blob.ParseRef(line); err == nil {
+			migrated.Projects[claim.ProjectID(id)] = projectState{Reconciled: migrated.Incarnation}
+		}
+	}
+	if json.Unmarshal(readFile(subscriptionsFileName), &migrated.Subscriptions) != nil || migrated.Subscriptions.validate() != nil {
+		migrated.Subscriptions = Subscriptions{}
+	}
+	return migrated, errors.Join(errs...)
+}
+
+// removeFormat1Files durably removes those of the named files that exist.
+func removeFormat1Files(peerDirectory string, names ...string) (err error) {
+	for _, name := range names {
+		path := filepath.Join(peerDirectory, name)
+		if _, statErr := os.Lstat(path); !errors.Is(statErr, fs.ErrNotExist) {
+			err = errors.Join(err, atomicfile.Remove(path))
+		}
+	}
+	return err
+}

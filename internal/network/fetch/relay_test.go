@@ -1,0 +1,31 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+)
+
+func TestRequestIsNotRepeatedThroughTheSameRelay(t *testing.T) {
+	for name, isShared := range map[string]bool{"one relay": true, "two relays": false} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+				project, data := storeOnTwoOfThree(mesh)
+				receiver, fastRelay, slowRelay := mesh.Nodes[2], claim.DeviceID{1}, claim.DeviceID{2}
+				if isShared {
+					slowRelay = fastRelay
+				}
+				mesh.SetConditions(mesh.Nodes[0], receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: largeFileSize, Relay: fastRelay})
+				mesh.SetConditions(mesh.Nodes[1], receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: largeFileSize / 48, Relay: slowRelay})
+				receiver.Start()
+				receiver.WaitForFile(30*time.Second, project, "clip", data)
+				mesh.Advance(10 * time.Second)
+				if isRepeated := receiver.ReceivedBytes() > largeFileSize*11/10; isRepeated == isShared {
+					t.Fatalf("received %d bytes for a file of %d", receiver.ReceivedBytes(), largeFileSize)
+				}
+			})
+		})
+	}
+}

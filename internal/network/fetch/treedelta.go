@@ -1,0 +1,271 @@
+package fetch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/network/delta"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/compression"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+const (
+	// maxDeltaBlobCount bounds the new and the replaced blobs of a section.
+	maxDeltaBlobCount = 1024
+	// maxConcurrentDeltaCount bounds the encodings, the urgent decodings and the others, each of which may hold
+	// several times delta.MaxInputSize.
+	maxConcurrentDeltaCount = 2
+	maxCachedDeltaCount     = 32
+	// A tree delta has one section for nodes and one for chunks.
+	nodeSection, chunkSection, sectionCount = 0, 1, 2
+)
+
+var (
+	// deltaMarker starts the body of a reply that holds a tree delta as its second item. It is an empty blob,
+	// which no tree has. By itself it says that the source has the root blob but offers no delta.
+	deltaMarker = make([]byte, blobHeaderSize)
+
+	errNoDelta = errors.New("the tree is not available as a delta")
+)
+
+// IsDelta reports whether the body of a reply, or the content of a claim, is a delta rather than blobs.
+func IsDelta(body []byte) bool { return bytes.HasPrefix(body, deltaMarker) }
+
+// deltaState bounds and shares the work on deltas.
+type deltaState struct {
+	encodeSemaphore, decodeSemaphore, urgentDecodeSemaphore chan struct{}
+
+	mutex sync.Mutex
+	// recent lists the last encodings, oldest first.
+	recent []*cachedDelta
+}
+
+func newDeltaState() *deltaState {
+	newSemaphore := func() chan struct{} { return make(chan struct{}, maxConcurrentDeltaCount) }
+	return &deltaState{encodeSemaphore: newSemaphore(), decodeSemaphore: newSemaphore(), urgentDecodeSemaphore: newSemaphore()}
+}
+
+type cachedDelta struct {
+	root, base tree.Root
+	getBody    func() ([]byte, error)
+}
+
+// getDelta returns a reply's body with the blobs that root has beyond base, or nil. All requesters share one encoding.
+func (f *Fetcher) getDelta(root, base tree.Root) []byte {
+	d := f.deltas
+	d.mutex.Lock()
+	index := slices.IndexFunc(d.recent, func(cached *cachedDelta) bool { return cached.root == root && cached.base == base })
+	if index < 0 {
+		getBody := sync.OnceValues(func() ([]byte, error) { return f.encodeTreeDelta(root, base) })
+		d.recent = append(slices.Delete(d.recent, 0, max(0, len(d.recent)+1-maxCachedDeltaCount)), &cachedDelta{root, base, getBody})
+		index = len(d.recent) - 1
+	}
+	entry := d.recent[index]
+	d.mutex.Unlock()
+	body, err := entry.getBody()
+	if err != nil && !errors.Is(err, delta.ErrTooLarge) {
+		// An absent blob may arrive.
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.recent = slices.DeleteFunc(d.recent, func(cached *cachedDelta) bool { return cached == entry })
+	}
+	return body
+}
+
+// treeDifference holds, for each section and in file order, the blobs that only one of two trees has.
+type treeDifference struct{ added, replaced [sectionCount][]tree.Root }
+
+// compareTrees descends only into the subtrees that differ, so its cost follows the change and not the file's size.
+func (f *Fetcher) compareTrees(root, base tree.Root) (difference treeDifference, err error) {
+	levels, results := [2][]tree.Root{{root}, {base}}, [2]*[sectionCount][]tree.Root{&difference.added, &difference.replaced}
+	for depth := int(max(root.Depth, base.Depth)); depth >= 0; depth-- {
+		levels = [2][]tree.Root{subtractRoots(levels[0], levels[1]), subtractRoots(levels[1], levels[0])}
+		section := chunkSection
+		if depth > 0 {
+			section = nodeSection
+		}
+		for side, level := range levels {
+			if len(level) == 0 || int(level[0].Depth) < depth {
+				continue
+			}
+			if results[side][section] = append(results[side][section], level...); len(results[side][section]) > maxDeltaBlobCount {
+				return difference, delta.ErrTooLarge
+			}
+			if depth == 0 && sumSizes(level) > delta.MaxInputSize {
+				return difference, delta.ErrTooLarge
+			} else if depth == 0 {
+				continue
+			}
+			if levels[side], err = f.readChildren(level); err != nil {
+				return difference, err
+			}
+		}
+	}
+	return difference, nil
+}
+
+func subtractRoots(roots, others []tree.Root) []tree.Root {
+	isOther := make(map[tree.Root]bool, len(others))
+	for _, other := range others {
+		isOther[other] = true
+	}
+	return slices.DeleteFunc(slices.Clone(roots), func(root tree.Root) bool { return isOther[root] })
+}
+
+func sumSizes(roots []tree.Root) (total int64) {
+	for _, root := range roots {
+		total += root.Size
+	}
+	return total
+}
+
+// encodeTreeDelta returns delta.ErrTooLarge if the delta would exceed maxUrgentSize.
+func (f *Fetcher) encodeTreeDelta(root, base tree.Root) ([]byte, error) {
+	f.deltas.encodeSemaphore <- struct{}{}
+	defer func() { <-f.deltas.encodeSemaphore }()
+	difference, err := f.compareTrees(root, base)
+	if err != nil {
+		return nil, err
+	}
+	var item []byte
+	for index := range sectionCount {
+		section := deltaSection{baseRefs: tree.ListRefs(difference.replaced[index])}
+		baseData, _, err := f.concatenateBlobs(section.baseRefs)
+		if err != nil {
+			return nil, err
+		}
+		var targetData []byte
+		if targetData, section.sizes, err = f.concatenateBlobs(tree.ListRefs(difference.added[index])); err != nil {
+			return nil, err
+		}
+		if section.encoded, err = delta.Encode(baseData, targetData, maxUrgentSize); err != nil {
+			return nil, err
+		}
+		item = section.appendTo(item)
+	}
+	if len(item) > maxUrgentSize {
+		return nil, delta.ErrTooLarge
+	}
+	return append(binary.BigEndian.AppendUint32(slices.Clone(deltaMarker), uint32(len(item))), item...), nil
+}
+
+// concatenateBlobs reads stored blobs of at most delta.MaxInputSize bytes in all.
+func (f *Fetcher) concatenateBlobs(refs []blob.Ref) (data []byte, sizes []int, err error) {
+	parts, totalSize := make([][]byte, len(refs)), 0
+	for index, ref := range refs {
+		if parts[index], err = f.options.Store.Read(ref); err != nil {
+			return nil, nil, err
+		}
+		if sizes, totalSize = append(sizes, len(parts[index])), totalSize+len(parts[index]); totalSize > delta.MaxInputSize {
+			return nil, nil, delta.ErrTooLarge
+		}
+	}
+	if len(parts) == 1 {
+		return parts[0], sizes, nil
+	}
+	return slices.Concat(parts...), sizes, nil
+}
+
+// deltaSection is a delta from the concatenated blobs baseRefs to new blobs of the given sizes.
+type deltaSection struct {
+	baseRefs []blob.Ref
+	sizes    []int
+	encoded  []byte
+}
+
+func (s deltaSection) appendTo(item []byte) []byte {
+	item = binary.AppendUvarint(item, uint64(len(s.baseRefs)))
+	for _, ref := range s.baseRefs {
+		item = append(item, ref[:]...)
+	}
+	item = binary.AppendUvarint(item, uint64(len(s.sizes)))
+	for _, size := range s.sizes {
+		item = binary.AppendUvarint(item, uint64(size))
+	}
+	return codec.AppendBytes(item, s.encoded)
+}
+
+// readDeltaSection accepts new blobs of at most maxSize bytes in all.
+func readDeltaSection(decoder *codec.Decoder, maxSize int64) deltaSection {
+	section := deltaSection{baseRefs: make([]blob.Ref, decoder.ReadBounded(maxDeltaBlobCount))}
+	for index := range section.baseRefs {
+		section.baseRefs[index] = decoder.ReadRef()
+	}
+	section.sizes = make([]int, decoder.ReadBounded(maxDeltaBlobCount))
+	for index := range section.sizes {
+		size := decoder.ReadBounded(maxSize)
+		section.sizes[index], maxSize = int(size), maxSize-size
+	}
+	section.encoded = decoder.ReadBytes()
+	return section
+}
+
+// decodeTreeDelta returns the verified records of each section of a body for which IsDelta holds. The error is
+// errNoDelta if body has no delta or a blob of its base is absent, and otherwise errUnrequestedBytes.
+func (f *Fetcher) decodeTreeDelta(root tree.Root, body []byte) (records []store.Record, err error) {
+	items, err := readReplyBlobs(body)
+	if err == nil && len(items) == 1 {
+		return nil, errNoDelta
+	} else if err != nil || len(items) != 2 || items[1].IsCompressed || len(items[1].Data) > maxUrgentSize {
+		return nil, errUnrequestedBytes
+	}
+	decoder := codec.NewDecoder(items[1].Data)
+	sections := []deltaSection{readDeltaSection(decoder, maxDeltaBlobCount*maxNodeSize), readDeltaSection(decoder, min(root.Size, delta.MaxInputSize))}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
+	}
+	var received []compression.Payload
+	for _, section := range sections {
+		baseData, _, err := f.concatenateBlobs(section.baseRefs)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errNoDelta, err)
+		}
+		targetSize := 0
+		for _, size := range section.sizes {
+			targetSize += size
+		}
+		target, err := delta.Decode(baseData, section.encoded, targetSize)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
+		}
+		for _, size := range section.sizes {
+			received, target = append(received, compression.Payload{Data: target[:size:size]}), target[size:]
+		}
+	}
+	blobs, err := f.hashBlobs(received, 2*delta.MaxInputSize)
+	if err != nil {
+		return nil, err
+	}
+	return listReachableRecords(root, blobs)
+}
+
+// listReachableRecords returns the plain blobs, parents first. It fails unless they include root and each other one
+// is a child of one of them. It takes ownership of blobs.
+func listReachableRecords(root tree.Root, blobs map[blob.Ref]store.Record) (records []store.Record, err error) {
+	for pending := []tree.Root{root}; len(pending) > 0; pending = pending[1:] {
+		record, ok := blobs[pending[0].Ref]
+		if !ok {
+			continue
+		}
+		delete(blobs, pending[0].Ref)
+		if records = append(records, record); pending[0].Depth == 0 {
+			continue
+		}
+		children, err := tree.DecodeNode(pending[0], record.Data)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %v", errUnrequestedBytes, err) //nolint:errorlint // Its class would declare the tree malformed.
+		}
+		pending = append(pending, children...)
+	}
+	if len(records) == 0 || len(blobs) > 0 {
+		return nil, errUnrequestedBytes
+	}
+	return records, nil
+}

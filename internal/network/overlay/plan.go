@@ -1,0 +1,130 @@
+package overlay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// Plan is what the caller of ComputePlan has to do.
+type Plan struct {
+	// Neighbors holds the connected devices to use.
+	Neighbors map[Neighbor]bool
+	// Dials lists the devices to dial now. The caller reports each end with FinishDial.
+	Dials []claim.DeviceID
+	// NextUpdate is when to compute a plan again if nothing else changes. Zero means never.
+	NextUpdate time.Time
+}
+
+// ComputePlan selects the neighbors and starts the dials that are due at now.
+func (s *Selector) ComputePlan(now time.Time) Plan {
+	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
+	builder.absentCount = s.countAbsent()
+	for ring := range s.iterateRings {
+		builder.addRing(ring)
+	}
+	for neighbor, expiry := range s.leases {
+		if builder.isDue(expiry) {
+			delete(s.leases, neighbor)
+		} else {
+			builder.addRing(ring{project: neighbor.Project, successors: []*candidate{s.getCandidate(neighbor.Device)}})
+		}
+	}
+	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
+	for _, dial := range builder.dueDials {
+		if s.dialCount >= maxNearDialCount || (dial.priority >= nearRank && s.dialCount >= maxFarDialCount) {
+			break
+		}
+		if member := dial.member; !member.isDialing {
+			if member.attempts == nil {
+				member.attempts = &attemptHistory{firstStart: now}
+				builder.scheduleUpdate(now.Add(slowDialDelay))
+			}
+			member.isDialing, member.isHinted, member.attempts.isExpedited, member.attempts.lastStart = true, false, false, now
+			s.dialCount++
+			builder.Dials = append(builder.Dials, member.device)
+		}
+	}
+	return builder.Plan
+}
+
+type dueDial struct {
+	member *candidate
+	// priority is lower for a more urgent dial.
+	priority int
+}
+
+type planBuilder struct {
+	Plan
+	now      time.Time
+	dueDials []dueDial
+	// absentCount is the number of devices that share the budget of dials.
+	absentCount int
+}
+
+func (b *planBuilder) scheduleUpdate(deadline time.Time) {
+	if b.NextUpdate.IsZero() || deadline.Before(b.NextUpdate) {
+		b.NextUpdate = deadline
+	}
+}
+
+// isDue reports whether deadline has passed, and otherwise schedules an update for it.
+func (b *planBuilder) isDue(deadline time.Time) bool {
+	if b.now.Before(deadline) {
+		b.scheduleUpdate(deadline)
+		return false
+	}
+	return true
+}
+
+// addRing selects the first connected successor and finds the due dials before it. Each skipped
+// successor allows one more first dial in parallel, so the search widens exponentially. Once the first
+// successor has had slowDialDelay, the recent devices are dialed out of turn.
+func (b *planBuilder) addRing(ring ring) {
+	connectedIndex := ring.findFirstConnected()
+	isClosed := connectedIndex < len(ring.successors)
+	if isClosed {
+		b.Neighbors[Neighbor{Project: ring.project, Device: ring.successors[connectedIndex].device}] = true
+	}
+	firstDialBudget := 1
+	for rank, member := range ring.successors[:connectedIndex] {
+		switch {
+		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
+			firstDialBudget = max(0, firstDialBudget-1)
+			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})
+		case firstDialBudget == 0:
+			if member.isHinted && !isClosed && ring.successors[0].hasFailed() {
+				b.dueDials = append(b.dueDials, dueDial{member, nearRank})
+			}
+		case member.attempts == nil:
+			firstDialBudget--
+			b.addDial(member, rank)
+		case member.isDialing && !member.hasFailed() && !b.isDue(member.attempts.lastStart.Add(slowDialDelay)):
+			firstDialBudget--
+		default:
+			firstDialBudget++
+			if !member.isDialing && (member.isHinted || b.isDue(member.computeRetryTime(rank, b.absentCount))) {
+				b.addDial(member, rank)
+			}
+		}
+	}
+}
+
+// isOverdue reports whether the first dial of member started at least slowDialDelay ago.
+func (b *planBuilder) isOverdue(member *candidate) bool {
+	return member.attempts != nil && b.isDue(member.attempts.firstStart.Add(slowDialDelay))
+}
+
+// addDial orders far dials so that every device gets a first dial before any is retried.
+func (b *planBuilder) addDial(member *candidate, rank int) {
+	const retryPenalty = 1 << 20
+	switch {
+	case member.isHinted || (member.isRecent && member.hasFailed() && member.attempts.isExpedited):
+		rank = min(rank, nearRank)
+	case rank >= nearRank && member.hasFailed():
+		rank += retryPenalty
+	}
+	b.dueDials = append(b.dueDials, dueDial{member, rank})
+}

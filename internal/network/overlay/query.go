@@ -1,0 +1,30 @@
+package overlay
+
+import "github.com/permanode-mesh/pmesh/internal/model/claim"
+
+// HasPendingNeighbor reports whether a ring or lease of project has a device for which isDone returns false,
+// and that is selected or may still be, because no dial to it has failed.
+func (s *Selector) HasPendingNeighbor(project claim.ProjectID, isDone func(claim.DeviceID) bool) bool {
+	isPending := func(member *candidate) bool { return !member.hasFailed() && !isDone(member.device) }
+	for _, ring := range s.rings[project] {
+		for _, member := range ring.successors[:min(ring.findFirstConnected()+1, len(ring.successors))] {
+			if isPending(member) {
+				return true
+			}
+		}
+	}
+	for neighbor := range s.leases {
+		if neighbor.Project == project && isPending(s.getCandidate(neighbor.Device)) {
+			return true
+		}
+	}
+	return false
+}
+
+// CountSkipped returns the most successors that a ring of project passes over before its first connected one.
+func (s *Selector) CountSkipped(project claim.ProjectID) (count int) {
+	for _, ring := range s.rings[project] {
+		count = max(count, ring.findFirstConnected())
+	}
+	return count
+}

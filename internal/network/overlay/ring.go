@@ -1,0 +1,100 @@
+// Package overlay selects a peer's neighbors: for each group of devices, the first reachable
+// successor on each of three hash rings. It opens no sockets and reads no clock.
+package overlay
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// RingCount is the number of hash rings.
+const RingCount = 3
+
+// computePosition returns the position of device on a ring. It does not depend on the project, so
+// projects with common subscribers share links.
+func computePosition(ringIndex int, device claim.DeviceID) uint64 {
+	digest := sha256.Sum256(append([]byte{byte(ringIndex)}, device[:]...))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// Group is a set of devices among which the local device needs neighbors for Project.
+type Group struct {
+	Project claim.ProjectID
+	Devices []claim.DeviceID
+	// NeedsOneNeighbor selects a neighbor on the first ring only.
+	NeedsOneNeighbor bool
+}
+
+// ring is the other devices of one group, in clockwise order from the local device.
+type ring struct {
+	project    claim.ProjectID
+	successors []*candidate
+}
+
+// RemoveProject removes the groups of project.
+func (s *Selector) RemoveProject(project claim.ProjectID) { delete(s.rings, project) }
+
+// SetGroups replaces the groups of the projects that occur in groups. The reachability of each device is retained.
+func (s *Selector) SetGroups(groups []Group) {
+	for _, group := range groups {
+		s.RemoveProject(group.Project)
+	}
+	for _, group := range groups {
+		members := make([]*candidate, 0, len(group.Devices))
+		for _, device := range group.Devices {
+			if device != s.self {
+				members = append(members, s.getCandidate(device))
+			}
+		}
+		for ringIndex := range RingCount {
+			successors := slices.Clone(members)
+			slices.SortFunc(successors, func(a, b *candidate) int {
+				return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex])
+			})
+			s.rings[group.Project] = append(s.rings[group.Project], s.separateHubs(ring{project: group.Project, successors: successors}, ringIndex, group.NeedsOneNeighbor)...)
+			if group.NeedsOneNeighbor {
+				break
+			}
+		}
+	}
+}
+
+func (s *Selector) iterateRings(yield func(ring) bool) {
+	for _, rings := range s.rings {
+		for _, ring := range rings {
+			if !yield(ring) {
+				return
+			}
+		}
+	}
+}
+
+// SelectSuccessors returns the distinct first successors of self among devices, which do not include self, on all rings.
+func SelectSuccessors(self claim.DeviceID, devices []claim.DeviceID) (successors []claim.DeviceID) {
+	for ringIndex := 0; ringIndex < RingCount && len(devices) > 0; ringIndex++ {
+		origin := computePosition(ringIndex, self)
+		first := slices.MinFunc(devices, func(a, b claim.DeviceID) int {
+			return cmp.Compare(computePosition(ringIndex, a)-origin, computePosition(ringIndex, b)-origin)
+		})
+		if !slices.Contains(successors, first) {
+			successors = append(successors, first)
+		}
+	}
+	return successors
+}
+
+func (s *Selector) getCandidate(device claim.DeviceID) *candidate {
+	member := s.candidates[device]
+	if member == nil {
+		member = &candidate{device: device}
+		for ringIndex := range RingCount {
+			member.distances[ringIndex] = computePosition(ringIndex, device) - computePosition(ringIndex, s.self)
+		}
+		s.candidates[device] = member
+	}
+	return member
+}

@@ -1,0 +1,162 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+const (
+	// slowDialDelay is how long a ring waits for a dial before it also dials later successors.
+	slowDialDelay = 400 * time.Millisecond
+	// nearRank is the number of leading successors of a ring whose dials have priority. They alone
+	// merge the sides of a healed partition.
+	nearRank = 2
+	// The bounds on concurrent dials, for near and for other successors.
+	maxNearDialCount = 512
+	maxFarDialCount  = 24
+)
+
+// candidate is the reachability of one device.
+type candidate struct {
+	device    claim.DeviceID
+	distances [RingCount]uint64
+	// attempts is nil while the device is connected or has not been dialed since.
+	attempts    *attemptHistory
+	isConnected bool
+	isDialing   bool
+	isHinted    bool
+	isHub       bool
+	// isRecent is set while Selector.recent lists the device.
+	isRecent bool
+}
+
+type attemptHistory struct {
+	firstStart, lastStart time.Time
+	// lastFailure is zero until a dial has failed.
+	lastFailure time.Time
+	// isExpedited shortens the delay before the next dial of a near or recent device.
+	isExpedited bool
+}
+
+func (c *candidate) hasFailed() bool { return c.attempts != nil && !c.attempts.lastFailure.IsZero() }
+
+// Neighbor is a device that is selected for a project.
+type Neighbor struct {
+	Project claim.ProjectID
+	Device  claim.DeviceID
+}
+
+// Selector is the state machine of neighbor selection. It is not safe for concurrent use.
+//
+// Every successor before the first connected one is retried for as long as it is skipped. So each
+// side of a partition closes its own rings, and the sides merge after a heal without being told.
+type Selector struct {
+	self       claim.DeviceID
+	candidates map[claim.DeviceID]*candidate
+	rings      map[claim.ProjectID][]ring
+	// recent lists the devices whose links closed last, the latest first.
+	recent []*candidate
+	// leases holds the expiry of each neighbor that is needed apart from the rings.
+	leases    map[Neighbor]time.Time
+	dialCount int
+	// hubs is sorted.
+	hubs []claim.DeviceID
+	// absent holds the absent devices, and some that no longer are.
+	absent map[*candidate]bool
+}
+
+// NewSelector returns the selector of the device self.
+func NewSelector(self claim.DeviceID) *Selector {
+	return &Selector{
+		self: self, absent: map[*candidate]bool{},
+		candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{},
+	}
+}
+
+// AddLease selects neighbor until expiry, whatever its ring positions.
+func (s *Selector) AddLease(neighbor Neighbor, expiry time.Time) {
+	if neighbor.Device != s.self {
+		s.leases[neighbor] = expiry
+	}
+}
+
+// RenewLease sets the expiry of the lease of neighbor, if it has one.
+func (s *Selector) RenewLease(neighbor Neighbor, expiry time.Time) {
+	if _, ok := s.leases[neighbor]; ok {
+		s.leases[neighbor] = expiry
+	}
+}
+
+// MarkConnected records that a link to device is open.
+func (s *Selector) MarkConnected(device claim.DeviceID) {
+	member := s.getCandidate(device)
+	if member.isAbsent() { // A long partition may have healed.
+		for other := range s.absent {
+			if other.isAbsent() {
+				other.attempts.isExpedited = true
+			}
+		}
+	}
+	member.isConnected, member.isHinted, member.attempts = true, false, nil
+}
+
+// MarkDisconnected records that the last link to device has closed. After a failure the device is
+// treated as after a failed dial.
+func (s *Selector) MarkDisconnected(device claim.DeviceID, isFailure bool, now time.Time) {
+	member := s.getCandidate(device)
+	member.isConnected, member.isHinted = false, false
+	s.addRecent(member)
+	if isFailure {
+		member.attempts = &attemptHistory{firstStart: now, lastStart: now, lastFailure: now}
+	}
+}
+
+// FinishDial records the end of a dial. It failed unless MarkConnected was called meanwhile.
+func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
+	member := s.getCandidate(device)
+	member.isDialing = false
+	s.dialCount--
+	if member.attempts != nil {
+		member.attempts.lastFailure = now
+	}
+	if member.isAbsent() {
+		s.absent[member] = true
+	}
+}
+
+// HintReachable lets the next dial of device skip its retry delay. The zero id resets every device.
+func (s *Selector) HintReachable(device claim.DeviceID) {
+	if device != (claim.DeviceID{}) {
+		s.getCandidate(device).isHinted = true
+		return
+	}
+	for _, member := range s.candidates {
+		if !member.isDialing {
+			member.attempts = nil
+		}
+	}
+}
+
+// ListUnreachable returns the skipped successors whose last dial failed.
+func (s *Selector) ListUnreachable() []claim.DeviceID {
+	var devices []claim.DeviceID
+	for ring := range s.iterateRings {
+		for _, member := range ring.successors[:ring.findFirstConnected()] {
+			if member.hasFailed() {
+				devices = append(devices, member.device)
+			}
+		}
+	}
+	slices.SortFunc(devices, claim.DeviceID.Compare)
+	return slices.Compact(devices)
+}
+
+// findFirstConnected returns the index of the first connected successor, or the successor count.
+func (r ring) findFirstConnected() int {
+	if index := slices.IndexFunc(r.successors, func(member *candidate) bool { return member.isConnected }); index >= 0 {
+		return index
+	}
+	return len(r.successors)
+}

@@ -1,0 +1,55 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// Retention decides what content this device fetches.
+type Retention interface {
+	// FetchesAll reports whether a subscription in the given mode fetches every missing tree. It does not block.
+	FetchesAll(claim.ProjectID, catalog.Mode) bool
+	// IsPinnedOnArrival reports whether a claim that is not indexed yet puts or leaves permanode at a pinned path.
+	IsPinnedOnArrival(received *claim.Claim, permanode blob.Ref) bool
+	// IsAwaitingContent reports whether the lack of some content keeps the project from being synced.
+	IsAwaitingContent(claim.ProjectID) bool
+}
+
+// GetDownloadState is fetch.Fetcher.GetDownloadState.
+func (e *Engine) GetDownloadState(id claim.ProjectID, root tree.Root) fetch.DownloadState {
+	return e.fetcher.GetDownloadState(id, root)
+}
+
+// HasWaitingReader is fetch.Fetcher.HasWaitingReader.
+func (e *Engine) HasWaitingReader(id claim.ProjectID, root tree.Root) bool {
+	return e.fetcher.HasWaitingReader(id, root)
+}
+
+// AbortDownload is fetch.Fetcher.AbortDownload.
+func (e *Engine) AbortDownload(id claim.ProjectID, root tree.Root) { e.fetcher.AbortDownload(id, root) }
+
+// FetchInBackground is fetch.Fetcher.FetchInBackground, with links to the project's keepers.
+func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
+	if err := e.requestKeeperLinks(id); err != nil {
+		return err
+	}
+	e.findPoolHolders(id, version.Root)
+	return e.fetcher.FetchInBackground(ctx, id, version)
+}
+
+// GetSourceEpoch is fetch.Fetcher.GetSourceEpoch.
+func (e *Engine) GetSourceEpoch(id claim.ProjectID) uint64 { return e.fetcher.GetSourceEpoch(id) }
+
+// RetryAfterFreeing is fetch.Fetcher.RetryAfterFreeing.
+func (e *Engine) RetryAfterFreeing() { e.fetcher.RetryAfterFreeing() }
+
+// FetchNodes is fetch.Fetcher.FetchNodes.
+func (e *Engine) FetchNodes(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
+	return e.fetcher.FetchNodes(ctx, id, version)
+}

@@ -1,0 +1,30 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+// Link is the part of transport.Link that the engine uses, with the same contracts.
+type Link interface {
+	fetch.Link
+	CheckControlBacklog() error
+	SetGossip(isEnabled bool)
+	SetNeeded(isNeeded bool)
+}
+
+// Network is the part of transport.Transport that the engine uses, with the same contracts. It passes
+// each link to Engine.AttachLink before Connect returns.
+type Network interface {
+	// Connect returns nil once a link to device is open. The engine ignores the first result.
+	Connect(ctx context.Context, device claim.DeviceID) (*transport.Link, error)
+	ListKnownDevices() []claim.DeviceID
+	ListLANDevices() []claim.DeviceID
+	SetReachabilityHandler(handler func(claim.DeviceID))
+}
+
+// OpenSession implements transport.Handler.
+func (e *Engine) OpenSession(link *transport.Link) transport.Session { return e.AttachLink(link) }

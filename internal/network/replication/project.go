@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// project is the replication state of one subscription.
+type project struct {
+	id claim.ProjectID
+	// mode is catalog.ModeNone once the subscription has ended.
+	mode     catalog.Mode
+	channels []*channel
+	readiness
+	// isSuspended is set while the project needs a feature that this device lacks. It is guarded like readiness.
+	isSuspended bool
+	// isHostOnly says which subscribers, this device included, follow the project only as its hosts. It is immutable.
+	isHostOnly map[claim.DeviceID]bool
+	// storeFailure is nil unless received claims wait to be stored again.
+	storeFailure *storeFailure
+	// keeperLinkExpiry is until when a follower also links to keepers.
+	keeperLinkExpiry time.Time
+	// expediteTime is when local activity last expedited the dials of the project.
+	expediteTime time.Time
+
+	// inbound holds the claims that neighbors have announced or sent and that are not yet durable.
+	inbound          map[blob.Ref]*inboundClaim
+	requests         []*claimRequest
+	isSweepScheduled bool
+	// verificationQueue holds the received claims that wait for verification.
+	verificationQueue []*inboundClaim
+	isQueueActive     bool
+	// batchTimer is not nil during the pause before a batch.
+	batchTimer *time.Timer
+	pacer      batchPacer
+	classifier lowRateClassifier
+	// deferred holds the received claims whose author the catalog does not list yet.
+	deferred      []*inboundClaim
+	deferredBytes int
+}
+
+// getProject returns a subscribed project, also if the subscription is only just in the catalog.
+func (e *Engine) getProject(id claim.ProjectID) (*project, error) {
+	mode := e.options.Catalog.GetMode(e.options.Self, id)
+	e.mutex.Lock()
+	subscribed := e.projects[id]
+	isCurrent := subscribed != nil && subscribed.mode == mode
+	e.mutex.Unlock()
+	if isCurrent {
+		return subscribed, nil
+	}
+	if err := e.applySubscriptions(); err != nil {
+		e.options.Logger.Warn("recording the subscriptions failed", "error", err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if subscribed = e.projects[id]; subscribed == nil {
+		known, _ := e.options.Catalog.GetProject(id)
+		return nil, errcode.NotSubscribed.Errorf("this device neither keeps nor follows project %q", known.Name)
+	}
+	return subscribed, nil
+}
+
+// applySubscriptions makes the set of projects equal to this device's subscriptions in the catalog.
+func (e *Engine) applySubscriptions() error {
+	e.subscriptionMutex.Lock()
+	defer e.subscriptionMutex.Unlock()
+	modes := e.options.Catalog.ListSubscriptions()
+	modes[e.options.Catalog.ProjectID()] = catalog.ModeKeep
+	var changed []claim.ProjectID
+	e.mutex.Lock()
+	for id, subscribed := range e.projects {
+		if subscribed.mode != modes[id] {
+			subscribed.mode, changed = modes[id], append(changed, id)
+			e.topology.invalidateProject(id)
+		}
+		if subscribed.mode == catalog.ModeNone {
+			delete(e.projects, id)
+			for _, channel := range slices.Clone(subscribed.channels) {
+				channel.closeLocked()
+			}
+		} else {
+			e.updateSuspensionLocked(subscribed)
+		}
+	}
+	for id, mode := range modes {
+		if e.projects[id] == nil && mode != catalog.ModeNone {
+			e.addProjectLocked(id, mode)
+			changed = append(changed, id)
+		}
+	}
+	e.publishReadinessLocked()
+	e.mutex.Unlock()
+	if len(changed) == 0 {
+		return nil
+	}
+	for _, id := range changed {
+		e.fetcher.SetKept(id, e.options.Retention.FetchesAll(id, modes[id]))
+	}
+	e.readinessChanged.Notify()
+	return e.forgetUnsubscribed()
+}
+
+func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
+	added := &project{
+		id: id, mode: mode, keeperLinkExpiry: time.Now().Add(keeperLinkDuration),
+		inbound: map[blob.Ref]*inboundClaim{},
+	}
+	if e.catalog != nil { // Otherwise the engine is starting.
+		e.options.CatchUp.MarkSubscribed(id)
+	}
+	e.resetReadinessLocked(added)
+	e.updateSuspensionLocked(added)
+	e.projects[id] = added
+	e.topology.invalidateProject(id)
+	e.recent = recentClaims{} // A drop may have removed some of them.
+	for session := range e.iterateSessionsLocked {
+		session.updateChannelLocked(id, true)
+	}
+}

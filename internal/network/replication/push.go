@@ -1,0 +1,134 @@
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	// maxEagerBytes is the size up to which a batch of claims is sent to every neighbor. A larger one
+	// is announced, and each neighbor requests it from only one peer.
+	maxEagerBytes = 16 << 10
+	// maxPushBacklog is the length of a link's queue above which a push is left to an exchange.
+	maxPushBacklog = 4 << 20
+	// Claims of minImportSize bytes or more are announced on one slow link after another, as if they were sent at
+	// importRate bytes a second, and on all after maxImportDelay.
+	minImportSize  = 8 << 10
+	importRate     = 128 << 10
+	maxImportDelay = time.Second
+	// claimMessageSize is the size from which requested claims continue in another message.
+	claimMessageSize = 256 << 10
+)
+
+func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
+	e.fetcher.OfferStoredTrees(claims)
+	e.recordStoredClaims(claims, true)
+	if len(claims) <= fetch.MaxLiveReferenceCount && slices.ContainsFunc(claims, fetch.MayHaveDelta) {
+		e.group.Go(func() { e.pushWithContent(claims, true) }) // The writer does not wait for the encoding.
+	} else {
+		e.pushWithContent(claims, false)
+	}
+}
+
+func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
+	batches := map[claim.ProjectID][]*inboundClaim{}
+	for _, local := range claims {
+		entry := &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local)}
+		if usesDeltas && fetch.MayHaveDelta(local) {
+			entry.content = e.fetcher.EncodeInlineDelta(local)
+		}
+		batches[local.Project] = append(batches[local.Project], entry)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for id, batch := range batches {
+		if subscribed := e.projects[id]; subscribed != nil {
+			subscribed.pushClaimsLocked(batch)
+			subscribed.expectRequestsLocked(batch)
+			e.extendKeeperLinksLocked(subscribed)
+		}
+	}
+}
+
+// expectRequestsLocked lets the fetcher prepare for the requests that follow the push of local claims.
+func (p *project) expectRequestsLocked(batch []*inboundClaim) {
+	if len(batch) > fetch.MaxLiveReferenceCount || !slices.ContainsFunc(batch, func(entry *inboundClaim) bool {
+		return entry.content == nil && fetch.HasLongUrgentTree(entry.claim)
+	}) {
+		return
+	}
+	for _, channel := range p.channels {
+		if !channel.isToHostLocked() {
+			channel.session.source.ExpectRequest()
+		}
+	}
+}
+
+// pushClaimsLocked sends verified claims to every neighbor that is not known to have them.
+func (p *project) pushClaimsLocked(batch []*inboundClaim) {
+	const lengthPrefixSize = 6
+	batchSize := 0
+	for _, entry := range batch {
+		batchSize += lengthPrefixSize + len(entry.claim.Data) + len(entry.content)
+	}
+	unknown := make([]*inboundClaim, 0, len(batch))
+	p.announceImportsLocked(batch)
+	for _, channel := range p.channels {
+		unknown = slices.DeleteFunc(append(unknown[:0], batch...), func(entry *inboundClaim) bool {
+			return slices.Contains(entry.holders, channel) || (entry.isImport() && channel.session.link.IsSlow())
+		})
+		switch {
+		case len(unknown) == 0:
+		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
+			channel.requestExchangeLocked(0)
+		case batchSize > maxEagerBytes+maxInlineSize || channel.isAnnouncedLocked(unknown[0]):
+			channel.announceEntries(unknown)
+		default:
+			message := startClaims(true, batchSize)
+			for _, entry := range unknown {
+				message = appendClaim(message, entry.claim.Data, entry.content)
+			}
+			channel.session.sendMessage(message)
+		}
+	}
+}
+
+func (c *inboundClaim) isImport() bool { return len(c.claim.Data) >= minImportSize }
+
+// announceImportsLocked staggers the announcements of large claims on slow links. Most neighbors then request
+// them from each other, and an import does not fill its author's uplink with copies of its claims.
+func (p *project) announceImportsLocked(batch []*inboundClaim) {
+	var imports []*inboundClaim
+	var interval, delay time.Duration
+	for _, entry := range batch {
+		if entry.isImport() {
+			imports, interval = append(imports, entry), interval+time.Duration(len(entry.claim.Data))*time.Second/importRate
+		}
+	}
+	if len(imports) == 0 {
+		return
+	}
+	for _, index := range rand.Perm(len(p.channels)) {
+		channel := p.channels[index]
+		unknown := slices.DeleteFunc(slices.Clone(imports), func(entry *inboundClaim) bool { return slices.Contains(entry.holders, channel) })
+		if len(unknown) > 0 && channel.session.link.IsSlow() {
+			channel.session.engine.group.RunAfter(delay, func() { channel.announceEntries(unknown) })
+			delay = min(delay+interval, maxImportDelay)
+		}
+	}
+}
+
+func (c *channel) announceEntries(entries []*inboundClaim) {
+	for part := range slices.Chunk(entries, maxListLength) {
+		message := startList(typeAnnounce, c.project.id, len(part)*claim.RankSize)
+		for _, entry := range part {
+			message = claim.AppendRank(message, entry.rank)
+		}
+		c.session.sendMessage(message)
+	}
+}

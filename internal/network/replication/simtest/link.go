@@ -1,0 +1,224 @@
+package simtest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	classCount = 2
+	// queueCapacity is the queue length in bytes from which WaitForCapacity blocks.
+	queueCapacity = 256 << 10
+	// idleTimeout is how long a connection stays open while neither side needs it.
+	idleTimeout = 10 * time.Second
+)
+
+// Conditions describe the path from one node to another.
+type Conditions struct {
+	// Delay is the one-way latency. A dial takes four times the dialer's Delay.
+	Delay time.Duration
+	// BytesPerSecond limits each class of messages. 0 means no limit.
+	BytesPerSecond int
+	// IsLAN makes the destination see the path as one within its LAN.
+	IsLAN bool
+	// Relay is the device that the destination sees as the relay of the path.
+	Relay claim.DeviceID
+	// Filter, if set, returns the message to deliver instead, or nil to drop it. It may modify message.
+	Filter func(message []byte) []byte
+}
+
+// connection is a pair of links.
+type connection struct {
+	ends   [2]*link
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// finished is closed after both sessions.
+	finished chan struct{}
+	// mutex guards the mutable fields of both links.
+	mutex sync.Mutex
+}
+
+// link implements replication.Link.
+type link struct {
+	*connection
+	local, remote *Node
+	session       transport.Session
+	queues        [classCount]sendQueue
+	lastReceived  [classCount]time.Time
+	isNeeded      bool
+	neededTime    time.Time
+}
+
+type sendQueue struct {
+	messages  []queuedMessage
+	byteCount int
+	// idleTime is when the path has transmitted all queued messages.
+	idleTime time.Time
+	added    workqueue.Signal
+	// drained is closed and replaced whenever byteCount decreases.
+	drained chan struct{}
+}
+
+type queuedMessage struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+func openConnection(first, second *Node) *connection {
+	c := &connection{finished: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	now := time.Now()
+	c.ends = [2]*link{{connection: c, local: first, remote: second}, {connection: c, local: second, remote: first}}
+	for _, end := range c.ends {
+		end.lastReceived, end.neededTime = [classCount]time.Time{now, now}, now
+		for class := range end.queues {
+			end.queues[class] = sendQueue{added: workqueue.NewSignal(), drained: make(chan struct{})}
+		}
+	}
+	for _, end := range c.ends {
+		end.session = end.local.Engine.AttachLink(end)
+	}
+	go c.run()
+	return c
+}
+
+func (c *connection) run() {
+	var deliveries sync.WaitGroup
+	for index, end := range c.ends {
+		for class := range transport.Class(classCount) {
+			deliveries.Go(func() { end.deliverMessages(class, c.ends[1-index]) })
+		}
+	}
+	for timing.Sleep(c.ctx, idleTimeout/4) == nil {
+		c.mutex.Lock()
+		isUsed := slices.ContainsFunc(c.ends[:], func(end *link) bool { return end.isNeeded || time.Since(end.neededTime) < idleTimeout })
+		c.mutex.Unlock()
+		if !isUsed {
+			c.cancel(errors.New("neither side needs the link"))
+		}
+	}
+	deliveries.Wait()
+	for _, end := range c.ends {
+		end.session.Close()
+	}
+	close(c.finished)
+}
+
+func (l *link) deliverMessages(class transport.Class, receiver *link) {
+	queue := &l.queues[class]
+	for l.ctx.Err() == nil {
+		l.mutex.Lock()
+		pending := queue.messages
+		queue.messages = nil
+		l.mutex.Unlock()
+		for _, message := range pending {
+			if timing.SleepUntil(l.ctx, message.arrivalTime) != nil {
+				return
+			}
+			l.mutex.Lock()
+			queue.byteCount -= len(message.data)
+			close(queue.drained)
+			queue.drained, receiver.lastReceived[class] = make(chan struct{}), time.Now()
+			l.mutex.Unlock()
+			receiver.local.receivedBytes.Add(int64(len(message.data)))
+			if err := receiver.session.HandleMessages(class, [][]byte{message.data}); err != nil {
+				l.Close(err)
+			}
+		}
+		select {
+		case <-queue.added:
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+func (l *link) Send(class transport.Class, message []byte) {
+	conditions := l.local.mesh.getConditions(l.local, l.remote)
+	if message = slices.Clone(message); conditions.Filter != nil {
+		message = conditions.Filter(message)
+	}
+	if message == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.queues[class]
+	if now := time.Now(); queue.idleTime.Before(now) {
+		queue.idleTime = now
+	}
+	if conditions.BytesPerSecond > 0 {
+		queue.idleTime = queue.idleTime.Add(time.Duration(len(message)) * time.Second / time.Duration(conditions.BytesPerSecond))
+	}
+	queue.messages = append(queue.messages, queuedMessage{message, queue.idleTime.Add(conditions.Delay)})
+	queue.byteCount += len(message)
+	queue.added.Notify()
+}
+
+func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(class, message) }
+
+func (l *link) SendUrgent(message []byte) { l.Send(transport.ClassControl, message) }
+
+// IsSlow reports whether the path from the remote has a rate limit.
+func (l *link) IsSlow() bool { return l.local.mesh.getConditions(l.remote, l.local).BytesPerSecond > 0 }
+
+func (l *link) IsLAN() bool { return l.local.mesh.getConditions(l.remote, l.local).IsLAN }
+
+// PauseBulk does nothing, because the classes of a simulated link do not delay each other.
+func (l *link) PauseBulk() (resume func()) { return func() {} }
+
+func (l *link) WaitForCapacity(ctx context.Context, class transport.Class) error {
+	for l.ctx.Err() == nil {
+		l.mutex.Lock()
+		byteCount, drained := l.queues[class].byteCount, l.queues[class].drained
+		l.mutex.Unlock()
+		if byteCount < queueCapacity {
+			return nil
+		}
+		select {
+		case <-drained:
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return context.Cause(l.ctx)
+}
+
+func (l *link) QueuedBytes(class transport.Class) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queues[class].byteCount
+}
+
+func (l *link) LastReceived(class transport.Class) time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastReceived[class]
+}
+
+func (l *link) SetNeeded(isNeeded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isNeeded, l.neededTime = isNeeded, time.Now()
+}
+
+func (l *link) Relay() claim.DeviceID { return l.local.mesh.getConditions(l.remote, l.local).Relay }
+
+func (l *link) RoundTrip() time.Duration {
+	return l.local.mesh.getConditions(l.local, l.remote).Delay + l.local.mesh.getConditions(l.remote, l.local).Delay
+}
+
+func (l *link) MinRoundTrip() time.Duration { return l.RoundTrip() }
+
+func (l *link) Remote() claim.DeviceID     { return l.remote.ID }
+func (l *link) Close(cause error)          { l.cancel(cause) }
+func (l *link) CheckControlBacklog() error { return nil }
+func (l *link) SetGossip(bool)             {}

@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// SyncProject returns once every claim that a current neighbor has now is durable here.
+func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
+	subscribed, err := e.getProject(id)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	e.mutex.Lock()
+	channels := append([]*channel(nil), subscribed.channels...)
+	for _, channel := range channels {
+		channel.requestExchangeLocked(0)
+	}
+	e.mutex.Unlock()
+	for _, channel := range channels {
+		for running := channel.findExchangeUntil(startTime); running != nil; running = channel.findExchangeUntil(startTime) {
+			select {
+			case <-running.ended:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if subscribed.storeFailure != nil {
+		return fmt.Errorf("store received claims: %w", subscribed.storeFailure.err)
+	}
+	return nil
+}
+
+// findExchangeUntil returns an unfinished exchange, or nil once one since startTime has been clean
+// or the remote has refused. None can be clean while the store refuses claims.
+func (c *channel) findExchangeUntil(startTime time.Time) *exchange {
+	c.session.engine.mutex.Lock()
+	defer c.session.engine.mutex.Unlock()
+	if c.project.storeFailure != nil {
+		return nil
+	}
+	if c.startNeededExchangeLocked(); len(c.exchanges) == 0 || !c.cleanExchangeTime.Before(startTime) {
+		return nil
+	}
+	return c.exchanges[0]
+}
+
+// FetchTree downloads a tree or subtree of a project ahead of background transfers and returns once
+// it is complete. If ctx ends first, the download continues.
+func (e *Engine) FetchTree(ctx context.Context, id claim.ProjectID, root tree.Root) error {
+	if err := e.requestKeeperLinks(id); err != nil {
+		return err
+	}
+	e.findPoolHolders(id, root)
+	return e.fetcher.FetchTree(ctx, id, root)
+}
+
+// FetchRange is FetchTree for a byte range. It fails if the transfer makes no progress.
+func (e *Engine) FetchRange(ctx context.Context, request fetch.RangeRequest) error {
+	if err := e.requestKeeperLinks(request.Project); err != nil {
+		return err
+	}
+	e.findPoolHolders(request.Project, request.Root)
+	return e.fetcher.FetchRange(ctx, request)
+}
+
+// OfferTree tells the neighbors that wait for a tree that it was stored here without a new claim.
+func (e *Engine) OfferTree(id claim.ProjectID, root tree.Root) { e.fetcher.OfferTree(id, root) }
+
+func (e *Engine) requestKeeperLinks(id claim.ProjectID) error {
+	subscribed, err := e.getProject(id)
+	if err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.extendKeeperLinksLocked(subscribed)
+	return nil
+}

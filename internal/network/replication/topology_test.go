@@ -1,0 +1,118 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/overlay"
+	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+)
+
+func TestRestartedDevicesFindEachOtherInASilentMesh(t *testing.T) {
+	simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
+		running, catalogID := mesh.Nodes, mesh.Nodes[0].Catalog.ProjectID()
+		for range 200 {
+			mesh.AddStoppedNode()
+		}
+		mesh.WaitUntilSynced(catalogID, running...)
+		running[1].Stop()
+		running[2].Stop()
+		mesh.Advance(time.Minute)
+		running[1].Start()
+		running[2].Start()
+		project := running[1].Subscribe("film", catalog.ModeKeep)
+		mesh.WaitUntil(2*time.Second, "the project is listed on the other device", func() bool {
+			_, isListed := running[2].Catalog.GetProject(project)
+			return isListed
+		})
+	})
+}
+
+func TestSaveDialsAnAbsentNeighborAtOnce(t *testing.T) {
+	simtest.Run(t, 2, func(_ *testing.T, mesh *simtest.Mesh) {
+		project := mesh.CreateProject("film")
+		for round := range 5 {
+			mesh.Nodes[1].SetOffline(true)
+			mesh.Advance(10 * time.Minute)
+			mesh.Nodes[1].SetOffline(false)
+			mesh.Nodes[0].PutFile(project, fmt.Sprint(round), newText)
+			// A dial that had started may take 5 s to fail, and the next one follows after 5 s.
+			mesh.Nodes[1].WaitForFile(10500*time.Millisecond, project, fmt.Sprint(round), newText)
+		}
+	})
+}
+
+func TestNewProjectDoesNotWaitForTheRingsOfOthers(t *testing.T) {
+	simtest.Run(t, 12, func(t *testing.T, mesh *simtest.Mesh) {
+		var names []string
+		for index := range 300 {
+			names = append(names, fmt.Sprint("film", index))
+		}
+		for _, node := range mesh.Nodes {
+			node.CommitClaims(node.Catalog.BuildSubscriptions(names, catalog.ModeKeep, time.Now())...)
+		}
+		mesh.Advance(10 * time.Second)
+		for _, name := range []string{"first", "second"} {
+			start := time.Now()
+			mesh.CreateProject(name, mesh.Nodes[:2]...)
+			if elapsed := time.Since(start); elapsed > 400*time.Millisecond {
+				t.Errorf("expected project %s to be synced within 400 ms, actual %v", name, elapsed)
+			}
+		}
+	})
+}
+
+func TestSubscriberWithAReadyNeighborSeeksNoOthers(t *testing.T) {
+	simtest.Run(t, 30, func(t *testing.T, mesh *simtest.Mesh) {
+		subscriber, keepers := mesh.Nodes[29], mesh.Nodes[:29]
+		project := mesh.CreateProject("film", keepers...)
+		mesh.Advance(time.Minute)
+		var keeperIDs []claim.DeviceID
+		for _, keeper := range keepers {
+			keeperIDs = append(keeperIDs, keeper.ID)
+		}
+		// All but one of the neighbors are too slow for their exchanges to count as progressing.
+		fastNeighbor := overlay.SelectSuccessors(subscriber.ID, keeperIDs)[0]
+		for _, keeper := range keepers {
+			if keeper.ID != fastNeighbor {
+				mesh.SetConditions(keeper, subscriber, simtest.Conditions{Delay: 8 * time.Second})
+			}
+		}
+		linkCount := subscriber.LinkCount()
+		subscriber.Subscribe("film", catalog.ModeKeep)
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		if actual := subscriber.LinkCount() - linkCount; actual > 0 {
+			t.Errorf("expected no further link, actual %d", actual)
+		}
+	})
+}
+
+func TestSimultaneousSubscribersWaitForTheirRingsBeforeSearching(t *testing.T) {
+	simtest.Run(t, 40, func(t *testing.T, mesh *simtest.Mesh) {
+		creator, subscribers := mesh.Nodes[0], mesh.Nodes[1:]
+		project := mesh.CreateProject("film", creator)
+		mesh.Advance(time.Minute)
+		creator.Stop()
+		mesh.Advance(time.Minute)
+		countLinks := func() (count int64) {
+			for _, node := range subscribers {
+				count += node.LinkCount()
+			}
+			return count
+		}
+		for _, node := range subscribers {
+			node.Subscribe("film", catalog.ModeKeep)
+		}
+		mesh.Advance(3 * time.Second)
+		expected := countLinks()
+		mesh.Advance(7 * time.Second)
+		if actual := countLinks(); actual > expected {
+			t.Errorf("expected no more than %d links, actual %d", expected, actual)
+		}
+		creator.Start()
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+	})
+}

@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestInviteIsRetriedAfterTheIssuerDropsAConnection(t *testing.T) {
+	t.Parallel()
+	issuer := startPeer(t, 0)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer listener.Close()
+	var proxy faultProxy
+	var connectionCount atomic.Int64
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if connectionCount.Add(1) == 1 {
+				_ = client.Close()
+			} else if server, err := net.Dial("tcp", issuer.host.ListenAddress().String()); err == nil {
+				go proxy.forwardBytes(t.Context(), server, client, &proxy.chunkDelay)
+				go proxy.forwardBytes(t.Context(), client, server, &proxy.chunkDelay)
+			}
+		}
+	}()
+	request := InviteRequest{Key: createKey(2), Issuer: issuer.self, Addresses: []string{listener.Addr().String()}, Directory: t.TempDir()}
+	_, err = RedeemInvite(t.Context(), request)
+	testutil.RequireErrorText(t, "invite has expired", err)
+	testutil.RequireIdentical(t, "connections, with no retry after the refusal", 2, connectionCount.Load())
+}

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
+)
+
+// The ids with which a peer of protocol 1 opens a link or redeems an invite.
+const (
+	outdatedLinkProtocol   protocol.ID = "/pmesh/link/1"
+	outdatedInviteProtocol protocol.ID = "/pmesh/invite/1"
+)
+
+// refuseOutdatedPeer sends a refusal, whose encoding is the same in all versions, and parses nothing.
+func (t *Transport) refuseOutdatedPeer(stream network.Stream) {
+	defer p2phost.Abort(stream.Conn())
+	h := t.newHandshake(stream, false)
+	if t.options.Authenticator.IsMember(h.device) {
+		t.links.updateNeighbor(h.device, func(entry *neighbor) { entry.isOutdated = true })
+	}
+	_ = stream.SetDeadline(time.Now().Add(p2phost.HandshakeTimeout))
+	h.sendRefusal(errcode.Unauthorized.Errorf("it uses pmesh protocol 2 and this device protocol 1: upgrade pmesh on this device"), refusedDialerTimeout)
+}

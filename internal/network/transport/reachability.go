@@ -1,0 +1,237 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/endpoint"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
+)
+
+const (
+	dialBackService = "transport.dialback"
+	dialBackTimeout = 5 * time.Second
+	// dialBackInterval is how long the result of a dial-back is trusted on an unchanged network.
+	dialBackInterval = 30 * time.Minute
+	// inconclusiveTestLifetime applies to a failure at a public address, which may be a transient fault.
+	inconclusiveTestLifetime = 3 * time.Minute
+
+	publishedRelayCount = 2
+	relayCandidateCount = 3
+	// candidateDelay is the lead of the published relays over new ones, which need a new record.
+	candidateDelay  = 500 * time.Millisecond
+	minRelayBackoff = time.Second
+	maxRelayBackoff = time.Minute
+)
+
+// reachability keeps this device reachable from outside its LAN. It asks a member outside the LAN
+// to dial back. Unless that succeeds, it keeps links to publishedRelayCount members that accept
+// connections, and names them in the address record.
+type reachability struct {
+	transport *Transport
+	signal    workqueue.Signal
+
+	isReachable  atomic.Bool
+	isTestNeeded atomic.Bool
+
+	// The remaining fields belong to the goroutine of run.
+	relayLinks   []*Link
+	testTime     time.Time
+	testLifetime time.Duration
+}
+
+// requestTest repeats the dial-back, after a change of the network or the port mapping.
+func (r *reachability) requestTest() {
+	r.isTestNeeded.Store(true)
+	r.signal.Notify()
+}
+
+func (r *reachability) run() {
+	for delay, backoff := time.Duration(0), minRelayBackoff; waitForSignalOrDelay(r.transport.ctx, r.signal, delay) == nil; {
+		if r.updateRelays() {
+			delay, backoff = time.Until(r.testTime.Add(r.testLifetime)), minRelayBackoff
+		} else {
+			delay, backoff = backoff, min(2*backoff, maxRelayBackoff)
+		}
+	}
+}
+
+// updateRelays reports whether the device is reachable or has all of its relays.
+func (r *reachability) updateRelays() (isComplete bool) {
+	if r.isTestNeeded.Swap(false) || time.Since(r.testTime) >= r.testLifetime {
+		r.testTime = time.Time{}
+		r.setReachable(false)
+	}
+	r.relayLinks = slices.DeleteFunc(r.relayLinks, func(link *Link) bool { return !link.isOpen() })
+	for !r.isReachable.Load() && len(r.relayLinks) < publishedRelayCount && r.addRelay() {
+		// A device that is probably reachable waits for the test, so that its record stays the same.
+		if !r.testTime.IsZero() || !r.transport.location.hasPublishedIP(r.relayLinks[0].observedAddress.Addr()) {
+			r.publishRelays()
+		} else {
+			r.testReachability()
+		}
+	}
+	if r.testTime.IsZero() && len(r.relayLinks) > 0 {
+		r.testReachability()
+	}
+	return r.isReachable.Load() || (len(r.relayLinks) == publishedRelayCount && !r.testTime.IsZero())
+}
+
+func (r *reachability) setReachable(isReachable bool) {
+	t := r.transport
+	r.isReachable.Store(isReachable)
+	t.host.SetPortReuse(!isReachable && !t.location.hasPublicIPv4())
+}
+
+// addRelay links to one more relay, and reports whether it found one.
+func (r *reachability) addRelay() bool {
+	t := r.transport
+	var attempts []attempt[*Link]
+	var delay time.Duration
+	for _, candidates := range [][]claim.DeviceID{t.location.getPublished().Relays, r.chooseCandidates()} {
+		startDelay := delay
+		for _, device := range candidates {
+			if !r.isEligible(device) {
+				continue
+			}
+			delay = candidateDelay
+			attempts = append(attempts, func(ctx context.Context) (*Link, error) {
+				if err := timing.Sleep(ctx, startDelay); err != nil {
+					return nil, err
+				}
+				return t.connectDirect(ctx, device)
+			})
+		}
+	}
+	link, err := raceAttempts(t.ctx, attempts...)
+	if err != nil {
+		return false
+	}
+	link.setFlag(flagRelay, true)
+	r.relayLinks = append(r.relayLinks, link)
+	return true
+}
+
+func (r *reachability) isEligible(device claim.DeviceID) bool {
+	isInUse := slices.ContainsFunc(r.relayLinks, func(link *Link) bool { return link.remote == device })
+	return !isInUse && r.transport.options.Authenticator.IsMember(device)
+}
+
+// chooseCandidates returns random members that need no relay themselves: neighbors that this device
+// reached at a published address outside the LAN, and other devices with a public address.
+func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
+	t := r.transport
+	for _, link := range t.ListLinks() {
+		location := t.book.Lookup(link.remote)
+		isAtPublishedAddress := slices.Contains(location.Addresses, link.RemoteAddress()) || (link.isOutbound && hasPublicEndpoint(location))
+		if link.path == apitype.PathDirect && len(location.Relays) == 0 && isAtPublishedAddress && r.isEligible(link.remote) {
+			candidates = append(candidates, link.remote)
+		}
+	}
+	if len(candidates) > 0 {
+		return shuffleDevices(candidates)[:1]
+	}
+	for _, device := range shuffleDevices(t.ListKnownDevices()) {
+		if !r.isEligible(device) || !t.book.MatchLocation(device, isPublicLocation) {
+			continue
+		}
+		if candidates = append(candidates, device); len(candidates) == relayCandidateCount {
+			break
+		}
+	}
+	return candidates
+}
+
+func isPublicLocation(location addressbook.Location) bool {
+	return len(location.Relays) == 0 && (slices.ContainsFunc(location.Addresses, isPublicAddress) || hasPublicEndpoint(location))
+}
+
+// hasPublicEndpoint assumes that a host name resolves to a public address.
+func hasPublicEndpoint(location addressbook.Location) bool {
+	return slices.ContainsFunc(location.ListEndpoints(), func(target endpoint.Endpoint) bool {
+		return !target.AddrPort().IsValid() || isPublicAddress(target.AddrPort())
+	})
+}
+
+// publishRelays keeps a lost relay in the record until another one replaces it.
+func (r *reachability) publishRelays() {
+	var relays []claim.DeviceID
+	for _, link := range r.relayLinks {
+		relays = append(relays, link.remote)
+	}
+	r.transport.location.updateState(func(state *locationState) {
+		for _, previous := range state.relays {
+			if len(relays) < publishedRelayCount && !slices.Contains(relays, previous) {
+				relays = append(relays, previous)
+			}
+		}
+		slices.SortFunc(relays, claim.DeviceID.Compare)
+		state.relays = relays
+	})
+}
+
+func (r *reachability) testReachability() {
+	t := r.transport
+	ctx, cancel := context.WithTimeout(t.ctx, 2*dialBackTimeout)
+	defer cancel()
+	testLink := r.relayLinks[len(r.relayLinks)-1]
+	response, err := testLink.callService(ctx, dialBackService, binary.AppendUvarint(nil, uint64(t.location.getExternalPort())))
+	decoder := codec.NewDecoder(response)
+	address := addressbook.ReadAddress(decoder)
+	if errors.Join(err, decoder.Finish()) != nil {
+		r.publishRelays()
+		return
+	}
+	r.testTime, r.testLifetime = time.Now(), dialBackInterval
+	if !address.IsValid() && t.location.hasPublishedIP(testLink.observedAddress.Addr()) {
+		r.testLifetime = inconclusiveTestLifetime
+	}
+	if address.Addr().Is6() && t.location.isBehindNAT() {
+		address = netip.AddrPort{} // Devices without IPv6 still need the relays.
+	}
+	r.setReachable(address.IsValid())
+	t.location.updateState(func(state *locationState) {
+		if state.confirmedAddress = address; address.IsValid() {
+			state.relays = nil
+		}
+	})
+	if address.IsValid() {
+		for _, link := range r.relayLinks {
+			link.setFlag(flagRelay, false)
+		}
+		r.relayLinks = nil
+	}
+	r.publishRelays()
+}
+
+// serveDialBack returns the caller's public IP with the requested port if the caller accepts
+// connections there, and an empty address otherwise. It dials no other IP.
+func (t *Transport) serveDialBack(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	port := uint16(decoder.ReadBounded(math.MaxUint16))
+	link := t.links.findLink(remote, func(link *Link) bool { return link.path == apitype.PathDirect })
+	if err := decoder.Finish(); err != nil || link == nil {
+		return addressbook.AppendAddress(nil, netip.AddrPort{}), err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
+	defer cancel()
+	address := netip.AddrPortFrom(link.RemoteAddress().Addr(), port)
+	if conn, err := t.host.DialDirect(ctx, remote, []netip.AddrPort{address}); err == nil {
+		p2phost.Abort(conn)
+	} else {
+		address = netip.AddrPort{}
+	}
+	return addressbook.AppendAddress(nil, address), nil
+}

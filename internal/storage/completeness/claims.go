@@ -1,0 +1,251 @@
+package completeness
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/event"
+	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// projectTree is a tree that is recorded as missing in a project.
+type projectTree struct {
+	project *projectState
+	MissingTree
+}
+
+// IndexClaims runs in the store's indexer, once for each claim. It records a missing tree for each
+// reference that is not resolved for its project. finish passes those trees to the handler of
+// SetNewMissingTreeHandler, and publishes Readable for the other claims.
+//
+// Resolve blocks from this call until finish, so the caller must not wait for one meanwhile.
+func (t *Tracker) IndexClaims(batch *pebble.Batch, claims []*claim.Claim) (finish func(commitErr error), err error) {
+	return t.joinIndexerBatch(batch, func(tx *transaction) error {
+		var missing []projectTree
+		tx.events, tx.addedRows = make([]event.Event, 0, len(claims)), map[claim.ProjectID][][]byte{}
+		for _, source := range claims {
+			trees, err := t.indexClaim(tx, source)
+			if err != nil {
+				return err
+			}
+			missing = append(missing, trees...)
+		}
+		for project, rows := range tx.addedRows {
+			slices.SortFunc(rows, bytes.Compare)
+			if err := t.insertIntoContentSet(tx, project, rows...); err != nil {
+				return err
+			}
+		}
+		if len(missing) > 0 {
+			tx.onCommit = append(tx.onCommit, func() { t.reportNewMissingTrees(t.recheckMissingLocked(missing)) })
+		}
+		return nil
+	})
+}
+
+func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim) (trees []projectTree, err error) {
+	checker, err := t.newChecker(source.Project)
+	if err != nil {
+		return nil, err
+	}
+	var rows []missingRow
+	references, err := t.removeErased(tx.batch, source, listDistinctReferences(source))
+	if err != nil {
+		return nil, err
+	}
+	if t.store.ClaimLossCount() > 0 {
+		// The claim may have been indexed before it was lost.
+		if err := t.removeReferenceRows(tx, checker.project, source, references); err != nil {
+			return nil, err
+		}
+	}
+	for _, reference := range references {
+		isResolved, err := checker.resolveWithoutWalk(tx, source.Ref, reference)
+		if err != nil {
+			return nil, err
+		}
+		if isResolved {
+			continue
+		}
+		row, err := t.newMissingRow(tx, checker.project, NewVersion(source, reference), reference.IsMove)
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, row); !row.isDeferred {
+			trees = append(trees, projectTree{checker.project, row.Version})
+		}
+	}
+	if len(rows) == 0 {
+		tx.events = append(tx.events, event.Event{Type: event.Readable, Project: source.Project, Claim: source.Ref, Author: source.Author})
+		return nil, nil
+	}
+	return trees, tx.recordIncomplete(checker.project, rows)
+}
+
+// resolveWithoutWalk reports whether the tree of reference is a marked node or a stored chunk, and adds
+// its root row if so. It reads no pack.
+func (c *checker) resolveWithoutWalk(tx *transaction, claimRef blob.Ref, reference claim.Reference) (bool, error) {
+	root := reference.Root
+	c.tracker.Observer().QueueTree(root)
+	if err := tx.registerProject(c.project, c.epoch); err != nil || root.IsEmpty() {
+		return err == nil, err
+	}
+	if root.Depth > 0 || !c.tracker.store.IsCommitting(root.Ref, root.Size) {
+		if isResolved, err := c.isResolved(root); !isResolved {
+			return false, err
+		}
+	}
+	return true, c.tracker.addRootRow(tx, c.project, claimRef, reference)
+}
+
+// isResolved reports whether root is a node with a resolved node state or a stored chunk.
+func (c *checker) isResolved(root tree.Root) (bool, error) {
+	if root.Depth > 0 {
+		nodeState, err := c.readNodeState(root)
+		return nodeState == resolved && err == nil, err
+	}
+	isStored, err := c.tracker.checkChunk(root)
+	if errors.Is(err, errcode.Invalid) {
+		return false, nil
+	}
+	return isStored, err
+}
+
+// removeReferenceRows removes the root rows, missing rows and deferred rows that references of source have.
+func (t *Tracker) removeReferenceRows(tx *transaction, project *projectState, source *claim.Claim, references []claim.Reference) error {
+	err := t.removeRootRows(tx, project, source.Ref, references)
+	for _, reference := range references {
+		row, hasRow, readErr := findIncompleteRow(t.index, project, NewVersion(source, reference))
+		if err = errors.Join(err, readErr); hasRow {
+			err = errors.Join(err, tx.deleteIncompleteRow(project, row))
+		}
+	}
+	return err
+}
+
+// listDistinctReferences returns one reference for each pair of permanode and tree in source.
+func listDistinctReferences(source *claim.Claim) []claim.Reference {
+	references := removeDuplicates(source.ListReferences())
+	if !slices.ContainsFunc(references, func(reference claim.Reference) bool { return reference.IsMove }) {
+		return references
+	}
+	isListed := make(map[claim.Reference]bool, len(references))
+	for _, reference := range references {
+		isListed[reference] = true
+	}
+	return slices.DeleteFunc(references, func(reference claim.Reference) bool {
+		return reference.IsMove && isListed[claim.Reference{Permanode: reference.Permanode, Root: reference.Root}]
+	})
+}
+
+// recheckMissingLocked completes the one-chunk files that were committed together with their
+// claims, and queues the other trees whose root blob is stored. It returns the trees that stay missing.
+func (t *Tracker) recheckMissingLocked(trees []projectTree) (remaining []projectTree) {
+	err := t.commitTransactionLocked(t.index.NewIndexedBatch(), func(tx *transaction) error {
+		for _, missing := range trees {
+			size, isPresent, err := t.store.Stat(missing.Root.Ref)
+			if isPresent && missing.Root.Depth == 0 && missing.Root.Size == int64(size) {
+				_, err = t.completeTree(tx, missing.project, missing.Root)
+			} else if remaining = append(remaining, missing); isPresent {
+				t.resolveQueue.addTree(missing.project.id, missing.Root)
+				t.resolver.RequestRun()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.logger.Error("cannot recheck missing trees", "tree_count", len(trees), "error", err)
+		return trees
+	}
+	return remaining
+}
+
+func (t *Tracker) reportNewMissingTrees(trees []projectTree) {
+	handler := t.newMissingTreeHandler.Load()
+	if handler == nil {
+		return
+	}
+	treesByProject := map[claim.ProjectID][]MissingTree{}
+	for _, missing := range trees {
+		treesByProject[missing.project.id] = append(treesByProject[missing.project.id], missing.MissingTree)
+	}
+	for project, projectTrees := range treesByProject {
+		(*handler)(project, projectTrees)
+	}
+}
+
+// SetNewMissingTreeHandler installs the function that receives the missing trees that IndexClaims
+// records, once their rows are committed and counted. It owns trees, and must not block or call Resolve.
+func (t *Tracker) SetNewMissingTreeHandler(handler func(project claim.ProjectID, trees []MissingTree)) {
+	t.newMissingTreeHandler.Store(&handler)
+}
+
+// ScanClaims visits the project's claims in rank order. It skips and counts those whose blob is lost.
+func (t *Tracker) ScanClaims(ctx context.Context, project claim.ProjectID, visit func(*claim.Claim) error) (lostCount int, err error) {
+	err = scanSetPages(ctx, t.sets.GetClaimSet(project), func(keys [][]byte) error {
+		for _, key := range keys {
+			ref := claim.DecodeRank([claim.RankSize]byte(key)).Ref
+			data, err := t.store.Read(ref)
+			if errors.Is(err, errcode.NotFound) {
+				lostCount++
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			decoded, err := claim.DecodeWithRef(data, ref)
+			if err != nil {
+				return err
+			}
+			if err := cmp.Or(visit(decoded), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return lostCount, err
+}
+
+// scanSetPages visits a set's keys in pages, so that no iterator stays open during slow work.
+func scanSetPages(ctx context.Context, set *reconcile.Set, visit func(keys [][]byte) error) error {
+	for after := []byte(nil); ctx.Err() == nil; {
+		var keys [][]byte
+		err := set.Scan(after, func(key []byte) bool {
+			keys = append(keys, slices.Clone(key))
+			return len(keys) < maxBatchBlobs
+		})
+		if len(keys) == 0 || err != nil {
+			return err
+		}
+		after = keys[len(keys)-1]
+		if err := visit(keys); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// removeDuplicates keeps the first occurrence of each value, in place.
+func removeDuplicates[T comparable](values []T) []T {
+	if len(values) < 2 {
+		return values
+	}
+	seen := make(map[T]bool, len(values))
+	return slices.DeleteFunc(values, func(value T) bool {
+		isDuplicate := seen[value]
+		seen[value] = true
+		return isDuplicate
+	})
+}

@@ -1,0 +1,64 @@
+package completeness
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// resolveQueue holds trees that are recorded as missing although their root node is stored: local
+// writes, content that another project has, and every large file after an index rebuild. The indexer
+// cannot walk them without stalling all claims.
+type resolveQueue struct {
+	mutex sync.Mutex
+	// roots holds at most maxQueuedTrees for a project. A full list stands for all of its missing trees.
+	roots map[claim.ProjectID][]tree.Root
+}
+
+func (q *resolveQueue) addTree(project claim.ProjectID, root tree.Root) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.roots == nil {
+		q.roots = map[claim.ProjectID][]tree.Root{}
+	}
+	if len(q.roots[project]) < maxQueuedTrees {
+		q.roots[project] = append(q.roots[project], root)
+	}
+}
+
+func (q *resolveQueue) takeTrees() (roots map[claim.ProjectID][]tree.Root) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	roots, q.roots = q.roots, nil
+	return roots
+}
+
+// ResolveQueuedTrees resolves the missing trees whose root node was stored when they were recorded. It runs in
+// the background; a caller that needs the outcome calls it directly, and then also waits for a running call.
+func (t *Tracker) ResolveQueuedTrees(ctx context.Context) (lastErr error) {
+	t.resolveMutex.Lock()
+	defer t.resolveMutex.Unlock()
+	for project, roots := range t.resolveQueue.takeTrees() {
+		resolve := func(missing MissingTree) bool {
+			if _, err := t.resolveTree(ctx, project, missing.Root); err != nil && !errors.Is(err, errcode.Invalid) {
+				t.resolveQueue.addTree(project, missing.Root)
+				lastErr = err
+			}
+			return ctx.Err() == nil
+		}
+		for _, root := range roots {
+			resolve(MissingTree{Root: root})
+		}
+		if len(roots) == maxQueuedTrees {
+			if err := t.ScanMissing(project, blob.Ref{}, resolve); err != nil {
+				lastErr = err
+			}
+		}
+	}
+	return lastErr
+}

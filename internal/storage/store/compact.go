@@ -1,0 +1,321 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+const (
+	maxCopyBatchBytes = 16 << 20
+	maxCopyBatchCount = 16384
+)
+
+// CompactReport counts the packs that Compact rewrote or removed and the bytes that this freed.
+type CompactReport struct {
+	// SkippedCount counts the packs that are unreadable, or whose copy did not fit.
+	SkippedCount int
+	PackCount    int
+	FreedBytes   int64
+}
+
+// maxCopiedPerFreedByte keeps Compact from rewriting a large pack for one small file.
+const maxCopiedPerFreedByte = 4096
+
+// ScanContent visits a snapshot of the blobs of KindContent in ref order, until visit returns an error.
+func (s *Store) ScanContent(ctx context.Context, visit func(ref blob.Ref, size int) error) error {
+	if err := s.operations.begin(); err != nil {
+		return err
+	}
+	defer s.operations.end()
+	return s.locations.scanLocations(ctx, func(ref blob.Ref, stored location) error {
+		if stored.kind != KindContent {
+			return nil
+		}
+		return visit(ref, stored.getPlainSize())
+	})
+}
+
+// DropBlobs removes from the index the blobs of the given kind among those that selectRefs returns, in one
+// batch with the rows that selectRefs writes. It raises the removal epoch by one unless selectRefs returns none.
+//
+// No Indexer and no deduplication lookup runs between selectRefs and the removal, so a writer that pins a
+// ref before Write either keeps the blob or stores it again. Until Compact has run, a crash or an index
+// rebuild can bring a dropped blob back.
+func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref, error)) error {
+	if err := s.operations.begin(); err != nil {
+		return err
+	}
+	defer s.operations.end()
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	batch := s.index.db.NewBatch()
+	defer batch.Close()
+	s.indexerMutex.Lock()
+	defer s.indexerMutex.Unlock()
+	s.deduplicationMutex.Lock()
+	defer s.deduplicationMutex.Unlock()
+	refs, err := selectRefs(batch)
+	if err != nil {
+		return err
+	}
+	refs = slices.Compact(slices.SortedFunc(slices.Values(refs), blob.Ref.Compare))
+	return s.locations.commitUpdate(batch, func(update *locationUpdate) error {
+		update.hasRemoval = len(refs) > 0
+		found, err := s.locations.findLocations(refs)
+		for i, stored := range found {
+			if stored.isPresent() && stored.kind == kind {
+				update.setLocation(refs[i], stored, location{})
+			}
+		}
+		return err
+	})
+}
+
+// Compact frees the space of the records that the index does not refer to. It handles one pack at a
+// time, those with the least to copy first. Among equals the largest is first, because it must make room
+// for the flush of the index. If a copy may not fit, makeRoomForCopies first frees space in place.
+//
+// For each pack it (1) copies the live records, in order, to the next generation of the pack, (2) moves
+// their locations in one batch and flushes the index, (3) updates the manifest and (4) removes the old
+// file. After a crash Open keeps whichever generation the index refers to.
+func (s *Store) Compact(ctx context.Context) (CompactReport, error) {
+	return s.compactPacks(ctx, maxCopiedPerFreedByte)
+}
+
+// compactPacks leaves a pack whose copy would have maxCopyRatio or more bytes for each byte that it frees.
+func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report CompactReport, err error) {
+	if err := s.operations.begin(); err != nil {
+		return report, err
+	}
+	defer s.operations.end()
+	if err := s.checkWritable(); err != nil {
+		return report, err
+	}
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	defer s.space.ballast.restore()
+	report.SkippedCount = len(s.unreadablePacks)
+	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
+		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
+		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
+	})
+	slices.SortStableFunc(rows, func(left, right packRow) int {
+		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
+	})
+	if report.FreedBytes, err = s.makeRoomForCopies(ctx, rows); err == nil {
+		err = s.removeReplacedPack()
+	}
+	if err != nil {
+		return report, classifyError(err)
+	}
+	for _, row := range rows {
+		punched, isPunched := s.punchedPacks[row.name]
+		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > s.directory.getFreeBytes()-s.space.editFloor-metadataBytes {
+			report.SkippedCount++
+			continue // Its holes have freed the space, and a later call copies it.
+		}
+		freedBytes, err := s.compactPack(ctx, row.name)
+		if err != nil {
+			return report, fmt.Errorf("compact pack %s: %w", row.name, classifyError(err))
+		}
+		report.PackCount++
+		report.FreedBytes += freedBytes - punched.holeBytes
+		delete(s.punchedPacks, row.name)
+	}
+	return report, nil
+}
+
+// packCopy is the replacement of a pack.
+type packCopy struct {
+	source        packName
+	writer        *packWriter // nil if there is nothing to copy
+	refs          []blob.Ref
+	offsets       []int64 // parallel to refs, in the new pack
+	decisionBytes int64
+}
+
+func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int64, err error) {
+	if err := s.Write(ctx, WriteRequest{PackClass: pack.packClass, packToClose: pack.id}); err != nil {
+		return 0, err
+	}
+	row, _ := s.locations.getPack(pack.id)
+	if freeBytes := s.directory.getFreeBytes(); row.getLiveBytes() > freeBytes {
+		return 0, errcode.DiskFull.Errorf("disk is full: the copy needs %d bytes and %d are free", row.getLiveBytes(), freeBytes)
+	}
+	if freedBytes, err = s.directory.getPackSize(pack); err != nil && !isDamage(err) {
+		return 0, err
+	}
+	replacement := &packCopy{source: pack}
+	end := min(row.cursor, freedBytes)
+	if row.getLiveBytes() == 0 {
+		end = 0
+	}
+	if err = s.copyLiveRecords(ctx, replacement, end); err == nil {
+		err = s.switchToCopy(ctx, replacement)
+	}
+	if writer := replacement.writer; writer != nil {
+		_ = writer.file.Close() // its records are durable, or it is being discarded
+		freedBytes -= writer.length
+		if err != nil {
+			s.locations.unregisterPack(writer.pack.id)
+			err = errors.Join(err, s.directory.removePack(writer.pack))
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.replacement = &packCopy{source: pack, writer: replacement.writer}
+	return freedBytes, s.removeReplacedPack()
+}
+
+func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end int64) error {
+	var entries []entry
+	var byteCount int64
+	err := s.openWindow(replacement.source, end).scanSpans(packHeaderSize, func(current *span) error {
+		if !current.isIntact() {
+			return nil
+		}
+		entries = append(entries, entry{Record: current.cloneRecord(), location: current.getLocation(replacement.source.id), needsReadBack: current.isVerifiable()})
+		if byteCount += current.header.size; byteCount < maxCopyBatchBytes && len(entries) < maxCopyBatchCount {
+			return ctx.Err()
+		}
+		err := s.copyBatch(replacement, entries)
+		entries, byteCount = nil, 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.copyBatch(replacement, entries)
+}
+
+// copyBatch appends the decisions and opaque records among entries, and the blobs that the index refers to, to the new pack.
+func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
+	if err := findPreviousLocations(s.locations, entries); err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.isBlob() && e.previous.position != e.location.position })
+	isIndexed := make([]bool, len(entries))
+	for i := range entries {
+		isIndexed[i] = entries[i].previous.position == entries[i].location.position
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	if source := replacement.source; replacement.writer == nil {
+		// The name is a function of the source, so a later attempt overwrites what a failed one left.
+		target := source
+		target.id.generation++
+		target.salt++
+		if replacement.writer, err = createPack(s.directory, target); err != nil {
+			return err
+		}
+		s.locations.registerPack(target)
+	}
+	if err := replacement.writer.appendDurably(entries); err != nil {
+		return err
+	}
+	for i, copied := range entries {
+		if !isIndexed[i] {
+			replacement.decisionBytes += getEncodedSize(copied.Record)
+			continue
+		}
+		replacement.refs = append(replacement.refs, copied.Ref)
+		replacement.offsets = append(replacement.offsets, copied.location.offset)
+	}
+	return nil
+}
+
+// switchToCopy makes the index refer to the new pack. Live blobs that were not copied because they are
+// damaged are first repaired or dropped.
+func (s *Store) switchToCopy(ctx context.Context, replacement *packCopy) error {
+	err := s.locations.commitUpdate(nil, replacement.moveLocations)
+	if errors.Is(err, errDamaged) {
+		pass := scrubPass{store: s}
+		if err = pass.verifyByIndex(ctx, replacement.source.id); err == nil {
+			err = s.locations.commitUpdate(nil, replacement.moveLocations)
+		}
+	}
+	return err
+}
+
+func (c *packCopy) moveLocations(update *locationUpdate) error {
+	found, err := update.table.findLocations(c.refs)
+	if err != nil {
+		return err
+	}
+	for i, current := range found {
+		if current.pack == c.source.id { // otherwise it was dropped or rewritten during the copy
+			moved := current
+			moved.position = position{c.writer.pack.id, c.offsets[i]}
+			update.setLocation(c.refs[i], current, moved)
+		}
+	}
+	if c.writer != nil {
+		row := update.editRow(c.writer.pack.id)
+		row.cursor, row.decisionBytes = c.writer.durableLength, c.decisionBytes
+	}
+	row := update.editRow(c.source.id)
+	if row.blobCount != 0 {
+		return fmt.Errorf("%d live blobs were not copied: %w", row.blobCount, errDamaged)
+	}
+	row.isDeleted = true
+	return nil
+}
+
+// removeReplacedPack removes the pack that the index has stopped referring to, if there is one.
+func (s *Store) removeReplacedPack() error {
+	if s.replacement == nil {
+		return nil
+	}
+	source, writer := s.replacement.source, s.replacement.writer
+	if err := s.flushReplacement(source); err != nil {
+		return err
+	}
+	if writer != nil {
+		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
+	}
+	s.manifest.removeEntry(source)
+	if err := s.manifest.save(); err != nil {
+		return err
+	}
+	if err := s.removePack(source); err != nil {
+		return err
+	}
+	s.replacement = nil
+	return nil
+}
+
+// flushReplacement makes the replacement of source durable in the index. If that needs more space than
+// is free, it removes a bulk pack early, which is safe: a crash before the flush costs an index rebuild,
+// which finds the copy.
+func (s *Store) flushReplacement(source packName) error {
+	if source.packClass != PackClassBulk {
+		if err := s.index.flush(); !platform.IsDiskFull(err) {
+			return err
+		}
+		return s.index.flush() // The failed attempt may have begun before space was freed.
+	}
+	if s.directory.getFreeBytes() >= s.space.editFloor {
+		if err := s.index.flush(); !platform.IsDiskFull(err) {
+			return err
+		}
+	}
+	if err := s.removePack(source); err != nil {
+		return err
+	}
+	if err := s.index.flush(); !platform.IsDiskFull(err) {
+		return err
+	}
+	return s.index.flush() // The failed attempt may have begun before the removal.
+}

@@ -1,0 +1,227 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/pipeline"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// entry is a record on its way into a pack and the index.
+type entry struct {
+	Record
+	location      location
+	previous      location // the indexed location of Ref, which location replaces
+	needsReadBack bool
+	bypassesCache bool
+	isDependent   bool // see recordHeader
+}
+
+func (e *entry) isOpaque() bool {
+	return recordHeader{kind: e.Kind, encoding: e.location.encoding}.isOpaque()
+}
+
+// isBlob reports whether the record gets a location. Compaction keeps all others.
+func (e *entry) isBlob() bool { return e.Kind != KindDecision && !e.isOpaque() }
+
+func (e *entry) isForIndexer() bool {
+	return !e.isOpaque() && (e.Kind == KindDecision || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
+}
+
+// groupBlob is the state of one distinct ref of a group.
+type groupBlob struct {
+	ref        blob.Ref
+	stored     location
+	isLocal    bool // a local request includes it
+	isDamaged  bool // the stored copy failed verification
+	hasEntry   bool
+	entryIndex int
+}
+
+// group is the set of requests that share one fsync. The groups of a pack class are serial, so a lookup sees
+// all earlier writes of that pack class.
+type group struct {
+	writes      []*pendingWrite
+	refs        []blob.Ref
+	blobs       []groupBlob      // parallel to refs
+	blobIndexes map[blob.Ref]int // like refs, immutable once the group is registered
+	entries     []entry          // the records to append
+
+	needsSecondLookup atomic.Bool
+}
+
+func newGroup(writes []*pendingWrite) *group {
+	recordCount := 0
+	for _, write := range writes {
+		recordCount += len(write.Records)
+	}
+	g := &group{
+		writes: writes, refs: make([]blob.Ref, 0, recordCount), blobs: make([]groupBlob, 0, recordCount),
+		blobIndexes: make(map[blob.Ref]int, recordCount), entries: make([]entry, 0, recordCount),
+	}
+	for _, write := range writes {
+		for _, record := range write.Records {
+			if record.Kind == KindDecision {
+				continue
+			}
+			i, isKnown := g.blobIndexes[record.Ref]
+			if !isKnown {
+				i = len(g.refs)
+				g.blobIndexes[record.Ref] = i
+				g.refs, g.blobs = append(g.refs, record.Ref), append(g.blobs, groupBlob{ref: record.Ref})
+			}
+			g.blobs[i].isLocal = g.blobs[i].isLocal || write.IsLocal
+		}
+	}
+	return g
+}
+
+// activeGroups detects a blob that both pack classes are writing at once. Neither pack class waits for the other:
+// both append it, the index keeps one location, and compaction frees the other copy.
+type activeGroups struct {
+	mutex  sync.Mutex
+	groups [packClassCount]*group
+}
+
+// register sets the group that pack class is committing, or nil.
+func (a *activeGroups) register(packClass PackClass, active *group) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.groups[packClass] = active
+	small, bulk := a.groups[PackClassSmall], a.groups[PackClassBulk]
+	if small != nil && bulk != nil && slices.ContainsFunc(small.refs, bulk.containsRef) {
+		small.needsSecondLookup.Store(true)
+		bulk.needsSecondLookup.Store(true)
+	}
+}
+
+func (g *group) containsRef(ref blob.Ref) bool {
+	_, isPresent := g.blobIndexes[ref]
+	return isPresent
+}
+
+// selectEntries sets g.entries to the records that are not stored intact, and refuses the requests that do not fit.
+func (s *Store) selectEntries(g *group) error {
+	s.deduplicationMutex.RLock()
+	found, err := s.locations.findLocations(g.refs)
+	s.deduplicationMutex.RUnlock()
+	if err != nil {
+		return err
+	}
+	for i := range g.blobs {
+		g.blobs[i].stored = found[i]
+	}
+	if err := s.verifyDuplicates(g); err != nil {
+		return err
+	}
+	freeBytes := s.space.getFreeBytes()
+	for _, write := range g.writes {
+		byteCount, floor := int64(0), int64(math.MinInt64)
+		for _, record := range write.Records {
+			if g.isNew(record) {
+				byteCount += getEncodedSize(record)
+				floor = max(floor, s.space.getFloor(&write.WriteRequest, record.Kind))
+			}
+		}
+		if freeBytes-byteCount < floor {
+			write.err = errcode.DiskFull.Errorf("disk is full: the write needs %d bytes, %d are free and %d must stay free", byteCount, freeBytes, floor)
+			continue
+		}
+		freeBytes -= byteCount
+		followsNewContent := false
+		for _, record := range write.Records {
+			g.addRecord(record, write.BypassesCache, record.Kind == KindClaim && followsNewContent)
+			if write.IsLocal && record.Kind == KindContent && g.blobs[g.blobIndexes[record.Ref]].hasEntry {
+				followsNewContent = true
+			}
+		}
+	}
+	g.removeReplacedEntries()
+	return s.dropReplacedClaims(g.entries)
+}
+
+// dropReplacedClaims reports the loss of each damaged claim whose bytes are written again only as content.
+func (s *Store) dropReplacedClaims(entries []entry) error {
+	for i := range entries {
+		if entry := &entries[i]; entry.Kind == KindContent && entry.previous.kind == KindClaim {
+			if _, err := s.dropDamagedBlob(entry.Ref, entry.previous); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verifyDuplicates reads the stored blobs that local requests rely on. One that cannot be read intact is written again.
+func (s *Store) verifyDuplicates(g *group) error {
+	var duplicates []*groupBlob
+	var byteCount int64
+	// A cached handle can read a pack that has been deleted.
+	isDeleted := map[packID]bool{}
+	for i := range g.blobs {
+		state := &g.blobs[i]
+		if !state.isLocal || !state.stored.isPresent() {
+			continue
+		}
+		if _, isKnown := isDeleted[state.stored.pack]; !isKnown {
+			row, _ := s.locations.getPack(state.stored.pack)
+			_, err := s.directory.getPackIdentity(row.name)
+			isDeleted[state.stored.pack] = errors.Is(err, fs.ErrNotExist)
+		}
+		if state.isDamaged = isDeleted[state.stored.pack]; !state.isDamaged {
+			duplicates = append(duplicates, state)
+			byteCount += int64(state.stored.getPlainSize())
+		}
+	}
+	return pipeline.ProcessInParallel(duplicates, int(byteCount/hashBytesPerWorker), func(part []*groupBlob) error {
+		for _, state := range part {
+			state.isDamaged = s.verifyStoredRecord(state.ref, state.stored) != nil
+		}
+		return nil
+	})
+}
+
+func (g *group) isNew(record Record) bool {
+	if record.Kind == KindDecision {
+		return true
+	}
+	state := &g.blobs[g.blobIndexes[record.Ref]]
+	if state.hasEntry {
+		return record.Kind == KindClaim && g.entries[state.entryIndex].Kind != KindClaim
+	}
+	return state.isDamaged || !state.stored.satisfies(record.Kind)
+}
+
+func (g *group) addRecord(record Record, bypassesCache, isDependent bool) {
+	if record.Kind == KindDecision {
+		record.Ref = blob.ComputeRef(record.Data)
+		g.entries = append(g.entries, entry{Record: record, needsReadBack: true})
+		return
+	}
+	if !g.isNew(record) {
+		return
+	}
+	state := &g.blobs[g.blobIndexes[record.Ref]]
+	if state.stored.isPresent() {
+		g.needsSecondLookup.Store(true) // the stored copy can be dropped or moved before the commit
+	}
+	state.hasEntry, state.entryIndex = true, len(g.entries)
+	g.entries = append(g.entries, entry{Record: record, previous: state.stored, needsReadBack: state.isLocal, bypassesCache: bypassesCache, isDependent: isDependent})
+}
+
+// removeReplacedEntries removes content that a later claim with the same bytes made redundant.
+func (g *group) removeReplacedEntries() {
+	kept := g.entries[:0]
+	for i, entry := range g.entries {
+		if entry.Kind != KindContent || g.blobs[g.blobIndexes[entry.Ref]].entryIndex == i {
+			kept = append(kept, entry)
+		}
+	}
+	g.entries = kept
+}

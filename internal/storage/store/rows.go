@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// The first key byte of each index table of the store.
+const (
+	tableLocations      = 0x01
+	tablePacks          = 0x02
+	tableScrubPosition  = 0x03
+	tableRemovalEpoch   = 0x04
+	tableClaimLossCount = 0x05
+)
+
+// position is the address of a record header.
+type position struct {
+	pack   packID
+	offset int64
+}
+
+func (p position) compare(other position) int {
+	return cmp.Or(p.pack.compare(other.pack), cmp.Compare(p.offset, other.offset))
+}
+
+func appendPosition(buffer []byte, p position) []byte {
+	return appendIntegers(appendPackID(buffer, p.pack), p.offset)
+}
+
+func readPosition(decoder *codec.Decoder) position {
+	return position{pack: readPackID(decoder), offset: readInteger(decoder)}
+}
+
+// location is the index row of a blob. The zero value means that the blob is absent.
+type location struct {
+	position
+	size int64 // of the payload as it is stored
+	kind Kind
+	// encoding and plainSize are optional fields of the row. plainSize is 0 for encodingPlain.
+	encoding  encoding
+	plainSize uint32
+}
+
+// getLocation takes the plain size from payload. Without one, the result is valid only for reading.
+func (h recordHeader) getLocation(start position, payload []byte) location {
+	result := location{position: start, size: h.size, kind: h.kind, encoding: h.encoding}
+	if h.encoding == encodingZstd {
+		result.plainSize = uint32(h.encoding.wrapPayload(payload).PlainSize())
+	}
+	return result
+}
+
+// getPlainSize returns the size of the bytes that the ref is the hash of.
+func (l location) getPlainSize() int {
+	if l.encoding == encodingPlain {
+		return int(l.size)
+	}
+	return int(l.plainSize)
+}
+
+func (l location) isPresent() bool { return l.offset != 0 }
+
+// satisfies reports whether the stored blob makes a new record of this kind redundant. A claim serves
+// as content with the same bytes, but content never serves as a claim.
+func (l location) satisfies(kind Kind) bool {
+	return l.isPresent() && (l.kind == kind || kind == KindContent)
+}
+
+func appendLocationKey(buffer []byte, ref blob.Ref) []byte {
+	return append(append(buffer, tableLocations), ref[:]...)
+}
+
+func appendLocation(buffer []byte, l location) []byte {
+	buffer = appendIntegers(appendPosition(buffer, l.position), l.size, int64(l.kind))
+	if l.encoding != encodingPlain {
+		buffer = appendIntegers(buffer, int64(l.encoding), int64(l.plainSize))
+	}
+	return buffer
+}
+
+func decodeLocation(value []byte) (location, error) {
+	decoder := codec.NewDecoder(value)
+	decoded := location{position: readPosition(decoder), size: decoder.ReadBounded(blob.MaxSize), kind: Kind(decoder.ReadBounded(int64(KindClaim)))}
+	if decoder.Len() > 0 {
+		decoded.encoding, decoded.plainSize = encoding(decoder.ReadBounded(int64(maxEncoding))), uint32(decoder.ReadBounded(blob.MaxSize))
+		if decoded.encoding == encodingPlain {
+			decoder.Fail("location has a plain size but no encoding")
+		}
+	}
+	return decoded, decoder.Finish()
+}
+
+// packRow is the index row of a pack.
+type packRow struct {
+	name packName
+	// cursor is the length of the prefix whose records the index covers.
+	cursor int64
+	// blobCount and blobBytes count the blobs whose location is in this pack.
+	blobCount, blobBytes int64
+	// decisionBytes is the length of the decisions and the opaque records, with their headers.
+	decisionBytes int64
+	// isDeleted makes an update delete the row.
+	isDeleted bool
+}
+
+// getLiveBytes returns the length of the records that compaction would keep.
+func (r packRow) getLiveBytes() int64 {
+	return r.blobBytes + r.blobCount*recordHeaderSize + r.decisionBytes
+}
+
+func appendPackKey(buffer []byte, pack packName) []byte {
+	return appendPackName(append(buffer, tablePacks), pack)
+}
+
+func appendPackRow(buffer []byte, row packRow) []byte {
+	return appendIntegers(buffer, row.cursor, row.blobCount, row.blobBytes, row.decisionBytes)
+}
+
+func decodePackRow(key, value []byte) (packRow, error) {
+	keyDecoder, decoder := codec.NewDecoder(key), codec.NewDecoder(value)
+	keyDecoder.ReadUint8()
+	row := packRow{
+		name: readPackName(keyDecoder), cursor: readInteger(decoder),
+		blobCount: readInteger(decoder), blobBytes: readInteger(decoder), decisionBytes: readInteger(decoder),
+	}
+	return row, errors.Join(keyDecoder.Finish(), decoder.Finish())
+}

@@ -1,0 +1,298 @@
+// Package store keeps blobs in append-only pack files, which are the only source of truth, and
+// their locations in a Pebble index that other packages share. docs/storage-format.md has the formats.
+//
+// Invariants:
+//   - A record is fsynced before the index refers to it.
+//   - The index has no write-ahead log, so after a crash it holds a prefix of the committed batches.
+//     Each batch includes the pack offset that it covers, and Recover replays the rest.
+//   - Claims and decisions are only in the small pack class, whose groups commit serially.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// PackClass selects one of two independent sequences of packs, so that an edit never queues behind bulk content.
+type PackClass uint8
+
+// The pack classes.
+const (
+	PackClassSmall PackClass = iota // claims, decisions and small files
+	PackClassBulk                   // other content
+	packClassCount
+)
+
+// Kind is the type of a record.
+type Kind uint8
+
+// The record kinds.
+const (
+	KindContent  Kind = iota // a chunk or a tree node
+	KindClaim                // a signed claim
+	KindDecision             // an opaque local record: replayed in order, never deduplicated, not readable by ref
+)
+
+// Record is one blob or decision. Ref is the hash of its plain bytes.
+type Record struct {
+	Kind Kind
+	Ref  blob.Ref
+	Data []byte
+	// IsCompressed is set for content whose Data is in the format of package compression. The store itself
+	// compresses other content.
+	IsCompressed bool
+}
+
+// WriteRequest is a list of records that become visible together. A crash may keep only some of them, but it keeps
+// no local claim without the content that precedes it in Records.
+type WriteRequest struct {
+	PackClass PackClass
+	Records   []Record
+	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
+	IsLocal bool
+	// YieldsToLocal lets later local requests without decisions complete first.
+	YieldsToLocal bool
+	// UsesBallast treats the records like decisions on a full disk. It is for the few bytes that freeing space needs.
+	UsesBallast bool
+	// BypassesCache is a hint that the records are large and will not be read soon, so they need no page cache.
+	BypassesCache bool
+	// MaxDelay, if positive, is how long the request waits for another one to start an fsync on its pack class.
+	MaxDelay time.Duration
+
+	packToClose packID // set by compaction: the pack class stops appending to this pack
+}
+
+// Indexer receives each group of newly durable claims and decisions, serially and in pack order, with the
+// unindexed batch that commits their locations. It receives a claim that is already indexed only for
+// the owners of IsIndexing. A non-nil finish is called after the commit or the failure. Neither function may call Write or DropBlobs.
+type Indexer func(batch *pebble.Batch, records []Record) (finish func(commitErr error), err error)
+
+// Options configures Open.
+type Options struct {
+	// FS is the file system under the packs and the index; nil selects the operating system's.
+	FS vfs.FS
+	// Directory contains store/ and index/.
+	Directory string
+	// ScratchDirectory, if set, makes the store read-only: nothing in Directory is locked or changed, and writes
+	// fail with errcode.DiskFull. The index is ScratchDirectory/index, which the caller may fill with the original's files.
+	ScratchDirectory string
+	// KeepsBallast reserves 2 MiB of the disk, with which the store can start and free space when the disk is full.
+	KeepsBallast bool
+	// Owners lists the components whose tables the Indexer writes.
+	Owners []IndexOwner
+	// ReserveBytes is the free space below which received content is refused; 0 selects a default.
+	ReserveBytes int64
+	Logger       *slog.Logger
+	// OnClaimLoss is called when the store is empty or may have lost a durable claim, before the
+	// evidence is overwritten. If it fails, so does the operation that found the loss.
+	OnClaimLoss func() error
+	// OnClaimDropped follows each OnClaimLoss for an indexed claim, once the store has tried to drop that claim.
+	OnClaimDropped func()
+
+	packSize int64 // overrides spacePolicy.packSize in tests
+}
+
+// Stats counts the indexed blobs and the sum of their sizes as stored, after compression.
+type Stats struct {
+	BlobCount   int64
+	StoredBytes int64
+}
+
+// ErrClosed is returned by operations that start after Close.
+var ErrClosed = errors.New("store is closed")
+
+// Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, locationTable.mutex.
+type Store struct {
+	logger         *slog.Logger
+	onClaimLoss    func() error
+	onClaimDropped func()
+	damageHandler  atomic.Pointer[func(blob.Ref, Kind)]
+
+	directoryLock io.Closer
+	directory     *packDirectory
+	manifest      *manifest
+	space         spacePolicy
+	index         *index
+	locations     *locationTable
+	handles       *handleCache
+	mediumHandles *handleCache // their reads bypass the page cache
+	queues        [packClassCount]*commitQueue
+	writers       [packClassCount]*packWriter // each is owned by the goroutine that runs its pack class's queue
+	activeGroups  activeGroups
+	writes        operationTracker
+	operations    operationTracker // everything but writes; closed last, because the Indexer of a queued write reads
+
+	recovery    recoveryPlan
+	isRecovered atomic.Bool
+	owners      []IndexOwner
+	// Only Recover changes these two.
+	indexedOwners   []IndexOwner // see IsIndexing
+	unreadablePacks map[packName]bool
+
+	indexerMutex       sync.Mutex         // held from the call of indexer until its finish returns
+	committingSizes    map[blob.Ref]int64 // guarded by indexerMutex; see IsCommitting
+	indexer            Indexer
+	deduplicationMutex sync.RWMutex // shared by deduplication lookups, exclusive in DropBlobs
+	compactionMutex    sync.Mutex
+	punchedPacks       map[packName]punchedPack // guarded by compactionMutex
+	replacement        *packCopy                // guarded by compactionMutex: indexed, but its source is not removed yet
+}
+
+// Open locks the store and opens its index. It resets a corrupt index, removes the blobs of missing packs, and
+// clears the tables of owners whose version has changed. Call Recover before the first write.
+func Open(options Options) (*Store, error) {
+	if err := validateOwners(options.Owners); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
+	if err := s.open(options); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
+	}
+	return s, nil
+}
+
+func (s *Store) open(options Options) (err error) {
+	s.directory = newPackDirectory(options.FS, options.Directory)
+	fs := s.directory.fs
+	s.handles, s.mediumHandles = newHandleCache(s.directory.openPack), newHandleCache(s.directory.openPackUncached)
+	if s.directory.isReadOnly = options.ScratchDirectory != ""; !s.IsReadOnly() {
+		if err := s.directory.create(); err != nil {
+			return err
+		}
+		if s.directoryLock, err = fs.Lock(s.directory.joinPath("lock")); err != nil {
+			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		}
+		_ = fs.RemoveAll(s.directory.getSpoolPath()) // Files that a crash left there only take space.
+	}
+	s.space = newSpacePolicy(s.directory, options.ReserveBytes)
+	if options.KeepsBallast && !s.IsReadOnly() {
+		s.space.ballast.enable()
+		s.space.ballast.release(metadataBytes)
+	}
+	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
+	for packClass := range packClassCount {
+		s.queues[packClass] = &commitQueue{
+			maxGroupBytes: min(maxGroupBytes, s.space.packSize),
+			commit:        func(writes []*pendingWrite) { s.commitGroup(packClass, writes) },
+		}
+	}
+	if s.manifest, err = readManifest(s.directory); err != nil {
+		return err
+	}
+	return s.planRecovery(fs.PathJoin(cmp.Or(options.ScratchDirectory, options.Directory), "index"))
+}
+
+// Index returns the shared database. Keys that start with 0x01 to 0x0f belong to the store. Commit
+// with pebble.NoSync.
+func (s *Store) Index() *pebble.DB { return s.index.db }
+
+// Failed is closed when the index is found corrupt or can no longer be written, as when the disk turns
+// read-only. The owner must then close the store and open it again, which repairs the index from the packs.
+func (s *Store) Failed() <-chan struct{} { return s.index.failure.Done() }
+
+// Err returns the reason why Failed is closed, or nil.
+func (s *Store) Err() error { return s.index.getFailure() }
+
+// Stats returns the current totals.
+func (s *Store) Stats() Stats { return s.locations.getStats() }
+
+// RemovalEpoch returns a counter that increases in the same batch as each removal of blobs, before the
+// damage handler runs. A cached result that a blob is present stays valid while the counter is unchanged.
+func (s *Store) RemovalEpoch() uint64 { return s.locations.removalEpoch.Load() }
+
+// ClaimLossCount returns the number of indexed claims that were dropped as damaged since the index was built.
+func (s *Store) ClaimLossCount() uint64 { return s.locations.claimLossCount.Load() }
+
+// Close completes the queued writes, waits for running operations and flushes the index. Cancel any
+// Scrub, ScanContent or Compact first. Further calls do nothing.
+func (s *Store) Close() error {
+	if !s.writes.refuseNew() {
+		return nil
+	}
+	for _, queue := range s.queues {
+		queue.disableDelays()
+	}
+	s.writes.running.Wait()
+	s.operations.refuseNew()
+	s.operations.running.Wait()
+	var err error
+	if writer := s.writers[PackClassSmall]; writer != nil {
+		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
+	}
+	if s.isRecovered.Load() {
+		err = s.manifest.save()
+	}
+	if s.Err() == nil {
+		err = errors.Join(err, s.index.flush())
+	}
+	return classifyError(errors.Join(err, s.closeFiles()))
+}
+
+func (s *Store) closeFiles() (err error) {
+	for _, writer := range s.writers {
+		if writer != nil {
+			err = errors.Join(err, writer.file.Close())
+		}
+	}
+	s.handles.closeAll()
+	s.mediumHandles.closeAll()
+	if s.index != nil {
+		err = errors.Join(err, s.index.close())
+	}
+	if s.directoryLock != nil {
+		err = errors.Join(err, s.directoryLock.Close())
+	}
+	return err
+}
+
+func (s *Store) reportClaimLoss() error {
+	if s.onClaimLoss == nil {
+		return nil
+	}
+	if err := s.onClaimLoss(); err != nil {
+		return fmt.Errorf("record claim loss: %w", err)
+	}
+	return nil
+}
+
+// operationTracker lets Close wait for the operations that use the index and the packs.
+type operationTracker struct {
+	mutex    sync.RWMutex
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+func (t *operationTracker) begin() error {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.isClosed {
+		return ErrClosed
+	}
+	t.running.Add(1)
+	return nil
+}
+
+func (t *operationTracker) end() { t.running.Done() }
+
+// refuseNew makes begin fail from now on and reports whether this call changed that.
+func (t *operationTracker) refuseNew() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wasOpen := !t.isClosed
+	t.isClosed = true
+	return wasOpen
+}

@@ -1,0 +1,287 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// maxRequestBytes keeps every pack offset within the 32 bits of recordHeader.durableLength.
+const maxRequestBytes = 1 << 30
+
+// The approximate bytes that a record adds to an index batch, which then need not grow by copying.
+const (
+	claimRowBytes   = 416
+	contentRowBytes = 320
+)
+
+// Write returns once the records are durable and indexed, and does not retain their data. Blobs that
+// are already stored, or are being stored, are deduplicated. ctx cancels only a request that is still queued.
+func (s *Store) Write(ctx context.Context, request WriteRequest) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	write, err := s.prepareWrite(request, func(err error) { result <- err })
+	if err != nil {
+		return err
+	}
+	// On an idle pack class the caller commits its own request, which saves two goroutine wake-ups.
+	queue := s.queues[request.PackClass]
+	if queue.enqueue(write) && queue.commitOnce() {
+		go queue.commitAll()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if queue.cancel(write) {
+			write.done(ctx.Err())
+		}
+		return <-result
+	}
+}
+
+// Submit is Write without waiting. The store retains the records until it calls done, which must not
+// block. Valid requests on one pack class complete in the order of submission, except for YieldsToLocal.
+func (s *Store) Submit(request WriteRequest, done func(error)) {
+	write, err := s.prepareWrite(request, done)
+	if err != nil {
+		done(err)
+		return
+	}
+	if queue := s.queues[request.PackClass]; queue.enqueue(write) {
+		go queue.commitAll()
+	}
+}
+
+// prepareWrite validates request. Close waits until the done function of the result has been called.
+func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWrite, error) {
+	if !s.isRecovered.Load() {
+		return nil, errors.New("store is written before Recover has succeeded")
+	}
+	if err := s.checkWritable(); err != nil {
+		return nil, err
+	}
+	if request.PackClass >= packClassCount {
+		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.PackClass)
+	}
+	write := &pendingWrite{WriteRequest: request, done: func(err error) {
+		done(err)
+		s.writes.end()
+	}}
+	for _, record := range request.Records {
+		if len(record.Data) > blob.MaxSize {
+			return nil, errcode.TooLarge.Errorf("blob of %d bytes exceeds the maximum of %d", len(record.Data), blob.MaxSize)
+		}
+		if record.Kind > KindDecision || (record.Kind != KindContent && request.PackClass != PackClassSmall) {
+			return nil, errcode.Invalid.Errorf("record kind %d is not allowed in the %s lane", record.Kind, request.PackClass)
+		}
+		if record.IsCompressed && (record.Kind != KindContent || record.Payload().PlainSize() == 0) {
+			return nil, errcode.Invalid.Errorf("compressed record %s must be content and state a valid size", record.Ref)
+		}
+		write.byteCount += getEncodedSize(record)
+	}
+	if write.byteCount > maxRequestBytes {
+		return nil, errcode.TooLarge.Errorf("write request of %d bytes exceeds the maximum of %d", write.byteCount, maxRequestBytes)
+	}
+	return write, s.writes.begin()
+}
+
+func getEncodedSize(record Record) int64 { return recordHeaderSize + int64(len(record.Data)) }
+
+// commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
+func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
+	group := newGroup(writes)
+	s.activeGroups.register(packClass, group)
+	defer s.activeGroups.register(packClass, nil)
+	err := s.index.waitForCapacity()
+	if err == nil {
+		err = s.selectEntries(group)
+	}
+	if err == nil && len(group.entries) > 0 {
+		release := s.compressEntries(group.entries)
+		err = s.appendGroup(packClass, group)
+		release()
+	}
+	if platform.IsReadOnlyDisk(err) {
+		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
+	}
+	for _, write := range writes {
+		if writer := s.writers[packClass]; writer != nil && writer.pack.id == write.packToClose {
+			write.err = s.closeWriter(packClass)
+		}
+		if write.err == nil {
+			write.err = classifyError(err)
+		}
+	}
+}
+
+func (s *Store) appendGroup(packClass PackClass, group *group) error {
+	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindDecision }) ||
+		slices.ContainsFunc(group.writes, func(write *pendingWrite) bool { return write.UsesBallast }) {
+		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
+	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
+		s.space.ballast.restore()
+		s.compactionMutex.Unlock()
+	}
+	writer, err := s.getWriter(packClass)
+	if err != nil {
+		return fmt.Errorf("create pack: %w", err)
+	}
+	previousLength := writer.durableLength
+	if err = writer.extendPadding(sumEncodedSizes(group.entries), s.space); err == nil {
+		err = writer.appendDurably(group.entries)
+	}
+	if err == nil {
+		err = writer.checkLinked(s.directory)
+	}
+	if err == nil {
+		err = s.indexEntries(group.entries, position{writer.pack.id, writer.durableLength}, group.needsSecondLookup.Load)
+	}
+	if err != nil {
+		// After a failed fsync the page cache can hold bytes that will never reach the disk, so no replay
+		// may trust them. If the manifest cannot be saved now, getWriter saves it before the next write.
+		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: previousLength, isClosed: true, closedLength: previousLength})
+		s.writers[packClass] = nil
+		s.logger.Error("closed a pack after a failed write", "pack", writer.pack, "error", errors.Join(err, writer.file.Close(), s.manifest.save()))
+		return fmt.Errorf("write pack %s: %w", writer.pack, err)
+	}
+	return nil
+}
+
+// getWriter returns the writer of pack class, with a new pack if the last one is full or closed.
+func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
+	if writer := s.writers[packClass]; writer != nil && writer.length < s.space.packSize {
+		return writer, nil
+	}
+	if err := s.closeWriter(packClass); err != nil {
+		return nil, err
+	}
+	pack := generatePackName(packID{sequence: s.directory.lastSequence.Add(1)}, packClass)
+	writer, err := createPack(s.directory, pack)
+	if err != nil {
+		return nil, err
+	}
+	s.locations.registerPack(pack)
+	s.manifest.setEntry(pack, manifestEntry{intactLength: writer.durableLength})
+	if err := s.manifest.save(); err != nil {
+		// The pack stays, because the manifest on disk may list it.
+		return nil, errors.Join(err, writer.file.Close())
+	}
+	s.writers[packClass] = writer
+	return writer, nil
+}
+
+// closeWriter ends the appends to the current pack of pack class, if there is one.
+func (s *Store) closeWriter(packClass PackClass) error {
+	writer := s.writers[packClass]
+	if writer == nil {
+		return nil
+	}
+	s.writers[packClass] = nil
+	s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
+	return writer.file.Close()
+}
+
+// indexEntries commits one batch with the locations of durable entries, the rows that the Indexer
+// derives from them and the pack cursor. needsLookup reports whether entry.previous may be out of date.
+func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func() bool) (err error) {
+	var records []Record
+	var replayCost int64
+	for i := range entries {
+		replayCost += recordReplayCost + int64(entries[i].location.getPlainSize())
+		if entries[i].isForIndexer() {
+			records = append(records, entries[i].Record)
+			replayCost += indexerReplayCost
+		}
+	}
+	err = s.commitIndexed(records, entries, func(update *locationUpdate) error {
+		update.editRow(cursor.pack).cursor = cursor.offset
+		return addEntries(update, entries, needsLookup())
+	})
+	if err == nil {
+		s.index.addReplayCost(replayCost)
+	}
+	return err
+}
+
+// commitIndexed commits one batch with the rows that the Indexer derives from records and the changes of
+// apply, which makes the content among entries present.
+func (s *Store) commitIndexed(records []Record, entries []entry, apply func(*locationUpdate) error) (err error) {
+	if len(records) == 0 || s.indexer == nil {
+		return s.locations.commitUpdate(nil, apply)
+	}
+	contentSizes := map[blob.Ref]int64{}
+	for i := range entries {
+		if entries[i].Kind == KindContent && entries[i].isBlob() {
+			contentSizes[entries[i].Ref] = int64(entries[i].location.getPlainSize())
+		}
+	}
+	batch := s.index.db.NewBatchWithSize(len(records)*claimRowBytes+len(contentSizes)*contentRowBytes, pebble.WithMaxRetainedSizeBytes(memTableSize/2))
+	defer batch.Close()
+	s.indexerMutex.Lock()
+	defer s.indexerMutex.Unlock()
+	s.committingSizes = contentSizes
+	defer func() { s.committingSizes = nil }()
+	finish, err := s.indexer(batch, records)
+	if finish != nil {
+		defer func() { finish(err) }()
+	}
+	if err != nil {
+		return err
+	}
+	return s.locations.commitUpdate(batch, apply)
+}
+
+// addEntries adds entries, whose blobs have distinct refs, to update.
+func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error {
+	if needsLookup {
+		if err := findPreviousLocations(update.table, entries); err != nil {
+			return err
+		}
+	}
+	// Pebble inserts ascending keys faster.
+	sorted := make([]*entry, len(entries))
+	for i := range entries {
+		sorted[i] = &entries[i]
+	}
+	slices.SortFunc(sorted, func(left, right *entry) int { return bytes.Compare(left.Ref[:], right.Ref[:]) })
+	update.changes = slices.Grow(update.changes, len(entries))
+	for _, entry := range sorted {
+		switch {
+		case !entry.isBlob():
+			update.editRow(entry.location.pack).decisionBytes += recordHeaderSize + entry.location.size
+		case entry.Kind == KindClaim || entry.previous.kind != KindClaim:
+			update.setLocation(entry.Ref, entry.previous, entry.location)
+		}
+	}
+	return nil
+}
+
+func findPreviousLocations(table *locationTable, entries []entry) error {
+	refs := make([]blob.Ref, len(entries))
+	for i := range entries {
+		refs[i] = entries[i].Ref
+	}
+	found, err := table.findLocations(refs)
+	for i := range entries {
+		entries[i].previous = found[i]
+	}
+	return err
+}
+
+// IsCommitting reports whether the batch of the running Indexer, the only valid caller, makes the
+// content ref of the given size present.
+func (s *Store) IsCommitting(ref blob.Ref, size int64) bool {
+	committingSize, ok := s.committingSizes[ref]
+	return ok && committingSize == size
+}

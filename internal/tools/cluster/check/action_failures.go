@@ -1,0 +1,88 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
+)
+
+// gapTimeout is how long a peer waits for claims that it once had before it answers without them.
+const gapTimeout = time.Minute
+
+// checkActionFailures reports each failed action that no fault or race explains, so that a peer cannot pass by refusing.
+func (g *actionGroup) checkActionFailures() {
+	for _, action := range g.actions {
+		if action.Outcome != history.OutcomeOK && !g.isActionFailureExplained(action) {
+			g.rejectAction(Availability, action, "failed, which no fault or race explains: "+action.Message)
+		}
+	}
+}
+
+func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
+	isNewFile := action.Kind == history.ActionPut
+	switch {
+	case action.Feature == schedule.FeatureFolders, action.IsLocal, action.Kind == history.ActionCreateLocal, action.Kind == history.ActionRemoveLocal:
+		return true // A file operation races with the peer's own.
+	case action.Kind == history.ActionDamage, action.Kind == history.ActionTheftStep: // A step retries until its timeout.
+		return action.Kind == history.ActionDamage
+	case isConfirmedSave(action):
+		return g.isSaveFailureExplained(action)
+	case action.Outcome != history.OutcomeRefused: // A fetch has a short timeout.
+		return action.Kind == history.ActionFetch || g.isScheduled(action.Peer) && g.faults.wasDown(action.Peer, action.Start, action.End)
+	case action.Code == apitype.CodeCatchingUp:
+		return !isNewFile && g.mayBeCatchingUp(action)
+	case action.Code == apitype.CodeNotSubscribed:
+		return slices.ContainsFunc(g.actions, func(drop *history.Action) bool {
+			return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop)
+		})
+	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
+		// The listing came from one disk and a read that follows it from another, or a leaving host freed the file between them.
+		return g.hasLostDisk(action.Peer, action.Start, action.End) || g.mayBeLeaving(action.Peer, action.End)
+	}
+	return !isNewFile && action.Kind != history.ActionList &&
+		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)
+}
+
+// mayBeCatchingUp reports whether the peer of action can have lost claims since it last listed the project.
+func (g *actionGroup) mayBeCatchingUp(action *history.Action) bool {
+	caughtUpTime := history.Time(0)
+	for _, listing := range g.listSuccessful(history.ActionList) {
+		// A reclaim concerns all projects of the peer.
+		if listing.Peer == action.Peer && listing.End <= action.Start && action.Kind != history.ActionReclaim {
+			caughtUpTime = listing.Start
+		}
+	}
+	return g.hasLostDisk(action.Peer, caughtUpTime, action.End) || slices.ContainsFunc(g.history.Actions, func(drop *history.Action) bool {
+		return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop) && drop.End > caughtUpTime && drop.End <= action.Start &&
+			(drop.Project == action.Project || action.Kind == history.ActionReclaim)
+	})
+}
+
+// checkOwnWrites requires each listing to have the last file that its peer saved before it dropped the project and
+// kept it again (P7). checkRetention covers the files of a peer that did not drop it.
+func (g *actionGroup) checkOwnWrites() {
+	lastPuts, droppedPuts := map[int]*history.Action{}, map[int]*history.Action{}
+	for _, action := range g.actions {
+		switch put := droppedPuts[action.Peer]; {
+		case action.Outcome != history.OutcomeOK:
+		case action.Kind == history.ActionPut:
+			lastPuts[action.Peer] = action
+		case action.Kind == history.ActionDrop:
+			droppedPuts[action.Peer] = lastPuts[action.Peer]
+		case action.Kind == history.ActionList && put != nil && action.End < put.End.Add(gapTimeout) && !g.hasLostDisk(put.Peer, put.Start, action.End):
+			if _, isListed := action.Files[put.Path]; !isListed && !g.hasAccepted(action) {
+				g.rejectAction(Recovery, action, "lacks the file of "+g.describeAction(put))
+			}
+		}
+	}
+}
+
+// hasAccepted reports whether the peer of action had been told to answer without the claims that it lacks.
+func (g *actionGroup) hasAccepted(action *history.Action) bool {
+	return slices.ContainsFunc(g.listSuccessful(history.ActionAccept), func(accept *history.Action) bool {
+		return accept.Peer == action.Peer && accept.Start <= action.End
+	})
+}

@@ -1,0 +1,205 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
+)
+
+// purgedCopyReason is part of the problem that a folder reports for a file that equals a purged version and that it has no record of.
+const purgedCopyReason = "purged or pruned"
+
+// checkMixed judges a project whose files are in synced folders and the pool, and are merged, evicted, purged and pruned.
+func (g *actionGroup) checkMixed() {
+	g.checkPurges()
+	g.checkFreedCopies()
+	documents := map[string]*document{}
+	for _, action := range g.actions {
+		if action.Kind == history.ActionEditDocument && documents[action.Path] == nil {
+			documents[action.Path] = g.collectDocument(action.Path)
+			documents[action.Path].checkReads()
+		}
+	}
+	if !g.checkEqualEntries() {
+		return
+	}
+	for _, result := range g.results {
+		g.checkSavedContents(result)
+		g.checkFolderEqualsProject(result)
+		for _, d := range documents {
+			if !g.mayBePurged(d.path) && len(d.listAudited(result, "listed")) > 0 {
+				d.checkResult(result)
+			}
+		}
+	}
+	for _, d := range documents {
+		d.checkLocalEdits()
+	}
+	g.checkLocalFiles()
+	g.checkHostedVersions()
+}
+
+// selectAudited returns the entries of the Files of result whose keys have prefix, without it.
+func selectAudited(result *history.Action, prefix string) map[string]string {
+	selected := map[string]string{}
+	for key, value := range result.Files {
+		if name, hasPrefix := strings.CutPrefix(key, prefix); hasPrefix {
+			selected[name] = value
+		}
+	}
+	return selected
+}
+
+// mergeAudited is the union of selectAudited over all results.
+func (g *actionGroup) mergeAudited(prefix string) map[string]string {
+	merged := map[string]string{}
+	for _, result := range g.results {
+		maps.Copy(merged, selectAudited(result, prefix))
+	}
+	return merged
+}
+
+// checkEqualEntries reports whether all peers list the same paths and refs at the end.
+func (g *actionGroup) checkEqualEntries() bool {
+	entries := &actionGroup{checker: g.checker, results: map[int]*history.Action{}}
+	for peer, result := range g.results {
+		listing := *result
+		listing.Files = selectAudited(result, history.AuditedEntry)
+		entries.results[peer] = &listing
+	}
+	return entries.checkEqualResults()
+}
+
+// mayBePurged reports a purge of filePath or of its directory.
+func (g *actionGroup) mayBePurged(filePath string) bool {
+	return slices.ContainsFunc(g.actions, func(order *history.Action) bool {
+		return order.Kind == history.ActionPurge && mayHaveRun(order) && (order.Path == filePath || order.Path == path.Dir(filePath))
+	})
+}
+
+// checkSavedContents requires bytes that a client saved, or those of a document, which checkReads judges.
+func (g *actionGroup) checkSavedContents(result *history.Action) {
+	isKnown := map[string]bool{}
+	for _, action := range g.actions {
+		isKnown[action.SHA256] = isKnown[action.SHA256] || action.Kind != history.ActionRemoveLocal
+	}
+	for _, prefix := range []string{history.AuditedContent, history.AuditedLocal} {
+		for filePath, hash := range selectAudited(result, prefix) {
+			if !isKnown[hash] {
+				g.rejectAction(Integrity, result, fmt.Sprintf("has %q with SHA-256 %.12s, which nobody had saved", prefix+filePath, hash))
+			}
+		}
+	}
+}
+
+func (g *actionGroup) hasFolder(peer int) bool {
+	return slices.ContainsFunc(g.actions, func(action *history.Action) bool { return action.Peer == peer && action.IsLocal })
+}
+
+// countRestoredFolders counts the restores of peers with a folder. Each publishes an edit that no peer has as a new
+// file, which has no common version with the document and so does not merge.
+func (g *actionGroup) countRestoredFolders() (restoreCount int) {
+	for _, fault := range g.history.Faults {
+		if fault.Operation == schedule.RestoreDisk && g.hasFolder(fault.Peer) {
+			restoreCount++
+		}
+	}
+	return restoreCount
+}
+
+// mayLackMergeBase reports a prune of the document. It cannot spare the base of an edit that its device does not have yet.
+func (d *document) mayLackMergeBase() bool {
+	return slices.ContainsFunc(d.actions, func(prune *history.Action) bool {
+		return prune.Kind == history.ActionPrune && (prune.Outcome == history.OutcomeIndeterminate || hasKey(prune.Files, prune.Project+"/"+d.path))
+	})
+}
+
+func hasProblem(result *history.Action, filePath, reason string) bool {
+	return slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
+		return problem.Path == filePath && strings.Contains(problem.Reason, reason)
+	})
+}
+
+// checkFolderEqualsProject allows only differences that the folder reports: a version that no peer has, and after the
+// loss of the peer's disk a file whose claim is lost or whose version is purged.
+func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
+	if !g.hasFolder(result.Peer) {
+		return
+	}
+	actual, expected := selectAudited(result, history.AuditedLocal), g.mergeAudited(history.AuditedContent)
+	paths := maps.Clone(expected)
+	maps.Copy(paths, actual)
+	for filePath := range paths {
+		switch {
+		case actual[filePath] == expected[filePath]:
+		case expected[filePath] == "" && hasKey(result.Files, history.AuditedEntry+filePath) && hasProblem(result, filePath, missingContentReason):
+		case g.hasLostDisk(result.Peer, 0, result.End) && (hasProblem(result, filePath, purgedCopyReason) || g.countLostDisks(0) > 1 && hasProblem(result, filePath, orphanReason)):
+		default:
+			g.rejectAction(Convergence, result, fmt.Sprintf("has %q with SHA-256 %.12q in its folder, and the project has %.12q", filePath, actual[filePath], expected[filePath]))
+		}
+	}
+}
+
+// checkLocalEdits requires each row that was saved in a folder in some final version, whichever disks were lost.
+func (d *document) checkLocalEdits() {
+	for value, edit := range d.edits {
+		if edit.IsLocal && edit.Outcome == history.OutcomeOK && !d.mayBePurged(d.path) && !slices.ContainsFunc(d.reads, func(read *history.Action) bool {
+			return d.results[read.Peer] != nil && read.Start >= d.results[read.Peer].Start && d.hasChange(read, value)
+		}) {
+			d.rejectAction(Folders, edit, "changed a row that no version and no folder has at the end")
+		}
+	}
+}
+
+// checkLocalFiles uses that nobody removes a file outside history.PurgedDirectory.
+func (g *actionGroup) checkLocalFiles() {
+	localFiles := g.mergeAudited(history.AuditedLocal)
+	for _, creation := range g.listSuccessful(history.ActionCreateLocal) {
+		if !strings.HasPrefix(creation.Path, history.PurgedDirectory+"/") && localFiles[creation.Path] != creation.SHA256 {
+			g.rejectAction(Folders, creation, "saved bytes that are in no folder at the end, although nobody removed them")
+		}
+	}
+}
+
+// checkFreedCopies requires another holder of each version that an eviction freed. It may have been a cached copy, which needs only one.
+func (g *actionGroup) checkFreedCopies() {
+	for _, eviction := range g.listSuccessful(history.ActionEvict) {
+		if eviction.IsFreed && !slices.ContainsFunc(g.keepers, func(peer int) bool {
+			return peer != eviction.Peer && !g.faults.wasUnreachable(eviction.Peer, peer, eviction.Start, eviction.End) &&
+				(slices.Contains(eviction.Devices, peer) || g.hasLostDisk(peer, eviction.Start, eviction.End))
+		}) {
+			g.rejectAction(Copies, eviction, "freed a version that no other peer in reach had")
+		}
+	}
+}
+
+// checkHostedVersions requires the pool's copies of each listed file that is complete on some peer, and
+// the root blob of each version in a history that some peer can read (P9).
+func (g *actionGroup) checkHostedVersions() {
+	var keys []string
+	for filePath := range g.mergeAudited(history.AuditedContent) {
+		keys = append(keys, history.AuditedContent+filePath)
+	}
+	for _, result := range g.results {
+		for ref, hash := range selectAudited(result, history.AuditedRef) {
+			if hash != "" && hasKey(result.Files, history.AuditedRoot+ref) { // The members of a bundle can be readable without its root.
+				keys = append(keys, history.AuditedRoot+ref)
+			}
+		}
+	}
+	joins := g.listSuccessful(history.ActionJoinPool)
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		lacking := slices.DeleteFunc(slices.Clone(joins), func(join *history.Action) bool {
+			return g.results[join.Peer] != nil && hasKey(g.results[join.Peer].Files, key)
+		})
+		if count := len(joins) - len(lacking); count < poolCopyCount {
+			g.addViolation(Convergence, g.auditStart, fmt.Sprintf("%q of %s has %d copies on hosts at the end, expected %d (P9)", key, g.actions[0].Project, count, poolCopyCount))
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
+)
+
+// mixedHistory is a valid history in which peers 0 and 1 have folders and save a bundle concurrently, and peers 2 to 4 are hosts.
+type mixedHistory struct {
+	actionRecorder
+	eviction *history.Action
+	results  []*history.Action
+	// reads has the two sides of the bundle, as the audit finds them in the folder of peer 0.
+	reads []*history.Action
+}
+
+func newMixedHistory() *mixedHistory {
+	h := &mixedHistory{actionRecorder: actionRecorder{feature: schedule.FeatureMixed}}
+	h.Peers = make([]schedule.Peer, 5)
+	addBundleAction := func(kind history.ActionKind, peer int, text, ref string) *history.Action {
+		action := h.addDocumentAction(kind, peer, text, ref)
+		action.Path, action.IsLocal = history.BundleDocument, true
+		return action
+	}
+	for peer := range h.Peers {
+		if h.addAction(history.ActionKeep, peer, ""); peer >= 2 {
+			h.addAction(history.ActionJoinPool, peer, "")
+		}
+	}
+	h.startPhase(history.PhaseLoad)
+	addBundleAction(history.ActionEditDocument, 0, "a-", "a")
+	addBundleAction(history.ActionEditDocument, 1, "-b", "b")
+	h.addAction(history.ActionCreateLocal, 0, "clip")
+	h.eviction = h.addAction(history.ActionEvict, 1, "clip", 2)
+	h.eviction.IsFreed = true
+	h.startPhase(history.PhaseAudit)
+	for peer := range h.Peers {
+		result := h.addAction(history.ActionListVersions, peer, "")
+		result.Files = map[string]string{"entry/clip": "new", "content/clip": "clip", "ref/old": "clip", "root/old": ""}
+		if h.results = append(h.results, result); peer < 2 {
+			result.Files["local/clip"] = "clip"
+		}
+	}
+	h.reads = []*history.Action{addBundleAction(history.ActionReadDocument, 0, "a-", ""), addBundleAction(history.ActionReadDocument, 0, "-b", "")}
+	return h
+}
+
+func TestMixed(t *testing.T) {
+	for name, test := range map[string]struct {
+		change          func(*mixedHistory)
+		expectedMessage string
+	}{
+		"a valid history": {func(*mixedHistory) {}, ""},
+		"a bundle that is merged by members": {func(h *mixedHistory) {
+			h.reads[0].SHA256, h.reads[0].Files["1"], h.reads[0].IsMerged = "ab", "b", true
+		}, "no member saved"},
+		"a lost side of a bundle":           {func(h *mixedHistory) { *h.reads[1] = *h.reads[0] }, "no version and no folder has"},
+		"different listings":                {func(h *mixedHistory) { h.results[4].Files["entry/clip"] = "old" }, "differs from"},
+		"bytes that nobody saved":           {func(h *mixedHistory) { h.results[0].Files["local/other"] = "other" }, "nobody had saved"},
+		"a folder that lacks a file":        {func(h *mixedHistory) { delete(h.results[1].Files, "local/clip") }, "in its folder"},
+		"a folder with an unlisted file":    {func(h *mixedHistory) { h.results[1].Files["local/purged"] = "clip" }, "in its folder"},
+		"a listed file on two hosts":        {func(h *mixedHistory) { delete(h.results[2].Files, "content/clip") }, "has 2 copies"},
+		"an old version on two hosts":       {func(h *mixedHistory) { delete(h.results[2].Files, "root/old") }, "has 2 copies"},
+		"an eviction without other holders": {func(h *mixedHistory) { h.eviction.Devices = []int{1} }, "no other peer in reach"},
+		"a wait for content that a peer has": {func(h *mixedHistory) {
+			delete(h.results[1].Files, "local/clip")
+			h.results[1].Problems = []apitype.FolderProblem{{Path: "clip", Reason: missingContentReason}}
+		}, "in its folder"},
+		"a reported purged file without a lost disk": {func(h *mixedHistory) {
+			h.results[1].Files["local/purged"] = "clip"
+			h.results[1].Problems = []apitype.FolderProblem{{Path: "purged", Reason: purgedCopyReason}}
+		}, "in its folder"},
+		"an edit that became a new file": {func(h *mixedHistory) {
+			h.addDocumentAction(history.ActionEditDocument, 0, "a", "a")
+			h.results[0].Files["script.txt/file/1"], h.results[0].Files["script.txt/file/2"], h.results[0].Files["script.txt/listed/1"] = "", "", "a"
+			h.addDocumentAction(history.ActionReadDocument, 0, "a", "a")
+		}, "unrelated files"},
+		"a file that all peers have lost": {func(h *mixedHistory) {
+			for _, result := range h.results {
+				clear(result.Files)
+			}
+		}, "in no folder"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newMixedHistory()
+			test.change(h)
+			var actual []string
+			for _, violation := range FindActionViolations(&h.History) {
+				actual = append(actual, violation.Message)
+			}
+			if (len(actual) == 0) != (test.expectedMessage == "") || !strings.Contains(strings.Join(actual, "\n"), test.expectedMessage) {
+				t.Errorf("expected a violation with %q, actual %q", test.expectedMessage, actual)
+			}
+		})
+	}
+}

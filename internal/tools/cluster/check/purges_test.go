@@ -1,0 +1,68 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// Peer 0 saves the versions a, b and own, and purges a. The bytes, the claim and the ref of a version have its name.
+func TestPurges(t *testing.T) {
+	const others = " version/b=b version/own=own"
+	for name, test := range map[string]struct {
+		expected        []Promise
+		final, selected string
+		cancelHolders   []int
+		isWiped         bool
+	}{
+		"a finished purge":                        {final: "purge/1=deleted" + others},
+		"bytes in a pack":                         {expected: []Promise{Convergence}, final: "purge/1=deleted bytes/a=" + others},
+		"bytes that another version has":          {final: "purge/1=deleted bytes/a= ref/a=" + others},
+		"a purged version in the history":         {expected: []Promise{Convergence}, final: "purge/1=deleted version/a= ref/a=" + others},
+		"another version hidden":                  {expected: []Promise{Convergence}, final: "purge/1=deleted version/own=own"},
+		"another version freed":                   {expected: []Promise{Convergence}, final: "purge/1=deleted version/b= version/own=own"},
+		"another version changed":                 {expected: []Promise{Integrity}, final: "purge/1=deleted version/b=x version/own=own"},
+		"a selection outside the path":            {expected: []Promise{Durability}, final: "purge/1=deleted version/b=b", selected: "own"},
+		"no deletion":                             {expected: []Promise{Convergence}, final: "purge/1=waiting bytes/a=" + others},
+		"no deletion after a wipe":                {final: "purge/1=waiting bytes/a=" + others, isWiped: true},
+		"a cancel that nobody sent":               {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
+		"a cancel without effect":                 {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
+		"a late cancel":                           {final: "purge/1=canceled version/a=" + others, cancelHolders: []int{}},
+		"a loss although a holder had the cancel": {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=" + others, cancelHolders: []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &actionRecorder{feature: schedule.FeaturePurges}
+			r.Peers = make([]schedule.Peer, 2)
+			r.addAction(history.ActionKeep, 1, "")
+			r.startPhase(history.PhaseLoad)
+			for _, filePath := range []string{history.PurgedDirectory + "/a", history.PurgedDirectory + "/b", "own"} {
+				edit := r.addAction(history.ActionEdit, 0, filePath)
+				edit.SHA256 = strings.TrimPrefix(filePath, history.PurgedDirectory+"/")
+				edit.Files[edit.SHA256] = edit.SHA256
+			}
+			order := r.addAction(history.ActionPurge, 0, "")
+			order.Ref, order.Files = "1", map[string]string{"a": "", test.selected: ""}
+			if test.cancelHolders != nil {
+				cancel := r.addAction(history.ActionCancelPurge, 0, "")
+				cancel.Ref, cancel.Devices = "1", test.cancelHolders
+			}
+			if test.isWiped {
+				r.addFaults(1, schedule.Kill, schedule.WipeDisk, schedule.Restart)
+			}
+			r.startPhase(history.PhaseAudit)
+			result := r.addAction(history.ActionListVersions, 1, "")
+			for field := range strings.FieldsSeq(test.final) {
+				key, value, _ := strings.Cut(field, "=")
+				result.Files[key] = value
+			}
+			var actual []Promise
+			for _, violation := range FindActionViolations(&r.History) {
+				actual = append(actual, violation.Promise)
+			}
+			testutil.RequireEqual(t, test.expected, actual)
+		})
+	}
+}
