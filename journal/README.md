@@ -20,6 +20,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Holding records, placement and repair in the pool](pool.md)
 - [One fsync for a small put](shared-fsync.md)
 - [The pool on real processes and machines](pool-on-real-processes.md)
+- [Where the time of a repair goes](repair-time.md)
 - [Purging without a wrong free](purging.md)
 
 ## Claims and commands

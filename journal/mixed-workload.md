@@ -30,3 +30,16 @@ needs a kill, but `pool leave` interrupted its own last removal.
 - After a restore and a wipe of one peer, its edits remained only in a merge in the history, beside a listed version without content (1 in about 500).
 - A `recovered-*` bundle shares hard-linked members with the bundle that replaced it, so later writes in place change both (seen once).
 - A host kept chunks of a version that was saved while its purge was running (seen once; the cause is unknown).
+- After a plain kill, a folder held its changes as if a backup had been restored (`features` seed 8008; the trigger is unknown).
+
+**The last sweep.** A download that began just after an erasure left its bytes in the store, and now repeats the erasure
+(`TestPurgedContentOfALateDownloadIsErasedAgain`). Whether that was the host's case above is not known. With that fix, on `2bf4f98`, seeds 21001 to 21200 gave:
+
+| Workload | Passed | Failures |
+| --- | --- | --- |
+| `mixed` | 184 | In 13, an edit became a new file; one of them, 21115, also left purged bytes in a pack. In 21079 and 21133 a folder differed from its project. |
+| | | 21179 had 11 violations. The two that were read say that edits by peer 17, to a document and to a bundle, are in no final version. |
+| `folder-faults` | 199 | In 21152, two folders lacked a file that another had. |
+
+None was diagnosed, and the histories of `mixed` were not kept. Four repeats of 21179 and two of 21115 did not show those two faults again, so it is not known
+whether the edits of 21179 were lost or only never published.

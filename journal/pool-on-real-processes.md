@@ -57,7 +57,7 @@ Such a run completes only 150 to 300 saves, so it is weak evidence.
 I first compared with all uplinks together, and got 3.3 at 40 hosts. But only two hosts can send a given file, and a 50 MB file alone takes them 10 s.
 The benchmark now also computes the best split of each file among its holders. What remains is 5 to 10 s, whatever the size of the pool. My guess is the
 order: receivers fetch small files first and do not know each other's sources, so the largest files start late, on holders that may be busy. Largest first
-would shorten the end, but leave more files short for longer. I did not try it, nor profile the repair.
+would shorten the end, but leave more files short for longer. [Where the time of a repair goes](repair-time.md) has the profile and the attempts.
 
 ## T27 with a million files
 
