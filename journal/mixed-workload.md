@@ -41,5 +41,5 @@ needs a kill, but `pool leave` interrupted its own last removal.
 | | | 21179 had 11 violations. The two that were read say that edits by peer 17, to a document and to a bundle, are in no final version. |
 | `folder-faults` | 199 | In 21152, two folders lacked a file that another had. |
 
-None was diagnosed, and the histories of `mixed` were not kept. Four repeats of 21179 and two of 21115 did not show those two faults again, so it is not known
+None was diagnosed, and the histories of `mixed` were not kept. Twenty repeats of 21179 and two of 21115 did not show those two faults again, so it is not known
 whether the edits of 21179 were lost or only never published.
