@@ -265,3 +265,16 @@ func startCarriedPair(t *testing.T, isSubscribed bool) (a, b *device) {
 	a.addFolder("")
 	return a, b
 }
+
+func TestSlowDeleteOfABundlePublishesNoPartOfItInRealTime(t *testing.T) {
+	const memberCount, removalDuration = 3, 500 * time.Millisecond
+	a, b := startPair(t, linux, createMembers(memberCount))
+	versionCount := a.countVersions(library)
+	for index := range memberCount {
+		a.RemovePath(fmt.Sprintf("%s/event%d", library, index))
+		time.Sleep(removalDuration)
+	}
+	a.RemovePath(library)
+	expectFiles(snapshot{}, a, b)
+	testutil.RequireEqual(t, versionCount+1, a.countVersions(library))
+}
