@@ -78,6 +78,9 @@ const (
 	PurgeUnconfirmed PurgeState = "unconfirmed"
 )
 
+// IsUnfinished reports whether the device has yet to delete the bytes.
+func (s PurgeState) IsUnfinished() bool { return s == PurgePending || s == PurgeWaiting }
+
 // PurgeProgress is the state of a purge on one device.
 type PurgeProgress struct {
 	State PurgeState `json:"state"`

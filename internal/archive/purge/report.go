@@ -41,11 +41,7 @@ func (s *Service) ListPurges(project claim.ProjectID) []apitype.Purge {
 
 // ListUnfinishedPurges returns the purges whose bytes this device has yet to delete.
 func (s *Service) ListUnfinishedPurges() []apitype.Purge {
-	return slices.DeleteFunc(s.ListPurges(claim.ProjectID{}), func(purge apitype.Purge) bool { return !isUnfinished(purge.State) })
-}
-
-func isUnfinished(state apitype.PurgeState) bool {
-	return state == apitype.PurgePending || state == apitype.PurgeWaiting
+	return slices.DeleteFunc(s.ListPurges(claim.ProjectID{}), func(purge apitype.Purge) bool { return !purge.State.IsUnfinished() })
 }
 
 // QueryPurges is ListPurges for all projects, with the state on each subscriber and the surviving files.
@@ -57,8 +53,8 @@ func (s *Service) QueryPurges(ctx context.Context) (apitype.PurgeList, error) {
 	described := s.describePurges(purges)
 	err := s.addDevices(ctx, purges, described, false)
 	for index := 0; index < len(purges) && err == nil; index++ {
-		if state := described[index].State; !purges[index].IsPrune && (isUnfinished(state) || state == apitype.PurgeDeleted) {
-			described[index].Survivors, err = s.listSurvivors(ctx, purges[index], isUnfinished(state))
+		if state := described[index].State; !purges[index].IsPrune && (state.IsUnfinished() || state == apitype.PurgeDeleted) {
+			described[index].Survivors, err = s.listSurvivors(ctx, purges[index], state.IsUnfinished())
 		}
 	}
 	return apitype.PurgeList{Purges: described}, err

@@ -93,7 +93,7 @@ func (s *Server) addPurges(page *logPage, scope location, query namespace.LogQue
 		var author claim.DeviceID
 		id, err := blob.ParseRef(purge.ID)
 		position := namespace.LogPosition{Written: claim.Rank{Timestamp: purge.Time.UnixNano(), Ref: id}}
-		if purge.State == apitype.PurgePending || purge.State == apitype.PurgeWaiting {
+		if purge.State.IsUnfinished() {
 			position.Written.Timestamp = math.MaxInt64
 		}
 		overlaps := path == "" || slashpath.Contains(remotePath, purge.Path) || slashpath.Contains(purge.Path, remotePath)

@@ -190,8 +190,9 @@ func (r *resolver) isDuplicateMerge(permanode blob.Ref, head fold.Head) bool {
 	if !head.IsMerge() {
 		return false
 	}
+	id := getMergeID(&head)
 	for other := range r.view.ScanHistory(permanode, claim.KeyMerge) {
-		if slices.Equal(other.Inputs, head.Inputs) && getContentID(&other) == getContentID(&head) && fold.CompareMerges(other, head) < 0 {
+		if getMergeID(&other) == id && fold.CompareMerges(other, head) < 0 {
 			return true
 		}
 	}

@@ -86,20 +86,12 @@ func (r *resolver) listMergeRevisions(owner fold.Child, versions []revision) (me
 
 // removeDuplicateMerges keeps the first of the merge records with equal inputs and contents.
 func removeDuplicateMerges(revisions []revision) []revision {
-	type mergeID struct {
-		inputs  string
-		content contentID
-	}
 	isSeen := map[mergeID]bool{}
 	return slices.DeleteFunc(revisions, func(next revision) bool {
 		if !next.IsMerge() {
 			return false
 		}
-		var inputs []byte
-		for _, input := range next.Inputs {
-			inputs = append(inputs, input[:]...)
-		}
-		id := mergeID{inputs: string(inputs), content: getContentID(&next.Head)}
+		id := getMergeID(&next.Head)
 		isDuplicate := isSeen[id]
 		isSeen[id] = true
 		return isDuplicate
@@ -158,4 +150,18 @@ func (r *reversion) computeMergeChange(id registerID) registerChange {
 		}
 	}
 	return change
+}
+
+// mergeID is equal for the merge records that have the same inputs and result.
+type mergeID struct {
+	inputs  string
+	content contentID
+}
+
+func getMergeID(record *fold.Head) mergeID {
+	var inputs []byte
+	for _, input := range record.Inputs {
+		inputs = append(inputs, input[:]...)
+	}
+	return mergeID{inputs: string(inputs), content: getContentID(record)}
 }
