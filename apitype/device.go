@@ -67,7 +67,8 @@ type MembershipChange struct {
 	Retained []Device `json:"retained"`
 	// StillRevoked lists the devices that were and remain revoked.
 	StillRevoked []Device `json:"still_revoked"`
-	// Warnings name each revoked administrator whose admissions of other members stay in force.
+	// Warnings name each revoked administrator whose admissions of other members stay in force, and each purge,
+	// number of copies and open invite of the answering device that the request changes.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

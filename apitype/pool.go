@@ -169,4 +169,6 @@ type MemberRemoval struct {
 	Devices []Device `json:"devices"`
 	// AtRisk lists the projects that have files of which no other reachable device confirms a copy, or that could not be checked.
 	AtRisk []ProjectHealth `json:"at_risk"`
+	// Warnings name each open invite of the answering device that the removal cancels.
+	Warnings []string `json:"warnings,omitempty"`
 }

@@ -43,7 +43,7 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := p.checkNotRevoked(); err != nil {
+	if err := cmp.Or(p.checkNotRevoked(), p.checkInvitesWritable()); err != nil {
 		return "", err
 	}
 	if err := p.catalog.CheckAdmission(memberName, options.IsAdministrator); err != nil {
@@ -52,7 +52,7 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	token := inviteToken{meshID: p.catalog.MeshID(), issuer: p.DeviceID(), secret: claim.NewNonce(), addresses: p.transport.ListAddresses()}
 	record := inviteRecord{
 		MemberName: memberName, IsAdministrator: options.IsAdministrator, UseCount: cmp.Or(options.UseCount, 1),
-		ExpiryTime: p.Now().Add(cmp.Or(options.Lifetime, defaultInviteLifetime)).UTC(),
+		ExpiryTime: p.Now().Add(cmp.Or(options.Lifetime, defaultInviteLifetime)).UTC(), EarlierRemovals: p.catalog.ListMemberRemovals(memberName),
 	}
 	if err := p.invites.addInvite(token.secret, record, p.Now()); err != nil {
 		return "", err
@@ -68,19 +68,39 @@ type Invite struct {
 	// UseCount is the number of devices that can join, and UsedCount the number that have.
 	UseCount, UsedCount int
 	ExpiryTime          time.Time
+	// devices holds the keys that have taken a use.
+	devices []claim.DeviceID
 }
 
 // ListOpenInvites returns this device's invites that are neither expired nor used up, in order of expiry.
 func (p *Peer) ListOpenInvites() []Invite {
-	invites := p.invites.listOpenInvites(p.catalog.ListInvitedDevices, p.Now())
+	invites := p.invites.listOpenInvites(p.catalog, p.Now())
 	slices.SortFunc(invites, func(a, b Invite) int {
 		return cmp.Or(a.ExpiryTime.Compare(b.ExpiryTime), bytes.Compare(a.ID[:], b.ID[:]))
 	})
 	return invites
 }
 
+// listCanceledInvites returns the open invites that end with the revocation of devices. removedMember may be "".
+func (p *Peer) listCanceledInvites(devices []catalog.Device, removedMember string) []Invite {
+	return slices.DeleteFunc(p.ListOpenInvites(), func(invite Invite) bool {
+		return invite.MemberName != removedMember && !slices.ContainsFunc(devices, func(d catalog.Device) bool { return slices.Contains(invite.devices, d.ID) })
+	})
+}
+
+// checkInvitesWritable refuses a change that would reach only the scratch directory of a read-only peer.
+func (p *Peer) checkInvitesWritable() error {
+	if p.readOnly.cause != nil {
+		return fmt.Errorf("cannot change the invites, because %s: %w", p.ReadOnlyWarning(), p.readOnly.cause)
+	}
+	return nil
+}
+
 // CancelInvite durably ends the invite with the given hexadecimal id. The devices that it admitted stay members.
 func (p *Peer) CancelInvite(idText string) (Invite, error) {
+	if err := p.checkInvitesWritable(); err != nil {
+		return Invite{}, err
+	}
 	return p.invites.removeInvite(strings.ToLower(strings.TrimSpace(idText)))
 }
 
@@ -99,10 +119,12 @@ func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, 
 	if err := p.replication.WaitUntilReady(ctx, p.catalog.ProjectID()); err != nil && !errors.Is(err, errcode.CatchingUp) {
 		return nil, err
 	}
+	p.admissionMutex.RLock()
+	defer p.admissionMutex.RUnlock()
 	if err := p.catalog.CheckNotRevoked(remote); err != nil {
 		return nil, fmt.Errorf("the invite's issuer refuses: %w", err)
 	}
-	record, err := p.invites.takeUse(secret, remote, p.catalog.ListInvitedDevices, p.Now())
+	record, err := p.invites.takeUse(secret, remote, p.catalog, p.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type inviteRecord struct {
 	ExpiryTime      time.Time `json:"expires"`
 	// Devices holds the keys that have taken a use.
 	Devices []claim.DeviceID `json:"devices"`
+	// EarlierRemovals holds the removals of the member that the issuer knew when it created the invite. Any other cancels it.
+	EarlierRemovals []blob.Ref `json:"earlier_removals,omitempty"`
 }
 
 // addDevices appends the devices that have no use yet.
@@ -103,37 +105,39 @@ func (t *inviteTable) addInvite(secret claim.Nonce, record inviteRecord, now tim
 	return err
 }
 
-// admissionLister returns the uses of an invite that the catalog shows, which a table from a backup can lack.
-type admissionLister func(catalog.InviteID) []claim.DeviceID
-
-// findUsableRecord returns the record of an invite that device can use. The caller holds the mutex.
-func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceID, listAdmitted admissionLister, now time.Time) (inviteRecord, error) {
+// findUsableRecord returns the record of an invite that device can use. It adds the uses that the catalog shows,
+// which a table from a backup can lack. The caller holds the mutex.
+func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceID, members *catalog.Catalog, now time.Time) (inviteRecord, error) {
 	record, isKnown := t.records[secretHash]
 	if !isKnown {
 		return record, errcode.Unauthorized.Errorf("invite is unknown to its issuer, or was canceled: ask for a new one")
 	}
-	switch record.addDevices(listAdmitted(catalog.InviteID(secretHash[:]))); {
+	switch record.addDevices(members.ListInvitedDevices(catalog.InviteID(secretHash[:]))); {
 	case now.After(record.ExpiryTime):
 		return record, errcode.Unauthorized.Errorf("invite expired at %s: ask for a new one", units.FormatTime(record.ExpiryTime))
 	case len(record.Devices) >= record.UseCount && !slices.Contains(record.Devices, device):
 		return record, errcode.Unauthorized.Errorf("invite is already used (%d of %d uses): ask for a new one", len(record.Devices), record.UseCount)
+	case slices.ContainsFunc(members.ListMemberRemovals(record.MemberName), func(ref blob.Ref) bool { return !slices.Contains(record.EarlierRemovals, ref) }):
+		return record, errcode.Unauthorized.Errorf("invite was canceled by the removal of member %q: ask for a new one", record.MemberName)
+	case slices.ContainsFunc(record.Devices, func(id claim.DeviceID) bool { return members.CheckNotRevoked(id) != nil }):
+		return record, errcode.Unauthorized.Errorf("invite was canceled, because a device that joined with it is revoked: ask for a new one")
 	}
 	return record, nil
 }
 
 // checkUse returns the error that takeUse would.
-func (t *inviteTable) checkUse(secret claim.Nonce, device claim.DeviceID, listAdmitted admissionLister, now time.Time) error {
+func (t *inviteTable) checkUse(secret claim.Nonce, device claim.DeviceID, members *catalog.Catalog, now time.Time) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, err := t.findUsableRecord(blob.ComputeRef(secret[:]), device, listAdmitted, now)
+	_, err := t.findUsableRecord(blob.ComputeRef(secret[:]), device, members, now)
 	return err
 }
 
 // takeUse durably assigns one use of an invite to device. A device that has a use takes no second one.
-func (t *inviteTable) takeUse(secret claim.Nonce, device claim.DeviceID, listAdmitted admissionLister, now time.Time) (record inviteRecord, err error) {
+func (t *inviteTable) takeUse(secret claim.Nonce, device claim.DeviceID, members *catalog.Catalog, now time.Time) (record inviteRecord, err error) {
 	secretHash := blob.ComputeRef(secret[:])
 	err = t.updateRecords(func() (err error) {
-		if record, err = t.findUsableRecord(secretHash, device, listAdmitted, now); err == nil {
+		if record, err = t.findUsableRecord(secretHash, device, members, now); err == nil {
 			record.addDevices([]claim.DeviceID{device})
 			t.records[secretHash] = record
 		}
@@ -143,11 +147,11 @@ func (t *inviteTable) takeUse(secret claim.Nonce, device claim.DeviceID, listAdm
 }
 
 // listOpenInvites returns the invites that a new device can use, in no particular order.
-func (t *inviteTable) listOpenInvites(listAdmitted admissionLister, now time.Time) (invites []Invite) {
+func (t *inviteTable) listOpenInvites(members *catalog.Catalog, now time.Time) (invites []Invite) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for secretHash := range t.records {
-		if record, err := t.findUsableRecord(secretHash, claim.DeviceID{}, listAdmitted, now); err == nil {
+		if record, err := t.findUsableRecord(secretHash, claim.DeviceID{}, members, now); err == nil {
 			invites = append(invites, record.describeInvite(secretHash))
 		}
 	}
@@ -178,6 +182,6 @@ func (t *inviteTable) removeInvite(idText string) (removed Invite, err error) {
 func (r *inviteRecord) describeInvite(secretHash blob.Ref) Invite {
 	return Invite{
 		ID: catalog.InviteID(secretHash[:]), MemberName: r.MemberName, IsAdministrator: r.IsAdministrator,
-		UseCount: r.UseCount, UsedCount: len(r.Devices), ExpiryTime: r.ExpiryTime,
+		UseCount: r.UseCount, UsedCount: len(r.Devices), ExpiryTime: r.ExpiryTime, devices: r.Devices,
 	}
 }

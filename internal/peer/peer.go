@@ -61,6 +61,8 @@ type Peer struct {
 	recovery     store.RecoveryReport
 	// commitMutex is shared by the commits of file commands, and exclusive while a project is dropped.
 	commitMutex sync.RWMutex
+	// admissionMutex is shared while an invite is redeemed, and exclusive while a member is removed.
+	admissionMutex sync.RWMutex
 
 	invites     *inviteTable
 	credentials snapshotFile

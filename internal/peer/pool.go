@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/pool"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -34,32 +33,4 @@ func (p *Peer) commitPoolClaim(ctx context.Context, build func(time.Time) (claim
 		return blob.Ref{}, err
 	}
 	return p.commitOwnClaims(ctx, body)
-}
-
-// ListMemberDevices returns the devices that RemoveMember would revoke.
-func (p *Peer) ListMemberDevices(ctx context.Context, memberName string) ([]catalog.Device, error) {
-	memberName, err := catalog.NormalizeName("member", memberName)
-	if err != nil {
-		return nil, err
-	}
-	if err := p.checkNotRevoked(); err != nil {
-		return nil, err
-	}
-	if err := p.syncCatalog(ctx); err != nil {
-		return nil, err
-	}
-	return p.catalog.ListRemovableDevices(memberName)
-}
-
-// RemoveMember revokes devices, a result of ListMemberDevices, and the admissions that they have issued for their own member.
-func (p *Peer) RemoveMember(ctx context.Context, devices []catalog.Device) error {
-	bodies := make([]claim.Body, len(devices))
-	for index, device := range devices {
-		var err error
-		if bodies[index], err = p.catalog.BuildRevocation(catalog.RevocationOptions{Device: device.ID, RemovedMember: device.MemberName}, p.Now()); err != nil {
-			return err
-		}
-	}
-	_, err := p.commitOwnClaims(ctx, bodies...)
-	return err
 }

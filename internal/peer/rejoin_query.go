@@ -61,7 +61,7 @@ func (p *Peer) answerRejoinQuery(remote claim.DeviceID, request []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	if err := p.invites.checkUse(query.secret, remote, p.catalog.ListInvitedDevices, p.Now()); err != nil {
+	if err := p.invites.checkUse(query.secret, remote, p.catalog, p.Now()); err != nil {
 		return nil, err
 	}
 	answer := codec.AppendBool(nil, p.catalog.IsMember(query.device))

@@ -12,11 +12,11 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// MembershipChange is the effect of revoking a device or of recovering from its theft.
+// MembershipChange is the effect of revoking a device, removing a member or recovering from a theft.
 type MembershipChange struct {
 	// Claim is the ref of the revocation or recovery statement. It is zero for a dry run.
 	Claim blob.Ref
-	// Target is the named device. It is zero for a promotion.
+	// Target is the named device. It is zero for a promotion and for the removal of a member.
 	Target     claim.DeviceID
 	Revoked    []catalog.Device
 	Reinstated []catalog.Device
@@ -26,6 +26,11 @@ type MembershipChange struct {
 	StillRevoked []catalog.Device
 	// PartlyRevoked holds the administrators, among the target and Revoked, that only ordinary devices have revoked.
 	PartlyRevoked []catalog.Device
+	// Purges holds the purges that are canceled or come into force again.
+	Purges     []catalog.Purge
+	CopyCounts []catalog.CopyCountChange
+	// CanceledInvites holds the open invites of this device that can no longer be used.
+	CanceledInvites []Invite
 }
 
 // RevokeDevice revokes a device. It is refused while the catalog is catching up, because the admissions
@@ -45,23 +50,26 @@ func (p *Peer) PreviewRevocation(ctx context.Context, options catalog.Revocation
 }
 
 func (p *Peer) planRevocation(ctx context.Context, options catalog.RevocationOptions) (body claim.Body, change MembershipChange, err error) {
-	if err := p.checkNotRevoked(); err != nil {
-		return body, change, err
-	}
-	if err := p.syncCatalog(ctx); err != nil {
+	if err := p.prepareRevocation(ctx); err != nil {
 		return body, change, err
 	}
 	options.TrustedPurges = p.purges.ListTrustedPurges(options.Device, options.Since)
 	if body, err = p.catalog.BuildRevocation(options, p.Now()); err != nil {
 		return body, change, err
 	}
-	before := p.catalog.ListDevices()
-	after, partlyRevoked := p.catalog.PreviewRevocation(body)
-	change = compareDevices(options.Device, before, after)
-	change.PartlyRevoked = slices.DeleteFunc(partlyRevoked, func(device catalog.Device) bool {
+	effect := p.catalog.PreviewRevocation(body)
+	change = p.describeEffect(options.Device, effect)
+	change.PartlyRevoked = slices.DeleteFunc(effect.PartlyRevoked, func(device catalog.Device) bool {
 		return device.ID != options.Device && !p.catalog.IsMember(device.ID)
 	})
 	return body, change, nil
+}
+
+func (p *Peer) prepareRevocation(ctx context.Context) error {
+	if err := p.checkNotRevoked(); err != nil {
+		return err
+	}
+	return p.syncCatalog(ctx)
 }
 
 // RecoverMesh publishes a recovery statement against a stolen device and makes this device an
@@ -73,13 +81,12 @@ func (p *Peer) RecoverMesh(ctx context.Context, recoveryKey ed25519.PrivateKey, 
 	if err := p.syncCatalog(ctx); err != nil {
 		return MembershipChange{}, err
 	}
-	before := p.catalog.ListDevices()
 	options.TrustedPurges = p.purges.ListTrustedPurges(options.Device, options.Since)
-	body, after, err := p.catalog.BuildRecovery(options, p.Now())
+	body, effect, err := p.catalog.BuildRecovery(options, p.Now())
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	change := compareDevices(options.Device, before, after)
+	change := p.describeEffect(options.Device, effect)
 	if isDryRun {
 		return change, nil
 	}
@@ -136,13 +143,13 @@ func (p *Peer) syncCatalog(ctx context.Context) error {
 	return nil
 }
 
-func compareDevices(target claim.DeviceID, before, after []catalog.Device) (change MembershipChange) {
-	change.Target = target
-	wasRevoked := make(map[claim.DeviceID]bool, len(before))
-	for _, device := range before {
+func (p *Peer) describeEffect(target claim.DeviceID, effect catalog.Effect) MembershipChange {
+	change := MembershipChange{Target: target, Purges: effect.Purges, CopyCounts: effect.CopyCounts}
+	wasRevoked := make(map[claim.DeviceID]bool, len(effect.PreviousDevices))
+	for _, device := range effect.PreviousDevices {
 		wasRevoked[device.ID] = device.IsRevoked
 	}
-	for _, device := range after {
+	for _, device := range effect.Devices {
 		switch {
 		case device.IsRevoked && wasRevoked[device.ID]:
 			change.StillRevoked = append(change.StillRevoked, device)
@@ -154,5 +161,6 @@ func compareDevices(target claim.DeviceID, before, after []catalog.Device) (chan
 			change.Retained = append(change.Retained, device)
 		}
 	}
+	change.CanceledInvites = p.listCanceledInvites(change.Revoked, "")
 	return change
 }

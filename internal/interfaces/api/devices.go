@@ -49,6 +49,27 @@ func formatPartlyRevoked(devices []catalog.Device) (warnings []string) {
 	return warnings
 }
 
+// formatSideEffects describes what a change does besides revoking and reinstating devices.
+func (s *Server) formatSideEffects(change peer.MembershipChange) []string {
+	warnings := formatPartlyRevoked(change.PartlyRevoked)
+	for _, purge := range change.Purges {
+		action := "reinstates"
+		if purge.IsCanceled {
+			action = "cancels"
+		}
+		project, _ := s.peer.Catalog().GetProject(purge.Project)
+		warnings = append(warnings, fmt.Sprintf("this %s the purge %.12s of %q in project %q by %s",
+			action, purge.ID.String(), purge.Path, project.Name, s.getDeviceName(purge.Author)))
+	}
+	for _, setting := range change.CopyCounts {
+		warnings = append(warnings, fmt.Sprintf("this changes the copies of project %q from %d to %d", setting.ProjectName, setting.OldCount, setting.NewCount))
+	}
+	for _, invite := range change.CanceledInvites {
+		warnings = append(warnings, fmt.Sprintf("this cancels the open invite %s for member %q", invite.ID, invite.MemberName))
+	}
+	return warnings
+}
+
 func (s *Server) recoverMesh(call *call, request apitype.RecoverRequest) (apitype.MembershipChange, error) {
 	recoveryKey, err := peer.DecodeKey(strings.NewReader(request.Key), "field key")
 	if err != nil {
@@ -103,7 +124,7 @@ func (s *Server) describeMembershipChange(change peer.MembershipChange, err erro
 	described := apitype.MembershipChange{
 		Mutation: mutation, Revoked: s.describeDevices(change.Revoked), Reinstated: s.describeDevices(change.Reinstated),
 		Retained: s.describeDevices(change.Retained), StillRevoked: s.describeDevices(change.StillRevoked),
-		Warnings: formatPartlyRevoked(change.PartlyRevoked),
+		Warnings: s.formatSideEffects(change),
 	}
 	if change.Target != (claim.DeviceID{}) {
 		described.Target = change.Target.String()

@@ -98,15 +98,17 @@ func (s *Server) getHealth(call *call) (apitype.Health, error) {
 }
 
 func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) (apitype.MemberRemoval, error) {
-	devices, err := s.peer.ListMemberDevices(call.ctx, request.Member)
+	change, err := s.peer.RemoveMember(call.ctx, request.Member, true)
 	if err != nil {
 		return apitype.MemberRemoval{}, err
 	}
-	ids := make([]claim.DeviceID, len(devices))
-	for index, device := range devices {
+	ids := make([]claim.DeviceID, len(change.Revoked))
+	for index, device := range change.Revoked {
 		ids[index] = device.ID
 	}
-	removal := apitype.MemberRemoval{Devices: s.describeDevices(devices), AtRisk: s.peer.Pool().ListProjectsAtRisk(call.ctx, ids)}
+	removal := apitype.MemberRemoval{
+		Devices: s.describeDevices(change.Revoked), AtRisk: s.peer.Pool().ListProjectsAtRisk(call.ctx, ids), Warnings: s.formatSideEffects(change),
+	}
 	if request.DryRun {
 		return removal, call.ctx.Err()
 	}
@@ -114,10 +116,15 @@ func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) 
 		return removal, errcode.Conflict.Errorf("nothing was changed: the devices of member %q may have the only copies of files in project %q",
 			request.Member, removal.AtRisk[0].Project)
 	}
+	// Devices may have joined during the check.
+	if change, err = s.peer.RemoveMember(call.ctx, request.Member, false); err != nil {
+		return removal, err
+	}
+	removal.Devices, removal.Warnings = s.describeDevices(change.Revoked), s.formatSideEffects(change)
 	for index := range removal.Devices {
 		removal.Devices[index].Revoked = true
 	}
-	return removal, s.peer.RemoveMember(call.ctx, devices)
+	return removal, nil
 }
 
 // addDeviceStatuses fills the fields of described, which is parallel to devices, that come from status records and the pool.

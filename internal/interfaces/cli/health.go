@@ -133,6 +133,9 @@ cannot be checked, it names them and changes nothing, unless --yes is given.`,
 }
 
 func (a *application) printMemberRemoval(removal apitype.MemberRemoval, result string) error {
+	for _, warning := range removal.Warnings {
+		a.printNotice("%s", warning)
+	}
 	return printResult(a, removal, func(rows table) {
 		if len(removal.AtRisk) > 0 {
 			rows.addRow("Only these devices may hold the following files. The counts leave them out.")

@@ -67,7 +67,8 @@ func TestOrdinaryRevocationOfAdministratorIsListed(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := formatState(local)
-	preview, partlyRevoked := local.PreviewRevocation(body)
+	effect := local.PreviewRevocation(body)
+	preview, partlyRevoked := effect.Devices, effect.PartlyRevoked
 	checkNames(t, partlyRevoked, "founder")
 	if actual := formatState(local); actual != expected {
 		t.Fatalf("expected a preview to leave the state %s, actual %s", expected, actual)

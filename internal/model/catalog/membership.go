@@ -79,6 +79,8 @@ type revocation struct {
 	origin
 	// retained lists the admissions by the target that stay in force.
 	retained refSet
+	// removedMember is the member whose removal the revocation is a part of, or "".
+	removedMember string
 }
 
 type recovery struct {

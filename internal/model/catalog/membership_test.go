@@ -97,7 +97,7 @@ func TestRecoveryVoidsBackdatedAndFutureClaims(t *testing.T) {
 	local := m.newSyncedCatalog(self)
 	options := RecoveryOptions{Device: m.founder.Device, Since: theftTime, Distrusted: []claim.DeviceID{backdated.Device}, VoidAllRevocations: true}
 	_, preview, err := local.BuildRecovery(options, m.getTime())
-	if expected, actual := []string{"other", "retired", "self"}, listMemberNames(preview); err != nil || !slices.Equal(expected, actual) {
+	if expected, actual := []string{"other", "retired", "self"}, listMemberNames(preview.Devices); err != nil || !slices.Equal(expected, actual) {
 		t.Fatalf("preview: expected %v, actual %v, error %v", expected, actual, err)
 	}
 	if local.IsMember(self.Device) {

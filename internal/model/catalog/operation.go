@@ -73,6 +73,9 @@ func encodeRevocation(authority blob.Ref, target claim.DeviceID, retained []blob
 func decodeRevocation(signed *claim.Claim) (decoded *revocation, isValid bool) {
 	decoder := codec.NewDecoder(signed.Operations[0].Value)
 	decoded = &revocation{origin: readOrigin(signed, decoder), retained: readRefSet(decoder)}
+	if decoder.Len() > 0 {
+		decoded.removedMember = readName(decoder)
+	}
 	return decoded, decoder.Finish() == nil
 }
 

@@ -185,7 +185,7 @@ func (c *Catalog) applyCopySetting(signed *claim.Claim) {
 // findCopySetting returns the latest setting whose authority is in force, or nil. At equal timestamps more copies win.
 func (c *Catalog) findCopySetting(id claim.ProjectID) (latest *copySetting) {
 	for _, setting := range c.copySettings[id] {
-		if latest != nil && cmp.Or(cmp.Compare(setting.timestamp, latest.timestamp), cmp.Compare(setting.copyCount, latest.copyCount)) <= 0 {
+		if latest != nil && orderLatestFirst(setting, *latest) >= 0 {
 			continue
 		}
 		if authority := c.grants[setting.authority]; authority != nil && authority.Device == setting.author && c.isAuthorityInForce(authority, setting.ref) {
@@ -196,25 +196,39 @@ func (c *Catalog) findCopySetting(id claim.ProjectID) (latest *copySetting) {
 }
 
 // listCopySettingsBefore returns the settings by author that a revocation or recovery with the given cutoff keeps in force.
+// Without the bound, a device could prevent its revocation by writing settings. Each project's latest comes first.
 func (c *Catalog) listCopySettingsBefore(author claim.DeviceID, cutoff time.Time) (refs []blob.Ref) {
+	var latest, superseded []copySetting
 	for _, settings := range c.copySettings {
-		for _, setting := range settings {
-			if setting.author == author && setting.isBefore(cutoff) {
-				refs = append(refs, setting.ref)
-			}
+		settings = slices.DeleteFunc(slices.Clone(settings), func(s copySetting) bool { return s.author != author || !s.isBefore(cutoff) })
+		if slices.SortFunc(settings, orderLatestFirst); len(settings) > 0 {
+			latest, superseded = append(latest, settings[0]), append(superseded, settings[1:]...)
 		}
 	}
-	return refs
+	slices.SortFunc(latest, orderLatestFirst)
+	slices.SortFunc(superseded, orderLatestFirst)
+	for _, setting := range slices.Concat(latest, superseded) {
+		refs = append(refs, setting.ref)
+	}
+	return refs[:min(len(refs), maxRetainedCount/2)]
+}
+
+func orderLatestFirst(a, b copySetting) int {
+	return cmp.Or(cmp.Compare(b.timestamp, a.timestamp), cmp.Compare(b.copyCount, a.copyCount))
+}
+
+func (c *Catalog) getCopyCountLocked(id claim.ProjectID) int {
+	if setting := c.findCopySetting(id); setting != nil {
+		return setting.copyCount
+	}
+	return DefaultCopyCount
 }
 
 // GetCopyCount returns a project's setting for the number of copies in the pool, and the number of hosts that serve it.
 func (c *Catalog) GetCopyCount(id claim.ProjectID) (copyCount, hostCount int) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	copyCount = DefaultCopyCount
-	if setting := c.findCopySetting(id); setting != nil {
-		copyCount = setting.copyCount
-	}
+	copyCount = c.getCopyCountLocked(id)
 	if entry := c.projects[id]; entry != nil {
 		for _, host := range c.hostDevices {
 			if entry.isServedBy(host) && host.isMember() {

@@ -58,14 +58,6 @@ func TestMemberRemovalSparesAnotherMembersKeyThatTheyAdmitted(t *testing.T) {
 	phone := m.admitDevice(m.admitDevice(bob, "tablet", "bob", false), "phone", "bob", false)
 	m.admitDevice(mallory, "second", "mallory", false)
 	m.signOperation(mallory, encodeAdmission(mallory.ref, Admission{Device: phone.Device, DeviceName: "mislabelled", MemberName: "mallory"}))
-	local := m.newSyncedCatalog(m.founder)
-	devices, err := local.ListRemovableDevices("mallory")
-	testutil.RequireNoError(t, err)
-	checkNames(t, devices, "mallory", "second")
-	for _, device := range devices {
-		body, err := local.BuildRevocation(RevocationOptions{Device: device.ID, RemovedMember: "mallory"}, m.getTime())
-		testutil.RequireNoError(t, err)
-		m.signBody(m.founder, body)
-	}
+	checkNames(t, m.removeMember(m.founder, "mallory"), "mallory", "second")
 	m.checkMembers("bob", "founder", "phone", "tablet")
 }

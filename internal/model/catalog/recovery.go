@@ -29,30 +29,32 @@ type RecoveryOptions struct {
 	TrustedPurges map[blob.Ref]bool
 }
 
-// BuildRecovery returns the body of a recovery statement, for the recovery key to sign, and the result
-// that ListDevices would have after it. This device is always trusted.
-func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.Body, []Device, error) {
+// BuildRecovery returns the body of a recovery statement, for the recovery key to sign, and its
+// effect. This device is always trusted.
+func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.Body, Effect, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, err := c.findOtherDevice(options.Device); err != nil {
-		return claim.Body{}, nil, err
+		return claim.Body{}, Effect{}, err
 	}
 	options.Trusted = append(slices.Clone(options.Trusted), c.self.id)
 	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options), c.listCopySettingsBefore(options.Device, options.Since))
 	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.TrustedPurges[id] })...)
 	if len(retained) > maxRetainedCount {
-		return claim.Body{}, nil, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
+		return claim.Body{}, Effect{}, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
 			"select an earlier time of the theft, and trust the later devices that must stay", len(retained), maxRetainedCount)
 	}
 	slices.SortFunc(retained, blob.Ref.Compare)
-	outcome := c.previewRecovery(options.Device, retained)
-	for _, device := range outcome {
+	effect := c.computeEffect(func() {
+		c.recoveriesByTarget[options.Device] = append(slices.Clip(c.recoveriesByTarget[options.Device]), &recovery{retained: retained})
+	})
+	for _, device := range effect.Devices {
 		if !device.IsRevoked && slices.Contains(options.Distrusted, device.ID) {
-			return claim.Body{}, nil, errcode.Invalid.Errorf(
+			return claim.Body{}, Effect{}, errcode.Invalid.Errorf(
 				"distrusted device %q would stay a member, because it is trusted or another member admitted it: revoke it after the recovery", device.Name)
 		}
 	}
-	return c.buildBody(now.UnixNano(), encodeRecovery(options.Device, retained)), outcome, nil
+	return c.buildBody(now.UnixNano(), encodeRecovery(options.Device, retained)), effect, nil
 }
 
 func (c *Catalog) selectRetainedAdmissions(options RecoveryOptions) (retained []blob.Ref) {
@@ -78,17 +80,6 @@ func (c *Catalog) selectRetainedRevocations(options RecoveryOptions) (retained [
 		}
 	}
 	return retained
-}
-
-// previewRecovery evaluates the catalog with one more statement, then restores it.
-func (c *Catalog) previewRecovery(target claim.DeviceID, retained refSet) []Device {
-	statements := c.recoveriesByTarget[target]
-	c.recoveriesByTarget[target] = append(slices.Clip(statements), &recovery{retained: retained})
-	c.evaluateGrants()
-	outcome := c.listDevicesLocked()
-	c.recoveriesByTarget[target] = statements
-	c.evaluateGrants()
-	return outcome
 }
 
 // BuildPromotion returns the body of an admission, for the recovery key to sign, that makes this

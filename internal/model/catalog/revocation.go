@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -17,8 +18,9 @@ type RevocationOptions struct {
 	Since time.Time
 	// IsRecursive also revokes all devices that Device admitted.
 	IsRecursive bool
-	// RemovedMember, if set, also ends the admissions that Device issued for that member.
-	RemovedMember string
+	// removedMember, if set, makes the revocation a part of that member's removal. It also ends the
+	// admissions for that member that Device issued to other members' keys.
+	removedMember string
 	// TrustedPurges holds the purges by Device that stay in force if Since is set. Otherwise all do.
 	TrustedPurges map[blob.Ref]bool
 }
@@ -27,6 +29,10 @@ type RevocationOptions struct {
 func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (claim.Body, error) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	return c.buildRevocationLocked(options, now)
+}
+
+func (c *Catalog) buildRevocationLocked(options RevocationOptions, now time.Time) (claim.Body, error) {
 	target, err := c.findOtherDevice(options.Device)
 	if err != nil {
 		return claim.Body{}, err
@@ -44,27 +50,32 @@ func (c *Catalog) BuildRevocation(options RevocationOptions, now time.Time) (cla
 	retained := c.listCopySettingsBefore(options.Device, options.Since)
 	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.Since.IsZero() || options.TrustedPurges[id] })...)
 	for _, g := range c.orderedGrants {
-		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && g.MemberName != options.RemovedMember && g.isBefore(options.Since))) {
+		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && !c.isForeignKeyGrant(g, options.removedMember) && g.isBefore(options.Since))) {
 			retained = append(retained, g.ref)
 		}
 	}
-	return c.buildBody(now.UnixNano(), encodeRevocation(authority.ref, options.Device, retained)), nil
+	operation := encodeRevocation(authority.ref, options.Device, retained)
+	if options.removedMember != "" {
+		operation.Value = codec.AppendBytes(operation.Value, options.removedMember)
+	}
+	return c.buildBody(now.UnixNano(), operation), nil
 }
 
-// PreviewRevocation returns the results that ListDevices and ListPartlyRevokedDevices would have after this
-// device has signed body, a result of BuildRevocation.
-func (c *Catalog) PreviewRevocation(body claim.Body) (devices, partlyRevoked []Device) {
+// PreviewRevocation returns the effect of body, a result of BuildRevocation, once this device has signed it.
+func (c *Catalog) PreviewRevocation(body claim.Body) Effect {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	target := claim.DeviceID(body.Operations[0].Permanode)
-	proposed, _ := decodeRevocation(&claim.Claim{Body: body, Author: c.self.id})
-	revocations := c.revocationsByTarget[target]
-	c.revocationsByTarget[target] = append(slices.Clip(revocations), proposed)
-	c.evaluateGrants()
-	devices, partlyRevoked = c.listDevicesLocked(), c.listPartlyRevokedLocked()
-	c.revocationsByTarget[target] = revocations
-	c.evaluateGrants()
-	return devices, partlyRevoked
+	return c.previewRevocationsLocked(body)
+}
+
+func (c *Catalog) previewRevocationsLocked(bodies ...claim.Body) Effect {
+	return c.computeEffect(func() {
+		for _, body := range bodies {
+			target := claim.DeviceID(body.Operations[0].Permanode)
+			proposed, _ := decodeRevocation(&claim.Claim{Body: body, Author: c.self.id})
+			c.revocationsByTarget[target] = append(slices.Clip(c.revocationsByTarget[target]), proposed)
+		}
+	})
 }
 
 func (c *Catalog) findOtherDevice(id claim.DeviceID) (*device, error) {
