@@ -2,51 +2,27 @@ package compatibility
 
 import (
 	"encoding/json"
-	"flag"
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/clustertest"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-var newFixturePath = flag.String("create", "", "write a fixture of the current format to this new `directory`")
-
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// recorder drives two peer processes. The directory of peer 0 becomes the fixture.
+// recorder drives the peer processes whose directories become a fixture.
 type recorder struct {
 	*clustertest.Cluster
 	t        *testing.T
 	commands []expectation
 	peer     int // whose answers are recorded
-}
-
-func createFixture(t *testing.T, outputDirectory string) {
-	r := &recorder{t: t, Cluster: clustertest.Start(t, 2, launcher.Options{Settings: []string{"min_copies = 1"}})}
-	localPath := t.TempDir()
-	r.CreateProject("film")
-	r.writeFolder(localPath)
-	r.writeHistory()
-	r.runCommand(0, "evict film/footage/evicted.mov")
-	r.runCommand(0, "pause")
-	r.recordState()
-	testutil.RequireNoError(t, r.Peer(0).Stop())
-
-	peerDirectory := filepath.Join(outputDirectory, "peer")
-	testutil.RequireNoError(t, os.CopyFS(peerDirectory, os.DirFS(r.Peer(0).Directory)))
-	testutil.RequireNoError(t, os.CopyFS(filepath.Join(outputDirectory, "folder"), os.DirFS(localPath)))
-	testutil.RequireNoError(t, config.Update(peerDirectory, func(settings *config.Config) { settings.Listen, settings.API = "127.0.0.1:0", "127.0.0.1:0" }))
-	relocateFolder(t, peerDirectory, localPath, folderPlaceholder)
-	expected := expectations{FolderRecords: readFolderRecords(t, r.Peer(0).Directory), Commands: r.commands}
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(outputDirectory, expectationsFileName), encodeJSON(t, expected), 0o644))
 }
 
 func (r *recorder) runCommand(peer int, command string) string {
@@ -58,13 +34,6 @@ func (r *recorder) syncPeers() {
 	for _, peer := range []int{0, 1, 0} {
 		r.runCommand(peer, "wait")
 	}
-}
-
-func (r *recorder) writeFolder(localPath string) {
-	testutil.RequireNoError(r.t, os.Mkdir(filepath.Join(localPath, "scenes"), 0o755))
-	testutil.RequireNoError(r.t, os.WriteFile(filepath.Join(localPath, "scenes", "sent.txt"), []byte("sent\n"), 0o644))
-	r.RunCommand(0, "folder", "add", "film/synced", localPath)
-	r.writeVersion(1, "film/synced/received.txt", []byte("received\n"))
 }
 
 // writeVersion expects the version to keep the bytes that were written, whatever any release reads.
@@ -100,17 +69,6 @@ func (r *recorder) writeHistory() {
 	r.syncPeers()
 }
 
-func (r *recorder) recordState() {
-	r.recordDirectory("film")
-	for _, command := range []string{"ls --deleted film", "history film/deleted.txt", "conflicts", "find --tag select", "find --attr camera=A", "find --name render.sh", "device list"} {
-		r.recordResult(command)
-	}
-	r.recordResult("project list")
-	r.recordResult("status", "device_id", "blob_count", "stored_bytes")
-	// Without its eviction mark, the absent file would fail the verification.
-	r.recordResult("verify", "blob_count", "byte_count")
-}
-
 func (r *recorder) recordDirectory(path string) {
 	for _, entry := range decodeJSON[struct{ Entries []apitype.Entry }](r.t, r.recordResult("ls "+path)).Entries {
 		child := path + "/" + entry.Name
@@ -127,11 +85,14 @@ func (r *recorder) recordDirectory(path string) {
 	}
 }
 
+// volatileFields matches the JSON fields that describe a running process, and not what it has stored.
+var volatileFields = regexp.MustCompile(`,\s*"(last_seen|release|free_bytes)":\s*("[^"]*"|\d+)`)
+
 // recordResult expects the command's current result, or only its fields with the given names, and returns it.
 func (r *recorder) recordResult(command string, fieldNames ...string) string {
 	command += " --json"
 	output := r.runCommand(r.peer, command)
-	fields := decodeJSON[map[string]json.RawMessage](r.t, output)
+	fields := decodeJSON[map[string]json.RawMessage](r.t, volatileFields.ReplaceAllString(output, ""))
 	if len(fieldNames) > 0 {
 		maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(fieldNames, name) })
 	}

@@ -1,7 +1,9 @@
 package compatibility
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -54,6 +56,11 @@ func TestCreateMeshFixture(t *testing.T) {
 	clustertest.RunInNamespace(t, func(t *testing.T) {
 		createMesh(t, binary, meshPath, 0)
 		relocateFolder(t, getDevicePath(meshPath, editorIndex), filepath.Join(meshPath, "folder"), folderPlaceholder)
+		ballastPaths, err := filepath.Glob(filepath.Join(meshPath, "peer*", "store", "ballast-*"))
+		testutil.RequireNoError(t, err)
+		for _, path := range ballastPaths {
+			testutil.RequireNoError(t, os.Remove(path))
+		}
 		marker := make([]byte, 256)
 		size, err := syscall.Getxattr(filepath.Join(meshPath, "folder"), markerAttribute, marker)
 		testutil.RequireNoError(t, err)
@@ -79,6 +86,11 @@ func createMesh(t *testing.T, binary, meshPath string, clipCount int) {
 		r.writeVersion(index%deviceCount, fmt.Sprintf("film/cards/%d/clip%d.mov", index%10, index), testutil.GenerateBytes(100+index, 1+index*997%400_000))
 	}
 	r.writeHistory()
+	_, err := os.Stat(filepath.Join(r.Peer(editorIndex).Directory, "format"))
+	isFormat1 := errors.Is(err, fs.ErrNotExist)
+	if !isFormat1 {
+		r.writeArchive(localPath)
+	}
 	r.WaitForProject("film")
 	r.WaitForProject(folderProject, editorIndex, keeperIndex)
 	r.runCommand(editorIndex, "evict "+evictedPath)
@@ -102,6 +114,9 @@ func createMesh(t *testing.T, binary, meshPath string, clipCount int) {
 		r.recordDirectory("film")
 		for _, command := range []string{"ls --deleted film", "conflicts film", "find film --tag select", "device list"} {
 			r.recordResult(command)
+		}
+		if !isFormat1 && r.peer != revokedIndex {
+			r.recordArchive()
 		}
 		r.recordResult("status", "device_id")
 		r.commands = append(r.commands, expectation{Command: "verify"})

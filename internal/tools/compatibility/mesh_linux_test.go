@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,10 +29,22 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-const meshFixturePath = "testdata/mesh1"
+// forEachFormat runs body as a parallel subtest with the mesh fixture of each released format.
+func forEachFormat(t *testing.T, body func(t *testing.T, fixture string)) {
+	t.Parallel()
+	for _, fixture := range listMeshFixtures() {
+		t.Run(fixture, func(t *testing.T) {
+			t.Parallel()
+			body(t, fixture)
+		})
+	}
+}
 
-func copyMeshFixture(t *testing.T, meshPath string) string {
-	testutil.RequireNoError(t, os.CopyFS(meshPath, os.DirFS(meshFixturePath)))
+func listMeshFixtures() []string { return []string{"mesh1", "mesh2"} }
+
+func copyMeshFixture(t *testing.T, fixture, meshPath string) string {
+	testutil.RequireNoError(t, os.CopyFS(meshPath, os.DirFS(filepath.Join("testdata", fixture))))
+	refreshWitnesses(t, meshPath)
 	relocateFolder(t, getDevicePath(meshPath, editorIndex), folderPlaceholder, filepath.Join(meshPath, "folder"))
 	marker, err := os.ReadFile(filepath.Join(meshPath, markerFileName))
 	testutil.RequireNoError(t, err)
@@ -40,9 +53,10 @@ func copyMeshFixture(t *testing.T, meshPath string) string {
 }
 
 // The devices know each other's recorded addresses, which are free only in a private network namespace.
-func TestMeshOfFormat1UpgradesOneDeviceAfterAnother(t *testing.T) {
-	t.Parallel()
-	clustertest.RunInNamespace(t, func(t *testing.T) { checkMeshUpgrade(t, copyMeshFixture(t, t.TempDir())) })
+func TestMeshOfEachFormatUpgradesOneDeviceAfterAnother(t *testing.T) {
+	forEachFormat(t, func(t *testing.T, fixture string) {
+		clustertest.RunInNamespace(t, func(t *testing.T) { checkMeshUpgrade(t, copyMeshFixture(t, fixture, t.TempDir())) })
+	})
 }
 
 func TestLargeMeshOfOldBinaryUpgradesAndIsThenRefusedByIt(t *testing.T) {
@@ -65,9 +79,11 @@ func TestLargeMeshOfOldBinaryUpgradesAndIsThenRefusedByIt(t *testing.T) {
 	})
 }
 
-func TestMigrationSurvivesKillAtEachStep(t *testing.T) {
-	t.Parallel()
-	const workerCount, minPointCount = 6, 8
+func TestMigrationSurvivesKillAtEachStep(t *testing.T) { forEachFormat(t, checkKillAtEachStep) }
+
+func checkKillAtEachStep(t *testing.T, fixture string) {
+	const workerCount = 6
+	minPointCount := map[string]int64{"mesh1": 8, "mesh2": 7}[fixture]
 	var lastPoint, crashCount atomic.Int64
 	var workers sync.WaitGroup
 	for range workerCount {
@@ -76,7 +92,7 @@ func TestMigrationSurvivesKillAtEachStep(t *testing.T) {
 				point := int(lastPoint.Add(1))
 				hasCrashed = false
 				t.Run(fmt.Sprint("Point", point), func(t *testing.T) {
-					meshPath := copyMeshFixture(t, t.TempDir())
+					meshPath := copyMeshFixture(t, fixture, t.TempDir())
 					useFreePorts(t, getDevicePath(meshPath, editorIndex))
 					if hasCrashed = startUntilCrashPoint(t, getDevicePath(meshPath, editorIndex), point); hasCrashed {
 						crashCount.Add(1)
@@ -92,13 +108,14 @@ func TestMigrationSurvivesKillAtEachStep(t *testing.T) {
 	}
 }
 
-func TestEachOwnerRebuildsItsTablesAlone(t *testing.T) {
-	t.Parallel()
+func TestEachOwnerRebuildsItsTablesAlone(t *testing.T) { forEachFormat(t, checkRebuildOfEachOwner) }
+
+func checkRebuildOfEachOwner(t *testing.T, fixture string) {
 	const tableOwners = "\x0e"
 	for _, owner := range replica.ListIndexOwners() {
 		t.Run(owner.Name, func(t *testing.T) {
 			t.Parallel()
-			meshPath := copyMeshFixture(t, t.TempDir())
+			meshPath := copyMeshFixture(t, fixture, t.TempDir())
 			useFreePorts(t, getDevicePath(meshPath, editorIndex))
 			server := checkDevice(t, meshPath, editorIndex)
 			expected := checkCommand(t, server.Node.Options.Directory, expectation{Command: "project list --json"})
@@ -112,10 +129,16 @@ func TestEachOwnerRebuildsItsTablesAlone(t *testing.T) {
 	}
 }
 
-func TestFormat1DirectoryIsReadableOnDiskTooFullToMigrate(t *testing.T) {
+func TestEachFormatIsReadableOnDiskTooFullToMigrate(t *testing.T) {
+	for _, fixture := range listMeshFixtures() {
+		t.Run(fixture, func(t *testing.T) { checkFullDisk(t, fixture) })
+	}
+}
+
+func checkFullDisk(t *testing.T, fixture string) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	disk := testutil.MountDisk(t, 32<<20, "rw")
-	meshPath := copyMeshFixture(t, filepath.Join(disk.Directory, "mesh"))
+	meshPath := copyMeshFixture(t, fixture, filepath.Join(disk.Directory, "mesh"))
 	useFreePorts(t, getDevicePath(meshPath, keeperIndex))
 	disk.Fill(t)
 	server := checkDevice(t, meshPath, keeperIndex)
@@ -125,10 +148,16 @@ func TestFormat1DirectoryIsReadableOnDiskTooFullToMigrate(t *testing.T) {
 	testutil.RequireEqual(t, "", checkDevice(t, meshPath, keeperIndex).Node.ReadOnlyWarning())
 }
 
-func TestFormat1DirectoryIsReadableOnReadOnlyDisk(t *testing.T) {
+func TestEachFormatIsReadableOnReadOnlyDisk(t *testing.T) {
+	for _, fixture := range listMeshFixtures() {
+		t.Run(fixture, func(t *testing.T) { checkReadOnlyDisk(t, fixture) })
+	}
+}
+
+func checkReadOnlyDisk(t *testing.T, fixture string) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	disk := testutil.MountDisk(t, 32<<20, "rw")
-	meshPath := copyMeshFixture(t, filepath.Join(disk.Directory, "mesh"))
+	meshPath := copyMeshFixture(t, fixture, filepath.Join(disk.Directory, "mesh"))
 	useFreePorts(t, getDevicePath(meshPath, keeperIndex))
 	disk.Remount(t, "ro")
 	checkDevice(t, meshPath, keeperIndex)
@@ -185,7 +214,7 @@ func requireRefusal(t *testing.T, binary, directory string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	output, _ := exec.CommandContext(ctx, binary, "--dir", directory, "serve").CombinedOutput()
-	if !strings.Contains(string(output), "unsupported storage format: version is 2") {
+	if !regexp.MustCompile(`unsupported storage format: version is \d|has format \d`).Match(output) {
 		t.Fatalf("expected a refusal that names the format, actual %q", output)
 	}
 	actual := readFiles(t, directory)
@@ -254,6 +283,9 @@ func waitForFolderFiles(t *testing.T, server *apitest.Server, meshPath, incoming
 		output := checkCommand(t, server.Node.Options.Directory, expectation{Command: "ls --json " + folderProject})
 		remote := map[string]string{}
 		for _, entry := range decodeJSON[struct{ Entries []apitype.Entry }](t, output).Entries {
+			if entry.Name == folderBundleName {
+				continue
+			}
 			data, err := server.Client.ReadFile(t.Context(), folderProject+"/"+entry.Name, client.ReadOptions{})
 			if remote[entry.Name] = string(data); err != nil {
 				return err

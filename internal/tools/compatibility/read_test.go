@@ -47,9 +47,6 @@ type expectation struct {
 }
 
 func TestPeerDirectoriesOfAllFormatsAreReadable(t *testing.T) {
-	if *newFixturePath != "" {
-		createFixture(t, *newFixturePath)
-	}
 	fixtures, err := filepath.Glob("testdata/format*")
 	testutil.RequireNoError(t, err)
 	for _, fixture := range fixtures {
