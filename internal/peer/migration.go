@@ -20,10 +20,10 @@ import (
 const (
 	// formatFileName holds the format version of the peer directory. Without it the version is 1.
 	formatFileName = "format"
-	formatVersion  = 2
+	formatVersion  = 3
 )
 
-// migrationStep converts one part of a peer directory from format 1 to format 2.
+// migrationStep converts one part of a peer directory of format 1.
 //
 // The format file is written after the last step, so after a crash or an error all steps run again. A step must
 // therefore be idempotent and durable when it returns, and must write the new state before it removes the old.
@@ -49,7 +49,10 @@ func readFormatVersion(directory string) (int, error) {
 
 // beginMigration first makes the previous release refuse the directory, so that it never runs on converted files.
 func (p *Peer) beginMigration(fileSystem vfs.FS) error {
-	if p.formatVersion == formatVersion {
+	if p.formatVersion == 2 && p.readOnly.cause == nil { // Each component reads its files of format 2 as they are.
+		return p.runMigrationSteps([]migrationStep{{"record the format", (*Peer).writeFormatFile}})
+	}
+	if p.formatVersion > 1 {
 		return nil
 	}
 	var steps []migrationStep
@@ -60,7 +63,7 @@ func (p *Peer) beginMigration(fileSystem vfs.FS) error {
 }
 
 func (p *Peer) finishMigration() error {
-	if p.formatVersion == formatVersion {
+	if p.formatVersion > 1 {
 		return nil
 	}
 	return p.runMigrationSteps(append(listStoreMigrationSteps(), migrationStep{"record the format", (*Peer).writeFormatFile}))

@@ -16,8 +16,8 @@ func TestDirectoryOfLaterFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	node := peertest.NewMesh(t, 1).Nodes[0]
 	node.Stop()
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Options.Directory, "format"), []byte("3\n"), 0o600))
-	if _, err := peer.Open(node.Options); err == nil || !strings.Contains(err.Error(), "has format 3") {
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Options.Directory, "format"), []byte("4\n"), 0o600))
+	if _, err := peer.Open(node.Options); err == nil || !strings.Contains(err.Error(), "has format 4") {
 		t.Fatalf("expected an error that names the format, actual %v", err)
 	}
 }

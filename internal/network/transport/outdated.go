@@ -10,11 +10,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
 )
 
-// The ids with which a peer of protocol 1 opens a link or redeems an invite.
-const (
-	outdatedLinkProtocol   protocol.ID = "/pmesh/link/1"
-	outdatedInviteProtocol protocol.ID = "/pmesh/invite/1"
-)
+// outdatedProtocols has the ids with which a peer of an earlier protocol opens a link or redeems an invite.
+var outdatedProtocols = []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2"}
 
 // refuseOutdatedPeer sends a refusal, whose encoding is the same in all versions, and parses nothing.
 func (t *Transport) refuseOutdatedPeer(stream network.Stream) {
@@ -24,5 +21,5 @@ func (t *Transport) refuseOutdatedPeer(stream network.Stream) {
 		t.links.updateNeighbor(h.device, func(entry *neighbor) { entry.isOutdated = true })
 	}
 	_ = stream.SetDeadline(time.Now().Add(p2phost.HandshakeTimeout))
-	h.sendRefusal(errcode.Unauthorized.Errorf("it uses pmesh protocol 2 and this device protocol 1: upgrade pmesh on this device"), refusedDialerTimeout)
+	h.sendRefusal(errcode.Unauthorized.Errorf("it uses pmesh protocol 3 and this device an earlier one: upgrade pmesh on this device"), refusedDialerTimeout)
 }

@@ -42,7 +42,7 @@ type neighbor struct {
 	isHandshaking bool    // An outbound handshake is running.
 	acceptCount   int     // Inbound handshakes that wait for the remote decision.
 	dialError     error
-	isOutdated    bool // The device has dialed with protocol 1, which explains more than a failed dial to it.
+	isOutdated    bool // The device has dialed with an earlier protocol, which explains more than a failed dial to it.
 	search        relaySearch
 	changed       chan struct{} // Closed by the next change; nil without waiters.
 }

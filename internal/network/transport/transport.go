@@ -161,8 +161,9 @@ func New(options Options) (*Transport, error) {
 func (t *Transport) listen() error {
 	t.host.SetHandshakeHandler(linkProtocol, t.trackHandler(t.acceptLink))
 	t.host.SetHandshakeHandler(inviteProtocol, t.trackHandler(t.serveInvite))
-	t.host.SetHandshakeHandler(outdatedLinkProtocol, t.trackHandler(t.refuseOutdatedPeer))
-	t.host.SetHandshakeHandler(outdatedInviteProtocol, t.trackHandler(t.refuseOutdatedPeer))
+	for _, id := range outdatedProtocols {
+		t.host.SetHandshakeHandler(id, t.trackHandler(t.refuseOutdatedPeer))
+	}
 	t.host.SetStreamHandler(bulkProtocol, t.trackHandler(t.acceptBulkStream))
 	t.host.SetStreamHandler(callProtocol, t.trackHandler(t.serveCall))
 	if err := t.host.Listen(t.options.ListenAddress); err != nil {

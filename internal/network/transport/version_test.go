@@ -13,8 +13,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func TestDialerOfProtocol1IsToldToUpgrade(t *testing.T) {
-	for _, id := range []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1"} {
+func TestDialerOfEarlierProtocolIsToldToUpgrade(t *testing.T) {
+	for _, id := range []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2"} {
 		peer := startPeer(t, 0)
 		_, conn := dialWithoutHandshake(t, peer)
 		_, err := sendRequest(t.Context(), conn, id, []byte("request"))

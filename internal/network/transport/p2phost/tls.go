@@ -22,14 +22,18 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
-// applicationProtocol is the ALPN value of protocol 2, which implies yamux. A peer of protocol 1 selects yamux.ID.
-const applicationProtocol = "pmesh/2"
+const (
+	// applicationProtocol is the ALPN value of protocol 3, which implies yamux.
+	applicationProtocol = "pmesh/3"
+	// outdatedApplicationProtocol is that of protocol 2. A peer of protocol 1 selects yamux.ID.
+	outdatedApplicationProtocol = "pmesh/2"
+)
 
 // anyPeer is the expected id of a dial that accepts every device. libp2p refuses to dial an empty id.
 const anyPeer peer.ID = "any"
 
-// ErrOutdatedPeer means that the remote device runs a release with protocol 1.
-var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses pmesh protocol 1 and this one protocol 2: upgrade pmesh on that device")
+// ErrOutdatedPeer means that the remote device runs a release with an earlier protocol.
+var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses an earlier pmesh protocol and this one protocol 3: upgrade pmesh on that device")
 
 // newIdentity returns a certificate that is valid at every time. A peer of protocol 1 checks that, and must
 // accept it to learn why it is refused.
@@ -72,7 +76,7 @@ func verifyCertificates(chain []*x509.Certificate, expected peer.ID) (key crypto
 	return key, actual, err
 }
 
-// runTLSHandshake authenticates the remote key. A server accepts a client of protocol 1, so that it can send it the
+// runTLSHandshake authenticates the remote key. A server accepts a client of an earlier protocol, so that it can send it the
 // reason for its refusal.
 func (s *security) runTLSHandshake(ctx context.Context, socket *Socket, expected peer.ID, isServer bool) (*secureConn, error) {
 	secured := &secureConn{socket: socket, local: s.local}
@@ -82,7 +86,7 @@ func (s *security) runTLSHandshake(ctx context.Context, socket *Socket, expected
 		secured.remoteKey, secured.remote, err = verifyCertificates(state.PeerCertificates, expected)
 		return err
 	}
-	config.NextProtos = []string{applicationProtocol, yamux.ID}
+	config.NextProtos = []string{applicationProtocol, outdatedApplicationProtocol, yamux.ID}
 	conn := tls.Client(socket, config)
 	if isServer {
 		conn = tls.Server(socket, config)
