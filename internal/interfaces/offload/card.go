@@ -52,7 +52,7 @@ type card struct {
 	directoryNames []string
 	directoryTimes map[string]time.Time
 	skippedNames   []string
-	// peerNames has the peer directories, which are not saved.
+	// peerNames has the peer directories and secret files, which are not saved.
 	peerNames []string
 }
 
@@ -78,7 +78,7 @@ func scanCard(ctx context.Context, directory string) (*card, error) {
 		return scanned.addEntry(localPath, norm.NFC.String(name), entry)
 	})
 	if err == nil && len(scanned.files) == 0 && len(scanned.peerNames) > 0 {
-		err = fmt.Errorf("skipped %q and saved nothing: %s", scanned.peerNames[0], localtree.PeerDirectoryReason)
+		err = fmt.Errorf("skipped %q and saved nothing: it holds secret keys of a pmesh peer", scanned.peerNames[0])
 	} else if err == nil && len(scanned.files) == 0 {
 		err = fmt.Errorf("card directory %q has no files; is the card mounted?", directory)
 	}
@@ -103,6 +103,14 @@ func (c *card) resolveSymlinks(directory string) error {
 }
 
 func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
+	if entry.Type().IsRegular() {
+		if isSecret, err := config.IsSecretFilePath(localPath); err != nil {
+			return err
+		} else if isSecret {
+			c.peerNames = append(c.peerNames, name)
+			return nil
+		}
+	}
 	switch {
 	case entry.IsDir() && isSkippedDirectory(localPath, name):
 		c.skippedNames = append(c.skippedNames, name)

@@ -139,7 +139,7 @@ func (j *job) checkNoPeerDirectory(context.Context) error {
 	if len(j.card.peerNames) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the card is saved without the pmesh peer directories %q, which hold secret keys; move them off the card and run again", j.card.peerNames)
+	return fmt.Errorf("the card is saved without %q, which hold secret keys of pmesh peers; move them off the card and run again", j.card.peerNames)
 }
 
 func (j *job) checkCardUnchanged(ctx context.Context) error {

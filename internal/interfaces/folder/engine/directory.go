@@ -166,7 +166,9 @@ func (e *Engine) classifyError(err error, elapsed time.Duration) *plan.Wait {
 		return &plan.Wait{Cause: plan.CauseBusy, Reason: err.Error(), Deadline: now.Add(min(delay, faultRetryDelay) + elapsed)}
 	case isRace(err):
 		return &plan.Wait{Cause: plan.CauseBusy, Reason: localfs.ErrChanged.Error(), Deadline: now.Add(raceRetryDelay)}
-	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, errcode.Invalid), errors.Is(err, errcode.TooLarge):
+	case err == leaf.ErrSecret: //nolint:errorlint // A bundle wraps it, and is held as a whole.
+		return &plan.Wait{Cause: plan.CauseNotice, Reason: "not synced: " + err.Error()}
+	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, leaf.ErrSecret), errors.Is(err, errcode.Invalid), errors.Is(err, errcode.TooLarge):
 		return &plan.Wait{Cause: plan.CauseFault, Reason: "not synced: " + err.Error()}
 	}
 	delay := max(faultRetryDelay, time.Duration(counts[plan.CauseFault])*time.Second/maxRetryRate, maxDutyDivisor*elapsed)

@@ -3,6 +3,7 @@ package leaf
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,9 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -22,6 +25,9 @@ const (
 	// minOverlappedSyncSize is the size from which a file is flushed while it is read, not before.
 	minOverlappedSyncSize = 1 << 20
 )
+
+// ErrSecret is the error of a read of a file that must not be published.
+var ErrSecret = errors.New(config.SecretFileReason)
 
 // Files is the Handler of regular files and symlinks.
 type Files struct{}
@@ -43,7 +49,7 @@ func (Files) Read(ctx context.Context, at Location, options ReadOptions, writer 
 		if target, err = at.Parent.ReadSymlink(at.Name); err == nil {
 			value.Root, err = writer.WriteFile(ctx, strings.NewReader(target))
 		}
-	} else {
+	} else if err = checkNotSecret(at); err == nil {
 		value.Root, err = readFile(ctx, at, options, writer)
 	}
 	if err != nil {
@@ -53,6 +59,22 @@ func (Files) Read(ctx context.Context, at Location, options ReadOptions, writer 
 		return value, cmp.Or(err, localfs.ErrChanged)
 	}
 	return value, nil
+}
+
+// checkNotSecret accepts the bytes that the project already has at this name, so that a delete or a purge of them applies.
+func checkNotSecret(at Location) error {
+	var prefix string
+	isSecret, err := config.IsSecretFile(at.Name, func() (_ string, err error) {
+		prefix, err = localfs.ReadOptionalFile(at.Parent, at.Name, config.SecretPrefixSize)
+		return prefix, err
+	})
+	if !isSecret {
+		return err
+	}
+	if ref := blob.ComputeRef([]byte(prefix)); ref == at.Known.Root.Ref || ref == at.Remote.Root.Ref {
+		return nil
+	}
+	return ErrSecret
 }
 
 // readFile also fsyncs the file. Otherwise a power cut could empty it, which would look like an edit.

@@ -6,7 +6,7 @@ import { renderHint, renderListItem } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, getStemLength } from '../format.js';
 import { describeError } from '../messages.js';
-import { splitPeerDirectories } from '../peer-directory.js';
+import { splitSecretItems } from '../peer-directory.js';
 import { parseRoute } from '../router.js';
 import { announceMutation } from '../state.js';
 import { uploadQueue } from '../upload-queue.js';
@@ -95,10 +95,10 @@ async function showCollisionDialog(directory, items, { collisions, unfinished_id
   });
 }
 
-function showPeerDirectoryDialog(directory, peerDirectories, otherItems) {
+function showPeerDirectoryDialog(directory, secretItems, otherItems) {
   showDialog({
-    title: `${formatCount(peerDirectories.length, 'folder is', 'folders are')} left out`,
-    content: [renderPathList(peerDirectories), renderHint('The directory of a pmesh peer holds secret keys, so it is never uploaded. "Safe to erase" will not cover it.')],
+    title: `${formatCount(secretItems.length, 'item is', 'items are')} left out`,
+    content: [renderPathList(secretItems), renderHint('The folders and files with the secret keys of a pmesh peer are never uploaded. "Safe to erase" will not cover them.')],
     submitLabel: 'Upload the rest',
     submit: () => uploadItems(directory, otherItems),
   });
@@ -109,9 +109,9 @@ async function uploadItems(directory, chosenItems) {
   // The verdict of the previous upload must not appear to describe this selection.
   uploadQueue.clearFinishedUploads();
   if (chosenItems.length === 0) throw new Error('the selection has no files');
-  const { peerDirectories, otherItems } = splitPeerDirectories(chosenItems);
-  if (otherItems.length === 0) throw new Error('the selection is the directory of a pmesh peer, which holds secret keys');
-  if (peerDirectories.length > 0) return showPeerDirectoryDialog(directory, peerDirectories, otherItems);
+  const { secretItems, otherItems } = await splitSecretItems(chosenItems);
+  if (otherItems.length === 0) throw new Error('the selection holds secret keys of a pmesh peer');
+  if (secretItems.length > 0) return showPeerDirectoryDialog(directory, secretItems, otherItems);
   const destination = await findEntry(directory).catch((error) => error.code === 'catching_up' || Promise.reject(error));
   if (!destination) throw new Error('this folder no longer exists');
   if (destination.bundle || destination.bundle_path) throw new Error('this folder is part of a bundle, which is only valid as a whole; change it in a synced folder');
