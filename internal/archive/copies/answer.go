@@ -61,6 +61,9 @@ func (s *Service) computeStatuses(ctx context.Context, q query) ([]Status, error
 		status, err := s.checkProject(q)
 		return []Status{status}, err
 	}
+	if q.kind == querySource {
+		return s.lookUpSources(q)
+	}
 	statuses, err := s.lookUpVersions(ctx, q)
 	if q.kind != queryVerified || err != nil {
 		return statuses, err
@@ -81,6 +84,17 @@ func (s *Service) computeStatuses(ctx context.Context, q query) ([]Status, error
 		}
 	}
 	return current, err
+}
+
+func (s *Service) lookUpSources(q query) ([]Status, error) {
+	areComplete, err := s.options.Content.AreComplete(q.project, listRoots(q.versions))
+	statuses := make([]Status, len(q.versions))
+	for index, isComplete := range areComplete {
+		if isComplete {
+			statuses[index] = StatusPinned
+		}
+	}
+	return statuses, err
 }
 
 // lookUpVersions answers from the index. One claim can reference thousands of the versions, so it reads each claim once.
@@ -119,11 +133,11 @@ func (s *Service) lookUpClaim(q query, claimRef blob.Ref, indexes []int, statuse
 	if source == nil {
 		return err
 	}
-	roots := make([]tree.Root, len(indexes))
+	versions := make([]Version, len(indexes))
 	for position, index := range indexes {
-		roots[position] = q.versions[index].Root
+		versions[position] = q.versions[index]
 	}
-	classes, err := s.options.Holdings.ClassifyTrees(source, roots)
+	classes, err := s.options.Holdings.ClassifyVersions(source, versions)
 	if err != nil {
 		return err
 	}
@@ -131,7 +145,7 @@ func (s *Service) lookUpClaim(q query, claimRef blob.Ref, indexes []int, statuse
 	var heldRoots []tree.Root
 	for position, index := range indexes {
 		if statuses[index] = classes[position]; statuses[index].isCopy() {
-			heldIndexes, heldRoots = append(heldIndexes, index), append(heldRoots, roots[position])
+			heldIndexes, heldRoots = append(heldIndexes, index), append(heldRoots, versions[position].Root)
 		}
 	}
 	areComplete, err := s.options.Content.AreComplete(q.project, heldRoots)

@@ -75,7 +75,7 @@ func (s *Service) CountVersionCopies(ctx context.Context, project claim.ProjectI
 		if !isReferenced {
 			return apitype.Copies{}, errcode.NotFound.Errorf("project %q has no claim %s that saves the content %s", s.getProjectName(project), saved.Claim, saved.Ref)
 		}
-		if err := c.addVersion(ctx, Version{saved.Claim, root}, cmp.Or(saved.Path, saved.Ref.String())); err != nil {
+		if err := c.addVersion(ctx, Version{Claim: saved.Claim, Root: root}, cmp.Or(saved.Path, saved.Ref.String())); err != nil {
 			return apitype.Copies{}, err
 		}
 	}
@@ -118,7 +118,7 @@ func (c *counter) addFiles(ctx context.Context, path string, isFinished func() b
 		case isFinished():
 			return fs.SkipAll
 		}
-		return c.addVersion(ctx, Version{entry.Claim, entry.Content.Root}, projectName+"/"+entry.Path)
+		return c.addVersion(ctx, Version{Claim: entry.Claim, Permanode: entry.Permanode, Root: entry.Content.Root}, projectName+"/"+entry.Path)
 	})
 }
 

@@ -23,7 +23,18 @@ const (
 // because only the claim makes it retain the tree. With the empty tree it stands for the claim alone.
 type Version struct {
 	Claim blob.Ref
-	Root  tree.Root
+	// Permanode selects the file. If the claim does not give it the tree, as for the zero ref, the version stands for
+	// all files that have the tree in the claim, and a device must hold each of them.
+	Permanode blob.Ref
+	Root      tree.Root
+}
+
+func listRoots(versions []Version) []tree.Root {
+	roots := make([]tree.Root, len(versions))
+	for index, item := range versions {
+		roots[index] = item.Root
+	}
+	return roots
 }
 
 // queryKind selects what a device checks.
@@ -36,6 +47,8 @@ const (
 	queryVerified
 	// queryProject gets one status, on whether the device holds the whole project.
 	queryProject
+	// querySource gets StatusPinned for each complete tree, whatever holds it. It finds sources, and counts no copy.
+	querySource
 )
 
 type query struct {
@@ -58,7 +71,7 @@ func (q query) encode() []byte {
 	data := append([]byte{byte(q.kind)}, q.project[:]...)
 	data = binary.AppendUvarint(append(data, q.fingerprint[:]...), uint64(len(q.versions)))
 	for _, item := range q.versions {
-		data = tree.AppendRoot(append(data, item.Claim[:]...), item.Root)
+		data = tree.AppendRoot(append(append(data, item.Claim[:]...), item.Permanode[:]...), item.Root)
 	}
 	return data
 }
@@ -66,12 +79,12 @@ func (q query) encode() []byte {
 func decodeQuery(data []byte) (query, error) {
 	decoder := codec.NewDecoder(data)
 	decoded := query{
-		kind:        queryKind(decoder.ReadBounded(int64(queryProject))),
+		kind:        queryKind(decoder.ReadBounded(int64(querySource))),
 		project:     claim.ProjectID(decoder.ReadRef()),
 		fingerprint: decoder.ReadRef(),
 	}
 	for count := decoder.ReadBounded(MaxQueryVersions); count > 0 && decoder.Err() == nil; count-- {
-		decoded.versions = append(decoded.versions, Version{Claim: decoder.ReadRef(), Root: tree.ReadRoot(decoder)})
+		decoded.versions = append(decoded.versions, Version{Claim: decoder.ReadRef(), Permanode: decoder.ReadRef(), Root: tree.ReadRoot(decoder)})
 	}
 	return decoded, decoder.Finish()
 }

@@ -23,11 +23,7 @@ func (v *replicaQuery) selectHosts(ctx context.Context, q query, devices []*hold
 	if v.hostCount <= minRoundSize || locator == nil || q.kind == queryProject {
 		return devices
 	}
-	roots := make([]tree.Root, len(q.versions))
-	for index, item := range q.versions {
-		roots[index] = item.Root
-	}
-	heldCounts, err := (*locator)(ctx, q.project, roots)
+	heldCounts, err := (*locator)(ctx, q.project, listRoots(q.versions))
 	if err != nil {
 		return devices
 	}
@@ -46,13 +42,13 @@ func countPreferred(devices []*holder) (count int) {
 	return count
 }
 
-// FindSources returns for each of up to MaxQueryVersions versions the devices that were found to have a copy. It asks
+// FindSources returns for each of up to MaxQueryVersions versions the devices that were found to store its tree. It asks
 // preferred first, then the keepers and the connected followers, and with asksAllFollowers the other followers too.
 func (s *Service) FindSources(ctx context.Context, project claim.ProjectID, versions []Version, preferred []claim.DeviceID, asksAllFollowers bool) ([][]claim.DeviceID, error) {
 	v := s.newReplicaQuery(project, replicaQueryOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
 	sources := make([][]claim.DeviceID, len(versions))
 	v.recordCopy = func(device *holder, index int) { sources[index] = append(sources[index], device.id) }
-	return sources, v.addCopies(ctx, query{kind: queryStored, project: project, versions: versions}, make([]int, len(versions)), 1)
+	return sources, v.addCopies(ctx, query{kind: querySource, project: project, versions: versions}, make([]int, len(versions)), 1)
 }
 
 // ReleaseRule says which confirmations a host needs before it frees a copy.
@@ -63,40 +59,38 @@ type ReleaseRule struct {
 	NeedsHosts bool
 }
 
-// ConfirmRelease reports for each of up to MaxQueryVersions versions whether other devices verify it now as rule requires.
+// ConfirmRelease returns the trees of those of versions that other devices do not verify now as rule requires.
 // reason describes the failures.
-func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, versions []Version, rule ReleaseRule) (isConfirmed []bool, reason string, err error) {
+func (s *Service) ConfirmRelease(ctx context.Context, project claim.ProjectID, versions []Version, rule ReleaseRule) (isRefused map[tree.Root]bool, reason string, err error) {
 	c := s.NewConfirmer(project)
-	isConfirmed = slices.Repeat([]bool{true}, len(versions))
+	isRefused = map[tree.Root]bool{}
 	for _, kind := range []queryKind{queryStored, queryVerified} {
-		q := query{kind: kind, project: project}
-		var indexes []int
-		for index, item := range versions {
-			if isConfirmed[index] {
-				indexes, q.versions = append(indexes, index), append(q.versions, item)
+		for page := range slices.Chunk(versions, MaxQueryVersions) {
+			page = slices.DeleteFunc(slices.Clone(page), func(item Version) bool { return isRefused[item.Root] })
+			members := make([][]string, len(page))
+			c.replicaQuery.acceptCopy = func(device *holder, index int, status Status) bool {
+				confirmer, _ := s.options.Catalog.GetDevice(device.id)
+				extended, isAccepted := rule.addConfirmer(members[index], confirmer.MemberName)
+				if isAccepted = isAccepted && !confirmer.IsRevoked && (status == StatusPooled || !rule.NeedsHosts); isAccepted {
+					members[index] = extended
+				}
+				return isAccepted
 			}
-		}
-		members := make([][]string, len(indexes))
-		c.replicaQuery.acceptCopy = func(device *holder, index int, status Status) bool {
-			confirmer, _ := s.options.Catalog.GetDevice(device.id)
-			extended, isAccepted := rule.addConfirmer(members[index], confirmer.MemberName)
-			if isAccepted = isAccepted && !confirmer.IsRevoked && (status == StatusPooled || !rule.NeedsHosts); isAccepted {
-				members[index] = extended
+			counts, err := c.countCopies(ctx, query{kind: kind, project: project, versions: page}, rule.CopyCount)
+			if err != nil {
+				return nil, "", err
 			}
-			return isAccepted
-		}
-		counts, err := c.countCopies(ctx, q, rule.CopyCount)
-		if err != nil {
-			return nil, "", err
-		}
-		for position, count := range counts {
-			isConfirmed[indexes[position]] = count >= rule.CopyCount
+			for index, count := range counts {
+				if count < rule.CopyCount {
+					isRefused[page[index].Root] = true
+				}
+			}
 		}
 	}
 	if err := c.CheckCancels(); err != nil {
 		return nil, "", err
 	}
-	return isConfirmed, c.DescribeReasons(rule.CopyCount), nil
+	return isRefused, c.DescribeReasons(rule.CopyCount), nil
 }
 
 // addConfirmer adds the member of a confirming device to members, which has one element for each earlier one. It refuses a

@@ -22,9 +22,9 @@ const maxVerifications = 4
 
 // Holdings is what this device has decided to hold.
 type Holdings interface {
-	// ClassifyTrees returns the status that a complete copy of each of roots has as a version of source. The empty
+	// ClassifyVersions returns the status that a complete copy of each of versions, whose claim is source, has. The empty
 	// tree also stands for the claim alone. Any other tree that source does not reference is StatusNotHeld.
-	ClassifyTrees(source *claim.Claim, roots []tree.Root) ([]Status, error)
+	ClassifyVersions(source *claim.Claim, versions []Version) ([]Status, error)
 	// IsWaitingForSpace reports whether a full disk keeps a tree from arriving.
 	IsWaitingForSpace(claim.ProjectID, tree.Root) bool
 	// HoldsProject reports whether every current version of the project is complete and required here.

@@ -57,6 +57,20 @@ func (f *fixture) addDevice(member string) *apitest.Server {
 	return apitest.StartServer(f.t, node)
 }
 
+func (f *fixture) subscribe(server *apitest.Server, mode apitype.Mode) {
+	f.t.Helper()
+	_, err := server.Subscribe(f.t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: mode})
+	testutil.RequireNoError(f.t, err)
+	server.SyncProjects()
+}
+
+func (f *fixture) addSubscriber(member string, mode apitype.Mode) *apitest.Server {
+	f.t.Helper()
+	server := f.addDevice(member)
+	f.subscribe(server, mode)
+	return server
+}
+
 func (f *fixture) join(server *apitest.Server, capacityBytes int64, projects ...string) *apitest.Server {
 	f.t.Helper()
 	_, err := server.JoinPool(f.t.Context(), apitype.PoolJoinRequest{CapacityBytes: capacityBytes, Projects: projects})
@@ -200,10 +214,7 @@ func (f *fixture) evictAll() {
 // requireReadable reads every file through a new follower.
 func (f *fixture) requireReadable() {
 	f.t.Helper()
-	reader := f.addDevice("reader")
-	_, err := reader.Subscribe(f.t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: apitype.ModeFollow})
-	testutil.RequireNoError(f.t, err)
-	reader.SyncProjects()
+	reader := f.addSubscriber("reader", apitype.ModeFollow)
 	for name, expected := range f.content {
 		actual, err := reader.Client.ReadFile(f.t.Context(), apitest.Project+"/"+name, client.ReadOptions{Wait: 30 * time.Second})
 		testutil.RequireNoError(f.t, err)

@@ -223,7 +223,12 @@ func (p *planner) searchSources(candidates []*candidate) {
 		t.searchCount++
 		versions, authors := make([]copies.Version, len(group)), map[claim.DeviceID]bool{}
 		for index, item := range group {
-			versions[index], authors[item.version.Author] = copies.Version{Claim: item.version.Claim, Root: item.version.Root}, true
+			versions[index], authors[item.version.Author] = copies.Version{Root: item.version.Root}, true
+			others, err := listVersions(p.ledger.index, item.key, item.version.Root, maxVersionsChecked)
+			p.logFailure("list the authors of a tree", err)
+			for _, other := range others {
+				authors[other.Author] = true
+			}
 			t.sources[item.key] = foundSource{}
 		}
 		asksAll := group[len(group)-1].isDeclined && p.scan.retryCount%allFollowersPeriod == 1

@@ -45,7 +45,7 @@ func (s *Service) checkAnyHeld(ctx context.Context, project claim.ProjectID, ent
 	for page := range slices.Chunk(entries, copies.MaxQueryVersions) {
 		versions := make([]copies.Version, len(page))
 		for index, entry := range page {
-			versions[index] = copies.Version{Claim: entry.Claim, Root: entry.Content.Root}
+			versions[index] = copies.Version{Claim: entry.Claim, Permanode: entry.Permanode, Root: entry.Content.Root}
 		}
 		if counts, err := s.options.Copies.CountHolders(ctx, project, versions, 1, false); err != nil || slices.Max(counts) > 0 {
 			return err

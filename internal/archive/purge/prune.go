@@ -149,7 +149,7 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 			if entry.isSelected || entry.isPurged || entry.hasSafeSuccessor || (entry.successorCount == 0) != asksLast {
 				continue
 			}
-			version := copies.Version{Claim: entry.Claim, Root: tree.GetEmptyRoot()}
+			version := copies.Version{Claim: entry.Claim, Permanode: file.permanode, Root: tree.GetEmptyRoot()}
 			if entry.Value != nil {
 				version.Root = entry.Content().Root
 			}

@@ -2,6 +2,7 @@ package purge_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -85,4 +86,22 @@ func TestDirectoryRestoreAcceptsAFollowerOnlyIfItHoldsTheBytes(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, err = reader.Restore(t.Context(), apitype.RestoreRequest{Path: "film/absent", Wait: "1ms"})
 	testutil.RequireErrorIs(t, errcode.Incomplete, err)
+}
+
+func TestErasureKeepsTheStoredBytesOfAnEvictedEqualFile(t *testing.T) {
+	_, devices := startMesh(t, 3)
+	d, contents := devices[0], []string{generateClip(1), "a file of one chunk"}
+	for index, content := range contents {
+		d.WriteFile(fmt.Sprint("film/inbox/", index), content)
+		d.WriteFile(fmt.Sprint("film/footage/", index), content)
+	}
+	syncAll(devices...)
+	_, err := d.EvictPath(t.Context(), "film/footage")
+	testutil.RequireNoError(t, err)
+	finishPurge(d.purgePath("film/inbox").ID, d)
+	devices[1].Stop()
+	devices[2].Stop()
+	for index, expected := range contents {
+		testutil.RequireEqual(t, expected, d.ReadFile(fmt.Sprint("film/footage/", index)))
+	}
 }

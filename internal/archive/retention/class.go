@@ -1,14 +1,10 @@
 package retention
 
 import (
-	"slices"
-
-	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
-	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // Class says how firmly a device holds a version. A greater class is firmer. The values are stored.
@@ -41,6 +37,9 @@ const (
 	// reasonModeChange applies to all versions until the records reflect a new subscription mode. It lets a
 	// follower free nothing that it confirmed as a keeper, and a keeper confirm nothing that is recorded as cached.
 	reasonModeChange
+	// reasonOriginHeld applies, only in answers to queries, to a cached version whose bytes a required one keeps. It
+	// counts as a copy, but confirms nothing.
+	reasonOriginHeld
 
 	requiredReasons = reasonKept | reasonWritten | reasonRecorded
 	// fetchingReasons make a device fetch a version that it lacks.
@@ -140,59 +139,4 @@ func (c *classifier) findPinReasons(version completeness.Version, reasons reason
 // isFetched reports whether the device fetches a version with this holding without a read.
 func (c *classifier) isFetched(result holding) bool {
 	return result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted && !result.isErased)
-}
-
-// ClassifyTrees implements copies.Holdings. It reads the intents first, because an eviction is recorded before its intent ends.
-func (p *Policy) ClassifyTrees(source *claim.Claim, roots []tree.Root) ([]copies.Status, error) {
-	hasIntent, err := p.intents.findCovered(source.Project, roots)
-	if err != nil {
-		return nil, err
-	}
-	c, err := p.newClassifier(source.Project)
-	if err != nil {
-		return nil, err
-	}
-	holdings := make(map[tree.Root]holding, len(roots))
-	for _, root := range roots {
-		holdings[root] = holding{}
-	}
-	// One claim can give equal bytes to several files. The bytes are held as firmly as any of them.
-	isReferenced := map[tree.Root]bool{}
-	for _, reference := range source.ListReferences() {
-		isReferenced[reference.Root] = true
-		if merged, isRequested := holdings[reference.Root]; isRequested && merged.getClass() != ClassRequired {
-			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
-			if err != nil {
-				return nil, err
-			}
-			holdings[reference.Root] = holding{reasons: merged.reasons | result.reasons, isEvicted: merged.isEvicted || result.isEvicted}
-		}
-	}
-	if c.mode == catalog.ModeKeep && slices.ContainsFunc(roots, tree.Root.IsEmpty) {
-		holdings[tree.GetEmptyRoot()] = holding{reasons: reasonKept}
-	}
-	statuses := make([]copies.Status, len(roots))
-	for index, root := range roots {
-		if statuses[index], err = p.applyPoolStatus(source.Project, root, selectStatus(holdings[root], hasIntent[index]), hasIntent[index]); err != nil {
-			return nil, err
-		}
-		if !isReferenced[root] && !root.IsEmpty() {
-			statuses[index] = copies.StatusNotHeld
-		}
-	}
-	return statuses, nil
-}
-
-func selectStatus(result holding, hasIntent bool) copies.Status {
-	switch class := result.getClass(); {
-	case class == ClassCached && result.isEvicted:
-		return copies.StatusEvicted
-	case class == ClassCached:
-		return copies.StatusNotHeld
-	case hasIntent:
-		return copies.StatusEvicting
-	case class == ClassPinned:
-		return copies.StatusPinned
-	}
-	return copies.StatusRequired
 }

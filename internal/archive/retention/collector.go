@@ -33,6 +33,7 @@ var errMarksStale = errors.New("a blob was damaged during the marking")
 type collector struct {
 	tracker *completeness.Tracker
 	store   *store.Store
+	policy  *Policy
 	// mutex serializes collections, because the tracker has one observer.
 	mutex sync.Mutex
 	// afterMarking, if not nil, runs between the marking and the removals. Tests set it.
@@ -96,9 +97,9 @@ func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, c
 	}
 	return c.runCollection(ctx, func(run *collection, marked claim.ProjectID) error {
 		if marked != project {
-			return run.markMissing(ctx, marked, nil)
+			return run.markUnresolved(ctx, marked, exemption{hasConfirmation: true})
 		}
-		return run.markMissing(ctx, marked, confirmed)
+		return run.markUnresolved(ctx, marked, exemption{hasConfirmation: true, versions: confirmed})
 	}, func(run *collection) error {
 		if err := c.store.Index().Set(orphanKey, nil, pebble.NoSync); err != nil {
 			return err
@@ -113,7 +114,7 @@ func (c *collector) freeClaims(ctx context.Context, request completeness.ClaimRe
 		if marked == request.Project {
 			return nil
 		}
-		return run.markMissing(ctx, marked, nil)
+		return run.markUnresolved(ctx, marked, exemption{})
 	}, func(run *collection) error {
 		request.Guard = run
 		return c.tracker.RemoveClaims(ctx, request)
@@ -197,6 +198,46 @@ func listBundleTrees(tracker *completeness.Tracker, info claim.BundleInfo) []tre
 		}
 	}
 	return roots
+}
+
+// exemption names the versions whose blobs a collection need not keep. The zero value, that of an erasure, names none.
+type exemption struct {
+	// hasConfirmation is set if other devices have just verified every candidate blob. It exempts the evicted versions,
+	// unless the pool holds their trees. Otherwise no eviction could free the bytes that two evicted files share.
+	hasConfirmation bool
+	// versions, if not nil, has the versions that were confirmed.
+	versions *versionSet
+}
+
+// markUnresolved decides, for every collection of claimed content, which blobs the versions without referrer rows keep.
+// Those are the missing and the evicted ones, any of which may be stored in part or in full.
+func (c *collection) markUnresolved(ctx context.Context, project claim.ProjectID, exempt exemption) error {
+	state, err := c.policy.loadProject(project)
+	if err == nil && (!exempt.hasConfirmation || state.mayHavePooled.Load()) {
+		err = c.markDeferred(ctx, project, exempt.hasConfirmation)
+	}
+	if err != nil {
+		return err
+	}
+	return c.markMissing(ctx, project, exempt.versions)
+}
+
+func (c *collection) markDeferred(ctx context.Context, project claim.ProjectID, isPooledOnly bool) (err error) {
+	var roots []tree.Root
+	scanErr := c.tracker.ScanDeferredVersions(project, func(version completeness.Version, isMove bool) bool {
+		isKept := !isMove
+		if isKept && isPooledOnly {
+			isKept, err = c.policy.IsPooled(project, version.Root)
+		}
+		if isKept {
+			roots = append(roots, version.Root)
+		}
+		if len(roots) == maxBatchTrees && err == nil {
+			roots, err = roots[:0], c.markStoredTrees(ctx, roots)
+		}
+		return err == nil
+	})
+	return errors.Join(err, scanErr, c.markStoredTrees(ctx, roots))
 }
 
 // markMissing marks the stored parts of the missing versions that are not in excluded, which may be nil.

@@ -35,7 +35,7 @@ func newFixture(t testing.TB, chunkSize int) *fixture {
 }
 
 func (f *fixture) newCollector(afterMarking func()) *collector {
-	return &collector{tracker: f.Tracker, store: f.Store, afterMarking: afterMarking}
+	return &collector{tracker: f.Tracker, store: f.Store, policy: f.policy, afterMarking: afterMarking}
 }
 
 // listVersions returns all versions of a project that have one of roots.

@@ -338,7 +338,9 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 	_ = c.tracker.ResolveQueuedTrees(ctx) // A tree that stays queued is marked as missing.
 	err := c.tracker.ReindexProjects(ctx)
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
-		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markMissing(ctx, project, nil) }, func(run *collection) error {
+		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error {
+			return run.markUnresolved(ctx, project, exemption{})
+		}, func(run *collection) error {
 			run.check = check
 			return candidates.visitPages(func(page []completeness.Version) error { return run.removeStored(ctx, listRoots(page)) })
 		})

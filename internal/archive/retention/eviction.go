@@ -201,7 +201,7 @@ type countFunction func(ctx context.Context, versions []copies.Version, target i
 func convertVersions(versions []completeness.Version) []copies.Version {
 	converted := make([]copies.Version, len(versions))
 	for index, version := range versions {
-		converted[index] = copies.Version{Claim: version.Claim, Root: version.Root}
+		converted[index] = copies.Version{Claim: version.Claim, Permanode: version.Permanode, Root: version.Root}
 	}
 	return converted
 }

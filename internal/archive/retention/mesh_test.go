@@ -165,3 +165,10 @@ func createArchive(t *testing.T, namesAndContents ...string) io.Reader {
 	testutil.RequireNoError(t, writer.Close())
 	return &archive
 }
+
+// importFiles saves the files of createArchive below path, with one request.
+func (d *device) importFiles(path string, namesAndContents ...string) {
+	d.t.Helper()
+	_, err := d.PutTree(d.t.Context(), path, createArchive(d.t, namesAndContents...))
+	testutil.RequireNoError(d.t, err)
+}

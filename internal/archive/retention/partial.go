@@ -73,7 +73,7 @@ func (p *partialVersions) flushCandidates(ctx context.Context) error {
 	}
 	versions := make([]copies.Version, len(p.pending))
 	for index, item := range p.pending {
-		versions[index] = copies.Version{Claim: item.Claim, Root: item.Root}
+		versions[index] = copies.Version{Claim: item.Claim, Permanode: item.Permanode, Root: item.Root}
 	}
 	counts, err := p.eviction.service.options.Copies.NewConfirmer(p.eviction.project).CountStored(ctx, versions, cacheConfirmations)
 	for index := 0; index < len(counts) && err == nil; index++ {

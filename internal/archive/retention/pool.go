@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -88,13 +89,27 @@ type PooledTree struct {
 	Versions []PooledVersion
 }
 
+// listConfirmedVersions returns the versions that a release needs confirmed. A file's version stands for its moves.
+func (t PooledTree) listConfirmedVersions() (versions []completeness.Version) {
+	hasVersion := map[blob.Ref]bool{}
+	for _, version := range t.Versions {
+		hasVersion[version.Permanode] = hasVersion[version.Permanode] || !version.IsMove
+	}
+	for _, version := range t.Versions {
+		if !version.IsMove || !hasVersion[version.Permanode] {
+			versions = append(versions, version.Version)
+		}
+	}
+	return versions
+}
+
 // PooledVersion is one reference of a claim.
 type PooledVersion struct {
 	completeness.Version
 	IsMove bool
 }
 
-// ReleasePooled ends the pool's hold of those of up to copies.MaxQueryVersions trees that other devices verify as rule and
+// ReleasePooled ends the pool's hold of those of trees of which other devices verify every version as rule and
 // min_copies require, and frees them unless the device holds them for another reason. reason says why others were kept.
 func (s *Service) ReleasePooled(ctx context.Context, project claim.ProjectID, trees []PooledTree, rule copies.ReleaseRule) (released []tree.Root, reason string, err error) {
 	intended, err := s.versionSets.newSet()
@@ -103,19 +118,19 @@ func (s *Service) ReleasePooled(ctx context.Context, project claim.ProjectID, tr
 	}
 	defer func() { err = errors.Join(err, intended.deleteRows()) }()
 	defer s.intents.addIntent(&intent{project: project, versions: intended})()
-	asked := make([]completeness.Version, len(trees))
-	for index, item := range trees {
-		asked[index] = item.Versions[0].Version
+	var asked []completeness.Version
+	for _, item := range trees {
+		asked = append(asked, item.listConfirmedVersions()...)
 	}
 	if _, err := intended.addVersions(asked...); err != nil {
 		return nil, "", err
 	}
 	rule.CopyCount = max(rule.CopyCount, s.options.MinCopies)
-	isConfirmed, reason, err := s.options.Copies.ConfirmRelease(ctx, project, convertVersions(asked), rule)
+	isRefused, reason, err := s.options.Copies.ConfirmRelease(ctx, project, convertVersions(asked), rule)
 	var confirmed []PooledTree
-	for index := range isConfirmed {
-		if isConfirmed[index] {
-			confirmed, released = append(confirmed, trees[index]), append(released, trees[index].Root)
+	for _, item := range trees {
+		if !isRefused[item.Root] {
+			confirmed, released = append(confirmed, item), append(released, item.Root)
 		}
 	}
 	if len(confirmed) == 0 || err != nil {

@@ -64,7 +64,7 @@ func Start(options Options) *Service {
 		FetchPlanner: planner, options: options, store: planner.options.Store, tracker: planner.tracker,
 		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1), tasks: workqueue.NewGroup(),
 	}
-	s.collector = &collector{tracker: s.tracker, store: s.store}
+	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy}
 	s.cache = newCacheCleaner(s)
 	planner.SetSources(options.Namespace, options.Downloads)
 	return s

@@ -26,6 +26,10 @@ type fileVersion struct {
 	isListed, isEntry bool
 }
 
+func newHeadVersion(permanode blob.Ref, head *fold.Head) completeness.Version {
+	return completeness.Version{Root: head.Content().Root, Permanode: permanode, Claim: head.Claim, Author: head.Author}
+}
+
 // walkFiles visits the files at or below path, one page of a directory at a time. Namespace.Walk would keep index
 // iterators open, and with them every memtable that is filled while visit records decisions or waits for downloads.
 // It can miss a file that moves meanwhile.
@@ -150,9 +154,7 @@ func appendVersions(versions []fileVersion, view *fold.View, permanode blob.Ref,
 	add := func(head fold.Head, isMove bool) {
 		root := head.Content().Root
 		if isListed := !entry.Claim.IsZero() && root == entry.Content.Root; head.Value != nil && (isListed || (includesHistory && !isCurrent[root])) {
-			versions = append(versions, fileVersion{
-				Version: completeness.Version{Root: root, Permanode: permanode, Claim: head.Claim, Author: head.Author}, isMove: isMove, isListed: isListed,
-			})
+			versions = append(versions, fileVersion{Version: newHeadVersion(permanode, &head), isMove: isMove, isListed: isListed})
 		}
 	}
 	for _, key := range []claim.Key{claim.KeyContent, claim.KeyMerge} {

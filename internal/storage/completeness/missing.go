@@ -91,7 +91,16 @@ func (t *Tracker) ScanMissingVersions(project claim.ProjectID, from blob.Ref, vi
 	if t.CountMissing(project) == 0 {
 		return nil
 	}
-	prefix := project.AppendIndexPrefix(nil, tableMissing)
+	return t.scanIncompleteRows(tableMissing, project, from, visit)
+}
+
+// ScanDeferredVersions is ScanMissingVersions for all deferred versions.
+func (t *Tracker) ScanDeferredVersions(project claim.ProjectID, visit func(version Version, isMove bool) bool) error {
+	return t.scanIncompleteRows(tableDeferred, project, blob.Ref{}, visit)
+}
+
+func (t *Tracker) scanIncompleteRows(table byte, project claim.ProjectID, from blob.Ref, visit func(version Version, isMove bool) bool) error {
+	prefix := project.AppendIndexPrefix(nil, table)
 	iterator, err := t.index.NewIter(&pebble.IterOptions{UpperBound: codec.ComputeUpperBound(prefix), LowerBound: append(prefix, from[:]...)})
 	if err != nil {
 		return err

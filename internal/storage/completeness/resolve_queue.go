@@ -16,7 +16,7 @@ import (
 // cannot walk them without stalling all claims.
 type resolveQueue struct {
 	mutex sync.Mutex
-	// roots holds at most maxQueuedTrees for a project. A full list stands for all of its missing trees.
+	// roots holds at most maxQueuedTrees for a project. A full list stands for all of its missing and deferred trees.
 	roots map[claim.ProjectID][]tree.Root
 }
 
@@ -55,7 +55,9 @@ func (t *Tracker) ResolveQueuedTrees(ctx context.Context) (lastErr error) {
 			resolve(MissingTree{Root: root})
 		}
 		if len(roots) == maxQueuedTrees {
-			if err := t.ScanMissing(project, blob.Ref{}, resolve); err != nil {
+			// A decision may have deferred a tree since it was queued.
+			resolveDeferred := func(version Version, isMove bool) bool { return isMove || version.Root.Depth == 0 || resolve(version) }
+			if err := errors.Join(t.ScanMissing(project, blob.Ref{}, resolve), t.ScanDeferredVersions(project, resolveDeferred)); err != nil {
 				lastErr = err
 			}
 		}
