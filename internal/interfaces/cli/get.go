@@ -208,8 +208,8 @@ func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
 
 func (d *download) writeWithProgress(ctx context.Context, localPath string, totalBytes int64, write func(localtree.WriteOptions) error) error {
 	bar := d.app.startSizedProgress(ctx, totalBytes)
-	err := write(localtree.WriteOptions{AddProgress: bar.addBytes, Sync: d.sync, ReportReplaced: func(path string) {
-		d.app.printNotice("kept the previous directory as %q, because it has files that the bundle lacks", path)
+	err := write(localtree.WriteOptions{AddProgress: bar.addBytes, Sync: d.sync, ReportReplaced: func(path, reason string) {
+		d.app.printNotice("kept the previous directory as %q, because %s", path, reason)
 	}})
 	bar.stop()
 	if err != nil {

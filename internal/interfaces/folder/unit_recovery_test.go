@@ -22,18 +22,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-// commitToLog leaves a transaction in the write-ahead log of the database at path, as a killed program does.
-func commitToLog(t *testing.T, path, label string) {
-	killed := sqlitetest.Open(t, path)
-	killed.Execute(sqlitetest.Insert(label))
-	killed.Kill()
-}
-
-func createLoggedDatabase(t *testing.T, path string) {
-	sqlitetest.Run(t, path, "PRAGMA journal_mode=WAL;"+sqlitetest.Schema+sqlitetest.Insert("0"))
-	commitToLog(t, path, "log")
-}
-
 func TestUnitThatIsRestoredInPlaceIsHeld(t *testing.T) {
 	for name, change := range map[string]func(b *device){
 		"edited member":  func(b *device) { b.WriteFile(library+"/settings", "v2") },
@@ -43,7 +31,7 @@ func TestUnitThatIsRestoredInPlaceIsHeld(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testutil.FindProgram(t, "rsync")
 			a, b := startPair(t, linux, snapshot{library + "/settings": "v1", library + "/event/data": "data"})
-			createLoggedDatabase(t, a.GetPath("takes.db"))
+			sqlitetest.CreateLoggedDatabase(t, a.GetPath("takes.db"))
 			syncDevices(a, b)
 			runShell(t, a.Root, "rsync -a ./ ../backup/")
 			change(b)
@@ -63,13 +51,13 @@ func TestUnitThatIsRestoredInPlaceIsHeld(t *testing.T) {
 
 func TestOfflineChangesOfUnitsAreNotHeld(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{library + "/settings": "v1"})
-	createLoggedDatabase(t, a.GetPath("takes.db"))
+	sqlitetest.CreateLoggedDatabase(t, a.GetPath("takes.db"))
 	syncDevices(a, b)
 	a.WriteFile(library+"/newest", "v2")
 	syncDevices(a, b)
 	a.stopPeer()
 	a.RemovePath(library + "/newest")
-	commitToLog(t, a.GetPath("takes.db"), "offline")
+	sqlitetest.CommitToLog(t, a.GetPath("takes.db"), "offline")
 	a.startSync()
 	expectLibraries([]snapshot{{"settings": "v1"}}, a, b)
 	testutil.RequireEqual(t, []string{"ok 0 log offline"}, b.readDatabases("takes*.db"))
@@ -152,7 +140,7 @@ func TestCommitsOfAStoredLogAreReceivedAndSurviveTheNextSave(t *testing.T) {
 			t.Run(fmt.Sprintf("%s %q", filepath.Dir(path), suffixes), func(t *testing.T) {
 				a, b := startPair(t, linux, snapshot{"notes": "text"})
 				source := filepath.Join(t.TempDir(), "takes.db")
-				createLoggedDatabase(t, source)
+				sqlitetest.CreateLoggedDatabase(t, source)
 				a.requireNoError(os.Chtimes(source, time.Time{}, time.Now().Add(-time.Hour)))
 				for _, suffix := range suffixes {
 					a.putLocalFile(path+suffix, source+suffix)

@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
 // PeerDirectoryReason explains why a directory for which config.IsPeerDirectory holds is not saved.
@@ -26,7 +27,7 @@ const PeerDirectoryReason = "it is the directory of a pmesh peer, which holds se
 type ArchiveOptions struct {
 	// AddProgress receives the number of content bytes written since its last call.
 	AddProgress func(byteCount int64)
-	// ReportSkipped receives each entry that is never stored: a socket, device, named pipe or peer directory.
+	// ReportSkipped receives each entry that is never stored: a socket, device, named pipe, peer directory or orphaned sidecar file.
 	ReportSkipped func(path, reason string)
 	// ReportFailure receives each entry that cannot be read. If it is nil, the first one ends the stream.
 	ReportFailure func(*tarstream.Failure)
@@ -89,6 +90,10 @@ func (a archiver) submitEntry(path, name string, entry fs.DirEntry) error {
 		if isSidecar, err := isSidecar(path); err != nil {
 			return a.submitFailure(name, err)
 		} else if isSidecar {
+			databasePath, _ := sqlitefile.CutSuffix(path)
+			if _, err := os.Lstat(databasePath); errors.Is(err, fs.ErrNotExist) {
+				a.options.ReportSkipped(path, "it is a sidecar file of SQLite whose database is absent")
+			}
 			return nil
 		}
 		return a.submit(name, func() (tarstream.Member, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -25,13 +26,15 @@ func OpenUnit(path, name string) (member tarstream.Member, isDatabase bool, err 
 		return member, false, err
 	}
 	header := make([]byte, sqlitefile.HeaderSize)
-	if _, err := member.Content.(*sourceFile).file.ReadAt(header, 0); err != nil || !sqlitefile.HasHeader(header) {
+	if _, err := member.Content.(*sourceFile).file.ReadAt(header, 0); err != nil || !sqlitefile.MayBeDatabase(header) {
 		return member, false, nil //nolint:nilerr // Reading the content meets the error again.
 	}
-	member.Content.Close()
 	// SQLite keeps the sidecar files beside the target of a symlink.
-	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return member, true, err
+	if path, err = filepath.EvalSymlinks(path); err == nil && !sqlitefile.HasHeader(header) && !isInFirstTransaction(path) {
+		return member, false, nil
+	}
+	if member.Content.Close(); err != nil {
+		return member, false, err
 	}
 	for range databaseAttemptCount {
 		if member, err = openDatabase(path, member); !errors.Is(err, sqlitefile.ErrChanged) {
@@ -40,6 +43,16 @@ func OpenUnit(path, name string) (member tarstream.Member, isDatabase bool, err 
 		time.Sleep(databaseRetryDelay)
 	}
 	return member, true, describeDatabaseError(path, err)
+}
+
+// isInFirstTransaction reports whether the file at path, which starts with zeros, is a database that has no header yet.
+func isInFirstTransaction(path string) bool {
+	root, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	return sqlitefile.IsDatabase(sqlitefile.RootDirectory{Root: root}, filepath.Base(path))
 }
 
 func describeDatabaseError(path string, err error) error {
@@ -96,13 +109,20 @@ func isSidecar(path string) (bool, error) {
 	return sqlitefile.IsSidecar(sqlitefile.RootDirectory{Root: root}, filepath.Base(path))
 }
 
-// detachSidecars keeps SQLite from applying the sidecar files of the file called name to member, which will replace it.
-func detachSidecars(directory *os.Root, name string, member tarstream.Member) error {
-	if !sqlitefile.IsDatabaseSize(member.Size) {
+// hasUnmergedSidecars reports whether the file called name, which info describes, is a database whose image may
+// differ from its bytes. info may be nil.
+func hasUnmergedSidecars(directory *os.Root, name string, info fs.FileInfo) bool {
+	parent := sqlitefile.RootDirectory{Root: directory}
+	return info != nil && sqlitefile.IsDatabaseSize(info.Size()) && sqlitefile.HasSidecars(parent, name) && sqlitefile.IsDatabase(parent, name)
+}
+
+// detachSidecars keeps SQLite from applying the sidecar files of the file called name to the one called temporaryName,
+// which has size bytes and is about to replace it. previous describes the former, or is nil.
+func detachSidecars(directory *os.Root, name string, previous fs.FileInfo, temporaryName string, size int64) error {
+	parent := sqlitefile.RootDirectory{Root: directory}
+	mayBeDatabase := sqlitefile.IsDatabaseOrEmpty(parent, temporaryName, size)
+	if !mayBeDatabase && previous == nil {
 		return nil
 	}
-	if err := sqlitefile.DetachSidecars(sqlitefile.RootDirectory{Root: directory}, name); err != nil {
-		return fmt.Errorf("write %q: %w", filepath.Join(directory.Name(), name), err)
-	}
-	return nil
+	return sqlitefile.DetachSidecars(parent, name, mayBeDatabase)
 }

@@ -21,7 +21,7 @@ type existingFile struct {
 
 // openCandidate opens the file called name, which info describes, if it is readable and has the size of member.
 func openCandidate(directory *os.Root, name string, info fs.FileInfo, member tarstream.Member, options WriteOptions) *existingFile {
-	if info == nil || member.IsSymlink || info.Size() != member.Size {
+	if info == nil || member.IsSymlink || info.Size() != member.Size || hasUnmergedSidecars(directory, name, info) {
 		return nil
 	}
 	flag := os.O_RDONLY

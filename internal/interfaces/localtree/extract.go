@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/cases"
@@ -77,10 +78,13 @@ type extractor struct {
 	workers                          *errgroup.Group
 	ancestors                        []openDirectory
 	batch                            []tarstream.Member
+	pendingBatches                   sync.WaitGroup
 	bundles                          []*stagedBundle
 	// reportMutex serializes the calls of options.ReportFailure, and guards failedNames.
 	reportMutex sync.Mutex
 	failedNames map[string]bool
+	// isAborted is set once a worker has met an error that ends the extraction.
+	isAborted atomic.Bool
 }
 
 type openDirectory struct {
@@ -165,7 +169,7 @@ func (e *extractor) handleFailure(bundle *stagedBundle, name string, cause error
 func (e *extractor) hasFailed(name string) bool {
 	e.reportMutex.Lock()
 	defer e.reportMutex.Unlock()
-	return e.failedNames[name]
+	return e.failedNames[name] || e.isAborted.Load()
 }
 
 func (e *extractor) getParent() openDirectory { return e.ancestors[len(e.ancestors)-1] }
@@ -199,14 +203,14 @@ func (e *extractor) extractFile(name string, member tarstream.Member) error {
 	if err := e.reserveName(name); err != nil {
 		return fmt.Errorf("write %q: %w", member.Name, err)
 	}
-	if databaseName, hasSuffix := sqlitefile.CutSuffix(member.Name); hasSuffix && e.hasFailed(databaseName) {
-		return fmt.Errorf("SQLite would apply it to another version of %q, which was not written", databaseName)
+	if databaseName, hasSuffix := sqlitefile.CutSuffix(member.Name); hasSuffix {
+		// The write of the database, which is an earlier member, would take this file for a sidecar file of the previous one.
+		e.submitBatch()
+		if e.pendingBatches.Wait(); e.hasFailed(databaseName) {
+			return fmt.Errorf("SQLite would apply it to another version of %q, which was not written", databaseName)
+		}
 	}
 	parent := e.getParent()
-	// This precedes the writes of all later members, among which may be the sidecar files that were stored with it.
-	if err := detachSidecars(parent.handle, name, member); err != nil {
-		return err
-	}
 	if member.Size > tarstream.SmallFileSize {
 		if parent.bundle != nil {
 			parent.bundle.linkPrevious(e.root, member)
@@ -310,7 +314,9 @@ func (e *extractor) submitBatch() {
 	batch, bundle := e.batch, e.getParent().bundle
 	e.batch = nil
 	directory, openErr := e.getParent().handle.OpenRoot(".")
+	e.pendingBatches.Add(1)
 	e.workers.Go(func() error {
+		defer e.pendingBatches.Done()
 		if openErr == nil {
 			defer directory.Close()
 		}
@@ -320,6 +326,7 @@ func (e *extractor) submitBatch() {
 				err = replaceChild(directory, path.Base(member.Name), member, e.options)
 			}
 			if err := e.handleFailure(bundle, member.Name, err); err != nil {
+				e.isAborted.Store(true)
 				return err
 			}
 		}

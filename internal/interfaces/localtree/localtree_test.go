@@ -29,10 +29,14 @@ func buildStream(t testing.TB, members ...string) *bytes.Buffer {
 	var stream bytes.Buffer
 	testutil.RequireNoError(t, tarstream.Write(t.Context(), &stream, ignoreProgress, func(submit func(tarstream.Opener) error) (err error) {
 		for _, text := range members {
-			name, content, hasContent := strings.Cut(strings.Replace(text, ">", "=", 1), "=")
+			name, content, hasContent := strings.Cut(text, "=")
+			isSymlink := strings.Contains(name, ">")
+			if isSymlink {
+				name, content, hasContent = strings.Cut(text, ">")
+			}
 			err = errors.Join(err, submit(func() (tarstream.Member, error) {
 				return tarstream.Member{
-					Name: strings.TrimSuffix(name, "/"), IsDirectory: !hasContent, IsSymlink: strings.Contains(text, ">"),
+					Name: strings.TrimSuffix(name, "/"), IsDirectory: !hasContent, IsSymlink: isSymlink,
 					Content: io.NopCloser(strings.NewReader(content)), Size: int64(len(content)),
 				}, nil
 			}))

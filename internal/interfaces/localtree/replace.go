@@ -23,8 +23,8 @@ type WriteOptions struct {
 	// name. It is off by default because it slows the command down and the peer still has the content. Turn it
 	// on for a drive that may be unplugged. See journal/bulk-transfer.md.
 	Sync bool
-	// ReportReplaced receives the path under which a directory was kept after a bundle took its name.
-	ReportReplaced func(path string)
+	// ReportReplaced receives the path under which a directory was kept after a bundle took its name, and why.
+	ReportReplaced func(path, reason string)
 	// ReportPrevious, if set, receives the name of each member that is not the current version.
 	ReportPrevious func(name string)
 	// ReportFailure receives each file, directory or whole bundle that ExtractArchive cannot get or write.
@@ -42,9 +42,6 @@ func ReplaceFile(path string, member tarstream.Member, options WriteOptions) err
 	defer directory.Close()
 	if member.Size > tarstream.SmallFileSize { // A small file is not worth a listing of the directory.
 		removeStaleTemporaries(directory)
-	}
-	if err := detachSidecars(directory, name, member); err != nil {
-		return err
 	}
 	return replaceChild(directory, name, member, options)
 }
@@ -78,6 +75,9 @@ func replaceChild(directory *os.Root, name string, member tarstream.Member, opti
 		err = createSymlink(directory, temporaryName, member)
 	} else {
 		err = createFile(directory, temporaryName, member, previous, options)
+	}
+	if err == nil {
+		err = detachSidecars(directory, name, previous, temporaryName, member.Size)
 	}
 	if err == nil {
 		err = directory.Rename(temporaryName, name)

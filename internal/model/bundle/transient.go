@@ -14,20 +14,41 @@ import (
 // GitDirectoryName is the name of the bundle that holds a Git repository.
 const GitDirectoryName = ".git"
 
+const mercurialDirectoryName = ".hg"
+
+// findInnermost returns the name of the innermost repository that contains the member at path, or else bundleName,
+// and the path within that.
+func findInnermost(bundleName, path string) (innerName, innerPath string) {
+	innerName, innerPath = bundleName, path
+	for name, rest, isNested := strings.Cut(path, "/"); isNested; name, rest, isNested = strings.Cut(rest, "/") {
+		if name == GitDirectoryName || name == mercurialDirectoryName {
+			innerName, innerPath = name, rest
+		}
+	}
+	return innerName, innerPath
+}
+
+// IsInGitDirectory reports whether the bundle called bundleName, or a member above path, is a Git repository.
+func IsInGitDirectory(bundleName, path string) bool {
+	innerName, _ := findInnermost(bundleName, path)
+	return innerName == GitDirectoryName
+}
+
 // IsLockFile reports whether the member at path exists only while a program changes the bundle called bundleName.
 func IsLockFile(bundleName, path string) bool {
-	return bundleName == GitDirectoryName && strings.HasSuffix(path, ".lock")
+	return strings.HasSuffix(path, ".lock") && IsInGitDirectory(bundleName, path)
 }
 
 // IsTransient reports whether the member at path is a lock or a temporary file of the program that
 // maintains the bundle called bundleName. Such a member would block that program on another device.
 func IsTransient(bundleName, path string) bool {
+	bundleName, path = findInnermost(bundleName, path)
 	parent, name := slashpath.Split(path)
 	switch bundleName {
 	case GitDirectoryName:
 		isInObjects := !strings.Contains("/"+parent+"/", "/refs/") && strings.Contains("/"+parent+"/", "/objects/")
 		return IsLockFile(bundleName, path) || path == "gc.pid" || (isInObjects && (strings.HasPrefix(name, "tmp_") || strings.HasPrefix(name, ".tmp-")))
-	case ".hg":
+	case mercurialDirectoryName:
 		return path == "wlock" || path == "store/lock"
 	}
 	return path == ".lock" || path == ".lock-dir" || path == ".lock-info"
@@ -46,8 +67,11 @@ const (
 	MaxGitIndexSize = 256 << 20
 )
 
-// MayBeGitIndex reports whether the member at path has the name of the index of a repository, worktree or submodule.
-func MayBeGitIndex(path string) bool { return path == "index" || strings.HasSuffix(path, "/index") }
+// MayBeGitIndex reports whether the member at path of the bundle called bundleName has the name of the index of a
+// repository, worktree or submodule.
+func MayBeGitIndex(bundleName, path string) bool {
+	return (path == "index" || strings.HasSuffix(path, "/index")) && IsInGitDirectory(bundleName, path)
+}
 
 // AreGitIndexesEquivalent reports whether two Git indexes stage the same content. They may differ in the
 // caches that a command such as "git status" refreshes.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
-	"io/fs"
 	"time"
 )
 
@@ -90,18 +89,29 @@ func (i *Image) loadOverlay(suffix string, scan func(File, int64) (*overlay, err
 	return nil
 }
 
-// checkJournaled refuses a database that a program has locked for writing without a sidecar file, as in
+// checkJournaled refuses a database that a program has locked for writing without using a sidecar file, as in
 // the journal modes MEMORY and OFF. Nothing tells then whether a transaction is partly written.
+//
+// A connection with locking_mode=EXCLUSIVE keeps the lock between transactions. Each of its commits ends by
+// clearing the journal, so a journal that is older than the database file is from an earlier connection.
 func (i *Image) checkJournaled() error {
+	const writeVersionOffset, walWriteVersion = 18, 2
 	if len(i.overlays) > 0 || !isLockedExclusively(i.database) {
 		return nil
 	}
-	for _, suffix := range []string{SuffixJournal, SuffixWAL} {
-		if _, err := ReadHeader(i.directory, i.name+suffix); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	writeVersion, err := readAtMost(i.database, writeVersionOffset, 1)
+	if err != nil || bytes.Equal(writeVersion, []byte{walWriteVersion}) {
+		return err
 	}
-	return ErrChanged
+	journal, err := i.directory.OpenFile(i.name + SuffixJournal)
+	if err != nil {
+		return cmp.Or(ignoreAbsence(err), ErrChanged)
+	}
+	defer journal.Close()
+	if state, err := journal.GetState(); err != nil || state.ModTime < i.state.ModTime {
+		return cmp.Or(err, ErrChanged)
+	}
+	return nil
 }
 
 // Size returns the length of the image in bytes.
@@ -182,26 +192,6 @@ func (i *Image) compareWithSecondRead() error {
 	return nil
 }
 
-// DetachSidecars removes the sidecar files of the file called name, which need not exist, after MergeSidecars
-// if it does. Files that only have such a name stay.
-func DetachSidecars(directory Directory, name string) error {
-	for _, suffix := range ListSuffixes() {
-		if _, err := ReadHeader(directory, name+suffix); err != nil {
-			continue // SQLite cannot read it either.
-		}
-		isSidecar, err := IsSidecar(directory, name+suffix)
-		if isSidecar && err == nil && IsDatabase(directory, name) {
-			return MergeSidecars(directory, name)
-		} else if isSidecar && err == nil {
-			err = directory.Remove(name + suffix)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // MergeSidecars makes the database file called name equal to its image and removes its sidecar files, as
 // SQLite does when it opens and closes a database. The file can then be replaced, renamed or removed on
 // its own. No crash changes the image. The error is ErrInUse while a program holds a lock on the database.
@@ -222,7 +212,7 @@ func MergeSidecars(directory Directory, name string) (err error) {
 		err = errors.Join(err, next.file.Close())
 	}
 	for _, suffix := range ListSuffixes() {
-		if header, _ := ReadHeader(directory, name+suffix); err == nil && MayBeSidecar(header) {
+		if header, headerErr := ReadHeader(directory, name+suffix); err == nil && headerErr == nil && MayBeSidecar(header) {
 			err = ignoreAbsence(directory.Remove(name + suffix))
 		}
 	}

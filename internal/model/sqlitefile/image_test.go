@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -145,5 +146,23 @@ func TestOnlyTheFilesOfSQLiteAreSidecars(t *testing.T) {
 		actual, err := IsSidecar(directory, name)
 		testutil.RequireNoError(t, err)
 		testutil.RequireIdentical(t, name, expected, actual)
+	}
+}
+
+func TestJournalOfAnEarlierConnectionDoesNotPermitARead(t *testing.T) {
+	directory, path := createDirectory(t)
+	sqlitetest.Run(t, path, "PRAGMA journal_mode=TRUNCATE;"+sqlitetest.Schema+sqlitetest.Insert("a"))
+	testutil.RequireNoError(t, os.Chtimes(path+SuffixJournal, time.Time{}, time.Now().Add(-time.Second)))
+	sqlitetest.Open(t, path).Execute("PRAGMA journal_mode=MEMORY;" + spillTransaction)
+	_, err := readImage(directory)
+	testutil.RequireErrorIs(t, ErrChanged, err)
+}
+
+func TestIdleConnectionWithAnExclusiveLockPermitsARead(t *testing.T) {
+	for _, mode := range []string{"DELETE", "TRUNCATE", "PERSIST", "WAL"} {
+		directory, path := createDirectory(t)
+		sqlitetest.Open(t, path).Execute("PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=" + mode + ";" + sqlitetest.Schema + sqlitetest.Insert("a") +
+			sqlitetest.Insert("b") + "DELETE FROM takes WHERE id=2; PRAGMA wal_checkpoint(TRUNCATE);")
+		testutil.RequireEqual(t, []string{"a"}, sqlitetest.ReadLabels(t, requireImage(t, directory)))
 	}
 }

@@ -24,3 +24,10 @@ func lockExclusively(file File) error {
 	}
 	return err
 }
+
+// isLocked reports whether another process holds any lock of SQLite on the file.
+func isLocked(file File) bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: lockOffset, Len: lockSize}
+	err := controlFile(file, func(descriptor uintptr) error { return unix.FcntlFlock(descriptor, unix.F_GETLK, &lock) })
+	return err == nil && lock.Type != unix.F_UNLCK
+}

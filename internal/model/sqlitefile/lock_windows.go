@@ -23,3 +23,7 @@ func lockExclusively(file File) error {
 	}
 	return err
 }
+
+// isLocked reports whether another process holds any lock of SQLite on the file. Windows has no query for
+// that, so file holds the lock until it is closed.
+func isLocked(file File) bool { return errors.Is(lockExclusively(file), ErrInUse) }

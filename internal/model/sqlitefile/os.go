@@ -3,6 +3,8 @@ package sqlitefile
 import (
 	"io/fs"
 	"os"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 // RootDirectory is the Directory of the operating system that Root names.
@@ -18,13 +20,15 @@ func (f osFile) GetState() (State, error) {
 	return State{Size: info.Size(), ModTime: info.ModTime().UnixNano()}, nil
 }
 
+func (f osFile) Sync() error { return platform.SyncFile(f.File) }
+
 func (d RootDirectory) openRegularFile(name string, flags int) (WritableFile, error) {
 	info, err := d.Lstat(name)
 	if err != nil {
 		return nil, err
 	}
 	if !info.Mode().IsRegular() {
-		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+		return nil, &fs.PathError{Op: "open", Path: name, Err: ErrNotRegular}
 	}
 	file, err := d.Root.OpenFile(name, flags, 0)
 	return osFile{file}, err

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"strings"
@@ -34,6 +35,8 @@ var (
 	ErrChanged = errors.New("a program is writing to the database")
 	// ErrInUse means that a program has the database open.
 	ErrInUse = errors.New("a program has the database open")
+	// ErrNotRegular is the fs.ErrNotExist of a name that a directory, a symlink or a special file has.
+	ErrNotRegular = fmt.Errorf("not a regular file: %w", fs.ErrNotExist)
 )
 
 // State is the metadata by which a write to a file is detected. ModTime is in nanoseconds since the Unix epoch.
@@ -54,7 +57,7 @@ type WritableFile interface {
 	Sync() error
 }
 
-// Directory contains a database. Its methods fail with fs.ErrNotExist unless name is a regular file.
+// Directory contains a database. Its methods fail with fs.ErrNotExist or ErrNotRegular unless name is a regular file.
 type Directory interface {
 	OpenFile(name string) (File, error)
 	OpenWritable(name string) (WritableFile, error)
@@ -76,6 +79,11 @@ func CutSuffix(name string) (databaseName string, hasSuffix bool) {
 
 // HasHeader reports whether a file that starts with data is a database.
 func HasHeader(data []byte) bool { return bytes.HasPrefix(data, []byte(databaseMagic)) }
+
+// MayBeDatabase reports whether IsDatabase can hold for a file that starts with data.
+func MayBeDatabase(data []byte) bool {
+	return HasHeader(data) || (len(data) > 0 && len(bytes.TrimLeft(data, "\x00")) == 0)
+}
 
 // IsDatabaseSize reports whether a database can have size bytes, which rules out most files without a read.
 func IsDatabaseSize(size int64) bool { return size > 0 && size%minPageSize == 0 }
@@ -110,7 +118,7 @@ func readAtMost(file io.ReaderAt, offset int64, length int) ([]byte, error) {
 // database has no header yet, and only its journal identifies it.
 func IsDatabase(directory Directory, name string) bool {
 	header, _ := ReadHeader(directory, name)
-	if HasHeader(header) || len(bytes.TrimLeft(header, "\x00")) > 0 || len(header) == 0 {
+	if HasHeader(header) || !MayBeDatabase(header) {
 		return HasHeader(header)
 	}
 	journalHeader, _ := ReadHeader(directory, name+SuffixJournal) // Without a readable journal it is an ordinary file.
@@ -125,24 +133,6 @@ func isBlankHeader(data []byte) bool {
 
 // MayBeSidecar reports whether a file that starts with data is a sidecar file if it is named after a database.
 func MayBeSidecar(data []byte) bool { return isBlankHeader(data) || HasSidecarHeader(data) }
-
-// IsSidecar reports whether the file called name, which need not exist, is a sidecar file. It is one if it has
-// the header of one, or if it has a blank header and the file whose name it extends is a database or is empty.
-func IsSidecar(directory Directory, name string) (bool, error) {
-	databaseName, hasSuffix := CutSuffix(name)
-	if !hasSuffix {
-		return false, nil
-	}
-	header, err := ReadHeader(directory, name)
-	if !isBlankHeader(header) {
-		return HasSidecarHeader(header), nil
-	}
-	if IsDatabase(directory, databaseName) {
-		return true, nil
-	}
-	databaseHeader, databaseErr := ReadHeader(directory, databaseName)
-	return databaseErr == nil && len(databaseHeader) == 0, errors.Join(ignoreAbsence(databaseErr), ignoreAbsence(err))
-}
 
 func ignoreAbsence(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {

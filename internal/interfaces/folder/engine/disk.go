@@ -87,7 +87,8 @@ func (r *round) removeSystemFiles(node *plan.Node) error {
 			continue
 		}
 		info, statErr := opened.Stat(name)
-		if r.findOccupant(node, name) == nil && (statErr != nil || localfs.IsTemporaryName(name) || !r.isIgnored(opened.path, name, info.IsDirectory())) {
+		isSidecar := r.options.Leaves.FindOwner(opened.getLocation(name, name, nil)) != name
+		if r.findOccupant(node, name) == nil && !isSidecar && (statErr != nil || localfs.IsTemporaryName(name) || !r.isIgnored(opened.path, name, info.IsDirectory())) {
 			r.scanner.markDirectory(node, false)
 			return localfs.ErrChanged
 		}

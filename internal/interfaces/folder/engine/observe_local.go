@@ -143,7 +143,7 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	}
 	isKnown := occupant != nil && occupant.Synced != nil && occupant.GetSyncedLocation() == local.Location && occupant.IsDirectory == info.IsDirectory()
 	switch {
-	case errors.Is(err, fs.ErrNotExist), !isKnown && o.isIgnored(parent.path, local.Name, info.IsDirectory()):
+	case errors.Is(err, fs.ErrNotExist), !isKnown && o.isIgnored(parent.path, local.Name, info.IsDirectory() || info.Kind == localfs.KindUnit):
 		return o.observeAbsence(occupant, hint)
 	case err != nil:
 		return o.reportUnreadable(occupant, local, err)
@@ -156,7 +156,9 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	if occupant != nil && occupant != node {
 		o.removeLocal(occupant, hint)
 	}
-	o.placeLocal(node, local, hint)
+	if o.placeLocal(node, local, hint); hint >= hintEvent {
+		o.markFormerSidecars(local)
+	}
 	return node
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -268,12 +269,12 @@ func (e *Engine) matchEntries(parent *plan.Node, entries []namespace.MirrorEntry
 	isMatched, parentPath := make(map[*plan.Node]bool, len(entries)), parent.GetPath()
 	for index := range entries {
 		entry := &entries[index]
-		if e.isStoredSidecar(&entry.Entry) {
+		if e.markStoredSidecars(parent, &entry.Entry); e.isSkippedSidecar(parent, &entry.Entry) {
 			continue
 		}
 		remote := e.convertEntry(parent, entry)
 		node := e.identifyRemote(remote, entry, isMatched)
-		if isKnown := node != nil && node.GetSyncedLocation() == remote.Location; !isKnown && e.isIgnored(parentPath, entry.Name, entry.Type == apitype.TypeDirectory) {
+		if isKnown := node != nil && node.GetSyncedLocation() == remote.Location; !isKnown && e.isIgnored(parentPath, entry.Name, bundleview.IsDirectory(entry.Entry)) {
 			continue
 		}
 		if node == nil {

@@ -60,9 +60,9 @@ func (e *Engine) loadRules() error {
 	return nil
 }
 
-// isIgnored also covers the conflict copies of an ignored file.
+// isIgnored also covers the conflict copies of an ignored file or bundle. For the rules a bundle is a directory.
 func (e *Engine) isIgnored(parentPath, name string, isDirectory bool) bool {
-	if source, isDerived := fold.ParseConflictName(name); isDerived && source != "" && !isDirectory && e.isIgnored(parentPath, source, false) {
+	if source, isDerived := fold.ParseConflictName(name); isDerived && source != "" && (!isDirectory || e.hasBundleName(name)) && e.isIgnored(parentPath, source, isDirectory) {
 		return true
 	}
 	return strings.HasPrefix(name, localfs.ReservedPrefix) || e.GetRules().IsIgnored(slashpath.Join(parentPath, name), isDirectory)
@@ -71,7 +71,7 @@ func (e *Engine) isIgnored(parentPath, name string, isDirectory bool) bool {
 // reviewIgnored applies the rules to the records in a directory that is about to be listed.
 func (e *Engine) reviewIgnored(parent *directory) {
 	for _, node := range e.trees.ListLoadedChildren(parent.node) {
-		if node.SyncedParent != parent.node || e.isIgnored(parent.path, node.Synced.Name, node.IsDirectory) == node.IsIgnored() {
+		if node.SyncedParent != parent.node || e.isIgnored(parent.path, node.Synced.Name, node.IsDirectory || node.Synced.Content.IsBundle()) == node.IsIgnored() {
 			continue
 		}
 		if !node.IsIgnored() {

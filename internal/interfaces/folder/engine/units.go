@@ -41,6 +41,48 @@ func (e *Engine) isStoredSidecar(entry *namespace.Entry) bool {
 	})
 }
 
+func (e *Engine) hasBundleName(name string) bool {
+	return e.options.Units != nil && e.options.Units.HasBundleName(name)
+}
+
+// isSkippedSidecar reports whether entry, a child of parent, stays out of the remote tree as a sidecar file. One that
+// the disk has as an ordinary file stays in it: the log of an encrypted database may be published before the database.
+func (e *Engine) isSkippedSidecar(parent *plan.Node, entry *namespace.Entry) bool {
+	databaseName, hasSuffix := sqlitefile.CutSuffix(entry.RealName)
+	if !hasSuffix || e.options.Units == nil {
+		return false
+	}
+	location := plan.Location{Parent: parent, Name: entry.Name}
+	if e.trees.FindInGroup(location, func(node *plan.Node) bool { return node.GetSyncedLocation() == location }) != nil {
+		return false
+	}
+	if e.isIgnored(parent.GetPath(), databaseName, false) {
+		return e.options.Units.IsStoredSidecar(entry.RealName, entry.Content, func(string) claim.Content { return claim.Content{} })
+	}
+	return e.isStoredSidecar(entry)
+}
+
+// markStoredSidecars schedules the remote names that extend that of entry, whose content decides whether they are sidecar files.
+func (e *Engine) markStoredSidecars(parent *plan.Node, entry *namespace.Entry) {
+	if e.options.Units != nil && e.mayHaveStoredSidecar(entry.Path, entry.Content) {
+		for _, suffix := range sqlitefile.ListSuffixes() {
+			e.scanner.markRemote(plan.Location{Parent: parent, Name: entry.Name + suffix})
+		}
+	}
+}
+
+// markFormerSidecars schedules the files that counted as sidecar files while local, which may be an encrypted database, was absent or empty.
+func (o *localObserver) markFormerSidecars(local *plan.Local) {
+	if o.options.Units == nil || local.Kind != localfs.KindFile || !sqlitefile.IsDatabaseSize(local.Size) {
+		return
+	}
+	for _, suffix := range sqlitefile.ListSuffixes() {
+		if _, err := o.parent.Stat(local.LocalName + suffix); err == nil {
+			o.scanner.markLocal(local.Parent, local.LocalName+suffix, hintNone)
+		}
+	}
+}
+
 // findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version.
 // SQLite cannot tell whose a sidecar file is, and one of another version corrupts the database. It therefore
 // counts only if one claim stored both, or if it is a log by the same device that is not older than the database.
@@ -151,7 +193,7 @@ func (r *round) deleteStoredSidecars(publications []*publication) error {
 		parentPath, name := slashpath.Split(p.change.Path)
 		for _, suffix := range sqlitefile.ListSuffixes() {
 			for _, entry := range r.remote.mirror.ListChildren(parentPath, []string{name + suffix}) {
-				if r.isStoredSidecar(&entry.Entry) {
+				if r.isOutdatedSidecar(&entry.Entry, p) {
 					base := namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode}
 					deletes = append(deletes, namespace.Change{Kind: namespace.ChangeDelete, Path: entry.Path, Parent: p.change.Parent, Base: base})
 				}
@@ -166,4 +208,14 @@ func (r *round) deleteStoredSidecars(publications []*publication) error {
 		}
 	}
 	return nil
+}
+
+// isOutdatedSidecar reports whether entry is a sidecar file of the database that p has replaced or deleted, or would be one of the new file.
+func (r *round) isOutdatedSidecar(entry *namespace.Entry, p *publication) bool {
+	if p.change.Kind == namespace.ChangePut && r.options.Units.IsStoredSidecar(entry.RealName, entry.Content, func(string) claim.Content { return p.Content }) {
+		return true
+	}
+	// The snapshot is from before p.
+	parentPath, name := slashpath.Split(p.change.Path)
+	return len(r.remote.mirror.ListChildren(parentPath, []string{name})) > 0 && r.isSkippedSidecar(p.location.Parent, entry)
 }

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
@@ -33,8 +33,10 @@ func (f databaseFile) GetState() (sqlitefile.State, error) {
 }
 
 func (d databaseDirectory) openRegularFile(name string, open func(string) (localfs.File, error)) (sqlitefile.WritableFile, error) {
-	if info, err := d.Stat(name); err != nil || info.Kind != localfs.KindFile {
+	if info, err := d.Stat(name); err != nil {
 		return nil, fs.ErrNotExist // A name that is too long, for example, is no sidecar file either.
+	} else if info.Kind != localfs.KindFile {
+		return nil, sqlitefile.ErrNotRegular
 	}
 	file, err := open(name)
 	return databaseFile{file}, err
@@ -62,11 +64,17 @@ func isDatabase(directory localfs.Directory, name string, signature localfs.Stat
 	return signature.Kind == localfs.KindFile && sqlitefile.IsDatabaseSize(signature.Size) && sqlitefile.IsDatabase(databaseDirectory{directory}, name)
 }
 
-// FindOwner implements leaf.Handler.
+// FindOwner implements leaf.Handler. A file that is synced, such as the log of an encrypted database, stays an
+// ordinary file until a database takes the name that it extends.
 func (h *Handler) FindOwner(at leaf.Location) string {
+	databaseName, hasSuffix := sqlitefile.CutSuffix(at.Name)
+	directory := databaseDirectory{at.Parent}
+	if !hasSuffix || (at.Known != claim.Content{} && !sqlitefile.IsDatabase(directory, databaseName)) {
+		return at.Name
+	}
+	databasePath, _ := sqlitefile.CutSuffix(at.Path)
 	// If a file cannot be read, reading it as a leaf reports that.
-	if isSidecar, _ := sqlitefile.IsSidecar(databaseDirectory{at.Parent}, at.Name); isSidecar {
-		databaseName, _ := sqlitefile.CutSuffix(at.Name)
+	if isSidecar, _ := sqlitefile.IsSidecar(directory, at.Name); isSidecar || (h.options.GetRules().IsIgnored(databasePath, false) && sqlitefile.IsWrittenBySQLite(directory, at.Name) && at.Known == claim.Content{}) {
 		return databaseName
 	}
 	return at.Name
@@ -77,24 +85,12 @@ func (h *Handler) FindOwner(at leaf.Location) string {
 // version than the database beside it.
 func (h *Handler) IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool {
 	databaseName, hasSuffix := sqlitefile.CutSuffix(name)
-	if !hasSuffix || value.IsBundle() {
-		return false
-	}
-	header := h.readStoredHeader(value)
-	return sqlitefile.HasSidecarHeader(header) || (sqlitefile.MayBeSidecar(header) && h.IsStoredDatabase(findSibling(databaseName)))
+	return hasSuffix && bundleview.IsStoredSidecar(h.options.Store, value, findSibling(databaseName))
 }
 
 // IsStoredDatabase reports whether a file of the project is known to be a database.
 func (h *Handler) IsStoredDatabase(value claim.Content) bool {
-	return !value.IsBundle() && sqlitefile.IsDatabaseSize(value.Root.Size) && sqlitefile.HasHeader(h.readStoredHeader(value))
-}
-
-// readStoredHeader returns nothing while the start of value has not arrived.
-func (h *Handler) readStoredHeader(value claim.Content) []byte {
-	reader := h.options.Store.OpenPartialTree(value.Root)
-	defer reader.Close()
-	header, _ := io.ReadAll(io.LimitReader(reader, int64(sqlitefile.HeaderSize)))
-	return header
+	return bundleview.IsStoredDatabase(h.options.Store, value)
 }
 
 // addSidecars returns the info of a file with the state of its log and its journal. Those are empty while
@@ -176,32 +172,46 @@ func releaseDatabase(directory localfs.Directory, name string, expected localfs.
 	if err := checkSignature(directory, name, expected); err != nil {
 		return err
 	}
-	if err := sqlitefile.DetachSidecars(databaseDirectory{directory}, name); err != nil || expected.Signature != 0 {
+	if err := sqlitefile.DetachSidecars(databaseDirectory{directory}, name, false); err != nil || expected.Signature != 0 {
 		return cmp.Or(convertDatabaseError(err), localfs.ErrChanged)
 	}
 	return nil
 }
 
-// removeOrphanedSidecars prepares a free name for a file of size bytes.
-func removeOrphanedSidecars(at leaf.Location, size int64) error {
-	if !sqlitefile.IsDatabaseSize(size) {
+// removeOrphanedSidecars prepares the free name destination for the file at source, which signature describes.
+func removeOrphanedSidecars(source, destination leaf.Location, signature localfs.StatSignature) error {
+	if !sqlitefile.IsDatabaseOrEmpty(databaseDirectory{source.Parent}, source.Name, signature.Size) {
 		return nil
 	}
-	if _, err := at.Parent.Stat(at.Name); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := destination.Parent.Stat(destination.Name); !errors.Is(err, fs.ErrNotExist) {
 		return nil // The rename finds that the name is not free.
 	}
-	return convertDatabaseError(sqlitefile.DetachSidecars(databaseDirectory{at.Parent}, at.Name))
+	return convertDatabaseError(sqlitefile.DetachSidecars(databaseDirectory{destination.Parent}, destination.Name, true))
 }
 
 // prepareInstall keeps a database and a sidecar file of different origins from meeting at the name of a staged file.
 func prepareInstall(at leaf.Location, temporaryName string, staged localfs.StatSignature, replaced *localfs.StatSignature) error {
-	if _, hasSuffix := sqlitefile.CutSuffix(at.Name); hasSuffix {
-		if header, _ := sqlitefile.ReadHeader(databaseDirectory{at.Parent}, temporaryName); sqlitefile.HasSidecarHeader(header) {
-			return localfs.ErrChanged // Its content has arrived since IsStoredSidecar was asked.
+	directory := databaseDirectory{at.Parent}
+	if databaseName, hasSuffix := sqlitefile.CutSuffix(at.Name); hasSuffix {
+		// The log of an encrypted database follows that. For any other, the content has arrived since IsStoredSidecar was asked.
+		header, err := sqlitefile.ReadHeader(directory, temporaryName)
+		if (sqlitefile.HasSidecarHeader(header) && !sqlitefile.HasOtherContent(directory, databaseName)) ||
+			(err == nil && sqlitefile.MayBeSidecar(header) && sqlitefile.IsDatabase(directory, databaseName)) {
+			return inUseError(fmt.Sprintf("it waits for the version of %q that it belongs to", databaseName))
 		}
 	}
 	if replaced == nil {
-		return removeOrphanedSidecars(at, staged.Size)
+		return removeOrphanedSidecars(leaf.Location{Parent: at.Parent, Name: temporaryName}, at, staged)
 	}
-	return releaseDatabase(at.Parent, at.Name, *replaced)
+	if isDatabase(at.Parent, at.Name, *replaced) {
+		return releaseDatabase(at.Parent, at.Name, *replaced)
+	}
+	mayBeDatabase := sqlitefile.IsDatabaseOrEmpty(directory, temporaryName, staged.Size)
+	if !mayBeDatabase && replaced.Size > 0 {
+		return nil
+	}
+	if err := localfs.CheckUnchanged(at.Parent, at.Name, *replaced); err != nil {
+		return err
+	}
+	return convertDatabaseError(sqlitefile.DetachSidecars(directory, at.Name, mayBeDatabase))
 }

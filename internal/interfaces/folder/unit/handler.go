@@ -166,7 +166,7 @@ func (h *Handler) Rename(source, destination leaf.Location) error {
 		_, err = h.scanIdleBundle(source, nil)
 	case info.Kind == localfs.KindFile:
 		if err = releaseDatabase(source.Parent, source.Name, info.StatSignature); err == nil {
-			err = removeOrphanedSidecars(destination, info.Size)
+			err = removeOrphanedSidecars(source, destination, info.StatSignature)
 		}
 	}
 	if err != nil {

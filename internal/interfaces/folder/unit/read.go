@@ -236,7 +236,7 @@ func (r *bundleRead) mergeContent(file entry, known claim.Content) claim.Content
 }
 
 func (r *bundleRead) isRefreshedGitIndex(file entry, known tree.Root) bool {
-	if r.bundleName != bundle.GitDirectoryName || !bundle.MayBeGitIndex(file.path) || known.Size == 0 || max(known.Size, file.signature.Size) > bundle.MaxGitIndexSize {
+	if !bundle.MayBeGitIndex(r.bundleName, file.path) || known.Size == 0 || max(known.Size, file.signature.Size) > bundle.MaxGitIndexSize {
 		return false
 	}
 	previous := r.readGitIndex(known)

@@ -20,6 +20,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
@@ -29,7 +30,7 @@ type role uint8
 const (
 	// roleMember is synced.
 	roleMember role = iota
-	// roleSidecar is covered by the member that is its database.
+	// roleSidecar is covered by the member that is its database, or has no database.
 	roleSidecar
 	// roleDisposable stays on this disk, and is deleted with the bundle.
 	roleDisposable
@@ -53,17 +54,18 @@ type filter struct {
 	// path is that of the bundle, relative to the folder.
 	path, bundleName string
 	rules            *ignore.Rules
+	store            Store
 }
 
 func (h *Handler) newFilter(at leaf.Location) filter {
-	return filter{path: at.Path, bundleName: getBundleName(at.Path), rules: h.options.GetRules()}
+	return filter{path: at.Path, bundleName: getBundleName(at.Path), rules: h.options.GetRules(), store: h.options.Store}
 }
 
 // classifyPath returns the role of a path whose parent is a member. As in git itself, no rule applies inside a
 // repository, where any name can be a branch.
 func (f filter) classifyPath(path string, isDirectory bool) role {
 	_, name := slashpath.Split(path)
-	isRepository := f.bundleName == bundle.GitDirectoryName
+	isRepository := bundle.IsInGitDirectory(f.bundleName, path)
 	switch {
 	case f.rules == nil:
 		return roleIgnored
@@ -81,9 +83,9 @@ func (f filter) classifyPath(path string, isDirectory bool) role {
 
 // splitManifest separates the members that this folder neither sends nor receives from the others.
 func (f filter) splitManifest(manifest bundle.Manifest) (synced, ignored bundle.Manifest) {
-	for len(manifest) > 0 {
+	for whole := manifest; len(manifest) > 0; {
 		count := 1
-		if member := manifest[0]; f.classifyPath(member.Path, member.IsDirectory) == roleMember {
+		if member := manifest[0]; f.classifyMember(whole, member) == roleMember {
 			synced = append(synced, member)
 		} else {
 			count += len(manifest.ListDescendants(member.Path))
@@ -187,24 +189,54 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 	if added.role == roleMember {
 		added.role = s.classifyPath(added.path, info.IsDirectory())
 	}
+	if parent.role == roleMember && info.Kind == localfs.KindFile && s.rules != nil {
+		if added.role, err = s.classifySidecar(directory, name, added); err != nil {
+			return err
+		}
+	}
 	switch {
 	case added.role != roleMember || info.IsDirectory():
 	case info.Kind == localfs.KindSpecial:
 		added.role = roleDisposable
 	default:
-		isSidecar, err := sqlitefile.IsSidecar(databaseDirectory{directory}, name)
-		if err != nil {
-			return err
-		}
 		unitInfo := addSidecars(directory, name, info)
-		if added.signature, added.writeTime = unitInfo.StatSignature, unitInfo.WriteTime; isSidecar {
-			added.role = roleSidecar
-		}
+		added.signature, added.writeTime = unitInfo.StatSignature, unitInfo.WriteTime
 	}
 	if s.entries = append(s.entries, added); info.IsDirectory() && (added.role == roleMember || s.entersIgnored) {
 		return s.addChildren(directory, name, added, info)
 	}
 	return nil
+}
+
+// classifySidecar returns the role of file, which is called name. A sidecar file follows its database, whatever
+// the rules say about its own name.
+func (f filter) classifySidecar(directory localfs.Directory, name string, file entry) (role, error) {
+	databasePath, hasSuffix := sqlitefile.CutSuffix(file.path)
+	if !hasSuffix {
+		return file.role, nil
+	}
+	isSidecar, err := sqlitefile.IsSidecar(databaseDirectory{directory}, name)
+	switch databaseRole := f.classifyPath(databasePath, false); {
+	case databaseRole != roleMember && (isSidecar || sqlitefile.IsWrittenBySQLite(databaseDirectory{directory}, name)):
+		return databaseRole, nil
+	case isSidecar:
+		return roleSidecar, err
+	}
+	return file.role, nil // If it is a member that cannot be read, reading it reports that.
+}
+
+// classifyMember is classifyPath and classifySidecar for a member of manifest.
+func (f filter) classifyMember(manifest bundle.Manifest, member bundle.Member) role {
+	if databasePath, hasSuffix := sqlitefile.CutSuffix(member.Path); hasSuffix {
+		databaseRole, database := f.classifyPath(databasePath, false), bundle.Member{}
+		if databaseRole == roleMember {
+			database, _ = manifest.FindMember(databasePath)
+		}
+		if bundleview.IsStoredSidecar(f.store, member.Content, database.Content) {
+			return databaseRole
+		}
+	}
+	return f.classifyPath(member.Path, member.IsDirectory)
 }
 
 func appendNumbers(data []byte, numbers ...int64) []byte {

@@ -70,7 +70,7 @@ func (h *Handler) IsBundleCopy(ctx context.Context, path string, local claim.Con
 	bundleName := getBundleName(path)
 	return err == nil && slices.EqualFunc(expected, actual, func(left, right bundle.Member) bool {
 		return left.Path == right.Path && left.IsDirectory == right.IsDirectory && left.Content.IsSymlink == right.Content.IsSymlink &&
-			(left.Content.Root == right.Content.Root || (bundleName == bundle.GitDirectoryName && bundle.MayBeGitIndex(left.Path) &&
+			(left.Content.Root == right.Content.Root || (bundle.MayBeGitIndex(bundleName, left.Path) &&
 				bundle.AreGitIndexesEquivalent(h.readGitIndex(left.Content.Root), h.readGitIndex(right.Content.Root))))
 	})
 }

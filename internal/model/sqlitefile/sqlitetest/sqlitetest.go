@@ -3,6 +3,7 @@ package sqlitetest
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -95,4 +96,37 @@ func (c *Connection) Close() {
 func (c *Connection) Kill() {
 	_ = c.command.Process.Kill() // It may have ended.
 	_ = c.wait()
+}
+
+// CommitToLog leaves a transaction in the write-ahead log of the database at path, as a killed program does.
+func CommitToLog(t testing.TB, path, label string) {
+	t.Helper()
+	killed := Open(t, path)
+	killed.Execute(Insert(label))
+	killed.Kill()
+}
+
+// CreateLoggedDatabase creates a database with the label "0" in its file, and the label "log" in its write-ahead log.
+func CreateLoggedDatabase(t testing.TB, path string) {
+	t.Helper()
+	Run(t, path, "PRAGMA journal_mode=WAL;"+Schema+Insert("0"))
+	CommitToLog(t, path, "log")
+}
+
+// GenerateLoggedDatabase returns the files of CreateLoggedDatabase.
+func GenerateLoggedDatabase(t testing.TB) (database, log string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "takes.db")
+	CreateLoggedDatabase(t, path)
+	databaseData, databaseErr := os.ReadFile(path)
+	logData, err := os.ReadFile(path + "-wal")
+	testutil.RequireNoError(t, errors.Join(databaseErr, err))
+	return string(databaseData), string(logData)
+}
+
+// GenerateEncryptedDatabase imitates the files of SQLCipher: a database without the header of SQLite, and a log with it.
+func GenerateEncryptedDatabase(t testing.TB) (database, log string) {
+	t.Helper()
+	database, log = GenerateLoggedDatabase(t)
+	return string(testutil.GenerateBytes(1, len(database))), log
 }

@@ -1,0 +1,26 @@
+//go:build linux
+
+package folder_test
+
+import (
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestRuleForDirectoriesMatchesBundles(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/timeline": "0"})
+	a.WriteFile(".pmeshignore", ".git/\n*.fcpbundle/\n")
+	syncDevices(a, b)
+	expected := a.summarizeClaims()
+	a.WriteFiles(snapshot{".git/config": "private", library + "/timeline": "private"})
+	syncDevices(a, b)
+	testutil.RequireEqual(t, expected, a.summarizeClaims())
+}
+
+func TestRepositoryInsideABundleFollowsTheRulesOfGit(t *testing.T) {
+	expected := snapshot{"Script.scriv/.git/refs/heads/draft.tmp": "commit"}
+	_, b := startPair(t, linux, foldertest.MergeSnapshots(expected, snapshot{"Script.scriv/.git/index.lock": ""}))
+	b.requireNoError(b.Compare(expected))
+}

@@ -1,0 +1,50 @@
+//go:build unix
+
+package localtree
+
+import (
+	"bytes"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// archiveFiles returns the files that WriteArchive finds in directory, and the names that it reports as skipped.
+func archiveFiles(t *testing.T, directory string) (files map[string]string, skippedNames []string) {
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, WriteArchive(t.Context(), &stream, directory, ArchiveOptions{
+		AddProgress: ignoreProgress, ReportSkipped: func(path, _ string) { skippedNames = append(skippedNames, filepath.Base(path)) },
+	}))
+	files = map[string]string{}
+	testutil.RequireNoError(t, tarstream.ReadPartial(&stream, func(member tarstream.Member) error {
+		data, err := io.ReadAll(member.Content)
+		files[member.Name] = string(data)
+		return err
+	}, nil))
+	return files, skippedNames
+}
+
+func TestLogOfAnEncryptedDatabaseIsSavedAndNeverRemoved(t *testing.T) {
+	directory := t.TempDir()
+	database, log := sqlitetest.GenerateEncryptedDatabase(t)
+	testutil.RequireNoError(t, extractTo(t, directory, buildStream(t, "cast.db="+database, "cast.db-wal="+log, "orphan.db-wal="+log)))
+	files, skippedNames := archiveFiles(t, directory)
+	testutil.RequireEqual(t, []any{true, []string{"orphan.db-wal"}}, []any{files["cast.db-wal"] == log, skippedNames})
+
+	testutil.RequireNoError(t, extractTo(t, directory, buildStream(t, "cast.db="+database)))
+	plainDatabase, _ := sqlitetest.GenerateLoggedDatabase(t)
+	testutil.RequireErrorText(t, "move it away", extractTo(t, directory, buildStream(t, "cast.db="+plainDatabase)))
+	requireContent(t, log, filepath.Join(directory, "cast.db-wal"))
+}
+
+func TestDatabaseInItsFirstTransactionIsSavedAsEmpty(t *testing.T) {
+	directory := t.TempDir()
+	sqlitetest.Open(t, filepath.Join(directory, "takes.db")).Execute("PRAGMA cache_size=4; BEGIN;" + sqlitetest.Schema + strings.Repeat(sqlitetest.Insert("a"), 50))
+	files, _ := archiveFiles(t, directory)
+	testutil.RequireEqual(t, []int{1, 0}, []int{len(files), len(files["takes.db"])})
+}
