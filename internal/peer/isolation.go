@@ -2,11 +2,11 @@ package peer
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -14,51 +14,95 @@ import (
 const (
 	minProbeInterval = 2 * time.Second
 	maxProbeInterval = time.Minute
-	probeDeviceCount = 3
+	// fallbackProbeDelay is the lead of a round's first dials over its further ones.
+	fallbackProbeDelay = 2 * time.Second
 	// minNeighborCount is the number of linked members from which a device is not isolated.
 	minNeighborCount = 2
 )
 
-// probeWhileIsolated dials a few known devices, with backoff, while this device has too few neighbors.
-// The handshake exchanges addresses and recovery statements, which ends two states that the overlay
-// cannot: the only neighbor was revoked elsewhere and so never relays that revocation, or a stolen
-// administrator has revoked every device that the overlay could select.
+// probeWhileIsolated syncs the catalog with a member beyond the neighbors, at intervals that grow to a minute. A device
+// cannot tell from its links that it is isolated: its neighbors may all have been revoked elsewhere, and so never relay
+// that revocation, or a stolen administrator may have revoked every other device that it can dial.
 func (p *Peer) probeWhileIsolated(ctx context.Context, revocationsChanged workqueue.Signal) {
+	history, timer := probeHistory{}, time.NewTimer(minProbeInterval)
+	defer timer.Stop()
 	for interval := minProbeInterval; ctx.Err() == nil; {
 		select {
-		case <-time.After(interval):
-			var dials sync.WaitGroup
-			for _, device := range p.selectProbeTargets() {
-				dials.Go(func() {
-					_, err := p.transport.Connect(ctx, device)
-					p.recordRefusal(device, err)
-				})
+		case startTime := <-timer.C:
+			if interval = min(2*interval, maxProbeInterval); p.runProbeRound(ctx, history) {
+				interval = maxProbeInterval
 			}
-			dials.Wait()
-			p.clearRefusalIfLinked()
-			interval = min(2*interval, maxProbeInterval)
+			timer.Reset(max(minProbeInterval, interval-time.Since(startTime)))
 		case <-revocationsChanged:
-			interval = minProbeInterval
+			if interval > minProbeInterval {
+				interval = minProbeInterval
+				timer.Reset(interval)
+			}
 		case <-ctx.Done():
 		}
 	}
 }
 
-// selectProbeTargets includes revoked devices only if this device is revoked or has no neighbor,
-// because a dial discloses its address and proof.
-func (p *Peer) selectProbeTargets() []claim.DeviceID {
-	neighbors := map[claim.DeviceID]bool{}
+// runProbeRound reports whether this device has enough neighbors and has reached a further member. It dials revoked
+// devices, whose proof may hold a recovery statement, unless it reaches a public member outside its LAN. A recovered
+// device can dial that member, and a dial discloses this device's address and proof.
+func (p *Peer) runProbeRound(ctx context.Context, history probeHistory) bool {
+	candidates, neighborCount := p.listProbeCandidates()
+	isIsolated := neighborCount < minNeighborCount || p.IsRevoked()
+	var dials sync.WaitGroup
+	var hasReachedMember, hasReachedPublic atomic.Bool
+	dialEnded := workqueue.NewSignal()
+	startDials := func(targets []probeCandidate) (hasStarted bool) {
+		for _, target := range targets {
+			dials.Go(func() {
+				defer dialEnded.Notify()
+				if link, err := p.connectOrRecordRefusal(ctx, target.device); err == nil {
+					p.clearOutdatedRefusal()
+					p.replication.LinkDevices(p.catalog.ProjectID(), target.device)
+					if hasReachedMember.Store(true); target.isPublic && link.Path() != apitype.PathLAN {
+						hasReachedPublic.Store(true)
+					}
+				}
+			})
+		}
+		return len(targets) > 0
+	}
+	round := history.startRound(candidates)
+	if startDials(round.selectFirstTargets()) && !isIsolated {
+		select {
+		case <-dialEnded:
+		case <-time.After(fallbackProbeDelay):
+		}
+	}
+	if isIsolated || !hasReachedMember.Load() {
+		startDials(round.selectFurtherMembers(isIsolated))
+	}
+	if isIsolated || !hasReachedPublic.Load() {
+		startDials(round.selectRevokedDevices())
+	}
+	dials.Wait()
+	p.clearOutdatedRefusal()
+	return hasReachedMember.Load() && !isIsolated
+}
+
+// listProbeCandidates returns the known devices that have no link.
+func (p *Peer) listProbeCandidates() (candidates []probeCandidate, neighborCount int) {
+	isNeighbor, hasNeighbor, isRelay := map[claim.DeviceID]bool{}, map[string]bool{}, map[claim.DeviceID]bool{}
 	for _, link := range p.transport.ListLinks() {
-		neighbors[link.Remote()] = true
+		device, _ := p.catalog.GetDevice(link.Remote())
+		isNeighbor[link.Remote()], hasNeighbor[device.MemberName] = true, true
 	}
-	isRevoked := !p.catalog.IsMember(p.DeviceID())
-	if len(neighbors) >= minNeighborCount && !isRevoked {
-		return nil
+	for _, id := range p.transport.GetLocation().Relays {
+		isRelay[id] = true
 	}
-	includesRevoked := isRevoked || len(neighbors) == 0
-	targets := slices.DeleteFunc(p.transport.ListKnownDevices(), func(device claim.DeviceID) bool {
-		return neighbors[device] || (!includesRevoked && !p.catalog.IsMember(device))
-	})
-	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
-	return targets[:min(probeDeviceCount, len(targets))]
+	hasRefused := p.findRefusingDevices()
+	for _, id := range p.transport.ListKnownDevices() {
+		if device, isKnown := p.catalog.GetDevice(id); !isNeighbor[id] {
+			candidates = append(candidates, probeCandidate{
+				device: id, isMember: isKnown && !device.IsRevoked, isPublic: p.transport.IsPublic(id), isRelay: isRelay[id],
+				hasRefused: hasRefused[id], isOfNeighborMember: hasNeighbor[device.MemberName],
+			})
+		}
+	}
+	return candidates, len(isNeighbor)
 }

@@ -34,8 +34,7 @@ type JoinResult struct {
 	MemberName string
 	// IsReadmitted means that the directory held a revoked device.
 	IsReadmitted bool
-	// UnsentPaths lists the remote paths that the revoked device changed in claims that the issuer lacks.
-	UnsentPaths []string
+	UnsentChanges
 }
 
 // Join redeems an invite with its issuer, which must be running, and creates a peer directory. It refuses
@@ -59,7 +58,8 @@ func Join(ctx context.Context, options JoinOptions) (JoinResult, error) {
 	if err != nil {
 		return JoinResult{}, err
 	}
-	admitted, err := issuerClient{token: token, key: pending.key, directory: options.Directory}.requestAdmission(ctx, options.DeviceName)
+	issuer := issuerClient{token: token, key: pending.key, isResumed: pending.isResumed, directory: options.Directory}
+	admitted, err := issuer.requestAdmission(ctx, options.DeviceName)
 	if err == nil {
 		err = pending.commit(admitted.catalog.GetCredentials(), options.Config)
 	}
@@ -79,6 +79,8 @@ func (i identity) describeJoin() JoinResult {
 type issuerClient struct {
 	token inviteToken
 	key   ed25519.PrivateKey
+	// isResumed means that key is that of an earlier attempt.
+	isResumed bool
 	// directory gets the issuer's address book.
 	directory string
 }
@@ -102,10 +104,26 @@ func (c issuerClient) sendQuery(ctx context.Context, query rejoinQuery) (rejoinA
 	if err != nil {
 		return rejoinAnswer{}, err
 	}
-	return decodeRejoinAnswer(response, len(query.ranks))
+	return decodeRejoinAnswer(response, query)
 }
 
-func (c issuerClient) requestAdmission(ctx context.Context, deviceName string) (identity, error) {
+// selectUsableKey replaces the pending key if an earlier attempt admitted it and it has since been revoked.
+func (c issuerClient) selectUsableKey(ctx context.Context) (ed25519.PrivateKey, error) {
+	if !c.isResumed {
+		return c.key, nil
+	}
+	answer, err := c.sendQuery(ctx, rejoinQuery{devices: []claim.DeviceID{claim.GetDeviceID(c.key)}})
+	if err != nil || !answer.isRevoked[0] {
+		return c.key, err
+	}
+	key := generateKey()
+	return key, writeKey(filepath.Join(c.directory, pendingKeyFileName), key)
+}
+
+func (c issuerClient) requestAdmission(ctx context.Context, deviceName string) (_ identity, err error) {
+	if c.key, err = c.selectUsableKey(ctx); err != nil {
+		return identity{}, err
+	}
 	response, err := c.sendRequest(ctx, encodeJoinRequest(c.token.secret, deviceName))
 	if err != nil {
 		return identity{}, err

@@ -69,7 +69,9 @@ type Peer struct {
 	requests    subscriptionRequests
 	network     networkSettings
 	tasks       *workqueue.Group
-	isRefused   atomic.Bool
+	// refusalMutex serializes the changes of refusal and its file.
+	refusalMutex sync.Mutex
+	refusal      atomic.Pointer[refusal]
 	// claimLossHandler publishes replication to the store's goroutines, which start before it exists.
 	claimLossHandler atomic.Pointer[replication.Engine]
 

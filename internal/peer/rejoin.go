@@ -1,20 +1,14 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
-	"path"
 	"path/filepath"
-	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // ErrUnsentChanges is the error of a Join that changed nothing, because the revoked device has unsent changes
@@ -35,23 +29,23 @@ func rejoinMesh(ctx context.Context, token inviteToken, options JoinOptions) (re
 		return result, newHoldsPeerError(options.Directory, "a device of another mesh")
 	}
 	pendingKeyPath := filepath.Join(options.Directory, pendingKeyFileName)
-	issuer := issuerClient{token: token, directory: options.Directory}
+	issuer := issuerClient{token: token, directory: options.Directory, isResumed: true}
 	if issuer.key, err = ReadKey(pendingKeyPath); errors.Is(err, fs.ErrNotExist) {
-		issuer.key = generateKey()
+		issuer.key, issuer.isResumed = generateKey(), false
 	} else if err != nil {
 		return result, err
 	}
-	if answer, err := issuer.sendQuery(ctx, rejoinQuery{device: p.DeviceID()}); err != nil {
+	if answer, err := issuer.sendQuery(ctx, rejoinQuery{devices: []claim.DeviceID{p.DeviceID()}}); err != nil {
 		return result, err
-	} else if answer.isMember && !p.IsRevoked() {
+	} else if answer.isMember[0] && !p.IsRevoked() {
 		return result, newHoldsPeerError(options.Directory, "a device that is not revoked")
 	}
-	unsentPaths, err := p.listUnsentPaths(ctx, issuer)
+	unsent, err := p.listUnsentChanges(ctx, issuer)
 	if err != nil {
 		return result, err
 	}
-	if len(unsentPaths) > 0 && !options.IsConfirmed {
-		return JoinResult{UnsentPaths: unsentPaths}, ErrUnsentChanges
+	if len(unsent.UnsentPaths)+len(unsent.UnsentCatalogChanges) > 0 && !options.IsConfirmed {
+		return JoinResult{UnsentChanges: unsent}, ErrUnsentChanges
 	}
 	if err := writeKey(pendingKeyPath, issuer.key); err != nil {
 		return result, err
@@ -63,60 +57,6 @@ func rejoinMesh(ctx context.Context, token inviteToken, options JoinOptions) (re
 		return result, err
 	}
 	result = successor.describeJoin()
-	result.IsReadmitted, result.UnsentPaths = true, unsentPaths
+	result.IsReadmitted, result.UnsentChanges = true, unsent
 	return result, p.replaceIdentity(successor)
-}
-
-// listUnsentPaths returns the sorted remote paths that this device changed in claims that issuer lacks.
-func (p *Peer) listUnsentPaths(ctx context.Context, issuer issuerClient) ([]string, error) {
-	paths := map[string]bool{}
-	for _, project := range p.catalog.ListSubscribedProjects() {
-		ownRanks, err := p.listOwnRanks(project.ID)
-		if err != nil {
-			return nil, err
-		}
-		for ranks := range slices.Chunk(ownRanks, maxQueryRankCount) {
-			answer, err := issuer.sendQuery(ctx, rejoinQuery{project: project.ID, ranks: ranks})
-			for index := 0; index < len(ranks) && err == nil; index++ {
-				if !answer.hasClaim[index] {
-					err = p.addChangedPaths(paths, project, ranks[index].Ref)
-				}
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	return slices.Sorted(maps.Keys(paths)), nil
-}
-
-// listOwnRanks reads every claim of project, because the claim set does not index authors.
-func (p *Peer) listOwnRanks(project claim.ProjectID) (ranks []claim.Rank, err error) {
-	self := p.DeviceID()
-	var readErr error
-	err = p.sets.GetClaimSet(project).Scan(nil, func(key []byte) bool {
-		rank := claim.DecodeRank([claim.RankSize]byte(key))
-		if stored, err := p.replica.ReadClaim(rank.Ref); err == nil && stored.Author == self {
-			ranks = append(ranks, rank)
-		} else if !errors.Is(err, errcode.NotFound) { // A lost claim is never sent.
-			readErr = err
-		}
-		return readErr == nil
-	})
-	return ranks, cmp.Or(err, readErr)
-}
-
-func (p *Peer) addChangedPaths(paths map[string]bool, project catalog.Project, ref blob.Ref) error {
-	stored, err := p.replica.ReadClaim(ref)
-	if err != nil {
-		return err
-	}
-	for _, operation := range stored.Operations {
-		relativePath, _, err := p.fold.GetPath(project.ID, operation.Permanode)
-		if err != nil {
-			return err
-		}
-		paths[path.Join(project.Name, relativePath)] = true
-	}
-	return nil
 }

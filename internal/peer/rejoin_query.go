@@ -2,29 +2,28 @@ package peer
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
-// maxQueryRankCount keeps a rejoinQuery within the 16 KiB of an invite request.
+// maxQueryRankCount, which also bounds the devices of a query without ranks, keeps it within the 16 KiB of an invite request.
 const maxQueryRankCount = 384
 
-// rejoinQuery asks an invite's issuer whether device is a member, and which claims of project it has. It is
+// rejoinQuery asks an invite's issuer which of devices are members, and which claims of project it has. It is
 // a join request with an empty device name, and takes no use of the invite.
 type rejoinQuery struct {
 	secret  claim.Nonce
-	device  claim.DeviceID
+	devices []claim.DeviceID
 	project claim.ProjectID
 	ranks   []claim.Rank
 }
 
-// rejoinAnswer has one element of hasClaim for each rank of its query.
+// rejoinAnswer has elements for each device and each rank of its query. An unknown device is neither a member nor revoked.
 type rejoinAnswer struct {
-	isMember bool
-	hasClaim []bool
+	isMember, isRevoked []bool
+	hasClaim            []bool
 }
 
 func isRejoinQuery(request []byte) bool {
@@ -33,7 +32,11 @@ func isRejoinQuery(request []byte) bool {
 }
 
 func (q rejoinQuery) encode() []byte {
-	data := binary.AppendUvarint(slices.Concat(encodeJoinRequest(q.secret, ""), q.device[:], q.project[:]), uint64(len(q.ranks)))
+	data := binary.AppendUvarint(encodeJoinRequest(q.secret, ""), uint64(len(q.devices)))
+	for _, device := range q.devices {
+		data = append(data, device[:]...)
+	}
+	data = binary.AppendUvarint(append(data, q.project[:]...), uint64(len(q.ranks)))
 	for _, rank := range q.ranks {
 		data = claim.AppendRank(data, rank)
 	}
@@ -44,7 +47,10 @@ func decodeRejoinQuery(request []byte) (query rejoinQuery, err error) {
 	decoder := codec.NewDecoder(request)
 	query.secret = readSecret(decoder)
 	decoder.ReadBytes()
-	query.device, query.project = claim.DeviceID(decoder.ReadRef()), claim.ProjectID(decoder.ReadRef())
+	for range decoder.ReadCount(len(claim.DeviceID{})) {
+		query.devices = append(query.devices, claim.DeviceID(decoder.ReadRef()))
+	}
+	query.project = claim.ProjectID(decoder.ReadRef())
 	for range decoder.ReadCount(claim.RankSize) {
 		var encoded [claim.RankSize]byte
 		copy(encoded[:], decoder.ReadFixed(len(encoded)))
@@ -64,7 +70,10 @@ func (p *Peer) answerRejoinQuery(remote claim.DeviceID, request []byte) ([]byte,
 	if err := p.invites.checkUse(query.secret, remote, p.catalog, p.Now()); err != nil {
 		return nil, err
 	}
-	answer := codec.AppendBool(nil, p.catalog.IsMember(query.device))
+	var answer []byte
+	for _, device := range query.devices {
+		answer = codec.AppendBool(codec.AppendBool(answer, p.catalog.IsMember(device)), p.catalog.CheckNotRevoked(device) != nil)
+	}
 	for _, rank := range query.ranks {
 		hasClaim, err := p.replica.HasClaim(query.project, rank)
 		if err != nil {
@@ -75,10 +84,13 @@ func (p *Peer) answerRejoinQuery(remote claim.DeviceID, request []byte) ([]byte,
 	return answer, nil
 }
 
-func decodeRejoinAnswer(response []byte, rankCount int) (answer rejoinAnswer, err error) {
+func decodeRejoinAnswer(response []byte, query rejoinQuery) (answer rejoinAnswer, err error) {
 	decoder := codec.NewDecoder(response)
-	answer.isMember = decoder.ReadBool()
-	for range rankCount {
+	for range query.devices {
+		answer.isMember = append(answer.isMember, decoder.ReadBool())
+		answer.isRevoked = append(answer.isRevoked, decoder.ReadBool())
+	}
+	for range query.ranks {
 		answer.hasClaim = append(answer.hasClaim, decoder.ReadBool())
 	}
 	if err := decoder.Finish(); err != nil {

@@ -51,7 +51,7 @@ func TestJoinReadmitsVoidedDeviceWithItsUnsentEdits(t *testing.T) {
 	invite := createInvite(t, administrator, peer.InviteOptions{MemberName: "bob"})
 	preview, err := rejoinMesh(t, voided, invite, false)
 	requireError(t, err, peer.ErrUnsentChanges, "")
-	testutil.RequireEqual(t, expected, preview.UnsentPaths)
+	testutil.RequireEqual(t, append(expected, "film/issuer.txt"), preview.UnsentPaths)
 	_, err = rejoinMesh(t, voided, invite, true)
 	testutil.RequireNoError(t, err)
 	voided.Start()
@@ -89,12 +89,7 @@ func TestDeviceRevokedWhileOfflineLearnsItAndCannotRenew(t *testing.T) {
 	node.Stop()
 	revokeDevice(t, mesh.Nodes[0], catalog.RevocationOptions{Device: id})
 	node.Start()
-	testutil.WaitUntil(t, func() error {
-		if !node.IsRevoked() {
-			return fmt.Errorf("expected device %s to know that it is revoked", id)
-		}
-		return nil
-	})
+	waitForIsRevoked(t, node, true)
 	node.Stop()
 	_, err := peer.RenewIdentity(node.Options.Directory, "renewed")
 	requireError(t, err, errcode.Conflict, "is revoked")
@@ -157,4 +152,49 @@ func TestUpgradeListsDevicesThatReturn(t *testing.T) {
 	log := logToFile(t, phone)()
 	testutil.RequireContains(t, log, "member again after the upgrade", "name=returned")
 	testutil.RequireEqual(t, 1, strings.Count(log, "member again after the upgrade"))
+}
+
+func TestRejoinListsCatalogChangesAndThoseOfOtherRevokedKeys(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 1)
+	server, laptop := mesh.Nodes[0], mesh.AddNode(mesh.Nodes[0], peer.InviteOptions{IsAdministrator: true})
+	project, laptopID := mesh.CreateProject("film"), laptop.DeviceID()
+	testutil.RequireNoError(t, joinMesh(t, filepath.Join(t.TempDir(), "carol"), createInvite(t, server, peer.InviteOptions{})))
+	waitForMembers(t, laptop, "carol", "peer0", "peer1")
+	server.Stop()
+	revokeDevice(t, laptop, catalog.RevocationOptions{Device: getDeviceID(t, laptop, "carol")})
+	laptop.Stop()
+	server.Start()
+	revokeDevice(t, server, catalog.RevocationOptions{Device: laptopID})
+	invite, expected := createInvite(t, server, peer.InviteOptions{}), peer.UnsentChanges{UnsentCatalogChanges: []string{"peer1 revokes carol"}}
+	requirePreview := func() {
+		t.Helper()
+		preview, err := rejoinMesh(t, laptop, invite, false)
+		requireError(t, err, peer.ErrUnsentChanges, "")
+		testutil.RequireEqual(t, expected, preview.UnsentChanges)
+	}
+	requirePreview()
+
+	server.Stop()
+	laptop.Start()
+	laptop.PutFile(project, "script.txt", []byte("unsent"))
+	laptop.Stop()
+	_, err := peer.RenewIdentity(laptop.Options.Directory, "renewed")
+	testutil.RequireNoError(t, err)
+	server.Start()
+	expected.UnsentPaths = []string{"film/script.txt"}
+	requirePreview()
+}
+
+func TestJoinReplacesAPendingKeyThatIsRevoked(t *testing.T) {
+	t.Parallel()
+	issuer, node := peertest.NewMesh(t, 1).Nodes[0], peertest.NewNode(t, "laptop")
+	blockingPath := filepath.Join(node.Options.Directory, "credentials.tmp")
+	testutil.RequireNoError(t, os.MkdirAll(blockingPath, 0o700))
+	testutil.RequireErrorText(t, "credentials.tmp", joinMesh(t, node.Options.Directory, createInvite(t, issuer, peer.InviteOptions{})))
+	testutil.RequireNoError(t, os.Remove(blockingPath))
+	revokeDevice(t, issuer, catalog.RevocationOptions{Device: getDeviceID(t, issuer, "laptop")})
+	testutil.RequireNoError(t, joinMesh(t, node.Options.Directory, createInvite(t, issuer, peer.InviteOptions{})))
+	node.Start()
+	testutil.RequireIdentical(t, "IsMember", true, issuer.Catalog().IsMember(node.DeviceID()))
 }

@@ -65,8 +65,10 @@ func (p *Peer) planRevocation(ctx context.Context, options catalog.RevocationOpt
 	return body, change, nil
 }
 
+// prepareRevocation disregards a refusal while this device has a link. A refusal is not signed, so any device could
+// otherwise prevent its own revocation.
 func (p *Peer) prepareRevocation(ctx context.Context) error {
-	if err := p.checkNotRevoked(); err != nil {
+	if err := p.checkNotRevoked(); err != nil && (p.Device().IsRevoked || len(p.listLinks()) == 0) {
 		return err
 	}
 	return p.syncCatalog(ctx)

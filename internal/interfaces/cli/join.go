@@ -17,7 +17,8 @@ import (
 const maxInviteTextSize = 64 << 10
 
 type unsentChanges struct {
-	UnsentPaths []string `json:"unsent,omitempty"`
+	UnsentPaths          []string `json:"unsent,omitempty"`
+	UnsentCatalogChanges []string `json:"unsent_catalog,omitempty"`
 }
 
 func (u unsentChanges) addRows(rows table) {
@@ -26,6 +27,12 @@ func (u unsentChanges) addRows(rows table) {
 	}
 	for _, path := range u.UnsentPaths {
 		rows.addRow("  " + path)
+	}
+	if len(u.UnsentCatalogChanges) > 0 {
+		rows.addRow("After joining, the device sends these changes to the mesh. A revocation is permanent, and counts although its author is revoked.")
+	}
+	for _, description := range u.UnsentCatalogChanges {
+		rows.addRow("  " + description)
 	}
 }
 
@@ -56,7 +63,7 @@ folders and subscriptions. If it has unsent changes, the command only lists them
 		joined, err := peer.Join(ctx, peer.JoinOptions{
 			Directory: directory, Invite: invite, DeviceName: device.name, Config: device.config, IsConfirmed: *isConfirmed,
 		})
-		unsent := unsentChanges{UnsentPaths: joined.UnsentPaths}
+		unsent := unsentChanges(joined.UnsentChanges)
 		if errors.Is(err, peer.ErrUnsentChanges) {
 			return cmp.Or(printResult(app, unsent, unsent.addRows), errUnconfirmed)
 		}

@@ -91,3 +91,11 @@ func (c *Catalog) BuildPromotion(now time.Time) claim.Body {
 	admission.IsAdministrator = true
 	return c.buildBody(now.UnixNano(), encodeAdmission(blob.Ref{}, admission))
 }
+
+// CountReinstatingClaims returns the number of recovery statements and of this device's admissions. Only a further one
+// can change the verdict of a peer that has refused this device's proof as revoked.
+func (c *Catalog) CountReinstatingClaims() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.recoveries) + len(c.self.grants)
+}

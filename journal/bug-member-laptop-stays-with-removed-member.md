@@ -1,0 +1,8 @@
+# A laptop synced only with a removed member
+
+- **Found by** a model tester of membership.
+- **Symptom.** A laptop behind NAT was off during `member remove bob`. Afterwards it linked to Bob's two servers, sent them its files and reported `synced`.
+- **Cause.** Each ring stops at its first connected successor, and probes ran only below two neighbors.
+- **Fix.** Every device syncs the catalog with one further member 2 s after its start, and then each minute. It rotates through them, and prefers public devices of other persons than its neighbors'.
+- **Test.** `TestDeviceWhoseNeighborsWereRemovedLearnsOfIt`, `TestProbesPreferAnotherMembersServerAndReachEveryMember`.
+- **Cost.** One handshake and one catalog exchange a minute for each device, and at most seven dials.
