@@ -87,6 +87,12 @@ func (a archiver) submitEntry(path, name string, entry fs.DirEntry) error {
 	case fs.ModeSymlink:
 		return a.submit(name, func() (tarstream.Member, error) { return OpenSymlink(path, name) })
 	case 0:
+		if isSecret, err := config.IsSecretFilePath(path); err != nil {
+			return a.submitFailure(name, err)
+		} else if isSecret {
+			a.options.ReportSkipped(path, config.SecretFileReason)
+			return nil
+		}
 		if isSidecar, err := isSidecar(path); err != nil {
 			return a.submitFailure(name, err)
 		} else if isSidecar {
