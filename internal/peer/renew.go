@@ -54,7 +54,8 @@ func (i identity) admitSuccessor(deviceName string) (identity, error) {
 	return successor, err
 }
 
-func (i identity) copySubscriptions(source *catalog.Catalog) error {
+// copySubscriptions gives i the subscriptions and the hosting of the device previous, whose catalog is source.
+func (i identity) copySubscriptions(source *catalog.Catalog, previous claim.DeviceID) error {
 	var bodies []claim.Body
 	now := time.Now()
 	if source.IsKeepingAll() {
@@ -65,12 +66,15 @@ func (i identity) copySubscriptions(source *catalog.Catalog) error {
 		if !project.IsProvisional {
 			i.catalog.AddProjectNames([]string{project.Name})
 		}
-		if project.Mode != catalog.ModeNone || source.IsKeepingAll() {
-			namesByMode[project.Mode] = append(namesByMode[project.Mode], project.Name)
+		if project.OwnMode != catalog.ModeNone || source.IsKeepingAll() {
+			namesByMode[project.OwnMode] = append(namesByMode[project.OwnMode], project.Name)
 		}
 	}
 	for mode, names := range namesByMode {
 		bodies = append(bodies, i.catalog.BuildProvisionalSubscriptions(names, mode, now)...)
+	}
+	if hosting := source.GetHosting(previous); !hosting.Served.IsEmpty() {
+		bodies = append(bodies, i.catalog.BuildHosting(hosting, now))
 	}
 	signed, err := claim.SignBodies(i.key, bodies...)
 	i.catalog.Apply(signed)

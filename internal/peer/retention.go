@@ -19,7 +19,7 @@ func (p *Peer) Retention() *retention.Service { return p.retention }
 func (p *Peer) newRetentionPolicy() *retention.Policy {
 	self := p.DeviceID()
 	return retention.NewPolicy(retention.PolicyOptions{
-		Self: self, Store: p.store, Fold: p.fold, Logger: p.logger,
+		Self: self, Store: p.store, Fold: p.fold, Now: p.Now, Logger: p.logger,
 		IsHosted: func(id claim.ProjectID) bool {
 			project, _ := p.catalog.GetProject(id)
 			return project.IsHosted && p.catalog.GetHosting(self).Accepted.Contains(project.Name)

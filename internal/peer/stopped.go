@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -16,7 +17,10 @@ func openStopped(directory string) (*Peer, error) {
 // cancels the open invites. The credentials are first replaced by ones that hold both identities, so
 // renaming the key is the commit point.
 func (p *Peer) replaceIdentity(successor identity) error {
-	if err := successor.copySubscriptions(p.catalog); err != nil {
+	if err := p.fetchPlanner.RequireWrittenVersions(p.tasks.Context()); err != nil {
+		return fmt.Errorf("record the versions of the previous device key: %w", err)
+	}
+	if err := successor.copySubscriptions(p.catalog, p.DeviceID()); err != nil {
 		return err
 	}
 	credentials := successor.catalog.GetCredentials()

@@ -20,6 +20,8 @@ type coveredVersions struct {
 	unlisted, listed []retention.ErasedVersion
 	// hidden has the versions of a prune that a cancel could list. The purge that hides them erases them, after its own delay.
 	hidden []retention.ErasedVersion
+	// moves has, for a prune, the results of listMoveClaims for unlisted.
+	moves []blob.Ref
 }
 
 // readListedFiles visits the files that the list ref of a purge names.
@@ -42,6 +44,7 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 		var page coveredVersions
 		isAdded := map[completeness.Version]bool{}
 		err := s.readListedFiles(purge, ref, func(view *fold.View, file claim.PurgedFile) {
+			firstIndex := len(page.unlisted)
 			for _, version := range listCovered(view, file, purge.IsPrune) {
 				switch {
 				case isAdded[version.Version]:
@@ -53,6 +56,9 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 					page.unlisted = append(page.unlisted, version)
 				}
 				isAdded[version.Version] = true
+			}
+			if purge.IsPrune {
+				page.moves = append(page.moves, listMoveClaims(view, file.Permanode, page.unlisted[firstIndex:])...)
 			}
 		})
 		if err == nil {
@@ -71,17 +77,51 @@ func (s *Service) examineSpared(purge catalog.Purge) (isSpared map[completeness.
 	if !purge.IsPrune {
 		return nil, false, nil
 	}
-	isSpared, digest := map[completeness.Version]bool{}, blob.ComputeRef(nil)
+	isSpared, digest, moveDigest := map[completeness.Version]bool{}, blob.ComputeRef(nil), blob.ComputeRef(nil)
 	err = s.scanCovered(purge, func(page coveredVersions) error {
 		for _, version := range slices.Concat(page.listed, page.hidden) {
 			isSpared[version.Version], digest = true, blob.ComputeRef(slices.Concat(digest[:], version.Permanode[:], version.Claim[:]))
 		}
+		for _, ref := range page.moves {
+			moveDigest = blob.ComputeRef(slices.Concat(moveDigest[:], ref[:]))
+		}
 		return s.tasks.Context().Err()
 	})
-	if isRestarted = err == nil && s.delays.recordSpared(purge.ID, digest); err == nil {
+	if isRestarted = err == nil && s.delays.recordSpared(purge.ID, digest, moveDigest); err == nil {
 		s.changed.Notify() // runListing counts and saves the delays.
 	}
 	return isSpared, isRestarted, err
+}
+
+// listMoveClaims returns the claims that moved permanode while it had the tree of one of versions, and those that replaced
+// or deleted what such a move saw. Any of them can have begun or ended a period in which that version was listed.
+func listMoveClaims(view *fold.View, permanode blob.Ref, versions []retention.ErasedVersion) (claims []blob.Ref) {
+	hasRoot, deletes := map[tree.Root]bool{}, listMoveDeletes(view, permanode)
+	for _, version := range versions {
+		hasRoot[version.Root] = true
+	}
+	isMoved := map[blob.Ref]bool{}
+	for _, move := range view.ListOperations(permanode, claim.KeyMovedContent) {
+		if root := move.Content().Root; move.Value != nil && hasRoot[root] {
+			claims = append(claims, move.Claim)
+			for _, ref := range move.Repeats {
+				isMoved[ref] = true
+			}
+			for _, ending := range deletes[root] {
+				claims = append(claims, ending.Claim)
+			}
+		}
+	}
+	if len(claims) == 0 {
+		return nil
+	}
+	for _, operation := range view.ListOperations(permanode, claim.KeyContent) {
+		if slices.ContainsFunc(operation.Supersedes, func(ref blob.Ref) bool { return isMoved[ref] }) {
+			claims = append(claims, operation.Claim)
+		}
+	}
+	slices.SortFunc(claims, blob.Ref.Compare)
+	return claims
 }
 
 // listCovered returns the named versions of a file and, unless isPrune, the merges of them. A move that is not named

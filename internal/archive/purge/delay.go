@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,9 @@ import (
 
 const (
 	delayFileName = "purge-delays"
-	delayMagic    = "PMD\x02"
+	delayMagic    = "PMD\x03"
+	// format2DelayMagic starts a file whose entries have no moveDigest.
+	format2DelayMagic = "PMD\x02"
 	// The time is counted about ticksPerDelay times in one delay, within these limits.
 	ticksPerDelay   = 20
 	minTickInterval = 250 * time.Millisecond
@@ -47,8 +50,8 @@ type delayEntry struct {
 	elapsed     time.Duration
 	// countTime is the monotonic time up to which elapsed is counted. It is zero while the delay is not running.
 	countTime time.Time
-	// sparedDigest is the last argument of recordSpared, or zero.
-	sparedDigest blob.Ref
+	// sparedDigest and moveDigest are the last arguments of recordSpared, or zero.
+	sparedDigest, moveDigest blob.Ref
 }
 
 func loadDelayTable(directory string, delay time.Duration, logger *slog.Logger) *delayTable {
@@ -69,13 +72,17 @@ func loadDelayTable(directory string, delay time.Duration, logger *slog.Logger) 
 
 func (t *delayTable) decodeEntries(data []byte) error {
 	body := data[:max(0, len(data)-blob.RefSize)]
-	if !bytes.HasPrefix(body, []byte(delayMagic)) || blob.ComputeRef(body) != blob.Ref(data[len(body):]) {
+	isFormat2 := bytes.HasPrefix(body, []byte(format2DelayMagic))
+	if (!isFormat2 && !bytes.HasPrefix(body, []byte(delayMagic))) || blob.ComputeRef(body) != blob.Ref(data[len(body):]) {
 		return errors.New("the header or the checksum is wrong")
 	}
 	decoder := codec.NewDecoder(body[len(delayMagic):])
 	for decoder.Len() > 0 && decoder.Err() == nil {
 		id := decoder.ReadRef()
 		t.entries[id] = &delayEntry{arrivalTime: time.Unix(0, int64(decoder.ReadUint64())), elapsed: time.Duration(decoder.ReadBounded(math.MaxInt64)), sparedDigest: decoder.ReadRef()}
+		if !isFormat2 {
+			t.entries[id].moveDigest = decoder.ReadRef()
+		}
 	}
 	return decoder.Finish()
 }
@@ -90,7 +97,7 @@ func (t *delayTable) saveChanges(minInterval time.Duration) (isCurrent bool) {
 	data := []byte(delayMagic)
 	for id, entry := range t.entries {
 		data = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(data, id[:]...), uint64(entry.arrivalTime.UnixNano())), uint64(entry.elapsed))
-		data = append(data, entry.sparedDigest[:]...)
+		data = append(append(data, entry.sparedDigest[:]...), entry.moveDigest[:]...)
 	}
 	checksum := blob.ComputeRef(data)
 	err := atomicfile.Write(t.path, append(data, checksum[:]...))
@@ -131,18 +138,20 @@ func (t *delayTable) resetDelay(id blob.Ref) {
 	delete(t.entries, id)
 }
 
-// recordSpared saves the digest of the versions that a prune spares. If it spared others before, its delay starts again.
-func (t *delayTable) recordSpared(id, digest blob.Ref) (isRestarted bool) {
+// recordSpared saves the digest of the versions that a prune spares, and that of the moves of its other versions. The
+// delay starts again if it spared others before, or if a move may have listed a version since the previous call.
+func (t *delayTable) recordSpared(id, sparedDigest, moveDigest blob.Ref) (isRestarted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := t.entries[id]
-	if entry == nil || entry.sparedDigest == digest {
+	if entry == nil || (entry.sparedDigest == sparedDigest && entry.moveDigest == moveDigest) {
 		return false
 	}
-	if isRestarted = !entry.sparedDigest.IsZero() && entry.sparedDigest != blob.ComputeRef(nil); isRestarted {
-		entry.elapsed = 0
+	hasSparedOthers := !slices.Contains([]blob.Ref{{}, blob.ComputeRef(nil), sparedDigest}, entry.sparedDigest)
+	if isRestarted = hasSparedOthers || (!entry.moveDigest.IsZero() && entry.moveDigest != moveDigest); isRestarted {
+		entry.elapsed, entry.countTime = 0, time.Time{}
 	}
-	entry.sparedDigest, t.isDirty = digest, true
+	entry.sparedDigest, entry.moveDigest, t.isDirty = sparedDigest, moveDigest, true
 	return isRestarted
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	exchangeTimeout      = 30 * time.Second
 	catchUpRetryInterval = time.Second
 	maxRetryInterval     = 15 * time.Second
+	// An attempt without a suitable neighbor links to maxLinkedCount subscribers. The next one follows after linkDelay,
+	// which is shorter than the leases of those links.
+	maxLinkedCount = 8
+	linkDelay      = 4 * time.Second
 )
 
 // runEraser does steps 3 and 4, and undoes step 4 for the purges that were canceled.
@@ -76,10 +81,10 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		retryInterval = catchUpRetryInterval
 	}
 	due := slices.DeleteFunc(unfinished, func(purge catalog.Purge) bool {
-		isDue := s.delays.getRemaining(purge.ID) == 0
-		if !s.delays.hasSparedDigest(purge.ID) && err == nil {
-			_, _, err = s.examineSpared(purge)
+		if err == nil {
+			err = s.examineListed(purge)
 		}
+		isDue := s.delays.getRemaining(purge.ID) == 0
 		if !isDue && err == nil {
 			isDue, err = s.forgetAbsentVersions(ctx, purge)
 		}
@@ -89,6 +94,22 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		s.erasePurges(ctx, project, due)
 	}
 	return cmp.Or(retryInterval, min(s.delays.tickInterval, maxRetryInterval))
+}
+
+// examineListed reacts, once for each revision of the fold, to the claims that have listed or unlisted versions of purge.
+func (s *Service) examineListed(purge catalog.Purge) error {
+	folded, err := s.readFolded(purge.Project)
+	previous, isExamined := s.examinedRevisions[purge.ID]
+	if err != nil || (isExamined && previous == folded.revision && (!purge.IsPrune || s.delays.hasSparedDigest(purge.ID))) {
+		return err
+	}
+	if _, _, err = s.examineSpared(purge); err == nil {
+		err = s.restoreListed(purge)
+	}
+	if err == nil {
+		s.examinedRevisions[purge.ID] = folded.revision
+	}
+	return err
 }
 
 func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due []catalog.Purge) {
@@ -202,11 +223,28 @@ func (a *erasureAttempt) checkExchanges(purge catalog.Purge) error {
 	hasOtherSubscriber := slices.ContainsFunc(a.catalog.ListSubscribers(a.project), func(subscriber catalog.Subscriber) bool { return isOther(subscriber.Device) })
 	switch {
 	case hasOtherSubscriber && !slices.ContainsFunc(a.projectDevices, isOther):
+		a.linkSubscribers(a.project, isOther)
 		return errors.New("it must first sync with a subscriber of the project other than the purge's author")
 	case hasOtherDevice && !slices.ContainsFunc(a.catalogDevices, isOther):
+		a.linkSubscribers(a.catalog.ProjectID(), isOther)
 		return errors.New("it must first sync with a device other than the purge's author")
 	}
 	return nil
+}
+
+// linkSubscribers links to some of the subscribers of project that accept selects, because the author may be this
+// device's only neighbor. The next attempt uses the links.
+func (a *erasureAttempt) linkSubscribers(project claim.ProjectID, accept func(claim.DeviceID) bool) {
+	if time.Since(a.linkTimes[project]) < min(a.delays.tickInterval, maxRetryInterval) {
+		return
+	}
+	subscribers := slices.DeleteFunc(slices.Clone(a.catalog.ListSubscribers(project)), func(subscriber catalog.Subscriber) bool { return !accept(subscriber.Device) })
+	rand.Shuffle(len(subscribers), func(i, j int) { subscribers[i], subscribers[j] = subscribers[j], subscribers[i] })
+	for _, subscriber := range subscribers[:min(len(subscribers), maxLinkedCount)] {
+		a.options.Engine.LinkDevices(project, subscriber.Device)
+	}
+	a.linkTimes[project] = time.Now()
+	a.tasks.RunAfter(linkDelay, a.erasureDue.Notify)
 }
 
 func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) error {
@@ -231,7 +269,7 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 
 func (s *Service) newErasure(purge catalog.Purge, isSpared map[completeness.Version]bool, check func() error) retention.Erasure {
 	return retention.Erasure{
-		Project: purge.Project, Purge: purge.ID, Check: check,
+		Project: purge.Project, Purge: purge.ID, Check: check, NeedsSweep: !purge.IsPrune,
 		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
 			return s.scanCovered(purge, func(page coveredVersions) error {
 				return visit(slices.DeleteFunc(page.unlisted, func(version retention.ErasedVersion) bool { return isSpared[version.Version] }))
@@ -241,18 +279,19 @@ func (s *Service) newErasure(purge catalog.Purge, isSpared map[completeness.Vers
 }
 
 // restoreListed undoes an earlier erasure of the purge if a late move has made one of its versions listed.
-func (a *erasureAttempt) restoreListed(purge catalog.Purge) error {
-	erasures, err := a.options.Retention.ListErasures(a.project)
+func (s *Service) restoreListed(purge catalog.Purge) error {
+	erasures, err := s.options.Retention.ListErasures(purge.Project)
 	if _, hasBegun := erasures[purge.ID]; !hasBegun || err != nil {
 		return err
 	}
-	return a.scanCovered(purge, func(page coveredVersions) error {
+	return s.scanCovered(purge, func(page coveredVersions) error {
 		for _, version := range page.listed {
-			if isErased, err := a.options.Retention.IsErased(a.project, version.Version, version.IsMove); err != nil {
+			if isErased, err := s.options.Retention.IsErased(purge.Project, version.Version, version.IsMove); err != nil {
 				return err
 			} else if isErased {
-				a.erasureDue.Notify()
-				return a.options.Retention.CancelErasure(a.tasks.Context(), a.project, purge.ID)
+				s.erasureDue.Notify()
+				delete(s.hasStoredVersions, purge.ID)
+				return s.options.Retention.CancelErasure(s.tasks.Context(), purge.Project, purge.ID)
 			}
 		}
 		return nil

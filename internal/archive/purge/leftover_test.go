@@ -7,14 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -148,4 +151,62 @@ func waitUntilErased(t *testing.T, content string, d *device) {
 		}
 		return nil
 	})
+}
+
+func TestDeletionIsReportedOnlyAfterASlowWriteOfADownload(t *testing.T) {
+	mesh, devices := startMesh(t, 2)
+	d, disk := mesh.addDevice(apitype.ModeFollow, false), faultfs.New()
+	d.Stop()
+	d.Node.WipeStore()
+	d.Node.Options.FS = disk
+	d.restart()
+	entry := devices[0].Node.PutFile(mesh.project, "a.jpg", []byte("a file of one chunk"))
+	id, root := devices[0].purgePath("film/a.jpg").ID, entry.Content.Root
+	syncAll(append(devices, d)...)
+	d.waitForState(id, apitype.PurgePending, "")
+	d.waitForRecordedMode()
+	isWriting := make(chan struct{})
+	delaySync := sync.OnceFunc(func() {
+		close(isWriting)
+		_ = timing.PollUntil(t.Context(), time.Millisecond, time.Millisecond, func() bool {
+			isErased, _ := d.Node.Retention().IsErasedTree(mesh.project, root)
+			return isErased
+		})
+		time.Sleep(1500 * time.Millisecond)
+	})
+	disk.SetInjector(func(operation faultfs.Operation) error {
+		if operation.Kind == faultfs.OperationSync && strings.HasSuffix(operation.Path, ".pack") {
+			delaySync()
+		}
+		return nil
+	})
+	testutil.RequireNoError(t, d.Node.Replication().FetchInBackground(t.Context(), mesh.project, completeness.Version{Root: root}))
+	<-isWriting
+	testutil.RequireNoError(t, d.Node.Purges().EndDelay(id))
+	d.waitForState(id, apitype.PurgeDeleted, "")
+	_, isStored, err := d.Node.Store().Stat(root.Ref)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, false, isStored)
+}
+
+func (d *device) waitForRecordedMode() {
+	d.t.Helper()
+	testutil.WaitUntil(d.t, func() error {
+		if !d.Node.Retention().HasRecordedMode(d.getProjectID()) {
+			return errors.New("the subscription mode is not recorded")
+		}
+		return nil
+	})
+}
+
+func TestPurgeErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := mesh.addDevice(apitype.ModeFollow, false)
+	writer := d.Node.Content().NewWriter(mesh.project)
+	_, err := writer.WriteFile(t.Context(), strings.NewReader(generateClip(1)[:60_000]))
+	testutil.RequireNoError(t, errors.Join(err, writer.Flush(t.Context())))
+	writer.Close()
+	devices[0].WriteFile("film/a.mov", generateClip(1))
+	finishPurge(devices[0].purgePath("film/a.mov").ID, d)
+	requireErased(generateClip(1), d)
 }

@@ -187,3 +187,15 @@ func requireStored(content string, devices ...*device) {
 }
 
 func generateClip(seed byte) string { return apitest.GenerateContent(seed, 80_000) }
+
+func (d *device) deletePath(path string) {
+	d.t.Helper()
+	_, err := d.Delete(d.t.Context(), path, client.DeleteOptions{Recursive: true})
+	testutil.RequireNoError(d.t, err)
+}
+
+func (d *device) movePath(source, destination string) {
+	d.t.Helper()
+	_, err := d.Move(d.t.Context(), source, destination)
+	testutil.RequireNoError(d.t, err)
+}

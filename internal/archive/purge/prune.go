@@ -3,6 +3,7 @@ package purge
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +22,9 @@ import (
 // historyEntry is a version or a delete of a file.
 type historyEntry struct {
 	fold.Operation
-	// successorCount counts the operations that name this one, and endTime is the latest write time among them and this one.
+	// successorCount counts the operations that name this one. endings has them, and the deletes of the moves that listed it.
 	successorCount int
-	endTime        int64
+	endings        []*fold.Head
 	// isPurged describes the state before this prune. isSelected means that the policy does not keep the version.
 	isPurged, isSelected bool
 	// hasSafeSuccessor is set once a later version that stays, or a later delete, has confirmed copies.
@@ -60,6 +61,11 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 		}
 		return nil
 	})
+	if err == nil {
+		var doubtfulCount int64
+		doubtfulCount, err = s.spareDoubtfulAges(ctx, project.ID, files, policy.Within)
+		selected.plan.SparedCount += doubtfulCount
+	}
 	// The last operations of a file usually have their copies, so the other kept versions are rarely read.
 	for _, asksLast := range []bool{true, false} {
 		if err == nil {
@@ -78,13 +84,17 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 func readPrunedFile(source namespace.FileHistory) *prunedFile {
 	view, file := source.View, &prunedFile{path: source.Path, permanode: source.Permanode, entriesByClaim: map[blob.Ref]*historyEntry{}}
 	for _, operation := range view.ListOperations(file.permanode, claim.KeyContent) {
-		entry := &historyEntry{Operation: operation, endTime: operation.WriteTime, isPurged: view.IsPurged(file.permanode, claim.KeyContent, &operation.Head)}
+		entry := &historyEntry{Operation: operation, isPurged: view.IsPurged(file.permanode, claim.KeyContent, &operation.Head)}
 		file.entries, file.entriesByClaim[entry.Claim] = append(file.entries, entry), entry
 	}
+	moveDeletes := listMoveDeletes(view, file.permanode)
 	for _, entry := range file.entries {
+		if entry.Value != nil {
+			entry.endings = append(entry.endings, moveDeletes[entry.Content().Root]...)
+		}
 		for _, predecessor := range file.listPredecessors(entry) {
 			predecessor.successorCount++
-			predecessor.endTime = max(predecessor.endTime, entry.WriteTime)
+			predecessor.endings = append(predecessor.endings, &entry.Head)
 		}
 	}
 	slices.SortFunc(file.entries, func(a, b *historyEntry) int {
@@ -96,6 +106,29 @@ func readPrunedFile(source namespace.FileHistory) *prunedFile {
 		}
 	}
 	return file
+}
+
+// listMoveDeletes returns, by tree, the deletes of a file that was listed only because a move had seen that tree.
+func listMoveDeletes(view *fold.View, permanode blob.Ref) map[tree.Root][]*fold.Head {
+	moves := view.ListOperations(permanode, claim.KeyMovedContent)
+	if len(moves) == 0 {
+		return nil
+	}
+	hasSeenContent, deletes := map[blob.Ref]bool{}, map[tree.Root][]*fold.Head{}
+	for _, operation := range view.ListOperations(permanode, claim.KeyContent) {
+		hasSeenContent[operation.Claim] = len(operation.Supersedes) > 0
+	}
+	for _, operation := range moves {
+		if operation.Value != nil || hasSeenContent[operation.Claim] {
+			continue
+		}
+		for _, ref := range operation.Supersedes {
+			if move, _ := view.GetOperation(permanode, claim.KeyMovedContent, ref); move.Value != nil {
+				deletes[move.Content().Root] = append(deletes[move.Content().Root], &operation.Head)
+			}
+		}
+	}
+	return deletes
 }
 
 func (f *prunedFile) listPredecessors(entry *historyEntry) (predecessors []*historyEntry) {
@@ -117,7 +150,8 @@ func (f *prunedFile) selectVersions(view *fold.View, policy Policy, now time.Tim
 		}
 		current := lifetime{writeTime: time.Unix(0, entry.WriteTime)}
 		if entry.successorCount > 0 && !view.IsListedVersion(f.permanode, entry.Claim, entry.Content().Root) {
-			current.endTime = time.Unix(0, entry.endTime)
+			last := slices.MaxFunc(entry.endings, func(a, b *fold.Head) int { return cmp.Compare(a.WriteTime, b.WriteTime) })
+			current.endTime = time.Unix(0, max(entry.WriteTime, last.WriteTime))
 		}
 		versions, lifetimes = append(versions, entry), append(lifetimes, current)
 	}
@@ -139,8 +173,13 @@ func (f *prunedFile) selectVersions(view *fold.View, policy Policy, now time.Tim
 
 // confirmSuccessors counts the copies of the operations that stay: with asksLast those without a successor, and otherwise the others.
 func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID, files []*prunedFile, asksLast, needsVerification bool) error {
-	var versions []copies.Version
-	var markSafe []func()
+	type successor struct {
+		file     *prunedFile
+		entry    *historyEntry
+		versions []copies.Version
+	}
+	var successors []successor
+	isShort, finder := map[copies.Version]bool{}, destinationFinder{Service: s, project: project, commands: map[commandKey]map[tree.Root][]copies.Version{}}
 	for _, file := range files {
 		if !slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected && !entry.hasSafeSuccessor }) {
 			continue
@@ -149,18 +188,25 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 			if entry.isSelected || entry.isPurged || entry.hasSafeSuccessor || (entry.successorCount == 0) != asksLast {
 				continue
 			}
-			version := copies.Version{Claim: entry.Claim, Permanode: file.permanode, Root: tree.GetEmptyRoot()}
-			if entry.Value != nil {
-				version.Root = entry.Content().Root
+			versions, err := finder.listSuccessorVersions(file, entry)
+			if err != nil {
+				return err
 			}
-			versions, markSafe = append(versions, version), append(markSafe, func() { file.markAncestors(entry) })
+			successors = append(successors, successor{file, entry, versions})
+			for _, version := range versions {
+				isShort[version] = true
+			}
 		}
 	}
-	target := s.countRequiredCopies(project)
+	versions, target := slices.Collect(maps.Keys(isShort)), s.countRequiredCopies(project)
+	slices.SortFunc(versions, func(a, b copies.Version) int { return a.Claim.Compare(b.Claim) }) // A query reads each claim once.
 	counts, err := s.options.Copies.CountHolders(ctx, project, versions, target, needsVerification)
 	for index, count := range counts {
-		if count >= target {
-			markSafe[index]()
+		isShort[versions[index]] = count < target
+	}
+	for _, item := range successors {
+		if !slices.ContainsFunc(item.versions, func(version copies.Version) bool { return isShort[version] }) {
+			item.file.markAncestors(item.entry)
 		}
 	}
 	return err

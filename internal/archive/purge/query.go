@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -152,20 +153,25 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 }
 
 // askDevice returns an answer for each purge of request, or none.
-func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request queryRequest) (answers []deviceAnswer) {
+func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request queryRequest) []deviceAnswer {
 	if len(request.Purges) == 0 {
 		return nil
 	}
 	if device == s.options.Self {
 		return s.answerQuery(ctx, request)
 	}
+	return callDevice[deviceAnswer](ctx, s.options.Transport, device, serviceName, request, len(request.Purges))
+}
+
+// callDevice returns the answerCount answers of device to request, or nil after any failure.
+func callDevice[Answer any, Request queryRequest | ageRequest](ctx context.Context, links *transport.Transport, device claim.DeviceID, service string, request Request, answerCount int) (answers []Answer) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	data, err := json.Marshal(request)
 	if err == nil {
-		data, err = s.options.Transport.Call(ctx, device, serviceName, data)
+		data, err = links.Call(ctx, device, service, data)
 	}
-	if err != nil || json.Unmarshal(data, &answers) != nil || len(answers) != len(request.Purges) {
+	if err != nil || json.Unmarshal(data, &answers) != nil || len(answers) != answerCount {
 		return nil
 	}
 	return answers

@@ -17,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // listCatalogPurges returns the purges of a project, or of all for the zero id, newest first.
@@ -54,7 +53,7 @@ func (s *Service) QueryPurges(ctx context.Context) (apitype.PurgeList, error) {
 	err := s.addDevices(ctx, purges, described, false)
 	for index := 0; index < len(purges) && err == nil; index++ {
 		if state := described[index].State; !purges[index].IsPrune && (state.IsUnfinished() || state == apitype.PurgeDeleted) {
-			described[index].Survivors, err = s.listSurvivors(ctx, purges[index], state.IsUnfinished())
+			described[index].Survivors, err = s.listSurvivors(ctx, purges[index])
 		}
 	}
 	return apitype.PurgeList{Purges: described}, err
@@ -87,15 +86,18 @@ type progressReader struct {
 type projectProgress struct {
 	foldedPurges
 	erasures map[blob.Ref][]byte
-	err      error
+	// isRepeated is set if erased bytes may have been stored again.
+	isRepeated bool
+	err        error
 }
 
 func (r *progressReader) loadProject(project claim.ProjectID) projectProgress {
 	loaded, isLoaded := r.projects[project]
 	if !isLoaded {
+		_, isRepeated := r.repeatedProjects.Load(project)
 		folded, foldErr := r.readFolded(project)
 		erasures, err := r.options.Retention.ListErasures(project)
-		if loaded = (projectProgress{foldedPurges: folded, erasures: erasures, err: errors.Join(foldErr, err)}); r.projects == nil {
+		if loaded = (projectProgress{foldedPurges: folded, erasures: erasures, isRepeated: isRepeated, err: errors.Join(foldErr, err)}); r.projects == nil {
 			r.projects = map[claim.ProjectID]projectProgress{}
 		}
 		r.projects[project] = loaded
@@ -121,7 +123,7 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 		progress.Reason = project.err.Error()
 	case !project.hasAllLists(purge):
 		progress.Reason = "the list of its versions has not arrived"
-	case bytes.Equal(project.erasures[purge.ID], project.revision[:]):
+	case bytes.Equal(project.erasures[purge.ID], project.revision[:]) && !project.isRepeated:
 		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted}
 		if folders := r.folders.Load(); folders != nil && !purge.IsPrune && (*folders).HasStalledFolder(purge.Project) {
 			progress.Reason = `a blocked or paused folder may still have the files; see "pmesh folder list" there`
@@ -134,43 +136,46 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 	return progress
 }
 
-// listSurvivors returns the listed files that the purge names, and those at or below its path that have purged bytes or, with
-// includesPath, any bytes. It returns what it can for a project that is catching up.
-func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge, includesPath bool) (_ []string, err error) {
-	// The purge of a conflict copy is meant to leave its file listed.
-	_, name := slashpath.Split(purge.Path)
-	_, isOneSide := fold.ParseConflictName(name)
-	isPurgedTree := map[tree.Root]bool{}
+// listSurvivors returns the listed and deleted files that have an unpurged version, among those that the purge names and
+// those at or below its path. It returns what it can for a project that is catching up.
+func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []string, err error) {
 	project, _ := s.catalog.GetProject(purge.Project)
 	paths := map[string]bool{}
-	addPath := func(path string) error {
+	addFile := func(file namespace.FileHistory) error {
 		if len(paths) == apitype.MaxListedPurgeItems {
 			return fs.SkipAll
 		}
-		paths[slashpath.Join(project.Name, path)] = true
+		if !isSparedIgnoreFile(purge.Path, file.Path) && hasUnpurgedVersion(file) {
+			paths[slashpath.Join(project.Name, file.Path)] = true
+		}
 		return nil
 	}
+	// The purge of a conflict copy is meant to leave its file listed.
+	_, name := slashpath.Split(purge.Path)
+	_, isOneSide := fold.ParseConflictName(name)
 	err = s.listing.WaitUntilReady(ctx, purge.Project)
-	for index := 0; index < len(purge.Lists) && err == nil; index++ {
+	for index := 0; index < len(purge.Lists) && !isOneSide && err == nil; index++ {
 		err = s.readListedFiles(purge, purge.Lists[index], func(view *fold.View, file claim.PurgedFile) {
-			for _, version := range listCovered(view, file, false) {
-				isPurgedTree[version.Root] = !version.Root.IsEmpty()
-			}
-			if path, isListed := view.GetPath(file.Permanode); isListed && !isOneSide {
-				_ = addPath(path) // It fails only at the limit.
-			}
+			path, _ := view.GetPath(file.Permanode)
+			_ = addFile(namespace.FileHistory{View: view, Path: path, Permanode: file.Permanode}) // It fails only at the limit.
 		})
 	}
 	if err == nil {
-		err = s.options.Namespace.Walk(ctx, purge.Project, purge.Path, func(entry namespace.Entry) error {
-			if entry.Type == apitype.TypeDirectory || isSparedIgnoreFile(purge.Path, entry.Path) || (!includesPath && !isPurgedTree[entry.Content.Root]) {
-				return nil
-			}
-			return addPath(entry.Path)
-		})
+		err = s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path, addFile)
 	}
-	if errcode.Classify(err) != errcode.Internal {
+	if errors.Is(err, fs.SkipAll) || errcode.Classify(err) != errcode.Internal {
 		err = nil
 	}
 	return slices.Sorted(maps.Keys(paths)), err
+}
+
+func hasUnpurgedVersion(file namespace.FileHistory) bool {
+	for _, key := range listVersionKeys() {
+		for head := range file.View.ScanHistory(file.Permanode, key) {
+			if head.Value != nil && !file.View.IsPurged(file.Permanode, key, &head) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
@@ -36,7 +37,9 @@ type selection struct {
 	files   []claim.PurgedFile
 	// versions omits the moves.
 	versions []completeness.Version
-	plan     apitype.PurgePlan
+	// bundles has the distinct bundles among the versions of a purge that is no prune.
+	bundles map[claim.BundleInfo]bool
+	plan    apitype.PurgePlan
 }
 
 // startSelection refuses a purge that could not be written, and fetches the claims that the neighbors have.
@@ -50,7 +53,7 @@ func (s *Service) startSelection(ctx context.Context, project catalog.Project, p
 		return nil, err
 	}
 	s.syncProjects(ctx, s.catalog.ProjectID(), project.ID)
-	return &selection{Service: s, project: project, order: order, plan: apitype.PurgePlan{
+	return &selection{Service: s, project: project, order: order, bundles: map[claim.BundleInfo]bool{}, plan: apitype.PurgePlan{
 		Versions: []apitype.PurgedVersion{}, SameBytes: []apitype.PurgedVersion{}, DelaySeconds: s.options.Delay.Seconds(),
 	}}, s.listing.updateProject(ctx, project.ID)
 }
@@ -68,7 +71,7 @@ func (s *Service) syncProjects(ctx context.Context, projects ...claim.ProjectID)
 func (s *Service) PurgePath(ctx context.Context, project catalog.Project, path string, isConfirmed bool) (apitype.PurgePlan, error) {
 	selected, err := s.startSelection(ctx, project, path, false, isConfirmed)
 	if err == nil {
-		err = s.options.Namespace.WalkFileHistories(ctx, project.ID, path, selected.addWholeFile)
+		err = s.options.Namespace.WalkPurgedHistories(ctx, project.ID, path, selected.addWholeFile)
 	}
 	if err != nil {
 		return apitype.PurgePlan{}, err
@@ -119,6 +122,9 @@ func (s *selection) addVersion(path string, permanode blob.Ref, head *fold.Head,
 	}
 	s.addClaim(permanode, head.Claim)
 	s.versions = append(s.versions, newVersion(permanode, head))
+	if value := head.Content(); value.IsBundle() && !s.order.IsPrune {
+		s.bundles[value.Bundle] = true
+	}
 	size := head.Content().GetSize()
 	s.plan.ByteCount += min(size, math.MaxInt64-s.plan.ByteCount) // A claim can state any size for a bundle.
 	if len(s.plan.Versions) < apitype.MaxListedPurgeItems {
@@ -142,7 +148,18 @@ func (s *selection) finishPlan(ctx context.Context, isConfirmed bool) (_ apitype
 	return s.plan, err
 }
 
-// findSameBytes reads all claims of the subscribed projects.
+// listMemberRoots returns the trees of the files in a bundle that are not empty, or none if its manifest is not stored.
+func (s *selection) listMemberRoots(info claim.BundleInfo) (roots []tree.Root) {
+	manifest, _ := bundle.ReadManifest(s.options.Content.OpenPartialTree, info)
+	for _, member := range manifest {
+		if !member.IsDirectory && !member.Content.Root.IsEmpty() {
+			roots = append(roots, member.Content.Root)
+		}
+	}
+	return roots
+}
+
+// findSameBytes reads all claims of the subscribed projects and, except for a prune, the manifests of their bundles.
 func (s *selection) findSameBytes(ctx context.Context) error {
 	// The value is the zero ref if several files have the tree.
 	permanodesByRoot, isSelected := map[tree.Root]blob.Ref{}, make(map[completeness.Version]bool, len(s.versions))
@@ -154,12 +171,30 @@ func (s *selection) findSameBytes(ctx context.Context) error {
 		}
 		isSelected[version] = true
 	}
+	for info := range s.bundles {
+		for _, root := range s.listMemberRoots(info) {
+			permanodesByRoot[root] = blob.Ref{}
+		}
+	}
+	isSelectedRoot := func(root tree.Root) bool {
+		_, isKnown := permanodesByRoot[root]
+		return isKnown
+	}
 	for _, project := range s.catalog.ListSubscribedProjects() {
 		err := s.fold.Read(project.ID, func(view *fold.View) error {
 			_, err := s.options.Content.ScanClaims(ctx, project.ID, func(source *claim.Claim) error {
+				hasEqualMember := map[blob.Ref]bool{}
+				for _, operation := range source.Operations {
+					if operation.Key != claim.KeyContent || s.order.IsPrune {
+						continue
+					}
+					if value, _ := claim.DecodeContent(operation.Value); value.IsBundle() { // A delete is no bundle.
+						hasEqualMember[operation.Permanode] = slices.ContainsFunc(s.listMemberRoots(value.Bundle), isSelectedRoot)
+					}
+				}
 				for _, reference := range source.ListReferences() {
-					permanode, isEqual := permanodesByRoot[reference.Root]
-					if isEqual && !reference.IsMove && permanode != reference.Permanode && !isSelected[completeness.NewVersion(source, reference)] &&
+					isEqual := hasEqualMember[reference.Permanode] || (isSelectedRoot(reference.Root) && permanodesByRoot[reference.Root] != reference.Permanode)
+					if isEqual && !reference.IsMove && !isSelected[completeness.NewVersion(source, reference)] &&
 						!view.IsVersionPurged(reference.Permanode, source.Ref) {
 						s.addSameBytes(project.Name, view, source, reference)
 					}

@@ -72,6 +72,10 @@ type Service struct {
 	changed, erasureDue workqueue.Signal
 	// hasStoredVersions has the pending purges that forgetAbsentVersions has examined. Only runEraser uses it.
 	hasStoredVersions map[blob.Ref]bool
+	// examinedRevisions has the revision of the fold at which examineListed last saw each purge. Only runEraser uses it.
+	examinedRevisions map[blob.Ref]blob.Ref
+	// linkTimes has the time of the last linkSubscribers for each project. Only runEraser uses it.
+	linkTimes map[claim.ProjectID]time.Time
 	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
 	// folders is nil until SetFolders.
@@ -88,6 +92,7 @@ func Start(options Options) *Service {
 		options: options, listing: options.Listing, catalog: options.Listing.options.Catalog, fold: options.Listing.options.Fold,
 		delays: loadDelayTable(options.Directory, options.Delay, options.Logger), tasks: workqueue.NewGroup(),
 		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
+		examinedRevisions: map[blob.Ref]blob.Ref{}, linkTimes: map[claim.ProjectID]time.Time{},
 	}
 	startTasks := sync.OnceFunc(func() {
 		options.Content.SetWrittenTreeHandler(s.repeatErasures)
@@ -101,6 +106,7 @@ func Start(options Options) *Service {
 		}
 	}
 	options.Transport.HandleCalls(serviceName, s.handleCall)
+	options.Transport.HandleCalls(ageServiceName, s.handleAgeCall)
 	s.catalog.AddChangeHandler(handleChange)
 	handleChange(nil)
 	return s

@@ -105,3 +105,22 @@ func TestErasureKeepsTheStoredBytesOfAnEvictedEqualFile(t *testing.T) {
 		testutil.RequireEqual(t, expected, d.ReadFile(fmt.Sprint("film/footage/", index)))
 	}
 }
+
+func TestListNamesConcurrentSavesThatArriveAfterTheDeletion(t *testing.T) {
+	_, devices := startMesh(t, 3)
+	d, laptop := devices[0], devices[2]
+	d.WriteFile("film/x/edited", generateClip(1))
+	syncAll(devices...)
+	d.Stop()
+	devices[1].Stop()
+	laptop.WriteFile("film/x/added", generateClip(2))
+	laptop.WriteFile("film/x/edited", generateClip(3))
+	laptop.deletePath("film/x/edited")
+	laptop.Stop()
+	d.restart()
+	devices[1].restart()
+	finishPurge(d.purgePath("film/x").ID, d)
+	laptop.restart()
+	syncAll(devices...)
+	testutil.RequireEqual(t, []string{"film/x/added", "film/x/edited"}, d.getLastPurge().Survivors)
+}

@@ -153,17 +153,21 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 	}
 }
 
-// markClaims marks every version of a project, whatever its class.
+// markClaims marks every unerased version of a project, whatever its class.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	lostCount, err := c.tracker.ScanClaims(ctx, project, func(source *claim.Claim) (err error) {
-		unreadableCount := c.unreadableCount.Load()
-		for references := source.ListReferences(); len(references) > 0 && err == nil; references = references[1:] {
-			err = c.markTrees(ctx, references[0].Root)
-		}
+		unreadableCount, isMarked := c.unreadableCount.Load(), map[tree.Root]bool{}
+		err = visitReferences(source, func(item fileVersion) error {
+			if isErased, err := c.policy.IsErased(project, item.Version, item.isMove); isErased || err != nil {
+				return err
+			}
+			isMarked[item.Root] = true
+			return c.markTrees(ctx, item.Root)
+		})
 		if err != nil || c.unreadableCount.Load() == unreadableCount {
 			return err
 		}
-		return c.markMembers(ctx, source)
+		return c.markMembers(ctx, source, isMarked)
 	})
 	if lostCount > 0 {
 		return errcode.CatchingUp.Errorf("%d damaged claims of project %s have to be fetched again", lostCount, project)
@@ -171,16 +175,18 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 	return err
 }
 
-// markMembers marks the manifest of each bundle in source and the members that it lists. They are fetched
+// markMembers marks the manifest of each marked bundle in source and the members that it lists. They are fetched
 // independently of the tree nodes that connect them to the claim.
-func (c *collection) markMembers(ctx context.Context, source *claim.Claim) error {
+func (c *collection) markMembers(ctx context.Context, source *claim.Claim, isMarked map[tree.Root]bool) error {
 	var roots []tree.Root
 	for _, operation := range source.Operations {
 		if !operation.Key.HasContentValue() {
 			continue
 		}
 		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.
-		roots = append(roots, listBundleTrees(c.tracker, value.Bundle)...)
+		if isMarked[value.Root] {
+			roots = append(roots, listBundleTrees(c.tracker, value.Bundle)...)
+		}
 	}
 	return c.markTrees(ctx, roots...)
 }

@@ -137,7 +137,7 @@ func (e *eviction) removeClaims(ctx context.Context) error {
 		IsConfirmed:  func(ref blob.Ref) (bool, error) { return e.claims.containsVersion(newClaimKey(ref)) },
 		IsSubscribed: func() bool { return s.getMode(e.project) != catalog.ModeNone },
 		DeleteRows: func(batch *pebble.Batch) error {
-			return errors.Join(s.Policy.options.Fold.DeleteProject(batch, e.project), deleteRows(batch, e.project, tableEvicted, tableEvictedRoots, tableReadTimes, tableErasures))
+			return errors.Join(s.Policy.options.Fold.DeleteProject(batch, e.project), deleteRows(batch, e.project, tableEvicted, tableEvictedRoots, tableReadTimes, tableErasures, tableArrivalTimes))
 		},
 	})
 }

@@ -10,7 +10,7 @@ import (
 func TestEvictedFileIsNotConfirmedThroughAnEqualFileOfItsClaim(t *testing.T) {
 	devices := startMesh(t, 2, 0, 1, nil)
 	clip := apitest.GenerateContent(1, 50_000)
-	devices[0].importFiles("film", "masters/clip", clip, "scratch/clip", clip)
+	devices[0].ImportFiles("film", "masters/clip", clip, "scratch/clip", clip)
 	testutil.RequireEqual(t, devices[0].getEntry("film/masters/clip").Claim, devices[0].getEntry("film/scratch/clip").Claim)
 	syncAll(devices)
 	testutil.RequireNoError(t, devices[0].evict("film/masters"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -38,8 +39,9 @@ const (
 const (
 	// erasureBatchSize bounds the versions of one transaction, which delays the indexing of claims.
 	erasureBatchSize = 128
-	// abortedDownloadDelay lets the writes of an aborted download reach the index.
-	abortedDownloadDelay = time.Second
+	// An attempt to erase fails if the downloads of a page of its versions are still writing after writeTimeout.
+	writeTimeout      = 30 * time.Second
+	writePollInterval = 10 * time.Millisecond
 )
 
 // ErasedVersion is a version that a purge covers.
@@ -57,6 +59,8 @@ type Erasure struct {
 	ScanVersions func(visit func([]ErasedVersion) error) error
 	// Check returns an error once nothing more may be deleted. It also runs under the store's commit lock, before each removal.
 	Check func() error
+	// NeedsSweep makes the erasure examine the whole store if a node of its trees is absent, because no other way leads to the chunks below it.
+	NeedsSweep bool
 }
 
 func encodeErasureKey(project claim.ProjectID, kind byte, suffix []byte) []byte {
@@ -154,6 +158,9 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		}
 		return s.walkNewBlobs(ctx, visited, roots, func(blobs []completeness.Version) error {
 			_, err := candidates.addVersions(blobs...)
+			if erasure.NeedsSweep && err == nil {
+				err = s.requestSweepIfAbsent(listRoots(blobs))
+			}
 			return err
 		})
 	})
@@ -161,9 +168,6 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		return err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
-		return err
-	}
-	if err := s.collector.freeOrphans(ctx, s.options.CheckClaims); err != nil {
 		return err
 	}
 	return indexrow.DeletePrefix(s.index, candidates.prefix)
@@ -209,7 +213,18 @@ func (s *Service) releaseErased(ctx context.Context, erasure Erasure, versions [
 			return err
 		}
 	}
-	return s.releaseErasedTrees(ctx, erasure.Project, listErasedRoots(versions))
+	aborted, err := s.releaseErasedTrees(ctx, erasure.Project, listErasedRoots(versions))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	for _, root := range aborted {
+		if err := timing.PollUntil(ctx, writePollInterval, writePollInterval, func() bool { return !s.options.Downloads.IsWriting(erasure.Project, root) }); err != nil {
+			return fmt.Errorf("a download of tree %s is still writing: %w", root.Ref, err)
+		}
+	}
+	return nil
 }
 
 func listErasedRoots(versions []ErasedVersion) []tree.Root {
@@ -249,14 +264,15 @@ func (s *Service) checkNotListed(project claim.ProjectID, versions []ErasedVersi
 	})
 }
 
-// releaseErasedTrees ends the download and the pool's hold of each of roots that no version has any more.
-func (s *Service) releaseErasedTrees(ctx context.Context, project claim.ProjectID, roots []tree.Root) error {
+// releaseErasedTrees ends the download and the pool's hold of each of roots that no version has any more. It returns those
+// that had a download.
+func (s *Service) releaseErasedTrees(ctx context.Context, project claim.ProjectID, roots []tree.Root) (aborted []tree.Root, err error) {
 	s.poolMutex.Lock()
 	defer s.poolMutex.Unlock()
-	ended, hasAborted := s.newRecordWriter(project, actionReleasePooled), false
+	ended, downloads := s.newRecordWriter(project, actionReleasePooled), s.options.Downloads
 	for _, root := range roots {
 		isPooled, err := s.IsPooled(project, root)
-		isDownloading, isReferenced := s.options.Downloads.GetDownloadState(project, root) != fetch.DownloadNone, true
+		isDownloading, isReferenced := downloads.GetDownloadState(project, root) != fetch.DownloadNone || downloads.IsWriting(project, root), true
 		if (isPooled || isDownloading) && err == nil {
 			isReferenced, err = s.tracker.IsReferenced(project, root)
 		}
@@ -264,21 +280,21 @@ func (s *Service) releaseErasedTrees(ctx context.Context, project claim.ProjectI
 			err = ended.addVersion(ctx, completeness.Version{Root: root})
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if isDownloading && !isReferenced {
-			s.options.Downloads.AbortDownload(project, root)
-			hasAborted = true
+			downloads.AbortDownload(project, root)
+			aborted = append(aborted, root)
 		}
 	}
-	if err := ended.flushVersions(ctx); err != nil || !hasAborted {
-		return err
-	}
-	return timing.Sleep(ctx, abortedDownloadDelay)
+	return aborted, ended.flushVersions(ctx)
 }
 
-// FinishErasures rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
+// FinishErasures frees any orphans, rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
 func (s *Service) FinishErasures(ctx context.Context, project claim.ProjectID, purges []blob.Ref, revision []byte, announce func() error) error {
+	if err := s.collector.freeOrphans(ctx, s.options.CheckClaims); err != nil {
+		return err
+	}
 	report, err := s.store.CompactAll(ctx)
 	if report.FreedBytes > 0 {
 		s.options.Downloads.RetryAfterFreeing()

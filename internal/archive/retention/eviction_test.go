@@ -46,7 +46,7 @@ func TestRenameDoesNotEndAnEviction(t *testing.T) {
 func TestSavingAnUnchangedTreeEndsItsEviction(t *testing.T) {
 	devices := startMesh(t, 3, 0, 2, nil)
 	for range 2 {
-		_, err := devices[0].PutTree(t.Context(), "film/card", createArchive(t, "clip", "footage"))
+		_, err := devices[0].PutTree(t.Context(), "film/card", apitest.CreateArchive(t, "clip", "footage"))
 		testutil.RequireNoError(t, err)
 		syncAll(devices)
 		devices[0].expectCopies("film/card", 3)
@@ -203,9 +203,9 @@ func TestCacheFreesTheLeastRecentlyReadFiles(t *testing.T) {
 // A device that has only the earlier claim would lose the file to a delete that the put had overridden.
 func TestUnchangedFileCountsOnlyWhereItsNewClaimIs(t *testing.T) {
 	devices := startMesh(t, 2, 0, 2, nil)
-	_, err := devices[0].PutTree(t.Context(), "film/card", createArchive(t, "clip", "footage"))
+	_, err := devices[0].PutTree(t.Context(), "film/card", apitest.CreateArchive(t, "clip", "footage"))
 	testutil.RequireNoError(t, err)
-	result, err := devices[0].ImportTree(t.Context(), "film/card", createArchive(t, "clip", "footage"), client.ImportOptions{ListsVersions: true})
+	result, err := devices[0].ImportTree(t.Context(), "film/card", apitest.CreateArchive(t, "clip", "footage"), client.ImportOptions{ListsVersions: true})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, result.Claim, result.Versions[0].Claim)
 	syncAll(devices)

@@ -16,6 +16,7 @@ import (
 
 // The index tables. Except in tableVersionSets, every key continues with the project's prefix.
 const (
+	tableArrivalTimes = 0x1f // claim -> Unix time in nanoseconds at which this device first indexed it. No index owner clears it.
 	tableEvictedRoots = 0x24 // root -> ; the evictions of storage format 1, until they are converted
 	tableDropped      = 0x25 // -> project id
 	tableEvicted      = 0x2a // version key, or the move key of an evicted version ->

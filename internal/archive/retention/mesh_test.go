@@ -1,12 +1,8 @@
 package retention_test
 
 import (
-	"archive/tar"
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -151,24 +147,4 @@ func expectRefusal(t *testing.T, actual error, expectedReason string) {
 	if !errors.Is(actual, errcode.Conflict) || !strings.Contains(actual.Error(), expectedReason) {
 		t.Fatalf("expected a refusal with %q, actual %v", expectedReason, actual)
 	}
-}
-
-// createArchive returns a tar stream of files, which are given as pairs of a name and a content.
-func createArchive(t *testing.T, namesAndContents ...string) io.Reader {
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	for file := range slices.Chunk(namesAndContents, 2) {
-		headerErr := writer.WriteHeader(&tar.Header{Name: file[0], Size: int64(len(file[1])), Mode: 0o644, ModTime: time.Unix(1e9, 0)})
-		_, err := io.WriteString(writer, file[1])
-		testutil.RequireNoError(t, errors.Join(headerErr, err))
-	}
-	testutil.RequireNoError(t, writer.Close())
-	return &archive
-}
-
-// importFiles saves the files of createArchive below path, with one request.
-func (d *device) importFiles(path string, namesAndContents ...string) {
-	d.t.Helper()
-	_, err := d.PutTree(d.t.Context(), path, createArchive(d.t, namesAndContents...))
-	testutil.RequireNoError(d.t, err)
 }

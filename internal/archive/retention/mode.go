@@ -7,6 +7,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 // RecordSubscriptions brings the records in line with the subscription modes. Call it at the start and after each
@@ -31,20 +32,13 @@ func (s *Service) RecordSubscriptions(ctx context.Context) (err error) {
 func (s *Service) startCaching(ctx context.Context, project claim.ProjectID) error {
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
-	subscriptionVersion, required := s.options.Catalog.CredentialsVersion(), s.newRecordWriter(project, actionRequire)
-	c, err := s.newClassifier(project)
-	if err != nil {
-		return err
-	}
-	err = s.scanStoredVersions(ctx, project, func(item fileVersion) error {
-		if result, err := c.classifyVersion(item.Version, item.isMove); result.isEvicted || result.getClass() == ClassRequired || err != nil {
-			return err
+	subscriptionVersion := s.options.Catalog.CredentialsVersion()
+	err := s.requireStoredVersions(ctx, project, func(version completeness.Version, result holding) (bool, error) {
+		if result.isEvicted || result.getClass() == ClassRequired {
+			return false, nil
 		}
-		return required.addVersion(ctx, item.Version)
+		return s.tracker.IsComplete(project, version.Root) // A partial download is no copy, and a follower need not finish it.
 	})
-	if err == nil {
-		err = required.flushVersions(ctx)
-	}
 	// The device may have been a keeper again during the scan. That change of the catalog causes another call.
 	if err != nil || s.options.Catalog.CredentialsVersion() != subscriptionVersion || s.getMode(project) != catalog.ModeFollow {
 		return err
@@ -52,15 +46,38 @@ func (s *Service) startCaching(ctx context.Context, project claim.ProjectID) err
 	return s.writeRecord(ctx, record{action: actionStartCaching, project: project})
 }
 
+// requireStoredVersions applies actionRequire to the stored versions that isSelected accepts.
+func (f *FetchPlanner) requireStoredVersions(ctx context.Context, project claim.ProjectID, isSelected func(completeness.Version, holding) (bool, error)) error {
+	c, err := f.newClassifier(project)
+	if err != nil {
+		return err
+	}
+	required := f.newRecordWriter(project, actionRequire)
+	err = f.scanStoredVersions(ctx, project, func(item fileVersion) error {
+		result, err := c.classifyVersion(item.Version, item.isMove)
+		if err != nil {
+			return err
+		}
+		if isRequired, err := isSelected(item.Version, result); !isRequired || err != nil {
+			return err
+		}
+		return required.addVersion(ctx, item.Version)
+	})
+	if err != nil {
+		return err
+	}
+	return required.flushVersions(ctx)
+}
+
 // scanStoredVersions visits the versions whose root blob is stored, which are the complete and the partly downloaded ones.
-func (s *Service) scanStoredVersions(ctx context.Context, project claim.ProjectID, visit func(fileVersion) error) error {
+func (f *FetchPlanner) scanStoredVersions(ctx context.Context, project claim.ProjectID, visit func(fileVersion) error) error {
 	var page []fileVersion
 	visitPage := func() error {
 		refs := make([]blob.Ref, len(page))
 		for index, item := range page {
 			refs[index] = item.Root.Ref
 		}
-		located, err := s.store.LocateBlobs(refs)
+		located, err := f.options.Store.LocateBlobs(refs)
 		for index := 0; index < len(located) && err == nil; index++ {
 			if located[index].IsPresent() {
 				err = visit(page[index])
@@ -69,7 +86,7 @@ func (s *Service) scanStoredVersions(ctx context.Context, project claim.ProjectI
 		page = page[:0]
 		return err
 	}
-	err := s.scanVersions(ctx, project, func(item fileVersion) error {
+	err := f.scanVersions(ctx, project, func(item fileVersion) error {
 		if !item.isMove && !item.Root.IsEmpty() {
 			page = append(page, item)
 		}

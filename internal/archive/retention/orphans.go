@@ -2,9 +2,14 @@ package retention
 
 import (
 	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // orphanKey is present from an eviction or a host's release until the next sweep of the store. Those remove parents first, so an
@@ -20,4 +25,13 @@ func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Co
 		err = c.freeUnclaimed(ctx, checkClaims)
 	}
 	return err
+}
+
+// requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
+func (s *Service) requestSweepIfAbsent(blobs []tree.Root) error {
+	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
+	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
+		return err
+	}
+	return s.index.Set(orphanKey, nil, pebble.NoSync)
 }

@@ -151,7 +151,7 @@ func (d *device) reclaimCache() {
 func TestMembersOfABundleThatAFollowerReadsAreCached(t *testing.T) {
 	devices, member := startMesh(t, 1, 1, 1, nil), apitest.GenerateContent(1, 1<<20)
 	keeper, follower := devices[0], devices[1]
-	_, err := keeper.ImportTree(t.Context(), "film/cut.fcpbundle", createArchive(t, "read", member, "unread", apitest.GenerateContent(2, 1<<20)), client.ImportOptions{})
+	_, err := keeper.ImportTree(t.Context(), "film/cut.fcpbundle", apitest.CreateArchive(t, "read", member, "unread", apitest.GenerateContent(2, 1<<20)), client.ImportOptions{})
 	testutil.RequireNoError(t, err)
 	syncAll(devices)
 	follower.ReadFile("film/cut.fcpbundle/read")
@@ -180,7 +180,7 @@ func TestPinOfMoreFilesThanAWatchRemembers(t *testing.T) {
 	for index := range fileCount {
 		files = append(files, fmt.Sprint(index/100, "/", index), fmt.Sprint("frame ", index))
 	}
-	_, err := keeper.PutTree(t.Context(), "film/frames", createArchive(t, files...))
+	_, err := keeper.PutTree(t.Context(), "film/frames", apitest.CreateArchive(t, files...))
 	testutil.RequireNoError(t, err)
 	syncAll(devices)
 	follower.pin("film/frames")

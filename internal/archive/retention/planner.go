@@ -33,6 +33,8 @@ type Downloads interface {
 	HasWaitingReader(claim.ProjectID, tree.Root) bool
 	// AbortDownload does nothing while a reader waits for the tree.
 	AbortDownload(claim.ProjectID, tree.Root)
+	// IsWriting reports whether a download, which may have been aborted, can still store blobs of the tree.
+	IsWriting(claim.ProjectID, tree.Root) bool
 	IsDiskFull() bool
 	RetryAfterFreeing()
 }

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,6 +39,8 @@ type PolicyOptions struct {
 	GetMode func(claim.ProjectID) catalog.Mode
 	// IsHosted reports whether this device takes copies of a project for the pool. It may be nil.
 	IsHosted func(claim.ProjectID) bool
+	// Now is the clock of this device. It may be nil.
+	Now func() time.Time
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -75,6 +78,9 @@ func NewPolicy(options PolicyOptions) *Policy {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsHosted == nil {
 		options.IsHosted = func(claim.ProjectID) bool { return false }
+	}
+	if options.Now == nil {
+		options.Now = time.Now
 	}
 	return &Policy{options: options, index: options.Store.Index(), projects: map[claim.ProjectID]*projectState{}}
 }

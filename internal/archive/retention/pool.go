@@ -62,15 +62,16 @@ func (p *Policy) applyPoolStatus(project claim.ProjectID, root tree.Root, status
 	return copies.StatusReleasing, nil
 }
 
-// HoldPooled durably holds those of roots for the pool that are complete, and returns them.
+// HoldPooled durably holds those of roots for the pool that are complete and not erased, and returns them.
 func (s *Service) HoldPooled(ctx context.Context, project claim.ProjectID, roots []tree.Root) (held []tree.Root, err error) {
 	s.poolMutex.Lock()
 	defer s.poolMutex.Unlock()
 	pooled := s.newRecordWriter(project, actionHoldPooled)
 	for _, root := range roots {
 		// Resolve restores the root rows of a tree that was released while other versions kept its blobs.
-		isComplete, err := s.tracker.Resolve(project, root)
-		if isComplete {
+		isComplete, resolveErr := s.tracker.Resolve(project, root)
+		isErased, err := s.IsErasedTree(project, root) // Nothing would end the hold of such a tree.
+		if err = errors.Join(err, resolveErr); isComplete && !isErased && err == nil {
 			held, err = append(held, root), pooled.addVersion(ctx, completeness.Version{Root: root})
 		}
 		if err != nil {
@@ -81,6 +82,18 @@ func (s *Service) HoldPooled(ctx context.Context, project claim.ProjectID, roots
 		return nil, err
 	}
 	return held, nil
+}
+
+// ReserveTree keeps the cache from freeing a tree that is being fetched for the pool, until release is called.
+func (p *Policy) ReserveTree(project claim.ProjectID, root tree.Root) (release func()) {
+	return p.reads.addReader(treeKey{project, root})
+}
+
+// AbortPoolDownload stops the download of a tree, unless the device also fetches it for itself.
+func (s *Service) AbortPoolDownload(project claim.ProjectID, root tree.Root) {
+	if c, err := s.newClassifier(project); err == nil && !s.isTreeFetched(c, root) {
+		s.options.Downloads.AbortDownload(project, root)
+	}
 }
 
 // PooledTree is a tree with the versions that have it, of which there is at least one.

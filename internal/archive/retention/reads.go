@@ -36,6 +36,11 @@ func (t *readTable) addReaders(key treeKey, count int) {
 	}
 }
 
+func (t *readTable) addReader(key treeKey) (remove func()) {
+	t.addReaders(key, 1)
+	return sync.OnceFunc(func() { t.addReaders(key, -1) })
+}
+
 func (t *readTable) hasReader(key treeKey) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -48,12 +53,11 @@ func (p *Policy) BeginRead(project claim.ProjectID, root tree.Root) (endRead fun
 	if root.IsEmpty() || !p.mayHaveCache(project) {
 		return func() {}
 	}
-	key := treeKey{project, root}
-	p.reads.addReaders(key, 1)
+	endRead = p.reads.addReader(treeKey{project, root})
 	if err := p.index.Set(encodeRootKey(tableReadTimes, project, root), binary.AppendVarint(nil, time.Now().UnixNano()), pebble.NoSync); err != nil {
 		p.options.Logger.Warn("cannot record the time of a read", "root", root.Ref, "error", err)
 	}
-	return sync.OnceFunc(func() { p.reads.addReaders(key, -1) })
+	return endRead
 }
 
 // getReadTime returns 0 for a tree that was never read.

@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -78,4 +79,16 @@ func (p *Policy) readClaim(ref blob.Ref) (*claim.Claim, error) {
 		return nil, err
 	}
 	return claim.DecodeWithRef(data, ref)
+}
+
+// RequireWrittenVersions records the stored versions that this device wrote as required, so that they stay so under a new
+// device key. Call it on a stopped peer.
+func (f *FetchPlanner) RequireWrittenVersions(ctx context.Context) error {
+	projects, err := f.tracker.ListProjects()
+	for ; len(projects) > 0 && err == nil; projects = projects[1:] {
+		err = f.requireStoredVersions(ctx, projects[0], func(_ completeness.Version, result holding) (bool, error) {
+			return result.reasons&reasonWritten != 0, nil
+		})
+	}
+	return err
 }

@@ -24,7 +24,7 @@ func startSmallFollower(t *testing.T, nameFormat string) (follower *device, file
 	for index := range byte(6) {
 		name := fmt.Sprintf(nameFormat, index)
 		files[name] = apitest.GenerateContent(index, 5<<20)
-		_, err := devices[0].PutTree(t.Context(), "film", createArchive(t, name, files[name]))
+		_, err := devices[0].PutTree(t.Context(), "film", apitest.CreateArchive(t, name, files[name]))
 		testutil.RequireNoError(t, err)
 	}
 	syncAll(devices)
@@ -61,7 +61,7 @@ func readOversizedTree(t *testing.T, nameFormat string) {
 func TestCacheKeepsABundleWhileAMemberIsRead(t *testing.T) {
 	devices := startMesh(t, 1, 1, 2, nil)
 	follower, expected := devices[1], apitest.GenerateContent(1, 48<<20) // More than the sockets buffer.
-	_, err := devices[0].PutTree(t.Context(), "film", createArchive(t, "a.fcpbundle/clip", expected))
+	_, err := devices[0].PutTree(t.Context(), "film", apitest.CreateArchive(t, "a.fcpbundle/clip", expected))
 	testutil.RequireNoError(t, err)
 	syncAll(devices)
 	follower.fetch("film")

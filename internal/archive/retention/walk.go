@@ -97,8 +97,8 @@ func (s *Service) walkDeleted(ctx context.Context, project claim.ProjectID, path
 }
 
 // scanVersions visits every reference of the project's claims.
-func (s *Service) scanVersions(ctx context.Context, project claim.ProjectID, visit func(fileVersion) error) error {
-	_, err := s.tracker.ScanClaims(ctx, project, func(source *claim.Claim) error { return visitReferences(source, visit) })
+func (f *FetchPlanner) scanVersions(ctx context.Context, project claim.ProjectID, visit func(fileVersion) error) error {
+	_, err := f.tracker.ScanClaims(ctx, project, func(source *claim.Claim) error { return visitReferences(source, visit) })
 	return err
 }
 

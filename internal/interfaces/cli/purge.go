@@ -98,7 +98,7 @@ func (a *application) printPurgePlan(plan apitype.PurgePlan, err error) error {
 			addPurgedVersions(rows, plan.SameBytes, plan.SameBytesCount)
 		}
 		if plan.SparedCount > 0 {
-			rows.addRow("Spared " + formatVersionCount(plan.SparedCount) + ": no later version has enough reachable copies, or a merge needs them.")
+			rows.addRow("Spared " + formatVersionCount(plan.SparedCount) + ": no later version has enough reachable copies, a merge needs them, or their age is in doubt.")
 		}
 		if plan.FileCount == 0 {
 			rows.addRow("There is no version to remove.")

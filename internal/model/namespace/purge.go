@@ -3,6 +3,8 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
@@ -35,22 +37,79 @@ func (n *Namespace) WalkFileHistories(ctx context.Context, project claim.Project
 				side = new(found.head.Content().Root)
 			}
 		}
-		return r.walkHistories(path, children, func(file FileHistory) error {
+		return walkHistories(r.view, path, children, func(file FileHistory) error {
 			file.Side = side
 			return cmp.Or(ctx.Err(), visit(file))
 		})
 	})
 }
 
-func (r *resolver) walkHistories(path string, children []fold.Child, visit func(FileHistory) error) error {
+// WalkPurgedHistories is WalkFileHistories that also visits the deleted files from which a visited bundle was converted.
+// They stay at their path when the bundle moves. It visits each file once.
+func (n *Namespace) WalkPurgedHistories(ctx context.Context, project claim.ProjectID, path string, visit func(FileHistory) error) error {
+	path, err := NormalizePath(path)
+	if err != nil {
+		return err
+	}
+	isConverted := map[blob.Ref]bool{}
+	return n.WalkFileHistories(ctx, project, path, func(file FileHistory) error {
+		if err := visit(file); err != nil || file.Side != nil {
+			return err
+		}
+		for _, directory := range listConvertedDirectories(file.View, file.Permanode) {
+			directoryPath, _ := file.View.GetPath(directory.Permanode)
+			if isConverted[directory.Permanode] || slashpath.Contains(path, directoryPath) {
+				continue
+			}
+			isConverted[directory.Permanode] = true
+			err := walkHistories(file.View, directoryPath, []fold.Child{directory}, func(member FileHistory) error {
+				if len(member.View.ListVersions(member.Permanode)) > 0 {
+					return nil // It was restored or edited concurrently, and is a file of its own.
+				}
+				return cmp.Or(ctx.Err(), visit(member))
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// listConvertedDirectories returns the directories that the command which created the bundle permanode has deleted at its
+// location. All claims of a command have one author and one write time.
+func listConvertedDirectories(view *fold.View, permanode blob.Ref) (converted []fold.Child) {
+	for placed := range view.ScanHistory(permanode, claim.KeyLocation) {
+		first, _ := view.GetOperation(permanode, claim.KeyContent, placed.Claim)
+		location, err := claim.DecodeLocation(placed.Value)
+		if err != nil || !first.Content().IsBundle() {
+			continue
+		}
+		parentPath, _ := view.GetPath(location.Parent)
+		parents := []fold.Child{fold.GetRoot()}
+		for name := range strings.SplitSeq(slashpath.Join(parentPath, location.Name), "/") {
+			parents, _ = partitionChildren(view.LookUpChildren(listPermanodes(parents), fold.Listed|fold.Deleted, name))
+		}
+		for _, directory := range parents {
+			if slices.ContainsFunc(slices.Collect(view.ScanHistory(directory.Permanode, claim.KeyDirectory)), func(head fold.Head) bool {
+				return head.Value == nil && head.Author == placed.Author && head.WriteTime == placed.WriteTime
+			}) {
+				converted = append(converted, directory)
+			}
+		}
+	}
+	return converted
+}
+
+func walkHistories(view *fold.View, path string, children []fold.Child, visit func(FileHistory) error) error {
 	directories, files := partitionChildren(children)
 	for _, file := range files {
-		if err := visit(FileHistory{View: r.view, Path: path, Permanode: file.Permanode}); err != nil {
+		if err := visit(FileHistory{View: view, Path: path, Permanode: file.Permanode}); err != nil {
 			return err
 		}
 	}
-	for group := range r.view.ScanChildren(listPermanodes(directories), fold.Listed|fold.Deleted, "") {
-		if err := r.walkHistories(slashpath.Join(path, group[0].Name), group, visit); err != nil {
+	for group := range view.ScanChildren(listPermanodes(directories), fold.Listed|fold.Deleted, "") {
+		if err := walkHistories(view, slashpath.Join(path, group[0].Name), group, visit); err != nil {
 			return err
 		}
 	}

@@ -33,19 +33,20 @@ const (
 	DownloadUnavailable
 )
 
-// GetDownloadState returns the state of a tree. It assumes that root is missing if project is kept.
+// GetDownloadState returns the state of a tree.
 func (f *Fetcher) GetDownloadState(project claim.ProjectID, root tree.Root) DownloadState {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	key := treeKey{project, root}
-	download, state := f.downloads[key], f.projects[project]
-	switch {
-	case download == nil:
+	download, state := f.downloads[treeKey{project, root}], f.projects[project]
+	if download == nil {
 		// After the scans, each missing tree of a kept project is tracked or was dropped as stalled.
-		if state != nil && state.isKept && state.hasUntrackedTrees && !state.smallScan.isRunning && !state.largeScan.isRunning {
+		mayBeDropped := state != nil && state.isKept && state.hasUntrackedTrees && !state.smallScan.isRunning && !state.largeScan.isRunning
+		if f.mutex.Unlock(); mayBeDropped && len(f.listMissingTrees(project, root.Ref)) > 0 {
 			return DownloadUnavailable
 		}
 		return DownloadNone
+	}
+	defer f.mutex.Unlock()
+	switch {
 	case download.isDiskFull:
 		return DownloadDiskFull
 	case download.retryCount >= unavailableRetryCount && !slices.ContainsFunc(download.holders, func(source *holder) bool { return source.isComplete }):

@@ -71,6 +71,7 @@ type batch struct {
 	attempt
 	// downloads is parallel to unit.blobs.
 	downloads []*download
+	endWrites func()
 }
 
 // takeBatch returns the next batch of queue, or ends the calling worker and returns nil.
@@ -83,7 +84,7 @@ func (f *Fetcher) takeBatch(key batchKey, queue *batchQueue) *batch {
 			key.source.requestedBytes += chunks.size
 			f.bufferedBytes += chunks.size
 			job := downloadJob{key: downloads[0].key, priority: key.priority}
-			return &batch{attempt{fetcher: f, job: job, unit: chunks, source: key.source, startTime: time.Now()}, downloads}
+			return &batch{attempt{fetcher: f, job: job, unit: chunks, source: key.source, startTime: time.Now()}, downloads, f.beginWritesLocked(downloads...)}
 		}
 		for _, download := range downloads {
 			f.queueDownloadLocked(download)
@@ -110,6 +111,7 @@ func (q *batchQueue) takeDownloads() (downloads []*download, chunks *unit) {
 func (b *batch) run() {
 	f := b.fetcher
 	isOverdue := b.fetchAbsentChunks()
+	b.endWrites()
 	f.mutex.Lock()
 	b.releaseResourcesLocked()
 	for _, download := range b.downloads {

@@ -139,13 +139,11 @@ func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 	download.state, download.cancel = stateRunning, cancel
 	download.changed.Reset()
 	f.setSlotLocked(download, true)
+	endWrites := f.beginWritesLocked(download)
 	f.group.Go(func() {
 		defer cancel()
 		err := f.runDownload(ctx, download)
-		// An aborted download is left to whoever aborted it.
-		if ctx.Err() == nil {
-			f.options.Content.ReportWrittenTrees(download.key.project, download.key.root)
-		}
+		endWrites()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.setSlotLocked(download, false)

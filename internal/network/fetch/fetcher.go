@@ -71,6 +71,8 @@ type Fetcher struct {
 	reservations map[blob.Ref]*download
 	// nodeDownloads holds the downloads of FetchRange that transfer one node without its subtree.
 	nodeDownloads map[treeKey]*download
+	// writerCounts counts the runs and batches that may store blobs of each tree.
+	writerCounts map[treeKey]int
 	// mayBeDiskFull is false while no download waits for space, which saves IsDiskFull its scan.
 	mayBeDiskFull bool
 	// bufferedBytes counts content that is requested and not yet durable.
@@ -125,6 +127,7 @@ func New(options Options) *Fetcher {
 		uploadMemory:   semaphore.NewWeighted(content.UploadMemory),
 		rewriteBudget:  urgentBudget{},
 		deltas:         newDeltaState(),
+		writerCounts:   map[treeKey]int{},
 		nodeDownloads:  map[treeKey]*download{},
 		reservations:   map[blob.Ref]*download{},
 	}

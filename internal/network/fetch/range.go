@@ -38,6 +38,7 @@ func (r RangeRequest) newIdleError() error {
 // transfers them ahead of background transfers, and then queues the rest of the tree as one of those,
 // unless request.SkipsRest is set.
 func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
+	defer f.options.Content.ReportWrittenTrees(request.Project, request.Root) // Its downloads report only subtrees.
 	subtrees, err := f.selectSubtrees(ctx, request, request.Root, 0)
 	if err != nil {
 		return err

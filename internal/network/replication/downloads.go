@@ -31,6 +31,11 @@ func (e *Engine) HasWaitingReader(id claim.ProjectID, root tree.Root) bool {
 	return e.fetcher.HasWaitingReader(id, root)
 }
 
+// IsWriting is fetch.Fetcher.IsWriting.
+func (e *Engine) IsWriting(id claim.ProjectID, root tree.Root) bool {
+	return e.fetcher.IsWriting(id, root)
+}
+
 // AbortDownload is fetch.Fetcher.AbortDownload.
 func (e *Engine) AbortDownload(id claim.ProjectID, root tree.Root) { e.fetcher.AbortDownload(id, root) }
 

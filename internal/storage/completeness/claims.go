@@ -54,7 +54,7 @@ func (t *Tracker) IndexClaims(batch *pebble.Batch, claims []*claim.Claim) (finis
 
 func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim) (trees []projectTree, err error) {
 	checker, err := t.newChecker(source.Project)
-	if err != nil {
+	if err := errors.Join(err, t.policy.IndexClaim(Update{t, tx}, source)); err != nil {
 		return nil, err
 	}
 	var rows []missingRow

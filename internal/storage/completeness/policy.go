@@ -17,6 +17,8 @@ type Policy interface {
 	IsDeferred(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
 	// IsErasedReference reports whether a reference gets no row at all. See Update.ForgetVersions.
 	IsErasedReference(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
+	// IndexClaim is called for each claim of IndexClaims.
+	IndexClaim(update Update, source *claim.Claim) error
 	// IndexDecision applies a decision record. It reports each change of IsDeferred to update.
 	IndexDecision(update Update, record store.Record) error
 	// BeginRead is called when a reader is opened, and its result whenever that is closed.
@@ -32,6 +34,7 @@ func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Refer
 func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
+func (noPolicy) IndexClaim(Update, *claim.Claim) error       { return nil }
 func (noPolicy) IndexDecision(Update, store.Record) error    { return nil }
 func (noPolicy) BeginRead(claim.ProjectID, tree.Root) func() { return func() {} }
 

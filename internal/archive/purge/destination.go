@@ -1,0 +1,67 @@
+package purge
+
+import (
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// commandKey identifies the claims of one command.
+type commandKey struct {
+	author    claim.DeviceID
+	writeTime int64
+}
+
+// destinationFinder finds the files that took over the bytes of deleted ones, in a move onto a file or a conversion to a bundle.
+type destinationFinder struct {
+	*Service
+	project claim.ProjectID
+	// commands has the listed versions of each command by their trees, and its bundles also under the zero root.
+	commands map[commandKey]map[tree.Root][]copies.Version
+}
+
+// listSuccessorVersions returns what must have its copies before entry lets a prune take the earlier versions of file.
+func (f destinationFinder) listSuccessorVersions(file *prunedFile, entry *historyEntry) ([]copies.Version, error) {
+	if entry.Value != nil {
+		return []copies.Version{{Claim: entry.Claim, Permanode: file.permanode, Root: entry.Content().Root}}, nil
+	}
+	written, err := f.listWrittenVersions(commandKey{entry.Author, entry.WriteTime})
+	versions := append([]copies.Version{{Claim: entry.Claim, Root: tree.GetEmptyRoot()}}, written[tree.Root{}]...)
+	for _, predecessor := range file.listPredecessors(entry) {
+		if equal := written[predecessor.Content().Root]; len(equal) > 0 {
+			versions = append(versions, equal[0])
+		}
+	}
+	return versions, err
+}
+
+func (f destinationFinder) listWrittenVersions(key commandKey) (map[tree.Root][]copies.Version, error) {
+	if written := f.commands[key]; written != nil {
+		return written, nil
+	}
+	written := map[tree.Root][]copies.Version{}
+	f.commands[key] = written
+	return written, f.fold.Read(f.project, func(view *fold.View) error {
+		for writeTime, ref := range view.ScanAuthorClaims(key.author, key.writeTime) {
+			if writeTime != key.writeTime {
+				break
+			}
+			source, err := f.listing.options.Replica.ReadClaim(ref)
+			if err != nil {
+				return err
+			}
+			for _, reference := range source.ListReferences() {
+				if reference.IsMove || !view.IsListedVersion(reference.Permanode, ref, reference.Root) {
+					continue
+				}
+				version := copies.Version{Claim: ref, Permanode: reference.Permanode, Root: reference.Root}
+				written[version.Root] = append(written[version.Root], version)
+				if head, _ := view.GetVersion(reference.Permanode, ref); head.Content().IsBundle() {
+					written[tree.Root{}] = append(written[tree.Root{}], version)
+				}
+			}
+		}
+		return nil
+	})
+}
