@@ -69,6 +69,9 @@ func (s *Service) answerHealth(ctx context.Context, decoder *codec.Decoder) ([]b
 }
 
 func (s *Service) countLocally(ctx context.Context, q healthQuery) (health apitype.ProjectHealth, err error) {
+	if err := s.checkClaims(ctx, q); err != nil {
+		return health, err
+	}
 	project, _ := s.options.Catalog.GetProject(q.project)
 	switch h := s.host.Load(); {
 	case q.minimum > 0:

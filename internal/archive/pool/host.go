@@ -133,6 +133,11 @@ func (h *host) runPlanner(ctx context.Context) {
 	p.own.needsEpoch, p.taking, p.release = true, newTakingState(), newReleaseState()
 	completions := h.options.Bus.Subscribe(event.Filter{Types: []event.Type{event.TreeComplete}}, 1)
 	defer completions.Close()
+	defer func() {
+		for _, d := range p.taking.downloads {
+			d.endReservation()
+		}
+	}()
 	for ctx.Err() == nil {
 		completions.TakeEvents()
 		if err := p.takeStep(ctx); err != nil {

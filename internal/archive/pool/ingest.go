@@ -181,7 +181,7 @@ func (w *versionWriter) flushVersions() error {
 		if isErased, err := w.retention.IsErased(key.project, versions[index].Version, versions[index].IsMove); err != nil {
 			return err
 		} else if isErased {
-			update = removeVersion
+			update = addErasedVersion
 		}
 		if hasChanged, err := update(batch, key, versions[index]); err != nil {
 			return err

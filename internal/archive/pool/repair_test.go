@@ -108,14 +108,9 @@ func TestNewFilesPassOverAnUnreachableHost(t *testing.T) {
 func TestHostWithAFullDiskKeepsNoClaimFromTheOthers(t *testing.T) {
 	f := newFixture(t)
 	hosts := f.addHosts("ab", ample)
-	disks := []*faultfs.FS{faultfs.New(), faultfs.New()}
+	disks := make([]*faultfs.FS, len(hosts))
 	for index, host := range hosts {
-		host.Stop()
-		host.Node.WipeStore()
-		host.Node.Options.FS = disks[index]
-		disks[index].SetCapacity(ample)
-		hosts[index] = host.Restart()
-		hosts[index].SyncProjects()
+		hosts[index], disks[index] = replaceDisk(host, ample)
 	}
 	// The restart leaves the writer with its one link to a host.
 	f.writer = f.writer.Restart()

@@ -51,6 +51,7 @@ const (
 	requestStatuses
 	requestRedirect
 	requestSummary
+	requestClaims
 )
 
 // hedgeDelay is how long one device has to answer before the next one is asked too.
@@ -187,6 +188,8 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		return s.answerHealth(ctx, decoder)
 	case kind == requestRedirect:
 		return nil, s.handleRedirect(remote, decoder)
+	case kind == requestClaims:
+		return s.answerClaims(decoder)
 	case h == nil:
 		return nil, errNoHost
 	case kind == requestLocate:

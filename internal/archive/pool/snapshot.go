@@ -93,13 +93,17 @@ func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
 	}
 	permanode := row.permanode
 	described.ListRelatedHosts = func() (hosts []placement.HostKey) {
-		related, _ := listRelatedTrees(s.index, key, permanode)
-		for _, other := range related {
-			otherRow, _ := readRow(s.index, other)
+		related, _ := listRelatedTrees(s.index, key, permanode, maxExaminedRelatedCount)
+		for heldCount := 0; len(related) > 0 && heldCount < maxRelatedCount; related = related[1:] {
+			otherRow, _ := readRow(s.index, related[0])
+			hostCount := len(hosts)
 			for _, holding := range s.listHoldings(otherRow) {
 				if holding.State == placement.Held {
 					hosts = append(hosts, holding.Host)
 				}
+			}
+			if len(hosts) > hostCount {
+				heldCount++
 			}
 		}
 		return hosts

@@ -24,10 +24,14 @@ const (
 	tableLogs     = 0x73 // host key -> hostLog
 	tableRecords  = 0x74 // host key, sequence -> signed record
 	tableStatuses = 0x75 // device -> time of publication by this device's clock, signed status record
+	tableErased   = 0x76 // project, tree id, permanode prefix -> ; the files whose versions of the tree are erased
 )
 
 // maxRelatedCount bounds the other trees of a permanode whose holders are preferred.
 const maxRelatedCount = 8
+
+// maxExaminedRelatedCount bounds the trees that are read to find those, because erased ones have no holders.
+const maxExaminedRelatedCount = 256
 
 // epochHolding is a host's last entry for a tree.
 type epochHolding struct {
@@ -122,41 +126,63 @@ func scanRows(reader pebble.Reader, project claim.ProjectID, visit func(treeKey,
 	return errors.Join(err, scanErr)
 }
 
-// addVersion records a reference of a claim in batch, which is indexed, and reports whether its tree was not claimed before.
-func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (isNewTree bool, err error) {
+// addVersion records a reference of a claim in batch, which is indexed, and reports whether the placement of its tree may have changed.
+//
+// Placement depends on the least permanode of a tree and on the other trees of that permanode. Both include the erased
+// versions. Hosts erase at different times, and must choose the same takers all the same.
+func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (hasChanged bool, err error) {
 	versionKey := encodeVersionKey(key, version)
 	if _, isKnown, err := indexrow.Read(batch, versionKey); isKnown || err != nil {
 		return false, err
 	}
 	row, err := readRow(batch, key)
 	permanode := binary.BigEndian.Uint64(version.Permanode[:])
-	if isNewTree = !row.isClaimed(); isNewTree || permanode < row.permanode {
+	isNewTree := !row.isClaimed()
+	if hasChanged = isNewTree || permanode < row.permanode; hasChanged {
 		row.root, row.permanode = version.Root, permanode
 	}
-	related, relatedErr := listRelatedTrees(batch, key, permanode)
-	if row.hasRelated = row.hasRelated || len(related) > 0; len(related) == 1 {
+	if prefix := key.encode(tableErased); isNewTree {
+		err = errors.Join(err, indexrow.Scan(batch, prefix, func(rowKey, _ []byte) bool {
+			row.permanode, row.hasRelated = min(row.permanode, binary.BigEndian.Uint64(rowKey[len(prefix):])), true
+			return false
+		}))
+	}
+	hasRelated, relatedErr := addRelatedTree(batch, key, permanode)
+	row.hasRelated = row.hasRelated || hasRelated
+	return hasChanged, errors.Join(err, relatedErr, writeRow(batch, key, row), batch.Set(versionKey, version.Author[:], nil))
+}
+
+// addRelatedTree records that permanode has a tree, and reports whether it has others.
+func addRelatedTree(batch *pebble.Batch, key treeKey, permanode uint64) (hasRelated bool, err error) {
+	related, err := listRelatedTrees(batch, key, permanode, 2)
+	if len(related) == 1 {
 		first, firstErr := readRow(batch, related[0])
 		first.hasRelated = true
 		err = errors.Join(err, firstErr, writeRow(batch, related[0], first))
 	}
-	return isNewTree, errors.Join(err, relatedErr, writeRow(batch, key, row), batch.Set(versionKey, version.Author[:], nil),
-		batch.Set(append(encodeRelatedPrefix(key.project, permanode), key.id[:]...), nil, nil))
+	return len(related) > 0, errors.Join(err, batch.Set(append(encodeRelatedPrefix(key.project, permanode), key.id[:]...), nil, nil))
 }
 
-// removeVersion undoes addVersion, and reports whether the version was the last of its tree.
-func removeVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (wasLast bool, err error) {
-	versionKey := encodeVersionKey(key, version)
-	if _, isKnown, err := indexrow.Read(batch, versionKey); !isKnown || err != nil {
+// addErasedVersion is addVersion for an erased reference. A tree whose versions are all erased is not claimed.
+func addErasedVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (hasChanged bool, err error) {
+	permanode := binary.BigEndian.Uint64(version.Permanode[:])
+	versionKey, erasedKey := encodeVersionKey(key, version), binary.BigEndian.AppendUint64(key.encode(tableErased), permanode)
+	_, isUnerased, versionErr := indexrow.Read(batch, versionKey)
+	_, isKnown, err := indexrow.Read(batch, erasedKey)
+	if err := errors.Join(err, versionErr); err != nil || (isKnown && !isUnerased) {
 		return false, err
 	}
-	if err := batch.Delete(versionKey, nil); err != nil {
+	hasRelated, err := addRelatedTree(batch, key, permanode)
+	row, rowErr := readRow(batch, key)
+	if err := errors.Join(err, rowErr, batch.Delete(versionKey, nil), batch.Set(erasedKey, nil, nil)); err != nil || !row.isClaimed() {
 		return false, err
 	}
-	if remaining, err := listVersions(batch, key, version.Root, 1); len(remaining) > 0 || err != nil {
-		return false, err
+	remaining, err := listVersions(batch, key, version.Root, 1)
+	hasChanged = len(remaining) == 0 || permanode < row.permanode
+	if row.permanode, row.hasRelated = min(row.permanode, permanode), row.hasRelated || hasRelated; len(remaining) == 0 {
+		row = treeRow{holdings: row.holdings}
 	}
-	row, err := readRow(batch, key)
-	return true, errors.Join(err, writeRow(batch, key, treeRow{holdings: row.holdings}))
+	return hasChanged, errors.Join(err, writeRow(batch, key, row))
 }
 
 // listVersions returns up to limit versions of a tree, moves last. There is none if the last has been erased since its row was read.
@@ -173,19 +199,19 @@ func listVersions(reader pebble.Reader, key treeKey, root tree.Root, limit int) 
 	return versions, err
 }
 
-// listRelatedTrees returns some of the other trees of a tree's permanode.
-func listRelatedTrees(reader pebble.Reader, key treeKey, permanode uint64) (related []treeKey, err error) {
+// listRelatedTrees returns up to limit of the other trees of a tree's permanode.
+func listRelatedTrees(reader pebble.Reader, key treeKey, permanode uint64, limit int) (related []treeKey, err error) {
 	prefix := encodeRelatedPrefix(key.project, permanode)
 	err = indexrow.Scan(reader, prefix, func(rowKey, _ []byte) bool {
 		if id := treeID(rowKey[len(prefix):]); id != key.id {
 			related = append(related, treeKey{key.project, id})
 		}
-		return len(related) < maxRelatedCount
+		return len(related) < limit
 	})
 	return related, err
 }
 
 // deleteHostTables removes what only a host needs.
 func deleteHostTables(index *pebble.DB) error {
-	return index.DeleteRange([]byte{tableTrees}, []byte{tableRecords + 1}, pebble.NoSync)
+	return errors.Join(index.DeleteRange([]byte{tableTrees}, []byte{tableRecords + 1}, pebble.NoSync), indexrow.DeletePrefix(index, []byte{tableErased}))
 }

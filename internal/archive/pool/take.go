@@ -66,6 +66,8 @@ type download struct {
 	requestTime  time.Time
 	// isWaiting is set while a handoff makes room for it.
 	isWaiting bool
+	// endReservation lets the cache free the tree again.
+	endReservation func()
 }
 
 // foundSource is the outcome of a search for one tree. It has no devices while the search runs.
@@ -272,7 +274,7 @@ func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) e
 
 func (p *planner) trackDownload(next *candidate) *download {
 	t := &p.taking
-	t.downloads[next.key] = &download{candidate: next}
+	t.downloads[next.key] = &download{candidate: next, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root)}
 	if t.reservedBytes += next.version.Root.Size; next.version.Root.Size > smallTreeSize {
 		t.largeCount++
 	}
@@ -283,6 +285,7 @@ func (p *planner) trackDownload(next *candidate) *download {
 func (p *planner) endDownload(d *download, state placement.State) {
 	t, root := &p.taking, d.version.Root
 	delete(t.downloads, d.key)
+	d.endReservation()
 	if state == placement.Held && slices.Contains(t.sources[d.key].devices, d.version.Author) {
 		t.deliveryTimes[d.version.Author] = time.Now()
 	}
@@ -291,7 +294,7 @@ func (p *planner) endDownload(d *download, state placement.State) {
 		t.largeCount--
 	}
 	if state != placement.Held && d.requestCount > 0 {
-		p.options.Engine.AbortDownload(d.key.project, root)
+		p.options.Retention.AbortPoolDownload(d.key.project, root)
 	}
 	p.setState(d.key, root.Size, placement.Reserved, state)
 }

@@ -1,0 +1,46 @@
+package pool
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestRowsDoNotDependOnWhenAVersionIsErased(t *testing.T) {
+	newVersion := func(content string, permanode byte) retention.PooledVersion {
+		return retention.PooledVersion{Version: completeness.Version{Root: tree.ComputeChunkRoot([]byte(content)), Permanode: blob.Ref{permanode}}}
+	}
+	erased, earlier, current := newVersion("clip", 1), newVersion("draft", 1), newVersion("clip", 2)
+	type step struct {
+		update  func(*pebble.Batch, treeKey, retention.PooledVersion) (bool, error)
+		version retention.PooledVersion
+	}
+	for _, steps := range [][]step{
+		{{addVersion, earlier}, {addVersion, erased}, {addVersion, current}},
+		{{addVersion, earlier}, {addVersion, erased}, {addVersion, current}, {addErasedVersion, erased}, {addErasedVersion, earlier}},
+		{{addErasedVersion, erased}, {addVersion, current}, {addErasedVersion, earlier}},
+		{{addVersion, current}, {addErasedVersion, erased}, {addErasedVersion, earlier}},
+	} {
+		index, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+		testutil.RequireNoError(t, err)
+		batch := index.NewIndexedBatch()
+		for _, next := range steps {
+			_, err := next.update(batch, treeKey{id: computeTreeID(next.version.Root)}, next.version)
+			testutil.RequireNoError(t, err)
+		}
+		key := treeKey{id: computeTreeID(current.Root)}
+		row, rowErr := readRow(batch, key)
+		related, err := listRelatedTrees(batch, key, row.permanode, maxRelatedCount)
+		testutil.RequireNoError(t, errors.Join(err, rowErr, batch.Close(), index.Close()))
+		testutil.RequireEqual(t, treeRow{root: current.Root, permanode: 1 << 56, hasRelated: true}.encode(), row.encode())
+		testutil.RequireEqual(t, 1, len(related))
+	}
+}
