@@ -99,6 +99,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.startPurges(listing)
 	p.startScrubber()
 	p.startMaintenance()
+	p.repeatAcceptances()
 	return p, false, nil
 }
 
@@ -116,6 +117,9 @@ func (p *Peer) loadIdentity(options Options) error {
 		return err
 	}
 	p.closers = append(p.closers, p.lock.Close)
+	if err := p.pinDirectory(); err != nil {
+		return err
+	}
 	if err := p.selectStateDirectory(options.readOnlyCause); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/purge"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/archive/scrub"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -35,11 +36,12 @@ import (
 // Peer is a running device. It is safe for concurrent use.
 type Peer struct {
 	identity
-	directory   string
-	readOnly    readOnlyState
-	config      config.Config
-	logger      *slog.Logger
-	clockOffset time.Duration
+	directory    string
+	directoryPin *atomicfile.DirectoryPin
+	readOnly     readOnlyState
+	config       config.Config
+	logger       *slog.Logger
+	clockOffset  time.Duration
 
 	bus          event.Bus
 	catchUp      *catchup.Tracker

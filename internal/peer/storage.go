@@ -2,6 +2,8 @@ package peer
 
 import (
 	"github.com/permanode-mesh/pmesh/internal/archive/scrub"
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // Scrubber returns the verifier of the store.
@@ -13,4 +15,24 @@ func (p *Peer) startScrubber() {
 		RecoveredDamage: p.recovery.Damaged, BytesPerSecond: p.config.ScrubRate,
 	})
 	p.addCloser(p.scrubber.Close)
+}
+
+// CheckDirectory returns atomicfile.ErrDirectoryReplaced once the path of the peer directory no longer leads to the
+// directory that the peer has locked. The process should then exit without Close, which writes state files.
+func (p *Peer) CheckDirectory() error { return p.directoryPin.Check() }
+
+// pinDirectory runs once the directory is locked.
+func (p *Peer) pinDirectory() (err error) {
+	if p.directoryPin, err = atomicfile.PinDirectory(p.directory); err == nil {
+		p.addCloser(p.directoryPin.Release)
+	}
+	return err
+}
+
+// repeatAcceptances follows the rebuild that the acceptance of lost claims has requested. That rebuild starts a new
+// incarnation, so that synced folders publish their files again instead of reverting them.
+func (p *Peer) repeatAcceptances() {
+	for _, scope := range p.recovery.AcceptedScopes {
+		p.logFailure("accept a project again", p.replication.AcceptProject(claim.ProjectID(scope)))
+	}
 }

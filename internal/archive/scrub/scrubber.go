@@ -52,10 +52,14 @@ type Scrubber struct {
 	options Options
 	tasks   *workqueue.Group
 	logging *workqueue.Queue
+	// restoreMutex serializes the reads of quarantined records. It precedes mutex.
+	restoreMutex sync.Mutex
 
 	mutex sync.Mutex
 	// unlogged awaits logAffectedFiles, and unreported a Verify that finds it repaired.
 	unlogged, unreported damageSet
+	// restoreGeneration identifies the last call of scheduleRestoreLocked.
+	restoreGeneration uint64
 }
 
 // Start returns a running scrubber, which logs and repairs the files of all damage that the store
@@ -67,6 +71,9 @@ func Start(options Options) *Scrubber {
 	for _, damage := range options.RecoveredDamage {
 		s.recordDamage(damage)
 	}
+	s.mutex.Lock()
+	s.scheduleRestoreLocked(0)
+	s.mutex.Unlock()
 	if options.BytesPerSecond > 0 {
 		s.scheduleFirstPass()
 	}
@@ -80,6 +87,7 @@ func (s *Scrubber) recordDamage(damage store.Damage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.unlogged) == 0 {
+		s.scheduleRestoreLocked(minRestoreDelay)
 		s.tasks.RunAfter(loggingDelay, func() { s.logging.Submit(0, s.logAffectedFiles) })
 	}
 	for _, set := range []damageSet{s.unlogged, s.unreported} {

@@ -15,7 +15,8 @@ import (
 const claimPollInterval = 50 * time.Millisecond
 
 // Verify reads and hashes the whole store at full speed. It reports the files with damaged blobs and
-// the files that this device keeps but lacks, after waiting up to repairTimeout for their repair.
+// the files that this device keeps but lacks, after waiting up to repairTimeout for their repair. It fails for
+// a pack that it cannot read only after it has verified and repaired the others.
 func (s *Scrubber) Verify(ctx context.Context, repairTimeout time.Duration) (apitype.VerifyReport, error) {
 	scrubbed, err := s.options.Store.Scrub(ctx, store.ScrubOptions{})
 	if err != nil {
@@ -40,8 +41,8 @@ func (s *Scrubber) Verify(ctx context.Context, repairTimeout time.Duration) (api
 	s.forgetRepairedDamage(damaged, lostClaims, files)
 	return apitype.VerifyReport{
 		BlobCount: scrubbed.BlobCount, ByteCount: scrubbed.ByteCount, DamagedBlobCount: len(damaged),
-		LostClaimCount: len(lostClaims), CatchingUp: s.listCatchingUp(ctx), Files: files, Truncated: search.isTruncated,
-	}, nil
+		LostClaimCount: s.options.Store.CountAllLostClaims(), CatchingUp: s.listCatchingUp(ctx), Files: files, Truncated: search.isTruncated,
+	}, scrubbed.PackErr
 }
 
 func (s *Scrubber) listCatchingUp(ctx context.Context) (names []string) {
@@ -61,7 +62,7 @@ func (s *Scrubber) waitForClaims(ctx context.Context, damaged damageSet) damageS
 			_, isPresent, err := s.options.Store.Stat(ref)
 			return kind != store.KindClaim || (isPresent && err == nil)
 		})
-		if len(lost) == 0 || ctx.Err() != nil {
+		if s.options.Store.CountAllLostClaims() == 0 || ctx.Err() != nil {
 			return lost
 		}
 		time.Sleep(claimPollInterval)

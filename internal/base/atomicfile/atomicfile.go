@@ -14,6 +14,9 @@ import (
 // Write durably replaces the file at path with data, readable only by its owner. The caller
 // serializes calls for one path.
 func Write(path string, data []byte) error {
+	if err := CheckPins(path); err != nil {
+		return err
+	}
 	temporaryPath := path + ".tmp"
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -33,6 +36,9 @@ func Write(path string, data []byte) error {
 
 // Rename durably renames a file within one directory.
 func Rename(oldPath, newPath string) error {
+	if err := CheckPins(newPath); err != nil {
+		return err
+	}
 	crashpoint.Reach()
 	defer crashpoint.Reach()
 	if err := platform.RetryWhileInUse(func() error { return os.Rename(oldPath, newPath) }); err != nil {
@@ -43,6 +49,9 @@ func Rename(oldPath, newPath string) error {
 
 // Remove durably removes the file at path, if it exists.
 func Remove(path string) error {
+	if err := CheckPins(path); err != nil {
+		return err
+	}
 	defer crashpoint.Reach()
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

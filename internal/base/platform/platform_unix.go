@@ -15,7 +15,7 @@ func IsDiskFull(err error) bool {
 }
 
 // IsMediumError reports whether a read failed on a bad sector or a checksum of the file system.
-func IsMediumError(err error) bool { return errors.Is(err, syscall.EIO) }
+func IsMediumError(err error) bool { return errors.Is(err, syscall.EIO) || isMetadataCorrupt(err) }
 
 // IsConnectionRefused reports whether a dial reached a port without a listener.
 func IsConnectionRefused(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -21,10 +22,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/service"
 	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 // reopenDelay bounds the rate of restarts on a disk that keeps failing.
 const reopenDelay = time.Second
+
+// directoryCheckInterval is shorter than the exchange of two drives takes.
+const directoryCheckInterval = 2 * time.Second
 
 // softMemoryLimit makes the garbage collector run early enough for an RSS below 512 MiB. Most of a
 // large peer's heap is the index's block cache, which is cheap to mark and would otherwise count twice.
@@ -64,16 +69,41 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		err = serveAPI(ctx, node, logger)
+		if err = serveUntilReplaced(ctx, node, logger); errors.Is(err, atomicfile.ErrDirectoryReplaced) {
+			return err // The process exits as in a crash, because Close would write into the other directory.
+		}
 		indexErr := node.Store().Err()
 		if closeErr := node.Close(); err != nil || indexErr == nil {
 			return errors.Join(err, closeErr)
+		}
+		if errors.Is(indexErr, store.ErrRebuildRequested) {
+			if logger.Info("reopening the peer", "reason", indexErr); ctx.Err() != nil {
+				return nil
+			}
+			continue
 		}
 		logger.Error("the index failed; reopening the peer", "error", indexErr)
 		if timing.Sleep(ctx, reopenDelay) != nil {
 			return indexErr
 		}
 	}
+}
+
+// serveUntilReplaced is serveAPI, but abandons it as soon as the peer's directory is no longer at its path.
+func serveUntilReplaced(ctx context.Context, node *peer.Peer, logger *slog.Logger) (err error) {
+	result := make(chan error, 1)
+	go func() { result <- serveAPI(ctx, node, logger) }()
+	for isServing := true; isServing; {
+		select {
+		case err = <-result:
+			isServing = false
+		case <-time.After(directoryCheckInterval):
+		}
+		if err := node.CheckDirectory(); errors.Is(err, atomicfile.ErrDirectoryReplaced) {
+			return err
+		}
+	}
+	return err
 }
 
 // serveAPI returns when ctx ends or the peer's index fails.

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 // HasClaim reports whether the claim with the given rank is durable and visible in project.
@@ -71,8 +72,8 @@ func (r *Replica) ObserveCatalog(apply func([]*claim.Claim)) error {
 const tablePrunedLossCount = 0x60
 
 // PruneLostClaims removes the claims whose blobs the store has lost from the claim set of project, so that
-// reconciliation fetches them again. It first passes them to report. The fold retains their effects. It
-// scans the set only once after each loss.
+// reconciliation fetches them again. It first passes them to report. The fold retains their effects until
+// the loss is accepted. It scans the set only once after each loss.
 func (r *Replica) PruneLostClaims(project claim.ProjectID, report func(lost []claim.Rank) error) error {
 	lossCount := r.options.Store.ClaimLossCount()
 	if lossCount == 0 {
@@ -106,16 +107,15 @@ func (r *Replica) PruneLostClaims(project claim.ProjectID, report func(lost []cl
 	return index.Set(key, encodedCount, pebble.NoSync)
 }
 
+// removeIfLost excludes the indexer, which may be adding the claim again.
 func (r *Replica) removeIfLost(project claim.ProjectID, rank claim.Rank) error {
-	if _, isPresent, err := r.options.Store.Stat(rank.Ref); isPresent || err != nil {
-		return err
-	}
-	batch := r.options.Store.Index().NewBatch()
-	defer batch.Close()
-	if err := r.options.Sets.GetClaimSet(project).Remove(batch, claim.AppendRank(nil, rank)); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
+	return r.options.Store.UpdateIndex(func(batch *pebble.Batch) (func(error), error) {
+		if _, isPresent, err := r.options.Store.Stat(rank.Ref); isPresent || err != nil {
+			return nil, err
+		}
+		r.options.Store.AssignLostClaim(rank.Ref, store.ClaimScope(project))
+		return nil, r.options.Sets.GetClaimSet(project).Remove(batch, claim.AppendRank(nil, rank))
+	})
 }
 
 func (r *Replica) scanClaimSet(project claim.ProjectID, visit func(claim.Rank) error) error {

@@ -87,6 +87,7 @@ func New(options Options) (*Tracker, error) {
 	t.reindexer = workqueue.NewWorker(t.logger.With("task", "audit content"), t.ReindexProjects)
 	t.refresher = workqueue.NewWorker(t.logger.With("task", "refresh fingerprints"), t.refreshFingerprints)
 	t.store.SetDamageHandler(t.handleDamage)
+	t.store.SetRestoreHandler(t.handleRestore)
 	return t, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,8 @@ type CompactReport struct {
 	SkippedCount int
 	PackCount    int
 	FreedBytes   int64
+	// restoredCount counts the quarantined blobs that were indexed again.
+	restoredCount int
 }
 
 // maxCopiedPerFreedByte keeps Compact from rewriting a large pack for one small file.
@@ -77,7 +80,7 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 				update.setLocation(refs[i], stored, location{})
 			}
 		}
-		return err
+		return errors.Join(err, update.freeQuarantined(kind, refs))
 	})
 }
 
@@ -88,6 +91,8 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 // For each pack it (1) copies the live records, in order, to the next generation of the pack, (2) moves
 // their locations in one batch and flushes the index, (3) updates the manifest and (4) removes the old
 // file. After a crash Open keeps whichever generation the index refers to.
+//
+// A pack with unreadable records that nothing has freed stays. Its unused content is erased in place.
 func (s *Store) Compact(ctx context.Context) (CompactReport, error) {
 	return s.compactPacks(ctx, maxCopiedPerFreedByte)
 }
@@ -105,6 +110,9 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	defer s.compactionMutex.Unlock()
 	defer s.space.ballast.restore()
 	report.SkippedCount = len(s.unreadablePacks)
+	if report.restoredCount, err = s.reviewQuarantine(ctx, nil); err != nil && !platform.IsDiskFull(err) {
+		return report, err
+	}
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
 		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
 		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
@@ -125,7 +133,17 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 			continue // Its holes have freed the space, and a later call copies it.
 		}
 		freedBytes, err := s.compactPack(ctx, row.name)
-		if err != nil {
+		if errors.Is(err, errPackNeeded) {
+			freedBytes, err = s.eraseInPlace(ctx, row.name)
+			if report.FreedBytes += freedBytes; err == nil {
+				continue
+			}
+		}
+		if isUnreadable(err) {
+			s.logger.Warn("compaction skipped a pack", "pack", row.name, "error", err)
+			report.SkippedCount++
+			continue
+		} else if err != nil {
 			return report, fmt.Errorf("compact pack %s: %w", row.name, classifyError(err))
 		}
 		report.PackCount++
@@ -135,9 +153,21 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	return report, nil
 }
 
+// errPackNeeded means that a pack may have the only copy of a record that cannot be copied now.
+var errPackNeeded = errors.New("the pack has records that are unreadable or not indexed")
+
+func (s *Store) eraseInPlace(ctx context.Context, pack packName) (freedBytes int64, err error) {
+	row, _ := s.locations.getPack(pack.id)
+	if freedBytes, err = s.clearUnusedPayloads(ctx, row, erasePayload); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil // The row stays, so the pack is compacted if it returns.
+	}
+	return freedBytes, classifyPackError(err)
+}
+
 // packCopy is the replacement of a pack.
 type packCopy struct {
 	source        packName
+	sourceSize    int64
 	writer        *packWriter // nil if there is nothing to copy
 	refs          []blob.Ref
 	offsets       []int64 // parallel to refs, in the new pack
@@ -152,15 +182,17 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 	if freeBytes := s.directory.getFreeBytes(); row.getLiveBytes() > freeBytes {
 		return 0, errcode.DiskFull.Errorf("disk is full: the copy needs %d bytes and %d are free", row.getLiveBytes(), freeBytes)
 	}
+	s.closeHandles(pack)
 	if freedBytes, err = s.directory.getPackSize(pack); err != nil && !isDamage(err) {
+		return 0, classifyPackError(err)
+	} else if err != nil && row.decisionBytes > 0 {
+		return 0, errPackNeeded
+	}
+	if err := s.checkAllRecordsIndexed(ctx, row); err != nil {
 		return 0, err
 	}
-	replacement := &packCopy{source: pack}
-	end := min(row.cursor, freedBytes)
-	if row.getLiveBytes() == 0 {
-		end = 0
-	}
-	if err = s.copyLiveRecords(ctx, replacement, end); err == nil {
+	replacement := &packCopy{source: pack, sourceSize: freedBytes}
+	if err = s.copyLiveRecords(ctx, replacement, row); err == nil {
 		err = s.switchToCopy(ctx, replacement)
 	}
 	if writer := replacement.writer; writer != nil {
@@ -178,10 +210,47 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 	return freedBytes, s.removeReplacedPack()
 }
 
-func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end int64) error {
+// checkAllRecordsIndexed returns errPackNeeded if a pack may have a record that is neither indexed, freed nor damaged.
+func (s *Store) checkAllRecordsIndexed(ctx context.Context, row packRow) error {
+	if row.quarantinedCount > 0 {
+		if _, err := s.reviewQuarantine(ctx, &row.name.id); err != nil {
+			return err
+		}
+	}
+	if current, _ := s.locations.getPack(row.name.id); current.quarantinedCount > 0 {
+		return errPackNeeded
+	}
+	unindexed := row.skippedRanges
+	size, _ := s.directory.getPackSize(row.name)
+	if listed := s.manifest.getEntry(row.name); (!listed.isClosed || listed.isClosedByReplay) && size > row.cursor {
+		// Another program may have replaced the pack by a longer copy.
+		unindexed = append(slices.Clone(unindexed), byteRange{max(row.cursor, packHeaderSize), size})
+	}
+	for _, scanned := range unindexed {
+		window := s.openWindow(row.name, min(scanned.end, size))
+		err := window.scanSpans(scanned.start, func(current *span) error {
+			if current.isIntact() {
+				return errPackNeeded
+			}
+			return nil
+		})
+		if platform.IsMediumError(err) {
+			return errPackNeeded
+		} else if err != nil {
+			return classifyPackError(err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, row packRow) error {
+	if current, _ := s.locations.getPack(row.name.id); current.getLiveBytes() == 0 {
+		return nil
+	}
 	var entries []entry
 	var byteCount int64
-	err := s.openWindow(replacement.source, end).scanSpans(packHeaderSize, func(current *span) error {
+	window, reader := s.openSalvageWindow(row.name, min(row.cursor, replacement.sourceSize))
+	err := window.scanSpans(packHeaderSize, func(current *span) error {
 		if !current.isIntact() {
 			return nil
 		}
@@ -193,10 +262,13 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, end 
 		entries, byteCount = nil, 0
 		return err
 	})
-	if err != nil {
-		return err
+	if err = cmp.Or(err, reader.checkReadable()); err == nil {
+		err = s.copyBatch(replacement, entries)
 	}
-	return s.copyBatch(replacement, entries)
+	if err == nil && len(reader.badSectors) > 0 && replacement.decisionBytes < row.decisionBytes {
+		return errPackNeeded
+	}
+	return err
 }
 
 // copyBatch appends the decisions and opaque records among entries, and the blobs that the index refers to, to the new pack.
@@ -213,10 +285,10 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 		return nil
 	}
 	if source := replacement.source; replacement.writer == nil {
-		// The name is a function of the source, so a later attempt overwrites what a failed one left.
+		// The name is the same until a restart, so a later attempt overwrites what a failed one left.
 		target := source
 		target.id.generation++
-		target.salt++
+		target.salt += s.saltOffset
 		if replacement.writer, err = createPack(s.directory, target); err != nil {
 			return err
 		}
@@ -243,6 +315,9 @@ func (s *Store) switchToCopy(ctx context.Context, replacement *packCopy) error {
 	if errors.Is(err, errDamaged) {
 		pass := scrubPass{store: s}
 		if err = pass.verifyByIndex(ctx, replacement.source.id); err == nil {
+			_, err = s.reviewQuarantine(ctx, &replacement.source.id)
+		}
+		if err == nil {
 			err = s.locations.commitUpdate(nil, replacement.moveLocations)
 		}
 	}
@@ -269,8 +344,11 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 	if row.blobCount != 0 {
 		return fmt.Errorf("%d live blobs were not copied: %w", row.blobCount, errDamaged)
 	}
+	if row.quarantinedCount > 0 {
+		return errPackNeeded
+	}
 	row.isDeleted = true
-	return nil
+	return update.batch.Set([]byte{tableReplacedPack}, appendIntegers(appendPackName(nil, c.source), c.sourceSize), nil)
 }
 
 // removeReplacedPack removes the pack that the index has stopped referring to, if there is one.
@@ -282,18 +360,19 @@ func (s *Store) removeReplacedPack() error {
 	if err := s.flushReplacement(source); err != nil {
 		return err
 	}
+	s.removeHoleMarkers()
 	if writer != nil {
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	}
 	s.manifest.removeEntry(source)
-	if err := s.manifest.save(); err != nil {
+	if err := s.saveMetadata(); err != nil {
 		return err
 	}
 	if err := s.removePack(source); err != nil {
 		return err
 	}
 	s.replacement = nil
-	return nil
+	return s.index.db.Delete([]byte{tableReplacedPack}, pebble.NoSync)
 }
 
 // flushReplacement makes the replacement of source durable in the index. If that needs more space than

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -24,6 +26,8 @@ type packDirectory struct {
 	// isReadOnly makes sync and the saving of the manifest do nothing.
 	isReadOnly   bool
 	lastSequence atomic.Uint32
+	// fileNames holds the packs that Open could not rename, with the names of their files.
+	fileNames map[packName]packName
 }
 
 // newPackDirectory returns store/ in parentPath. A nil fileSystem selects the operating system's.
@@ -31,12 +35,35 @@ func newPackDirectory(fileSystem vfs.FS, parentPath string) *packDirectory {
 	if fileSystem == nil {
 		fileSystem = systemFS{vfs.Default}
 	}
-	return &packDirectory{fs: fileSystem, path: fileSystem.PathJoin(parentPath, "store")}
+	return &packDirectory{fs: fileSystem, path: fileSystem.PathJoin(parentPath, "store"), fileNames: map[packName]packName{}}
 }
 
 func (d *packDirectory) joinPath(fileName string) string { return d.fs.PathJoin(d.path, fileName) }
 
-func (d *packDirectory) getPackPath(pack packName) string { return d.joinPath(pack.String()) }
+func (d *packDirectory) getPackPath(pack packName) string {
+	return d.joinPath(cmp.Or(d.fileNames[pack], pack).String())
+}
+
+// renamePack renames only in memory if the disk refuses. The caller syncs the directory.
+func (d *packDirectory) renamePack(pack, renamed packName) {
+	_, err := d.fs.Stat(d.getPackPath(renamed))
+	if d.isReadOnly || !errors.Is(err, fs.ErrNotExist) || d.fs.Rename(d.getPackPath(pack), d.getPackPath(renamed)) != nil {
+		d.fileNames[renamed] = pack
+	}
+}
+
+func (d *packDirectory) readFile(fileName string) (data []byte, err error) {
+	err = retryAfterMediumError(func() error {
+		file, err := d.fs.Open(d.joinPath(fileName))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		data, err = io.ReadAll(file)
+		return err
+	})
+	return data, err
+}
 
 // create also makes the name of the parent durable, because an interrupted Open may have created it.
 func (d *packDirectory) create() error {
@@ -88,13 +115,29 @@ func (d *packDirectory) openPack(pack packName) (packFile, error) {
 	return file, d.classifyOpenError(pack, err)
 }
 
-// openPackUncached opens a pack for reads past the page cache, which only the system's file system has.
 func (d *packDirectory) openPackUncached(pack packName) (packFile, error) {
-	if _, isSystem := d.fs.(systemFS); !isSystem {
-		return d.openPack(pack)
-	}
-	file, err := uncached.Open(d.getPackPath(pack))
+	file, err := d.openUncached(d.getPackPath(pack))
 	return file, d.classifyOpenError(pack, err)
+}
+
+// openUncached opens a file for reads past the page cache, which only the system's file system has.
+func (d *packDirectory) openUncached(path string) (packFile, error) {
+	if _, isSystem := d.fs.(systemFS); !isSystem {
+		return d.fs.Open(path)
+	}
+	return uncached.Open(path)
+}
+
+// isDriveResponding reports whether the start of pack or of the manifest can be read from the medium.
+func (d *packDirectory) isDriveResponding(pack packName) bool {
+	return slices.ContainsFunc([]string{d.getPackPath(pack), d.joinPath(manifestFileName)}, func(path string) bool {
+		file, err := d.openUncached(path)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		return readFull(file, make([]byte, 1), 0) == nil
+	})
 }
 
 // classifyOpenError keeps fs.ErrNotExist only if the rest of the store is present. The packs of an unplugged
@@ -122,10 +165,14 @@ func (d *packDirectory) removePack(pack packName) error {
 	return d.sync()
 }
 
-func generatePackName(id packID, packClass PackClass) packName {
+func generateSalt() uint64 {
 	var salt [8]byte
 	rand.Read(salt[:])
-	return packName{id: id, packClass: packClass, salt: binary.BigEndian.Uint64(salt[:])}
+	return binary.BigEndian.Uint64(salt[:])
+}
+
+func generatePackName(id packID, packClass PackClass) packName {
+	return packName{id: id, packClass: packClass, salt: generateSalt()}
 }
 
 // createDirectory durably creates path and its missing ancestors.

@@ -36,6 +36,8 @@ func (s *Store) CompactAll(ctx context.Context) (CompactReport, error) {
 	report, err := s.compactPacks(ctx, math.MaxInt64)
 	if err == nil && report.SkippedCount > 0 {
 		err = fmt.Errorf("%d packs were not rewritten, because they are unreadable or their copies do not fit the disk", report.SkippedCount)
+	} else if err == nil && report.restoredCount > 0 {
+		err = fmt.Errorf("%d blobs became readable again after the unused blobs were selected", report.restoredCount)
 	}
 	return report, err
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	// oldestFormatVersion is readable as it is: format 2 only gives a meaning to bits that were zero.
 	oldestFormatVersion = 1
 	checksumSize        = 8

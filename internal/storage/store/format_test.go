@@ -15,14 +15,14 @@ func appendTestRecord(pack []byte, record Record, salt uint64) []byte {
 	return append(appendRecordHeader(pack, header, salt, int64(len(pack))), record.Data...)
 }
 
-func TestEncodingOfVersions1And2(t *testing.T) {
+func TestEncodingOfVersions1To3(t *testing.T) {
 	name := packName{id: packID{sequence: 300, generation: 2}, packClass: PackClassSmall, salt: 0x0123456789abcdef}
 	requireEqual(t, "name", "00000300-2-small-0123456789abcdef.pack", name.String())
 	const record = "b10be5010000000300000010ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ade3d8874c527a0d3e616263"
 	pack := appendTestRecord(encodeEnvelope(packMagic, nil), wrapData(KindClaim, []byte("abc")), name.salt)
-	requireEqual(t, "pack", "504d455348504b0286036107fa09c040"+record, hex.EncodeToString(pack))
+	requireEqual(t, "pack", "504d455348504b0309c335a7dad817b4"+record, hex.EncodeToString(pack))
 	entries := map[packName]manifestEntry{name: {intactLength: 16, isClosed: true, closedLength: 71}}
-	requireEqual(t, "manifest", "504d4553484d4602ac0202000123456789abcdef100147a2e2b90b757932a7", hex.EncodeToString(encodeManifest(entries)))
+	requireEqual(t, "manifest", "504d4553484d4603ad02ac0202000123456789abcdef100147009c391fa86d1e6f9a", hex.EncodeToString(encodeManifest(manifestContents{301, entries})))
 
 	version1Header, _ := hex.DecodeString("504d455348504b013446e0dcc0d77431")
 	_, err := decodeEnvelope(packMagic, version1Header)
@@ -30,7 +30,14 @@ func TestEncodingOfVersions1And2(t *testing.T) {
 	version1Manifest, _ := hex.DecodeString("504d4553484d4601ac0202000123456789abcdef100147a66d6cc53ec81965")
 	actual, err := decodeManifest(version1Manifest)
 	testutil.RequireNoError(t, err)
-	requireEqual(t, "entries of version 1", entries, actual)
+	requireEqual(t, "entries of version 1", entries, actual.entries)
+	version2Header, _ := hex.DecodeString("504d455348504b0286036107fa09c040")
+	_, err = decodeEnvelope(packMagic, version2Header)
+	testutil.RequireNoError(t, err)
+	version2Manifest, _ := hex.DecodeString("504d4553484d4602ac0202000123456789abcdef100147a2e2b90b757932a7")
+	actual, err = decodeManifest(version2Manifest)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "entries of version 2", entries, actual.entries)
 }
 
 // Arbitrary bytes between two records must hide neither of them.
@@ -59,7 +66,7 @@ func FuzzScanSpans(f *testing.F) {
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	seed := encodeManifest(map[packName]manifestEntry{{id: packID{1, 2}, salt: 3}: {4, true, 5}})
+	seed := encodeManifest(manifestContents{6, map[packName]manifestEntry{{id: packID{1, 2}, salt: 3}: {4, true, 5, true}}})
 	f.Add(seed)
 	f.Add(seed[len(manifestMagic)+1 : len(seed)-checksumSize])
 	f.Fuzz(func(t *testing.T, data []byte) {

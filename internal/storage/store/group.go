@@ -54,6 +54,8 @@ type group struct {
 	entries     []entry          // the records to append
 
 	needsSecondLookup atomic.Bool
+	// removalEpoch precedes the lookup. It also changes when a quarantined blob is indexed again.
+	removalEpoch uint64
 }
 
 func newGroup(writes []*pendingWrite) *group {
@@ -109,6 +111,7 @@ func (g *group) containsRef(ref blob.Ref) bool {
 // selectEntries sets g.entries to the records that are not stored intact, and refuses the requests that do not fit.
 func (s *Store) selectEntries(g *group) error {
 	s.deduplicationMutex.RLock()
+	g.removalEpoch = s.RemovalEpoch()
 	found, err := s.locations.findLocations(g.refs)
 	s.deduplicationMutex.RUnlock()
 	if err != nil {

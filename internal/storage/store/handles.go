@@ -137,3 +137,9 @@ func (c *handleCache) closeAll() {
 		c.closeLocked(pack)
 	}
 }
+
+// closeHandles makes the next read of pack open the file that has its name now.
+func (s *Store) closeHandles(pack packName) {
+	s.handles.closePack(pack)
+	s.mediumHandles.closePack(pack)
+}

@@ -4,9 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
+
+// holeMarkerSuffix follows the name of a pack in the name of an empty file. That file says that the flushed index
+// may still locate blobs in the holes of the pack.
+const holeMarkerSuffix = ".punched"
 
 // errNoHoles means that the file system cannot free a part of a file, like exFAT.
 var errNoHoles = errors.New("cannot punch a hole")
@@ -30,10 +39,6 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 		return 0, nil
 	}
 	s.space.ballast.release(neededBytes)
-	// Without the flush a crash would bring dropped blobs back, and the first read would find them damaged.
-	if err := s.index.flush(); err != nil && !platform.IsDiskFull(err) {
-		return 0, err
-	}
 	for _, row := range rows {
 		previous, isPunched := s.punchedPacks[row.name]
 		if s.directory.getFreeBytes() >= neededBytes {
@@ -41,51 +46,147 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 		} else if isPunched && previous.liveBytes == row.getLiveBytes() {
 			continue
 		}
-		holeBytes, err := s.punchUnusedPayloads(ctx, row)
-		switch {
+		holeBytes, err := s.clearUnusedPayloads(ctx, row, punchPayload)
+		switch freedBytes += holeBytes; {
 		case errors.Is(err, errNoHoles):
 			s.logger.Debug("compaction needs free space", "pack", row.name, "error", err)
 			return freedBytes, nil
-		case isDamage(err) || platform.IsMediumError(err):
-			continue // The copy drops what is lost.
-		case err != nil:
+		case err != nil && !isDamage(err) && !isUnreadable(classifyPackError(err)):
 			return freedBytes, fmt.Errorf("free the unused records of pack %s: %w", row.name, err)
 		}
-		freedBytes += holeBytes - previous.holeBytes
-		s.punchedPacks[row.name] = punchedPack{row.getLiveBytes(), holeBytes}
 	}
 	return freedBytes, nil
 }
 
-func (s *Store) punchUnusedPayloads(ctx context.Context, row packRow) (holeBytes int64, err error) {
+// clearUnusedPayloads calls clearPayload for the content records of a pack that are neither indexed nor possibly
+// needed, once no crash can make the index refer to them again. It returns the bytes that this has freed.
+func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPayload func(vfs.File, byteRange) (holeBytes int64, err error)) (freedBytes int64, err error) {
+	payloads, err := s.listUnusedPayloads(ctx, row)
+	if err != nil {
+		return 0, err
+	}
+	var holeBytes int64
+	if len(payloads) > 0 {
+		if err := s.recordHoles(row.name); err != nil {
+			return 0, err
+		}
+		file, err := s.openForAppending(row.name)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		for _, payload := range payloads {
+			byteCount, err := clearPayload(file, payload)
+			if err != nil {
+				return 0, err
+			}
+			holeBytes += byteCount
+		}
+		if err := file.Sync(); err != nil {
+			return 0, err
+		}
+	}
+	freedBytes = holeBytes - s.punchedPacks[row.name].holeBytes
+	s.punchedPacks[row.name] = punchedPack{row.getLiveBytes(), holeBytes}
+	return freedBytes, nil
+}
+
+func (s *Store) listUnusedPayloads(ctx context.Context, row packRow) (payloads []byteRange, err error) {
 	var entries []entry
-	err = s.openWindow(row.name, row.cursor).scanSpans(packHeaderSize, func(current *span) error {
-		if header := current.header; !current.isGap && header.kind == KindContent && !header.isOpaque() && header.size >= sectorSize {
+	window, _ := s.openSalvageWindow(row.name, row.cursor)
+	err = window.scanSpans(packHeaderSize, func(current *span) error {
+		isSkipped := slices.ContainsFunc(row.skippedRanges, current.overlaps)
+		if header := current.header; !current.isGap && header.kind == KindContent && !header.isOpaque() && !isSkipped {
 			entries = append(entries, entry{Record: Record{Ref: header.ref}, location: current.getLocation(row.name.id)})
 		}
 		return ctx.Err()
 	})
-	if err == nil {
-		err = findPreviousLocations(s.locations, entries)
+	// The lock keeps a record from moving between the two tables.
+	for part := range slices.Chunk(entries, maxCopyBatchCount) {
+		err = errors.Join(err, s.locations.commitUpdate(nil, func(*locationUpdate) error {
+			err := findPreviousLocations(s.locations, part)
+			for _, scanned := range part {
+				isQuarantined, lookupErr := s.locations.isQuarantined(scanned.Ref, scanned.location)
+				if err = errors.Join(err, lookupErr); !isQuarantined && scanned.previous.position != scanned.location.position {
+					payloads = append(payloads, byteRange{scanned.location.offset + recordHeaderSize, scanned.location.getEnd()})
+				}
+			}
+			return err
+		}))
 	}
+	return payloads, err
+}
+
+// punchPayload frees the whole sectors within payload.
+func punchPayload(file vfs.File, payload byteRange) (holeBytes int64, err error) {
+	hole := payload.shrinkToSectors()
+	if hole.end == hole.start {
+		return 0, nil
+	}
+	if err := punchHole(file, hole.start, hole.end-hole.start); err != nil {
+		return 0, fmt.Errorf("%w: %w", errNoHoles, err)
+	}
+	return hole.end - hole.start, nil
+}
+
+// erasePayload overwrites what punchPayload leaves with zeros.
+func erasePayload(file vfs.File, payload byteRange) (holeBytes int64, err error) {
+	hole := byteRange{payload.end, payload.end}
+	if holeBytes, _ = punchPayload(file, payload); holeBytes > 0 {
+		hole = payload.shrinkToSectors()
+	}
+	_, startErr := file.WriteAt(make([]byte, hole.start-payload.start), payload.start)
+	_, endErr := file.WriteAt(make([]byte, payload.end-hole.end), hole.end)
+	return holeBytes, errors.Join(startErr, endErr)
+}
+
+// recordHoles makes the drops of the blobs in pack durable. If the flush does not fit, it creates the marker, which needs no block.
+func (s *Store) recordHoles(pack packName) error {
+	if err := s.index.flush(); !platform.IsDiskFull(err) {
+		return err
+	}
+	file, err := s.directory.fs.Create(s.directory.joinPath(pack.String()+holeMarkerSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	file, err := s.openForAppending(row.name)
+	s.holeMarkers[pack] = true
+	return errors.Join(file.Sync(), file.Close(), s.directory.sync())
+}
+
+// removeHoleMarkers must follow a successful flush of the index.
+func (s *Store) removeHoleMarkers() {
+	for pack := range s.holeMarkers {
+		_ = s.directory.fs.Remove(s.directory.joinPath(pack.String() + holeMarkerSuffix)) // A stale marker costs one scan.
+	}
+	clear(s.holeMarkers)
+}
+
+// dropPunchedBlobs repeats the drops that the index has lost, for the packs that have a marker.
+func (s *Store) dropPunchedBlobs() error {
+	fileNames, err := s.directory.fs.List(s.directory.path)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	defer file.Close()
-	for _, scanned := range entries {
-		start := (scanned.location.offset + recordHeaderSize + sectorSize - 1) / sectorSize * sectorSize
-		end := scanned.location.getEnd() / sectorSize * sectorSize
-		if scanned.previous.position == scanned.location.position || end <= start {
+	isMarked := map[packID]bool{}
+	for _, fileName := range fileNames {
+		packFileName, isMarker := strings.CutSuffix(fileName, holeMarkerSuffix)
+		if !isMarker {
 			continue
 		}
-		if err := punchHole(file, start, end-start); err != nil {
-			return 0, fmt.Errorf("%w: %w", errNoHoles, err)
+		if pack, isValid := parsePackName(packFileName); isValid {
+			s.holeMarkers[pack], isMarked[pack.id] = true, true
 		}
-		holeBytes += end - start
 	}
-	return holeBytes, file.Sync()
+	if len(isMarked) == 0 {
+		return nil
+	}
+	return s.locations.scanLocations(context.Background(), func(ref blob.Ref, stored location) error {
+		if !isMarked[stored.pack] || stored.kind != KindContent || s.verifyStoredRecord(ref, stored) == nil {
+			return nil
+		}
+		return s.locations.commitUpdate(nil, func(update *locationUpdate) error {
+			update.beginQuarantine(ref, stored)
+			return nil
+		})
+	})
 }

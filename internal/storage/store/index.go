@@ -72,7 +72,7 @@ func openIndex(fs vfs.FS, path string, logger *slog.Logger) (*index, error) {
 	}
 	x := &index{path: path, logger: logger}
 	x.failure, x.setFailure = context.WithCancelCause(context.Background())
-	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure}
+	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure, markCorrupt: x.markCorrupt}
 	var err error
 	options := x.buildOptions()
 	options.Cache = newBlockCache()

@@ -135,9 +135,7 @@ func (s *Store) clearStaleOwners(clearsAll bool) (err error) {
 	}
 	isNewIndex := len(s.locations.packs) == 0 && len(recorded) == 0
 	for _, owner := range s.owners {
-		isStale := clearsAll || !slices.ContainsFunc(recorded, func(previous IndexOwner) bool {
-			return previous.Name == owner.Name && previous.Version == owner.Version
-		})
+		isStale := clearsAll || s.isOwnerStale(owner)
 		for _, table := range owner.Tables {
 			isCleared[table] = isStale && !isNewIndex
 		}
@@ -156,6 +154,12 @@ func (s *Store) clearStaleOwners(clearsAll bool) (err error) {
 		return err
 	}
 	return s.index.commitBatch(batch)
+}
+
+func (s *Store) isOwnerStale(owner IndexOwner) bool {
+	return !slices.ContainsFunc(s.recovery.recordedOwners, func(previous IndexOwner) bool {
+		return previous.Name == owner.Name && previous.Version == owner.Version
+	})
 }
 
 // recordOwnerVersions commits the rows of owners, with rebuildingVersion unless isComplete.

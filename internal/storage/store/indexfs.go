@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 const indexRetryDelay = 100 * time.Millisecond
@@ -23,6 +25,7 @@ type indexFS struct {
 	vfs.FS
 	failure       context.Context
 	setFailure    context.CancelCauseFunc
+	markCorrupt   func(error)
 	backgroundErr atomic.Pointer[error] // of the last flush or compaction
 	isClosing     atomic.Bool
 }
@@ -48,6 +51,43 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.
 		return nil, err
 	}
 	return f.FS.Create(name, category)
+}
+
+func (f *indexFS) Open(name string, options ...vfs.OpenOption) (file vfs.File, err error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return f.FS.Open(name, options...)
+	}
+	err = f.readTable(func() (err error) {
+		file, err = f.FS.Open(name, options...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return tableFile{file, f}, nil
+}
+
+// readTable marks the index corrupt if each attempt of operation fails with an I/O error.
+func (f *indexFS) readTable(operation func() error) error {
+	err := retryAfterMediumError(operation)
+	if platform.IsMediumError(err) {
+		f.markCorrupt(err)
+	}
+	return err
+}
+
+// tableFile is a table of the index that is open for reading.
+type tableFile struct {
+	vfs.File
+	fs *indexFS
+}
+
+func (t tableFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = t.fs.readTable(func() (err error) {
+		count, err = t.File.ReadAt(buffer, offset)
+		return err
+	})
+	return count, err
 }
 
 func (f *indexFS) Remove(name string) error {

@@ -54,6 +54,7 @@ func (t *locationTable) commitUpdate(batch *pebble.Batch, apply func(*locationUp
 	if err := t.index.commitBatch(batch); err != nil {
 		return err
 	}
+	t.lost.removeStored(update.changes)
 	t.removalEpoch.Store(epoch)
 	t.claimLossCount.Store(claimLossCount)
 	t.publishRows(update.rows...)
@@ -130,7 +131,9 @@ func (t *locationTable) removePacks(packs map[packID]bool) error {
 		}
 		return t.commitUpdate(nil, func(update *locationUpdate) error {
 			for _, removal := range removals {
-				update.setLocation(removal.Ref, removal.location, location{})
+				if !update.endQuarantine(removal.Ref, removal.location) {
+					update.setLocation(removal.Ref, removal.location, location{})
+				}
 				update.hasClaimLoss = update.hasClaimLoss || removal.location.kind == KindClaim
 			}
 			if removals = removals[:0]; isLast {
@@ -141,7 +144,7 @@ func (t *locationTable) removePacks(packs map[packID]bool) error {
 			return nil
 		})
 	}
-	err := t.scanLocations(context.Background(), func(ref blob.Ref, stored location) error {
+	addRemoval := func(ref blob.Ref, stored location) error {
 		if packs[stored.pack] {
 			removals = append(removals, entry{Record: Record{Ref: ref}, location: stored})
 		}
@@ -149,8 +152,8 @@ func (t *locationTable) removePacks(packs map[packID]bool) error {
 			return nil
 		}
 		return commit(false)
-	})
-	if err != nil {
+	}
+	if err := errors.Join(t.scanLocations(context.Background(), addRemoval), t.scanQuarantine(context.Background(), nil, addRemoval)); err != nil {
 		return err
 	}
 	return commit(true)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const lookupsPerWorker = 128
 // locationTable holds the location rows and the pack rows, which change together.
 type locationTable struct {
 	index *index
+	lost  *lostClaims
 	// mutex serializes updates. No callback runs under it, so a Read inside the Indexer can drop a blob.
 	mutex          sync.Mutex
 	removalEpoch   atomic.Uint64
@@ -30,13 +32,14 @@ type locationTable struct {
 	filter         refFilter
 
 	// The pack rows are also in memory. A pack is in packs before any location refers to it.
-	packsMutex sync.RWMutex
-	packs      map[packID]packRow
-	stats      Stats
+	packsMutex       sync.RWMutex
+	packs            map[packID]packRow
+	stats            Stats
+	quarantinedCount int64
 }
 
-func loadLocationTable(x *index) (*locationTable, error) {
-	table := &locationTable{index: x, packs: map[packID]packRow{}}
+func loadLocationTable(x *index, lost *lostClaims) (*locationTable, error) {
+	table := &locationTable{index: x, lost: lost, packs: map[packID]packRow{}}
 	err := errors.Join(table.loadCounter(tableRemovalEpoch, &table.removalEpoch), table.loadCounter(tableClaimLossCount, &table.claimLossCount))
 	if err != nil {
 		return nil, err
@@ -63,6 +66,7 @@ func (t *locationTable) publishRows(rows ...packRow) {
 		previous := t.packs[row.name.id]
 		t.stats.BlobCount += row.blobCount - previous.blobCount
 		t.stats.StoredBytes += row.blobBytes - previous.blobBytes
+		t.quarantinedCount += row.quarantinedCount - previous.quarantinedCount
 		t.packs[row.name.id] = row
 		if row.isDeleted {
 			delete(t.packs, row.name.id)
@@ -150,11 +154,15 @@ func (t *locationTable) seekLocations(refs []blob.Ref, order []int, found []loca
 }
 
 func (t *locationTable) scanRows(ctx context.Context, table byte, visit func(key, value []byte) error) error {
-	iterator, err := t.index.db.NewIter(&pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}})
+	return t.scanPrefix(ctx, []byte{table}, visit)
+}
+
+func (t *locationTable) scanPrefix(ctx context.Context, prefix []byte, visit func(key, value []byte) error) error {
+	iterator, err := t.index.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{prefix[0] + 1}})
 	if err != nil {
 		return err
 	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+	for isValid := iterator.First(); isValid && err == nil && bytes.HasPrefix(iterator.Key(), prefix); isValid = iterator.Next() {
 		if err = ctx.Err(); err == nil {
 			err = visit(iterator.Key(), iterator.Value())
 		}
@@ -164,9 +172,13 @@ func (t *locationTable) scanRows(ctx context.Context, table byte, visit func(key
 
 // scanLocations visits a snapshot of all locations in ref order.
 func (t *locationTable) scanLocations(ctx context.Context, visit func(blob.Ref, location) error) error {
-	return t.scanRows(ctx, tableLocations, func(key, value []byte) error {
+	return t.scanLocationRows(ctx, []byte{tableLocations}, visit)
+}
+
+func (t *locationTable) scanLocationRows(ctx context.Context, prefix []byte, visit func(blob.Ref, location) error) error {
+	return t.scanPrefix(ctx, prefix, func(key, value []byte) error {
 		found, err := decodeLocation(value)
-		if err != nil || len(key) != 1+blob.RefSize {
+		if err != nil || len(key) < 1+blob.RefSize {
 			t.index.markCorrupt(fmt.Errorf("malformed location row with key %x", key))
 			return t.index.getFailure()
 		}

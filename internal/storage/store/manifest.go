@@ -2,9 +2,9 @@ package store
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -15,6 +15,8 @@ import (
 const (
 	manifestMagic    = "PMESHMF"
 	manifestFileName = "manifest"
+	// lastSequenceVersion is the first format in which the manifest has the last sequence and isClosedByReplay.
+	lastSequenceVersion = 3
 )
 
 type manifestEntry struct {
@@ -24,6 +26,8 @@ type manifestEntry struct {
 	// from closedLength on are ignored.
 	isClosed     bool
 	closedLength int64
+	// isClosedByReplay is set if a replay found no record beyond closedLength. A complete copy of the pack may have some.
+	isClosedByReplay bool
 }
 
 // manifest lists the packs of the small pack class and all closed packs. It is kept beside the packs so that
@@ -32,57 +36,58 @@ type manifest struct {
 	directory *packDirectory
 	wasLost   bool // the file was missing or damaged at Open
 
-	mutex   sync.Mutex
-	entries map[packName]manifestEntry
+	mutex sync.Mutex
+	manifestContents
 	isDirty bool
 }
 
-func readManifest(directory *packDirectory) (*manifest, error) {
-	lost := &manifest{directory: directory, entries: map[packName]manifestEntry{}, wasLost: true, isDirty: true}
-	var data []byte
-	err := retryAfterMediumError(func() error {
-		file, err := directory.fs.Open(directory.joinPath(manifestFileName))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		data, err = io.ReadAll(file)
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || platform.IsMediumError(err) {
-		return lost, nil
-	} else if err != nil {
-		return nil, err
-	}
-	entries, err := decodeManifest(data)
-	if errors.Is(err, codec.ErrMalformed) {
-		return lost, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return &manifest{directory: directory, entries: entries, isDirty: data[len(manifestMagic)] != formatVersion}, nil
+type manifestContents struct {
+	// lastSequence keeps the sequence of a removed or missing pack from being used again.
+	lastSequence uint32
+	entries      map[packName]manifestEntry
 }
 
-func decodeManifest(data []byte) (map[packName]manifestEntry, error) {
+func readManifest(directory *packDirectory) (*manifest, error) {
+	loaded := &manifest{directory: directory}
+	data, err := directory.readFile(manifestFileName)
+	if err == nil {
+		loaded.manifestContents, err = decodeManifest(data)
+	}
+	if errors.Is(err, fs.ErrNotExist) || platform.IsMediumError(err) || errors.Is(err, codec.ErrMalformed) {
+		loaded.manifestContents, loaded.wasLost = manifestContents{entries: map[packName]manifestEntry{}}, true
+	} else if err != nil {
+		return nil, err
+	}
+	loaded.isDirty = loaded.wasLost || data[len(manifestMagic)] != formatVersion
+	directory.lastSequence.Store(loaded.lastSequence)
+	return loaded, nil
+}
+
+func decodeManifest(data []byte) (contents manifestContents, err error) {
 	body, err := decodeEnvelope(manifestMagic, data)
 	if err != nil {
-		return nil, err
+		return contents, err
 	}
-	entries := map[packName]manifestEntry{}
-	decoder := codec.NewDecoder(body)
+	contents.entries = map[packName]manifestEntry{}
+	decoder, hasLastSequence := codec.NewDecoder(body), data[len(manifestMagic)] >= lastSequenceVersion
+	if hasLastSequence {
+		contents.lastSequence = uint32(decoder.ReadBounded(math.MaxUint32))
+	}
 	for decoder.Len() > 0 {
 		pack := readPackName(decoder)
-		entries[pack] = manifestEntry{intactLength: readInteger(decoder), isClosed: decoder.ReadBool(), closedLength: readInteger(decoder)}
+		entry := manifestEntry{intactLength: readInteger(decoder), isClosed: decoder.ReadBool(), closedLength: readInteger(decoder)}
+		entry.isClosedByReplay = hasLastSequence && decoder.ReadBool()
+		contents.entries[pack] = entry
 	}
-	return entries, decoder.Finish()
+	return contents, decoder.Finish()
 }
 
-func encodeManifest(entries map[packName]manifestEntry) []byte {
-	var body []byte
-	for _, pack := range slices.SortedFunc(maps.Keys(entries), comparePackNames) {
-		entry := entries[pack]
+func encodeManifest(contents manifestContents) []byte {
+	body := appendIntegers(nil, int64(contents.lastSequence))
+	for _, pack := range slices.SortedFunc(maps.Keys(contents.entries), comparePackNames) {
+		entry := contents.entries[pack]
 		body = appendIntegers(appendPackName(body, pack), entry.intactLength)
-		body = appendIntegers(codec.AppendBool(body, entry.isClosed), entry.closedLength)
+		body = codec.AppendBool(appendIntegers(codec.AppendBool(body, entry.isClosed), entry.closedLength), entry.isClosedByReplay)
 	}
 	return encodeEnvelope(manifestMagic, body)
 }
@@ -118,6 +123,7 @@ func (m *manifest) setEntry(pack packName, entry manifestEntry) {
 	}
 }
 
+// removeEntry also reserves the sequence of pack.
 func (m *manifest) removeEntry(pack packName) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -125,6 +131,7 @@ func (m *manifest) removeEntry(pack packName) {
 		delete(m.entries, pack)
 		m.isDirty = true
 	}
+	m.isDirty = m.isDirty || pack.id.sequence > m.lastSequence
 }
 
 // save makes the changes durable, if there are any. After a failure the next call writes a new file.
@@ -134,7 +141,8 @@ func (m *manifest) save() error {
 	if !m.isDirty || m.directory.isReadOnly {
 		return nil
 	}
-	err := replaceFile(m.directory.fs, m.directory.joinPath(manifestFileName), encodeManifest(m.entries))
+	m.lastSequence = m.directory.lastSequence.Load()
+	err := replaceFile(m.directory.fs, m.directory.joinPath(manifestFileName), encodeManifest(m.manifestContents))
 	m.isDirty = err != nil
 	return err
 }

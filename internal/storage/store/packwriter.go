@@ -66,8 +66,8 @@ func createPack(directory *packDirectory, pack packName) (*packWriter, error) {
 // would still succeed, but no later start would find their records.
 func (w *packWriter) checkLinked(directory *packDirectory) error {
 	current, err := directory.getPackIdentity(w.pack)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && current != nil && !os.SameFile(w.identity, current)) {
-		return errors.New("another program has deleted, moved or replaced the pack")
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && current != nil && (!os.SameFile(w.identity, current) || current.Size() < w.length)) {
+		return errors.New("another program has deleted, moved, truncated or replaced the pack")
 	}
 	return err
 }

@@ -27,6 +27,10 @@ type recoveryPlan struct {
 	readers        map[packName]*salvageReader
 	// isIncomplete is set if a pack of the small pack class was unreadable, so that no owner has all claims and decisions.
 	isIncomplete bool
+	// hasChangedPack is set if another program has removed or replaced a pack, as a restore does.
+	hasChangedPack bool
+	// clearsLostEffects is set if the owners' tables had rows of lost claims, and are rebuilt.
+	clearsLostEffects bool
 }
 
 // planRecovery opens the index and compares it and the manifest with the packs.
@@ -39,10 +43,8 @@ func (s *Store) planRecovery(indexPath string) error {
 	if err != nil {
 		return err
 	}
-	isListed := make(map[packName]bool, len(packs))
 	for _, pack := range packs {
-		isListed[pack] = true
-		s.directory.lastSequence.Store(pack.id.sequence)
+		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
 	}
 	s.recovery.readers = map[packName]*salvageReader{}
 	resetCause := retryAfterMediumError(func() error { return s.loadIndex(indexPath) })
@@ -52,14 +54,22 @@ func (s *Store) planRecovery(indexPath string) error {
 	if err := s.readPackSizes(packs); err != nil {
 		return err
 	}
-	lostPacks, hasLostSmallPack := s.findLostPacks(isListed)
-	s.checkManifest(isListed)
+	if selected := s.selectPacks(slices.Clone(packs)); !slices.Equal(selected, packs) {
+		packs = selected
+		if err := s.readPackSizes(packs); err != nil {
+			return err
+		}
+	}
+	lostPacks, hasLostSmallPack, err := s.findLostPacks(packs)
+	if err != nil {
+		return err
+	}
 	report, rowCount := &s.recovery.report, len(s.locations.packs)
 	if s.manifest.wasLost && rowCount == 0 && slices.ContainsFunc(packs, s.hasRecords) {
 		report.MayLackClaims = true // nothing is left that would show a missing pack
 	}
 	if report.MayLackClaims {
-		if err := s.reportClaimLoss(); err != nil {
+		if err := errors.Join(s.reportClaimLoss(), s.lost.save()); err != nil {
 			return err
 		}
 	}
@@ -73,7 +83,7 @@ func (s *Store) planRecovery(indexPath string) error {
 		lostPacks = nil
 	}
 	// The owners are cleared first, because the removal of the packs ends the evidence.
-	if err := s.clearStaleOwners(hasLostSmallPack || s.hasReturnedSmallPack(packs)); err != nil {
+	if err := s.clearOwners(hasLostSmallPack || s.hasReturnedSmallPack(packs)); err != nil {
 		return err
 	}
 	if len(lostPacks) > 0 {
@@ -86,7 +96,26 @@ func (s *Store) planRecovery(indexPath string) error {
 		return err
 	}
 	report.IsRebuilt = len(s.locations.packs) == 0 && slices.ContainsFunc(packs, s.hasRecords)
-	return s.registerPacks(packs)
+	for _, pack := range packs {
+		if _, isIndexed := s.locations.getPack(pack.id); !isIndexed {
+			s.locations.registerPack(pack)
+		}
+	}
+	return nil
+}
+
+// clearOwners is clearStaleOwners. Tables that have rows of lost claims are rebuilt together, and that counts as a
+// further loss, because only then do the effects of those claims disappear.
+func (s *Store) clearOwners(clearsAll bool) error {
+	s.recovery.report.AcceptedScopes = s.lost.rebuildScopes
+	clearsAll = clearsAll || len(s.lost.rebuildScopes) > 0
+	if s.lost.hasIndexedEffects && (clearsAll || slices.ContainsFunc(s.owners, s.isOwnerStale)) {
+		clearsAll, s.recovery.clearsLostEffects, s.recovery.report.MayLackClaims = true, true, true
+		if err := s.reportClaimLoss(); err != nil {
+			return err
+		}
+	}
+	return s.clearStaleOwners(clearsAll)
 }
 
 // isEnvironmentError reports whether the index failed to open for a cause that says nothing about its
@@ -96,38 +125,29 @@ func isEnvironmentError(err error) bool {
 	return isSystemError && !errors.Is(err, fs.ErrNotExist) && !platform.IsMediumError(err)
 }
 
-// findLostPacks returns the indexed packs that are missing or lack indexed records.
-func (s *Store) findLostPacks(isListed map[packName]bool) (lostPacks map[packID]bool, hasSmallPack bool) {
-	lostPacks = map[packID]bool{}
-	for _, row := range s.locations.listPacks() {
-		// A missing pack may return, so its sequence is not used again.
-		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), row.name.id.sequence))
-		if isListed[row.name] && !s.isShorterThan(row.name, row.cursor) && !s.hasIndexedPadding(row) {
-			continue
-		}
-		s.logger.Warn("pack is missing or shorter than its indexed length", "pack", row.name, "length", row.cursor)
-		if lostPacks[row.name.id] = true; row.name.packClass == PackClassSmall {
-			hasSmallPack = true
-			s.recovery.report.MayLackClaims = s.recovery.report.MayLackClaims || !s.manifest.wasCompacted(row.name)
-		}
-	}
-	return lostPacks, hasSmallPack
-}
-
 // hasReturnedSmallPack reports whether the index lacks a pack of the small pack class that precedes an indexed
 // one. A replay alone would pass its decisions to the owners out of order.
 func (s *Store) hasReturnedSmallPack(packs []packName) bool {
-	isIndexed, lastSequence := map[uint32]bool{}, uint32(0)
-	for id, row := range s.locations.packs {
-		if row.name.packClass == PackClassSmall {
-			isIndexed[id.sequence], lastSequence = true, max(lastSequence, id.sequence)
+	hasUnindexed := false
+	for _, pack := range packs {
+		if pack.packClass != PackClassSmall {
+			continue
 		}
+		_, isIndexed := s.locations.getPack(pack.id)
+		if isIndexed && hasUnindexed {
+			return true
+		}
+		hasUnindexed = hasUnindexed || (!isIndexed && s.getReplayEnd(pack) > packHeaderSize)
 	}
-	return slices.ContainsFunc(packs, func(pack packName) bool {
-		listed := s.manifest.getEntry(pack)
-		return pack.packClass == PackClassSmall && pack.id.sequence < lastSequence && !isIndexed[pack.id.sequence] &&
-			s.hasRecords(pack) && (!listed.isClosed || listed.closedLength > packHeaderSize)
-	})
+	return false
+}
+
+// getReplayEnd returns the size of pack without the bytes of a failed write.
+func (s *Store) getReplayEnd(pack packName) int64 {
+	if listed := s.manifest.getEntry(pack); listed.isClosed {
+		return min(s.recovery.sizes[pack], listed.closedLength)
+	}
+	return s.recovery.sizes[pack]
 }
 
 func (s *Store) hasRecords(pack packName) bool { return s.recovery.sizes[pack] > packHeaderSize }
@@ -140,12 +160,12 @@ func (s *Store) isShorterThan(pack packName, length int64) bool {
 // loadIndex leaves s.locations without packs if it cannot read their rows. Those of another version
 // still show which packs are missing.
 func (s *Store) loadIndex(path string) (err error) {
-	s.locations = &locationTable{}
+	s.locations, s.recovery.recordedOwners = &locationTable{}, nil
 	s.discardIndex()
 	if s.index, err = openIndex(s.directory.fs, path, s.logger); err != nil {
 		return err
 	}
-	table, err := loadLocationTable(s.index)
+	table, err := loadLocationTable(s.index, s.lost)
 	if err = errors.Join(err, s.index.getFailure()); err != nil {
 		return err
 	}
@@ -197,46 +217,6 @@ func (s *Store) readPackSizes(packs []packName) error {
 			s.recovery.statErrors[pack] = err
 		} else {
 			return err
-		}
-	}
-	return nil
-}
-
-// checkManifest notes the listed packs that are missing or truncated, and adjusts their entries in memory.
-func (s *Store) checkManifest(isListed map[packName]bool) {
-	for pack, entry := range s.manifest.entries {
-		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
-		switch size := s.recovery.sizes[pack]; {
-		case !isListed[pack]:
-			s.manifest.removeEntry(pack)
-		case s.isShorterThan(pack, max(entry.intactLength, entry.closedLength)):
-			s.manifest.setEntry(pack, manifestEntry{intactLength: min(entry.intactLength, size), isClosed: true, closedLength: size})
-		default:
-			continue
-		}
-		s.logger.Warn("pack is missing or truncated", "pack", pack)
-		s.recovery.report.MayLackClaims = s.recovery.report.MayLackClaims || pack.packClass == PackClassSmall
-	}
-}
-
-// registerPacks selects one generation of each sequence: the indexed one, or else the oldest, which is
-// complete and has all records of the newer ones.
-func (s *Store) registerPacks(packs []packName) error {
-	selected := make(map[uint32]packName, len(packs))
-	for id, row := range s.locations.packs {
-		selected[id.sequence] = row.name
-	}
-	for _, pack := range packs {
-		switch other, isSelected := selected[pack.id.sequence]; {
-		case !isSelected:
-			selected[pack.id.sequence] = pack
-			s.locations.registerPack(pack)
-		case other == pack:
-		case other.id == pack.id || other.packClass != pack.packClass:
-			return fmt.Errorf("packs %s and %s have the same sequence number; one belongs to another store", other, pack)
-		default:
-			s.recovery.superseded = append(s.recovery.superseded, pack)
-			s.manifest.removeEntry(pack)
 		}
 	}
 	return nil

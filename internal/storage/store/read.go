@@ -10,6 +10,7 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 )
@@ -28,7 +29,8 @@ type ReadCursor struct {
 }
 
 // Read returns a blob, verified against ref. A damaged blob is dropped from the index and reported to
-// the damage handler; it then yields errcode.NotFound like an absent one. An I/O error drops nothing.
+// the damage handler; it then yields errcode.NotFound like an absent one. So does a blob on a bad sector. Either record
+// stays in quarantine.
 func (s *Store) Read(ref blob.Ref) ([]byte, error) { return s.AppendBlob(nil, ref) }
 
 // AppendBlob is Read into the end of buffer. After an error it returns buffer with its original length.
@@ -84,7 +86,7 @@ func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) e
 			cursor.last = stored
 			return nil
 		}
-		if isDamage(err) {
+		if isDamage(err) || (platform.IsMediumError(err) && s.isOnBadSector(s.handles, stored)) {
 			_, err = s.dropDamagedBlob(ref, stored)
 		}
 		if err != nil {
@@ -100,14 +102,13 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 		return location{}
 	}
 	row, _ := s.locations.getPack(previous.pack)
-	data := make([]byte, recordHeaderSize)
 	for range maxDistance {
 		offset := previous.offset + recordHeaderSize + previous.size
-		if offset >= row.cursor || readFull(packReader{s.handles, row.name}, data, offset) != nil {
+		if offset >= row.cursor {
 			break
 		}
-		header, isValid := decodeRecordHeader(data, row.name.salt, offset)
-		if !isValid {
+		header, err := s.readHeader(row.name, offset)
+		if err != nil {
 			break
 		}
 		if previous = header.getLocation(position{previous.pack, offset}, nil); header.ref == ref {
@@ -178,7 +179,7 @@ func (s *Store) verifyRecordIn(openWindow func(packName, int64) *packWindow, ref
 	return window.verifyRecord(ref, stored)
 }
 
-// dropDamagedBlob removes ref from the index and reports it, unless its location is no longer damaged.
+// dropDamagedBlob quarantines ref and reports it, unless its location is no longer damaged.
 // It compares only positions, because a scan takes the plain size from the damaged payload.
 func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool, err error) {
 	if current, err := s.locations.findLocation(ref); err != nil || current.position != damaged.position {
@@ -192,16 +193,22 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 			defer s.onClaimDropped()
 		}
 	}
+	lostCount := 0
 	err = s.locations.commitUpdate(nil, func(update *locationUpdate) error {
 		current, err := s.locations.findLocation(ref)
 		if isDropped = current.position == damaged.position; isDropped {
-			update.setLocation(ref, current, location{})
-			update.hasClaimLoss = damaged.kind == KindClaim
+			update.beginQuarantine(ref, current)
+			if update.hasClaimLoss = damaged.kind == KindClaim; update.hasClaimLoss {
+				lostCount = s.lost.addClaim(ref, s.isRecovered.Load() || len(s.recovery.staleOwners) < len(s.owners))
+			}
 		}
 		return err
 	})
 	if err != nil || !isDropped {
 		return false, err
+	}
+	if lostCount > 0 && lostCount <= maxEagerlySavedClaims {
+		_ = s.lost.save() // After a failure, the next compaction and Close save it.
 	}
 	s.logger.Warn("dropped a damaged blob", "ref", ref, "pack", damaged.pack.sequence, "offset", damaged.offset)
 	s.notifyDamageHandler(ref, damaged.kind)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/crashpoint"
@@ -27,8 +28,9 @@ func (s *Store) rebuildOwners(row packRow) error {
 	}
 	if isUnreadable(err) {
 		// The pack leaves the index, so that its claims can be stored again and the next start replays it.
-		if err = s.skipUnreadablePack(row.name, err); err == nil {
-			err = s.locations.removePacks(map[packID]bool{row.name.id: true})
+		removed := map[packID]bool{row.name.id: true}
+		if err = errors.Join(s.recordLostClaims(removed), s.skipUnreadablePack(row.name, err), s.lost.save()); err == nil {
+			err = s.locations.removePacks(removed)
 		}
 		return err
 	}

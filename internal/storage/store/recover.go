@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
@@ -35,6 +37,8 @@ type RecoveryReport struct {
 	ReplayedBytes int64
 	// RebuiltOwners names the owners that received the indexed claims and decisions again.
 	RebuiltOwners []string
+	// AcceptedScopes lists the scopes whose AcceptLostClaims requested this start. It reports their loss once more.
+	AcceptedScopes []ClaimScope
 }
 
 func (r *RecoveryReport) addDamage(damage Damage) {
@@ -57,6 +61,7 @@ func (s *Store) Recover(indexer Indexer) (RecoveryReport, error) {
 	err := s.replayPacks()
 	report := s.recovery.report
 	s.recovery = recoveryPlan{}
+	s.mediumHandles.closeAll()
 	if err != nil {
 		return report, fmt.Errorf("recover store: %w", classifyError(err))
 	}
@@ -65,6 +70,9 @@ func (s *Store) Recover(indexer Indexer) (RecoveryReport, error) {
 }
 
 func (s *Store) replayPacks() error {
+	if err := s.dropPunchedBlobs(); err != nil {
+		return err
+	}
 	rows := s.locations.listPacks()
 	ends := make([]int64, len(rows))
 	for i, row := range rows {
@@ -82,15 +90,15 @@ func (s *Store) replayPacks() error {
 			s.recovery.report.RebuiltOwners = append(s.recovery.report.RebuiltOwners, owner.Name)
 		}
 	}
-	var lastRows [packClassCount]*packRow
+	var lastSmallRow *packRow
 	for i := range rows {
 		row := &rows[i]
 		if row.name.packClass == PackClassSmall {
 			if err := s.replaySmallPack(*row, ends[i]); err != nil {
 				return fmt.Errorf("pack %s: %w", row.name, err)
 			}
+			row.cursor, lastSmallRow = ends[i], row
 		}
-		row.cursor, lastRows[row.name.packClass] = ends[i], row
 	}
 	if err := s.recordOwnerVersions(s.recovery.staleOwners, !s.recovery.isIncomplete); err != nil {
 		return err
@@ -103,7 +111,21 @@ func (s *Store) replayPacks() error {
 			return err
 		}
 	}
-	return s.resumeWriting(lastRows)
+	if err := s.updateLostClaims(); err != nil {
+		return err
+	}
+	return s.resumeWriting(lastSmallRow)
+}
+
+// updateLostClaims follows the replay.
+func (s *Store) updateLostClaims() error {
+	if s.recovery.clearsLostEffects {
+		if err := s.index.flush(); err != nil { // Otherwise a crash would bring the cleared rows back.
+			return err
+		}
+		s.lost.hasIndexedEffects, s.lost.rebuildScopes, s.lost.isDirty = false, nil, true
+	}
+	return s.lost.removeIndexed(s.locations)
 }
 
 // replaySmallPack passes the claims and decisions of a pack, up to end, to the owners that lack them.
@@ -123,8 +145,8 @@ func (s *Store) replaySmallPack(row packRow, end int64) error {
 	return err
 }
 
-// resumeWriting reopens the last pack of each pack class, unless it is closed.
-func (s *Store) resumeWriting(lastRows [packClassCount]*packRow) error {
+// resumeWriting prepares the small pack class for writes, and removes the superseded packs. lastRow may be nil.
+func (s *Store) resumeWriting(lastRow *packRow) error {
 	if s.IsReadOnly() {
 		return nil
 	}
@@ -133,18 +155,9 @@ func (s *Store) resumeWriting(lastRows [packClassCount]*packRow) error {
 	if err := s.directory.sync(); err != nil {
 		return err
 	}
-	for packClass, row := range lastRows {
-		if row == nil || s.unreadablePacks[row.name] || s.manifest.getEntry(row.name).isClosed {
-			continue
-		}
-		file, err := s.openForAppending(row.name)
-		if isUnreadable(err) {
-			continue // The pack class starts a new pack.
-		} else if err != nil {
-			return err
-		}
-		s.writers[packClass] = &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
-		if s.writers[packClass].identity, err = s.directory.getPackIdentity(row.name); err != nil {
+	// Another copy of a restored pack may have been continued with other records.
+	if lastRow != nil && !s.recovery.hasChangedPack && !s.unreadablePacks[lastRow.name] && !s.manifest.getEntry(lastRow.name).isClosed {
+		if err := s.reopenWriter(*lastRow); err != nil && !isUnreadable(err) {
 			return err
 		}
 	}
@@ -152,18 +165,28 @@ func (s *Store) resumeWriting(lastRows [packClassCount]*packRow) error {
 	if _, err := s.getWriter(PackClassSmall); err != nil && !platform.IsDiskFull(err) {
 		return err
 	}
-	if err := s.manifest.save(); err != nil {
+	if err := s.saveMetadata(); err != nil || len(s.recovery.superseded) == 0 {
 		return err
 	}
 	for _, pack := range s.recovery.superseded {
 		if s.isSequenceUnreadable(pack.id.sequence) {
-			continue // This generation may have the only readable copies.
-		}
-		if err := s.directory.removePack(pack); err != nil {
+			s.unreadablePacks[pack] = true // This generation may have the only readable copies.
+		} else if err := s.removePack(pack); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.index.db.Delete([]byte{tableReplacedPack}, pebble.NoSync)
+}
+
+func (s *Store) reopenWriter(row packRow) error {
+	file, err := s.openForAppending(row.name)
+	if err != nil {
+		return err
+	}
+	writer := &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
+	s.writers[row.name.packClass] = writer
+	writer.identity, err = s.directory.getPackIdentity(row.name)
+	return err
 }
 
 func (s *Store) isSequenceUnreadable(sequence uint32) bool {
@@ -187,14 +210,10 @@ func (s *Store) openForAppending(pack packName) (file vfs.File, err error) {
 // them, and returns the cursor for the end of the replay. Any loss is reported, and any torn write recorded
 // in the manifest, before a cursor moves past it.
 func (s *Store) replayContent(row packRow) (end int64, err error) {
-	size, isKnown := s.recovery.sizes[row.name]
-	if !isKnown {
+	if _, isKnown := s.recovery.sizes[row.name]; !isKnown {
 		return row.cursor, s.recovery.statErrors[row.name]
 	}
-	listed := s.manifest.getEntry(row.name)
-	if listed.isClosed {
-		size = min(size, listed.closedLength)
-	}
+	listed, size := s.manifest.getEntry(row.name), s.getReplayEnd(row.name)
 	start := max(row.cursor, packHeaderSize)
 	if size > row.cursor {
 		if err := s.prepareReplay(row.name); err != nil {
@@ -277,7 +296,20 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 	if row.name.packClass == PackClassSmall && tail.mayLackClaims() {
 		s.logger.Warn("pack has a damaged claim or record header", "pack", row.name)
 		report.MayLackClaims = true
-		if err := s.reportClaimLoss(); err != nil {
+		if err := errors.Join(s.reportClaimLoss(), s.recordSkippedClaims(row.name, tail)); err != nil {
+			return err
+		}
+	}
+	if tail.firstGapOffset >= tail.durableLength {
+		s.lost.removeRange(row.name, byteRange{max(row.cursor, packHeaderSize), tail.end})
+	}
+	if skipped := tail.listSkippedRanges(s.getSalvageReader(row.name)); len(skipped) > 0 {
+		err := s.locations.commitUpdate(nil, func(update *locationUpdate) error {
+			earlier := slices.DeleteFunc(slices.Clone(row.skippedRanges), func(other byteRange) bool { return other.start >= row.cursor })
+			update.editRow(row.name.id).skippedRanges = slices.Concat(earlier, skipped)
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -285,7 +317,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 	switch {
 	case listed.isClosed:
 	case tail.hasDamage() || size < packHeaderSize:
-		s.manifest.setEntry(row.name, manifestEntry{intactLength: min(size, tail.getIntactLength()), isClosed: true, closedLength: min(size, tail.getClosedLength())})
+		s.manifest.setEntry(row.name, manifestEntry{intactLength: min(size, tail.getIntactLength()), isClosed: true, closedLength: min(size, tail.getClosedLength()), isClosedByReplay: true})
 		if err := s.directory.sync(); err != nil { // the manifest lists only packs whose names are durable
 			return err
 		}
@@ -294,6 +326,19 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 		s.manifest.setEntry(row.name, manifestEntry{intactLength: packHeaderSize})
 	}
 	return nil
+}
+
+// recordSkippedClaims also lists a claim that has an intact copy elsewhere, until updateLostClaims.
+func (s *Store) recordSkippedClaims(pack packName, tail *tailAnalysis) error {
+	for _, skipped := range tail.badClaims {
+		if skipped.offset < tail.durableLength {
+			s.lost.addClaim(skipped.Ref, false)
+		}
+	}
+	if tail.firstGapOffset < tail.durableLength {
+		s.lost.addRange(pack, byteRange{tail.firstGapOffset, max(tail.end, tail.firstGapOffset+1)})
+	}
+	return s.lost.save()
 }
 
 // replayClaims indexes the claims and decisions from the cursor of a pack to end.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -15,6 +16,8 @@ const (
 	tableScrubPosition  = 0x03
 	tableRemovalEpoch   = 0x04
 	tableClaimLossCount = 0x05
+	tableQuarantine     = 0x06 // ref, position -> location
+	tableReplacedPack   = 0x07 // one replacedPack
 )
 
 // position is the address of a record header.
@@ -33,6 +36,19 @@ func appendPosition(buffer []byte, p position) []byte {
 
 func readPosition(decoder *codec.Decoder) position {
 	return position{pack: readPackID(decoder), offset: readInteger(decoder)}
+}
+
+// byteRange is a part of a pack, without end.
+type byteRange struct{ start, end int64 }
+
+func readByteRange(decoder *codec.Decoder) byteRange {
+	return byteRange{readInteger(decoder), readInteger(decoder)}
+}
+
+// shrinkToSectors returns the whole sectors within r, which may be none.
+func (r byteRange) shrinkToSectors() byteRange {
+	start := (r.start + sectorSize - 1) / sectorSize * sectorSize
+	return byteRange{start, max(start, r.end/sectorSize*sectorSize)}
 }
 
 // location is the index row of a blob. The zero value means that the blob is absent.
@@ -103,8 +119,28 @@ type packRow struct {
 	blobCount, blobBytes int64
 	// decisionBytes is the length of the decisions and the opaque records, with their headers.
 	decisionBytes int64
+	// The remaining stored fields are optional.
+	lastRecord recordIdentity
+	// quarantinedCount counts the rows of tableQuarantine that refer to this pack.
+	quarantinedCount int64
+	// skippedRanges holds the durable bytes in which a replay found no intact record.
+	skippedRanges []byteRange
 	// isDeleted makes an update delete the row.
 	isDeleted bool
+}
+
+// recordIdentity tells an indexed record from one that another copy of the pack has at the same offset.
+type recordIdentity struct {
+	offset    int64
+	refPrefix uint64
+}
+
+func identifyRecord(ref blob.Ref, offset int64) recordIdentity {
+	return recordIdentity{offset, binary.BigEndian.Uint64(ref[:])}
+}
+
+func (r packRow) hasOptionalFields() bool {
+	return r.lastRecord != recordIdentity{} || r.quarantinedCount > 0 || len(r.skippedRanges) > 0
 }
 
 // getLiveBytes returns the length of the records that compaction would keep.
@@ -117,7 +153,15 @@ func appendPackKey(buffer []byte, pack packName) []byte {
 }
 
 func appendPackRow(buffer []byte, row packRow) []byte {
-	return appendIntegers(buffer, row.cursor, row.blobCount, row.blobBytes, row.decisionBytes)
+	buffer = appendIntegers(buffer, row.cursor, row.blobCount, row.blobBytes, row.decisionBytes)
+	if !row.hasOptionalFields() {
+		return buffer
+	}
+	buffer = appendIntegers(binary.BigEndian.AppendUint64(buffer, row.lastRecord.refPrefix), row.lastRecord.offset, row.quarantinedCount)
+	for _, skipped := range row.skippedRanges {
+		buffer = appendIntegers(buffer, skipped.start, skipped.end)
+	}
+	return buffer
 }
 
 func decodePackRow(key, value []byte) (packRow, error) {
@@ -126,6 +170,15 @@ func decodePackRow(key, value []byte) (packRow, error) {
 	row := packRow{
 		name: readPackName(keyDecoder), cursor: readInteger(decoder),
 		blobCount: readInteger(decoder), blobBytes: readInteger(decoder), decisionBytes: readInteger(decoder),
+	}
+	if decoder.Len() > 0 {
+		row.lastRecord.refPrefix, row.lastRecord.offset, row.quarantinedCount = decoder.ReadUint64(), readInteger(decoder), readInteger(decoder)
+		for decoder.Len() > 0 {
+			row.skippedRanges = append(row.skippedRanges, readByteRange(decoder))
+		}
+		if !row.hasOptionalFields() {
+			decoder.Fail("pack row has optional fields that are all zero")
+		}
 	}
 	return row, errors.Join(keyDecoder.Finish(), decoder.Finish())
 }

@@ -107,6 +107,8 @@ func (s *span) isIntact() bool {
 	return !s.isGap && (!s.isVerifiable() || s.codec.ComputeRefs(nil, s.header.encoding.wrapPayload(s.payload))[0] == s.header.ref)
 }
 
+func (s *span) overlaps(other byteRange) bool { return s.start < other.end && other.start < s.end }
+
 func (s *span) isVerifiable() bool { return s.header.encoding.isKnownFor(s.header.kind) }
 
 func (s *span) cloneRecord() Record {

@@ -142,7 +142,9 @@ func requireFullRecovery(t *testing.T, fs *faultfs.FS, known history) {
 	run.writeRecords(PackClassSmall, makeRecord(KindClaim, 1000, 100))
 	run.writeRecords(PackClassBulk, makeRecord(KindContent, 1000, 100))
 	crashed, visible = run.cloneAfterCrash(faultfs.CrashDrop, 0)
-	testutil.RequireNoError(t, errors.Join(run.err, second.Close(), run.store.Close(), crashed.RemoveAll(testIndexPath)))
+	maintained := run.store.requireDurablyStored(t, fs, visible.acknowledged...)
+	requireEqual(t, "lost claims", 0, maintained.CountAllLostClaims())
+	testutil.RequireNoError(t, errors.Join(run.err, second.Close(), maintained.Close(), crashed.RemoveAll(testIndexPath)))
 	rebuilt, _ := requireRecovery(t, crashed, visible)
 	testutil.RequireNoError(t, rebuilt.Close())
 }

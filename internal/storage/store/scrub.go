@@ -16,6 +16,8 @@ import (
 // scrubStepSize is the number of bytes between two waits on the limiter and two saved positions.
 const scrubStepSize = 1 << 20
 
+const maxReportedPackErrors = 10
+
 // ScrubOptions configures Scrub.
 type ScrubOptions struct {
 	// Limiter bounds the bytes read per second; nil means no bound.
@@ -30,10 +32,13 @@ type ScrubReport struct {
 	BlobCount, ByteCount int64
 	// Damaged lists the blobs that were dropped, and the damaged decisions.
 	Damaged []Damage
+	// PackErr names the packs that could not be verified, or is nil. Their blobs stay indexed.
+	PackErr error
 }
 
 // Scrub reads the packs from the medium, past the page cache, up to their lengths at the time of the call. It
 // drops damaged blobs and reports them like Read, and rewrites an intact blob whose record header is damaged.
+// It begins with RestoreQuarantined.
 func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubReport, err error) {
 	if err := s.operations.begin(); err != nil {
 		return report, err
@@ -41,9 +46,13 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubRe
 	defer s.operations.end()
 	pass := scrubPass{store: s, ScrubOptions: options}
 	start, err := pass.loadPosition()
+	if err == nil {
+		_, err = s.reviewQuarantine(ctx, nil)
+	}
 	if err != nil {
 		return report, err
 	}
+	failureCount := 0
 	for _, row := range s.locations.listPacks() {
 		if row.name.id.sequence < start.pack.sequence {
 			continue
@@ -53,7 +62,13 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubRe
 			offset = max(offset, start.offset)
 		}
 		if err := pass.scrubPack(ctx, row, offset); err != nil {
-			return pass.report, fmt.Errorf("scrub pack %s: %w", row.name, err)
+			err = fmt.Errorf("scrub pack %s: %w", row.name, err)
+			if !isUnreadable(classifyPackError(err)) || !s.directory.isDriveResponding(row.name) {
+				return pass.report, err
+			}
+			if failureCount++; failureCount <= maxReportedPackErrors {
+				pass.report.PackErr = errors.Join(pass.report.PackErr, err)
+			}
 		}
 	}
 	return pass.report, pass.savePosition(position{})
@@ -89,8 +104,7 @@ func (p *scrubPass) savePosition(next position) error {
 }
 
 func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) error {
-	p.store.handles.closePack(row.name) // a cached handle would hide the deletion of the file
-	p.store.mediumHandles.closePack(row.name)
+	p.store.closeHandles(row.name) // a cached handle would hide the deletion of the file
 	defer p.store.mediumHandles.closePack(row.name)
 	hasGap := false
 	err := p.store.openMediumWindow(row.name, row.cursor).scanSpans(offset, func(current *span) error {
@@ -173,15 +187,15 @@ func (p *scrubPass) verifyByIndex(ctx context.Context, pack packID) error {
 // payload again, and drops one that is wrong or on an unreadable sector.
 func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, err error) {
 	payload := make([]byte, stored.size)
-	err = p.store.readPayload(p.store.mediumHandles, payload, ref, stored, nil)
+	err = retryAfterMediumError(func() error { return p.store.readPayload(p.store.mediumHandles, payload, ref, stored, nil) })
+	row, _ := p.store.locations.getPack(stored.pack)
 	if err == nil && p.store.IsReadOnly() {
 		return true, nil
 	} else if err == nil {
-		row, _ := p.store.locations.getPack(stored.pack)
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
 		return true, p.store.Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
 	}
-	if !isDamage(err) && !platform.IsMediumError(err) {
+	if !isDamage(err) && (!platform.IsMediumError(err) || !p.store.directory.isDriveResponding(row.name)) {
 		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -97,7 +98,8 @@ type Options struct {
 	// OnClaimLoss is called when the store is empty or may have lost a durable claim, before the
 	// evidence is overwritten. If it fails, so does the operation that found the loss.
 	OnClaimLoss func() error
-	// OnClaimDropped follows each OnClaimLoss for an indexed claim, once the store has tried to drop that claim.
+	// OnClaimDropped follows each OnClaimLoss for an indexed claim, once the store has tried to drop that claim. It is
+	// also called when dropped claims have been indexed again.
 	OnClaimDropped func()
 
 	packSize int64 // overrides spacePolicy.packSize in tests
@@ -118,10 +120,14 @@ type Store struct {
 	onClaimLoss    func() error
 	onClaimDropped func()
 	damageHandler  atomic.Pointer[func(blob.Ref, Kind)]
+	restoreHandler atomic.Pointer[func()]
 
 	directoryLock io.Closer
+	directoryPin  *atomicfile.DirectoryPin // nil for a read-only store or a simulated file system
 	directory     *packDirectory
 	manifest      *manifest
+	lost          *lostClaims
+	packCheck     packCheck
 	space         spacePolicy
 	index         *index
 	locations     *locationTable
@@ -146,6 +152,8 @@ type Store struct {
 	deduplicationMutex sync.RWMutex // shared by deduplication lookups, exclusive in DropBlobs
 	compactionMutex    sync.Mutex
 	punchedPacks       map[packName]punchedPack // guarded by compactionMutex
+	holeMarkers        map[packName]bool        // guarded by compactionMutex
+	saltOffset         uint64                   // random; a compaction adds it to the salt of its source
 	replacement        *packCopy                // guarded by compactionMutex: indexed, but its source is not removed yet
 }
 
@@ -159,6 +167,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
+	s.holeMarkers, s.saltOffset = map[packName]bool{}, generateSalt()
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}
@@ -175,6 +184,11 @@ func (s *Store) open(options Options) (err error) {
 		}
 		if s.directoryLock, err = fs.Lock(s.directory.joinPath("lock")); err != nil {
 			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		}
+		if _, isSystem := fs.(systemFS); isSystem {
+			if s.directoryPin, err = atomicfile.PinDirectory(s.directory.path); err != nil {
+				return err
+			}
 		}
 		_ = fs.RemoveAll(s.directory.getSpoolPath()) // Files that a crash left there only take space.
 	}
@@ -193,6 +207,9 @@ func (s *Store) open(options Options) (err error) {
 	if s.manifest, err = readManifest(s.directory); err != nil {
 		return err
 	}
+	if s.lost, err = readLostClaims(s.directory); err != nil {
+		return err
+	}
 	return s.planRecovery(fs.PathJoin(cmp.Or(options.ScratchDirectory, options.Directory), "index"))
 }
 
@@ -201,7 +218,7 @@ func (s *Store) open(options Options) (err error) {
 func (s *Store) Index() *pebble.DB { return s.index.db }
 
 // Failed is closed when the index is found corrupt or can no longer be written, as when the disk turns
-// read-only. The owner must then close the store and open it again, which repairs the index from the packs.
+// read-only, and when it no longer matches the packs. The owner must then close the store and open it again, which repairs the index from the packs.
 func (s *Store) Failed() <-chan struct{} { return s.index.failure.Done() }
 
 // Err returns the reason why Failed is closed, or nil.
@@ -234,12 +251,22 @@ func (s *Store) Close() error {
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})
 	}
 	if s.isRecovered.Load() {
-		err = s.manifest.save()
+		err = s.saveMetadata()
 	}
 	if s.Err() == nil {
-		err = errors.Join(err, s.index.flush())
+		if err = errors.Join(err, s.index.flush()); err == nil && s.isRecovered.Load() {
+			s.removeHoleMarkers()
+		}
 	}
 	return classifyError(errors.Join(err, s.closeFiles()))
+}
+
+// saveMetadata saves the lost claims first, because the manifest on the disk is the other evidence of a missing pack.
+func (s *Store) saveMetadata() error {
+	if err := s.lost.save(); err != nil {
+		return err
+	}
+	return s.manifest.save()
 }
 
 func (s *Store) closeFiles() (err error) {
@@ -252,6 +279,9 @@ func (s *Store) closeFiles() (err error) {
 	s.mediumHandles.closeAll()
 	if s.index != nil {
 		err = errors.Join(err, s.index.close())
+	}
+	if s.directoryPin != nil {
+		s.directoryPin.Release()
 	}
 	if s.directoryLock != nil {
 		err = errors.Join(err, s.directoryLock.Close())

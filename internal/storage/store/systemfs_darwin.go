@@ -6,16 +6,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
-func (f systemFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapSystemFile(f.FS.Create(name, category))
-}
-
 func (f systemFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return wrapSystemFile(f.FS.Open(name, options...))
-}
-
-func (f systemFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrapSystemFile(f.FS.OpenReadWrite(name, category, options...))
 }
 
 func wrapSystemFile(file vfs.File, err error) (vfs.File, error) {

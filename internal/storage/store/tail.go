@@ -2,6 +2,9 @@ package store
 
 import "math"
 
+// maxSkippedRangeCount bounds the damaged parts of a pack that each start reads again.
+const maxSkippedRangeCount = 64
+
 // tailAnalysis tells damage from torn writes in the replayed part of a pack.
 //
 // A crash can drop, tear or reorder only the writes after the last fsync. Bad bytes are therefore damage
@@ -14,6 +17,9 @@ type tailAnalysis struct {
 	// The offsets of the first bad span and of the first that may have been a claim, or math.MaxInt64.
 	firstBadOffset, firstBadClaimOffset int64
 	badRecords                          []badRecord
+	firstGapOffset                      int64       // or math.MaxInt64
+	badClaims                           []badRecord // not bounded, unlike badRecords
+	badRanges                           []byteRange
 }
 
 type badRecord struct {
@@ -22,7 +28,7 @@ type badRecord struct {
 }
 
 func newTailAnalysis(start, durableLength int64) *tailAnalysis {
-	return &tailAnalysis{durableLength: durableLength, end: start, firstBadOffset: math.MaxInt64, firstBadClaimOffset: math.MaxInt64}
+	return &tailAnalysis{durableLength: durableLength, end: start, firstBadOffset: math.MaxInt64, firstBadClaimOffset: math.MaxInt64, firstGapOffset: math.MaxInt64}
 }
 
 // addSpan takes the spans in order and reports whether current is an intact record.
@@ -36,6 +42,12 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 		return false
 	}
 	a.firstBadOffset = min(a.firstBadOffset, current.start)
+	a.addBadRange(byteRange{current.start, current.end})
+	if current.isGap {
+		a.firstGapOffset = min(a.firstGapOffset, current.start)
+	} else if current.header.kind == KindClaim {
+		a.badClaims = append(a.badClaims, badRecord{Damage{current.header.ref, KindClaim}, current.start})
+	}
 	if current.isGap || current.header.kind == KindClaim {
 		a.firstBadClaimOffset = min(a.firstBadClaimOffset, current.start)
 	}
@@ -43,6 +55,24 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 		a.badRecords = append(a.badRecords, badRecord{Damage{current.header.ref, current.header.kind}, current.start})
 	}
 	return false
+}
+
+func (a *tailAnalysis) addBadRange(bad byteRange) {
+	if last := len(a.badRanges) - 1; last >= 0 && a.badRanges[last].end == bad.start {
+		a.badRanges[last].end = bad.end
+	} else {
+		a.badRanges = append(a.badRanges, bad)
+	}
+}
+
+// listSkippedRanges returns the durable bad bytes: all that were unreadable, and up to maxSkippedRangeCount other ranges.
+func (a *tailAnalysis) listSkippedRanges(reader *salvageReader) (skipped []byteRange) {
+	for _, bad := range a.badRanges {
+		if bad.start < a.durableLength && (len(skipped) < maxSkippedRangeCount || reader.hasBadSector(bad)) {
+			skipped = append(skipped, bad)
+		}
+	}
+	return skipped
 }
 
 func (a *tailAnalysis) hasDamage() bool { return a.firstBadOffset != math.MaxInt64 }

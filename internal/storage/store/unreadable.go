@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// An operation of the start that fails with an I/O error is attempted this often.
+	// An operation that fails with an I/O error is attempted this often.
 	maxAttemptCount = 3
 	attemptInterval = 20 * time.Millisecond
 
@@ -45,7 +45,15 @@ func retryAfterMediumError(operation func() error) error {
 	}
 }
 
-// salvageReader reads a pack for a replay. It replaces unreadable sectors by bytes that fail every
+// isOnBadSector reports whether each attempt to read a payload fails with an I/O error while the drive responds.
+func (s *Store) isOnBadSector(handles *handleCache, stored location) bool {
+	payload := make([]byte, stored.size)
+	err := retryAfterMediumError(func() error { return s.readUnverifiedPayload(handles, payload, stored) })
+	row, _ := s.locations.getPack(stored.pack)
+	return platform.IsMediumError(err) && s.directory.isDriveResponding(row.name)
+}
+
+// salvageReader reads a pack for a replay or a compaction. It replaces unreadable sectors by bytes that fail every
 // checksum, so that they cost only the records that they overlap.
 type salvageReader struct {
 	file packReader
@@ -54,15 +62,31 @@ type salvageReader struct {
 	hasReadBytes bool
 }
 
+// getSalvageReader reads past the page cache. After a failed fsync, that has pages which
+// count as clean and will never reach the medium.
 func (s *Store) getSalvageReader(pack packName) *salvageReader {
 	if s.recovery.readers[pack] == nil {
-		s.recovery.readers[pack] = &salvageReader{file: packReader{s.handles, pack}}
+		s.recovery.readers[pack] = &salvageReader{file: packReader{s.mediumHandles, pack}}
 	}
 	return s.recovery.readers[pack]
 }
 
+func (s *Store) openSalvageWindow(pack packName, end int64) (*packWindow, *salvageReader) {
+	reader := &salvageReader{file: packReader{s.handles, pack}}
+	return &packWindow{codec: s.Codec(), file: reader, salt: pack.salt, end: end}, reader
+}
+
+func (r *salvageReader) hasBadSector(scanned byteRange) bool {
+	for offset := range r.badSectors {
+		if offset < scanned.end && scanned.start < offset+sectorSize {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Store) openReplayWindow(pack packName, end int64) *packWindow {
-	return &packWindow{codec: s.Codec(), file: s.getSalvageReader(pack), salt: pack.salt, end: end}
+	return &packWindow{codec: s.Codec(), file: s.getSalvageReader(pack), salt: pack.salt, end: end, readAheadSize: mediumReadAheadSize}
 }
 
 // checkReadable fails if every read has failed, which shows a fault of the file or the drive and not of sectors.
@@ -129,5 +153,7 @@ func (s *Store) skipUnreadablePack(pack packName, cause error) error {
 	}
 	// The next start must pass this pack's decisions to the owners before those of later packs.
 	s.recovery.isIncomplete, s.recovery.report.MayLackClaims = true, true
-	return errors.Join(s.recordOwnerVersions(s.owners, false), s.reportClaimLoss())
+	row, _ := s.locations.getPack(pack.id)
+	s.lost.addRange(pack, byteRange{start: max(row.cursor, packHeaderSize)})
+	return errors.Join(s.recordOwnerVersions(s.owners, false), s.reportClaimLoss(), s.lost.save())
 }

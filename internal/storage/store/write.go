@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -114,6 +115,8 @@ func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
 	}
 	if platform.IsReadOnlyDisk(err) {
 		s.index.setFailure(fmt.Errorf("the disk has become read-only: %w", err))
+	} else if errors.Is(err, atomicfile.ErrDirectoryReplaced) {
+		s.requestReopening(err)
 	}
 	for _, write := range writes {
 		if writer := s.writers[packClass]; writer != nil && writer.pack.id == write.packToClose {
@@ -138,14 +141,19 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 		return fmt.Errorf("create pack: %w", err)
 	}
 	previousLength := writer.durableLength
-	if err = writer.extendPadding(sumEncodedSizes(group.entries), s.space); err == nil {
+	if err = writer.checkLinked(s.directory); err == nil { // An append would hide a truncation.
+		err = writer.extendPadding(sumEncodedSizes(group.entries), s.space)
+	}
+	if err == nil {
 		err = writer.appendDurably(group.entries)
 	}
 	if err == nil {
 		err = writer.checkLinked(s.directory)
 	}
 	if err == nil {
-		err = s.indexEntries(group.entries, position{writer.pack.id, writer.durableLength}, group.needsSecondLookup.Load)
+		err = s.indexEntries(group.entries, position{writer.pack.id, writer.durableLength}, func() bool {
+			return group.needsSecondLookup.Load() || s.RemovalEpoch() != group.removalEpoch
+		})
 	}
 	if err != nil {
 		// After a failed fsync the page cache can hold bytes that will never reach the disk, so no replay
@@ -205,7 +213,12 @@ func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func(
 		}
 	}
 	err = s.commitIndexed(records, entries, func(update *locationUpdate) error {
-		update.editRow(cursor.pack).cursor = cursor.offset
+		row := update.editRow(cursor.pack)
+		if row.cursor = cursor.offset; len(entries) > 0 {
+			if last := entries[len(entries)-1]; last.location.offset > row.lastRecord.offset {
+				row.lastRecord = identifyRecord(last.Ref, last.location.offset)
+			}
+		}
 		return addEntries(update, entries, needsLookup())
 	})
 	if err == nil {

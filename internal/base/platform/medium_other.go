@@ -1,0 +1,5 @@
+//go:build unix && !linux
+
+package platform
+
+func isMetadataCorrupt(error) bool { return false }
