@@ -57,6 +57,9 @@ func (s *Service) answerQuery(ctx context.Context, q query) (response answer, er
 }
 
 func (s *Service) computeStatuses(ctx context.Context, q query) ([]Status, error) {
+	if err := s.options.Content.CheckPacks(); err != nil {
+		return nil, err
+	}
 	if q.kind == queryProject {
 		status, err := s.checkProject(q)
 		return []Status{status}, err
