@@ -15,9 +15,9 @@ import (
 
 // From format 2 on, a mesh fixture has a bundle in its folder, and the project "archive", which the editor hosts.
 const (
-	folderBundleName = ".git"
-	bundleMemberPath = folderBundleName + "/HEAD"
-	bundleMemberText = "ref: refs/heads/main\n"
+	folderBundleName = ".cut.fcpbundle"
+	bundleMemberPath = folderBundleName + "/timeline"
+	bundleMemberText = "first cut\n"
 	mergedPath       = "archive/script.txt"
 	purgedPath       = "archive/withdrawn.mov"
 )
@@ -90,7 +90,7 @@ func TestHostOfFormat2KeepsItsBundleCopiesAndPendingPurge(t *testing.T) {
 			waitForFolderFiles(t, apitest.StartServer(t, node), meshPath, "first")
 			checkCommand(t, directory, expectation{Command: "reclaim"})
 			checkRecordedCommands(t, meshPath, editorIndex)
-			testutil.RequireEqual(t, map[string]string{"HEAD": bundleMemberText}, readFiles(t, filepath.Join(meshPath, "folder", folderBundleName)))
+			testutil.RequireEqual(t, map[string]string{"timeline": bundleMemberText}, readFiles(t, filepath.Join(meshPath, "folder", folderBundleName)))
 
 			purges := decodeJSON[struct{ Purges []struct{ ID string } }](t, checkCommand(t, directory, expectation{Command: "purge --list --json"})).Purges
 			testutil.RequireEqual(t, 1, len(purges))

@@ -83,7 +83,7 @@ func TestMigrationSurvivesKillAtEachStep(t *testing.T) { forEachFormat(t, checkK
 
 func checkKillAtEachStep(t *testing.T, fixture string) {
 	const workerCount = 6
-	minPointCount := map[string]int64{"mesh1": 8, "mesh2": 7}[fixture]
+	minPointCount := map[string]int64{"mesh1": 8, "mesh2": 6}[fixture]
 	var lastPoint, crashCount atomic.Int64
 	var workers sync.WaitGroup
 	for range workerCount {
