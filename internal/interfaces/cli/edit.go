@@ -69,7 +69,11 @@ If DESTINATION is a directory or ends with a slash, SOURCE moves into it.`,
 		Args:              cobra.MatchAll(cobra.ExactArgs(2), requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeRemotePath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			return app.printMutation(api.Move(ctx, arguments[0], resolveDestination(ctx, api, arguments[1], path.Base(arguments[0]))))
+			destination, err := resolveDestination(ctx, api, arguments[1], path.Base(arguments[0]))
+			if err != nil {
+				return err
+			}
+			return app.printMutation(api.Move(ctx, arguments[0], destination))
 		}),
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -89,7 +90,10 @@ func (u *upload) saveLocalPath(ctx context.Context) error {
 		return err
 	}
 	defer member.Content.Close()
-	u.remotePath = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath))
+	// With --base, the user has named a version of a file.
+	if u.remotePath, err = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath)); err != nil && u.base == "" {
+		return fmt.Errorf(`%w, so it cannot tell whether %q is a directory; end it with "/" if it is one, or save a file under that name from stdin`, err, u.remotePath)
+	}
 	if isDatabase {
 		u.databases.addPath(u.remotePath)
 	}
@@ -123,15 +127,19 @@ func isDirectorySpelling(remotePath string) bool {
 	return !strings.Contains(remotePath, "/") || strings.HasSuffix(remotePath, "/")
 }
 
-// resolveDestination appends name to remotePath if that denotes a directory. If the lookup fails, the write
-// that follows either succeeds, as it does while the project is catching up, or reports the cause.
-func resolveDestination(ctx context.Context, api *client.Client, remotePath, name string) string {
+// resolveDestination appends name to remotePath if that denotes a directory. While the project is catching up, that is
+// unknown unless remotePath ends with a slash or with name. After any other failure, the write that follows reports the cause.
+func resolveDestination(ctx context.Context, api *client.Client, remotePath, name string) (string, error) {
 	if !isDirectorySpelling(remotePath) {
-		if entry, err := statEntry(ctx, api, remotePath); err != nil || entry.Type != apitype.TypeDirectory {
-			return remotePath
+		entry, err := statEntry(ctx, api, remotePath)
+		if errors.Is(err, apitype.CodeCatchingUp) && !strings.HasSuffix(remotePath, "/"+name) {
+			return remotePath, err
+		}
+		if err != nil || entry.Type != apitype.TypeDirectory {
+			return remotePath, nil //nolint:nilerr // The write reports it.
 		}
 	}
-	return strings.TrimSuffix(remotePath, "/") + "/" + name
+	return strings.TrimSuffix(remotePath, "/") + "/" + name, nil
 }
 
 // saveFile uploads member, which is a stream if it has no mtime.

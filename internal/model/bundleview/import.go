@@ -37,9 +37,11 @@ type Import struct {
 	patterns bundle.Patterns
 	// isCatchingUp is set if nothing can be read. Each bundle is then concurrent with those that arrive later.
 	isCatchingUp bool
-	writer       *content.Writer
-	bundles      map[string]*importedBundle
-	isPlain      map[string]bool
+	// hasUnknownPatterns is set if the project may exclude a name that patterns matches.
+	hasUnknownPatterns bool
+	writer             *content.Writer
+	bundles            map[string]*importedBundle
+	isPlain            map[string]bool
 
 	// unmatched has, for each of TaggedDirectories, the listed descendants that the tree has not had so far.
 	unmatched map[string]map[string]namespace.Entry
@@ -69,7 +71,7 @@ func (v *View) StartImport(ctx context.Context, project claim.ProjectID, options
 		return nil, err
 	}
 	return &Import{
-		view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil,
+		view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil, hasUnknownPatterns: errors.Is(err, errUnknownPatterns),
 		writer: v.content.NewWriter(project), bundles: map[string]*importedBundle{}, isPlain: map[string]bool{},
 		unmatched: map[string]map[string]namespace.Entry{},
 	}, nil
@@ -158,13 +160,17 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 	isRoot, isAboveRoot := path == i.options.Root, len(path) < len(i.options.Root)
 	started.isWhole = !isAboveRoot && (!isRoot || i.options.IsWhole)
 	var listed namespace.Entry
-	if !i.isCatchingUp {
-		if listed, err = i.view.namespace.GetEntry(ctx, i.project, path); err != nil && !errors.Is(err, errcode.NotFound) {
-			return nil, err
-		}
-	}
 	_, name := slashpath.Split(path)
-	switch {
+	if !i.isCatchingUp || i.patterns.MatchName(name) {
+		listed, err = i.view.namespace.GetEntry(ctx, i.project, path)
+	}
+	switch isUnknown := errors.Is(err, errcode.CatchingUp); {
+	case isUnknown && i.hasUnknownPatterns:
+		return nil, errcode.CatchingUp.Errorf("directory %.200q may be a bundle, and cannot be saved while this device is catching up: %w", path, errUnknownPatterns)
+	case isUnknown && !started.isWhole:
+		return nil, errcode.CatchingUp.Errorf("files cannot be added to the bundle %.200q while this device is catching up, because its other members may not have arrived", path)
+	case err != nil && !errors.Is(err, errcode.NotFound) && (!isUnknown || !i.isCatchingUp):
+		return nil, err
 	case listed.Content.IsBundle():
 		started.listed = listed
 		return started, nil

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -66,10 +67,21 @@ func IsDirectory(entry namespace.Entry) bool {
 	return entry.Type == apitype.TypeDirectory || entry.Content.IsBundle()
 }
 
-// GetPatterns returns the patterns of a project. While it is catching up they are the defaults, with errcode.CatchingUp.
+// errUnknownPatterns means that a project which is catching up may have other patterns than the defaults.
+var errUnknownPatterns = errors.New("the project's bundle patterns have not arrived")
+
+// GetPatterns returns the patterns of a project. While it is catching up they are the stored ones, with errcode.CatchingUp.
 func (v *View) GetPatterns(ctx context.Context, project claim.ProjectID) (bundle.Patterns, error) {
 	root, err := v.namespace.GetEntry(ctx, project, "")
-	return bundle.NewPatterns(root.Attributes), err
+	if !errors.Is(err, errcode.CatchingUp) {
+		return bundle.NewPatterns(root.Attributes), err
+	}
+	attributes, hadDefaultPatterns, readErr := v.namespace.GetStoredSettings(project)
+	patterns := bundle.NewPatterns(attributes)
+	if !hadDefaultPatterns && patterns.Equal(bundle.NewPatterns(nil)) {
+		err = fmt.Errorf("%w%.0w", err, errUnknownPatterns)
+	}
+	return patterns, cmp.Or(readErr, err)
 }
 
 // location is a path in one version of a bundle.
@@ -95,8 +107,11 @@ func (v *View) findBundle(ctx context.Context, project claim.ProjectID, path str
 	path, err := namespace.NormalizePath(path)
 	for ancestor := path; ancestor != "" && err == nil; ancestor = slashpath.GetParent(ancestor) {
 		entry, err := v.namespace.GetEntry(ctx, project, ancestor)
-		if err != nil && !errors.Is(err, errcode.NotFound) {
+		// While the project is catching up, an ancestor may be a bundle that this device has just saved.
+		if err != nil && !errors.Is(err, errcode.NotFound) && (!errors.Is(err, errcode.CatchingUp) || slashpath.GetParent(ancestor) == "") {
 			return nil, err
+		} else if errors.Is(err, errcode.CatchingUp) {
+			continue
 		}
 		isListed := err == nil
 		if !version.IsZero() && entry.Claim != version {
@@ -135,7 +150,7 @@ func (v *View) findVersion(ctx context.Context, project claim.ProjectID, path st
 // findMemberAfter returns the location of path if the namespace refused it with cause because a bundle
 // contains it. Otherwise it returns nil and cause.
 func (v *View) findMemberAfter(ctx context.Context, project claim.ProjectID, path string, cause error) (*location, error) {
-	if !errors.Is(cause, errcode.NotFound) && !errors.Is(cause, errcode.Conflict) {
+	if !errors.Is(cause, errcode.NotFound) && !errors.Is(cause, errcode.Conflict) && !errors.Is(cause, errcode.CatchingUp) {
 		return nil, cause
 	}
 	found, err := v.findBundle(ctx, project, path, blob.Ref{})

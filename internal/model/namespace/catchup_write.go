@@ -38,3 +38,14 @@ func (n *Namespace) isCatchUpWrite(r *resolver, found *item) bool {
 		})
 	})
 }
+
+// GetStoredSettings returns the attributes of a project that is catching up, as far as the store has them, and the
+// result of Syncer.HadDefaultPatterns.
+func (n *Namespace) GetStoredSettings(project claim.ProjectID) (attributes map[string]string, hadDefaultPatterns bool, err error) {
+	err = n.readSnapshot(project, func(r *resolver) error {
+		root, err := r.buildEntry(r.findAncestor(""))
+		attributes = root.Attributes
+		return err
+	})
+	return attributes, n.options.Syncer.HadDefaultPatterns(project), err
+}

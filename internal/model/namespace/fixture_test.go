@@ -116,6 +116,8 @@ func (p *testPeer) recordClaims(claims []*claim.Claim) {
 
 func (p *testPeer) WaitUntilReady(context.Context, claim.ProjectID) error { return p.readyErr }
 
+func (p *testPeer) HadDefaultPatterns(claim.ProjectID) bool { return true }
+
 func (p *testPeer) GetWriteToken(claim.ProjectID) []byte { return []byte{p.lossCount} }
 
 func (p *testPeer) FetchTree(ctx context.Context, _ claim.ProjectID, root tree.Root) error {

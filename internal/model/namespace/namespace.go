@@ -33,6 +33,8 @@ type Syncer interface {
 	WaitUntilReady(ctx context.Context, project claim.ProjectID) error
 	// GetWriteToken returns a value that changes whenever claims of the project may have been lost or dropped.
 	GetWriteToken(project claim.ProjectID) []byte
+	// HadDefaultPatterns reports whether the project is known to have had no bundle patterns of its own before a loss of claims.
+	HadDefaultPatterns(project claim.ProjectID) bool
 	// FetchTree returns when the tree is complete or ctx ends. The fetch continues afterwards.
 	FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error
 }

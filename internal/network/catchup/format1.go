@@ -38,7 +38,7 @@ func readFormat1State(peerDirectory string) (state, error) {
 	}
 	for line := range strings.Lines(string(readFile(caughtUpFileName))) {
 		if id, err := blob.ParseRef(line); err == nil {
-			migrated.Projects[claim.ProjectID(id)] = projectState{Reconciled: migrated.Incarnation}
+			migrated.Projects[claim.ProjectID(id)], migrated.CopyID = projectState{Reconciled: migrated.Incarnation}, ""
 		}
 	}
 	if json.Unmarshal(readFile(subscriptionsFileName), &migrated.Subscriptions) != nil || migrated.Subscriptions.validate() != nil {

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -41,10 +42,14 @@ func (i *Incarnation) UnmarshalText(text []byte) error {
 
 // state is the content of the state file.
 type state struct {
-	Incarnation   Incarnation                      `json:"incarnation"`
-	Witness       witness                          `json:"witness"`
-	Projects      map[claim.ProjectID]projectState `json:"projects"`
-	Subscriptions Subscriptions                    `json:"subscriptions,omitzero"`
+	Incarnation Incarnation `json:"incarnation"`
+	// CopyID is the result of Tracker.CopyID.
+	CopyID   string                           `json:"copy_id,omitempty"`
+	Witness  witness                          `json:"witness"`
+	Projects map[claim.ProjectID]projectState `json:"projects"`
+	// HasLostDevices is the result of Tracker.HasLostDevices.
+	HasLostDevices bool          `json:"lost_devices,omitempty"`
+	Subscriptions  Subscriptions `json:"subscriptions,omitzero"`
 }
 
 // projectState is a value: its slice and map are replaced, never modified.
@@ -54,15 +59,20 @@ type projectState struct {
 	// Reconciled is the incarnation in which the project was last reconciled or accepted.
 	Reconciled Incarnation `json:"reconciled,omitzero"`
 	// IsUnconfirmed is set if it was accepted without evidence of its contents, and not reconciled since.
-	IsUnconfirmed bool   `json:"unconfirmed,omitempty"`
-	DropCount     uint64 `json:"drop_count,omitempty"`
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// IsAccepted is set if it was accepted while catching up, and not reconciled since.
+	IsAccepted bool `json:"accepted,omitempty"`
+	// ArePatternsKnown is set once the project's bundle patterns have been read, and HasPatterns once it has had some of its own.
+	ArePatternsKnown bool   `json:"patterns_known,omitempty"`
+	HasPatterns      bool   `json:"has_patterns,omitempty"`
+	DropCount        uint64 `json:"drop_count,omitempty"`
 	// Missing holds the claims that the device had and lacks, until they return or are accepted as lost.
 	Missing      []claim.Rank `json:"missing,omitempty"`
 	Requirements Requirements `json:"requirements,omitempty"`
 }
 
 func newState() state {
-	return state{Incarnation: newIncarnation(), Projects: map[claim.ProjectID]projectState{}}
+	return state{Incarnation: newIncarnation(), CopyID: rand.Text(), Projects: map[claim.ProjectID]projectState{}}
 }
 
 func decodeState(data []byte) (decoded state, err error) {
@@ -92,7 +102,7 @@ func (t *Tracker) loadState(peerDirectory string) error {
 	isOriginal, err := t.state.Witness.isOriginal(t.directory)
 	if err == nil && !isOriginal {
 		t.logger.Warn("the peer directory was copied or restored, so all projects catch up again")
-		t.state.Incarnation = newIncarnation()
+		t.state.Incarnation, t.state.CopyID = newIncarnation(), rand.Text()
 	}
 	return err
 }

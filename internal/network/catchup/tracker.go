@@ -48,6 +48,8 @@ type ProjectStatus struct {
 	IsCatchingUp bool
 	// IsAuthoritative is set if other devices may end their catching up with this one.
 	IsAuthoritative bool
+	// IsAccepted is set if only AcceptProject has ended the catching up.
+	IsAccepted bool
 	// WasReconciled is set if the project was reconciled since it was subscribed to, in any incarnation.
 	WasReconciled bool
 	// MayHaveLostClaims is set while the project has a gap, or is catching up for another reason than a
@@ -92,6 +94,14 @@ func (t *Tracker) Incarnation() Incarnation {
 	return t.state.Incarnation
 }
 
+// CopyID returns a value that changes when the peer directory may have been copied or restored, so that its files
+// outside the store may be old too. It is empty until that first happens to a directory of format 1 or 2.
+func (t *Tracker) CopyID() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.state.CopyID
+}
+
 // RecordLoss starts a new incarnation, because the store is empty or may have lost a claim. Once it has
 // returned nil, no later start uses the previous one.
 func (t *Tracker) RecordLoss() error {
@@ -119,6 +129,7 @@ func (t *Tracker) GetStatus(id claim.ProjectID) ProjectStatus {
 		MissingCount: len(project.Missing),
 	}
 	status.IsAuthoritative = !status.IsCatchingUp && !project.IsUnconfirmed
+	status.IsAccepted = !status.IsCatchingUp && project.IsAccepted
 	status.MayHaveLostClaims = (status.IsCatchingUp && project.Subscribed != current) || (!status.IsCatchingUp && status.MissingCount > 0)
 	return status
 }
@@ -154,7 +165,7 @@ func (t *Tracker) MarkSubscribed(id claim.ProjectID) {
 func (t *Tracker) MarkReconciled(incarnation Incarnation, ids ...claim.ProjectID) error {
 	t.updateProjects(ids, func(project *projectState) {
 		if incarnation == t.state.Incarnation {
-			project.Reconciled, project.IsUnconfirmed = incarnation, false
+			project.Reconciled, project.IsUnconfirmed, project.IsAccepted = incarnation, false, false
 		}
 	})
 	return t.saveState()
@@ -166,6 +177,7 @@ func (t *Tracker) AcceptProject(id claim.ProjectID, hasClaims bool) error {
 	t.updateProjects([]claim.ProjectID{id}, func(project *projectState) {
 		if project.Reconciled != t.state.Incarnation {
 			project.IsUnconfirmed = project.IsUnconfirmed || !hasClaims || project.Reconciled == Incarnation{}
+			project.IsAccepted = true
 		}
 		t.record.removeRanks(id, project.Missing)
 		project.Reconciled, project.Missing = t.state.Incarnation, nil
@@ -194,6 +206,40 @@ func (t *Tracker) ForgetProjects(ids ...claim.ProjectID) error {
 		*project = projectState{DropCount: project.DropCount + 1, Missing: project.Missing, Requirements: project.Requirements}
 	})
 	return t.saveState()
+}
+
+// HasLostDevices reports whether the device has lost all knowledge of the other devices, and has met none since.
+func (t *Tracker) HasLostDevices() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.state.HasLostDevices
+}
+
+// SetLostDevices sets the result of HasLostDevices.
+func (t *Tracker) SetLostDevices(hasLostDevices bool) {
+	t.mutex.Lock()
+	t.state.HasLostDevices = hasLostDevices
+	t.mutex.Unlock()
+	t.logFailure(t.saveState())
+}
+
+// RecordPatterns saves, for each project, whether it has bundle patterns of its own. True is final.
+func (t *Tracker) RecordPatterns(hasPatterns map[claim.ProjectID]bool) {
+	for id, isSet := range hasPatterns {
+		t.updateProjects([]claim.ProjectID{id}, func(project *projectState) {
+			project.ArePatternsKnown, project.HasPatterns = true, project.HasPatterns || isSet
+		})
+	}
+	if len(hasPatterns) > 0 {
+		t.logFailure(t.saveState())
+	}
+}
+
+// HadDefaultPatterns reports whether a project is known to have had only the default bundle patterns.
+func (t *Tracker) HadDefaultPatterns(id claim.ProjectID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.state.Projects[id].ArePatternsKnown && !t.state.Projects[id].HasPatterns
 }
 
 // Requirements maps each feature that a project needs and that this device lacked to the device that

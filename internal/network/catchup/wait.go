@@ -41,6 +41,8 @@ type Observation struct {
 	CatalogSyncTime                  time.Time
 	// RemainingCount is the number of other subscribers without a clean exchange.
 	RemainingCount int
+	// MayHaveUnlistedSubscribers is set if the catalog answers although it may lack subscriptions.
+	MayHaveUnlistedSubscribers bool
 	// IsDialing is set while a neighbor without a clean exchange is being selected or dialed for the first time.
 	IsDialing bool
 	// IsExchanging is set while such a neighbor has an exchange open or due, and IsProgressing if that is not silent.
@@ -110,7 +112,7 @@ func (w *Wait) Check(now time.Time, observed Observation) Outcome {
 	sinceResume, sinceCatalog := now.Sub(w.resumeTime), now.Sub(observed.CatalogSyncTime)
 	awaitsNeighbor := observed.IsProgressing || ((observed.IsDialing || observed.IsExchanging) && min(sinceResume, sinceCatalog) < neighborDelay)
 	switch {
-	case observed.IsCatalogReady && observed.RemainingCount == 0:
+	case observed.IsCatalogReady && observed.RemainingCount == 0 && !observed.MayHaveUnlistedSubscribers:
 		return OutcomeReconciled
 	case awaitsNeighbor:
 		return OutcomePending

@@ -6,16 +6,23 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // detectOldStore starts a new incarnation if the store lacks a recorded claim of a project that is not
 // catching up. The store was then replaced by an older copy.
 func (e *Engine) detectOldStore() error {
+	if err := e.detectLostDevices(); err != nil {
+		return err
+	}
 	isOld := false
 	for id := range e.options.Catalog.ListSubscriptions() {
 		hasNewLoss, err := e.checkRecord(id, nil)
@@ -29,6 +36,33 @@ func (e *Engine) detectOldStore() error {
 	}
 	e.options.Logger.Warn("the store lacks claims that it had, so all projects catch up again")
 	return e.options.CatchUp.RecordLoss()
+}
+
+// detectLostDevices notices a device that has only its credentials left. Those of the founder name no other
+// device, but their subscriptions show that it has run before.
+func (e *Engine) detectLostDevices() error {
+	modes := e.options.Catalog.ListSubscriptions()
+	delete(modes, e.options.Catalog.ProjectID())
+	if len(e.options.CatchUp.ListProjects()) > 0 || (len(modes) == 0 && !e.options.Catalog.IsKeepingAll()) || e.options.Catalog.Mesh().Founder != e.options.Self {
+		return nil
+	}
+	for id := range modes {
+		if summary, err := e.options.Sets.GetClaimSet(id).Summarize(); err != nil || summary.Count > 0 {
+			return err
+		}
+	}
+	e.options.CatchUp.SetLostDevices(true)
+	return nil
+}
+
+// knowsSubscribers reports whether the catalog can show that a project has no further subscriber.
+func (e *Engine) knowsSubscribers() bool {
+	return !e.options.CatchUp.GetStatus(e.options.Catalog.ProjectID()).IsAccepted
+}
+
+// isSoleSubscriber reports whether a project is known to have no other subscriber.
+func (e *Engine) isSoleSubscriber(id claim.ProjectID) bool {
+	return e.knowsSubscribers() && len(e.listOtherSubscribers(id)) == 0
 }
 
 // checkRecord updates the missing claims of a project. A claim that is only in the claim set is missing.
@@ -63,6 +97,39 @@ func (e *Engine) recordStoredClaims(claims []*claim.Claim, isWritten bool) {
 	if e.options.CatchUp.RecordClaims(claims, isWritten) {
 		e.readinessChanged.Notify()
 	}
+	for _, stored := range claims {
+		if slices.ContainsFunc(stored.Operations, func(operation claim.Operation) bool {
+			return operation.Permanode.IsZero() && isPatternKey(operation.Key)
+		}) {
+			e.options.CatchUp.RecordPatterns(map[claim.ProjectID]bool{stored.Project: true})
+		}
+	}
+}
+
+func isPatternKey(key claim.Key) bool {
+	return strings.HasPrefix(string(key), string(claim.KeyPrefixAttribute)+bundle.AttributePrefix)
+}
+
+// recordPatterns saves what a put needs to know about ready projects after a loss of their claims.
+func (e *Engine) recordPatterns(projects []*project) {
+	hasPatterns := map[claim.ProjectID]bool{}
+	for _, subscribed := range projects {
+		isFound := false
+		if err := e.options.Fold.Read(subscribed.id, func(view *fold.View) error {
+			for key := range view.ScanMetadata(blob.Ref{}) {
+				isFound = isFound || isPatternKey(key)
+			}
+			return view.Err()
+		}); err == nil && e.options.CatchUp.GetStatus(subscribed.id).IsAuthoritative {
+			hasPatterns[subscribed.id] = isFound
+		}
+	}
+	e.options.CatchUp.RecordPatterns(hasPatterns)
+}
+
+// HadDefaultPatterns implements namespace.Syncer.
+func (e *Engine) HadDefaultPatterns(id claim.ProjectID) bool {
+	return e.options.CatchUp.HadDefaultPatterns(id)
 }
 
 // HandleClaimLoss makes every project catch up. Call it after Tracker.RecordLoss, once the store no longer
@@ -108,7 +175,8 @@ func (e *Engine) CreateProjects(ids []claim.ProjectID, subscribe func() error) e
 func (e *Engine) markCreated(ids []claim.ProjectID) (created []claim.ProjectID) {
 	e.subscriptionMutex.Lock()
 	defer e.subscriptionMutex.Unlock()
-	if !e.catalog.isReadyForOthers() {
+	isAccepted := !e.knowsSubscribers()
+	if !e.catalog.isReadyForOthers() && !isAccepted {
 		return nil
 	}
 	for _, id := range ids {
@@ -116,7 +184,16 @@ func (e *Engine) markCreated(ids []claim.ProjectID) (created []claim.ProjectID) 
 			created, e.creating[id] = append(created, id), true
 		}
 	}
-	if err := e.options.CatchUp.MarkReconciled(e.catalog.incarnation, created...); err != nil {
+	var err error
+	if isAccepted {
+		// Other devices may have projects of these names.
+		for _, id := range created {
+			err = errors.Join(err, e.options.CatchUp.AcceptProject(id, false))
+		}
+	} else {
+		err = e.options.CatchUp.MarkReconciled(e.catalog.incarnation, created...)
+	}
+	if err != nil {
 		e.options.Logger.Warn("recording created projects failed; they catch up after a restart", "error", err)
 	}
 	return created
@@ -169,7 +246,9 @@ func (e *Engine) AcceptProject(id claim.ProjectID) error {
 		if err != nil {
 			return err
 		}
-		if err := e.options.CatchUp.AcceptProject(accepted.id, summary.Count > 0); err != nil {
+		// Even a wiped catalog has the claims of the credentials.
+		hasClaims := summary.Count > 0 && (accepted != e.catalog || e.CountMissingClaims(accepted.id) == 0)
+		if err := e.options.CatchUp.AcceptProject(accepted.id, hasClaims); err != nil {
 			e.options.Logger.Warn("recording an accepted project failed; it catches up again after a restart", "error", err)
 		}
 	}

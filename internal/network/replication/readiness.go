@@ -37,7 +37,7 @@ type readiness struct {
 	// isCatchingUp and isAuthoritative are the tracker's status in incarnation.
 	isCatchingUp, isAuthoritative bool
 	incarnation                   catchup.Incarnation
-	// wait is nil once the project is ready and authoritative.
+	// wait is nil once the project is ready and authoritative and, if it is the catalog, not only accepted.
 	wait *catchup.Wait
 	// areClaimsChecked is set once the record of last claims was compared with the store during wait.
 	areClaimsChecked bool
@@ -81,6 +81,9 @@ func (c *channel) isProgressingLocked() bool {
 func (e *Engine) updateReadiness() (nextCheck time.Time) {
 	e.subscriptionMutex.Lock()
 	defer e.subscriptionMutex.Unlock()
+	if e.options.CatchUp.HasLostDevices() && len(e.listOtherSubscribers(e.catalog.id)) > 0 {
+		e.options.CatchUp.SetLostDevices(false)
+	}
 	var waiting, reconciled, ready []*project
 	e.mutex.Lock()
 	for _, subscribed := range e.projects {
@@ -159,6 +162,7 @@ func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.
 		IsCatalogReady: subscribed == e.catalog || e.catalog.isReady, CatalogSyncTime: e.catalogSyncTime,
 		RemainingCount: remainingCount, IsDialing: e.topology.isAwaitingNeighbor(subscribed.id, subscribed.wait.HasExchanged),
 	}
+	observed.MayHaveUnlistedSubscribers = (subscribed != e.catalog && !e.knowsSubscribers()) || (subscribed.isCatchingUp && e.options.CatchUp.HasLostDevices())
 	if !e.catalog.isReady {
 		observed.IsCatalogPending = e.catalog.wait.HasReadyExchange() || slices.ContainsFunc(e.catalog.channels, (*channel).isProgressingLocked)
 	}
@@ -173,6 +177,7 @@ func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.
 
 // markReady needs subscriptionMutex. The new exchanges tell the neighbors that wait for a ready peer.
 func (e *Engine) markReady(projects []*project) {
+	e.recordPatterns(projects)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	hasChanged := false
@@ -181,6 +186,7 @@ func (e *Engine) markReady(projects []*project) {
 		if subscribed.wait == nil || subscribed.isSuspended || status.IsCatchingUp {
 			continue
 		}
+		wasReadyForOthers := subscribed.isReadyForOthers()
 		if !subscribed.isReady {
 			if subscribed == e.catalog && subscribed.wait.HasReadyExchange() {
 				e.catalogSyncTime = time.Now()
@@ -191,7 +197,11 @@ func (e *Engine) markReady(projects []*project) {
 		if subscribed.isAuthoritative = status.IsAuthoritative; !status.IsAuthoritative {
 			continue
 		}
-		subscribed.wait = nil
+		if subscribed != e.catalog || !status.IsAccepted {
+			subscribed.wait, hasChanged = nil, true
+		} else if wasReadyForOthers {
+			continue
+		}
 		for _, channel := range subscribed.channels {
 			if !channel.wasRemoteReady {
 				channel.requestExchangeLocked(0)

@@ -16,5 +16,5 @@ func (e *Engine) HasReadyNeighbor(id claim.ProjectID) bool {
 	e.mutex.Lock()
 	hasNeighbor := slices.ContainsFunc(subscribed.channels, func(c *channel) bool { return !c.cleanExchangeTime.IsZero() && c.wasRemoteReady })
 	e.mutex.Unlock()
-	return hasNeighbor || len(e.listOtherSubscribers(id)) == 0
+	return hasNeighbor || e.isSoleSubscriber(id)
 }

@@ -28,7 +28,7 @@ func (e *Engine) GetState(id claim.ProjectID) apitype.State {
 		return apitype.StateCatchingUp
 	case !isReady || isBusy:
 		return apitype.StateSyncing
-	case !isLinked && len(e.listOtherSubscribers(id)) > 0:
+	case !isLinked && !e.isSoleSubscriber(id):
 		return apitype.StateOffline
 	case e.options.Retention.IsAwaitingContent(id):
 		return apitype.StateSyncing

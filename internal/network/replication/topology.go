@@ -177,11 +177,11 @@ func (e *Engine) extendKeeperLinksLocked(subscribed *project) {
 }
 
 // listOtherSubscribers returns the unrevoked subscribers of a project except this device. While the
-// catalog is catching up, every device that is remembered or has a cached address counts as its subscriber.
+// catalog is catching up or was only accepted, every device that is remembered or has a cached address counts as its subscriber.
 func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
 	e.mutex.Lock()
 	// The fetcher can call this before New has set e.catalog.
-	isBootstrapping := id == e.options.Catalog.ProjectID() && e.projects[id] != nil && e.projects[id].isCatchingUp
+	isBootstrapping := id == e.options.Catalog.ProjectID() && e.projects[id] != nil && (e.projects[id].isCatchingUp || !e.knowsSubscribers())
 	e.mutex.Unlock()
 	var devices []claim.DeviceID
 	if isBootstrapping {
