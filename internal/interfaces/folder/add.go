@@ -113,6 +113,7 @@ func (f *Folder) prepareLocal() error {
 	if err != nil {
 		return err
 	}
+	store.Header.CopyID = f.peer.CatchUp().CopyID()
 	if err := engine.InitializeFolder(f.ID, root, store); err != nil {
 		return errcode.Invalid.Errorf("local path %.200q is not writable: %w", f.LocalPath, errors.Join(err, store.Close()))
 	}

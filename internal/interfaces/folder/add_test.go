@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -91,6 +92,7 @@ func TestVersionThatEveryStoreHasLostIsPublishedOnConfirmation(t *testing.T) {
 	a.node.Start() // Its folder stays stopped, because it would publish its own version again.
 	b.startSync()
 	b.waitForStatus(apitype.FolderBlocked, "lost kept: its version is not in the store")
+	testutil.RequireErrorIs(t, errcode.Conflict, b.getFolder().Confirm(folder.DecisionRestore))
 	b.requireNoError(b.getFolder().Confirm(folder.DecisionDelete))
 	a.node.WaitForFile(a.project, "lost", []byte("v2"))
 	b.waitForStatus(apitype.FolderSynced)

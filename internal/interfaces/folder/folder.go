@@ -66,9 +66,12 @@ func (f *Folder) Rescan() {
 func (f *Folder) Confirm(decision Decision) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isAwaited := decision == DecisionRestore && errors.Is(f.fault, engine.ErrUnmarkedRoot)
+	isAwaited := decision == DecisionRestore && (errors.Is(f.fault, engine.ErrUnmarkedRoot) || errors.Is(f.fault, engine.ErrRemovedFolder))
 	if f.session != nil {
-		isAwaited = f.session.engine.GetStatus().AwaitsDecision()
+		status := f.session.engine.GetStatus()
+		if isAwaited = status.AwaitsDecision(); decision == DecisionRestore && status.AwaitsOnlyPublication() {
+			return errcode.Conflict.Errorf("folder %.200q has the only copies of lost versions, which --restore does not replace; confirm without it, or move those files out of the folder", f.LocalPath)
+		}
 	}
 	if !isAwaited && f.fault != nil {
 		return errcode.Conflict.Errorf("folder %.200q is paused: %v", f.LocalPath, f.fault)

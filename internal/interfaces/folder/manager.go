@@ -20,6 +20,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/watch"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -131,6 +132,12 @@ func (m *Manager) RemoveFolder(removed *Folder) error {
 		return err
 	}
 	removed.group.Close()
+	// The drive may be missing or read-only.
+	if root, err := m.options.OpenRoot(removed.LocalPath); err == nil {
+		if err := errors.Join(engine.MarkRemoved(removed.ID, root), root.Close()); err != nil {
+			m.options.Logger.Warn("marking a removed folder failed", "path", removed.LocalPath, "error", err)
+		}
+	}
 	return errors.Join(removed.peer.Retention().RemoveFolderPin(context.Background(), removed.Project, removed.ID), os.RemoveAll(removed.getStatePath()), os.RemoveAll(removed.getCachePath()))
 }
 

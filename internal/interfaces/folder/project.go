@@ -76,6 +76,10 @@ func (p *peerProject) HasBlob(ref blob.Ref) (bool, error) {
 	return isPresent, err
 }
 
+func (p *peerProject) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
+	return p.peer.Namespace().ReadClaim(ref)
+}
+
 func (p *peerProject) IsReconciled() bool { return p.peer.Replication().HasReadyNeighbor(p.id) }
 
 func (p *peerProject) RequestReconciliation() {

@@ -76,7 +76,7 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	jobs := newJobPool(workerCount, f.wake.Notify)
 	units := s.newUnitHandler()
 	s.engine, err = engine.New(ctx, engine.Options{
-		ID: f.ID, State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
+		ID: f.ID, CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
 		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
@@ -87,9 +87,28 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	for err == nil {
 		err = s.runStep(ctx)
 	}
+	if errors.Is(err, engine.ErrUnknownBinding) {
+		err = errors.Join(err, s.createLostDirectory(ctx))
+	}
 	cancel()
 	jobs.wait()
 	return errors.Join(err, s.engine.Close())
+}
+
+// createLostDirectory creates the remote directory for the next session, unless a neighbor may have its claim.
+func (s *session) createLostDirectory(ctx context.Context) error {
+	if err := s.peer.Replication().SyncProject(ctx, s.Project); err != nil || !s.project.IsReconciled() {
+		return err
+	}
+	var hasArrived bool
+	err := s.project.ReadMirror(ctx, func(mirror *namespace.Mirror) error {
+		hasArrived = len(mirror.ListLocations(s.RemoteDirectory)) > 0
+		return mirror.Err()
+	})
+	if err == nil && !hasArrived {
+		_, err = s.peer.Namespace().CreateDirectory(ctx, s.Project, s.GetRemotePath())
+	}
+	return err
 }
 
 func (f *Folder) saveBinding(binding engine.Binding) error {

@@ -106,14 +106,6 @@ func (m *Mirror) FindWrite(permanode blob.Ref, author claim.DeviceID, isMatch fu
 	return Version{}, false
 }
 
-// HasWriteAfter reports whether the project has a claim that author wrote after writeTime.
-func (m *Mirror) HasWriteAfter(author claim.DeviceID, writeTime int64) bool {
-	for range m.resolver.view.ScanAuthorClaims(author, writeTime+1) {
-		return true
-	}
-	return false
-}
-
 // ListVersions returns the present and past contents of the files among permanodes, newest first.
 func (m *Mirror) ListVersions(permanodes []blob.Ref) (versions []Version) {
 	var owners []fold.Child

@@ -60,8 +60,23 @@ type ChangeResult struct {
 type PublishOptions struct {
 	// WriteTime is that of the claims, by which Restore sees several deletes as one command. Zero selects the present.
 	WriteTime int64
+	// FolderMark, if set, is stored in each claim. GetFolderMark returns it.
+	FolderMark []byte
 	// BeforeCommit is called before each claim is committed, with the results from index on. Its error ends the command.
 	BeforeCommit func(writeTime int64, index int, results []ChangeResult) error
+}
+
+// keyFolderMark is unknown to the fold, which ignores the operation.
+const keyFolderMark claim.Key = "folder"
+
+// GetFolderMark returns the PublishOptions.FolderMark of written, or nil.
+func GetFolderMark(written *claim.Claim) []byte {
+	for _, operation := range slices.Backward(written.Operations) {
+		if operation.Key == keyFolderMark {
+			return operation.Value
+		}
+	}
+	return nil
 }
 
 // PublishChanges plans changes on one snapshot, so no two of them may concern the same name or file.
@@ -76,7 +91,7 @@ func (n *Namespace) PublishChanges(ctx context.Context, project claim.ProjectID,
 		}
 	}
 	writeTime := cmp.Or(options.WriteTime, n.options.Now().UnixNano())
-	_, err := n.runLocked(ctx, project, paths, commandOptions{timestamp: writeTime}, func(p *plan) error {
+	_, err := n.runLocked(ctx, project, paths, commandOptions{timestamp: writeTime, folderMark: options.FolderMark}, func(p *plan) error {
 		for first, index := 0, 0; index < len(changes); index++ {
 			results[index].Entry, results[index].Err = p.planChange(changes[index])
 			// Half of a claim is left for the next change, so that the plan commits none by itself.

@@ -62,6 +62,8 @@ type commandOptions struct {
 	confirmsUnchanged bool
 	// timestamp is the write time of each claim, and its rank unless one of its operations needs a greater one.
 	timestamp int64
+	// folderMark is PublishOptions.FolderMark.
+	folderMark []byte
 	// pendingContent is stored with the first claim.
 	pendingContent []store.Record
 }
@@ -109,6 +111,9 @@ func (n *Namespace) runPlan(ctx context.Context, r *resolver, options commandOpt
 	p.commitBody = func(body claim.Body) (*claim.Claim, error) {
 		if options.isCatchingUp {
 			n.markCatchUpWrite(&body)
+		}
+		if options.folderMark != nil {
+			body.Operations = append(body.Operations, newOperation(body.Operations[len(body.Operations)-1].Permanode, keyFolderMark, options.folderMark, nil))
 		}
 		content := p.pendingContent
 		p.pendingContent = nil

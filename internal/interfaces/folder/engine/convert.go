@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
@@ -25,8 +27,16 @@ type conversions struct {
 	// owners maps a directory to the outermost convertible one that contains or is it, or to nil.
 	owners   map[*plan.Node]*plan.Node
 	attempts map[*plan.Node]*conversionAttempt
-	// hasLocalChange caches the result of the method of that name.
-	hasLocalChange map[*plan.Node]bool
+	// localChanges caches the result of findLocalChanges.
+	localChanges map[*plan.Node]localChanges
+}
+
+// localChanges describes the differences between the disk and the records below one directory. Each node is the first of its kind, or nil.
+type localChanges struct {
+	// doubted may differ because of the folder's own work, unread may have its recorded bytes, and held may come from a backup.
+	doubted, unread, held *plan.Node
+	// hasChange reports a difference that is not known to be in the stat signature alone.
+	hasChange bool
 }
 
 type conversionAttempt struct {
@@ -40,7 +50,9 @@ type conversionAttempt struct {
 	// wait is set if the attempt has to be repeated.
 	wait    *plan.Wait
 	isPlain bool
-	found   foundMembers
+	// hasChange is that of localChanges.
+	hasChange bool
+	found     foundMembers
 	// isPartialCopy reports that the directory may be an interrupted copy of the project's, which then stays as it is.
 	isPartialCopy bool
 	conflictName  string
@@ -65,10 +77,17 @@ func (r *round) guardBundle(operation plan.Operation) plan.Operation {
 	}
 	wait := plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Condition: plan.ConditionScanComplete}}
 	isPublication := operation.Kind >= plan.KindPublishContent
-	switch {
-	case !r.planner.IsScanComplete:
+	if !r.planner.IsScanComplete {
 		return wait
-	case !isPublication && r.findIncomingBundle(directory) == nil && !r.hasLocalChange(directory):
+	}
+	switch changes := r.findLocalChanges(directory); {
+	case changes.held != nil:
+		wait.Wait = r.planner.CheckPublishable(changes.held, wait).Wait
+		return wait
+	case changes.doubted != nil || (changes.unread != nil && !isPublication):
+		wait.Wait = plan.Wait{Cause: plan.CauseBusy, Blocker: cmp.Or(changes.doubted, changes.unread), Deadline: r.now.Add(faultRetryDelay)}
+		return wait
+	case !isPublication && r.findIncomingBundle(directory) == nil && !changes.hasChange:
 		return operation
 	}
 	switch attempt := r.attemptConversion(directory); {
@@ -113,7 +132,7 @@ func (r *round) findConvertible(operation plan.Operation) *plan.Node {
 		return nil
 	}
 	if r.conversions.owners == nil {
-		r.conversions = conversions{owners: map[*plan.Node]*plan.Node{}, attempts: map[*plan.Node]*conversionAttempt{}, hasLocalChange: map[*plan.Node]bool{}}
+		r.conversions = conversions{owners: map[*plan.Node]*plan.Node{}, attempts: map[*plan.Node]*conversionAttempt{}, localChanges: map[*plan.Node]localChanges{}}
 	}
 	candidates := []*plan.Node{node.SyncedParent, node.GetLocation().Parent}
 	switch {
@@ -156,17 +175,49 @@ func (r *round) findIncomingBundle(directory *plan.Node) *plan.Node {
 	})
 }
 
-// hasLocalChange looks only at the nodes that the scheduler holds, because every other one is synced.
-func (r *round) hasLocalChange(directory *plan.Node) bool {
-	hasChange, isKnown := r.conversions.hasLocalChange[directory]
-	if !isKnown {
-		for node := range r.scheduler.works {
-			isInside := node != directory && (directory.ContainsLocally(node) || directory.ContainsLocally(node.SyncedParent))
-			hasChange = hasChange || (isInside && node.HasLocalChange())
-		}
-		r.conversions.hasLocalChange[directory] = hasChange
+// findLocalChanges looks only at the nodes that the scheduler holds, because every other one is synced.
+func (r *round) findLocalChanges(directory *plan.Node) localChanges {
+	changes, isKnown := r.conversions.localChanges[directory]
+	if isKnown {
+		return changes
 	}
-	return hasChange
+	selectFirst := func(first **plan.Node, node *plan.Node, isMatch bool) {
+		if isMatch && (*first == nil || node.ID < (*first).ID) {
+			*first = node
+		}
+	}
+	for node := range r.scheduler.works {
+		if node == directory || node.IsIgnored() || (!directory.ContainsLocally(node) && !directory.ContainsLocally(node.SyncedParent)) {
+			continue
+		}
+		selectFirst(&changes.doubted, node, node.Synced != nil && node.Synced.Doubt != state.DoubtNone)
+		if r.isMemberChanged(node) {
+			changes.hasChange = true
+			selectFirst(&changes.unread, node, node.Synced != nil && node.Local != nil && !node.IsDirectory && node.Local.Content == nil && node.Failure == nil)
+			selectFirst(&changes.held, node, r.planner.CheckPublishable(node, plan.Operation{}).Kind == plan.KindWait)
+		}
+	}
+	r.conversions.localChanges[directory] = changes
+	return changes
+}
+
+// isMemberChanged is HasLocalChange without a new stat signature of the same file, and without the record that
+// format 1 has made of a sidecar file.
+func (r *round) isMemberChanged(node *plan.Node) bool {
+	switch synced, local := node.Synced, node.Local; {
+	case synced == nil || !node.HasLocalChange():
+		return node.HasLocalChange()
+	case local == nil:
+		return !r.options.Units.IsStoredSidecar(synced.Name, synced.Content, func(name string) (value claim.Content) {
+			if database := r.findOccupant(node.SyncedParent, name); database != nil {
+				value = database.GetKnownContent()
+			}
+			return value
+		})
+	default:
+		return local.Location != node.GetSyncedLocation() || local.Content == nil || !plan.HasEqualBytes(*local.Content, synced.Content) ||
+			local.IsExecutable != synced.StatSignature.IsExecutable
+	}
 }
 
 // attemptConversion changes no tree, because tasks of the round may still use the directory's nodes.
@@ -215,6 +266,9 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 	if err != nil || info.Kind != localfs.KindUnit || plan.GetDebounceInterval(r.now, info.StatSignature) > 0 {
 		return errors.Join(err, localfs.ErrChanged)
 	}
+	if attempt.hasChange = r.findLocalChanges(directory).hasChange; !attempt.hasChange {
+		conversion.Unchanged = map[string]localfs.StatSignature{}
+	}
 	r.describeDescendants(directory, "", &conversion, attempt)
 	if err := r.getQueryError(); err != nil || attempt.found.unidentified != nil {
 		return err
@@ -233,8 +287,12 @@ func (r *round) convertDirectory(directory *plan.Node, attempt *conversionAttemp
 
 func (r *round) describeDescendants(directory *plan.Node, path string, conversion *unit.Conversion, attempt *conversionAttempt) {
 	for _, node := range r.trees.ListChildren(directory) {
-		attempt.found.addNode(node, r.state.Header.Recovery)
-		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) {
+		attempt.found.addNode(node, node.GetRecovery(r.state.Header))
+		if local := node.Local; local != nil && conversion.Unchanged != nil {
+			conversion.Unchanged[slashpath.Join(path, local.Name)] = local.StatSignature
+		}
+		// The value of a database may lack its stored sidecar file.
+		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) && !r.options.Units.IsStoredDatabase(*local.Content) {
 			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), StatSignature: local.StatSignature, Content: *local.Content})
 		}
 		if node.SyncedParent != directory {
@@ -286,7 +344,8 @@ func (r *round) finishConversions() error {
 			}
 			r.setSynced(node, node.BuildRecord(version))
 		default:
-			node.IsLive = true
+			// Members that a plain directory ignores are no save, so they leave the name to the incoming version.
+			node.IsLive = attempt.hasChange
 		}
 		r.unsynced[local.Parent] = struct{}{}
 		r.scanner.markNode(node)

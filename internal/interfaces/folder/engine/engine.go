@@ -39,7 +39,9 @@ const reconcilePollInterval = 250 * time.Millisecond
 // Options holds the dependencies of an Engine.
 type Options struct {
 	// ID is the folder's, which its marker starts with.
-	ID       string
+	ID string
+	// CopyID changes when the peer directory, and so State, may have been copied or restored.
+	CopyID   string
 	State    *state.Store
 	Project  Project
 	Binding  Binding
@@ -79,8 +81,11 @@ type Engine struct {
 	root   *directory
 	remote *remoteObserver
 	now    time.Time
-	// marker is the one on the disk.
-	marker          string
+	// marker is the one on the disk, and markedRoot describes the directory that has it.
+	markedRoot localfs.Info
+	marker     string
+	// markerID starts each new marker.
+	markerID        string
 	isMarkerDurable bool
 	rules           atomic.Pointer[ignore.Rules]
 	rulesSignature  localfs.StatSignature
@@ -91,7 +96,12 @@ type Engine struct {
 	removals  removalBurst
 	jobs      jobTable
 	limiter   roundLimiter
-	// moves is loaded only during a recovery.
+	rollback  rollbackDetector
+	// laterClaims caches the result of isLaterClaim during a recovery.
+	laterClaims map[blob.Ref]bool
+	// images has the contents that isImageOf has recognized.
+	images map[storedImage]bool
+	// moves is loaded only while old copies are searched for.
 	moves          namespace.MoveIndex
 	isReconciled   bool
 	orphanDeadline time.Time
@@ -107,6 +117,7 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 		absences: absenceTracker{nodes: nodeSet{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
 	}
 	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
+	e.laterClaims, e.images = map[blob.Ref]bool{}, map[storedImage]bool{}
 	return e, e.identifyRoot()
 }
 
@@ -165,7 +176,7 @@ func (e *Engine) runStep(mirror *namespace.Mirror) (err error) {
 			return err
 		}
 	}
-	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.observeChanges, e.reviewAbsences, e.runRound, e.finishStep} {
+	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.observeChanges, e.reviewAbsences, e.runRound, e.reviewSuspects, e.finishStep} {
 		if err := cmp.Or(phase(), e.getQueryError()); err != nil {
 			return err
 		}
@@ -179,21 +190,22 @@ func (e *Engine) getQueryError() error {
 }
 
 func (e *Engine) loadTrees() error {
+	installs := e.state.ListInstalls() // The next commit removes them.
 	if err := e.resolveIntents(); err != nil {
 		return err
 	}
-	if header := &e.state.Header; header.Recovery == state.RecoveryNone || header.ReplayTime == 0 {
-		header.ReplayTime = cmp.Or(header.LastWriteTime, e.scanner.lastSessionTime)
+	if header := &e.state.Header; header.Recovery == state.RecoveryNone || header.RecoveryPaths != "" {
+		header.ReplaySequence = header.Sequence
 	}
 	e.trees = plan.NewTrees(e.state)
 	e.RequestScan()
-	return nil
+	return e.resolveInstalls(installs)
 }
 
 func (e *Engine) newPlanner() *plan.Planner {
 	return &plan.Planner{
 		Trees: e.trees, Store: e.store, Header: e.state.Header, Now: e.now, IsScanComplete: e.scanner.isComplete(), IsStarting: e.scanner.isStarting,
-		IsReconciled: e.isReconciled, ClaimTimeout: e.options.ClaimTimeout, OrphanDeadline: e.orphanDeadline,
+		IsRollbackSuspected: e.rollback.isSuspected(), IsReconciled: e.isReconciled, ClaimTimeout: e.options.ClaimTimeout, OrphanDeadline: e.orphanDeadline,
 	}
 }
 

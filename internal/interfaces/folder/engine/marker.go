@@ -7,14 +7,20 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 )
 
 // The marker of a root directory is "ID TOKEN TIME". The id tells the folder from an empty mount point. The
 // token changes with each commit of the state, and so tells whether the files and the state are from the
-// same moment. The time tells which of the two is older. A marker of format 1 has no time.
+// same moment. The time tells which of the two is older. A marker of format 1 has no time. The id gets a new
+// suffix whenever another directory becomes the root, because the previous one may be the mount point below it.
+
+// removedMarkerPrefix precedes the id in the marker of a folder that was removed.
+const removedMarkerPrefix = "removed "
 
 // sampleSize is the number of recorded files by which a directory without a marker is recognized.
 const sampleSize = 100
@@ -23,6 +29,8 @@ var (
 	// ErrUnmarkedRoot means that the root directory is not known to be this folder.
 	ErrUnmarkedRoot  = errors.New(`the drive is missing or the directory was replaced; to fill it again, run "pmesh folder confirm --restore"`)
 	errMarkerChanged = errors.New("the drive is missing or the directory was replaced")
+	// ErrRemovedFolder means that the state is from a backup that precedes the removal of the folder.
+	ErrRemovedFolder = errors.New(`the folder was removed after the backup of the peer directory; run "pmesh folder remove" again, or "pmesh folder confirm --restore" to sync it`)
 )
 
 func newMarker(folderID string, time int64) string {
@@ -47,6 +55,14 @@ func InitializeFolder(folderID string, root localfs.Directory, records *state.St
 	return records.Commit()
 }
 
+// MarkRemoved keeps a backup of the peer directory from syncing root again, if that is the folder with folderID.
+func MarkRemoved(folderID string, root localfs.Directory) error {
+	if marker, err := localfs.ReadMarker(root, localfs.FolderMarker); err != nil || !strings.HasPrefix(marker, folderID) {
+		return err
+	}
+	return errors.Join(localfs.WriteMarker(root, localfs.FolderMarker, removedMarkerPrefix+folderID), root.Sync())
+}
+
 func (e *Engine) openRoot() (root *directory, marker string, err error) {
 	root = &directory{isRoot: true}
 	if root.Directory, err = e.options.OpenRoot(); err != nil {
@@ -63,10 +79,32 @@ func (e *Engine) openRoot() (root *directory, marker string, err error) {
 
 func (e *Engine) openMarkedRoot() (*directory, error) {
 	root, marker, err := e.openRoot()
-	if err == nil && marker != e.marker {
+	if err != nil || marker == e.marker {
+		return root, err
+	}
+	// An unmount ends the watch, and the next drive can have the same numbers.
+	watcher, actual, expected := e.options.Watcher, root.info, e.markedRoot
+	isWatched := e.trees != nil && watcher.Err() == nil && !watcher.HasLostRoot()
+	isSameDirectory := actual.Device == expected.Device && actual.FileID == expected.FileID && actual.BirthTime == expected.BirthTime
+	if !isWatched || !isSameDirectory || !e.restoreMarker(root, marker, e.marker) {
 		return nil, errors.Join(errMarkerChanged, root.Directory.Close())
 	}
-	return root, err
+	return root, nil
+}
+
+// restoreMarker writes expected to a root directory whose own marker a program has removed or overwritten, as "rsync -X" does.
+// Another marker of this folder is left alone, because it comes with the files of a backup.
+func (e *Engine) restoreMarker(root *directory, actual, expected string) (isRestored bool) {
+	if strings.Contains(actual, e.options.ID) || !e.hasRecordedNames(root) || localfs.WriteMarker(root.Directory, localfs.FolderMarker, expected) != nil {
+		return false
+	}
+	e.marker, e.isMarkerDurable = expected, false
+	return true
+}
+
+// hasRecordedNames tells the root of a volume from that of another with the same inode and birth time. It is true for other directories.
+func (e *Engine) hasRecordedNames(root *directory) bool {
+	return root.info.BirthTime%int64(time.Second) != 0 || e.matchRecordedFiles(state.RootID, root.Directory, true, func(localfs.Info, *state.Record) bool { return true })
 }
 
 // identifyRoot checks that the root directory is this folder, and whether it is in step with the state.
@@ -75,18 +113,41 @@ func (e *Engine) identifyRoot() (err error) {
 		return err
 	}
 	defer e.root.Directory.Close()
-	header, markerTime := &e.state.Header, parseMarkerTime(e.marker)
-	e.scanner.lastSessionTime = markerTime
-	isOwnMarker := strings.HasPrefix(e.marker, e.options.ID)
+	header, info, device := &e.state.Header, e.root.info, e.options.Project.DeviceID().String()
+	isCopy := header.CopyID != e.options.CopyID || cmp.Or(header.Device, device) != device
+	if !isCopy && info.Inode != 0 && info.BirthTime != 0 && info.Inode == header.RootInode && info.BirthTime == header.RootBirthTime {
+		e.restoreMarker(e.root, e.marker, header.Marker)
+	}
+	markerTime, isInStep := parseMarkerTime(e.marker), e.marker != "" && (e.marker == header.Marker || e.marker == header.PreviousMarker)
+	if e.markedRoot, e.scanner.lastSessionTime = info, markerTime; isInStep {
+		e.scanner.lastSessionTime = cmp.Or(header.CommitTime, markerTime)
+	}
+	if e.scanner.lastSessionTime > e.now.UnixNano() {
+		e.scanner.lastSessionTime = 0 // The clock was set back.
+	}
+	isStateOlder := strings.HasPrefix(e.marker, e.options.ID) && (header.Marker == "" || markerTime > parseMarkerTime(header.Marker))
+	isOwnMarker := isInStep || isStateOlder || (strings.HasPrefix(e.marker, e.options.ID) && e.getMarkerID(e.marker) == e.getMarkerID(header.Marker))
 	switch {
-	case e.marker != "" && (e.marker == header.Marker || e.marker == header.PreviousMarker):
-		return nil
-	case !isOwnMarker && !e.options.AcceptsUnmarkedRoot && !e.hasRecordedFiles(state.RootID, e.root.Directory, false):
+	case isOwnMarker || e.options.AcceptsUnmarkedRoot:
+	case e.marker == removedMarkerPrefix+e.options.ID:
+		return ErrRemovedFolder
+	case !e.hasRecordedFiles(state.RootID, e.root.Directory, false):
 		return cmp.Or(e.state.Err(), ErrUnmarkedRoot)
 	}
-	// A copy of the files may have new mtimes, so those mean something only if it is the state that is old.
-	if header.Recovery, header.SyncedUntil = state.RecoveryRestored, 0; isOwnMarker && markerTime > parseMarkerTime(header.Marker) {
-		header.SyncedUntil = markerTime
+	header.CopyID, header.Device, header.RootInode, header.RootBirthTime = e.options.CopyID, device, info.Inode, info.BirthTime
+	if e.markerID = e.getMarkerID(e.marker); !isOwnMarker {
+		e.markerID = e.options.ID + "." + rand.Text()
+	}
+	// A copy of the files may have new mtimes, so those mean something only if the state is not the newer one.
+	switch {
+	case isInStep && !isCopy:
+		return nil
+	case isInStep:
+		header.BeginRecovery(state.RecoveryRestored, e.findSyncedUntil())
+	case isStateOlder:
+		header.Recovery, header.RecoveryPaths, header.SyncedUntil = state.RecoveryRestored, "", markerTime
+	default:
+		header.BeginRecovery(state.RecoveryRestored, 0)
 	}
 	for record := range e.state.ScanRecords {
 		record.Doubt = state.DoubtContent
@@ -95,9 +156,34 @@ func (e *Engine) identifyRoot() (err error) {
 	return e.commitRecords()
 }
 
+// getMarkerID returns the id, with its suffix, in a marker of this folder.
+func (e *Engine) getMarkerID(marker string) string {
+	if id, _, _ := strings.Cut(marker, " "); strings.HasPrefix(id, e.options.ID+".") {
+		return id
+	}
+	return e.options.ID
+}
+
+// findSyncedUntil returns state.Header.SyncedUntil for files that were restored together with the state. It is zero if the restore has given them new mtimes.
+func (e *Engine) findSyncedUntil() int64 {
+	if !e.matchRecordedFiles(state.RootID, e.root.Directory, false, func(info localfs.Info, record *state.Record) bool {
+		return plan.MayHaveCopiedModTime(info.StatSignature, record.StatSignature.ModTime)
+	}) {
+		return 0
+	}
+	return e.scanner.lastSessionTime
+}
+
 // hasRecordedFiles reports whether opened has at least half of a sample of the files that are recorded
 // below parent. It returns emptyResult if there are none.
 func (e *Engine) hasRecordedFiles(parent state.ID, opened localfs.Directory, emptyResult bool) bool {
+	return e.matchRecordedFiles(parent, opened, emptyResult, func(info localfs.Info, record *state.Record) bool {
+		return info.Size == record.StatSignature.Size || info.IsDirectory()
+	})
+}
+
+// matchRecordedFiles is hasRecordedFiles for the files that isMatch accepts.
+func (e *Engine) matchRecordedFiles(parent state.ID, opened localfs.Directory, emptyResult bool, isMatch func(localfs.Info, *state.Record) bool) bool {
 	checkedCount, foundCount := 0, 0
 	var checkDirectory func(state.ID, localfs.Directory)
 	checkDirectory = func(parent state.ID, opened localfs.Directory) {
@@ -106,7 +192,10 @@ func (e *Engine) hasRecordedFiles(parent state.ID, opened localfs.Directory, emp
 			case checkedCount == sampleSize:
 				return
 			case !record.StatSignature.IsDirectory():
-				if checkedCount++; opened != nil && hasEntryOfSize(opened, record) {
+				if checkedCount++; opened == nil {
+					continue
+				}
+				if info, err := opened.Stat(record.LocalName); err == nil && isMatch(info, record) {
 					foundCount++
 				}
 			case opened == nil:
@@ -127,16 +216,12 @@ func (e *Engine) hasRecordedFiles(parent state.ID, opened localfs.Directory, emp
 	return 2*foundCount >= checkedCount
 }
 
-func hasEntryOfSize(parent localfs.Directory, record *state.Record) bool {
-	info, err := parent.Stat(record.LocalName)
-	return err == nil && (info.Size == record.StatSignature.Size || info.IsDirectory())
-}
-
 // commitRecords commits the state with a new marker.
 func (e *Engine) commitRecords() error {
 	e.syncMarker()
 	header := &e.state.Header
-	header.PreviousMarker, header.Marker = e.marker, newMarker(e.options.ID, max(e.options.Now().UnixNano(), parseMarkerTime(header.Marker)+1))
+	header.CommitTime = e.options.Now().UnixNano()
+	header.PreviousMarker, header.Marker = e.marker, newMarker(e.markerID, max(header.CommitTime, parseMarkerTime(header.Marker)+1))
 	if err := e.commitIntents(); err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ type Claims interface {
 	// HasClaim reports whether the project has the claim of version, and HasBlob whether the store has a claim of any.
 	HasClaim(version state.Version) (bool, error)
 	HasBlob(ref blob.Ref) (bool, error)
+	ReadClaim(ref blob.Ref) (*claim.Claim, error)
 	// IsReconciled reports whether this peer has compared claims with a neighbor that has caught up, or there is no other.
 	IsReconciled() bool
 	// RequestReconciliation starts such a comparison, unless one is running.

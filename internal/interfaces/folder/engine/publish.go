@@ -173,9 +173,9 @@ func (r *round) commitPublications(publications []*publication, writeTime *int64
 	}
 	var intents []state.Intent
 	results, err := r.options.Project.PublishChanges(r.ctx, changes, namespace.PublishOptions{
-		WriteTime: *writeTime,
+		WriteTime: *writeTime, FolderMark: r.createFolderMark(),
 		BeforeCommit: func(claimTime int64, first int, results []namespace.ChangeResult) error {
-			*writeTime, r.state.Header.LastWriteTime = claimTime, max(r.state.Header.LastWriteTime, claimTime)
+			*writeTime, r.state.Header.LastWriteTime = claimTime, claimTime
 			for offset, result := range results {
 				if result.Err == nil {
 					intents = append(intents, r.buildIntent(publications[first+offset], result.Entry, claimTime))

@@ -2,18 +2,16 @@ package engine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
-	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -55,6 +53,9 @@ func (e *Engine) applyDecision() error {
 			e.doubtSubtree(node)
 		}
 	}
+	if header.IsRollbackHeld {
+		e.rollback.clearSuspects()
+	}
 	header.IsRollbackHeld, e.absences.burstCount = false, 0
 	e.absences.scheduleReview(e.now)
 	e.scheduler.wakeCondition(plan.ConditionConfirmed)
@@ -77,23 +78,57 @@ func (e *Engine) decideNode(node *plan.Node, decision Decision) {
 
 // startRecovery treats the disk at and below directory as a backup of unknown age.
 func (e *Engine) startRecovery(directory *plan.Node) {
-	e.state.Header.Recovery, e.state.Header.SyncedUntil = state.RecoveryRestored, 0
+	e.state.Header.BeginRecovery(state.RecoveryRestored, 0)
 	e.doubtSubtree(directory)
 	for _, node := range e.trees.ListNodes() {
 		node.IsIdentified = false // A replay has searched only a part of the history.
 	}
 }
 
-// endRecovery runs when no node is queued. It ends what no waiting node needs any more.
+// endRecovery runs when no node is queued. It ends what no waiting node needs any more, and limits the
+// recovery to the entries that a lasting fault keeps from being identified.
 func (e *Engine) endRecovery() {
 	header := &e.state.Header
-	header.IsRollbackHeld = header.IsRollbackHeld && e.hasWaitingNode(func(node *plan.Node) bool { return node.IsOffline && node.HasLocalChange() })
-	if header.Recovery != state.RecoveryNone && !e.hasWaitingNode(func(node *plan.Node) bool {
-		isUnidentified := node.Synced == nil && node.Local != nil && (!node.IsIdentified || node.IsPurgedCopy) && !node.IsLive
-		return isUnidentified || node.Obstacle != nil || (node.Synced != nil && node.Synced.Doubt != state.DoubtNone)
+	header.IsRollbackHeld = header.IsRollbackHeld && e.hasWaitingNode(func(node *plan.Node) bool {
+		return (node.IsOffline && node.HasLocalChange()) || (node.Obstacle != nil && node.Synced != nil)
+	})
+	paths := map[string]bool{}
+	if header.Recovery != state.RecoveryNone && e.hasWaitingNode(func(node *plan.Node) bool {
+		isUnidentified := node.Synced == nil && node.Local != nil && (!node.IsIdentified || node.IsPurgedCopy) && !node.IsLive && node.GetRecovery(*header) != state.RecoveryNone
+		if !isUnidentified && node.Obstacle == nil && (node.Synced == nil || node.Synced.Doubt == state.DoubtNone) {
+			return false
+		}
+		if blocker := plan.FindUnverifiedAncestor(node); blocker != nil && node.Obstacle == nil {
+			return false // That ancestor needs the recovery too.
+		}
+		paths[node.GetPath()] = true
+		return e.scheduler.works[node].wait.Cause < plan.CauseFault
 	}) {
-		header.Recovery, header.SyncedUntil, e.moves = state.RecoveryNone, 0, nil
+		return
 	}
+	if header.RecoveryPaths = joinRecoveryPaths(paths); len(paths) == 0 {
+		header.Recovery, header.SyncedUntil = state.RecoveryNone, 0
+		clear(e.laterClaims)
+	}
+	if len(e.rollback.suspects) == 0 {
+		e.moves = nil
+	}
+}
+
+// joinRecoveryPaths returns a state.Header.RecoveryPaths that covers paths. If they are many, it has their ancestors.
+func joinRecoveryPaths(paths map[string]bool) string {
+	const maxPathCount = 256
+	for len(paths) > maxPathCount && !paths[""] {
+		parents := map[string]bool{}
+		for path := range paths {
+			parents[slashpath.GetParent(path)] = true
+		}
+		paths = parents
+	}
+	if paths[""] {
+		return ""
+	}
+	return strings.Join(slices.Sorted(maps.Keys(paths)), "\x00")
 }
 
 func (e *Engine) hasWaitingNode(isMatch func(*plan.Node) bool) bool {
@@ -126,89 +161,6 @@ func (e *Engine) resolveIntents() error {
 	return e.commitRecords()
 }
 
-// identifyCopy records the version in the project's history that an unrecorded local entry is a copy of, if there is one.
-func (e *Engine) identifyCopy(node *plan.Node) error {
-	version := e.findCopiedVersion(node, e.listOccupants(node, nil))
-	if version == nil {
-		if e.moves == nil {
-			e.moves = e.remote.mirror.IndexMoves()
-		}
-		version = e.findCopiedVersion(node, e.listOccupants(node, e.moves))
-	}
-	if node.IsIdentified = true; version == nil {
-		node.IsPurgedCopy = !node.IsDirectory && slices.ContainsFunc(e.remote.mirror.ListPurgedContents(e.listOccupants(node, e.moves)), func(purged claim.Content) bool {
-			return plan.HasEqualBytes(purged, *node.Local.Content)
-		})
-		if node.IsPurgedCopy {
-			e.releaseWork(node)
-		}
-		e.scheduler.notifyChange(node)
-		return nil
-	}
-	e.recordNode(node, node.BuildRecord(*version))
-	if node.IsDirectory {
-		return nil
-	}
-	if !plan.HasEqualBytes(version.Content, *node.Local.Content) {
-		e.invalidateContent(node) // A bundle that is read as a change of its version has that version's mtimes.
-		return nil
-	}
-	return e.options.Project.OfferContent(version.Content.Root)
-}
-
-// listOccupants returns the permanodes that the folder may have written at the local path of node. moves may be nil.
-func (e *Engine) listOccupants(node *plan.Node, moves namespace.MoveIndex) (occupants []blob.Ref) {
-	mirror := e.remote.mirror
-	if node.IsRoot() {
-		return mirror.ListOccupants(e.options.Binding.Path, moves)
-	}
-	local := node.Local
-	parents, names := e.listOccupants(local.Parent, moves), []string{local.Name, norm.NFC.String(local.LocalName)}
-	if record := local.Parent.Synced; record != nil {
-		path, _ := mirror.Locate(record.Permanode)
-		parents = append(append(parents, record.Permanode), mirror.FindDirectory(path)...)
-	}
-	slices.SortFunc(parents, blob.Ref.Compare)
-	if parents = slices.Compact(parents); !localname.IsPlain(local.LocalName) && moves != nil {
-		names = append(names, slices.DeleteFunc(mirror.ListChildNames(parents, moves), func(name string) bool {
-			return !localname.IsSubstitute(local.LocalName, name) && !localname.IsSubstitute(name, local.LocalName)
-		})...)
-	}
-	for _, name := range slices.Compact(names) {
-		occupants = append(occupants, mirror.ListChildOccupants(parents, name, moves)...)
-	}
-	return occupants
-}
-
-func (e *Engine) findCopiedVersion(node *plan.Node, permanodes []blob.Ref) *state.Version {
-	mirror, isReplay := e.remote.mirror, e.state.Header.Recovery == state.RecoveryReplayed
-	if node.IsDirectory {
-		if index := slices.IndexFunc(permanodes, func(permanode blob.Ref) bool {
-			return !mirror.IsFile(permanode) && (!isReplay || e.hasLaterWrite(permanode))
-		}); index >= 0 {
-			return &state.Version{Permanode: permanodes[index]}
-		}
-		return nil
-	}
-	versions := slices.DeleteFunc(mirror.ListVersions(permanodes), func(version namespace.Version) bool {
-		return (isReplay && !e.isLaterVersion(version)) || plan.IsSavedAgain(e.state.Header, node.Local.StatSignature, version.Content.ModTime)
-	})
-	index := slices.IndexFunc(versions, func(version namespace.Version) bool { return plan.HasEqualBytes(version.Content, *node.Local.Content) })
-	if index < 0 {
-		index = e.findCopiedBundle(node, versions)
-	}
-	if index < 0 {
-		return nil
-	}
-	version := e.convertStoredVersion(versions[index])
-	version.IsConflict = strings.Contains(node.Local.Name, fold.ConflictMarker)
-	return &version
-}
-
-func (e *Engine) convertStoredVersion(version namespace.Version) state.Version {
-	return e.convertVersion(&namespace.Entry{Permanode: version.Permanode, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp, Content: version.Content})
-}
-
 // HadLocation also accepts the substitutes and derived names of a location.
 func (v *storeView) HadLocation(node *plan.Node) bool {
 	e, local := v.engine, node.Local
@@ -227,81 +179,23 @@ func (v *storeView) HadLocation(node *plan.Node) bool {
 	})
 }
 
-// isLaterVersion reports whether this device wrote version after the last claim that the state knows.
-func (e *Engine) isLaterVersion(version namespace.Version) bool {
-	return version.Author == e.options.Project.DeviceID() && version.WriteTime > e.state.Header.ReplayTime
-}
-
-func (e *Engine) hasLaterWrite(permanode blob.Ref) bool {
-	_, isFound := e.remote.mirror.FindWrite(permanode, e.options.Project.DeviceID(), func(writeTime int64) bool { return writeTime > e.state.Header.ReplayTime })
-	return isFound
-}
-
-// detectReplay handles a backup of both the files and the state, which the marker cannot reveal. What was
-// unpublished in it may have been published, and superseded, since.
-func (e *Engine) detectReplay() {
-	header, mirror := &e.state.Header, e.remote.mirror
-	changed := slices.DeleteFunc(e.trees.ListNodes(), func(node *plan.Node) bool { return !node.IsOffline || node.Local == nil || !node.HasLocalChange() })
-	if len(changed) == 0 || !mirror.HasWriteAfter(e.options.Project.DeviceID(), header.ReplayTime) {
-		return
+// FindRepeatedVersion finds the version behind this device's resolution of a conflict, or another device's result of the same merge.
+func (v *storeView) FindRepeatedVersion(node *plan.Node) *state.Version {
+	e, synced := v.engine, node.Synced
+	if !synced.IsOwn {
+		return nil
 	}
-	header.Recovery = max(header.Recovery, state.RecoveryReplayed)
-	for _, node := range changed {
-		if node.Synced == nil || !e.hasLaterWrite(node.Synced.Permanode) {
-			continue
+	for _, stored := range e.remote.mirror.ListVersions([]blob.Ref{synced.Permanode}) {
+		version := e.convertStoredVersion(stored)
+		// A save of earlier bytes has a new mtime, or supersedes the version that had them.
+		isRepeated := version.Content == synced.Content
+		if !synced.Ancestry.Base.IsZero() {
+			isRepeated = (isRepeated || version.Timestamp > synced.Ancestry.Timestamp) && !synced.DescendsFrom(version)
 		}
-		record := *node.Synced
-		record.Doubt = max(record.Doubt, state.DoubtLocation)
-		if slices.ContainsFunc(mirror.ListVersions([]blob.Ref{record.Permanode}), func(version namespace.Version) bool {
-			return e.isLaterVersion(version) && version.Claim != record.Claim && cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == node.Local.Size && plan.HasModTime(node.Local.StatSignature, version.Content.ModTime)
-		}) {
-			record.Doubt = state.DoubtContent
+		if isRepeated && plan.HasEqualBytes(version.Content, synced.Content) {
+			version.IsConflict = synced.IsConflict
+			return &version
 		}
-		e.setSynced(node, &record)
 	}
-}
-
-// detectRollback holds the changes that the first scan has found, if one of them looks like the work of a
-// backup program that has restored the folder in place, which leaves the marker as it is.
-func (e *Engine) detectRollback() {
-	header := &e.state.Header
-	header.IsRollbackHeld = header.IsRollbackHeld || (header.Recovery <= state.RecoveryReplayed && slices.ContainsFunc(e.trees.ListNodes(), e.isRolledBack))
-}
-
-func (e *Engine) isRolledBack(node *plan.Node) bool {
-	synced, local := node.Synced, node.Local
-	var permanodes []blob.Ref
-	switch {
-	case !node.IsOffline || !node.HasLocalChange() || (synced != nil && synced.Doubt >= state.DoubtPresence):
-		return false
-	case local == nil:
-		// A delete gives the directory the present time. A backup program then sets the saved one.
-		parent := node.SyncedParent
-		info, isKnown := e.root.info, parent.IsRoot()
-		if !isKnown && parent.Local != nil && parent.Local.FileID != 0 {
-			info, isKnown = parent.Local.Info, parent.Local.Inode == parent.Synced.StatSignature.Inode
-		}
-		return isKnown && info.Inode != 0 && info.ModTime < info.ChangeTime && info.ModTime < synced.StatSignature.ChangeTime
-	case node.IsDirectory || local.IsSpecial() || !node.IsOnDisk():
-		return false
-	case e.isUnitRolledBack(node):
-		return true
-	case synced != nil && (local.Kind == localfs.KindUnit || local.ModTime == synced.StatSignature.ModTime):
-		return false
-	case synced != nil:
-		permanodes = []blob.Ref{synced.Permanode}
-	case cmp.Or(local.BirthTime, local.ChangeTime) <= e.scanner.lastSessionTime:
-		return false // It was put back from the trash.
-	default:
-		permanodes = e.listOccupants(node, nil)
-	}
-	return slices.ContainsFunc(e.remote.mirror.ListVersions(permanodes), func(version namespace.Version) bool {
-		return cmp.Or(version.Content.Bundle.Size, version.Content.Root.Size) == local.Size && version.Content.ModTime < e.getLastSessionTime() &&
-			plan.HasModTime(local.StatSignature, version.Content.ModTime) && !e.isLaterVersion(version) && !e.remote.mirror.IsCurrent(version) && (synced == nil || version.Claim != synced.Claim)
-	})
-}
-
-// getLastSessionTime returns the present for a marker of format 1.
-func (e *Engine) getLastSessionTime() int64 {
-	return cmp.Or(e.scanner.lastSessionTime, e.now.UnixNano())
+	return nil
 }

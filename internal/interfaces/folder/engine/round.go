@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -66,8 +67,10 @@ type round struct {
 	isMoving, isAnchored map[*plan.Node]bool
 	directories          map[*plan.Node]*directory
 	// unsynced has the directories whose entries a record of the round describes.
-	unsynced    nodeSet
-	postponed   []*plan.Node
+	unsynced  nodeSet
+	postponed []*plan.Node
+	// abandoned has the failed installs whose staged leaves are to be removed.
+	abandoned   []*task
 	conversions conversions
 
 	reads, records, diskTasks, publications []*task
@@ -83,7 +86,7 @@ func (e *Engine) runRound() error {
 	}
 	defer r.closeDirectories()
 	r.planPriority(e.scheduler.selectPriority())
-	for _, phase := range []func() error{r.readLeaves, r.applyRecords, r.publishChanges, r.changeDisk, r.finishConversions, r.syncDirectories} {
+	for _, phase := range []func() error{r.readLeaves, r.applyRecords, r.publishChanges, r.changeDisk} {
 		if err := e.getQueryError(); err != nil {
 			return err
 		}
@@ -91,10 +94,35 @@ func (e *Engine) runRound() error {
 			return err
 		}
 	}
+	if err := r.finishChanges(); err != nil {
+		return err
+	}
 	for _, node := range r.postponed {
 		e.scheduler.enqueueNode(node)
 	}
 	e.limiter.recordRound(r.operationCount, e.options.Now().Sub(e.now))
+	return nil
+}
+
+// finishChanges makes the changes of the disk durable. It saves their outcomes even if the engine is being stopped,
+// which would otherwise leave them in doubt.
+func (r *round) finishChanges() error {
+	if err := cmp.Or(r.state.Err(), r.remote.mirror.Err(), r.store.err); err != nil {
+		return err
+	}
+	if err := r.finishConversions(); err != nil {
+		return err
+	}
+	if err := r.syncDirectories(); err != nil {
+		return errors.Join(err, r.state.DoubtInstalls())
+	}
+	if len(r.diskTasks) == 0 {
+		return nil
+	}
+	if err := r.commitRecords(); err != nil {
+		return err
+	}
+	r.removeAbandonedLeaves()
 	return nil
 }
 
@@ -125,6 +153,7 @@ func (r *round) planPriority(priority priority) {
 const minRoundDirectories = 4
 
 func (r *round) planNode(planned *plan.Node) {
+	r.recognizeImage(planned)
 	operation := r.guardRemovedMembers(r.guardBundle(r.guardRemoval(r.planner.PlanNode(planned))))
 	node := operation.Node
 	if node != planned {

@@ -55,7 +55,8 @@ type scanner struct {
 	stack       []*plan.Node
 	isRecursive map[*plan.Node]bool
 
-	// isStarting holds until the first scan has ended. lastSessionTime is that of the last commit before it, or zero.
+	// isStarting holds until the first scan has ended, and again while a directory that it could not list is scanned.
+	// lastSessionTime is that of the last commit before the first scan, or zero.
 	isStarting      bool
 	lastSessionTime int64
 	// startTime is zero unless a full scan is running.
@@ -296,6 +297,7 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	slices.Sort(names)
 	verifiesTwins := isRecursive && e.hasNewListing(opened, names)
 	differences := e.listDifferences(opened, names, verifiesTwins)
+	e.inspectFirstListing(opened, names)
 	e.reviewIgnored(opened)
 	e.matchEntries(node, differences.entries, e.trees.ListLoadedChildren(node))
 	e.resolveDisplaced()

@@ -52,6 +52,13 @@ func (s Status) AwaitsDecision() bool {
 	return s.IsRollbackHeld || s.HeldDeleteCount > 0 || s.countWaits(plan.CauseMissingMount) > 0
 }
 
+// AwaitsOnlyPublication reports whether only lost versions await a decision. DecisionRestore does not replace them.
+func (s Status) AwaitsOnlyPublication() bool {
+	lostCount := s.WaitCounts[plan.CauseLostVersion]
+	s.WaitCounts[plan.CauseLostVersion] = 0
+	return lostCount > 0 && !s.AwaitsDecision()
+}
+
 func (s Status) countWaits(minCause plan.Cause) (count int) {
 	for _, causeCount := range s.WaitCounts[minCause:] {
 		count += causeCount

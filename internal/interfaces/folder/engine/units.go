@@ -7,10 +7,10 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
-	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -25,6 +25,8 @@ type Units interface {
 	IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool
 	IsStoredDatabase(value claim.Content) bool
 	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
+	IsStoredImage(image, database, sidecar claim.Content) bool
+	ListFiles(value claim.Content) bundle.Manifest
 	CountFiles(value claim.Content) int
 	CountRemovedFiles(path string, previous, current claim.Content) (removedCount, keptCount int)
 	CheckConvertible(ctx context.Context, projectPath string) error
@@ -153,20 +155,6 @@ func (e *Engine) countFiles(value claim.Content) int {
 		return 1
 	}
 	return max(1, e.options.Units.CountFiles(value))
-}
-
-// isUnitRolledBack reports whether a bundle or a database has changed without any entry of it getting a new mtime.
-// Their sizes and mtimes need not equal those of a version, because a checkpoint or a reader changes them.
-func (e *Engine) isUnitRolledBack(node *plan.Node) bool {
-	synced, local := node.Synced, node.Local
-	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.StatSignature.ChangeTime {
-		return false
-	}
-	hasChanged := local.Size != synced.StatSignature.Size || !plan.HasModTime(local.StatSignature, synced.StatSignature.ModTime)
-	if local.Kind == localfs.KindUnit {
-		return hasChanged
-	}
-	return (hasChanged || local.Signature != synced.StatSignature.Signature) && e.options.Units.IsStoredDatabase(synced.Content)
 }
 
 // findCopiedBundle returns the index of a version whose members differ from those of the local bundle at most

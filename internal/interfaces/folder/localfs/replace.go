@@ -83,6 +83,12 @@ func Replace(directory Directory, temporaryName string, incoming StatSignature, 
 			err = errors.Join(err, SwapEntries(directory, displacedName, name))
 		}
 	}
+	// After a crash, the absence of the incoming file would count as its install.
+	if err != nil {
+		if actual, _ := directory.Stat(displacedName); actual.Inode != 0 && actual.Inode == incoming.Inode && actual.ModTime == incoming.ModTime {
+			err = errors.Join(err, directory.Rename(displacedName, directory, temporaryName))
+		}
+	}
 	return errors.Join(err, CleanUp(directory, displacedName), CleanUp(directory, displacedName+spareSuffix))
 }
 

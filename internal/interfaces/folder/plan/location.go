@@ -73,7 +73,7 @@ func (p *Planner) planAddition(node *Node) Operation {
 
 // takeRemoteName returns an operation of kind once the local location of node exists in the project and no entry is about to leave it.
 func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
-	if operation := p.checkPublishable(node, Operation{}); operation.Kind != KindNone {
+	if operation := p.CheckPublishable(node, Operation{}); operation.Kind != KindNone {
 		return operation
 	}
 	location := node.Local.Location
@@ -168,6 +168,9 @@ func (p *Planner) findUnidentified(directory *Node) *Node {
 
 // takeLocalName returns an operation of kind once no other local entry is at the remote location of node.
 func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
+	if p.IsStarting && p.IsRollbackSuspected {
+		return waitForScan() // A new name would overwrite the mtime of a directory before the hold is saved.
+	}
 	location := node.Remote.Location
 	occupant := p.Trees.FindInGroup(location, func(other *Node) bool { return other != node && other.Local != nil && other.Local.Location == location })
 	// After a crash, the entry would be taken for a save of the one that a user has removed from there.

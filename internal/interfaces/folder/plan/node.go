@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
@@ -103,6 +104,8 @@ type Facts struct {
 	IsListed bool
 	// IsLive marks a local change that raised an event, and IsOffline one that the first scan found.
 	IsLive, IsOffline bool
+	// IsSuspect marks an offline change whose bytes have yet to show whether it comes from a restored backup.
+	IsSuspect bool
 	// IsStored reports that Local.Content was just read, and is pinned in the store.
 	IsStored bool
 	// IsAbsenceFinal reports that no move or save explains the absence of the local entry.
@@ -163,6 +166,20 @@ func (n *Node) GetPath() string {
 		}
 	}
 	return path
+}
+
+// GetRecovery returns the recovery of header if it covers the node.
+func (n *Node) GetRecovery(header state.Header) state.Recovery {
+	if header.RecoveryPaths == "" {
+		return header.Recovery
+	}
+	path := n.GetPath()
+	for coveredPath := range strings.SplitSeq(header.RecoveryPaths, "\x00") {
+		if slashpath.Contains(coveredPath, path) {
+			return header.Recovery
+		}
+	}
+	return state.RecoveryNone
 }
 
 // GetLocalPath returns the path with the names on the disk. It requires IsOnDisk.

@@ -40,6 +40,8 @@ type Store interface {
 	IsHidden(version state.Version) bool
 	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
 	HadLocation(node *Node) bool
+	// FindRepeatedVersion returns a stored version whose bytes the lost, recorded version of node has only repeated, or nil.
+	FindRepeatedVersion(node *Node) *state.Version
 }
 
 // Planner is the input of PlanNode.
@@ -50,6 +52,8 @@ type Planner struct {
 	Now    time.Time
 	// IsScanComplete reports that every known change has been observed. IsStarting holds until it first does.
 	IsScanComplete, IsStarting bool
+	// IsRollbackSuspected holds while it is undecided whether the offline changes come from a restored backup.
+	IsRollbackSuspected bool
 	// IsReconciled reports that this peer has compared claims with one that has caught up, or that there is no other.
 	IsReconciled bool
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
@@ -82,6 +86,8 @@ func (p *Planner) selectOperation(node *Node) Operation {
 		return newWait(*node.Failure)
 	case p.IsSynced(node):
 		return Operation{}
+	case node.IsSuspect && node.IsOnDisk() && node.Local.Content == nil:
+		return p.planRead(node) // An unrecorded ancestor waits for the result.
 	}
 	if blocker := FindUnverifiedAncestor(node); blocker != nil {
 		if blocker.Obstacle != nil && blocker.Obstacle.Cause == CauseNotice {
@@ -200,7 +206,7 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 	case !node.IsDirectory && local.Content == nil:
 		return p.planRead(node)
 	case remote != nil && (node.IsDirectory || HasEqualBytes(*local.Content, remote.Content)) && !p.isRenamedConflictCopy(node):
-		return newRecord(node.BuildRecord(remote.Version))
+		return newRecord(AdoptMode(node.BuildRecord(remote.Version)))
 	}
 	// Without inode numbers, bytes decide what was renamed.
 	if local.Inode == 0 && !node.IsDirectory {
@@ -211,10 +217,11 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 			return Operation{Kind: KindRebind, Other: source}
 		}
 	}
-	if p.Header.Recovery == state.RecoveryRestored && !p.IsReconciled {
+	recovery := node.GetRecovery(p.Header)
+	if recovery == state.RecoveryRestored && !p.IsReconciled {
 		return waitForReconciliation(restoredReason)
 	}
-	if p.Header.Recovery != state.RecoveryNone && !node.IsIdentified && !node.IsLive {
+	if recovery != state.RecoveryNone && !node.IsIdentified && !node.IsLive {
 		return Operation{Kind: KindIdentify}
 	}
 	if node.IsIdentified && node.IsPurgedCopy {
@@ -264,7 +271,7 @@ func (p *Planner) planMissing(node *Node) Operation {
 	if !isDeleted || node.IsAbsenceDoubted() {
 		return Operation{Kind: KindForget}
 	}
-	return p.checkPublishable(node, Operation{Kind: KindPublishDelete})
+	return p.CheckPublishable(node, Operation{Kind: KindPublishDelete})
 }
 
 // hasRemoteMove reports whether a listed node was moved in the project, which a concurrent delete yields to.
@@ -292,7 +299,9 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	case local.Content == nil:
 		return p.planRead(node)
 	case HasEqualBytes(*local.Content, synced.Content) && !IsSavedAgain(p.Header, local.StatSignature, synced.StatSignature.ModTime):
-		record.StatSignature = local.StatSignature
+		if record.StatSignature = local.StatSignature; local.IsExecutable != synced.StatSignature.IsExecutable {
+			AdoptMode(&record)
+		}
 	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
 		record.SetVersion(*synced.Intended)
 		record.StatSignature = local.StatSignature
@@ -315,10 +324,19 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	return newRecord(&record)
 }
 
+// AdoptMode makes record, whose file was found with the bytes of its version, state the executable bit that the
+// file has, and returns it. Another bit in the project is then an incoming change.
+func AdoptMode(record *state.Record) *state.Record {
+	if signature := record.StatSignature; signature.Kind == localfs.KindFile && signature.Inode != 0 {
+		record.Content.IsExecutable = signature.IsExecutable
+	}
+	return record
+}
+
 // IsSavedAgain reports whether a file with the bytes of a version that has modTime was written by a user
 // after the last sync of a lost state.
 func IsSavedAgain(header state.Header, signature localfs.StatSignature, modTime int64) bool {
-	return header.SyncedUntil != 0 && signature.ModTime > header.SyncedUntil && !HasModTime(signature, modTime)
+	return header.SyncedUntil != 0 && signature.ModTime > header.SyncedUntil && !MayHaveCopiedModTime(signature, modTime)
 }
 
 // planLocalName returns what the local name of a recorded entry needs: a rename, a wait, a notice or nothing.
@@ -336,13 +354,16 @@ func (p *Planner) planLocalName(node *Node) Operation {
 	return Operation{Kind: KindRename}
 }
 
-// checkPublishable returns operation, unless the change may come from a backup that was restored while the peer was stopped.
-func (p *Planner) checkPublishable(node *Node, operation Operation) Operation {
+// CheckPublishable returns operation, unless the change may come from a backup that was restored while the peer was stopped.
+func (p *Planner) CheckPublishable(node *Node, operation Operation) Operation {
 	switch {
-	case node.IsOffline && p.IsStarting:
+	case !node.IsOffline:
+	case p.IsStarting:
 		return waitForScan()
-	case node.IsOffline && p.Header.IsRollbackHeld:
+	case p.Header.IsRollbackHeld:
 		return newWait(Wait{Cause: CauseHeld, Reason: "changed while the peer was stopped", Condition: ConditionConfirmed})
+	case p.IsRollbackSuspected || node.IsSuspect:
+		return newWait(Wait{Cause: CauseBusy, Condition: ConditionConfirmed})
 	}
 	return operation
 }

@@ -111,6 +111,19 @@ func HasModTime(signature localfs.StatSignature, modTime int64) bool {
 	return time.Duration(signature.ModTime-modTime).Abs() <= getTimeStep(signature)
 }
 
+// MayHaveCopiedModTime is HasModTime for a file that may have been copied through an archive or a disk of lower
+// precision, which the trailing zeros of its mtime show.
+func MayHaveCopiedModTime(signature localfs.StatSignature, modTime int64) bool {
+	step := time.Nanosecond
+	for step < time.Second && signature.ModTime%int64(10*step) == 0 {
+		step *= 10
+	}
+	if step == time.Second {
+		step = CoarseTimeStep
+	}
+	return time.Duration(signature.ModTime-modTime).Abs() < step || HasModTime(signature, modTime)
+}
+
 // isModTimeChange is false for a copy, and for what a remount in another time zone does to the files of a FAT
 // disk: it shifts them by the difference of the zones, and recent ones into the future.
 func isModTimeChange(now time.Time, recorded, actual localfs.StatSignature) bool {

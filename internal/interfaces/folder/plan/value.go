@@ -34,7 +34,8 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planMetadataEdit(node, isRemoteEqual)
 	case !isRemoteEqual || node.IsOutdated():
 		return p.planReplacement(node)
-	case remote.Claim != synced.Claim && remote.Content != synced.Content && local.Kind == localfs.KindFile && local.Signature == 0:
+	case (remote.Claim != synced.Claim || remote.Content.IsExecutable != synced.Content.IsExecutable) && remote.Content != synced.Content &&
+		local.Kind == localfs.KindFile && local.Signature == 0:
 		return Operation{Kind: KindSetMetadata}
 	case remote.Version != synced.Version:
 		return newRecord(node.BuildRecord(remote.Version))
@@ -119,7 +120,7 @@ func (p *Planner) planEdit(node *Node) Operation {
 		return operation
 	}
 	if _, isListed := node.GetRemotePath(); isListed {
-		return p.checkPublishable(node, Operation{Kind: KindPublishContent, Content: getLocalContent(node)})
+		return p.CheckPublishable(node, Operation{Kind: KindPublishContent, Content: getLocalContent(node)})
 	}
 	operation := p.planAddition(node)
 	if operation.Kind == KindPublishEntry && operation.Node == nil {
@@ -149,7 +150,7 @@ func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	case !hasNewMode && !p.IsReconciled:
 		return waitForReconciliation("its new mtime waits for a connection, so that it cannot conflict with an edit")
 	}
-	return p.checkPublishable(node, Operation{Kind: KindPublishContent, Content: value})
+	return p.CheckPublishable(node, Operation{Kind: KindPublishContent, Content: value})
 }
 
 // planReplacement removes or overwrites an unchanged local leaf, once that loses nothing.
@@ -209,9 +210,12 @@ func (p *Planner) findIncoming(node *Node) *Node {
 
 // planLostVersion handles a file that is newer than the store, and may be the only copy of its bytes.
 func (p *Planner) planLostVersion(node *Node) Operation {
-	switch {
-	case !p.IsReconciled:
+	if !p.IsReconciled {
 		return waitForReconciliation(restoredReason)
+	}
+	switch repeated := p.Store.FindRepeatedVersion(node); {
+	case repeated != nil:
+		return newRecord(AdoptMode(node.BuildRecord(*repeated)))
 	case !node.Synced.Ancestry.Base.IsZero():
 		return p.planEdit(node)
 	case node.Synced.IsOwn || node.IsConfirmed:

@@ -40,6 +40,7 @@ type device struct {
 	// engine and records are nil while the peer is stopped.
 	engine   *engine.Engine
 	records  *state.Store
+	cancel   context.CancelFunc
 	jobs     []func()
 	nextTime time.Time
 	// interruption runs before the access with which accessCountdown reaches zero.
@@ -100,8 +101,10 @@ func (d *device) runGuarded(run func() error) {
 func (d *device) startEngine() {
 	d.records, d.replica.events, d.replica.completions = d.openState(), nil, nil
 	d.disk.remount()
+	ctx, cancel := context.WithCancel(context.Background())
+	d.cancel = cancel
 	d.runGuarded(func() (err error) {
-		d.engine, err = engine.New(context.Background(), engine.Options{
+		d.engine, err = engine.New(ctx, engine.Options{
 			ID: folderID, State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
 			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
 		})

@@ -175,6 +175,7 @@ func (r *replica) TakeEvents() (events []event.Event, hasOverflowed bool) {
 
 func (r *replica) HasClaim(version state.Version) (bool, error) { return r.HasBlob(version.Claim) }
 func (r *replica) HasBlob(ref blob.Ref) (bool, error)           { return r.byRef[ref] != nil, nil }
+func (r *replica) ReadClaim(ref blob.Ref) (*claim.Claim, error) { return r.byRef[ref], nil }
 func (r *replica) RequestReconciliation()                       {}
 
 func (r *replica) IsReconciled() bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"os"
 	"strings"
 
 	"go.etcd.io/bbolt"
@@ -43,12 +44,17 @@ func (s *Store) migrateFormat1() error {
 	if err != nil || !isFormat1 {
 		return err
 	}
+	// A marker of format 1 has no time.
+	info, err := os.Stat(s.database.Path())
+	if err != nil {
+		return err
+	}
 	return s.database.Update(func(tx *bbolt.Tx) error {
 		var header format1Header
 		if err := json.Unmarshal(tx.Bucket([]byte(format1HeaderBucket)).Get([]byte(headerKey)), &header); err != nil {
 			return err
 		}
-		s.Header = Header{Marker: header.Marker, PreviousMarker: header.PreviousMarker, IsDeleteHeld: header.IsDeleteHeld}
+		s.Header = Header{Marker: header.Marker, PreviousMarker: header.PreviousMarker, IsDeleteHeld: header.IsDeleteHeld, CommitTime: info.ModTime().UnixNano()}
 		for _, doubt := range header.Doubts {
 			if s.Header.Recovery = max(s.Header.Recovery, RecoveryJoined); doubt == format1DoubtRestored {
 				s.Header.Recovery = RecoveryRestored

@@ -97,6 +97,15 @@ type Intent struct {
 	WriteTime int64
 }
 
+// Install is saved after a leaf has been staged durably under a temporary name, and before it gets the name of its record.
+// Until the next commit, the leaf keeps a reserved name unless it is installed.
+type Install struct {
+	ID     ID
+	Staged localfs.StatSignature
+	// MayBeLost reports that the disk has failed since, which can lose both names of a renamed leaf.
+	MayBeLost bool
+}
+
 // GetGroup returns the key that name shares with its conflict copies, and with the names that a disk may confuse with it.
 func GetGroup(name string) string {
 	for strings.Contains(name, fold.ConflictMarker) {
@@ -203,6 +212,21 @@ func appendIntent(data []byte, intent *Intent) []byte {
 func readIntent(decoder *codec.Decoder, intent *Intent) {
 	readRecord(decoder, &intent.Record)
 	intent.IsDelete, intent.Permanode, intent.WriteTime = decoder.ReadBool(), decoder.ReadRef(), int64(decoder.ReadUint64())
+}
+
+func appendInstall(data []byte, install *Install) []byte {
+	staged := install.Staged
+	for _, value := range [...]uint64{uint64(install.ID), staged.Inode, staged.Signature, uint64(staged.Size), uint64(staged.ModTime), uint64(staged.ChangeTime)} {
+		data = binary.AppendUvarint(data, value)
+	}
+	return codec.AppendBool(codec.AppendBool(append(data, byte(staged.Kind)), staged.IsExecutable), install.MayBeLost)
+}
+
+func readInstall(decoder *codec.Decoder, install *Install) {
+	staged := &install.Staged
+	install.ID, staged.Inode, staged.Signature = ID(decoder.ReadUvarint()), decoder.ReadUvarint(), decoder.ReadUvarint()
+	staged.Size, staged.ModTime, staged.ChangeTime = int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())
+	staged.Kind, staged.IsExecutable, install.MayBeLost = localfs.Kind(decoder.ReadUint8()), decoder.ReadBool(), decoder.ReadBool()
 }
 
 // appendChecksum also covers the key, because the database has no checksum for data.

@@ -24,6 +24,7 @@ const (
 	headerBucket = "header.2"
 	headerKey    = "header"
 	intentsKey   = "intents"
+	installsKey  = "installs"
 )
 
 var errDamaged = errors.New("the folder's state file is damaged")
@@ -34,7 +35,7 @@ type Recovery uint8
 const (
 	// RecoveryNone means that every such entry is a user's.
 	RecoveryNone Recovery = iota
-	// RecoveryReplayed means that the project has later changes of this device than the state, which the disk may have too.
+	// RecoveryReplayed means that the project has later changes of this folder than the state, which the disk may have too.
 	RecoveryReplayed
 	// RecoveryJoined means that the folder was added over existing files, or that its ignore rules have changed.
 	RecoveryJoined
@@ -51,17 +52,38 @@ type Header struct {
 	// LastID is the greatest ID that has been used.
 	LastID   ID       `json:"last_id"`
 	Recovery Recovery `json:"recovery"`
+	// RecoveryPaths limits Recovery to the entries at and below its NUL-separated paths, unless it is empty.
+	RecoveryPaths string `json:"recovery_paths,omitempty"`
 	// SyncedUntil is, during a recovery, the time up to which the files on the disk were synced. It is zero if that is unknown.
 	SyncedUntil int64 `json:"synced_until"`
 	// LastWriteTime is that of the last claim that the folder has published, or was about to.
 	LastWriteTime int64 `json:"last_write_time"`
-	// ReplayTime is the value of LastWriteTime in the state that was found at the start of a recovery.
-	ReplayTime int64 `json:"replay_time"`
+	// Sequence is at least the sequence number of each claim that the folder has published with this state.
+	Sequence int64 `json:"sequence"`
+	// ReplaySequence is the value of Sequence in the state that was found at the start of a recovery.
+	ReplaySequence int64 `json:"replay_sequence"`
+	// CommitTime is what the clock showed when Marker was made, or zero. Unlike the time in Marker, it follows a clock that is set back.
+	CommitTime int64 `json:"commit_time"`
+	// CopyID identifies the copy of the peer directory that has written the state, and Device its key. Device is empty if that is unknown.
+	CopyID string `json:"copy_id"`
+	Device string `json:"device"`
+	// RootInode and RootBirthTime identify the root directory, unless one of them is zero.
+	RootInode     uint64 `json:"root_inode"`
+	RootBirthTime int64  `json:"root_birth_time"`
 	// RulesDigest identifies the ignore rules that were last applied.
 	RulesDigest string `json:"rules_digest"`
 	// IsDeleteHeld and IsRollbackHeld report that a mass delete, or a return to older files, waits for confirmation.
 	IsDeleteHeld   bool `json:"delete_held"`
 	IsRollbackHeld bool `json:"rollback_held"`
+}
+
+// BeginRecovery raises Recovery to at least recovery, for the whole folder. syncedUntil is the new SyncedUntil,
+// unless an unfinished recovery of the whole folder has an earlier one.
+func (h *Header) BeginRecovery(recovery Recovery, syncedUntil int64) {
+	if h.Recovery != RecoveryNone && h.RecoveryPaths == "" {
+		syncedUntil = min(syncedUntil, h.SyncedUntil)
+	}
+	h.Recovery, h.RecoveryPaths, h.SyncedUntil = max(h.Recovery, recovery), "", syncedUntil
 }
 
 // Options modifies Open.
@@ -80,8 +102,10 @@ type Store struct {
 	// snapshot is the read transaction that the queries between two commits share, or nil before the first.
 	snapshot *transaction
 	// changes has nil for a deleted record.
-	changes    map[ID]*Record
+	changes map[ID]*Record
+	// hasIntents reports that the last commit has saved intents or installs. installs are for the next one.
 	hasIntents bool
+	installs   []Install
 	deleted    deletedRecords
 	err        error
 }
@@ -111,7 +135,7 @@ func openFile(path string, options Options) (*Store, error) {
 	}
 	s.err = catchDamage(s.migrateFormat1)
 	s.runQuery(func(t transaction) error {
-		s.hasIntents = t.header.Get([]byte(intentsKey)) != nil
+		s.hasIntents = t.header.Get([]byte(intentsKey)) != nil || t.header.Get([]byte(installsKey)) != nil
 		return json.Unmarshal(t.header.Get([]byte(headerKey)), &s.Header)
 	})
 	if s.savedHeader = s.Header; s.err != nil {
@@ -192,6 +216,23 @@ func (s *Store) NewID() ID {
 // SetRecord replaces the record of id, or deletes it if record is nil. The caller does not modify record afterwards.
 func (s *Store) SetRecord(id ID, record *Record) { s.changes[id] = record }
 
+// AddInstall makes the next Commit save install. The one after that removes it.
+func (s *Store) AddInstall(install Install) { s.installs = append(s.installs, install) }
+
+// DoubtInstalls durably sets MayBeLost in the installs of the last commit. It saves no other change.
+func (s *Store) DoubtInstalls() error {
+	installs := s.ListInstalls()
+	for index := range installs {
+		installs[index].MayBeLost = true
+	}
+	if s.err = cmp.Or(s.err, s.releaseSnapshot()); s.err == nil && len(installs) > 0 {
+		s.err = catchDamage(func() error {
+			return s.database.Update(func(tx *bbolt.Tx) error { return putList(openBuckets(tx), installsKey, installs, appendInstall) })
+		})
+	}
+	return s.err
+}
+
 // HasChanges reports whether a Commit without intents would change more than Header.LastID.
 func (s *Store) HasChanges() bool {
 	s.savedHeader.LastID = s.Header.LastID
@@ -205,7 +246,7 @@ func (s *Store) Commit(intents ...Intent) error {
 			return s.database.Update(func(tx *bbolt.Tx) error { return s.applyChanges(tx, intents) })
 		})
 	}
-	s.changes, s.savedHeader, s.hasIntents = map[ID]*Record{}, s.Header, len(intents) > 0
+	s.changes, s.savedHeader, s.hasIntents, s.installs = map[ID]*Record{}, s.Header, len(intents)+len(s.installs) > 0, nil
 	return s.err
 }
 
@@ -227,5 +268,5 @@ func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 		}
 	}
 	header, err := json.Marshal(s.Header)
-	return cmp.Or(err, t.putIntents(intents), t.header.Put([]byte(headerKey), header))
+	return cmp.Or(err, putList(t, intentsKey, intents, appendIntent), putList(t, installsKey, s.installs, appendInstall), t.header.Put([]byte(headerKey), header))
 }

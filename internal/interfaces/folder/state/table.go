@@ -201,30 +201,46 @@ func (s *Store) HasTwins(signature localfs.StatSignature) (hasTwins bool) {
 	return hasTwins
 }
 
+// GetRecord returns the record of id, or nil.
+func (s *Store) GetRecord(id ID) (record *Record) {
+	s.runQuery(func(t transaction) (err error) {
+		if record, err = t.getRecord(id); err != nil {
+			record = nil
+		}
+		return err
+	})
+	return record
+}
+
 // ListIntents returns the intents of the last commit.
-func (s *Store) ListIntents() (intents []Intent) {
+func (s *Store) ListIntents() []Intent { return readList(s, intentsKey, readIntent) }
+
+// ListInstalls returns the installs of the last commit.
+func (s *Store) ListInstalls() []Install { return readList(s, installsKey, readInstall) }
+
+func readList[Item any](s *Store, key string, readItem func(*codec.Decoder, *Item)) (items []Item) {
 	s.runQuery(func(t transaction) error {
-		data := t.header.Get([]byte(intentsKey))
+		data := t.header.Get([]byte(key))
 		if data == nil {
 			return nil
 		}
-		return decodeValue([]byte(intentsKey), data, func(decoder *codec.Decoder) {
-			intents = make([]Intent, decoder.ReadBounded(int64(len(data))))
-			for index := range intents {
-				readIntent(decoder, &intents[index])
+		return decodeValue([]byte(key), data, func(decoder *codec.Decoder) {
+			items = make([]Item, decoder.ReadBounded(int64(len(data))))
+			for index := range items {
+				readItem(decoder, &items[index])
 			}
 		})
 	})
-	return intents
+	return items
 }
 
-func (t transaction) putIntents(intents []Intent) error {
-	if len(intents) == 0 {
-		return t.header.Delete([]byte(intentsKey))
+func putList[Item any](t transaction, key string, items []Item, appendItem func([]byte, *Item) []byte) error {
+	if len(items) == 0 {
+		return t.header.Delete([]byte(key))
 	}
-	data := binary.AppendUvarint(nil, uint64(len(intents)))
-	for index := range intents {
-		data = appendIntent(data, &intents[index])
+	data := binary.AppendUvarint(nil, uint64(len(items)))
+	for index := range items {
+		data = appendItem(data, &items[index])
 	}
-	return t.header.Put([]byte(intentsKey), appendChecksum([]byte(intentsKey), data))
+	return t.header.Put([]byte(key), appendChecksum([]byte(key), data))
 }

@@ -1,8 +1,11 @@
 package unit
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -13,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
 // PlainFile is a file on the disk whose content is known. Path is relative to its future bundle.
@@ -29,6 +33,8 @@ type Conversion struct {
 	// Synced has the recorded descendants, with paths relative to the directory.
 	Synced []namespace.Entry
 	Files  []PlainFile
+	// Unchanged has the stat signatures of the recorded descendants by path, if all of them have their recorded values. Otherwise it is nil.
+	Unchanged map[string]localfs.StatSignature
 }
 
 // ConversionResult describes the directory as a bundle.
@@ -82,12 +88,51 @@ func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conver
 	if err != nil && !errors.Is(err, errcode.Incomplete) {
 		return result, err
 	}
-	if result.IsUnchanged = result.Content == at.Known; conversion.ProjectPath == "" || result.IsUnchanged {
+	// A bundle is read in another way than its files were, so the two values can differ although no byte on the disk does.
+	if result.IsUnchanged = result.Content == at.Known || scanned.hasOnlyEntries(conversion.Unchanged); conversion.ProjectPath == "" || result.IsUnchanged {
 		return result, nil
 	}
 	published, err := h.options.Bundles.ConvertDirectory(ctx, h.options.Project, writer.(bundle.Writer), plain, result.Content)
 	result.Published = &published
 	return result, err
+}
+
+// hasOnlyEntries reports whether the bundle has all of expected, which may be nil, and no other member.
+func (s *scan) hasOnlyEntries(expected map[string]localfs.StatSignature) bool {
+	foundCount := 0
+	for _, next := range s.entries {
+		signature, isExpected := expected[next.path]
+		if isExpected {
+			foundCount++
+		}
+		if next.role == roleMember && signature != next.signature && (!signature.IsDirectory() || !next.signature.IsDirectory()) {
+			return false
+		}
+	}
+	return expected != nil && foundCount == len(expected)
+}
+
+// IsStoredImage reports whether image has the bytes of database with sidecar applied. It is false if the store lacks one of the three.
+func (h *Handler) IsStoredImage(image, database, sidecar claim.Content) bool {
+	expected, err := sqlitefile.OpenImage(storedDirectory{store: h.options.Store, database: database.Root, sidecar: sidecar.Root}, "")
+	if err != nil {
+		return false
+	}
+	defer expected.Close()
+	if expected.Size() != image.Root.Size {
+		return false
+	}
+	actual, expectedDigest, actualDigest := h.options.Store.OpenPartialTree(image.Root), sha256.New(), sha256.New()
+	defer actual.Close()
+	_, expectedErr := io.Copy(expectedDigest, expected)
+	_, actualErr := io.Copy(actualDigest, actual)
+	return expectedErr == nil && actualErr == nil && bytes.Equal(expectedDigest.Sum(nil), actualDigest.Sum(nil))
+}
+
+// ListFiles returns the members of a bundle that are not directories, or none if the store lacks its manifest.
+func (h *Handler) ListFiles(value claim.Content) bundle.Manifest {
+	manifest, _ := h.options.Bundles.ReadManifest(value.Bundle)
+	return slices.DeleteFunc(slices.Clone(manifest), func(member bundle.Member) bool { return member.IsDirectory })
 }
 
 // listReplacedEntries returns the project's directory, and conversion.Synced with the descendants that this folder never receives.
