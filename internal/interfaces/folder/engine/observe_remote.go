@@ -53,6 +53,8 @@ func (e *Engine) resolveBinding() error {
 		return err
 	} else if members == nil && e.isBindingInBundle(binding.Path) {
 		return fmt.Errorf("the remote directory %.200q has become a bundle or a part of one, which syncs only as a whole; remove the folder and add a directory that contains the bundle", binding.Path)
+	} else if members == nil && e.isBindingUnknown(binding) {
+		return fmt.Errorf("%w %.200q; it is created again once a connected device confirms that", ErrUnknownBinding, binding.Path)
 	} else if members == nil {
 		return fmt.Errorf("the remote directory %.200q was deleted; restore it or remove the folder", binding.Path)
 	}

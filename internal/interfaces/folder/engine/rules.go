@@ -49,7 +49,7 @@ func (e *Engine) loadRules() error {
 	}
 	// A file that was ignored has no record, and may be an old copy.
 	if header.RulesDigest != "" && header.RulesDigest != digest && header.RulesDigest != blob.ComputeRef(nil).String() {
-		header.Recovery = max(header.Recovery, state.RecoveryJoined)
+		header.BeginRecovery(state.RecoveryJoined, header.CommitTime)
 	}
 	e.rules.Store(ignore.Parse(text))
 	header.RulesDigest = digest
