@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
