@@ -16,10 +16,17 @@ type UnitDirectory interface {
 	OpenWritable(name string) (File, error)
 	// Link gives a file or symlink the second name newPath.
 	Link(path, newPath string) error
-	// MoveDescendant renames path to the free name newPath.
+	// MoveDescendant renames path to newPath. It fails with fs.ErrExist if the disk takes that for the name of an entry.
 	MoveDescendant(path, newPath string) error
+	// ReplaceDescendant renames path over the file at newPath.
+	ReplaceDescendant(path, newPath string) error
 	// CopyDescendantMetadata is CopyMetadata for two files or for two directories.
 	CopyDescendantMetadata(path, sourcePath string) error
+	// MakeWritable gives the owner of the directory at path all permissions on it.
+	MakeWritable(path string) error
+	// WatchOpens starts a log of the files that programs open through the directories at paths, which are relative to
+	// the directory called name. The log follows them through renames. The caller closes it.
+	WatchOpens(name string, paths []string) *OpenLog
 }
 
 // UnitFile is the part of File that only leaves of several entries need.
@@ -48,7 +55,24 @@ func (d *osDirectory) OpenWritable(name string) (File, error) {
 
 func (d *osDirectory) Link(path, newPath string) error { return d.root.Link(path, newPath) }
 
-func (d *osDirectory) MoveDescendant(path, newPath string) error { return d.root.Rename(path, newPath) }
+func (d *osDirectory) MoveDescendant(path, newPath string) error {
+	if _, err := d.root.Lstat(newPath); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, wrapError("rename to", newPath, fs.ErrExist))
+	}
+	return d.root.Rename(path, newPath)
+}
+
+func (d *osDirectory) ReplaceDescendant(path, newPath string) error {
+	return d.root.Rename(path, newPath)
+}
+
+func (d *osDirectory) MakeWritable(path string) error {
+	info, err := d.root.Lstat(path)
+	if err != nil || !info.IsDir() || info.Mode()&0o700 == 0o700 {
+		return err
+	}
+	return d.root.Chmod(path, info.Mode()&(fs.ModePerm|fs.ModeSetgid)|0o700)
+}
 
 func (d *osDirectory) CopyDescendantMetadata(path, sourcePath string) error {
 	template, err := d.root.Lstat(sourcePath)

@@ -35,6 +35,8 @@ type fileMap = map[string]string
 type hookedDirectory struct {
 	localfs.Directory
 	hook func(operation string) error
+	// afterExchange may be nil.
+	afterExchange func()
 }
 
 func (d *hookedDirectory) runStep(operation string, run func() error) error {
@@ -55,11 +57,21 @@ func (d *hookedDirectory) MoveDescendant(path, newPath string) error {
 }
 
 func (d *hookedDirectory) Exchange(name, otherName string) error {
-	return d.runStep("Exchange", func() error { return d.Directory.Exchange(name, otherName) })
+	if err := d.runStep("Exchange", func() error { return d.Directory.Exchange(name, otherName) }); err != nil || d.afterExchange == nil {
+		return err
+	}
+	d.afterExchange()
+	return nil
 }
 
 func (d *hookedDirectory) Rename(name string, _ localfs.Directory, newName string) error {
 	return d.runStep("Rename", func() error { return d.Directory.Rename(name, d.Directory, newName) })
+}
+
+func (d *hookedDirectory) Sync() error { return d.runStep("Sync", d.Directory.Sync) }
+
+func (d *hookedDirectory) Remove(name string) error {
+	return d.runStep("Remove", func() error { return d.Directory.Remove(name) })
 }
 
 type countingWriter struct {
@@ -281,14 +293,7 @@ func TestCrashAtEachStepOfASwapLeavesAWholeVersion(t *testing.T) {
 	testutil.RequireNoError(t, second.installVersion(value))
 	outcomes := map[string]bool{}
 	for _, snapshot := range snapshots {
-		directory, err := localfs.Open(snapshot)
-		testutil.RequireNoError(t, err)
-		names, _ := directory.ListNames()
-		for _, name := range names {
-			testutil.RequireNoError(t, second.CleanUp(directory, name))
-		}
-		outcomes[fmt.Sprint(readTree(t, snapshot))] = true
-		testutil.RequireNoError(t, directory.Close())
+		outcomes[fmt.Sprint(second.cleanUpDirectory(snapshot))] = true
 	}
 	testutil.RequireEqual(t, map[string]bool{fmt.Sprint(before): true, fmt.Sprint(after): true}, outcomes)
 }

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -42,12 +43,12 @@ func (h *Handler) getCachePath(bundlePath string, inode uint64) string {
 
 func readCache(path string) cache {
 	data, _ := os.ReadFile(path)
-	end := len(data) - checksumSize
-	if end < len(cacheMagic) || string(data[:len(cacheMagic)]) != cacheMagic || xxhash.Sum64(data[:end]) != binary.BigEndian.Uint64(data[end:]) {
+	data, isValid := cutChecksum(data)
+	if !isValid || !bytes.HasPrefix(data, []byte(cacheMagic)) {
 		return nil
 	}
 	members := cache{}
-	for decoder := codec.NewDecoder(data[len(cacheMagic):end]); decoder.Len() > 0; {
+	for decoder := codec.NewDecoder(data[len(cacheMagic):]); decoder.Len() > 0; {
 		memberPath := string(decoder.ReadBytes())
 		signature := localfs.StatSignature{
 			Kind: localfs.Kind(decoder.ReadUint8()), IsExecutable: decoder.ReadBool(), Size: int64(decoder.ReadUint64()), ModTime: int64(decoder.ReadUint64()),
@@ -69,7 +70,20 @@ func (c cache) encode() []byte {
 		data = codec.AppendBool(append(codec.AppendBytes(data, memberPath), byte(signature.Kind)), signature.IsExecutable)
 		data = codec.AppendBytes(appendNumbers(data, signature.Size, signature.ModTime, signature.ChangeTime, int64(signature.Inode), int64(signature.Signature)), member.content.Encode())
 	}
+	return appendChecksum(data)
+}
+
+func appendChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+// cutChecksum reverses appendChecksum.
+func cutChecksum(data []byte) (payload []byte, isValid bool) {
+	end := len(data) - checksumSize
+	if end < 0 {
+		return nil, false
+	}
+	return data[:end], xxhash.Sum64(data[:end]) == binary.BigEndian.Uint64(data[end:])
 }
 
 // writeCache does not fsync, because the checksum detects a partial file.
@@ -80,10 +94,25 @@ func (h *Handler) writeCache(path string, members cache) {
 	}
 }
 
+// listCacheSuffixes returns the suffixes of all entries that the cache directory has for one bundle.
+func listCacheSuffixes() []string { return []string{"", skippedSuffix} }
+
 // removeCache is for a bundle that is gone. What it fails to remove only takes space.
 func removeCache(path string) {
-	_ = os.Remove(path)
-	_ = os.Remove(path + skippedSuffix)
+	for _, suffix := range listCacheSuffixes() {
+		_ = os.RemoveAll(path + suffix)
+	}
+}
+
+// moveCache follows the rename of a bundle on a disk without inode numbers. The next read replaces what it fails to move.
+func moveCache(path, newPath string) {
+	if path == newPath {
+		return
+	}
+	removeCache(newPath)
+	for _, suffix := range listCacheSuffixes() {
+		_ = os.Rename(path+suffix, newPath+suffix)
+	}
 }
 
 // isCacheName is false for the other files of the cache directory, which have a suffix.

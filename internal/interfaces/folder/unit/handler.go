@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
@@ -157,24 +156,6 @@ func (h *Handler) Install(at leaf.Location, temporaryName string, staged localfs
 	return h.files.Install(at, temporaryName, staged, replaced)
 }
 
-// Rename implements leaf.Handler. A program would go on to use the old name of a unit, so it must be idle.
-func (h *Handler) Rename(source, destination leaf.Location) error {
-	info, err := h.Stat(source, nil)
-	switch {
-	case err != nil:
-	case info.Kind == localfs.KindUnit:
-		_, err = h.scanIdleBundle(source, nil)
-	case info.Kind == localfs.KindFile:
-		if err = releaseDatabase(source.Parent, source.Name, info.StatSignature); err == nil {
-			err = removeOrphanedSidecars(source, destination, info.StatSignature)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return h.files.Rename(source, destination)
-}
-
 // Remove implements leaf.Handler.
 func (h *Handler) Remove(at leaf.Location, expected localfs.StatSignature) error {
 	if expected.Kind == localfs.KindUnit {
@@ -193,8 +174,8 @@ func (h *Handler) CleanUp(parent localfs.Directory, name string) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case err == nil && info.IsDirectory() && strings.HasPrefix(name, displacedPrefix):
-		return cleanUpDisplaced(parent, name)
+	case err == nil && parseDisplacementID(name) != "":
+		return cleanUpDisplacement(parent, parseDisplacementID(name))
 	case err == nil && info.IsDirectory() && localfs.IsTemporaryName(name):
 		return removeTree(parent, name)
 	}

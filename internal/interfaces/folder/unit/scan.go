@@ -1,7 +1,6 @@
 package unit
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,6 +43,7 @@ type entry struct {
 	path, localPath string
 	signature       localfs.StatSignature
 	fileID          uint64
+	hasHardLinks    bool
 	// writeTime is localfs.Info.WriteTime.
 	writeTime int64
 	role      role
@@ -185,7 +185,7 @@ func (s *scan) addEntry(directory localfs.Directory, name string, parent entry) 
 	if err != nil {
 		return err
 	}
-	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), signature: info.StatSignature, fileID: info.FileID, role: parent.role}
+	added := entry{path: slashpath.Join(parent.path, norm.NFC.String(name)), localPath: slashpath.Join(parent.localPath, name), signature: info.StatSignature, fileID: info.FileID, hasHardLinks: info.HasHardLinks, role: parent.role}
 	if added.role == roleMember {
 		added.role = s.classifyPath(added.path, info.IsDirectory())
 	}
@@ -266,8 +266,10 @@ func (s *scan) getInfo() localfs.Info {
 	info, digest := s.root, xxhash.New()
 	info.StatSignature, info.WriteTime, info.IsOutdated = localfs.StatSignature{Kind: localfs.KindUnit, Inode: s.root.Inode}, s.root.ModTime, len(s.outdated) > 0
 	isTwin := findTwins(func(yield func(localfs.StatSignature) bool) {
-		for index := 0; index < len(s.entries) && yield(s.entries[index].signature); {
-			index++
+		for _, next := range s.entries {
+			if next.role == roleMember && !yield(next.signature) {
+				return
+			}
 		}
 	})
 	var data []byte
@@ -302,52 +304,19 @@ func (s *scan) findFile(fileRole role) string {
 }
 
 // computeFingerprint covers the entries that a loss would matter for, and does not change when they are linked or moved.
+// It leaves out those for which isSkipped, unless nil, holds.
 // It gives the same result for scanRaw and for a scan that enters ignored directories.
-func (s *scan) computeFingerprint() string {
+func (s *scan) computeFingerprint(isSkipped func(entry) bool) string {
 	digest := xxhash.New()
 	var data []byte
 	for _, next := range s.entries {
+		if isSkipped != nil && isSkipped(next) {
+			continue
+		}
 		if data = append(append(data[:0], next.localPath...), 0); !next.signature.IsDirectory() {
 			data = appendNumbers(data, next.signature.Size, next.signature.ModTime)
 		}
 		_, _ = digest.Write(data) // It cannot fail.
 	}
 	return fmt.Sprintf("(%x)", digest.Sum64())
-}
-
-// useParent calls use with the open directory that contains the descendant of parent at path, and with its name.
-func useParent(parent localfs.Directory, path string, use func(directory localfs.Directory, name string) error) error {
-	name, rest, isNested := strings.Cut(path, "/")
-	if !isNested {
-		return use(parent, name)
-	}
-	directory, err := parent.OpenDirectory(name)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(useParent(directory, rest, use), directory.Close())
-}
-
-// removeTree removes the directory called name and all its descendants, but nothing on another volume.
-func removeTree(parent localfs.Directory, name string) error {
-	directory, err := parent.OpenDirectory(name)
-	if err != nil {
-		return err
-	}
-	self, statErr := directory.Stat(".")
-	names, err := directory.ListNames()
-	for index := 0; index < len(names) && cmp.Or(err, statErr) == nil; index++ {
-		var info localfs.Info
-		switch info, err = directory.Stat(names[index]); {
-		case err != nil:
-		case !info.IsDirectory():
-			err = directory.Remove(names[index])
-		case !isMountPoint(info, self):
-			err = removeTree(directory, names[index])
-		}
-	}
-	if err := errors.Join(statErr, err, directory.Close()); err != nil {
-		return err
-	}
-	return parent.RemoveDirectory(name)
 }

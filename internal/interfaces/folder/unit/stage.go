@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -26,14 +27,53 @@ type staging struct {
 	// reused maps the local paths of the files that stay to their paths in the new version.
 	reused map[string]string
 	// members has all files of the new version.
-	members     cache
+	members cache
+	// directories has the paths of the staged directories, as the disk spells them.
 	directories map[string]bool
 	// skipped has the members that the bundle will not receive.
 	skipped cache
+	// spellings maps each path that the local bundle has in another Unicode form to that form.
+	spellings map[string]string
 }
 
 func newStaging() *staging {
-	return &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}}
+	return &staging{reused: map[string]string{}, members: cache{}, directories: map[string]bool{"": true}, skipped: cache{}, spellings: map[string]string{}}
+}
+
+// getLocalPath returns path as the staged bundle spells it.
+func (s *staging) getLocalPath(path string) string {
+	if spelling, isPresent := s.spellings[path]; isPresent || path == "" || len(s.spellings) == 0 {
+		return cmp.Or(spelling, path)
+	}
+	parentPath, name := slashpath.Split(path)
+	return slashpath.Join(s.getLocalPath(parentPath), name)
+}
+
+// checkNames refuses a member whose name the disk of parent would read as a path, a device or another name. On Windows
+// a name with a backslash could otherwise leave the bundle.
+func checkNames(parent localfs.Directory, manifest bundle.Manifest) error {
+	for _, member := range manifest {
+		if _, name := slashpath.Split(member.Path); localname.IsValidOnWindows(name) {
+			continue
+		}
+		// A disk that holds one such name holds all.
+		if err := useProbeFile(parent, localfs.NewTemporaryName()+"?", func() {}); err != nil {
+			return fmt.Errorf("this disk cannot hold the name of member %q: %s", member.Path, err.Error()) // FAT fails with ENOENT, which is no race.
+		}
+		break
+	}
+	return nil
+}
+
+// useProbeFile calls use while parent has an empty file called name.
+func useProbeFile(parent localfs.Directory, name string, use func()) error {
+	probe, err := parent.CreateFile(name, false)
+	if err != nil {
+		return err
+	}
+	err = probe.Close()
+	use()
+	return errors.Join(err, parent.Remove(name))
 }
 
 func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.StatSignature, error) {
@@ -42,6 +82,9 @@ func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryNa
 		return localfs.StatSignature{}, err
 	}
 	manifest, ignored := h.newFilter(at).splitManifest(manifest)
+	if err := checkNames(at.Parent, manifest); err != nil {
+		return localfs.StatSignature{}, err
+	}
 	plan := newStaging()
 	if info, err := at.Parent.Stat(at.Name); err == nil && info.IsDirectory() && at.Known.IsBundle() {
 		local, err := h.scanBundle(at, scanOptions{})
@@ -73,6 +116,9 @@ func (s *staging) selectReused(local *scan, current cache, manifest bundle.Manif
 	getIdentity := func(value claim.Content) identity { return identity{value.Root, value.IsSymlink, value.IsExecutable} }
 	unused := map[claim.Content]entry{}
 	for _, file := range local.entries {
+		if file.localPath != file.path {
+			s.spellings[file.path] = file.localPath
+		}
 		cached, isCached := current[file.path]
 		if !isCached || file.role != roleMember || file.signature.Signature != 0 {
 			continue
@@ -96,8 +142,8 @@ func (h *Handler) writeMembers(ctx context.Context, parent localfs.Directory, te
 	var absent bundle.Manifest
 	for _, member := range manifest {
 		if _, isReused := plan.members[member.Path]; member.IsDirectory {
-			plan.directories[member.Path] = true
-			if err := useParent(parent, slashpath.Join(temporaryName, member.Path), localfs.Directory.CreateDirectory); err != nil {
+			plan.directories[plan.getLocalPath(member.Path)] = true
+			if err := useParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), localfs.Directory.CreateDirectory); err != nil {
 				return describeMemberError(member.Path, err)
 			}
 		} else if !isReused {
@@ -110,7 +156,7 @@ func (h *Handler) writeMembers(ctx context.Context, parent localfs.Directory, te
 	for index := 0; index < len(absent) && workerContext.Err() == nil; index++ {
 		member := absent[index]
 		workers.Go(func() error {
-			return describeMemberError(member.Path, useParent(parent, slashpath.Join(temporaryName, member.Path), func(directory localfs.Directory, name string) error {
+			return describeMemberError(member.Path, useParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), func(directory localfs.Directory, name string) error {
 				signature, err := h.files.Stage(workerContext, leaf.Location{Parent: directory}, name, member.Content, open)
 				membersMutex.Lock()
 				defer membersMutex.Unlock()
@@ -131,16 +177,4 @@ func describeMemberError(path string, err error) error {
 		return fmt.Errorf("write member %q: %w", path, err)
 	}
 	return nil
-}
-
-// syncDirectories makes the entries of the staged bundle durable.
-func (s *staging) syncDirectories(parent localfs.Directory, name string) error {
-	var workers errgroup.Group
-	workers.SetLimit(workerCount)
-	for path := range s.directories {
-		workers.Go(func() error {
-			return useParent(parent, slashpath.Join(name, path)+"/", func(directory localfs.Directory, _ string) error { return directory.Sync() })
-		})
-	}
-	return workers.Wait()
 }
