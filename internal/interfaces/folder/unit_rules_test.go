@@ -24,3 +24,17 @@ func TestRepositoryInsideABundleFollowsTheRulesOfGit(t *testing.T) {
 	_, b := startPair(t, linux, foldertest.MergeSnapshots(expected, snapshot{"Script.scriv/.git/index.lock": ""}))
 	b.requireNoError(b.Compare(expected))
 }
+
+func TestRenameOfADirectoryInABundleKeepsItsIgnoredMembers(t *testing.T) {
+	a, b := startIgnoringPair(t)
+	a.RenamePath(library+"/Event", library+"/Day 1")
+	syncDevices(a, b)
+	testutil.RequireEqual(t, []string{"cut 1", "footage"}, []string{b.readMember(library + "/Day 1/timeline"), b.readMember(library + "/Event/clip.mov")})
+}
+
+func TestMemberThatWasWrittenApartWhileIgnoredGivesAConflict(t *testing.T) {
+	a, b := startIgnoringPair(t)
+	a.WriteFile(library+"/Event/clip.mov", "other footage")
+	a.WriteFile(".pmeshignore", "\n")
+	expectLibraries([]snapshot{{"Event/timeline": "cut 1", "Event/clip.mov": "footage"}, {"Event/timeline": "cut 1", "Event/clip.mov": "other footage"}}, a, b)
+}

@@ -6,12 +6,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // getCachePath returns the directory in which the folder caches what the members of its bundles were when last read.
@@ -23,9 +27,41 @@ func (s *session) newUnitHandler() *unit.Handler {
 	s.bundles = bundleview.New(s.peer.Namespace(), s.peer.Content(), s.peer.Retention())
 	return unit.NewHandler(unit.Options{
 		Project: s.Project, Store: s.peer.Content(), Bundles: s.bundles, CacheDirectory: s.getCachePath(),
+		GetAvailability: s.project.getAvailability, RequestTrees: s.project.newTreeRequester(),
 		GetPatterns: func() bundle.Patterns { return *s.patterns.Load() },
 		GetRules:    func() *ignore.Rules { return s.engine.GetRules() }, GetRemovalAge: s.manager.options.GetRemovalAge,
 	})
+}
+
+func (p *peerProject) getAvailability(version state.Version) (unit.Availability, error) {
+	if hasClaim, err := p.HasClaim(version); err != nil || (!hasClaim && p.IsReconciled()) {
+		return unit.AvailabilityLost, err
+	}
+	isHidden, hiddenErr := p.IsHidden(version)
+	if isErased, err := p.IsErased(version); isHidden || isErased || hiddenErr != nil || err != nil {
+		return unit.AvailabilityErased, errors.Join(hiddenErr, err)
+	}
+	return unit.AvailabilityFetchable, nil
+}
+
+// newTreeRequester returns a value for unit.Options.RequestTrees. Its caller repeats the request until all trees have
+// arrived, so it may drop some, and ignores errors.
+func (p *peerProject) newTreeRequester() func(roots []tree.Root) {
+	const maxRequestCount, requestTimeout = 256, time.Minute
+	var isRequested sync.Map
+	return func(roots []tree.Root) {
+		for _, root := range roots[:min(len(roots), maxRequestCount)] {
+			if _, isRunning := isRequested.LoadOrStore(root, nil); isRunning {
+				continue
+			}
+			p.group.Go(func() {
+				defer isRequested.Delete(root)
+				ctx, cancel := context.WithTimeout(p.group.Context(), requestTimeout)
+				defer cancel()
+				_ = p.peer.Replication().FetchTree(ctx, p.id, root)
+			})
+		}
+	}
 }
 
 // loadPatterns precedes each step, and starts a scan if the project's patterns for bundles have changed.

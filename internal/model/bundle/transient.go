@@ -76,10 +76,19 @@ func MayBeGitIndex(bundleName, path string) bool {
 // AreGitIndexesEquivalent reports whether two Git indexes stage the same content. They may differ in the
 // caches that a command such as "git status" refreshes.
 func AreGitIndexesEquivalent(left, right []byte) bool {
-	return slices.ContainsFunc([]int{sha1.Size, sha256.Size}, func(digestSize int) bool {
-		staged := extractStagedContent(left, digestSize)
-		return staged != nil && bytes.Equal(staged, extractStagedContent(right, digestSize))
-	})
+	digest := ComputeGitIndexDigest(left)
+	return digest != 0 && digest == ComputeGitIndexDigest(right)
+}
+
+// ComputeGitIndexDigest returns a hash of the content that index stages, or 0 if it is malformed.
+func ComputeGitIndexDigest(index []byte) uint64 {
+	for _, digestSize := range []int{sha1.Size, sha256.Size} {
+		if staged := extractStagedContent(index, digestSize); staged != nil {
+			digest := sha256.Sum256(staged)
+			return binary.BigEndian.Uint64(digest[:]) | 1
+		}
+	}
+	return 0
 }
 
 // extractStagedContent returns an index without its caches and its checksum, or nil if it is malformed.

@@ -253,7 +253,7 @@ func (r *round) runTasks(tasks []*task) {
 	r.failDisplaced(succeeded)
 	for _, next := range succeeded {
 		// The entry may have a user's edit, so it must not leave the folder.
-		if next.err != nil && next.Kind == plan.KindRename && r.renameEntry(next.Node, next.getDestination(), next.getSource()) == nil {
+		if next.err != nil && next.Kind == plan.KindRename && r.options.Leaves.Rename(next.getDestination(), next.getSource()) == nil {
 			next.isAttempted = false
 		}
 	}
@@ -274,13 +274,6 @@ func (r *round) failDisplaced(tasks []*task) {
 			}
 		}
 	}
-}
-
-func (r *round) renameEntry(node *plan.Node, source, destination leaf.Location) error {
-	if node.IsDirectory {
-		return source.Parent.Rename(source.Name, destination.Parent, destination.Name)
-	}
-	return r.options.Leaves.Rename(source, destination)
 }
 
 func (e *Engine) statEntry(at leaf.Location) (localfs.Info, error) {
@@ -336,7 +329,7 @@ func (r *round) renameLocal(next *task) error {
 	if next.before = actual.StatSignature; next.source == next.destination && next.localName == expected.LocalName {
 		return nil // The substitute of the previous name is the new name.
 	}
-	return r.renameEntry(next.Node, next.getSource(), next.getDestination())
+	return r.options.Leaves.Rename(next.getSource(), next.getDestination())
 }
 
 // setMetadata leaves next.before zero after a new mtime, which would hide a concurrent write.
@@ -361,7 +354,7 @@ func (r *round) setMetadata(next *task) error {
 
 func (r *round) finishDiskTask(done *task) {
 	node, previous := done.Node, done.Node.Local
-	if done.err != nil {
+	if r.markReserved(done); done.err != nil {
 		r.abortDiskTask(done)
 		return
 	}

@@ -136,7 +136,7 @@ func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
 		return false
 	case !node.IsDirectory:
 		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone
-		isOlder := local.BirthTime != 0 && local.BirthTime <= recorded.ChangeTime && recorded.Kind == local.Kind && local.Kind == localfs.KindFile
+		isOlder := local.BirthTime != 0 && local.BirthTime <= recorded.ChangeTime && recorded.Kind == local.Kind && (local.Kind == localfs.KindFile || local.Kind == localfs.KindUnit)
 		return !isRebound && (isOlder || (recorded.EqualsAfterRename(local.StatSignature) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)))
 	case local.BirthTime != 0:
 		return local.BirthTime <= recorded.ChangeTime

@@ -102,8 +102,8 @@ func (e *Engine) observeListing(parent *directory, names, observedNames []string
 	for _, localName := range sortLocalNames(observedNames) {
 		if !strings.HasPrefix(localName, localfs.ReservedPrefix) {
 			observer.observeName(localName, hintNone)
-		} else if !e.jobs.isOwnedName[localName] {
-			_ = e.options.Leaves.CleanUp(parent.Directory, localName) // The next listing tries again.
+		} else {
+			observer.cleanUpReserved(localName)
 		}
 	}
 }
@@ -119,6 +119,10 @@ func (o *localObserver) setListing(names []string) {
 func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	parent := o.parent
 	if !parent.node.IsOnDisk() {
+		return nil
+	}
+	if o.isReservedDirectory(localName) {
+		o.cleanUpReserved(localName)
 		return nil
 	}
 	occupant := o.selectOccupant(localName)

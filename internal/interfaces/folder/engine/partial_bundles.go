@@ -9,7 +9,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -17,15 +19,15 @@ import (
 
 // commitFoundBundles publishes each bundle that was found without a record at the name of a listed one, and returns
 // the other publications. Nothing tells such a bundle from an interrupted copy, so it is dated before the listed
-// version, which keeps the name.
+// version, which keeps the name. So is an edit that may lack a part of its recorded version.
 func (r *round) commitFoundBundles(publications []*publication) (others []*publication, err error) {
 	for _, p := range publications {
 		node := p.Node
-		if node.Synced != nil || node.IsLive || !p.Content.IsBundle() || node.Remote == nil || !node.Remote.Content.IsBundle() {
+		if !p.Content.IsBundle() || node.Remote == nil || !node.Remote.Content.IsBundle() || !r.mayBePartial(p) {
 			others = append(others, p)
 			continue
 		}
-		p.change.IsConcurrent = true
+		p.change.IsConcurrent, p.change.Base, p.ancestry = true, namespace.Base{IsNone: true}, state.Ancestry{}
 		// The resolution of a conflict repeats a version, which keeps the rank of its first claim.
 		writeTime := min(r.now.UnixNano(), node.Remote.Timestamp-1)
 		for _, version := range r.remote.mirror.ListVersions([]blob.Ref{node.Remote.Permanode}) {
@@ -41,6 +43,13 @@ func (r *round) commitFoundBundles(publications []*publication) (others []*publi
 		}
 	}
 	return others, nil
+}
+
+func (r *round) mayBePartial(p *publication) bool {
+	if p.Node.Synced == nil {
+		return !p.Node.IsLive
+	}
+	return r.options.Units.IsConcurrent(p.Node.Synced.Content, p.Content)
 }
 
 // foundMembers describes a plain directory with a bundle's name while the folder recovers.
@@ -100,8 +109,12 @@ func (r *round) renamePartialCopy(directory *plan.Node, attempt *conversionAttem
 	return nil
 }
 
-// guardRemovedMembers returns operation, unless that publishes a bundle which has only lost most of its members.
+// guardRemovedMembers returns operation, unless that publishes a bundle which has lost most of its members.
 func (r *round) guardRemovedMembers(operation plan.Operation) plan.Operation {
+	if r.isLostAndIncomplete(operation) {
+		r.invalidateContent(operation.Node)
+		return plan.Operation{Kind: plan.KindRead, Node: operation.Node}
+	}
 	if operation.Kind != plan.KindPublishContent || operation.Node.IsConfirmed {
 		return operation
 	}
@@ -113,12 +126,24 @@ func (r *round) guardRemovedMembers(operation plan.Operation) plan.Operation {
 	return plan.Operation{Kind: plan.KindWait, Node: operation.Node, Wait: plan.Wait{Cause: plan.CauseRemovedMembers, Reason: reason}}
 }
 
+// isLostAndIncomplete reports whether operation would publish a lost version of a bundle again although the disk lacks
+// a part of it. The read that returned it was made before the loss was known.
+func (r *round) isLostAndIncomplete(operation plan.Operation) bool {
+	synced := operation.Node.Synced
+	return operation.Content.IsBundle() && synced != nil && operation.Content.Root == synced.Content.Root && r.planner.IsReconciled &&
+		!r.store.HasClaim(synced.Version) && !r.store.IsComplete(synced.Content.Root)
+}
+
+func describeEdit(node *plan.Node) unit.Edit {
+	return unit.Edit{Path: node.GetPath(), Inode: node.Local.Inode, Previous: node.Synced.Content, Current: *node.Local.Content}
+}
+
 // countHeldMembers applies the rule for mass deletes to the members of a recorded leaf. It is zero if the rule holds none.
 func (e *Engine) countHeldMembers(node *plan.Node) int {
 	if e.options.Units == nil || node.Synced == nil || node.Local == nil || node.Local.Content == nil {
 		return 0
 	}
-	removedCount, keptCount := e.options.Units.CountRemovedFiles(node.Local.Name, node.Synced.Content, *node.Local.Content)
+	removedCount, keptCount := e.options.Units.CountRemovedFiles(describeEdit(node))
 	if removedCount <= max(massDeleteCount, keptCount) {
 		return 0
 	}
@@ -129,10 +154,11 @@ func (e *Engine) countHeldMembers(node *plan.Node) int {
 func (e *Engine) decideRemovedMembers(decision Decision) {
 	for _, node := range e.scheduler.listWaiting(plan.CauseRemovedMembers) {
 		if decision == DecisionRestore && e.countHeldMembers(node) > 0 {
-			// With the disk's state as the synced one, the project's version is an incoming change.
-			version := node.Synced.Version
-			version.Content = *node.Local.Content
-			e.setSynced(node, node.BuildRecord(version))
+			if err := e.options.Units.RestoreRemovedMembers(describeEdit(node)); err != nil {
+				node.Failure = e.classifyError(err, 0)
+			}
+			e.invalidateContent(node)
+			e.scanner.markNode(node)
 		}
 		e.decideNode(node, decision)
 	}

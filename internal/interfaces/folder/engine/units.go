@@ -29,7 +29,9 @@ type Units interface {
 	IsStoredImage(image, database, sidecar claim.Content) bool
 	ListFiles(value claim.Content) bundle.Manifest
 	CountFiles(value claim.Content) int
-	CountRemovedFiles(path string, previous, current claim.Content) (removedCount, keptCount int)
+	CountRemovedFiles(edit unit.Edit) (removedCount, keptCount int)
+	RestoreRemovedMembers(edit unit.Edit) error
+	IsConcurrent(previous, current claim.Content) bool
 	CheckConvertible(ctx context.Context, projectPath string) error
 	ConvertDirectory(ctx context.Context, at leaf.Location, conversion unit.Conversion, writer leaf.Writer) (unit.ConversionResult, error)
 }

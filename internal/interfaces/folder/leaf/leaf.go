@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -23,6 +24,8 @@ type Location struct {
 	Path string
 	// Known is the value that was last synced at this name, or else the project's. It is zero if there is none.
 	Known claim.Content
+	// Record is the record that Known comes from, or nil. It is not modified.
+	Record *state.Record
 	// Remote is the project's value at this name. It is zero if there is none.
 	Remote claim.Content
 	// Sidecar is the log or journal that the project stores with Remote, a database. It is zero if there is none.

@@ -395,3 +395,33 @@ func TestBundlesThatTradeNamesOnADiskWithoutInodesAreReadAgain(t *testing.T) {
 	testutil.RequireEqual(t, versionA, readNamed("B.fcpbundle"))
 	testutil.RequireIdentical(t, "bytes read", int64(2), f.writer.byteCount.Load())
 }
+
+func TestIgnoredTwinOfAMemberDoesNotPreventAnExchange(t *testing.T) {
+	_, f := createFixtures(t)
+	f.parent.Directory = inodelessDirectory{f.parent.Directory}
+	for _, member := range []string{"timeline", "Render Files/frame"} {
+		f.writeFiles(fileMap{member: "1"})
+		testutil.RequireNoError(t, os.Chtimes(f.getPath(member), time.Time{}, time.Unix(1000, 0)))
+	}
+	info, err := f.Stat(f.getLocation(), nil)
+	testutil.RequireNoError(t, errors.Join(err, f.CheckIdle(f.getLocation(), info.StatSignature)))
+}
+
+func TestExecutableBitsAreAChangeUnlessAllFilesGetThem(t *testing.T) {
+	f, _ := createFixtures(t)
+	f.writeFiles(fileMap{"timeline": "1", "script": "2"})
+	original := f.readVersion()
+	testutil.RunProgram(t, "chmod", "-R", "+x", f.getPath(""))
+	testutil.RequireEqual(t, original, f.readVersion())
+	testutil.RequireNoError(t, os.Chmod(f.getPath("timeline"), 0o644))
+	testutil.RequireIdentical(t, "the version is unchanged", false, original == f.readVersion())
+}
+
+func TestBundleWithIgnoredMembersIsUnchangedForAnEmptyStore(t *testing.T) {
+	first, second := createFixtures(t)
+	first.writeFiles(fileMap{"event": "1", "Render Files/frame": "rendered"})
+	testutil.RequireNoError(t, second.installVersion(first.readVersion()))
+	wiped, _ := createFixtures(t)
+	second.options.Project, second.options.Store, second.writer = wiped.options.Project, wiped.options.Store, wiped.writer
+	testutil.RequireEqual(t, first.known, second.readVersion())
+}

@@ -95,7 +95,7 @@ func (h *Handler) writeCache(path string, members cache) {
 }
 
 // listCacheSuffixes returns the suffixes of all entries that the cache directory has for one bundle.
-func listCacheSuffixes() []string { return []string{"", skippedSuffix} }
+func listCacheSuffixes() []string { return []string{"", skippedSuffix, baselinesSuffix} }
 
 // removeCache is for a bundle that is gone. What it fails to remove only takes space.
 func removeCache(path string) {
@@ -123,6 +123,7 @@ func pruneCaches(directory string) {
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && isCacheName(file.Name()) && time.Since(info.ModTime()) > maxCacheAge {
 			_ = os.Remove(filepath.Join(directory, file.Name()))
+			_ = os.RemoveAll(filepath.Join(directory, file.Name()+baselinesSuffix))
 		}
 	}
 }

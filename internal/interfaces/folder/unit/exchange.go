@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -129,7 +128,6 @@ func (r *replacement) createDirectory(localPath string) error {
 // linkFiles gives the staged bundle the carried files, or sets r.usesMoves if the disk has no hard links. It copies a
 // file that cannot be linked, such as another user's, which is then no longer carried.
 func (r *replacement) linkFiles() error {
-	hasLinks := sync.OnceValue(func() bool { return supportsHardLinks(r.parent) })
 	var unlinked []entry
 	linkCount := 0
 	for _, next := range r.local.entries {
@@ -142,7 +140,7 @@ func (r *replacement) linkFiles() error {
 			linkCount++
 		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist):
 			return describeMemberError(file.stagedPath, convertAbsence(err))
-		case linkCount == 0 && !hasLinks():
+		case linkCount+len(unlinked) == 0 && !supportsHardLinks(r.parent):
 			r.usesMoves = true
 			return nil
 		default:

@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -39,6 +40,10 @@ type Options struct {
 	CacheDirectory string
 	GetPatterns    func() bundle.Patterns
 	GetRules       func() *ignore.Rules
+	// GetAvailability tells whether other devices can be asked for the content of a recorded version.
+	GetAvailability func(state.Version) (Availability, error)
+	// RequestTrees starts the download of roots, and does not wait for it.
+	RequestTrees func(roots []tree.Root)
 	// GetRemovalAge returns the time since members were removed at changeTime. The default is time.Since.
 	GetRemovalAge func(changeTime time.Time) time.Duration
 }
@@ -52,6 +57,10 @@ type Handler struct {
 	twins     *twinIndex
 	// stagings maps the temporary name of each staged bundle to its *staging.
 	stagings sync.Map
+	// fetchDeadlines maps the root of each version whose baseline is being fetched to the time.Time at which that is given up.
+	fetchDeadlines sync.Map
+	// concurrentEdits has an editKey for each value that a read has returned, and that must not supersede the known one.
+	concurrentEdits sync.Map
 }
 
 var _ leaf.Handler = (*Handler)(nil)

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -83,13 +82,9 @@ func (r *bundleRead) recordSkipped(cached cache) error {
 	if !r.at.Known.IsBundle() {
 		return nil
 	}
-	known, err := bundle.ReadManifest(r.options.Store.OpenPartialTree, r.at.Known.Bundle)
-	if errors.Is(err, errcode.Incomplete) {
-		return nil
-	}
-	members := maps.Clone(r.skipped)
-	maps.Copy(members, r.outdated)
-	_, ignored := r.splitManifest(known)
+	known, _, err := r.loadBaseline(r.cachePath, r.bundleName, r.at.Known)
+	members := r.listSkipped()
+	_, ignored := r.splitManifest(known.manifest)
 	if members.addSkipped(ignored, cached); err != nil || len(members) == len(r.skipped)+len(r.outdated) {
 		return err
 	}
@@ -108,4 +103,31 @@ func (r *bundleRead) restoreSkipped(draft bundle.Draft, previous bundle.Manifest
 			delete(draft, path)
 		}
 	}
+}
+
+// listSkipped returns the skipped members, outdated or not.
+func (s *scan) listSkipped() cache {
+	members := maps.Clone(s.skipped)
+	maps.Copy(members, s.outdated)
+	return members
+}
+
+// reviewOverwritten handles the outdated members that a program has written on this disk. If known has other bytes
+// than the disk last had, the two writes are concurrent. Otherwise the member is up to date from now on.
+func (r *bundleRead) reviewOverwritten(known bundle.Manifest) error {
+	members := r.listSkipped()
+	for path, lastSynced := range r.outdated {
+		local, isOnDisk := r.members[path]
+		switch member, isKnown := known.FindMember(path); {
+		case !isOnDisk || local.content.Root == lastSynced.content.Root:
+		case isKnown && member.Content.Root != lastSynced.content.Root && member.Content.Root != local.content.Root:
+			r.isConcurrent = true
+		default:
+			delete(members, path)
+		}
+	}
+	if len(members) == len(r.skipped)+len(r.outdated) {
+		return nil
+	}
+	return writeSkipped(r.cachePath+skippedSuffix, members)
 }

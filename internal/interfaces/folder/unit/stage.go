@@ -22,6 +22,9 @@ import (
 
 // staging describes a staged bundle. That has all directories, and the files that the local bundle lacks.
 type staging struct {
+	// value is the staged version. It is zero if there is no baseline to save.
+	value    claim.Content
+	baseline baseline
 	// base is the stat signature of the local bundle. It is zero if there was none.
 	base localfs.StatSignature
 	// reused maps the local paths of the files that stay to their paths in the new version.
@@ -81,11 +84,15 @@ func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryNa
 	if err != nil {
 		return localfs.StatSignature{}, err
 	}
+	whole, absent := h.buildBaseline(getBundleName(at.Path), manifest)
 	manifest, ignored := h.newFilter(at).splitManifest(manifest)
 	if err := checkNames(at.Parent, manifest); err != nil {
 		return localfs.StatSignature{}, err
 	}
 	plan := newStaging()
+	if len(absent) == 0 {
+		plan.value, plan.baseline = value, whole
+	}
 	if info, err := at.Parent.Stat(at.Name); err == nil && info.IsDirectory() && at.Known.IsBundle() {
 		local, err := h.scanBundle(at, scanOptions{})
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -13,47 +12,18 @@ import (
 )
 
 // CountFiles returns the number of members of a bundle that are not directories, or 0 if the store lacks its manifest.
-func (h *Handler) CountFiles(value claim.Content) (fileCount int) {
+func (h *Handler) CountFiles(value claim.Content) int {
 	manifest, _ := h.options.Bundles.ReadManifest(value.Bundle)
+	return countFiles(manifest)
+}
+
+func countFiles(manifest bundle.Manifest) (fileCount int) {
 	for _, member := range manifest {
 		if !member.IsDirectory {
 			fileCount++
 		}
 	}
 	return fileCount
-}
-
-// CountRemovedFiles compares two versions of the bundle at path. Both counts are zero unless current differs from
-// previous only in lacking members. They are also zero for a repository that has a pack and lacks only objects, as after "git gc".
-func (h *Handler) CountRemovedFiles(path string, previous, current claim.Content) (removedCount, keptCount int) {
-	if !previous.IsBundle() || !current.IsBundle() || current.Bundle.Size >= previous.Bundle.Size || current.ModTime > previous.ModTime {
-		return 0, 0
-	}
-	before, previousErr := h.options.Bundles.ReadManifest(previous.Bundle)
-	after, currentErr := h.options.Bundles.ReadManifest(current.Bundle)
-	if previousErr != nil || currentErr != nil {
-		return 0, 0
-	}
-	isPruning, hasPack := getBundleName(path) == bundle.GitDirectoryName, false
-	for _, member := range before {
-		isKept := len(after) > 0 && after[0] == member
-		if isKept {
-			after = after[1:]
-		}
-		switch {
-		case member.IsDirectory:
-		case isKept:
-			keptCount++
-			hasPack = hasPack || strings.HasSuffix(member.Path, ".pack")
-		default:
-			removedCount++
-			isPruning = isPruning && strings.Contains("/"+member.Path, "/objects/")
-		}
-	}
-	if len(after) > 0 || (isPruning && hasPack) {
-		return 0, 0
-	}
-	return removedCount, keptCount
 }
 
 // IsBundleCopy reports whether local, which was just read at path, has the paths and bytes of a stored version.

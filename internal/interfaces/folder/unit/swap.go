@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // lockTimeout is the age from which a lock file counts as left behind by a killed program.
@@ -116,6 +117,9 @@ func (h *Handler) addBundle(at leaf.Location, temporaryName string, plan *stagin
 func (h *Handler) finishInstall(at leaf.Location, plan *staging) error {
 	h.updateCache(at, plan.members)
 	info, err := at.Parent.Stat(at.Name)
+	if err == nil && plan.value.IsBundle() {
+		saveBaseline(h.getCachePath(at.Path, info.Inode), plan.value, plan.baseline, claim.Content{})
+	}
 	if err == nil {
 		err = writeSkipped(h.getSkippedPath(at.Path, info.Inode), plan.skipped)
 	}

@@ -1,0 +1,61 @@
+//go:build linux
+
+package folder_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestSaveDoesNotEndTheHoldOnRemovedMembersAndSurvivesTheirRestore(t *testing.T) {
+	files := foldertest.MergeSnapshots(snapshot{library + "/timeline": "0"}, foldertest.GenerateFiles(library+"/media/clip", 101))
+	a, b := startPair(t, linux, files)
+	a.stopSync()
+	a.RemovePath(library + "/media")
+	files[library+"/timeline"] = "autosave"
+	a.WriteFile(library+"/timeline", "autosave")
+	a.startSync()
+	a.waitForStatus(apitype.FolderBlocked, "101 of its files")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
+	expectFiles(files, a, b)
+}
+
+func TestBundleThatIsRenamedAndSavedKeepsItsPermanode(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/timeline": "0"})
+	expected := a.getEntry(library).Permanode
+	a.stopSync()
+	a.RenamePath(library, "Final.fcpbundle")
+	a.WriteFile("Final.fcpbundle/timeline", "final")
+	a.startSync()
+	expectFiles(snapshot{"Final.fcpbundle/timeline": "final"}, a, b)
+	testutil.RequireEqual(t, expected, b.getEntry("Final.fcpbundle").Permanode)
+}
+
+func TestReusedMemberGetsNoNameThatWindowsReadsAsAPath(t *testing.T) {
+	expected := snapshot{library + "/clip": "footage", library + "/timeline": "0"}
+	a, b := startPair(t, windows, expected)
+	b.disk.SetHook(func(operation, path string) error {
+		if strings.Contains(path, `\`) {
+			t.Errorf("the disk was asked for %s of %q", operation, path)
+		}
+		return nil
+	})
+	a.RenamePath(library+"/clip", library+`/..\clip`)
+	b.waitForStatus(apitype.FolderBlocked, "cannot hold the name of member")
+	testutil.RequireEqual(t, []snapshot{{"clip": "footage", "timeline": "0"}}, b.listLibraries())
+}
+
+func TestFormerVersionThatCannotBeRemovedIsReported(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/timeline": "0"})
+	b.failOperation("Remove", ".pmesh-new-", syscall.EACCES)
+	a.WriteFile(library+"/timeline", "AA")
+	b.waitForStatus(apitype.FolderBlocked, ".pmesh-new-", "cannot be removed")
+	b.disk.SetHook(nil)
+	expectFiles(snapshot{library + "/timeline": "AA"}, a, b)
+}
