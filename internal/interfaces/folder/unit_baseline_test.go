@@ -74,7 +74,7 @@ func TestEvictedRepositoryReceivesTheNextCommit(t *testing.T) {
 }
 
 func TestSaveOfAnEvictedBundleKeepsItsIgnoredMembers(t *testing.T) {
-	for _, layout := range []string{"bundle", "bundle without baseline"} {
+	for _, layout := range []string{"bundle", "bundle without baseline", "plain directory"} {
 		t.Run(layout, func(t *testing.T) {
 			laptop, server, devices := startEvictingTrio(t)
 			if layout == "plain directory" {

@@ -85,6 +85,12 @@ func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conver
 	if at.Known, err = bundle.WriteBundle(ctx, writer.(bundle.Writer), plain.Manifest); err == nil {
 		result.Content, err = h.readBundle(ctx, at, options, writer)
 	}
+	if errors.Is(err, errcode.Incomplete) && conversion.ProjectPath != "" && !scanned.hasOnlyEntries(conversion.Unchanged) {
+		// The synced state cannot be stored, but the version that replaces it still has to keep its ignored files.
+		if result.Content, result.IsUnchanged, err = h.readAsChange(ctx, at, options, writer, plain.Manifest); err != nil || result.IsUnchanged {
+			return result, err
+		}
+	}
 	if err != nil && !errors.Is(err, errcode.Incomplete) {
 		return result, err
 	}
@@ -95,6 +101,20 @@ func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conver
 	published, err := h.options.Bundles.ConvertDirectory(ctx, h.options.Project, writer.(bundle.Writer), plain, result.Content)
 	result.Published = &published
 	return result, err
+}
+
+// readAsChange stores the bundle on the disk as a change of synced, unless it has none.
+func (h *Handler) readAsChange(ctx context.Context, at leaf.Location, options leaf.ReadOptions, writer leaf.Writer, synced bundle.Manifest) (value claim.Content, isUnchanged bool, err error) {
+	r, err := h.storeMembers(ctx, at, options, writer)
+	if err != nil {
+		return value, false, err
+	}
+	previous, _ := h.buildBaseline(r.bundleName, synced) // Without its previous bytes, a refreshed Git index is a change.
+	manifest, err := r.buildManifest(previous)
+	if isUnchanged = slices.Equal(manifest, synced); err == nil && !isUnchanged {
+		value, err = r.storeChange(ctx, manifest, AvailabilityFetchable)
+	}
+	return value, isUnchanged, err
 }
 
 // hasOnlyEntries reports whether the bundle has all of expected, which may be nil, and no other member.
