@@ -2,6 +2,7 @@ package mergegraph
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -59,39 +60,96 @@ type computation struct {
 	*Graph
 	contents                     Contents
 	bases                        map[string][]byte
+	unreadable                   fold.ClaimSet
 	cachedSize, stepCount, depth int
 }
 
 // Merge merges the versions with the given claims in rank order, each against the nearest common ancestor of
-// it and the result so far. It omits each version that cannot be merged.
+// it and the result so far. It omits each version that cannot be merged. A record takes the place of an input
+// that cannot be read.
+//
+// The result has all inputs of a listed record or none, so recording it removes no edit from a listed merge.
 func (g *Graph) Merge(claims []blob.Ref, contents Contents) Result {
-	return (&computation{Graph: g, contents: contents, bases: map[string][]byte{}}).mergeVersions(claims)
-}
-
-func (c *computation) mergeVersions(claims []blob.Ref) (result Result) {
-	var versions []fold.Head
-	for _, claimRef := range claims {
-		if operation := c.operations[claimRef]; operation != nil {
-			versions = append(versions, operation.Head)
-		} else {
-			result.Err = ErrMissingClaim
-		}
+	c := &computation{Graph: g, contents: contents, bases: map[string][]byte{}, unreadable: fold.ClaimSet{}}
+	result := c.mergeVersions(claims)
+	if result.Err == nil {
+		return result
 	}
-	merged := side{ancestors: fold.ClaimSet{}, discarded: fold.ClaimSet{}}
-	for _, version := range sortByRank(versions) {
-		if err := c.addVersion(&result, merged, version); err != nil && result.Err == nil {
-			result.Err = err
-		}
+	versions, err := g.getVersions(claims)
+	listed := fold.ApplyMerges(versions, g.listPartialRecords(claims))
+	if slices.ContainsFunc(listed, func(version fold.Head) bool {
+		return version.IsMerge() && slices.ContainsFunc(version.Inputs, result.lacksInput)
+	}) {
+		result = c.mergeSides(listed, nil)
+		result.Err = cmp.Or(err, result.Err)
 	}
 	return result
 }
 
-// addVersion changes result and merged, which describes it, only if it returns nil.
+func (r Result) lacksInput(claimRef blob.Ref) bool {
+	return !slices.ContainsFunc(r.Inputs, func(input fold.Head) bool { return input.Claim == claimRef })
+}
+
+// getVersions returns those of claims that have arrived, in rank order, and ErrMissingClaim if that is not all.
+func (g *Graph) getVersions(claims []blob.Ref) (versions []fold.Head, err error) {
+	for _, claimRef := range claims {
+		if operation := g.operations[claimRef]; operation != nil {
+			versions = append(versions, operation.Head)
+		} else {
+			err = ErrMissingClaim
+		}
+	}
+	return sortByRank(versions), err
+}
+
+// listPartialRecords returns the records whose inputs are a proper subset of claims.
+func (g *Graph) listPartialRecords(claims []blob.Ref) (records []fold.Head) {
+	for _, record := range g.records {
+		if len(record.Inputs) < len(claims) && !slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return !slices.Contains(claims, input) }) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (c *computation) mergeVersions(claims []blob.Ref) Result {
+	versions, err := c.getVersions(claims)
+	result := c.mergeSides(versions, c.listPartialRecords(claims))
+	result.Err = cmp.Or(err, result.Err)
+	return result
+}
+
+// mergeSides merges versions, and then, for each that is unreadable, the first of records that contains it and merges.
+func (c *computation) mergeSides(versions, records []fold.Head) (result Result) {
+	merged, errs := side{ancestors: fold.ClaimSet{}, discarded: fold.ClaimSet{}}, make([]error, len(versions))
+	for index, version := range versions {
+		errs[index] = c.addVersion(&result, merged, version)
+	}
+	for _, record := range records {
+		if slices.ContainsFunc(record.Inputs, func(input blob.Ref) bool { return c.unreadable.Contains(input) && result.lacksInput(input) }) {
+			_ = c.addVersion(&result, merged, record) // After a failure, the input keeps its own error.
+		}
+	}
+	for index, version := range versions {
+		if result.Err == nil && errs[index] != nil && result.lacksInput(version.Claim) {
+			result.Err = errs[index]
+		}
+	}
+	sortByRank(result.Inputs)
+	return result
+}
+
+// addVersion merges a version or a record. It changes result and merged, which describes it, only if it returns nil.
 func (c *computation) addVersion(result *Result, merged side, version fold.Head) error {
-	if c.stepCount++; c.stepCount > maxStepCount || c.depth > maxBaseDepth || len(result.Inputs) == claim.MaxMergeInputCount {
+	inputs, err := c.getVersions(fold.ListClaims(version))
+	if err != nil {
+		return err
+	}
+	inputs = slices.DeleteFunc(inputs, func(input fold.Head) bool { return !result.lacksInput(input.Claim) })
+	if c.stepCount++; c.stepCount > maxStepCount || c.depth > maxBaseDepth || len(result.Inputs)+len(inputs) > claim.MaxMergeInputCount {
 		return errWorkLimit
 	}
-	next, err := c.computeSide(version.Claim)
+	next, err := c.computeSide(fold.ListClaims(version))
 	if err != nil {
 		return err
 	}
@@ -105,6 +163,9 @@ func (c *computation) addVersion(result *Result, merged side, version fold.Head)
 		}
 	}
 	data, err := c.contents.ReadVersion(version)
+	if err != nil {
+		c.unreadable[version.Claim] = struct{}{}
+	}
 	isDifferent := len(result.Inputs) > 0 && !bytes.Equal(result.Data, data)
 	if err == nil && isDifferent {
 		data, err = c.contents.MergeTexts(base, result.Data, data)
@@ -112,18 +173,18 @@ func (c *computation) addVersion(result *Result, merged side, version fold.Head)
 	if err != nil {
 		return err
 	}
-	result.Data, result.Inputs, result.IsNew = data, append(result.Inputs, version), result.IsNew || isDifferent
+	result.Data, result.Inputs, result.IsNew = data, append(result.Inputs, inputs...), result.IsNew || isDifferent || version.IsMerge()
 	maps.Copy(merged.ancestors, next.ancestors)
 	maps.Copy(merged.discarded, next.discarded)
 	return nil
 }
 
-func (g *Graph) computeSide(claimRef blob.Ref) (side, error) {
-	named, isComplete := g.computeClosure(listNamedClaims, claimRef)
+func (g *Graph) computeSide(claims []blob.Ref) (side, error) {
+	named, isComplete := g.computeClosure(listNamedClaims, claims...)
 	if !isComplete {
 		return side{}, ErrMissingClaim
 	}
-	ancestors, _ := g.computeClosure((*fold.Operation).ListParents, claimRef)
+	ancestors, _ := g.computeClosure((*fold.Operation).ListParents, claims...)
 	// A revert does not discard the versions that it repeats in its other claims.
 	var repeated []blob.Ref
 	for ancestor := range ancestors {

@@ -190,3 +190,16 @@ func TestManyEditsOfOneTableGiveOneFile(t *testing.T) {
 	}
 	f.nodes[1].WaitForFile(f.project, "shots.csv", []byte(strings.ReplaceAll(text, "old", "new")))
 }
+
+func TestVersionsWithTooManyLinesStayAConflict(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	blankLines := strings.Repeat("\n", 1<<20)
+	base := namespace.Base{Claim: f.nodes[0].PutFile(f.project, "samples.txt", []byte(baseText+blankLines)).Claim}
+	var edits []namespace.Entry
+	for _, text := range []string{firstText, secondText} {
+		edit, err := f.nodes[0].Namespace().PutFile(t.Context(), f.project, "samples.txt", strings.NewReader(text+blankLines), namespace.PutOptions{Base: base})
+		testutil.RequireNoError(t, err)
+		edits = append(edits, edit)
+	}
+	testutil.RequireEqual(t, []string{"samples.txt"}, f.waitForConflicts(f.nodes[0], edits))
+}

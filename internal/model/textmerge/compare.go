@@ -35,11 +35,11 @@ type Comparison struct {
 // Compare compares two documents by lines. Its errors wrap ErrNotText.
 func Compare(oldData, newData []byte) (Comparison, error) {
 	lines := lineTable{}
-	oldDocument, err := lines.parseDocument(FormatLines, oldData)
+	oldDocument, err := lines.parseDocument(FormatLines, oldData, MaxSize)
 	if err != nil {
 		return Comparison{}, err
 	}
-	newDocument, err := lines.parseDocument(FormatLines, newData)
+	newDocument, err := lines.parseDocument(FormatLines, newData, MaxSize)
 	if err != nil {
 		return Comparison{}, err
 	}

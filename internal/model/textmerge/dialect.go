@@ -1,9 +1,15 @@
 package textmerge
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // dialectSampleLineCount is the number of leading lines that decide a table's delimiter.
 const dialectSampleLineCount = 50
+
+// dropFrameTimecode matches a timecode with a semicolon at the start of a text, unless a semicolon also ends it.
+var dropFrameTimecode = regexp.MustCompile(`^(\d\d?[:;]\d\d[:;]\d\d;\d\d)(?:[^\d;]|$)`)
 
 // dialect is the syntax of a table. The zero value is that of plain text: one field on each line.
 type dialect struct {
@@ -11,8 +17,8 @@ type dialect struct {
 	hasQuoting bool
 }
 
-// getDialect chooses the delimiter that the most lines have outside quotes. A tie goes against the comma, which is
-// common inside the fields of other tables.
+// getDialect chooses the delimiter that the most lines have outside quotes and timecodes. A tie goes against the
+// comma, which is common inside the fields of other tables.
 func getDialect(format Format, text string) dialect {
 	switch format {
 	case FormatLines:
@@ -30,6 +36,12 @@ func getDialect(format Format, text string) dialect {
 		case isQuoted:
 		case character == '\n' || character == '\r':
 			lineNumber++
+		case character >= '0' && character <= '9':
+			// Only a timecode beside a comma is skipped, because "10:30:00;25" alone may be two fields.
+			if match := dropFrameTimecode.FindStringSubmatch(text[index:min(len(text), index+len("00:00:00;00,"))]); match != nil &&
+				(lastLine[','] == lineNumber || strings.HasSuffix(match[0], ",")) {
+				index += len(match[1]) - 1
+			}
 		case lastLine[character] != lineNumber:
 			lastLine[character] = lineNumber
 			lineCounts[character]++
@@ -71,13 +83,12 @@ func (d dialect) measureField(text string) int {
 	return length
 }
 
-// measureRecord returns the length of the record at the start of text, without its line ending.
-func (d dialect) measureRecord(text string) int {
-	length := d.measureField(text)
-	for length < len(text) && text[length] == d.delimiter {
+// measureRecord returns the length of the record at the start of text, without its line ending, and its number of fields.
+func (d dialect) measureRecord(text string) (length, fieldCount int) {
+	for length, fieldCount = d.measureField(text), 1; length < len(text) && text[length] == d.delimiter; fieldCount++ {
 		length += 1 + d.measureField(text[length+1:])
 	}
-	return length
+	return length, fieldCount
 }
 
 // appendFields appends the values of the fields of record.
@@ -97,9 +108,9 @@ func (d dialect) appendFields(fields []string, record string) []string {
 }
 
 // normalizeRecord returns record with quotes around exactly the fields that need them. Spreadsheet programs rewrite
-// the quoting of every record when they save, and that is no change.
+// the quoting of every record when they save, and that is no change. Between tabs, quotes may be part of the value.
 func (d dialect) normalizeRecord(record string) string {
-	if !d.hasQuoting || !strings.Contains(record, `"`) {
+	if !d.hasQuoting || d.delimiter == '\t' || !strings.Contains(record, `"`) {
 		return record
 	}
 	fields := d.appendFields(make([]string, 0, 32), record)

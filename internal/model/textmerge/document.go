@@ -1,6 +1,9 @@
 package textmerge
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // mixedEndings is the lineEnding of a document that has several.
 const mixedEndings = "mixed"
@@ -36,18 +39,21 @@ func (t lineTable) getID(record string, syntax dialect) lineID {
 	return id
 }
 
-func (t lineTable) parseDocument(format Format, data []byte) (*document, error) {
+func (t lineTable) parseDocument(format Format, data []byte, maxLineCount int) (*document, error) {
 	text, mark, err := decodeText(data)
 	if err != nil {
 		return nil, err
 	}
-	capacity := strings.Count(text, "\n") + 2
+	capacity := min(strings.Count(text, "\n"), maxLineCount) + 2
 	d := &document{
 		text: text, mark: mark, dialect: getDialect(format, text),
 		offsets: make([]int32, 1, capacity), ids: make([]lineID, 0, capacity),
 	}
 	for rest := text; rest != ""; {
-		length := d.dialect.measureRecord(rest)
+		length, fieldCount := d.dialect.measureRecord(rest)
+		if len(d.ids) == maxLineCount || fieldCount > maxFieldCount {
+			return nil, fmt.Errorf("a version exceeds the limit of %d lines, or of %d fields in a row", maxLineCount, maxFieldCount)
+		}
 		d.ids = append(d.ids, t.getID(rest[:length], d.dialect))
 		ending := rest[length:min(length+1, len(rest))]
 		if strings.HasPrefix(rest[length:], "\r\n") {
@@ -74,6 +80,13 @@ func (d *document) getLine(index int) line {
 }
 
 func (d *document) isBlank(index int) bool { return strings.TrimSpace(d.getLine(index).text) == "" }
+
+func (d *document) hasLine(index int) bool { return index >= 0 && index < len(d.ids) }
+
+// isSeparator reports whether the line at index is a single blank one. Several in a row may be placeholders.
+func (d *document) isSeparator(index int) bool {
+	return d.isBlank(index) && (index == 0 || !d.isBlank(index-1)) && (!d.hasLine(index+1) || !d.isBlank(index+1))
+}
 
 func (d *document) lacksFinalEnding() bool {
 	return len(d.ids) > 0 && d.getLine(len(d.ids)-1).ending == ""

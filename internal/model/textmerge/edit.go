@@ -1,6 +1,9 @@
 package textmerge
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // edit is a change that one side made to the base, in the smallest unit that merges by itself.
 type edit struct {
@@ -8,6 +11,8 @@ type edit struct {
 	side *document
 	// extent has the base lines that the edit covers under any alignment with the same result.
 	extent span
+	// isShared marks an edit that both sides made.
+	isShared bool
 }
 
 func (e edit) getNewIDs() []lineID { return e.side.ids[e.to.start:e.to.end] }
@@ -18,6 +23,10 @@ func (e edit) isLineEdit() bool { return e.from.length() == 1 && e.to.length() =
 
 func (e edit) equals(other edit) bool {
 	return e.from == other.from && slices.Equal(e.getNewIDs(), other.getNewIDs())
+}
+
+func compareEdits(first, second edit) int {
+	return cmp.Or(cmp.Compare(first.from.start, second.from.start), cmp.Compare(first.from.end, second.from.end))
 }
 
 // conflictsWith reports whether applying both e and an unequal edit of the other side is ambiguous.

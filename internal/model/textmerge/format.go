@@ -10,6 +10,12 @@ import (
 // MaxSize is the size in bytes of the largest document that is compared or merged.
 const MaxSize = 16 << 20
 
+// These limits bound the memory of a merge. They are equal on all devices, so all refuse the same merges.
+const (
+	maxMergedLineCount = 1 << 20
+	maxFieldCount      = 1 << 16
+)
+
 // DefaultPatterns are the lower-case patterns of the file names that merge by default.
 var DefaultPatterns = []string{"*.txt", "*.text", "*.md", "*.markdown", "*.fountain", "*.csv", "*.tsv", "*.ale"}
 

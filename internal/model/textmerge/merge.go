@@ -25,7 +25,7 @@ func mergeDocuments(format Format, base, first, second []byte) ([]byte, error) {
 	var documents [3]*document
 	for index, data := range [][]byte{base, first, second} {
 		var err error
-		if documents[index], err = lines.parseDocument(format, data); err != nil {
+		if documents[index], err = lines.parseDocument(format, data, maxMergedLineCount); err != nil {
 			return nil, err
 		}
 	}
@@ -40,7 +40,9 @@ func mergeDocuments(format Format, base, first, second []byte) ([]byte, error) {
 		return nil, errors.New("their encodings differ")
 	}
 	m.lineEnding = chooseChanged(m.base.lineEnding, cmp.Or(m.first.lineEnding, m.base.lineEnding), cmp.Or(m.second.lineEnding, m.base.lineEnding))
-	if err := m.applyEdits(findEdits(m.base, m.first, len(lines)), findEdits(m.base, m.second, len(lines))); err != nil {
+	baseCounts := countIDs(m.base.ids, len(lines))
+	firstAlignment, secondAlignment := newAlignment(m.base, m.first, baseCounts), newAlignment(m.base, m.second, baseCounts)
+	if err := m.applyEdits(firstAlignment.edits, secondAlignment.edits); err != nil {
 		return nil, err
 	}
 	if m.last.text == "" || !chooseChanged(m.base.lacksFinalEnding(), m.first.lacksFinalEnding(), m.second.lacksFinalEnding()) {
@@ -51,11 +53,11 @@ func mergeDocuments(format Format, base, first, second []byte) ([]byte, error) {
 		return nil, err
 	}
 	// The checks read the result as a program will, so they also see lines that only break in combination.
-	result, err := lines.parseDocument(format, merged)
+	result, err := lines.parseDocument(format, merged, maxMergedLineCount)
 	if err != nil {
 		return nil, err
 	}
-	return merged, m.checkResult(result, len(lines))
+	return merged, m.checkResult(result, firstAlignment, secondAlignment, len(lines))
 }
 
 // chooseChanged merges one value: it returns that of the side that changed it, and first if both did.
@@ -88,8 +90,7 @@ func (m *merger) applyEdits(firstEdits, secondEdits []edit) error {
 	for len(firstEdits) > 0 || len(secondEdits) > 0 {
 		order := len(secondEdits) - len(firstEdits)
 		if len(firstEdits) > 0 && len(secondEdits) > 0 {
-			first, second := firstEdits[0].from, secondEdits[0].from
-			order = cmp.Or(cmp.Compare(first.start, second.start), cmp.Compare(first.end, second.end))
+			order = compareEdits(firstEdits[0], secondEdits[0])
 		}
 		var first, second edit
 		if order <= 0 {

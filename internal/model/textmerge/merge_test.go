@@ -36,6 +36,12 @@ var cleanCases = []mergeCase{
 	{"inch signs", FormatTable, "id;v\n1;7\" monitor\n2;b\n", "id;v\n1;9\" monitor\n2;b\n", "id;v\n1;7\" monitor\n2;5\"\n", "id;v\n1;9\" monitor\n2;5\"\n"},
 	{"deleted first row without a header", FormatTable, "1,2\n2,1\n", "2,1\n", "1,2\n2,1\n3,1\n", "2,1\n3,1\n"},
 	{"first column that repeats", FormatTable, "s,t\n1,a\n1,b\n", "s,t\n1,a\n1,b\n2,a\n", "s,t\n1,a\n1,b\n2,b\n", "s,t\n1,a\n1,b\n2,a\n2,b\n"},
+	{"neighboring paragraphs", FormatLines, "a\n\nb\n\nc\n", "A\n\nb\n\nC\n", "a\n\nB\n\nc\n", "A\n\nB\n\nC\n"},
+	{"repeated lines under different headings", FormatLines, "a\nto do\nb\nto do\n", "a\nshot\nb\nto do\n", "a\nto do\nb\nshot\n", "a\nshot\nb\nshot\n"},
+	{"neighboring speeches", FormatLines, "ANN\na\n\nBO\nb\n\nANN\nc\n", "ANN\na\n\nBO\nB\n\nANN\nc\n", "ANN\na\n\nBO\nb\n\nANN\nC\n", "ANN\na\n\nBO\nB\n\nANN\nC\n"},
+	{"marks that change columns", FormatTable, "id,a,b\n1,x,\n2,x,\n3,x,\n", "id,a,b\n1,,x\n2,,x\n3,x,\n", "id,a,b\n1,x,\n2,x,\n3,,x\n", "id,a,b\n1,,x\n2,,x\n3,,x\n"},
+	{"edited title", FormatTable, "Shots,\nid,v\n1,a\n", "Takes,\nid,v\n1,a\n", "Shots,\nid,v\n1,a\n2,b\n", "Takes,\nid,v\n1,a\n2,b\n"},
+	{"sort and appended row", FormatTable, "id,v\n2,b\n1,a\n", "id,v\n1,a\n2,b\n", "id,v\n2,b\n1,a\n3,c\n", "id,v\n1,a\n2,b\n3,c\n"},
 	{
 		"ALE", FormatALE, aleHeading + "Name\tTape\tNote\n\nData\nA\t1\t\"x\n",
 		aleHeading + "Name\tTape\tNote\n\nData\nA\t1\t\"x\nB\t1\t\"y\n", aleHeading + "Name\tTape\tNote\n\nData\nA\t2\t\"x\nC\t1\t\n",
@@ -59,6 +65,18 @@ var conflictCases = []mergeCase{
 	{"repeated key", FormatTable, "id;v\n1;a\n", "id;v\n1;a\n2;b\n", "id;v\n1;a\n\"2\";c\n", `"2" in the first column`},
 	{"changed delimiter", FormatTable, "id,v\n1,a\n", "id;v\n1;a\n", "id,v\n1,a\n2,b\n", "delimiters differ"},
 	{"quotes that pair up", FormatTable, "id,v\n1,a\n2,b\n", "id,v\n1,\"a\n2,b\n", "id,v\n1,a\n2,b\"\n", "unclosed quote"},
+	{"one of several placeholders", FormatLines, "TBD\nTBD\nTBD\nTBD\n", "Ana\nTBD\nTBD\nEve\n", "Ben\nTBD\nTBD\nTBD\n", "ambiguous"},
+	{"renumbered headings", FormatLines, "1 Hall\nno\n2 Yard\nno\n3 Roof\nno\n", "1 Yard\nno\n2 Roof\nno\n3 Dock\nno\n", "1 Hall\nno\n2 Yard\nyes\n3 Roof\nno\n", "ambiguous"},
+	{"one paragraph at two indexes", FormatLines, "a\nb\nc\n", "a\nx\nb\nc\n", "a\nb\nc\nx\n", "both add"},
+	{"one row at two indexes", FormatTable, "s,t\n1,a\n1,b\n3,a\n", "s,t\n1,a\n1,b\n2,a\n3,a\n", "s,t\n1,a\n1,b\n3,a\n2,a\n", "both add"},
+	{"two changes of a sorted row", FormatTable, "d,s\n1,Kitchen\n3,b\n5,c\n", "d,s\n3,b\n4,Kitchen\n5,c\n", "d,s\n3,b\n5,c\n6,Kitchen\n", "ambiguous"},
+	{"change and deletion of a sorted row", FormatTable, "d,s\n1,Kitchen\n3,b\n", "d,s\n3,b\n4,Kitchen\n", "d,s\n3,b\n", "ambiguous"},
+	{"swapped columns below a title", FormatTable, "Shots,,\nid,v,w\n1,a,b\n", "Shots,,\nid,w,v\n1,b,a\n", "Shots,,\nid,v,w\n1,a,b\n2,c,d\n", "columns differ"},
+	{"swapped columns without a header", FormatTable, "1,a,a\n2,a,b\n", "1,a,a\n2,b,a\n", "1,a,a\n2,a,b\n3,c,d\n", "columns differ"},
+	{"replaced column", FormatTable, "id,notes\n1,dark\n", "id,lens\n1,35\n", "id,notes\n1,dark\n2,soft\n", "columns differ"},
+	{"new column below a title", FormatTable, "Shots,\nid,v\n1,a\n", "Shots,\nid,v,w\n1,a,b\n", "Shots,\nid,v\n1,a\n2,c\n", "columns differ"},
+	{"quotes between tabs", FormatTable, "id\tv\tw\n1\ta\tb\n", "id\tv\tw\n1\t\"a\"\tb\n", "id\tv\tw\n1\ta\tc\n", "line 2"},
+	{"drop-frame timecodes", FormatTable, "A,01:00:00;12\n", "A,01:00:00;12\nB,01:00:20;02\n", "A,01:00:00;12\nB,01:00:30;02\n", `"B" in the first column`},
 	{
 		"swapped ALE columns", FormatALE, aleHeading + "Name\tIn\tOut\nData\nA\t1\t2\n",
 		aleHeading + "Name\tOut\tIn\nData\nA\t2\t1\n", aleHeading + "Name\tIn\tOut\nData\nA\t1\t2\nB\t3\t4\n", "columns differ",
@@ -133,6 +151,8 @@ func TestUnmergeableContentIsAConflict(t *testing.T) {
 		{"unpaired surrogate", FormatLines, "a\nb\n", "\xff\xfe\x00\xd8\n\x00", "a\nB\n", "not valid UTF-16"},
 		{"binary", FormatLines, "a\nb\n", "\x00\nb\n", "a\nB\n", "NUL"},
 		{"large side", FormatLines, "a\nb\n", half + half + "\nb\n", "a\nB\n", "limit"},
+		{"many lines", FormatLines, "a\nb\n", strings.Repeat("\n", 1<<20) + "a\nb\n", "a\nB\n", "limit"},
+		{"many fields", FormatTable, "a\nb\n", strings.Repeat(",", 1<<16) + "\na\nb\n", "a\nB\n", "limit"},
 		{"large result", FormatLines, "a\nb\n", half + "\nb\n", "a\ny" + half + "\n", "limit"},
 	} {
 		_, err := Merge(c.format, []byte(c.base), []byte(c.first), []byte(c.second))
@@ -200,7 +220,7 @@ func FuzzMerge(f *testing.F) {
 		lines := lineTable{}
 		var ids [4][]lineID
 		for index, data := range [][]byte{base, first, second, merged} {
-			parsed, err := lines.parseDocument(format, data)
+			parsed, err := lines.parseDocument(format, data, maxMergedLineCount)
 			if err != nil {
 				t.Fatal(err)
 			}
