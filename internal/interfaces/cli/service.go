@@ -85,14 +85,8 @@ func installService(ctx context.Context, registration *service.Service, director
 	if executable, _ := os.Executable(); strings.Contains(filepath.ToSlash(executable), "/go-build") {
 		return fmt.Errorf(`%s is a temporary binary of "go run"; use "go install ./cmd/pmesh" and run that one`, executable)
 	}
-	if err := registration.Uninstall(ctx); err != nil {
+	if err := registration.Reinstall(ctx, directory); err != nil {
 		return err
-	}
-	if service.IsPeerRunning(ctx, directory) {
-		return errcode.Conflict.Errorf(`the peer in %s is already running; stop that "pmesh serve" and repeat this command`, directory)
-	}
-	if err := registration.Install(ctx); err != nil {
-		return fmt.Errorf(`%w; run this command in your own login session, without sudo, or use "pmesh serve" instead`, err)
 	}
 	if !service.WaitForPeer(ctx, directory) {
 		return errcode.Incomplete.Errorf("service %s is installed, but the peer does not answer yet; see its log: %s", registration.Name, registration.Log)

@@ -110,6 +110,25 @@ func (s *Service) Install(ctx context.Context) error {
 	return nil
 }
 
+// Reinstall is Install for the peer in directory, whose service may be installed. It refuses a peer that runs outside
+// the service, which shows only once that has stopped. A service that was installed then stays so.
+func (s *Service) Reinstall(ctx context.Context, directory string) error {
+	wasInstalled := s.IsInstalled()
+	if err := s.Uninstall(ctx); err != nil {
+		return err
+	}
+	var refusal error
+	if IsPeerRunning(ctx, directory) {
+		refusal = errcode.Conflict.Errorf(`the peer in %s is already running; stop that "pmesh serve" and repeat this command`, directory)
+	}
+	if refusal == nil || wasInstalled {
+		if err := s.Install(ctx); err != nil {
+			return fmt.Errorf(`%w; no service is installed now: run this command in your own login session, without sudo, or use "pmesh serve" instead`, err)
+		}
+	}
+	return refusal
+}
+
 // Uninstall stops the service and removes its definition, if it is installed. The peer's data stays.
 func (s *Service) Uninstall(ctx context.Context) error {
 	if !s.IsInstalled() {

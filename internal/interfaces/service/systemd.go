@@ -8,6 +8,7 @@ import (
 )
 
 // The start limit is off so that a peer on a removable drive starts once the drive is attached.
+// Restart=on-failure counts SIGHUP as a clean exit.
 const systemdUnitFormat = `[Unit]
 Description=pmesh peer
 StartLimitIntervalSec=0
@@ -15,6 +16,7 @@ StartLimitIntervalSec=0
 [Service]
 ExecStart=%s
 Restart=on-failure
+RestartForceExitStatus=SIGHUP
 RestartSec=5
 
 [Install]
