@@ -43,10 +43,7 @@ func Init(options InitOptions) (InitResult, error) {
 	}
 	recoveryKey, recoveryKeyPath := generateKey(), pending.joinPath(RecoveryKeyFileName)
 	mesh.Founder, mesh.RecoveryKey = claim.GetDeviceID(pending.key), claim.GetDeviceID(recoveryKey)
-	if err = writeKey(recoveryKeyPath, recoveryKey); err == nil {
-		err = pending.commit(catalog.Credentials{Mesh: mesh}, options.Config)
-	}
-	if err != nil {
+	if err := pending.commit(catalog.Credentials{Mesh: mesh}, options.Config, recoveryKey); err != nil {
 		pending.abort(false)
 		return InitResult{}, err
 	}

@@ -61,7 +61,7 @@ func Join(ctx context.Context, options JoinOptions) (JoinResult, error) {
 	issuer := issuerClient{token: token, key: pending.key, isResumed: pending.isResumed, directory: options.Directory}
 	admitted, err := issuer.requestAdmission(ctx, options.DeviceName)
 	if err == nil {
-		err = pending.commit(admitted.catalog.GetCredentials(), options.Config)
+		err = pending.commit(admitted.catalog.GetCredentials(), options.Config, nil)
 	}
 	if err != nil {
 		pending.abort(!errors.Is(err, errcode.Unauthorized))

@@ -13,12 +13,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
 )
 
 // setup is a peer directory under construction. The new device key is written first, under a pending
 // name, and renaming it is the commit point. A directory therefore holds a whole peer or none, and a
-// pending key marks the other files as remains of an interrupted attempt, which may be overwritten.
+// pending key with credentials, which are written next, marks the other files as remains of an interrupted attempt.
 type setup struct {
 	directory      string
 	key            ed25519.PrivateKey
@@ -26,10 +27,6 @@ type setup struct {
 	isNewDirectory bool
 	// isResumed means that key is that of an earlier attempt.
 	isResumed bool
-}
-
-func listSetupFileNames() []string {
-	return []string{credentialsFileName, RecoveryKeyFileName, config.FileName, config.TokenFileName, addressbook.CacheFileName}
 }
 
 func beginSetup(directory string) (*setup, error) {
@@ -72,7 +69,13 @@ func (s *setup) hasFile(name string) bool {
 func (s *setup) checkNoPeer() error {
 	names := []string{deviceKeyFileName, "store", "index"}
 	if !s.hasFile(pendingKeyFileName) {
-		names = append(names, listSetupFileNames()...)
+		names = append(names, credentialsFileName, addressbook.CacheFileName)
+	}
+	if !s.hasFile(credentialsFileName) {
+		names = append(names, config.FileName, config.TokenFileName)
+	}
+	if !s.hasUnusedRecoveryKey() {
+		names = append(names, RecoveryKeyFileName)
 	}
 	for _, name := range names {
 		_, err := os.Lstat(s.joinPath(name))
@@ -86,18 +89,41 @@ func (s *setup) checkNoPeer() error {
 	return nil
 }
 
+// hasUnusedRecoveryKey reports whether the recovery key is that of an unfinished init in this directory. Any other is irreplaceable.
+func (s *setup) hasUnusedRecoveryKey() bool {
+	pendingKey, pendingErr := ReadKey(s.joinPath(pendingKeyFileName))
+	recoveryKey, recoveryErr := ReadKey(s.joinPath(RecoveryKeyFileName))
+	if pendingErr != nil || recoveryErr != nil {
+		return false
+	}
+	pending, err := loadCatalog(s.directory, claim.GetDeviceID(pendingKey))
+	return err == nil && pending.Mesh().Founder == claim.GetDeviceID(pendingKey) && pending.Mesh().RecoveryKey == claim.GetDeviceID(recoveryKey)
+}
+
+func (s *setup) removeUnusedRecoveryKey() error {
+	if !s.hasUnusedRecoveryKey() {
+		return nil
+	}
+	return atomicfile.Remove(s.joinPath(RecoveryKeyFileName))
+}
+
 func newHoldsPeerError(directory, evidence string) error {
 	return errcode.Conflict.Errorf("directory %s already holds a peer (found %s): select another with --dir or, "+
 		"if that peer was created by mistake, stop it and move the directory away", directory, evidence)
 }
 
-// commit writes the remaining files and releases the directory. After an error the caller calls abort.
-func (s *setup) commit(credentials catalog.Credentials, settings config.Config) error {
-	err := errors.Join(
-		config.Save(s.directory, settings),
-		config.CreateToken(s.directory),
-		atomicfile.Write(s.joinPath(credentialsFileName), credentials.Encode()),
-	)
+// commit writes the remaining files and releases the directory. recoveryKey may be nil. After an error the caller calls abort.
+func (s *setup) commit(credentials catalog.Credentials, settings config.Config, recoveryKey ed25519.PrivateKey) error {
+	if err := s.removeUnusedRecoveryKey(); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(s.joinPath(credentialsFileName), credentials.Encode()); err != nil {
+		return err
+	}
+	err := errors.Join(config.Save(s.directory, settings), config.CreateToken(s.directory))
+	if err == nil && recoveryKey != nil {
+		err = writeKey(s.joinPath(RecoveryKeyFileName), recoveryKey)
+	}
 	if err == nil && s.isNewDirectory {
 		err = atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(s.directory)))
 	}
@@ -113,7 +139,12 @@ func (s *setup) commit(credentials catalog.Credentials, settings config.Config) 
 // abort removes the files of the attempt. The pending key stays if an invite's issuer may have
 // recorded it, so that a repeated join takes no second use of the invite.
 func (s *setup) abort(mayBeAdmitted bool) {
-	names := append(listSetupFileNames(), deviceKeyFileName)
+	_ = os.Rename(s.joinPath(deviceKeyFileName), s.joinPath(pendingKeyFileName)) // The commit may have failed at its last fsync.
+	_ = s.removeUnusedRecoveryKey()
+	names := []string{addressbook.CacheFileName}
+	if s.hasFile(credentialsFileName) {
+		names = append(names, config.FileName, config.TokenFileName, credentialsFileName)
+	}
 	if !mayBeAdmitted && !s.isResumed {
 		names = append(names, pendingKeyFileName)
 	}

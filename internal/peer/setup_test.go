@@ -47,7 +47,7 @@ func TestFailedInitLeavesNoFiles(t *testing.T) {
 	requireAbsent(t, directory)
 
 	// A directory at the temporary path makes the last write before the commit fail.
-	blockingPath := filepath.Join(directory, "credentials.tmp")
+	blockingPath := filepath.Join(directory, "recovery.key.tmp")
 	testutil.RequireNoError(t, os.MkdirAll(blockingPath, 0o700))
 	if err := initMesh(directory, peertest.ChunkSize); err == nil {
 		t.Fatal("expected a write error")
@@ -96,5 +96,24 @@ func TestRenewedCloneKeepsDataAndSyncsWithOriginal(t *testing.T) {
 		waitForMembers(t, node, "peer0", "peer1", "renewed")
 		node.WaitForFile(project, "clone.txt", []byte("written under the cloned key"))
 		node.WaitForFile(project, "original.txt", []byte("written by the original"))
+	}
+}
+
+func TestRepeatedSetupKeepsFilesThatItDidNotWrite(t *testing.T) {
+	t.Parallel()
+	issuer := peertest.NewMesh(t, 1).Nodes[0]
+	invite := createInvite(t, issuer, peer.InviteOptions{})
+	issuer.Stop()
+	for _, name := range []string{"recovery.key", "config.toml"} {
+		directory := t.TempDir()
+		testutil.RequireErrorText(t, "redeem invite", joinMesh(t, directory, invite))
+		expected, err := os.ReadFile(filepath.Join(issuer.Options.Directory, name))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), expected, 0o600))
+		requireError(t, joinMesh(t, directory, invite), errcode.Conflict, name)
+		requireError(t, initMesh(directory, peertest.ChunkSize), errcode.Conflict, name)
+		actual, err := os.ReadFile(filepath.Join(directory, name))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, expected, actual)
 	}
 }
