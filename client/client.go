@@ -26,8 +26,10 @@ const (
 
 // Client calls one peer. It is safe for concurrent use.
 type Client struct {
-	address   string
-	token     string
+	address string
+	token   string
+	// directory is the argument of Open, or "".
+	directory string
 	transport *http.Transport
 }
 

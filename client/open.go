@@ -14,6 +14,6 @@ func Open(directory string) (*Client, error) {
 		return nil, err
 	}
 	opened := New(address, token)
-	opened.transport.DialContext = opened.dialVerifiedConn
+	opened.directory, opened.transport.DialContext = directory, opened.dialVerifiedConn
 	return opened, nil
 }

@@ -42,10 +42,12 @@ func (c *Client) dialVerifiedConn(ctx context.Context, network, address string) 
 
 func (c *Client) verifyPeer(conn net.Conn) error {
 	challenge := rand.Text()
+	clientProof := config.ComputeClientProof(c.token, challenge, conn.LocalAddr().String(), conn.RemoteAddr().String())
 	request, err := http.NewRequest(http.MethodGet, "http://"+c.address+"/v1/proof?challenge="+challenge, nil)
 	if err != nil {
 		return err
 	}
+	request.Header.Set(apitype.HeaderClientProof, clientProof)
 	if err := request.Write(conn); err != nil {
 		return err
 	}
@@ -58,6 +60,9 @@ func (c *Client) verifyPeer(conn net.Conn) error {
 	expected := config.ComputePeerProof(c.token, challenge, conn.LocalAddr().String(), conn.RemoteAddr().String())
 	if err != nil || !hmac.Equal([]byte(expected), []byte(actual.Proof)) {
 		return ErrUnverifiedPeer
+	}
+	if config.IsCopyOfPeerDirectory(c.directory, actual.Directory, c.token) {
+		return &net.OpError{Op: "dial", Net: "tcp", Addr: conn.RemoteAddr(), Err: fmt.Errorf("its copy in %s answers at this address", actual.Directory)}
 	}
 	return nil
 }

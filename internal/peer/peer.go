@@ -98,6 +98,9 @@ func (p *Peer) Close() error {
 // Directory returns the peer directory, or the scratch directory that stands for a read-only one.
 func (p *Peer) Directory() string { return p.directory }
 
+// GetOriginalDirectory returns the peer directory, even if it is read-only.
+func (p *Peer) GetOriginalDirectory() string { return p.readOnly.originalDirectory }
+
 // Config returns the settings that the peer started with.
 func (p *Peer) Config() config.Config { return p.config }
 

@@ -5,11 +5,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
-// RenewIdentity gives the stopped peer in directory a new device key and name, for a directory that was
+// RenewIdentity gives the stopped peer in directory a new key, API token and name, for a directory that was
 // cloned from another device. The old key admits the new one with the same member and role, so no
 // network is needed. The store and the subscriptions are kept; the open invites stay with the original.
 // A device that knows that it is revoked is refused, because its admissions are void.
@@ -30,6 +31,9 @@ func RenewIdentity(directory, deviceName string) (device catalog.Device, err err
 		return device, err
 	}
 	if err := writeKey(filepath.Join(directory, pendingKeyFileName), successor.key); err != nil {
+		return device, err
+	}
+	if err := config.CreateToken(directory); err != nil {
 		return device, err
 	}
 	return successor.describeDevice(), p.replaceIdentity(successor)

@@ -44,8 +44,17 @@ func ReadToken(directory string) (string, error) {
 // ComputePeerProof returns the answer to a client's challenge. It covers the IP:PORT of both ends of the
 // connection, so a program that forwards the challenge to the peer gets an answer that the client refuses.
 func ComputePeerProof(token, challenge, clientAddress, serverAddress string) string {
+	return computeProof("peer", token, challenge, clientAddress, serverAddress)
+}
+
+// ComputeClientProof is ComputePeerProof for the opposite direction.
+func ComputeClientProof(token, challenge, clientAddress, serverAddress string) string {
+	return computeProof("client", token, challenge, clientAddress, serverAddress)
+}
+
+func computeProof(role, token, challenge, clientAddress, serverAddress string) string {
 	mac := hmac.New(sha256.New, []byte(token))
-	fmt.Fprintf(mac, "pmesh peer proof %s %s %s", clientAddress, serverAddress, challenge)
+	fmt.Fprintf(mac, "pmesh %s proof %s %s %s", role, clientAddress, serverAddress, challenge)
 	return hex.EncodeToString(mac.Sum(nil))
 }
 

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,4 +21,16 @@ func IsPeerDirectoryPath(path string) bool {
 		_, err := os.Lstat(filepath.Join(path, name))
 		return err == nil
 	})
+}
+
+// IsCopyOfPeerDirectory reports whether directory is a peer directory other than originalPath, the one of a running peer
+// with an equal token. That peer may be in a container, so originalPath may not exist here, or hold an unrelated peer.
+func IsCopyOfPeerDirectory(directory, originalPath, token string) bool {
+	own, ownErr := os.Stat(directory)
+	original, err := os.Stat(originalPath)
+	if ownErr != nil || err != nil || os.SameFile(own, original) || !IsPeerDirectoryPath(directory) {
+		return false
+	}
+	originalToken, err := ReadToken(originalPath)
+	return originalToken == token || errors.Is(err, fs.ErrPermission)
 }

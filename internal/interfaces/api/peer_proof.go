@@ -1,8 +1,10 @@
 package api
 
 import (
+	"crypto/hmac"
 	"net"
 	"net/http"
+	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
@@ -18,5 +20,11 @@ func (s *Server) getPeerProof(call *call) (apitype.PeerProof, error) {
 		return apitype.PeerProof{}, errcode.Invalid.Errorf("parameter challenge, a random string, is required")
 	}
 	serverAddress := call.request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	return apitype.PeerProof{Proof: config.ComputePeerProof(s.token, challenge, call.request.RemoteAddr, serverAddress.String())}, nil
+	proof := apitype.PeerProof{Proof: config.ComputePeerProof(s.token, challenge, call.request.RemoteAddr, serverAddress.String())}
+	expected := config.ComputeClientProof(s.token, challenge, call.request.RemoteAddr, serverAddress.String())
+	var err error
+	if hmac.Equal([]byte(expected), []byte(call.request.Header.Get(apitype.HeaderClientProof))) {
+		proof.Directory, err = filepath.Abs(s.peer.GetOriginalDirectory())
+	}
+	return proof, err
 }
