@@ -52,7 +52,7 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	token := inviteToken{meshID: p.catalog.MeshID(), issuer: p.DeviceID(), secret: claim.NewNonce(), addresses: p.transport.ListAddresses()}
 	record := inviteRecord{
 		MemberName: memberName, IsAdministrator: options.IsAdministrator, UseCount: cmp.Or(options.UseCount, 1),
-		ExpiryTime: p.Now().Add(cmp.Or(options.Lifetime, defaultInviteLifetime)).UTC(), EarlierRemovals: p.catalog.ListMemberRemovals(memberName),
+		ExpiryTime: p.Now().Add(cmp.Or(options.Lifetime, defaultInviteLifetime)).UTC(), EarlierRemovals: p.catalog.ListMemberRemovals(memberName), isNew: true,
 	}
 	if err := p.invites.addInvite(token.secret, record, p.Now()); err != nil {
 		return "", err
@@ -101,7 +101,29 @@ func (p *Peer) CancelInvite(idText string) (Invite, error) {
 	if err := p.checkInvitesWritable(); err != nil {
 		return Invite{}, err
 	}
-	return p.invites.removeInvite(strings.ToLower(strings.TrimSpace(idText)))
+	invite, err := p.invites.removeInvite(strings.ToLower(strings.TrimSpace(idText)))
+	if err == nil {
+		_, commitErr := p.commitOwnClaims(p.tasks.Context(), p.catalog.BuildInviteCancel(invite.ID, p.Now()))
+		p.logFailure("publish the cancellation of an invite", commitErr)
+	}
+	return invite, err
+}
+
+// checkInvite also refuses while this device cannot know whether the invite was used or canceled.
+func (p *Peer) checkInvite(ctx context.Context, secret claim.Nonce, remote claim.DeviceID) error {
+	readyErr := p.replication.WaitUntilReady(ctx, p.catalog.ProjectID())
+	if readyErr != nil && !errors.Is(readyErr, errcode.CatchingUp) {
+		return readyErr
+	}
+	switch record, err := p.invites.checkUse(secret, remote, p.catalog, p.Now()); {
+	case err != nil:
+		return err
+	case p.transport.IsPaused():
+		return errcode.Conflict.Errorf(`the invite's issuer is paused: run "pmesh resume" there`)
+	case readyErr != nil && !record.isNew:
+		return errcode.CatchingUp.Errorf("the invite's issuer may have lost uses of the invite: wait until it has reached another device, or ask for a new invite")
+	}
+	return nil
 }
 
 // RedeemInvite answers a rejoinQuery, or admits remote and returns its encoded credentials. The use is durable
@@ -109,14 +131,13 @@ func (p *Peer) CancelInvite(idText string) (Invite, error) {
 func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 	p := a.peer
 	if isRejoinQuery(request) {
-		return p.answerRejoinQuery(remote, request)
+		return p.answerRejoinQuery(ctx, remote, request)
 	}
 	secret, deviceName, err := decodeJoinRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	// With no other device in reach, the invite table is the only record of the uses.
-	if err := p.replication.WaitUntilReady(ctx, p.catalog.ProjectID()); err != nil && !errors.Is(err, errcode.CatchingUp) {
+	if err := p.checkInvite(ctx, secret, remote); err != nil {
 		return nil, err
 	}
 	p.admissionMutex.RLock()

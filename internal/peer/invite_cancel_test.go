@@ -68,3 +68,32 @@ func TestReadOnlyPeerRefusesToChangeItsInvites(t *testing.T) {
 	_, err = issuer.CreateInvite(peer.InviteOptions{})
 	testutil.RequireErrorText(t, "read-only", err)
 }
+
+func TestRestoredIssuerAdmitsNobodyWithAnEarlierInviteThatWasCanceled(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	issuer, other := mesh.Nodes[0], mesh.Nodes[1]
+	invite := createInvite(t, issuer, peer.InviteOptions{})
+	mesh.CreateProject("film")
+	restore := issuer.BackUpDirectory()
+	_, err := issuer.CancelInvite(issuer.ListOpenInvites()[0].ID.String())
+	testutil.RequireNoError(t, err)
+	mesh.CreateProject("later")
+	testutil.RequireNoError(t, other.Replication().SyncProject(t.Context(), other.Catalog().ProjectID()))
+	other.Stop()
+	restore()
+	requireError(t, joinMesh(t, t.TempDir(), invite), errcode.CatchingUp, "may have lost uses")
+	other.Start()
+	testutil.WaitUntil(t, func() error { return issuer.Replication().WaitUntilReady(t.Context(), issuer.Catalog().ProjectID()) })
+	requireError(t, joinMesh(t, t.TempDir(), invite), errcode.Unauthorized, "canceled")
+}
+
+func TestPausedIssuerAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	issuer := peertest.NewMesh(t, 1).Nodes[0]
+	invite := createInvite(t, issuer, peer.InviteOptions{})
+	issuer.Transport().SetPaused(true)
+	requireError(t, joinMesh(t, t.TempDir(), invite), errcode.Conflict, "paused")
+	issuer.Transport().SetPaused(false)
+	testutil.RequireNoError(t, joinMesh(t, t.TempDir(), invite))
+}

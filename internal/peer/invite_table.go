@@ -32,6 +32,8 @@ type inviteRecord struct {
 	Devices []claim.DeviceID `json:"devices"`
 	// EarlierRemovals holds the removals of the member that the issuer knew when it created the invite. Any other cancels it.
 	EarlierRemovals []blob.Ref `json:"earlier_removals,omitempty"`
+	// isNew means that this process created the invite, so that no use of it can have been lost.
+	isNew bool
 }
 
 // addDevices appends the devices that have no use yet.
@@ -109,7 +111,7 @@ func (t *inviteTable) addInvite(secret claim.Nonce, record inviteRecord, now tim
 // which a table from a backup can lack. The caller holds the mutex.
 func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceID, members *catalog.Catalog, now time.Time) (inviteRecord, error) {
 	record, isKnown := t.records[secretHash]
-	if !isKnown {
+	if !isKnown || members.IsInviteCanceled(catalog.InviteID(secretHash[:])) {
 		return record, errcode.Unauthorized.Errorf("invite is unknown to its issuer, or was canceled: ask for a new one")
 	}
 	switch record.addDevices(members.ListInvitedDevices(catalog.InviteID(secretHash[:]))); {
@@ -125,12 +127,11 @@ func (t *inviteTable) findUsableRecord(secretHash blob.Ref, device claim.DeviceI
 	return record, nil
 }
 
-// checkUse returns the error that takeUse would.
-func (t *inviteTable) checkUse(secret claim.Nonce, device claim.DeviceID, members *catalog.Catalog, now time.Time) error {
+// checkUse returns what takeUse would, and takes no use.
+func (t *inviteTable) checkUse(secret claim.Nonce, device claim.DeviceID, members *catalog.Catalog, now time.Time) (inviteRecord, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, err := t.findUsableRecord(blob.ComputeRef(secret[:]), device, members, now)
-	return err
+	return t.findUsableRecord(blob.ComputeRef(secret[:]), device, members, now)
 }
 
 // takeUse durably assigns one use of an invite to device. A device that has a use takes no second one.

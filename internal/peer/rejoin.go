@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // ErrUnsentChanges is the error of a Join that changed nothing, because the revoked device has unsent changes
@@ -35,10 +34,10 @@ func rejoinMesh(ctx context.Context, token inviteToken, options JoinOptions) (re
 	} else if err != nil {
 		return result, err
 	}
-	if answer, err := issuer.sendQuery(ctx, rejoinQuery{devices: []claim.DeviceID{p.DeviceID()}}); err != nil {
+	if isRevoked, err := p.queryIsRevoked(ctx, issuer); err != nil {
 		return result, err
-	} else if answer.isMember[0] && !p.IsRevoked() {
-		return result, newHoldsPeerError(options.Directory, "a device that is not revoked")
+	} else if !isRevoked && !p.IsRevoked() {
+		return result, newHoldsPeerError(options.Directory, "a device that is not revoked, as far as it and the invite's issuer know")
 	}
 	unsent, err := p.listUnsentChanges(ctx, issuer)
 	if err != nil {
@@ -59,4 +58,17 @@ func rejoinMesh(ctx context.Context, token inviteToken, options JoinOptions) (re
 	result = successor.describeJoin()
 	result.IsReadmitted, result.UnsentChanges = true, unsent
 	return result, p.replaceIdentity(successor)
+}
+
+// queryIsRevoked asks whether the issuer would refuse this device as revoked. If it does not know this device, that depends
+// on the nearest one in the chain of admissions that it knows.
+func (p *Peer) queryIsRevoked(ctx context.Context, issuer issuerClient) (bool, error) {
+	chain := p.catalog.ListChainDevices()
+	answer, err := issuer.sendQuery(ctx, rejoinQuery{devices: chain})
+	for index := 0; index < len(chain) && err == nil; index++ {
+		if answer.isMember[index] || answer.isRevoked[index] {
+			return answer.isRevoked[index], nil
+		}
+	}
+	return false, err
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"encoding/binary"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -62,12 +63,12 @@ func decodeRejoinQuery(request []byte) (query rejoinQuery, err error) {
 	return query, nil
 }
 
-func (p *Peer) answerRejoinQuery(remote claim.DeviceID, request []byte) ([]byte, error) {
+func (p *Peer) answerRejoinQuery(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 	query, err := decodeRejoinQuery(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.invites.checkUse(query.secret, remote, p.catalog, p.Now()); err != nil {
+	if err := p.checkInvite(ctx, query.secret, remote); err != nil {
 		return nil, err
 	}
 	var answer []byte

@@ -198,3 +198,14 @@ func TestJoinReplacesAPendingKeyThatIsRevoked(t *testing.T) {
 	node.Start()
 	testutil.RequireIdentical(t, "IsMember", true, issuer.Catalog().IsMember(node.DeviceID()))
 }
+
+func TestJoinKeepsAMemberThatTheIssuerHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	mesh, directory := peertest.NewMesh(t, 2), t.TempDir()
+	office, issuer := mesh.Nodes[0], mesh.Nodes[1]
+	issuer.Stop()
+	testutil.RequireNoError(t, joinMesh(t, directory, createInvite(t, office, peer.InviteOptions{})))
+	office.Stop()
+	issuer.Start()
+	requireError(t, joinMesh(t, directory, createInvite(t, issuer, peer.InviteOptions{})), errcode.Conflict, "not revoked")
+}

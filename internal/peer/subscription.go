@@ -3,10 +3,12 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -71,6 +73,9 @@ func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.M
 func (p *Peer) commitOwnClaims(ctx context.Context, bodies ...claim.Body) (blob.Ref, error) {
 	if err := ctx.Err(); err != nil {
 		return blob.Ref{}, err
+	}
+	if slices.ContainsFunc(bodies, catalog.IsOrder) && p.IsRevoked() {
+		return blob.Ref{}, errcode.Conflict.Errorf("this device (%q) is revoked, so no other device would get the change: %s", p.DeviceName(), RevokedAdvice)
 	}
 	committed, err := p.replica.CommitUsingBallast(context.WithoutCancel(ctx), bodies...)
 	if err != nil {

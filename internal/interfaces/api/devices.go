@@ -22,21 +22,38 @@ func (s *Server) revokeDevice(call *call, request apitype.RevokeRequest) (apityp
 	if err != nil {
 		return apitype.MembershipChange{}, err
 	}
-	device, err := s.peer.Catalog().FindDevice(request.Device)
+	target, err := s.findRevocationTarget(request.Device)
 	if err != nil {
 		return apitype.MembershipChange{}, err
 	}
-	options := catalog.RevocationOptions{Device: device.ID, Since: since, IsRecursive: request.Recursive}
+	options := catalog.RevocationOptions{Device: target, Since: since, IsRecursive: request.Recursive}
 	if request.DryRun {
 		return s.describeMembershipChange(s.peer.PreviewRevocation(call.ctx, options))
 	}
 	return s.describeMembershipChange(s.peer.RevokeDevice(call.ctx, options))
 }
 
+// findRevocationTarget also accepts the whole id of a device whose admission is lost.
+func (s *Server) findRevocationTarget(text string) (claim.DeviceID, error) {
+	for _, id := range s.peer.Catalog().ListUnadmittedAuthors() {
+		if id.String() == text {
+			return id, nil
+		}
+	}
+	device, err := s.peer.Catalog().FindDevice(text)
+	return device.ID, err
+}
+
 func (s *Server) listMembershipWarnings() []string {
 	warnings := []string{}
 	if s.peer.IsRevoked() {
 		warnings = append(warnings, "this device is revoked, so it neither sends nor receives changes: "+peer.RevokedAdvice)
+	}
+	if !s.peer.Replication().IsCatchingUp(s.peer.Catalog().ProjectID()) {
+		for _, id := range s.peer.Catalog().ListUnadmittedAuthors() {
+			warnings = append(warnings, fmt.Sprintf(`the admission of a device is lost, so new subscribers refuse its changes: `+
+				`start that device or, if it is gone, run "pmesh device revoke %s" as an administrator`, id))
+		}
 	}
 	return append(warnings, formatPartlyRevoked(s.peer.Catalog().ListPartlyRevokedDevices())...)
 }

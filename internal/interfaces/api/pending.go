@@ -18,7 +18,11 @@ import (
 const maxAwaitedDevices = 5
 
 func (s *Server) getState(project catalog.Project) apitype.State {
-	return s.peer.Replication().GetState(project.ID)
+	state := s.peer.Replication().GetState(project.ID)
+	if state == apitype.StateSynced && s.peer.IsRevoked() { // Its neighbors are revoked too, or have not heard of it.
+		return apitype.StateOffline
+	}
+	return state
 }
 
 func (s *Server) listPending(call *call) (apitype.PendingList, error) {

@@ -26,6 +26,8 @@ type Catalog struct {
 	subscriptions
 	poolSettings
 	purgeTable
+	// canceledInvites holds the invites that this device has canceled.
+	canceledInvites    map[InviteID]bool
 	credentialsVersion uint64
 	changeHandlers     []func([]Change)
 	// changes holds the changes of the running update.
@@ -60,7 +62,7 @@ func New(self claim.DeviceID, credentials Credentials) (*Catalog, error) {
 	c := &Catalog{
 		mesh: credentials.Mesh, meshID: meshID, projectID: claim.ComputeProjectID(meshID, ""),
 		devices: map[claim.DeviceID]*device{}, membership: newMembership(), subscriptions: newSubscriptions(),
-		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}}, purgeTable: newPurgeTable(),
+		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}}, purgeTable: newPurgeTable(), canceledInvites: map[InviteID]bool{},
 	}
 	c.self = c.ensureDevice(self)
 	c.addRootGrants()
@@ -122,6 +124,8 @@ func (c *Catalog) applyClaim(signed *claim.Claim) {
 		c.applyPurge(signed)
 	case keyCancelPurge:
 		c.applyPurgeCancel(signed)
+	case keyCancelInvite:
+		c.applyInviteCancel(signed)
 	default:
 		c.applySubscriptions(signed)
 	}

@@ -28,13 +28,30 @@ type Device struct {
 	AdmissionTime time.Time
 }
 
-// WasAdmitted reports whether claims by id are valid: it was ever admitted, or is the recovery key.
-// The result never changes from true to false.
+// WasAdmitted reports whether claims by id are valid: it was ever admitted, or is the recovery key. An administrator's
+// revocation stands in for an admission that every device has lost. The result never changes from true to false.
 func (c *Catalog) WasAdmitted(id claim.DeviceID) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	return c.wasAdmittedLocked(id)
+}
+
+func (c *Catalog) wasAdmittedLocked(id claim.DeviceID) bool {
 	entry := c.devices[id]
-	return (entry != nil && len(entry.grants) > 0) || id == c.mesh.RecoveryKey
+	return (entry != nil && len(entry.grants) > 0) || id == c.mesh.RecoveryKey || slices.ContainsFunc(c.revocationsByTarget[id], c.isByAdministrator)
+}
+
+// ListUnadmittedAuthors returns, in order of id, the devices whose subscriptions are stored but whose admission is lost.
+func (c *Catalog) ListUnadmittedAuthors() (ids []claim.DeviceID) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for id := range c.devices {
+		if !c.wasAdmittedLocked(id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, claim.DeviceID.Compare)
+	return ids
 }
 
 // IsMember reports whether id is admitted and not revoked.
@@ -167,4 +184,14 @@ func (c *Catalog) selectOwnGrant() (selected *grant) {
 		}
 	}
 	return selected
+}
+
+// ListChainDevices returns this device, the one that admitted it, and so on.
+func (c *Catalog) ListChainDevices() (chain []claim.DeviceID) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for g := c.selectOwnGrant(); g != nil; g = g.parent {
+		chain = append(chain, g.Device)
+	}
+	return chain
 }

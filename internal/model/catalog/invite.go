@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/hex"
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -37,4 +38,22 @@ func (c *Catalog) ListInvitedDevices(id InviteID) (devices []claim.DeviceID) {
 		}
 	}
 	return devices
+}
+
+// BuildInviteCancel returns the claim body from which this device relearns a cancellation after a restore.
+func (c *Catalog) BuildInviteCancel(id InviteID, now time.Time) claim.Body {
+	return c.buildBody(now.UnixNano(), claim.Operation{Key: keyCancelInvite, Value: id[:]})
+}
+
+func (c *Catalog) applyInviteCancel(signed *claim.Claim) {
+	if value := signed.Operations[0].Value; signed.Author == c.self.id && len(value) == len(InviteID{}) {
+		c.canceledInvites[InviteID(value)] = true
+	}
+}
+
+// IsInviteCanceled reports whether the catalog has this device's cancellation of an invite.
+func (c *Catalog) IsInviteCanceled(id InviteID) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.canceledInvites[id]
 }

@@ -90,8 +90,7 @@ func (c *Catalog) ListMemberRemovals(memberName string) (refs []blob.Ref) {
 	defer c.mutex.RUnlock()
 	for _, revocations := range c.revocationsByTarget {
 		for _, r := range revocations {
-			authority := c.grants[r.authority]
-			if r.removedMember == memberName && authority != nil && authority.Device == r.author && authority.IsAdministrator && !authority.isVoidFor(r.ref) {
+			if r.removedMember == memberName && c.isByAdministrator(r) && !c.grants[r.authority].isVoidFor(r.ref) {
 				refs = append(refs, r.ref)
 			}
 		}

@@ -100,3 +100,22 @@ func TestCopySettingsCannotPreventARevocation(t *testing.T) {
 	testutil.RequireIdentical(t, "copies", 5, copyCount)
 	testutil.RequireIdentical(t, "IsMember", false, local.IsMember(laptop.Device))
 }
+
+func TestAdministratorsRevocationStandsInForALostAdmission(t *testing.T) {
+	m := newTestMesh(t, testChunkSize)
+	retired, ordinary := m.admitDevice(m.founder, "retired", "bob", false), m.admitDevice(m.founder, "ordinary", "bob", false)
+	m.signBody(retired, m.newSyncedCatalog(retired).BuildSubscriptions([]string{"film"}, ModeKeep, m.getTime())[0])
+	m.revokeDevice(ordinary, retired, m.admitDevice(retired, "phone", "bob", false).ref)
+	lost := m.claims[0]
+	m.claims = m.claims[1:]
+	local := m.newSyncedCatalog(m.founder)
+	testutil.RequireEqual(t, []claim.DeviceID{retired.Device}, local.ListUnadmittedAuthors())
+
+	body, err := local.BuildRevocation(RevocationOptions{Device: retired.Device}, m.getTime())
+	testutil.RequireNoError(t, err)
+	m.signBody(m.founder, body)
+	testutil.RequireIdentical(t, "WasAdmitted", true, m.newSyncedCatalog(ordinary).WasAdmitted(retired.Device))
+	m.checkMembers("founder", "ordinary")
+	m.claims = append(m.claims, lost)
+	m.checkMembers("founder", "ordinary", "phone")
+}

@@ -275,3 +275,8 @@ func (m *membership) getScope(r *revocation, target *grant) scope {
 		return scopeMember
 	}
 }
+
+func (m *membership) isByAdministrator(r *revocation) bool {
+	authority := m.grants[r.authority]
+	return authority != nil && authority.Device == r.author && authority.IsAdministrator
+}

@@ -21,10 +21,11 @@ const (
 	// keySubscribeIfExists has the value of keySubscribe, but does not create the project.
 	keySubscribeIfExists claim.Key = "subscribe_if_exists"
 	// These are also the only operations of their claims.
-	keyHost        claim.Key = "host"
-	keyCopies      claim.Key = "copies"
-	keyPurge       claim.Key = "purge"
-	keyCancelPurge claim.Key = "cancel_purge"
+	keyHost         claim.Key = "host"
+	keyCopies       claim.Key = "copies"
+	keyPurge        claim.Key = "purge"
+	keyCancelPurge  claim.Key = "cancel_purge"
+	keyCancelInvite claim.Key = "cancel_invite"
 )
 
 // maxAdmissionSize bounds an admission claim in bytes, and with maxChainLength the chain in a proof.
@@ -134,4 +135,11 @@ func readRefSet(decoder *codec.Decoder) refSet {
 	}
 	slices.SortFunc(refs, blob.Ref.Compare)
 	return refs
+}
+
+// IsOrder reports whether body is a purge, its cancel or a setting of copies, which is meant for the other devices.
+func IsOrder(body claim.Body) bool {
+	return slices.ContainsFunc(body.Operations, func(o claim.Operation) bool {
+		return o.Key == keyPurge || o.Key == keyCancelPurge || o.Key == keyCopies
+	})
 }

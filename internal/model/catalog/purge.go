@@ -160,7 +160,7 @@ func (c *Catalog) ComputeCancelDigest(project claim.ProjectID) (digest blob.Ref)
 func (c *Catalog) listRetainedPurges(author claim.DeviceID, isRetained func(id blob.Ref) bool) (refs []blob.Ref) {
 	for id, p := range c.purges {
 		_, hasCancel := c.cancels[id]
-		if _, isValid := c.describePurge(p); isValid && p.author == author && !hasCancel && isRetained(id) {
+		if _, isValid := c.describePurge(p); (isValid || c.grants[p.authority] == nil) && p.author == author && !hasCancel && isRetained(id) {
 			refs = append(refs, id)
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -49,7 +50,13 @@ func (c *Catalog) buildRevocationLocked(options RevocationOptions, now time.Time
 	}
 	retained := c.listCopySettingsBefore(options.Device, options.Since)
 	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.Since.IsZero() || options.TrustedPurges[id] })...)
-	for _, g := range c.orderedGrants {
+	known := slices.Clone(c.orderedGrants)
+	if len(target.grants) == 0 { // Its admission may yet arrive, with a device that it admitted.
+		for _, orphans := range c.orphans {
+			known = slices.AppendSeq(known, maps.Values(orphans))
+		}
+	}
+	for _, g := range known {
 		if g.author == options.Device && (authority.descendsFrom(g) || (!options.IsRecursive && !c.isForeignKeyGrant(g, options.removedMember) && g.isBefore(options.Since))) {
 			retained = append(retained, g.ref)
 		}
@@ -80,7 +87,7 @@ func (c *Catalog) previewRevocationsLocked(bodies ...claim.Body) Effect {
 
 func (c *Catalog) findOtherDevice(id claim.DeviceID) (*device, error) {
 	switch found := c.devices[id]; {
-	case found == nil || len(found.grants) == 0:
+	case found == nil || (len(found.grants) == 0 && !c.selectOwnGrant().IsAdministrator):
 		return nil, errcode.NotFound.Errorf("device %s was never admitted", id)
 	case found == c.self:
 		return nil, errcode.Invalid.Errorf("device %q is this device: run the command on another one", found.grants[0].DeviceName)
