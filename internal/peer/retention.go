@@ -24,6 +24,10 @@ func (p *Peer) newRetentionPolicy() *retention.Policy {
 			project, _ := p.catalog.GetProject(id)
 			return project.IsHosted && p.catalog.GetHosting(self).Accepted.Contains(project.Name)
 		},
+		IsHostOnly: func(id claim.ProjectID) bool {
+			project, _ := p.catalog.GetProject(id)
+			return project.IsHosted && project.OwnMode == catalog.ModeNone
+		},
 		GetMode: func(project claim.ProjectID) catalog.Mode { return p.catalog.GetMode(self, project) },
 	})
 }

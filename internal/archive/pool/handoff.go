@@ -87,12 +87,13 @@ func (p *planner) selectVictims(byteCount int64) (victims []examined, freedBytes
 func (p *planner) reserveStuckTrees() error {
 	s := &p.handoff
 	var stuck []examined
+	maxRank := p.scan.demand.GetMaxRank(p.hosts.getView)
 	for key := range maps.Keys(s.stuck) {
 		item, isKnown, err := p.examineTree(key)
 		if err != nil {
 			return err
 		}
-		if isKnown && item.IsStuck() && item.View.MayGive(item.Tree, p.key) && p.scan.demand.Admits(item.CountCopies(), p.hosts.sumRoom()) {
+		if isKnown && item.IsStuck() && item.View.MayGive(item.Tree, p.key) && item.CountCopies() <= maxRank {
 			stuck = append(stuck, item)
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Service) describeLeaving() string {
 }
 
 // settleHosting makes this device serve exactly the projects that it accepts or holds copies of, and drops those that it
-// followed only as a host. The set grows only if a restore has brought copies back.
+// followed only as a host and has no pins in. The set grows only if a restore has brought copies back.
 func (s *Service) settleHosting(ctx context.Context) (isSettled bool, err error) {
 	s.hostingMutex.Lock()
 	defer s.hostingMutex.Unlock()
@@ -134,13 +134,21 @@ func (s *Service) settleHosting(ctx context.Context) (isSettled bool, err error)
 	}
 	// A hold ends before its tree is freed, and stopping the host would cancel that.
 	s.options.Retention.WaitForReleases()
-	if err := s.commitHosting(ctx, hosting); err != nil {
-		return false, err
-	}
+	var dropped []catalog.Project
 	for _, project := range projects {
 		if !project.IsHosted || project.OwnMode != catalog.ModeNone || hosting.Served.Contains(project.Name) {
 			continue
 		}
+		if isPinned, err := s.options.Retention.FollowIfPinned(ctx, project); err != nil {
+			return false, err
+		} else if !isPinned {
+			dropped = append(dropped, project)
+		}
+	}
+	if err := s.commitHosting(ctx, hosting); err != nil {
+		return false, err
+	}
+	for _, project := range dropped {
 		if _, err := s.options.Retention.DropProject(ctx, project.ID); err != nil {
 			s.dropNotices = append(s.dropNotices, fmt.Sprintf("this device still follows project %q, which it could not drop: %v", project.Name, err))
 		}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -18,13 +20,21 @@ func TestKeeperThatIsAHostTakesCopiesWhileManyVersionsAreUnavailable(t *testing.
 	f := newFixture(t)
 	host := f.join(f.addSubscriber("a", apitype.ModeKeep), ample)
 	body := claim.Body{Project: f.project, Timestamp: time.Now().UnixNano()}
-	for index := range 200 {
+	for index := range 5000 { // The fetcher tracks fewer.
 		root := tree.ComputeChunkRoot(fmt.Append(nil, "absent", index))
 		body.Operations = append(body.Operations, claim.Operation{Permanode: root.Ref, Key: claim.KeyContent, Value: claim.Content{Root: root}.Encode()})
 	}
 	_, err := f.writer.Node.Replica().CommitLocal(t.Context(), body)
 	testutil.RequireNoError(t, err)
-	f.waitForHealth(host, apitype.HealthShort, apitype.HealthUnavailable)
+	testutil.WaitUntil(t, func() error {
+		for _, operation := range body.Operations {
+			value, _ := claim.DecodeContent(operation.Value)
+			if state := host.Node.Replication().GetDownloadState(f.project, value.Root); state != fetch.DownloadUnavailable {
+				return fmt.Errorf("expected an unavailable tree, actual state %d", state)
+			}
+		}
+		return nil
+	})
 	f.writeFiles(5)
 	f.waitForCopies([]*apitest.Server{host}, 1, 1)
 }
@@ -44,4 +54,31 @@ func TestRenewedHostStaysAHost(t *testing.T) {
 	project, _ := host.Node.Catalog().GetProject(f.project)
 	testutil.RequireEqual(t, catalog.ModeNone, project.OwnMode)
 	f.waitForOwnCount(host)
+}
+
+func TestKeepAfterADropOnAHostFetchesTheEarlierFiles(t *testing.T) {
+	f := newFixture(t)
+	f.addSubscriber("keeper", apitype.ModeKeep)
+	host := f.join(f.addSubscriber("a", apitype.ModeKeep), 1)
+	f.setCopies(1)
+	f.writeFiles(1)
+	host.SyncProjects()
+	testutil.WaitUntil(t, func() error {
+		_, err := host.DropProject(t.Context(), apitest.Project)
+		return err
+	})
+	f.subscribe(host, apitype.ModeKeep)
+	testutil.RequireNoError(t, host.Node.Content().VerifyTree(t.Context(), f.files["clip0"].Content.Root))
+}
+
+func TestLeavingHostGoesOnFollowingAProjectWithAPin(t *testing.T) {
+	f := newFixture(t)
+	host := f.addHosts("a", ample)[0]
+	testutil.RequireNoError(t, host.Node.Retention().SetFolderPin(t.Context(), f.project, "folder", "edits"))
+	_, err := host.Node.Pool().Leave(t.Context())
+	testutil.RequireNoError(t, err)
+	paths, err := host.Node.Retention().ListPinnedPaths(f.project)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, catalog.ModeFollow, host.Node.Catalog().GetMode(host.Node.DeviceID(), f.project))
+	testutil.RequireEqual(t, retention.PinnedPaths{"edits"}, paths)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -42,7 +43,7 @@ type scanState struct {
 	retryTime     time.Time
 	retryCount    int
 	declinedCount int64
-	demand        placement.Demand
+	demand        placement.Demand[claim.ProjectID]
 }
 
 func (s *scanState) addOpenTree(key treeKey) {
@@ -123,7 +124,7 @@ func (x *examination) addKey(key treeKey, addsDemand bool) error {
 		return err
 	}
 	if addsDemand {
-		x.scan.demand.AddTree(item.Size, item.Assessment)
+		x.scan.demand.AddTree(key.project, item.Size, item.Assessment)
 	}
 	return x.addTree(item)
 }
@@ -168,7 +169,7 @@ func (x *examination) scanProjects(ctx context.Context) error {
 		}
 		err := scanRows(x.ledger.index, project.ID, func(key treeKey, row treeRow) error {
 			item := x.examineRow(key, row)
-			x.scan.demand.AddTree(item.Size, item.Assessment)
+			x.scan.demand.AddTree(key.project, item.Size, item.Assessment)
 			return cmp.Or(ctx.Err(), x.addTree(item))
 		})
 		if err != nil {

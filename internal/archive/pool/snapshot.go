@@ -64,16 +64,6 @@ func (s *snapshot) getView(id claim.ProjectID) *placement.View {
 	return s.views[id]
 }
 
-// sumRoom returns the room of the hosts that can take copies.
-func (s *snapshot) sumRoom() (roomBytes int64) {
-	for _, known := range s.hosts {
-		if !known.IsUnreachable && !known.log.Accepted.IsEmpty() {
-			roomBytes += known.RoomBytes
-		}
-	}
-	return roomBytes
-}
-
 // listHoldings leaves out those of former hosts and of replaced epochs.
 func (s *snapshot) listHoldings(row treeRow) []placement.Holding {
 	holdings := make([]placement.Holding, 0, len(row.holdings))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -157,8 +158,9 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		p.scan.isRequested = true
 	}
 	p.refreshRoom()
+	maxRank := p.scan.demand.GetMaxRank(p.hosts.getView)
 	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
-	isUnannounced := p.scan.demand.IsScarce(p.hosts.sumRoom()) && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
+	isUnannounced := maxRank < math.MaxInt && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
 	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 {
 		return p.requestDownloads(ctx)
 	}
@@ -171,7 +173,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if (isSearched && found.devices == nil) || (next.version.Root.Size > smallTreeSize && t.largeCount >= maxLargeCount) {
 			continue
 		}
-		if !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
+		if next.rank > maxRank {
 			p.scan.needsReview = true
 			continue
 		}
@@ -183,7 +185,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			delete(t.queue, next.key)
 			continue
 		}
-		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); !p.scan.demand.Admits(next.rank, p.hosts.sumRoom()) {
+		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); next.rank > maxRank {
 			continue
 		}
 		// A search costs more than a small tree, so an author that has just had others is taken to have this one.

@@ -11,7 +11,7 @@ func TestPurgeOfARenamedBundleCoversTheFilesThatItWasConvertedFrom(t *testing.T)
 	_, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/edit/draft.fcpbundle/media/interview.mov", generateClip(1))
-	d.ImportFiles("film/edit/draft.fcpbundle", "media/interview.mov", generateClip(1), "timeline", "second")
+	d.ImportBundle("film/edit/draft.fcpbundle", "media/interview.mov", generateClip(1), "timeline", "second")
 	d.movePath("film/edit/draft.fcpbundle", "film/withdrawn.fcpbundle")
 	d.WriteFile("film/edit/draft.fcpbundle/unrelated.mov", generateClip(2))
 	d.deletePath("film/edit/draft.fcpbundle")

@@ -4,7 +4,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
-	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // Class says how firmly a device holds a version. A greater class is firmer. The values are stored.
@@ -42,8 +42,8 @@ const (
 	reasonOriginHeld
 
 	requiredReasons = reasonKept | reasonWritten | reasonRecorded
-	// fetchingReasons make a device fetch a version that it lacks.
-	fetchingReasons = reasonKept | reasonPinnedPath
+	// fetchingReasons make a device fetch a version that it lacks. For reasonWritten, see Policy.IndexMissing.
+	fetchingReasons = reasonKept | reasonRecorded | reasonPinnedPath | reasonFetched
 )
 
 // holding is the outcome of classifying one version. An evicted or erased version has no reasons.
@@ -103,14 +103,15 @@ func (c *classifier) classifyVersion(version completeness.Version, isMove bool) 
 	if version.Author == c.policy.options.Self && !isMove {
 		result.reasons |= reasonWritten
 	}
-	hold, hasHold, err := indexrow.Read(c.policy.index, encodeVersionKey(tableHolds, c.state.id, newVersionKey(version)))
+	hold, err := c.state.readHold(c.policy.index, newVersionKey(version))
 	if err != nil {
 		return result, err
 	}
 	var whileCurrent reason
-	if hasHold && Class(hold[0]) == ClassRequired {
+	if hold&ClassRequired != 0 {
 		result.reasons |= reasonRecorded
-	} else if hasHold {
+	}
+	if hold&ClassPinned != 0 {
 		whileCurrent = reasonFetched
 	}
 	pinReasons, err := c.findPinReasons(version, whileCurrent)
@@ -136,7 +137,16 @@ func (c *classifier) findPinReasons(version completeness.Version, reasons reason
 	return reasons, nil
 }
 
-// isFetched reports whether the device fetches a version with this holding without a read.
-func (c *classifier) isFetched(result holding) bool {
-	return result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted && !result.isErased)
+// isFetched reports whether the device fetches the tree root of a version with this holding without a read. Downloads,
+// the state "synced" and verification all follow it.
+func (c *classifier) isFetched(root tree.Root, result holding) bool {
+	if result.reasons&fetchingReasons != 0 || (c.mode == catalog.ModeKeep && !result.isEvicted && !result.isErased) {
+		return true
+	}
+	if result.reasons&reasonWritten == 0 {
+		return false
+	}
+	// After an index rebuild, only what is left of a version shows that this store had it.
+	_, isStored, err := c.policy.options.Store.Stat(root.Ref)
+	return isStored || err != nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -35,12 +36,34 @@ func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (api
 
 // dropHostedProject ends all reasons but the pool's, for which the device goes on following the project.
 func (s *Service) dropHostedProject(ctx context.Context, project catalog.Project) (apitype.Eviction, error) {
-	result, err := s.EvictPath(ctx, project.ID, "")
-	if err != nil || project.OwnMode == catalog.ModeNone {
-		return result, err
+	result, err := s.runEviction(ctx, project.ID, false, func(e *eviction) error {
+		err := e.evictPath(ctx, "")
+		if err == nil && project.OwnMode != catalog.ModeNone {
+			err = s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err)
+		}
+		if err != nil {
+			return err
+		}
+		return s.writeRecord(ctx, record{action: actionDropHosted, project: project.ID})
+	}, func(*eviction) error { return nil })
+	if err == nil && project.OwnMode != catalog.ModeNone {
+		result.Notices = append(result.Notices, "kept the claims and the copies for the pool, because this device is a host of the project")
 	}
-	result.Notices = append(result.Notices, "kept the claims and the copies for the pool, because this device is a host of the project")
-	return result, s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err)
+	return result, err
+}
+
+// FollowIfPinned gives a project that this device follows only as its host a subscription of its own, if a pin, a folder or
+// the fetch command holds files of it. It reports whether one does.
+func (s *Service) FollowIfPinned(ctx context.Context, project catalog.Project) (isPinned bool, err error) {
+	isPinned = len(s.getSettings(project.ID).pins) > 0
+	err = indexrow.Scan(s.index, encodePrefix(tableHolds, project.ID), func(_, value []byte) bool {
+		isPinned = isPinned || Class(value[0])&ClassPinned != 0
+		return !isPinned
+	})
+	if !isPinned || err != nil {
+		return false, err
+	}
+	return true, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err)
 }
 
 // unsubscribeProject confirms the whole project, ends the subscription and records the drop.
@@ -155,9 +178,15 @@ func (s *Service) RetainResubscribedProjects(ctx context.Context) (err error) {
 	return err
 }
 
+// isResubscribed reports whether the records still have a drop that a subscription has followed.
+func (p *Policy) isResubscribed(project claim.ProjectID) bool {
+	settings := p.getSettings(project)
+	return (settings.isDropped || (settings.isHostedDrop && !p.options.IsHostOnly(project))) && p.options.GetMode(project) != catalog.ModeNone
+}
+
 // retainIfResubscribed needs evictionLock.
 func (s *Service) retainIfResubscribed(ctx context.Context, project claim.ProjectID) error {
-	if !s.getSettings(project).isDropped || s.getMode(project) == catalog.ModeNone {
+	if !s.isResubscribed(project) {
 		return nil
 	}
 	return s.writeRecord(ctx, record{action: actionRetainProject, project: project})

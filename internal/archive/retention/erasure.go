@@ -322,7 +322,7 @@ func (s *Service) ReopenErasures(project claim.ProjectID) error {
 func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, purgeID blob.Ref) error {
 	defer s.reportErasure(project)
 	defer s.bus.Publish(event.Event{Type: event.RetentionChanged, Project: project})
-	defer s.RefetchPinned(project)
+	defer s.refetchHeld(project)
 	err := s.tracker.UpdatePolicy(func(update completeness.Update) error {
 		batch := update.Batch()
 		err := s.ReopenErasures(project)
@@ -340,13 +340,6 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 	}
 	// The versions can be requested only once the reindex has recorded them as missing.
 	return s.tracker.ReindexProjects(ctx)
-}
-
-// RefetchPinned examines the pinned paths of a project again. Call it when versions have become listed without a new claim.
-func (f *FetchPlanner) RefetchPinned(project claim.ProjectID) {
-	if watch := f.getPinWatch(project); watch != nil {
-		watch.requestWalk()
-	}
 }
 
 // freeErased removes the candidates that no version needs. It runs twice, because a live set has false positives.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
@@ -21,38 +23,51 @@ func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	return s.runEviction(ctx, project, false, func(e *eviction) error {
-		err := s.walkVersions(ctx, project, path, true, func(item fileVersion) error {
-			if item.Root.IsEmpty() {
-				return nil
-			}
-			return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
-		})
-		if err == nil {
-			err = e.partial.flushCandidates(ctx)
+	return s.runEviction(ctx, project, false, func(e *eviction) error { return e.evictPath(ctx, path) }, func(*eviction) error { return nil })
+}
+
+// evictPath does steps 2 and 3 of EvictPath.
+func (e *eviction) evictPath(ctx context.Context, path string) error {
+	err := e.service.walkVersions(ctx, e.project, path, true, func(item fileVersion) error {
+		if item.Root.IsEmpty() {
+			return nil
 		}
-		if err == nil {
-			err = e.confirmCandidates(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return e.recordDecision(func() error { return s.recordEviction(ctx, project, path, e.versions) })
-	}, func(*eviction) error { return nil })
+		return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
+	})
+	if err == nil {
+		err = e.partial.flushCandidates(ctx)
+	}
+	if err == nil {
+		err = e.confirmCandidates(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return e.recordDecision(func() error { return e.service.recordEviction(ctx, e.project, path, e.versions) })
 }
 
 func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet) error {
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
-	evicted := s.newRecordWriter(project, actionEvict)
-	err := confirmed.visitPages(func(page []completeness.Version) (err error) {
+	remainingPins, err := s.listUserPinnedPaths(project)
+	if err != nil {
+		return err
+	}
+	remainingPins = slices.DeleteFunc(remainingPins, func(pinned string) bool { return slashpath.Contains(path, pinned) })
+	pinned, unpinned := s.newRecordWriter(project, actionEvict), s.newRecordWriter(project, actionEvictUnpinned)
+	err = confirmed.visitPages(func(page []completeness.Version) (err error) {
 		for ; len(page) > 0 && err == nil; page = page[1:] {
-			err = evicted.addVersion(ctx, page[0])
+			var isPinned bool
+			if isPinned, err = s.isFileBelow(project, page[0].Permanode, remainingPins); isPinned {
+				err = pinned.addVersion(ctx, page[0])
+			} else if err == nil {
+				err = unpinned.addVersion(ctx, page[0])
+			}
 		}
 		return err
 	})
 	if err == nil {
-		err = evicted.flushVersions(ctx)
+		err = errors.Join(pinned.flushVersions(ctx), unpinned.flushVersions(ctx))
 	}
 	if err != nil {
 		return err

@@ -230,7 +230,7 @@ func (e *eviction) selectVersions() (map[int][]completeness.Version, error) {
 		if err != nil {
 			return nil, err
 		}
-		if (located[index].IsPresent() && !result.isErased) || (item.includesAbsent && c.isFetched(result)) {
+		if (located[index].IsPresent() && !result.isErased) || (item.includesAbsent && c.isFetched(item.Root, result)) {
 			if targets[item.Version], err = e.selectTarget(item.Root, result); err != nil {
 				return nil, err
 			}

@@ -44,11 +44,14 @@ func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path s
 	if err == nil {
 		err = s.fetchTrees(ctx, project, listed)
 	}
+	if err != nil {
+		s.refetchHeld(project) // The holds outlast the command.
+	}
 	return result, errors.Join(err, listed.deleteRows())
 }
 
 // holdVersions ends the evictions of the versions that walk visits. On a follower it also applies effect, which is
-// actionRetain or actionPinVersions, to the listed ones that are not required anyway.
+// actionRetain or actionPinVersions, to the listed ones that it did not write.
 func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, effect action, walk func(hold func(fileVersion) error) error) error {
 	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
@@ -64,7 +67,7 @@ func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, eff
 		switch result, err := c.classifyVersion(item.Version, item.isMove); {
 		case err != nil:
 			return err
-		case effect != actionRetain && !isKept && item.isListed && result.getClass() != ClassRequired:
+		case effect != actionRetain && !isKept && item.isListed && result.reasons&(reasonWritten|reasonFetched) == 0:
 			return held.addVersion(ctx, item.Version)
 		case result.isEvicted:
 			return retained.addVersion(ctx, item.Version)

@@ -19,9 +19,9 @@ const (
 	tableArrivalTimes = 0x1f // claim -> Unix time in nanoseconds at which this device first indexed it. No index owner clears it.
 	tableEvictedRoots = 0x24 // root -> ; the evictions of storage format 1, until they are converted
 	tableDropped      = 0x25 // -> project id
-	tableEvicted      = 0x2a // version key, or the move key of an evicted version ->
-	tableHolds        = 0x2b // version key -> Class
-	tableSettings     = 0x2c // settingCaching -> ; or settingPin, owner, path -> pin
+	tableEvicted      = 0x2a // version key, or the move key of an evicted version -> nothing, or one byte after actionEvictUnpinned
+	tableHolds        = 0x2b // version key -> the union of ClassPinned and ClassRequired, as bits
+	tableSettings     = 0x2c // settingCaching or settingHostedDrop -> ; or settingPin, owner, path -> pin
 	tableReadTimes    = 0x2d // root -> Unix time of the last read in nanoseconds
 	tableVersionSets  = 0x2e // set number, root, permanode, claim -> author
 	tableErasures     = 0x2f // see erasure.go
@@ -32,6 +32,7 @@ const (
 const (
 	settingCaching = iota
 	settingPin
+	settingHostedDrop
 )
 
 func encodePrefix(table byte, project claim.ProjectID) []byte {
@@ -74,7 +75,11 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 	case actionDropProject:
 		return errors.Join(batch.Set(encodePrefix(tableDropped, project), project[:], nil), deleteRows(batch, project, tableHolds, tableSettings))
 	case actionRetainProject:
-		return errors.Join(deleteRows(batch, project, tableDropped, tableEvicted, tableEvictedRoots), update.ReclassifyProject(project))
+		return errors.Join(deleteRows(batch, project, tableDropped, tableEvicted, tableEvictedRoots), batch.Delete(encodeSettingKey(project, settingHostedDrop), nil),
+			update.ReclassifyProject(project))
+	case actionDropHosted:
+		return errors.Join(batch.Set(encodeSettingKey(project, settingHostedDrop), nil, nil), indexrow.DeletePrefix(batch, encodeSettingKey(project, settingPin)),
+			deleteRows(batch, project, tableHolds))
 	case actionEndRootEvictions:
 		// An index of storage format 1 has no rows for evicted versions, which the reindex adds.
 		return errors.Join(deleteRows(batch, project, tableEvictedRoots), update.ReclassifyProject(project))
@@ -119,15 +124,21 @@ func (s *projectState) indexVersion(batch *pebble.Batch, effect action, version 
 		return batch.Set(rootKey, nil, nil)
 	case actionRetainRoots:
 		return batch.Delete(rootKey, nil)
-	case actionEvict:
+	case actionEvict, actionEvictUnpinned:
 		s.mayHaveEvictions.Store(true)
-		return errors.Join(batch.Set(evictedKey, nil, nil), batch.Set(moveKey, nil, nil), batch.Delete(holdKey, nil))
+		var value []byte
+		if effect == actionEvictUnpinned {
+			value = []byte{1}
+		}
+		return errors.Join(batch.Set(evictedKey, value, nil), batch.Set(moveKey, value, nil), batch.Delete(holdKey, nil))
 	case actionRelease:
 		return batch.Delete(holdKey, nil)
+	case actionUnpinVersions:
+		return s.updateHold(batch, version, 0, ClassPinned)
 	case actionRequire:
-		err = batch.Set(holdKey, []byte{byte(ClassRequired)}, nil)
+		err = s.updateHold(batch, version, ClassRequired, 0)
 	case actionPinVersions:
-		err = batch.Set(holdKey, []byte{byte(ClassPinned)}, nil)
+		err = s.updateHold(batch, version, ClassPinned, 0)
 	}
 	if s.mayHaveRootEvictions.Load() {
 		err = errors.Join(err, batch.Delete(rootKey, nil))
@@ -136,4 +147,43 @@ func (s *projectState) indexVersion(batch *pebble.Batch, effect action, version 
 		err = errors.Join(err, batch.Delete(evictedKey, nil), batch.Delete(moveKey, nil))
 	}
 	return err
+}
+
+// readHold returns the value of a version in tableHolds, or 0.
+func (s *projectState) readHold(reader pebble.Reader, version versionKey) (Class, error) {
+	if !s.mayHaveHolds.Load() {
+		return 0, nil
+	}
+	value, hasHold, err := indexrow.Read(reader, encodeVersionKey(tableHolds, s.id, version))
+	if !hasHold {
+		return 0, err
+	}
+	return Class(value[0]), nil
+}
+
+func (s *projectState) updateHold(batch *pebble.Batch, version versionKey, added, removed Class) error {
+	s.mayHaveHolds.Store(true)
+	hold, err := s.readHold(batch, version)
+	if hold = (hold | added) &^ removed; hold == 0 {
+		return errors.Join(err, batch.Delete(encodeVersionKey(tableHolds, s.id, version), nil))
+	}
+	return errors.Join(err, batch.Set(encodeVersionKey(tableHolds, s.id, version), []byte{byte(hold)}, nil))
+}
+
+// IndexMissing implements completeness.Policy. A follower fetches a version that it wrote only if this store has lost it,
+// and not after a wipe or a drop, because it may have written far more than fits its disk.
+func (p *Policy) IndexMissing(update completeness.Update, project claim.ProjectID, version completeness.Version, isLost bool) error {
+	state, err := p.loadProject(project)
+	if err != nil {
+		return err
+	}
+	update.OnCommit(func() {
+		if watch := state.watch.Load(); watch != nil {
+			watch.requestFullWalk()
+		}
+	})
+	if isLost && version.Author == p.options.Self && state.settings.Load().isCaching {
+		return state.updateHold(update.Batch(), newVersionKey(version), ClassRequired, 0)
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
@@ -56,14 +57,29 @@ func (p *Policy) ListPinnedPaths(project claim.ProjectID) (PinnedPaths, error) {
 
 // resolvePins returns the current path of each of pins.
 func (p *Policy) resolvePins(project claim.ProjectID, pins []pin) (paths PinnedPaths, err error) {
-	for _, pinned := range pins {
-		path, isListed, pathErr := p.options.Fold.GetPath(project, pinned.permanode)
-		if err = errors.Join(err, pathErr); !isListed || pinned.permanode.IsZero() {
-			path = pinned.path
-		}
-		paths = append(paths, path)
+	if len(pins) == 0 {
+		return nil, nil
 	}
+	err = p.options.Fold.Read(project, func(view *fold.View) error {
+		for _, pinned := range pins {
+			paths = append(paths, pinned.resolveEntry(view).path)
+		}
+		return nil
+	})
 	return paths, err
+}
+
+func (p *Policy) listUserPinnedPaths(project claim.ProjectID) (PinnedPaths, error) {
+	return p.resolvePins(project, slices.DeleteFunc(slices.Clone(p.getSettings(project).pins), func(pinned pin) bool { return pinned.owner != "" }))
+}
+
+// isFileBelow reports whether the last path of permanode is at or below one of paths.
+func (p *Policy) isFileBelow(project claim.ProjectID, permanode blob.Ref, paths PinnedPaths) (bool, error) {
+	if len(paths) == 0 {
+		return false, nil
+	}
+	path, _, err := p.options.Fold.GetPath(project, permanode)
+	return err == nil && paths.Contains(path), err
 }
 
 // ListPins returns the pins of all subscribed projects, ordered by path.
@@ -102,19 +118,19 @@ func (s *Service) PinPath(ctx context.Context, project claim.ProjectID, path str
 		}
 		return s.walkVersions(ctx, project, entry.Path, false, hold)
 	})
-	if s.restartPinWatch(project); err != nil {
+	if s.RefetchPinned(project); err != nil {
 		return result, err
 	}
 	return s.measurePath(ctx, project, entry.Path)
 }
 
-// addPinLocked does nothing if the owner has pinned the path already.
+// addPinLocked replaces a pin that the owner has at the same path.
 func (s *Service) addPinLocked(ctx context.Context, project claim.ProjectID, added pin) error {
 	pins := s.getSettings(project).pins
 	paths, err := s.resolvePins(project, pins)
 	for index, path := range paths {
-		if pins[index].owner == added.owner && path == added.path {
-			return err
+		if pins[index].owner == added.owner && path == added.path && err == nil {
+			return s.replacePinLocked(ctx, project, pins[index], added)
 		}
 	}
 	if len(pins) >= maxPinCount {
@@ -140,9 +156,16 @@ func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil {
 		return false, err
 	}
-	hasPin := slices.ContainsFunc(paths, func(pinned string) bool { return slashpath.Contains(path, pinned) })
+	pinnedPath := path
+	if entry, err := s.options.Namespace.GetEntry(ctx, project, path); err == nil {
+		// The pin of a conflict copy is at the real name of its file.
+		if index := slices.IndexFunc(pins, func(pinned pin) bool { return pinned.owner == "" && pinned.permanode == entry.Permanode }); index >= 0 {
+			pinnedPath = paths[index]
+		}
+	}
+	hasPin := slices.ContainsFunc(paths, func(pinned string) bool { return slashpath.Contains(pinnedPath, pinned) })
 	for index, pinned := range paths {
-		hasChanged = hasChanged || (pins[index].owner == "" && slashpath.Contains(path, pinned))
+		hasChanged = hasChanged || (pins[index].owner == "" && slashpath.Contains(pinnedPath, pinned))
 		if !hasPin && pins[index].owner == "" && slashpath.Contains(pinned, path) {
 			return false, errcode.Conflict.Errorf("%q is pinned as part of %q; unpin that instead", path, slashpath.Join(s.getProjectName(project), pinned))
 		}
@@ -151,7 +174,7 @@ func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil && (!hasPin || !errors.Is(err, errcode.NotFound)) {
 		return false, err
 	}
-	return hasReleased || hasChanged, s.removeUserPinsLocked(ctx, project, path)
+	return hasReleased || hasChanged, s.removeUserPinsLocked(ctx, project, pinnedPath)
 }
 
 func (s *Service) releaseFetchedLocked(ctx context.Context, project claim.ProjectID, path string) (hasReleased bool, err error) {
@@ -163,7 +186,7 @@ func (s *Service) releaseFetchedLocked(ctx context.Context, project claim.Projec
 	if err != nil {
 		return false, err
 	}
-	released := s.newRecordWriter(project, actionRelease)
+	released := s.newRecordWriter(project, actionUnpinVersions)
 	err = s.walkVersions(ctx, project, path, false, func(item fileVersion) error {
 		if result, err := c.classifyVersion(item.Version, item.isMove); result.reasons&reasonFetched == 0 || err != nil {
 			return err
@@ -181,7 +204,7 @@ func (s *Service) removeUserPinsLocked(ctx context.Context, project claim.Projec
 }
 
 func (s *Service) removePinsLocked(ctx context.Context, project claim.ProjectID, isRemoved func(pinned pin, path string) bool) error {
-	defer s.updatePinWatch(project)
+	defer s.RefetchPinned(project)
 	pins := s.getSettings(project).pins
 	paths, err := s.resolvePins(project, pins)
 	for index := 0; index < len(paths) && err == nil; index++ {

@@ -2,22 +2,19 @@ package retention
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
-	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -32,15 +29,15 @@ const (
 	requestDelayPerTree, checkDelayPerTree = 250 * time.Millisecond, 2 * time.Millisecond
 )
 
-// pinWatch fetches the pinned files of one followed project. It walks the pinned paths once, and then looks only
-// at new claims, so its cost does not depend on the rest of the project.
+// pinWatch fetches the versions that the device holds and lacks in one followed project. It derives them from the present
+// state at its start and after each loss. In between it looks only at the files that new claims change.
 type pinWatch struct {
 	planner *FetchPlanner
 	fetchSources
 	project claim.ProjectID
-	pins    []pin
+	state   *projectState
 	events  *event.Subscription
-	tasks   *workqueue.Group
+	cancel  context.CancelFunc
 	// walkRequested wakes the goroutine that walks. It is separate from the one for claims, because a walk
 	// waits for room in the download queue.
 	walkRequested, claimsAdded workqueue.Signal
@@ -50,13 +47,23 @@ type pinWatch struct {
 	needsCheck             bool
 
 	mutex sync.Mutex
-	// claims holds those that are not examined yet.
-	claims []blob.Ref
+	// changes holds the events that are not examined yet.
+	changes []event.Event
+	// walkedPaths has the pinned paths of the last walk.
+	walkedPaths PinnedPaths
+	// needsScan makes the next walk also search the missing versions for those that are held without a pin.
+	needsScan bool
 	// walkCount counts the requests for a walk that no finished walk has served.
 	walkCount int
 	// pending holds requested trees that may not be complete. hasOverflowed is set if it lacks some.
-	pending       map[tree.Root]completeness.Version
+	pending       map[tree.Root]*pendingVersion
 	hasOverflowed bool
+}
+
+type pendingVersion struct {
+	completeness.Version
+	// wasUnavailable outlasts the download, which the fetcher may forget.
+	wasUnavailable atomic.Bool
 }
 
 // SetSources supplies the components that are created after the planner.
@@ -64,63 +71,65 @@ func (f *FetchPlanner) SetSources(files *namespace.Namespace, downloads Download
 	f.sources.Store(&fetchSources{files: files, downloads: downloads})
 }
 
-func (f *FetchPlanner) stopFetching() {
-	f.mutex.Lock()
-	watches := f.pinWatches
-	f.pinWatches, f.isStopped = nil, true
-	f.mutex.Unlock()
-	for _, watch := range watches {
-		watch.stop()
+// getPinWatch returns nil unless the project has a watch.
+func (f *FetchPlanner) getPinWatch(project claim.ProjectID) *pinWatch {
+	if state, err := f.loadProject(project); err == nil {
+		return state.watch.Load()
 	}
+	return nil
 }
 
-func (f *FetchPlanner) getPinWatch(project claim.ProjectID) *pinWatch {
+// updatePinWatch gives a project a watch if it is followed, and otherwise none.
+func (f *FetchPlanner) updatePinWatch(project claim.ProjectID) {
+	state, err := f.loadProject(project)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.pinWatches[project]
-}
-
-// updatePinWatch gives a project a watch of its current pins if it is followed and has any, and otherwise none.
-func (f *FetchPlanner) updatePinWatch(project claim.ProjectID) {
-	f.mutex.Lock()
-	previous, pins := f.pinWatches[project], f.getSettings(project).pins
-	isNeeded := len(pins) > 0 && f.options.GetMode(project) == catalog.ModeFollow && !f.isStopped
-	if isNeeded && previous != nil && slices.Equal(previous.pins, pins) {
-		f.mutex.Unlock()
-		return
-	}
-	if delete(f.pinWatches, project); isNeeded {
-		f.pinWatches[project] = f.startPinWatch(project, pins)
-	}
-	f.mutex.Unlock()
-	if previous != nil {
-		previous.stop()
+	switch {
+	case err != nil:
+		f.options.Logger.Error("cannot read the retention settings", "project", project, "error", err)
+	case f.options.GetMode(project) != catalog.ModeFollow:
+		if previous := state.watch.Swap(nil); previous != nil {
+			previous.cancel()
+		}
+	case state.watch.Load() == nil:
+		f.startPinWatch(state)
 	}
 }
 
-// restartPinWatch is updatePinWatch after evictions below the pins have ended.
-func (f *FetchPlanner) restartPinWatch(project claim.ProjectID) {
+func (f *FetchPlanner) startPinWatch(state *projectState) {
+	ctx, cancel := context.WithCancel(f.watchTasks.Context())
+	w := &pinWatch{
+		planner: f, fetchSources: *f.sources.Load(), project: state.id, state: state, cancel: cancel,
+		events:        f.bus.Subscribe(event.Filter{Project: state.id, Types: []event.Type{event.Applied, event.RetentionChanged}}, maxWatchedCount),
+		walkRequested: workqueue.NewSignal(), claimsAdded: workqueue.NewSignal(), pending: map[tree.Root]*pendingVersion{},
+	}
+	w.requestFullWalk()
+	state.watch.Store(w)
+	context.AfterFunc(ctx, w.events.Close)
+	f.watchTasks.Go(func() { w.runWalks(ctx) })
+	f.watchTasks.Go(func() { w.followClaims(ctx) })
+}
+
+// RefetchPinned examines the pinned paths of a project again. Call it when pins have changed, or versions have become
+// listed without a new claim.
+func (f *FetchPlanner) RefetchPinned(project claim.ProjectID) {
 	if watch := f.getPinWatch(project); watch != nil {
 		watch.requestWalk()
 	}
-	f.updatePinWatch(project)
 }
 
-func (f *FetchPlanner) startPinWatch(project claim.ProjectID, pins []pin) *pinWatch {
-	w := &pinWatch{
-		planner: f, fetchSources: *f.sources.Load(), project: project, pins: pins, tasks: workqueue.NewGroup(),
-		events:        f.bus.Subscribe(event.Filter{Project: project, Types: []event.Type{event.Applied}}, maxWatchedCount),
-		walkRequested: workqueue.NewSignal(), claimsAdded: workqueue.NewSignal(), pending: map[tree.Root]completeness.Version{},
+// refetchHeld is RefetchPinned for all versions that a follower holds.
+func (f *FetchPlanner) refetchHeld(project claim.ProjectID) {
+	if watch := f.getPinWatch(project); watch != nil {
+		watch.requestFullWalk()
 	}
-	w.requestWalk()
-	w.tasks.Go(func() { w.runWalks(w.tasks.Context()) })
-	w.tasks.Go(func() { w.followClaims(w.tasks.Context()) })
-	return w
 }
 
-func (w *pinWatch) stop() {
-	w.tasks.Close()
-	w.events.Close()
+func (w *pinWatch) requestFullWalk() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.needsScan = true
+	w.requestWalkLocked()
 }
 
 func (w *pinWatch) requestWalk() {
@@ -134,35 +143,44 @@ func (w *pinWatch) requestWalkLocked() {
 	w.walkRequested.Notify()
 }
 
-// collectClaimsLocked moves the events to w.claims. A reader of the state does so too, so that it overlooks none.
-func (w *pinWatch) collectClaimsLocked() {
-	events, hasOverflowed := w.events.TakeEvents()
-	if hasOverflowed || len(w.claims)+len(events) > maxWatchedCount {
+// collectChangesLocked moves the events to w.changes. A reader of the state does so too, so that it overlooks none.
+func (w *pinWatch) collectChangesLocked() {
+	switch events, hasOverflowed := w.events.TakeEvents(); {
+	case len(w.state.settings.Load().pins) == 0 && !w.state.mayHaveHolds.Load():
+	case hasOverflowed || len(w.changes)+len(events) > maxWatchedCount:
+		w.needsScan = w.needsScan || w.state.mayHaveHolds.Load()
 		w.requestWalkLocked()
-		return
-	}
-	for _, applied := range events {
-		w.claims = append(w.claims, applied.Claim)
+	case len(events) > 0:
+		w.changes = append(w.changes, events...)
 		w.claimsAdded.Notify()
 	}
 }
 
 func (w *pinWatch) isAwaitingContent() bool {
 	w.mutex.Lock()
-	w.collectClaimsLocked()
-	isBusy := len(w.claims) > 0 || w.walkCount > 0 || w.hasOverflowed
+	w.collectChangesLocked()
+	isBusy := len(w.changes) > 0 || w.walkCount > 0 || w.hasOverflowed
 	w.mutex.Unlock()
 	if isBusy {
 		return true
 	}
-	for range w.scanIncomplete {
-		return true
+	for version := range w.scanIncomplete {
+		if !w.isUnavailable(version) || w.planner.hasCurrentMissingVersion(w.project, version.Root) {
+			return true
+		}
 	}
 	return false
 }
 
+func (w *pinWatch) isUnavailable(version *pendingVersion) bool {
+	if w.downloads.GetDownloadState(w.project, version.Root) == fetch.DownloadUnavailable {
+		version.wasUnavailable.Store(true)
+	}
+	return version.wasUnavailable.Load()
+}
+
 // scanIncomplete yields the pending versions that are still pinned and not complete, and forgets the others that it passes.
-func (w *pinWatch) scanIncomplete(yield func(completeness.Version) bool) {
+func (w *pinWatch) scanIncomplete(yield func(*pendingVersion) bool) {
 	w.mutex.Lock()
 	versions := slices.Collect(maps.Values(w.pending))
 	w.mutex.Unlock()
@@ -187,8 +205,8 @@ func (w *pinWatch) scanIncomplete(yield func(completeness.Version) bool) {
 
 func (w *pinWatch) fetchVersion(ctx context.Context, version completeness.Version) error {
 	w.mutex.Lock()
-	if len(w.pending) < maxWatchedCount {
-		w.pending[version.Root] = version
+	if len(w.pending) < maxWatchedCount || w.pending[version.Root] != nil {
+		w.pending[version.Root] = &pendingVersion{Version: version}
 	} else {
 		w.hasOverflowed = true
 	}
@@ -198,7 +216,7 @@ func (w *pinWatch) fetchVersion(ctx context.Context, version completeness.Versio
 }
 
 func (w *pinWatch) runWalks(ctx context.Context) {
-	for {
+	for needsScan := false; ; {
 		select {
 		case <-w.walkRequested:
 		case <-ctx.Done():
@@ -206,37 +224,18 @@ func (w *pinWatch) runWalks(ctx context.Context) {
 		}
 		w.mutex.Lock()
 		servedCount := w.walkCount
-		w.hasOverflowed = false
+		needsScan, w.needsScan, w.hasOverflowed = needsScan || w.needsScan, false, false
 		w.mutex.Unlock()
-		if err := w.walkPinnedPaths(ctx); err != nil {
+		if err := w.walkHeldVersions(ctx, needsScan); err != nil {
 			// A project that is catching up cannot be walked yet.
 			w.walkRequested.Notify()
 			_ = timing.Sleep(ctx, pinRetryInterval)
 			continue
 		}
 		w.mutex.Lock()
-		w.walkCount -= servedCount
+		w.walkCount, needsScan = w.walkCount-servedCount, false
 		w.mutex.Unlock()
 	}
-}
-
-func (w *pinWatch) walkPinnedPaths(ctx context.Context) error {
-	paths, err := w.planner.resolvePins(w.project, w.pins)
-	for ; len(paths) > 0 && err == nil; paths = paths[1:] {
-		err = walkFiles(ctx, w.files, w.project, paths[0], func(entry namespace.Entry) error {
-			if entry.IsComplete {
-				return nil
-			}
-			if isEvicted, err := w.planner.IsEvicted(w.project, entry.Claim, entry.Content.Root); isEvicted || err != nil {
-				return err
-			}
-			return w.fetchVersion(ctx, completeness.Version{Root: entry.Content.Root, Permanode: entry.Permanode, Claim: entry.Claim, Author: entry.Author})
-		})
-		if errors.Is(err, errcode.NotFound) {
-			err = nil
-		}
-	}
-	return err
 }
 
 func (w *pinWatch) followClaims(ctx context.Context) {
@@ -252,13 +251,13 @@ func (w *pinWatch) followClaims(ctx context.Context) {
 			return
 		}
 		w.mutex.Lock()
-		w.collectClaimsLocked()
-		claims := slices.Clone(w.claims)
+		w.collectChangesLocked()
+		changes := slices.Clone(w.changes)
 		w.mutex.Unlock()
-		err := w.examineClaims(ctx, claims)
-		w.needsCheck = w.needsCheck || len(claims) > 0
+		err := w.examineChanges(ctx, changes)
+		w.needsCheck = w.needsCheck || len(changes) > 0
 		w.mutex.Lock()
-		if w.claims = slices.Delete(w.claims, 0, len(claims)); err != nil {
+		if w.changes = slices.Delete(w.changes, 0, len(changes)); err != nil {
 			w.requestWalkLocked()
 		}
 		if retry == nil && (len(w.pending) > 0 || w.hasOverflowed) {
@@ -274,7 +273,8 @@ func (w *pinWatch) retryDownloads(ctx context.Context) {
 	pendingCount := time.Duration(len(w.pending))
 	w.mutex.Unlock()
 	epoch := w.downloads.GetSourceEpoch(w.project)
-	isRequestDue := epoch != w.sourceEpoch || time.Since(w.requestTime) >= pendingCount*requestDelayPerTree
+	hasNewSource := epoch != w.sourceEpoch
+	isRequestDue := hasNewSource || time.Since(w.requestTime) >= pendingCount*requestDelayPerTree
 	if !isRequestDue && (!w.needsCheck || time.Since(w.checkTime) < pendingCount*checkDelayPerTree) {
 		return
 	}
@@ -282,7 +282,7 @@ func (w *pinWatch) retryDownloads(ctx context.Context) {
 	if w.needsCheck, w.checkTime = false, time.Now(); isRequestDue {
 		w.sourceEpoch, w.requestTime = epoch, time.Now()
 		for _, version := range incomplete {
-			if w.downloads.FetchInBackground(ctx, w.project, version) != nil {
+			if version.wasUnavailable.Store(!hasNewSource && w.isUnavailable(version)); w.downloads.FetchInBackground(ctx, w.project, version.Version) != nil {
 				return
 			}
 		}
@@ -290,62 +290,7 @@ func (w *pinWatch) retryDownloads(ctx context.Context) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.hasOverflowed && w.walkCount == 0 && len(incomplete) < maxWatchedCount/2 {
+		w.needsScan = true
 		w.requestWalkLocked()
 	}
-}
-
-func (w *pinWatch) examineClaims(ctx context.Context, refs []blob.Ref) error {
-	if len(refs) == 0 {
-		return nil
-	}
-	c, err := w.planner.newClassifier(w.project)
-	for ; len(refs) > 0 && err == nil; refs = refs[1:] {
-		err = w.examineClaim(ctx, c, refs[0])
-	}
-	return err
-}
-
-// examineClaim fetches the pinned versions of a claim, and requests a walk if it may have made other files pinned or current.
-func (w *pinWatch) examineClaim(ctx context.Context, c *classifier, ref blob.Ref) error {
-	source, err := w.planner.readClaim(ref)
-	if err != nil {
-		return err
-	}
-	hasContent := map[blob.Ref]bool{}
-	err = visitReferences(source, func(item fileVersion) error {
-		hasContent[item.Permanode] = true
-		if result, err := c.classifyVersion(item.Version, item.isMove); !c.isFetched(result) || err != nil {
-			return err
-		}
-		if isComplete, err := w.planner.tracker.IsComplete(w.project, item.Root); isComplete || err != nil {
-			return err
-		}
-		return w.fetchVersion(ctx, item.Version)
-	})
-	for _, operation := range source.Operations {
-		if operation.Key != claim.KeyLocation || hasContent[operation.Permanode] || err != nil {
-			continue
-		}
-		err = w.examineDirectory(c, source, operation.Permanode)
-	}
-	return err
-}
-
-// examineDirectory requests a walk if a claim has put a directory that had children before at, below or above a pinned path.
-func (w *pinWatch) examineDirectory(c *classifier, source *claim.Claim, directory blob.Ref) error {
-	path, _, err := w.planner.options.Fold.GetPath(w.project, directory)
-	isRelated := slices.ContainsFunc(c.pinnedPaths, func(pinned string) bool { return slashpath.Contains(pinned, path) || slashpath.Contains(path, pinned) })
-	if !isRelated || err != nil {
-		return err
-	}
-	// The children of a new directory are in its own claim or in later ones, unless claims arrive out of order.
-	return w.planner.options.Fold.Read(w.project, func(view *fold.View) error {
-		for group := range view.ScanChildren([]blob.Ref{directory}, fold.Listed, "") {
-			if _, isOwn := view.GetOperation(group[0].Permanode, claim.KeyLocation, source.Ref); !isOwn {
-				w.requestWalk()
-				break
-			}
-		}
-		return nil
-	})
 }

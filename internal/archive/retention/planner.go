@@ -10,6 +10,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -43,15 +45,16 @@ type Downloads interface {
 // before replication, which asks it for the state of each project. It is safe for concurrent use.
 type FetchPlanner struct {
 	*Policy
-	tracker *completeness.Tracker
-	bus     *event.Bus
+	tracker    *completeness.Tracker
+	bus        *event.Bus
+	watchTasks *workqueue.Group
 	// sources is nil until SetSources.
 	sources atomic.Pointer[fetchSources]
+	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
+	decisionMutex sync.Mutex
 
-	mutex      sync.Mutex
-	pinWatches map[claim.ProjectID]*pinWatch
-	searches   map[claim.ProjectID]awaitedSearch
-	isStopped  bool
+	mutex    sync.Mutex
+	searches map[claim.ProjectID]awaitedSearch
 }
 
 type fetchSources struct {
@@ -70,7 +73,7 @@ type awaitedSearch struct {
 
 // NewFetchPlanner returns the planner to pass to replication and to Start.
 func NewFetchPlanner(policy *Policy, tracker *completeness.Tracker, bus *event.Bus) *FetchPlanner {
-	return &FetchPlanner{Policy: policy, tracker: tracker, bus: bus, pinWatches: map[claim.ProjectID]*pinWatch{}, searches: map[claim.ProjectID]awaitedSearch{}}
+	return &FetchPlanner{Policy: policy, tracker: tracker, bus: bus, watchTasks: workqueue.NewGroup(), searches: map[claim.ProjectID]awaitedSearch{}}
 }
 
 func (f *FetchPlanner) getDownloadState(project claim.ProjectID, root tree.Root) fetch.DownloadState {
@@ -83,13 +86,16 @@ func (f *FetchPlanner) getDownloadState(project claim.ProjectID, root tree.Root)
 // IsAwaitingContent reports whether the device lacks content that it fetches by itself. A superseded or deleted
 // version that no reachable device has does not count.
 func (f *FetchPlanner) IsAwaitingContent(project claim.ProjectID) bool {
-	if !f.isKept(project) {
+	if f.isResubscribed(project) || f.tracker.IsReindexDue(project) {
+		return true
+	}
+	if f.options.GetMode(project) == catalog.ModeFollow {
 		if watch := f.getPinWatch(project); watch != nil {
 			return watch.isAwaitingContent()
 		}
-		return len(f.getSettings(project).pins) > 0
+		return f.sources.Load() != nil && f.tracker.CountMissing(project) > 0 // The watch is about to start.
 	}
-	if f.tracker.CountMissing(project) == 0 {
+	if !f.isKept(project) || f.tracker.CountMissing(project) == 0 {
 		return false
 	}
 	isAwaiting, err := f.searchAwaitedVersion(project)
@@ -143,22 +149,37 @@ func (f *FetchPlanner) ScanAwaited(project claim.ProjectID, visit func(completen
 		return f.tracker.ScanMissing(project, blob.Ref{}, visit)
 	}
 	if watch := f.getPinWatch(project); watch != nil {
-		watch.scanIncomplete(visit)
+		watch.scanIncomplete(func(version *pendingVersion) bool { return visit(version.Version) })
 	}
 	return nil
 }
 
 // isTreeFetched reports whether the device fetches root by itself, for any version.
-func (f *FetchPlanner) isTreeFetched(c *classifier, root tree.Root) (isFetched bool) {
-	err := f.tracker.ScanMissingVersions(c.state.id, root.Ref, func(version completeness.Version, isMove bool) bool {
+func (f *FetchPlanner) isTreeFetched(c *classifier, root tree.Root) bool {
+	return f.testMissingVersions(c.state.id, root, func(version completeness.Version, isMove bool) (bool, error) {
+		result, err := c.classifyVersion(version, isMove)
+		return c.isFetched(root, result), err
+	})
+}
+
+// hasCurrentMissingVersion reports whether root is the tree of a missing version that is listed.
+func (f *FetchPlanner) hasCurrentMissingVersion(project claim.ProjectID, root tree.Root) bool {
+	return f.testMissingVersions(project, root, func(version completeness.Version, _ bool) (bool, error) {
+		return f.options.Fold.IsCurrent(project, version.Permanode, root)
+	})
+}
+
+// testMissingVersions reports whether test accepts a missing version of root, or an error occurs.
+func (f *FetchPlanner) testMissingVersions(project claim.ProjectID, root tree.Root, test func(version completeness.Version, isMove bool) (bool, error)) (isFound bool) {
+	err := f.tracker.ScanMissingVersions(project, root.Ref, func(version completeness.Version, isMove bool) bool {
 		if version.Root.Ref != root.Ref {
 			return false
 		}
-		result, err := c.classifyVersion(version, isMove)
-		isFetched = c.isFetched(result) || err != nil
-		return !isFetched
+		isAccepted, err := test(version, isMove)
+		isFound = isAccepted || err != nil
+		return !isFound
 	})
-	return isFetched || err != nil
+	return isFound || err != nil
 }
 
 // IsEvicted reports whether the incomplete tree root is evicted as a version of the given claim.
@@ -189,14 +210,11 @@ func (f *FetchPlanner) IsFetchedInBackground(project claim.ProjectID, claimRef b
 		isEvicted, err := f.IsEvicted(project, claimRef, root)
 		return !isEvicted, err
 	}
-	if len(f.getSettings(project).pins) == 0 {
-		return false, nil
-	}
 	c, classifierErr := f.newClassifier(project)
 	missing, _, err := f.tracker.FindIncomplete(project, claimRef, root)
 	for err = cmp.Or(err, classifierErr); len(missing) > 0 && err == nil; missing = missing[1:] {
-		var reasons reason
-		if reasons, err = c.findPinReasons(missing[0], 0); reasons != 0 {
+		var result holding
+		if result, err = c.classifyVersion(missing[0], false); result.reasons&fetchingReasons != 0 {
 			return true, err
 		}
 	}

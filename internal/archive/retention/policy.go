@@ -39,6 +39,8 @@ type PolicyOptions struct {
 	GetMode func(claim.ProjectID) catalog.Mode
 	// IsHosted reports whether this device takes copies of a project for the pool. It may be nil.
 	IsHosted func(claim.ProjectID) bool
+	// IsHostOnly reports whether this device follows a project only as its host. It may be nil.
+	IsHostOnly func(claim.ProjectID) bool
 	// Now is the clock of this device. It may be nil.
 	Now func() time.Time
 	// Logger may be nil.
@@ -63,14 +65,18 @@ type Policy struct {
 type projectState struct {
 	id claim.ProjectID
 	// These rise before a row is committed, and save the lookups in the usual project without evictions.
-	mayHaveEvictions, mayHaveRootEvictions, mayHavePooled, mayHaveErasures atomic.Bool
-	settings                                                               atomic.Pointer[projectSettings]
+	mayHaveEvictions, mayHaveRootEvictions, mayHavePooled, mayHaveErasures, mayHaveHolds atomic.Bool
+	settings                                                                             atomic.Pointer[projectSettings]
+	// watch is nil unless the project is followed.
+	watch atomic.Pointer[pinWatch]
 }
 
 // projectSettings is immutable.
 type projectSettings struct {
 	isCaching, isDropped bool
-	pins                 []pin
+	// isHostedDrop is set from actionDropHosted until actionRetainProject.
+	isHostedDrop bool
+	pins         []pin
 }
 
 // NewPolicy returns the policy to pass to completeness.New.
@@ -78,6 +84,9 @@ func NewPolicy(options PolicyOptions) *Policy {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsHosted == nil {
 		options.IsHosted = func(claim.ProjectID) bool { return false }
+	}
+	if options.IsHostOnly == nil {
+		options.IsHostOnly = options.IsHosted
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -95,8 +104,9 @@ func (p *Policy) loadProject(id claim.ProjectID) (*projectState, error) {
 	hasRootEvictions, rootsErr := indexrow.Exists(p.index, encodePrefix(tableEvictedRoots, id))
 	hasPooled, pooledErr := indexrow.Exists(p.index, encodePrefix(tablePooled, id))
 	hasErasures, erasuresErr := indexrow.Exists(p.index, encodePrefix(tableErasures, id))
+	hasHolds, holdsErr := indexrow.Exists(p.index, encodePrefix(tableHolds, id))
 	settings, err := p.readSettings(id)
-	if err := errors.Join(err, evictedErr, rootsErr, pooledErr, erasuresErr); err != nil {
+	if err := errors.Join(err, evictedErr, rootsErr, pooledErr, erasuresErr, holdsErr); err != nil {
 		return nil, err
 	}
 	state := &projectState{id: id}
@@ -104,6 +114,7 @@ func (p *Policy) loadProject(id claim.ProjectID) (*projectState, error) {
 	state.mayHaveRootEvictions.Store(hasRootEvictions)
 	state.mayHavePooled.Store(hasPooled)
 	state.mayHaveErasures.Store(hasErasures)
+	state.mayHaveHolds.Store(hasHolds)
 	state.settings.Store(settings)
 	p.projects[id] = state
 	return state, nil
@@ -112,8 +123,9 @@ func (p *Policy) loadProject(id claim.ProjectID) (*projectState, error) {
 func (p *Policy) readSettings(id claim.ProjectID) (*projectSettings, error) {
 	_, isCaching, cachingErr := indexrow.Read(p.index, encodeSettingKey(id, settingCaching))
 	_, isDropped, droppedErr := indexrow.Read(p.index, encodePrefix(tableDropped, id))
-	settings := &projectSettings{isCaching: isCaching, isDropped: isDropped}
-	return settings, errors.Join(cachingErr, droppedErr, indexrow.Scan(p.index, encodeSettingKey(id, settingPin), func(_, value []byte) bool {
+	_, isHostedDrop, hostedErr := indexrow.Read(p.index, encodeSettingKey(id, settingHostedDrop))
+	settings := &projectSettings{isCaching: isCaching, isDropped: isDropped, isHostedDrop: isHostedDrop}
+	return settings, errors.Join(cachingErr, droppedErr, hostedErr, indexrow.Scan(p.index, encodeSettingKey(id, settingPin), func(_, value []byte) bool {
 		settings.pins = append(settings.pins, readPin(codec.NewDecoder(value)))
 		return true
 	}))

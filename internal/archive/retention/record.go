@@ -48,6 +48,14 @@ const (
 	// actionHoldPooled holds trees for the pool, and actionReleasePooled undoes that.
 	actionHoldPooled
 	actionReleasePooled
+	// actionUnpinVersions undoes actionPinVersions.
+	actionUnpinVersions
+	// actionEvictUnpinned is actionEvict for files outside the user's pins. It ends when such a file comes to be below one.
+	actionEvictUnpinned
+	// actionDropHosted follows the eviction of a project that a host has dropped. It ends the pins, and marks the project for actionRetainProject.
+	actionDropHosted
+
+	lastAction = actionDropHosted
 )
 
 const (
@@ -122,7 +130,7 @@ func (r record) encode() []byte {
 func decodeRecord(data []byte) (record, error) {
 	decoder := codec.NewDecoder(data)
 	magic := string(decoder.ReadFixed(len(recordMagic)))
-	decoded := record{action: action(decoder.ReadBounded(int64(actionReleasePooled))), project: claim.ProjectID(decoder.ReadRef())}
+	decoded := record{action: action(decoder.ReadBounded(int64(lastAction))), project: claim.ProjectID(decoder.ReadRef())}
 	if magic != decoded.action.getMagic() {
 		decoder.Fail("unknown decision record header")
 	}

@@ -49,8 +49,6 @@ type Service struct {
 	tasks       *workqueue.Group
 	// evictionLock serializes evictions, drops and the ends of drops.
 	evictionLock *semaphore.Weighted
-	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
-	decisionMutex sync.Mutex
 	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
 	poolMutex sync.Mutex
 	// erasureHandler is nil until SetErasureHandler.
@@ -73,7 +71,7 @@ func Start(options Options) *Service {
 // Close stops the background work.
 func (s *Service) Close() {
 	s.tasks.Close()
-	s.stopFetching()
+	s.watchTasks.Close()
 }
 
 func (s *Service) getMode(project claim.ProjectID) catalog.Mode {

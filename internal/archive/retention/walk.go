@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -171,11 +172,11 @@ func appendVersions(versions []fileVersion, view *fold.View, permanode blob.Ref,
 
 // MayLackHeldContent reports whether a version that the device fetches by itself may be incomplete.
 func (s *Service) MayLackHeldContent(project claim.ProjectID) bool {
-	return s.tracker.CountMissing(project) > 0 && (s.isKept(project) || len(s.getSettings(project).pins) > 0)
+	return s.tracker.CountMissing(project) > 0 && s.getMode(project) != catalog.ModeNone
 }
 
 // ScanVersions visits the versions of a project that are not empty, evicted or purged, or with isFetchedOnly those that
-// the device fetches by itself.
+// the device fetches by itself. The versions that it holds for the pool count as neither evicted nor unfetched.
 func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isFetchedOnly bool, visit func(*claim.Claim, claim.Reference) error) error {
 	c, err := s.newClassifier(project)
 	if err != nil {
@@ -184,7 +185,8 @@ func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isF
 	_, err = s.tracker.ScanClaims(ctx, project, func(source *claim.Claim) error {
 		for _, reference := range source.ListReferences() {
 			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
-			if err == nil && !reference.Root.IsEmpty() && !result.isEvicted && (!isFetchedOnly || c.isFetched(result)) {
+			isPooled, pooledErr := s.IsPooled(project, reference.Root)
+			if err = errors.Join(err, pooledErr); err == nil && !reference.Root.IsEmpty() && (isPooled || (!result.isEvicted && (!isFetchedOnly || c.isFetched(reference.Root, result)))) {
 				var isPurged bool
 				if isPurged, err = s.Policy.options.Fold.IsPurged(project, reference.Permanode, source.Ref); !isPurged && err == nil {
 					err = visit(source, reference)

@@ -19,6 +19,9 @@ type Policy interface {
 	IsErasedReference(reader pebble.Reader, project claim.ProjectID, claimRef blob.Ref, reference claim.Reference) (bool, error)
 	// IndexClaim is called for each claim of IndexClaims.
 	IndexClaim(update Update, source *claim.Claim) error
+	// IndexMissing is called for each version that a reindex records as missing. isLost is set if it was complete
+	// or erased before, and is no move.
+	IndexMissing(update Update, project claim.ProjectID, version Version, isLost bool) error
 	// IndexDecision applies a decision record. It reports each change of IsDeferred to update.
 	IndexDecision(update Update, record store.Record) error
 	// BeginRead is called when a reader is opened, and its result whenever that is closed.
@@ -34,9 +37,10 @@ func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Refer
 func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
-func (noPolicy) IndexClaim(Update, *claim.Claim) error       { return nil }
-func (noPolicy) IndexDecision(Update, store.Record) error    { return nil }
-func (noPolicy) BeginRead(claim.ProjectID, tree.Root) func() { return func() {} }
+func (noPolicy) IndexClaim(Update, *claim.Claim) error                     { return nil }
+func (noPolicy) IndexMissing(Update, claim.ProjectID, Version, bool) error { return nil }
+func (noPolicy) IndexDecision(Update, store.Record) error                  { return nil }
+func (noPolicy) BeginRead(claim.ProjectID, tree.Root) func()               { return func() {} }
 
 // Update is the transaction in which a decision record takes effect.
 type Update struct {

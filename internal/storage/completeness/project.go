@@ -83,6 +83,12 @@ func (t *Tracker) IsReindexed(project claim.ProjectID) bool {
 	return err == nil && state.isReindexed(t.store.RemovalEpoch())
 }
 
+// IsReindexDue reports whether versions of a project may be incomplete without being recorded as missing yet.
+func (t *Tracker) IsReindexDue(project claim.ProjectID) bool {
+	state, err := t.loadProject(project)
+	return err != nil || (state.reindex.Load() != nil && !state.isReindexed(t.store.RemovalEpoch()))
+}
+
 // GetMissingRevision returns a number that rises whenever the missing trees of a project have changed.
 func (t *Tracker) GetMissingRevision(project claim.ProjectID) (uint64, error) {
 	state, err := t.loadProject(project)

@@ -195,6 +195,9 @@ func (t *Tracker) recordIncompleteAgain(tx *transaction, project *projectState, 
 		if isChanged = true; !row.isDeferred {
 			t.Observer().QueueTree(row.Root)
 			added = append(added, projectTree{project, row.Version})
+			if err := t.policy.IndexMissing(Update{t, tx}, project.id, row.Version, !hasRow && !row.isMove); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if !isChanged {

@@ -97,30 +97,3 @@ func SelectVictims(copies []Copy, giver HostKey, minHeldCount int, byteCount int
 	}
 	return victims, freedBytes
 }
-
-// Demand adds up the copies that hosts are about to take.
-type Demand struct {
-	byteCount int64
-	// leastCopyCount is the least number of copies among the trees, if byteCount is positive.
-	leastCopyCount int
-}
-
-// AddTree counts a tree, unless it has no takers or a host has declined it.
-func (d *Demand) AddTree(size int64, a Assessment) {
-	if len(a.Takers) == 0 || a.DeclinedCount > 0 {
-		return
-	}
-	if d.byteCount == 0 || a.CountCopies() < d.leastCopyCount {
-		d.leastCopyCount = a.CountCopies()
-	}
-	d.byteCount += size * int64(len(a.Takers))
-}
-
-// Admits reports whether a host may make the copy that follows rank others, while all hosts together have roomBytes. If the
-// demand may not fit, every tree gets its first copy before any gets a second, and its second before any gets a third.
-func (d *Demand) Admits(rank int, roomBytes int64) bool {
-	return !d.IsScarce(roomBytes) || rank <= d.leastCopyCount
-}
-
-// IsScarce reports whether the demand may not fit in roomBytes.
-func (d *Demand) IsScarce(roomBytes int64) bool { return d.byteCount > roomBytes/2 }

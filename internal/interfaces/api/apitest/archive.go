@@ -32,3 +32,10 @@ func (s *Server) ImportFiles(remotePath string, namesAndContents ...string) {
 	_, err := s.ImportTree(s.t.Context(), remotePath, CreateArchive(s.t, namesAndContents...), client.ImportOptions{})
 	testutil.RequireNoError(s.t, err)
 }
+
+// ImportBundle is ImportFiles for a whole bundle. It converts a directory at remotePath.
+func (s *Server) ImportBundle(remotePath string, namesAndContents ...string) {
+	s.t.Helper()
+	_, err := s.ImportTree(s.t.Context(), remotePath, CreateArchive(s.t, namesAndContents...), client.ImportOptions{IsBundle: true})
+	testutil.RequireNoError(s.t, err)
+}

@@ -1,0 +1,189 @@
+package retention_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func (d *device) getProjectID() claim.ProjectID {
+	return claim.ComputeProjectID(d.Node.Catalog().MeshID(), apitest.Project)
+}
+
+func (d *device) deletePath(path string) {
+	d.t.Helper()
+	_, err := d.Delete(d.t.Context(), path, client.DeleteOptions{Recursive: true})
+	testutil.RequireNoError(d.t, err)
+}
+
+// requireHeld waits until the device is synced, frees its cache, and requires that paths are complete.
+func (d *device) requireHeld(paths ...string) {
+	d.t.Helper()
+	d.SyncProjects()
+	d.reclaimCache()
+	for _, path := range paths {
+		d.expectAvailability(map[string]apitype.Availability{path: ""})
+	}
+}
+
+func generateClip(seed byte) string { return apitest.GenerateContent(seed, 100_000) }
+
+func TestPinFetchesAVersionThatAnotherClaimLists(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"MovedInDuringAnEdit": false, "ListedByADelete": true} {
+		t.Run(name, func(t *testing.T) {
+			devices := startMesh(t, 2, 1, 1, nil)
+			editor, mover, follower := devices[0], devices[1], devices[2]
+			editor.WriteFile("film/edit/notes", "")
+			editor.WriteFile("film/inbox/cut", generateClip(1))
+			syncAll(devices)
+			follower.pin("film/edit")
+			editor.Stop()
+			follower.Stop()
+			mover.move("film/inbox/cut", "film/edit/cut")
+			mover.Stop()
+			editor.restart()
+			follower.restart()
+			edited := editor.Node.PutFile(editor.getProjectID(), "inbox/cut", []byte(generateClip(2)))
+			follower.SyncProjects()
+			mover.restart()
+			syncAll(devices)
+			if isDeleted {
+				// This delete has not seen the move.
+				operation := claim.Operation{Permanode: edited.Permanode, Key: claim.KeyContent, Supersedes: []blob.Ref{edited.Claim}}
+				_, err := editor.Node.Replica().CommitLocal(t.Context(), claim.Body{Project: editor.getProjectID(), Timestamp: edited.Timestamp + 1, Operations: []claim.Operation{operation}})
+				testutil.RequireNoError(t, err)
+				syncAll(devices)
+			}
+			follower.requireHeld("film/edit/cut")
+		})
+	}
+}
+
+func TestPinOfAConflictCopyHoldsBothSides(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	base := keeper.WriteFile("film/cut", generateClip(1)).Claim
+	copyPath := "film/cut.conflict-" + keeper.WriteFile("film/cut", generateClip(2)).Ref[:12]
+	_, err := keeper.PutFile(t.Context(), "film/cut", strings.NewReader(generateClip(3)), client.PutOptions{Base: base})
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	follower.pin(copyPath)
+	follower.requireHeld(copyPath, "film/cut")
+	testutil.RequireNoError(t, follower.unpin(copyPath))
+	keeper.expectCopies(copyPath, 1)
+}
+
+func TestPinThatReturnsToItsPathHoldsAndFollowsTheNewEntry(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	keeper.WriteFile("film/dailies/monday", generateClip(1))
+	syncAll(devices)
+	follower.pin("film/dailies")
+	keeper.move("film/dailies", "film/old")
+	keeper.WriteFile("film/dailies/tuesday", generateClip(2))
+	follower.requireHeld("film/old/monday")
+	keeper.deletePath("film/old")
+	follower.requireHeld("film/dailies/tuesday")
+	keeper.move("film/dailies", "film/final")
+	follower.requireHeld("film/final/tuesday")
+}
+
+func TestPinInsideAConvertedDirectoryHoldsTheBundle(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	keeper.Node.PutFile(keeper.getProjectID(), "cut.fcpbundle/media/clip", []byte(generateClip(1)))
+	syncAll(devices)
+	follower.pin("film/cut.fcpbundle/media")
+	follower.SyncProjects()
+	keeper.ImportBundle("film/cut.fcpbundle", "media/clip", generateClip(1), "timeline", generateClip(2))
+	follower.requireHeld("film/cut.fcpbundle/media/clip", "film/cut.fcpbundle/timeline")
+}
+
+func TestMoveIntoAPinnedDirectoryEndsAnEviction(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	for index, path := range []string{"film/raw/clip", "film/raw/card/clip", "film/selects/evicted"} {
+		keeper.WriteFile(path, generateClip(byte(index)))
+	}
+	syncAll(devices)
+	follower.fetch("film")
+	testutil.RequireNoError(t, follower.evict("film/raw"))
+	follower.pin("film/selects")
+	testutil.RequireNoError(t, follower.evict("film/selects/evicted"))
+	keeper.move("film/selects/evicted", "film/selects/renamed")
+	keeper.move("film/raw/clip", "film/selects/clip")
+	keeper.move("film/raw/card", "film/selects/card")
+	follower.requireHeld("film/selects/clip", "film/selects/card/clip")
+	follower.expectAvailability(map[string]apitype.Availability{"film/selects/renamed": apitype.AvailabilityEvicted})
+}
+
+func TestFollowerReportsAndFetchesItsDamagedCopies(t *testing.T) {
+	for name, restarts := range map[string]bool{"Running": false, "Restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			devices := startMesh(t, 1, 1, 1, nil)
+			keeper, follower := devices[0], devices[1]
+			contents := map[string]string{"film/pinned": generateClip(1), "film/fetched": generateClip(2), "film/written": generateClip(3), "film/small": generateClip(4)[:500]}
+			for path, author := range map[string]*device{"film/pinned": keeper, "film/fetched": keeper, "film/written": follower, "film/small": follower} {
+				author.WriteFile(path, contents[path])
+			}
+			syncAll(devices)
+			follower.pin("film/pinned")
+			follower.fetch("film/fetched")
+			syncAll(devices)
+			keeper.Stop()
+			follower.restart()
+			for _, content := range contents {
+				follower.Node.FlipStoredBit([]byte(content[:64]), 0)
+			}
+			for range 2 {
+				report, err := follower.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, len(contents), len(report.Files))
+				testutil.RequireEqual(t, true, follower.Node.Retention().IsAwaitingContent(follower.getProjectID()))
+				if restarts {
+					follower.restart()
+				}
+			}
+			keeper.restart()
+			follower.requireHeld(slices.Collect(maps.Keys(contents))...)
+		})
+	}
+}
+
+func TestFollowerDoesNotFetchWhatItWroteBeforeADrop(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	follower := devices[1]
+	follower.WriteFile("film/clip", generateClip(1))
+	syncAll(devices)
+	_, err := follower.DropProject(t.Context(), "film")
+	testutil.RequireNoError(t, err)
+	follower.subscribe(apitype.ModeFollow)
+	follower.SyncProjects()
+	follower.restart()
+	follower.SyncProjects()
+	follower.expectAvailability(map[string]apitype.Availability{"film/clip": apitype.AvailabilityElsewhere})
+}
+
+func TestFetchHoldsAFileOfAFormerKeeper(t *testing.T) {
+	devices := startMesh(t, 2, 0, 1, nil)
+	former := devices[1]
+	devices[0].WriteFile("film/fetched", generateClip(1))
+	devices[0].WriteFile("film/unpinned", generateClip(2))
+	syncAll(devices)
+	former.subscribe(apitype.ModeFollow)
+	testutil.RequireNoError(t, former.Node.Retention().RecordSubscriptions(t.Context()))
+	former.fetch("film")
+	testutil.RequireNoError(t, former.unpin("film/unpinned"))
+	former.requireHeld("film/unpinned")
+	former.Node.Retention().MakeRoom(t.Context(), 1<<60)
+	former.expectAvailability(map[string]apitype.Availability{"film/fetched": "", "film/unpinned": apitype.AvailabilityElsewhere})
+}
