@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
@@ -29,11 +30,21 @@ func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesReq
 		return report, errcode.Invalid.Errorf("field minimum is %d, which is negative", request.Minimum)
 	}
 	options, versions := copies.CountOptions{Minimum: request.Minimum, NeedsVerification: request.Verify}, make([]copies.SavedVersion, len(request.Versions))
+	sources := map[blob.Ref]*claim.Claim{}
 	for index, version := range request.Versions {
 		claimRef, claimErr := blob.ParseRef(version.Claim)
 		ref, err := blob.ParseRef(version.Ref)
 		if err := cmp.Or(claimErr, err); err != nil {
 			return report, errcode.Invalid.Errorf("element %d of field versions: %w", index, err)
+		}
+		if _, isRead := sources[claimRef]; !isRead {
+			sources[claimRef] = s.readBundleClaim(claimRef)
+		}
+		// A member has the copies of the version of its bundle.
+		if source := sources[claimRef]; source != nil {
+			if owner, _ := s.bundles.FindMemberByRef(source, ref); owner.IsBundle() {
+				ref = owner.Root.Ref
+			}
 		}
 		versions[index] = copies.SavedVersion{Path: version.Path, Claim: claimRef, Ref: ref}
 	}
@@ -49,6 +60,19 @@ func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesReq
 		return report, err
 	}
 	return s.peer.Copies().CountVersionCopies(call.ctx, project.ID, versions, options)
+}
+
+// readBundleClaim returns the claim if it saves one tree, as that of a change of a member does, or else nil.
+func (s *Server) readBundleClaim(ref blob.Ref) *claim.Claim {
+	source, err := s.peer.Replica().ReadClaim(ref)
+	if err != nil {
+		return nil // The count reports it.
+	}
+	references := source.ListReferences()
+	if slices.ContainsFunc(references, func(reference claim.Reference) bool { return reference.Root != references[0].Root }) {
+		return nil
+	}
+	return source
 }
 
 func (s *Server) summarizeCopies(call *call) (apitype.CopiesSummary, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
 // maxParallelFetches bounds the incomplete files that one read of a tree waits for at a time.
@@ -37,6 +38,8 @@ type treeExport struct {
 	isPartial bool
 	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
 	failures map[string]error
+	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, by name.
+	sidecars map[string]namespace.Entry
 	// cache is nil unless the files do not fit on the disk together.
 	cache *cacheReader
 }
@@ -53,7 +56,12 @@ func (s *Server) getTree(call *call) error {
 	}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
 		export.root = root
-		return export.prepareFiles(call.ctx, s.newCacheReader(root.project.ID))
+		byteCount, err := export.prepareFiles(call.ctx, s.newCacheReader(root.project.ID))
+		if err != nil {
+			return 0, err
+		}
+		refusedBytes, err := export.refuseOutdatedSidecars(call.ctx)
+		return byteCount - refusedBytes, err
 	})
 	if err != nil {
 		return err
@@ -134,9 +142,12 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 	fetches.SetLimit(maxParallelFetches)
 	var failuresMutex sync.Mutex
 	var failedBytes int64
-	e.failures = map[string]error{}
+	e.failures, e.sidecars = map[string]error{}, map[string]namespace.Entry{}
 	isOversized := false
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
+		if _, hasSuffix := sqlitefile.CutSuffix(entry.Name); hasSuffix {
+			e.sidecars[name] = entry
+		}
 		if byteCount += entry.Content.GetSize(); entry.IsComplete {
 			return nil
 		}
@@ -163,6 +174,20 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 		e.cache = cache
 	}
 	return byteCount - failedBytes, err
+}
+
+// refuseOutdatedSidecars treats the sidecar files that would corrupt their databases as unreadable, and returns their total size.
+func (e *treeExport) refuseOutdatedSidecars(ctx context.Context) (byteCount int64, _ error) {
+	for name, entry := range e.sidecars {
+		err := e.bundles.CheckSidecar(ctx, e.root.project.ID, entry)
+		if err != nil && (!e.isPartial || !errors.Is(err, errcode.Conflict)) {
+			return 0, err
+		}
+		if err != nil && e.failures[name] == nil {
+			e.failures[name], byteCount = err, byteCount+entry.Content.GetSize()
+		}
+	}
+	return byteCount, nil
 }
 
 // walkDescendants visits the entries below the root. name is the path relative to the root.

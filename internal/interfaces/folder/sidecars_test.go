@@ -3,7 +3,11 @@
 package folder_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -81,4 +85,67 @@ func TestOrphanedLogKeepsADeletedDirectoryAndIsReported(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"logs/notes": "text", "logs/takes.db-wal": log})
 	b.RemovePath("logs")
 	a.waitForStatus(apitype.FolderSynced, "takes.db-wal")
+}
+
+// uploadLoggedDatabase stores a database with the labels "0" and "log" as two files, as the web page does.
+func (d *device) uploadLoggedDatabase(path string) {
+	database, log := sqlitetest.GenerateLoggedDatabase(d.T)
+	d.putFile(path, database)
+	d.putFile(path+"-wal", log)
+}
+
+func TestOlderVersionOfADatabaseDoesNotGetTheLogOfANewerOne(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"notes": "text"})
+	source := filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.Run(t, source, "PRAGMA journal_mode=WAL;"+sqlitetest.Schema+sqlitetest.Insert("first"))
+	a.uploadLoggedDatabase("takes.db")
+	a.putLocalFile("takes.db", source)
+	syncDevices(a, b)
+	testutil.RequireEqual(t, []string{"ok first"}, b.readDatabases("takes*.db"))
+}
+
+func TestDeleteThatLosesToANewerDatabaseKeepsItsLog(t *testing.T) {
+	database, _ := sqlitetest.GenerateLoggedDatabase(t)
+	a, b := startPair(t, linux, snapshot{"notes": "text", "takes.db": database})
+	a.stopSync()
+	a.RemovePath("takes.db")
+	a.uploadLoggedDatabase("takes.db")
+	a.startSync()
+	syncDevices(a, b)
+	testutil.RequireEqual(t, []string{"ok 0 log"}, a.readDatabases("takes*.db"))
+}
+
+func TestDatabaseIsNotPublishedWhileItIsBeingCopied(t *testing.T) {
+	for _, isPreallocated := range []bool{false, true} {
+		t.Run(fmt.Sprint("preallocated=", isPreallocated), func(t *testing.T) {
+			a, b := startPair(t, linux, snapshot{})
+			database, _ := sqlitetest.GenerateLoggedDatabase(t)
+			file, err := os.Create(a.GetPath("takes.db"))
+			a.requireNoError(err)
+			if isPreallocated {
+				a.requireNoError(file.Truncate(int64(len(database))))
+			}
+			_, err = file.WriteString(database[:4096])
+			a.requireNoError(err)
+			a.stopSync()
+			a.startSync()
+			a.waitForStatus(apitype.FolderSyncing, "open for writing")
+			_, err = file.WriteString(database[4096:])
+			a.requireNoError(errors.Join(err, file.Close()))
+			expectFiles(snapshot{"takes.db": database}, a, b)
+			testutil.RequireEqual(t, 1, b.countVersions("takes.db"))
+		})
+	}
+}
+
+func TestConcurrentLogsOfAnEncryptedDatabaseAreBothReceived(t *testing.T) {
+	database, log := sqlitetest.GenerateEncryptedDatabase(t)
+	a, b := startPair(t, linux, snapshot{"cast.db": database})
+	a.setConnected(false)
+	a.WriteFile("cast.db-wal", log+"A")
+	b.WriteFile("cast.db-wal", log+"B")
+	a.scanFolder()
+	b.scanFolder()
+	a.setConnected(true)
+	expectContents(slices.Sorted(slices.Values([]string{database, log + "A", log + "B"})), a, b)
 }

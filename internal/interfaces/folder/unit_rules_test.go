@@ -5,6 +5,8 @@ package folder_test
 import (
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -37,4 +39,27 @@ func TestMemberThatWasWrittenApartWhileIgnoredGivesAConflict(t *testing.T) {
 	a.WriteFile(library+"/Event/clip.mov", "other footage")
 	a.WriteFile(".pmeshignore", "\n")
 	expectLibraries([]snapshot{{"Event/timeline": "cut 1", "Event/clip.mov": "footage"}, {"Event/timeline": "cut 1", "Event/clip.mov": "other footage"}}, a, b)
+}
+
+func TestDeleteOfABundleWithIgnoredMembersIsHeld(t *testing.T) {
+	a, b := startIgnoringPair(t)
+	files := a.readFiles()
+	a.RemovePath(library)
+	a.waitForStatus(apitype.FolderBlocked, "Event/clip.mov")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
+	expectFiles(files, a, b)
+	testutil.RequireEqual(t, "footage", b.readMember(library+"/Event/clip.mov"))
+
+	a.RemovePath(library)
+	a.waitForStatus(apitype.FolderBlocked, "Event/clip.mov")
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionDelete))
+	expectFiles(snapshot{".pmeshignore": files[".pmeshignore"]}, a, b)
+}
+
+func TestEndOfARuleDeletesNoMemberOfABundleThatWasCopied(t *testing.T) {
+	a, b := startIgnoringPair(t)
+	a.stopSync()
+	runShell(t, a.Root, "cp -a "+library+" copy; rm -r "+library+"; mv copy "+library+"; echo > .pmeshignore")
+	a.startSync()
+	expectLibraries([]snapshot{{"Event/timeline": "cut 1", "Event/clip.mov": "footage"}}, a, b)
 }

@@ -25,6 +25,10 @@ func ExtractBundle(ctx context.Context, input io.Reader, destination string, opt
 	if err != nil {
 		return err
 	}
+	// The caller has refused a symlink that is not to be followed.
+	if target, err := filepath.EvalSymlinks(destination); err == nil {
+		destination = target
+	}
 	options.ReportFailure = nil
 	return extractBelow(ctx, input, filepath.Dir(destination), filepath.Base(destination), options)
 }

@@ -70,3 +70,11 @@ func TestBundleWithAWriteProtectedDirectoryIsReplaced(t *testing.T) {
 		requireChildCount(t, 1, filepath.Dir(library))
 	})
 }
+
+func TestBundleReplacesTheTargetOfAFollowedSymlink(t *testing.T) {
+	library, link := createLibrary(t, "event=old"), filepath.Join(t.TempDir(), "Cut.fcpbundle")
+	testutil.RequireNoError(t, os.Symlink(library, link))
+	_, err := extractLibrary(t, link+"/", "event=new")
+	testutil.RequireNoError(t, err)
+	requireContent(t, "new", filepath.Join(library, "event"))
+}

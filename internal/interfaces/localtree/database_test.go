@@ -7,9 +7,11 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -47,4 +49,14 @@ func TestDatabaseInItsFirstTransactionIsSavedAsEmpty(t *testing.T) {
 	sqlitetest.Open(t, filepath.Join(directory, "takes.db")).Execute("PRAGMA cache_size=4; BEGIN;" + sqlitetest.Schema + strings.Repeat(sqlitetest.Insert("a"), 50))
 	files, _ := archiveFiles(t, directory)
 	testutil.RequireEqual(t, []int{1, 0}, []int{len(files), len(files["takes.db"])})
+}
+
+func TestDatabaseThatIsOpenedDuringTheDownloadIsNotReplaced(t *testing.T) {
+	directory := t.TempDir()
+	database, _ := sqlitetest.GenerateLoggedDatabase(t)
+	openDatabase := sync.OnceFunc(func() {
+		sqlitetest.Open(t, filepath.Join(directory, "takes.db")).Execute("PRAGMA journal_mode=WAL;" + sqlitetest.Schema)
+	})
+	member := tarstream.Member{Content: io.NopCloser(strings.NewReader(database)), Size: int64(len(database))}
+	testutil.RequireErrorIs(t, sqlitefile.ErrInUse, ReplaceFile(filepath.Join(directory, "takes.db"), member, WriteOptions{AddProgress: func(int64) { openDatabase() }}))
 }

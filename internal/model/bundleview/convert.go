@@ -93,5 +93,5 @@ func (v *View) ConvertDirectory(ctx context.Context, project claim.ProjectID, wr
 	if err != nil || first == value {
 		return converted, err
 	}
-	return v.saveVersion(ctx, project, converted.Path, value, getBase(converted))
+	return v.saveVersion(ctx, project, converted.Path, value, getBase(converted), nil)
 }

@@ -3,6 +3,7 @@ package bundleview
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -24,59 +25,126 @@ type edit struct {
 	base blob.Ref
 	// condition, unless it is nil, applies to the member in the listed version.
 	condition namespace.Condition
+	// isDelete makes the members that have changed since base stay, as files do.
+	isDelete bool
 	// apply changes draft, which starts as manifest.
 	apply func(manifest bundle.Manifest, draft bundle.Draft) error
 }
 
-// applyEdit saves the changed bundle as a new version, and returns its entry.
-// It changes the listed version, unless that has another member than e.base: the result is then concurrent with it.
+// errSuperseded means that a command other than an edit has changed the bundle since the edit read it.
+var errSuperseded = errors.New("the bundle has changed during the request")
+
+// listedVersion is the namespace.Condition that its claim is the listed version.
+type listedVersion blob.Ref
+
+func (expected listedVersion) CheckCurrent(current *namespace.Entry) error {
+	if current == nil || current.Claim != blob.Ref(expected) {
+		return errSuperseded
+	}
+	return nil
+}
+
+// applyEdit atomically changes the listed version of the bundle, and returns the entry of the result.
+// If the member has changed since e.base, the listed version stays as a conflict copy.
 func (v *View) applyEdit(ctx context.Context, e edit) (saved namespace.Entry, err error) {
+	const maxAttemptCount = 100
 	mutex := &v.editMutexes[int(e.bundle.Permanode[0])%len(v.editMutexes)]
 	mutex.Lock()
 	defer mutex.Unlock()
-	start, manifest, err := v.selectStart(ctx, e)
+	for range maxAttemptCount {
+		if saved, err = v.attemptEdit(ctx, e); !errors.Is(err, errSuperseded) {
+			return saved, err
+		}
+	}
+	return saved, errcode.Conflict.Errorf("path %.200q: %w, %d times", e.getPath(), err, maxAttemptCount)
+}
+
+func (v *View) attemptEdit(ctx context.Context, e edit) (saved namespace.Entry, err error) {
+	manifest, err := v.loadListedVersion(ctx, e)
+	if err != nil {
+		return saved, err
+	}
+	base, baseManifest, err := v.selectBase(ctx, e, manifest)
 	if err != nil {
 		return saved, err
 	}
 	draft := bundle.NewDraft(manifest)
-	if err := e.apply(manifest, draft); err != nil {
+	if err = e.apply(manifest, draft); err == nil && e.isDelete {
+		base, err = e.bundle, keepChangedMembers(draft, listSubtree(manifest, e.memberPath), baseManifest)
+	}
+	if err != nil {
 		return saved, err
 	}
-	if _, err := v.fetchVersion(ctx, e.project, start, namespace.OpenOptions{}); err != nil {
+	if _, err := v.fetchVersion(ctx, e.project, e.bundle, namespace.OpenOptions{}); err != nil {
 		return saved, err
 	}
+	removeOutdatedSidecars(v.content, manifest, draft)
 	value, err := bundle.WriteBundle(ctx, e.writer, draft.BuildManifest())
 	if err != nil {
 		return saved, err
 	}
-	return v.saveVersion(ctx, e.project, start.Path, value, getBase(start))
+	saved, err = v.saveVersion(ctx, e.project, e.bundle.Path, value, getBase(base), listedVersion(e.bundle.Claim))
+	if errors.Is(err, errcode.CatchingUp) && e.condition == nil {
+		return v.saveVersion(ctx, e.project, e.bundle.Path, value, getBase(base), nil)
+	}
+	return saved, err
+}
+
+// listSubtree returns the member at path, if there is one, and its descendants.
+func listSubtree(manifest bundle.Manifest, path string) bundle.Manifest {
+	if member, isMember := manifest.FindMember(path); isMember {
+		return append(bundle.Manifest{member}, manifest.ListDescendants(path)...)
+	}
+	return nil
+}
+
+// keepChangedMembers adds those of members to draft that differ from base.
+func keepChangedMembers(draft bundle.Draft, members, base bundle.Manifest) (err error) {
+	for _, member := range members {
+		if seen, _ := base.FindMember(member.Path); seen != member {
+			err = cmp.Or(err, draft.PutMember(member))
+		}
+	}
+	return err
 }
 
 func getBase(entry namespace.Entry) namespace.Base {
 	return namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode, IsNone: entry.Claim.IsZero()}
 }
 
-func (v *View) selectStart(ctx context.Context, e edit) (start namespace.Entry, manifest bundle.Manifest, err error) {
-	if start, err = v.namespace.GetEntry(ctx, e.project, e.bundle.Path); err != nil {
-		return start, nil, err
+// loadListedVersion sets e.bundle to the listed version, checks e.condition, and returns the manifest.
+func (v *View) loadListedVersion(ctx context.Context, e edit) (bundle.Manifest, error) {
+	listed, err := v.namespace.GetEntry(ctx, e.project, e.bundle.Path)
+	if errors.Is(err, errcode.NotFound) && e.condition != nil {
+		err = cmp.Or(e.condition.CheckCurrent(nil), err)
 	}
-	if !start.Content.IsBundle() {
-		return start, nil, errcode.Conflict.Errorf("the bundle %.200q was replaced during the request", start.Path)
+	if err != nil {
+		return nil, err
 	}
-	if manifest, err = v.fetchManifest(ctx, e.project, start, 0); err == nil {
-		err = checkCondition(e.condition, start, manifest, e.memberPath)
+	if !listed.Content.IsBundle() {
+		return nil, errcode.Conflict.Errorf("the bundle %.200q was replaced during the request", listed.Path)
 	}
-	if err != nil || e.base.IsZero() || e.base == start.Claim {
-		return start, manifest, err
+	e.bundle = listed
+	manifest, err := v.fetchManifest(ctx, e.project, listed, 0)
+	if err != nil {
+		return nil, err
 	}
-	base, err := v.findVersion(ctx, e.project, start.Path, e.base)
+	return manifest, checkCondition(e.condition, listed, manifest, e.memberPath)
+}
+
+// selectBase returns the version that the edit supersedes. That is the listed one, which has manifest, unless
+// the member has changed since e.base.
+func (v *View) selectBase(ctx context.Context, e edit, manifest bundle.Manifest) (namespace.Entry, bundle.Manifest, error) {
+	if e.base.IsZero() || e.base == e.bundle.Claim {
+		return e.bundle, manifest, nil
+	}
+	base, err := v.findVersion(ctx, e.project, e.bundle.Path, e.base)
 	if err != nil || !base.Content.IsBundle() {
-		return start, nil, cmp.Or(err, errcode.Conflict.Errorf("base %s is not in the history of the bundle %.200q", e.base, start.Path))
+		return base, nil, cmp.Or(err, errcode.Conflict.Errorf("base %s is not in the history of the bundle %.200q", e.base, e.bundle.Path))
 	}
 	baseManifest, err := v.fetchManifest(ctx, e.project, base, 0)
-	listed, _ := manifest.FindMember(e.memberPath)
-	if seen, _ := baseManifest.FindMember(e.memberPath); seen == listed && slices.Equal(baseManifest.ListDescendants(e.memberPath), manifest.ListDescendants(e.memberPath)) {
-		return start, manifest, err
+	if slices.Equal(listSubtree(baseManifest, e.memberPath), listSubtree(manifest, e.memberPath)) {
+		return e.bundle, manifest, err
 	}
 	return base, baseManifest, err
 }
@@ -86,16 +154,22 @@ func GetPutOptions(value claim.Content, base namespace.Base) namespace.PutOption
 	return namespace.PutOptions{Base: base, ModTime: time.Unix(0, value.ModTime), Bundle: value.Bundle}
 }
 
-func (v *View) saveVersion(ctx context.Context, project claim.ProjectID, path string, value claim.Content, base namespace.Base) (namespace.Entry, error) {
+// saveVersion saves value on base if condition, which may be nil, holds for the listed entry.
+func (v *View) saveVersion(ctx context.Context, project claim.ProjectID, path string, value claim.Content, base namespace.Base, condition namespace.Condition) (namespace.Entry, error) {
+	options := GetPutOptions(value, base)
+	options.Condition = condition
 	return v.commitItem(ctx, project, func(batch *namespace.Batch) error {
-		return batch.AddTree(ctx, namespace.Destination{Path: path}, value.Root, GetPutOptions(value, base))
+		return batch.AddTree(ctx, namespace.Destination{Path: path}, value.Root, options)
 	})
 }
 
-// commitItem writes a claim even if the bundle is unchanged, so that the save survives a concurrent delete.
+// commitItem gives an unchanged bundle no new version, but a claim with which it survives a concurrent delete.
 func (v *View) commitItem(ctx context.Context, project claim.ProjectID, addItem func(*namespace.Batch) error) (namespace.Entry, error) {
-	var result namespace.ItemResult
-	batch, err := v.namespace.NewBatch(ctx, project, namespace.BatchOptions{WriteUnchanged: true, OnResult: func(saved namespace.ItemResult) { result = saved }})
+	var saved namespace.Entry
+	var itemErr error
+	batch, err := v.namespace.NewBatch(ctx, project, namespace.BatchOptions{
+		ConfirmUnchanged: true, OnSaved: func(entry namespace.Entry) { saved = entry }, OnResult: func(result namespace.ItemResult) { itemErr = result.Err },
+	})
 	if err != nil {
 		return namespace.Entry{}, err
 	}
@@ -103,7 +177,7 @@ func (v *View) commitItem(ctx context.Context, project claim.ProjectID, addItem 
 	if err = addItem(batch); err == nil {
 		_, err = batch.Commit(ctx)
 	}
-	return result.Entry, cmp.Or(err, result.Err)
+	return saved, cmp.Or(err, itemErr)
 }
 
 // changeMembers is applyEdit for a change that adds no content.
@@ -141,7 +215,7 @@ func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string
 	if err != nil {
 		return namespace.Entry{}, err
 	}
-	saved, err := v.applyEdit(ctx, edit{at, writer, cmp.Or(options.Base.Claim, at.bundle.Claim), options.Condition, func(_ bundle.Manifest, draft bundle.Draft) error {
+	saved, err := v.applyEdit(ctx, edit{location: at, writer: writer, base: cmp.Or(options.Base.Claim, at.bundle.Claim), condition: options.Condition, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
 		if existing, exists := draft[member.Path]; exists && options.IsExclusive && existing.Content.Root != member.Content.Root {
 			return errcode.Conflict.Errorf("path %.200q already has different content", at.getPath())
 		}
@@ -187,7 +261,7 @@ func (v *View) Delete(ctx context.Context, project claim.ProjectID, path string,
 	case at.memberPath == "":
 		return blob.Ref{}, errcode.Conflict.Errorf("path %.200q is a bundle; deleting it needs the option recursive", at.getPath())
 	}
-	return v.changeMembers(ctx, edit{location: at, base: options.Base.Claim, condition: options.Expected.Condition, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
+	return v.changeMembers(ctx, edit{location: at, base: options.Base.Claim, condition: options.Expected.Condition, isDelete: true, apply: func(manifest bundle.Manifest, draft bundle.Draft) error {
 		if !options.IsRecursive && len(manifest.ListDescendants(at.memberPath)) > 0 {
 			return errcode.Conflict.Errorf("directory %.200q is not empty; deleting it needs the option recursive", at.getPath())
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -246,6 +247,9 @@ func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (name
 	if !imported.isWhole {
 		at := &location{project: i.project, bundle: imported.listed}
 		return i.view.applyEdit(ctx, edit{location: at, writer: i.writer, apply: func(_ bundle.Manifest, draft bundle.Draft) (err error) {
+			if innerPath, isInner := strings.CutPrefix(i.options.Root, imported.path+"/"); isInner && i.options.IsWhole {
+				draft.RemoveSubtree(innerPath)
+			}
 			for index := 0; index < len(added) && err == nil; index++ {
 				err = draft.PutMember(added[index])
 			}
@@ -259,5 +263,5 @@ func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (name
 	case imported.plain != nil:
 		return i.view.ConvertDirectory(ctx, i.project, i.writer, imported.plain, value)
 	}
-	return i.view.saveVersion(ctx, i.project, imported.path, value, getBase(imported.listed))
+	return i.view.saveVersion(ctx, i.project, imported.path, value, getBase(imported.listed), nil)
 }

@@ -195,17 +195,27 @@ func (v *View) listSubtree(ctx context.Context, at *location, options namespace.
 
 // HasMember reports whether root is the tree of a member of a bundle that source saves, and whose manifest is stored.
 func (v *View) HasMember(source *claim.Claim, root tree.Root) bool {
-	return slices.ContainsFunc(source.Operations, func(operation claim.Operation) bool {
+	_, member := v.FindMemberByRef(source, root.Ref)
+	return member.Path != "" && member.Content.Root == root
+}
+
+// FindMemberByRef returns a bundle that source saves, whose manifest is stored, and its member whose tree has ref.
+// Both are zero if there is none.
+func (v *View) FindMemberByRef(source *claim.Claim, ref blob.Ref) (claim.Content, bundle.Member) {
+	for _, operation := range source.Operations {
 		if operation.Key != claim.KeyContent && operation.Key != claim.KeyMovedContent {
-			return false
+			continue
 		}
 		value, err := claim.DecodeContent(operation.Value)
 		if err != nil || !value.IsBundle() {
-			return false
+			continue
 		}
 		manifest, _ := v.ReadManifest(value.Bundle) // No client has listed the members of an unreadable manifest.
-		return slices.ContainsFunc(manifest, func(member bundle.Member) bool { return member.Content.Root == root })
-	})
+		if index := slices.IndexFunc(manifest, func(member bundle.Member) bool { return member.Content.Root.Ref == ref }); index >= 0 {
+			return value, manifest[index]
+		}
+	}
+	return claim.Content{}, bundle.Member{}
 }
 
 // ExplainRefusal returns cause, with which the namespace refused a command on path, or a clearer error

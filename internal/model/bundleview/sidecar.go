@@ -1,9 +1,15 @@
 package bundleview
 
 import (
+	"context"
 	"io"
+	"strings"
 
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -16,7 +22,7 @@ type TreeOpener interface {
 
 // readStoredHeader returns the leading bytes of value. isKnown is false unless value is a regular file whose start has arrived.
 func readStoredHeader(trees TreeOpener, value claim.Content) (header []byte, isKnown bool) {
-	if value == (claim.Content{}) || value.IsBundle() || value.IsSymlink {
+	if !isRegularFile(value) {
 		return nil, false
 	}
 	reader := trees.OpenPartialTree(value.Root)
@@ -43,4 +49,94 @@ func IsStoredSidecar(trees TreeOpener, value, sibling claim.Content) bool {
 	}
 	siblingHeader, _ := readStoredHeader(trees, sibling)
 	return !sibling.IsSymlink && !sibling.IsBundle() && (len(siblingHeader) == 0 || sqlitefile.MayBeDatabase(siblingHeader))
+}
+
+// Pairing tells whether a stored sidecar file belongs to the listed version of its database. SQLite records
+// nothing that does, and the sidecar file of another version corrupts the database.
+type Pairing uint8
+
+const (
+	// PairingOutdated means that it may belong to another version that the path has had.
+	PairingOutdated Pairing = iota
+	// PairingUnknown means that nothing links the two, and that the path has had no other version.
+	PairingUnknown
+	// PairingCurrent means that one claim stored both, or that one device did so in an order that fits no other version better.
+	PairingCurrent
+)
+
+// GetPairing returns the pairing of database and sidecar, which is its log or its journal.
+func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pairing {
+	if sidecar.Claim == database.Claim {
+		return PairingCurrent
+	}
+	// A log is written after its database, and a journal before it.
+	isLog, modTime := strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL), database.Content.ModTime
+	isCurrent := sidecar.Author == database.Author && ((isLog && sidecar.Content.ModTime >= modTime) || (!isLog && sidecar.Timestamp >= database.Timestamp))
+	permanodes, hasOtherVersion := mirror.ListOccupants(database.Path, nil), false
+	versions := mirror.ListVersions(permanodes)
+	for _, pruned := range mirror.ListPurgedContents(permanodes) {
+		versions = append(versions, namespace.Version{Content: pruned})
+	}
+	for _, other := range versions {
+		if other.Content.Root == database.Content.Root {
+			continue
+		}
+		isBetween := (modTime < other.Content.ModTime && other.Content.ModTime <= sidecar.Content.ModTime) ||
+			(database.Timestamp < other.Timestamp && other.Timestamp <= sidecar.Timestamp)
+		hasOtherVersion, isCurrent = true, isCurrent && !isBetween && other.Claim != sidecar.Claim
+	}
+	switch {
+	case isCurrent:
+		return PairingCurrent
+	case hasOtherVersion:
+		return PairingOutdated
+	}
+	return PairingUnknown
+}
+
+// mayStartWith reports whether value is a regular file whose header isMatch accepts, or has not arrived.
+func mayStartWith(trees TreeOpener, value claim.Content, isMatch func(header []byte) bool) bool {
+	header, isKnown := readStoredHeader(trees, value)
+	return isMatch(header) || (!isKnown && isRegularFile(value))
+}
+
+func isRegularFile(value claim.Content) bool {
+	return value != claim.Content{} && !value.IsBundle() && !value.IsSymlink
+}
+
+// CheckSidecar returns errcode.Conflict if entry is a log or a journal that may belong to another version of the database beside it.
+func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry namespace.Entry) error {
+	databaseName, hasSuffix := sqlitefile.CutSuffix(entry.Name)
+	if !hasSuffix || entry.BundlePath != "" || strings.HasSuffix(entry.Name, sqlitefile.SuffixSharedMemory) {
+		return nil
+	}
+	if !mayStartWith(v.content, entry.Content, sqlitefile.HasSidecarHeader) {
+		return nil
+	}
+	return v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
+		for _, database := range mirror.ListChildren(slashpath.GetParent(entry.Path), []string{databaseName}) {
+			if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content, database.Content, sqlitefile.HasHeader) &&
+				GetPairing(mirror, &database.Entry, &entry) == PairingOutdated {
+				return errcode.Conflict.Errorf("file %.200q may belong to another version of its database, which SQLite would corrupt with it; delete it, or read it on its own", entry.Path)
+			}
+		}
+		return mirror.Err()
+	})
+}
+
+// removeOutdatedSidecars removes from draft the sidecar files of each database of previous that it replaces. A log
+// that is not older than a newer database may have been uploaded just before it, and stays.
+func removeOutdatedSidecars(trees TreeOpener, previous bundle.Manifest, draft bundle.Draft) {
+	for _, sidecar := range previous {
+		databasePath, hasSuffix := sqlitefile.CutSuffix(sidecar.Path)
+		if !hasSuffix || draft[sidecar.Path] != sidecar {
+			continue
+		}
+		replaced, _ := previous.FindMember(databasePath)
+		database, isPresent := draft[databasePath]
+		isLaterLog := strings.HasSuffix(sidecar.Path, sqlitefile.SuffixWAL) && replaced.Content.ModTime < database.Content.ModTime && database.Content.ModTime <= sidecar.Content.ModTime
+		if isPresent && database.Content.Root != replaced.Content.Root && !isLaterLog && IsStoredDatabase(trees, replaced.Content) && IsStoredSidecar(trees, sidecar.Content, replaced.Content) {
+			delete(draft, sidecar.Path)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package sqlitefile
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"hash/maphash"
 	"io"
@@ -120,6 +121,26 @@ func (i *Image) Size() int64 { return i.size }
 // ModTime returns the time of the last write to the database file or its log, in nanoseconds since the Unix epoch.
 func (i *Image) ModTime() int64 { return i.modTime }
 
+// InspectLastPage reports whether the image ends before the last page that its header counts, or has only zeros in
+// that page. Both are false if the header has no valid count, as before SQLite 3.7.0.
+func (i *Image) InspectLastPage() (isTruncated, isZero bool, err error) {
+	const headerSize, pageSizeOffset, changeCounterOffset, pageCountOffset, validForOffset = 100, 16, 24, 28, 92
+	header := make([]byte, headerSize)
+	if err := i.readRange(header, 0); err != nil {
+		return false, false, err
+	}
+	pageSize, pageCount := int64(binary.BigEndian.Uint16(header[pageSizeOffset:])), readUint32(header, pageCountOffset)
+	if pageSize == 1 {
+		pageSize = maxPageSize
+	}
+	if !isValidPageSize(pageSize) || pageCount == 0 || readUint32(header, changeCounterOffset) != readUint32(header, validForOffset) {
+		return false, false, nil
+	}
+	page := make([]byte, pageSize)
+	err = i.readRange(page, (pageCount-1)*pageSize)
+	return i.size < pageCount*pageSize, len(bytes.TrimLeft(page, "\x00")) == 0, err
+}
+
 // Close closes the files.
 func (i *Image) Close() error {
 	err := i.database.Close()
@@ -211,6 +232,14 @@ func MergeSidecars(directory Directory, name string) (err error) {
 	for _, next := range image.overlays {
 		err = errors.Join(err, next.file.Close())
 	}
+	if err != nil {
+		return err
+	}
+	return RemoveSidecars(directory, name)
+}
+
+// RemoveSidecars removes the sidecar files of the database called name without merging them.
+func RemoveSidecars(directory Directory, name string) (err error) {
 	for _, suffix := range ListSuffixes() {
 		if header, headerErr := ReadHeader(directory, name+suffix); err == nil && headerErr == nil && MayBeSidecar(header) {
 			err = ignoreAbsence(directory.Remove(name + suffix))

@@ -109,11 +109,19 @@ func (r *round) renamePartialCopy(directory *plan.Node, attempt *conversionAttem
 	return nil
 }
 
-// guardRemovedMembers returns operation, unless that publishes a bundle which has lost most of its members.
+// guardRemovedMembers returns operation, unless that publishes a bundle which has lost most of its members,
+// or deletes one that has members which this folder ignores.
 func (r *round) guardRemovedMembers(operation plan.Operation) plan.Operation {
 	if r.isLostAndIncomplete(operation) {
 		r.invalidateContent(operation.Node)
 		return plan.Operation{Kind: plan.KindRead, Node: operation.Node}
+	}
+	if node := operation.Node; operation.Kind == plan.KindPublishDelete && r.options.Units != nil && !node.IsConfirmed && !node.Synced.IsConflict {
+		// A move out of the folder looks like a delete, and takes along only what the disk has.
+		if path := r.options.Units.FindIgnoredFile(node.GetPath(), node.Synced); path != "" {
+			reason := fmt.Sprintf(`deleted here, but it has the ignored member %q; "pmesh folder confirm" deletes it everywhere, and with --restore brings it back`, path)
+			return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseRemovedMembers, Reason: reason}}
+		}
 	}
 	if operation.Kind != plan.KindPublishContent || operation.Node.IsConfirmed {
 		return operation
@@ -153,7 +161,9 @@ func (e *Engine) countHeldMembers(node *plan.Node) int {
 // decideRemovedMembers answers the bundles that guardRemovedMembers holds.
 func (e *Engine) decideRemovedMembers(decision Decision) {
 	for _, node := range e.scheduler.listWaiting(plan.CauseRemovedMembers) {
-		if decision == DecisionRestore && e.countHeldMembers(node) > 0 {
+		if decision == DecisionRestore && node.IsMissing() {
+			e.doubtSubtree(node)
+		} else if decision == DecisionRestore && e.countHeldMembers(node) > 0 {
 			if err := e.options.Units.RestoreRemovedMembers(describeEdit(node)); err != nil {
 				node.Failure = e.classifyError(err, 0)
 			}

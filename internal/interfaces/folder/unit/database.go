@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
@@ -127,6 +128,9 @@ func (h *Handler) readFile(ctx context.Context, at leaf.Location, options leaf.R
 		return claim.Content{}, convertDatabaseError(err)
 	}
 	defer image.Close()
+	if err := checkWhollyWritten(at, image, options.AllowsWriter); err != nil {
+		return claim.Content{}, convertDatabaseError(err)
+	}
 	value := claim.Content{IsExecutable: options.Expected.IsExecutable, ModTime: image.ModTime()}
 	if value.Root, err = writer.WriteFile(ctx, image); err != nil {
 		return value, convertDatabaseError(err)
@@ -142,6 +146,24 @@ func (h *Handler) readFile(ctx context.Context, at leaf.Location, options leaf.R
 		}
 	}
 	return value, checkSignature(at.Parent, at.Name, options.Expected)
+}
+
+// checkWhollyWritten returns localfs.ErrInUse while a program other than SQLite, such as cp, may be writing the database.
+// A last page of zeros may be preallocated or valid, so the rule for ordinary files applies to it.
+func checkWhollyWritten(at leaf.Location, image *sqlitefile.Image, allowsWriter bool) error {
+	isTruncated, endsWithZeros, err := image.InspectLastPage()
+	if err != nil || (!isTruncated && (!endsWithZeros || allowsWriter || sqlitefile.CheckUnlocked(databaseDirectory{at.Parent}, at.Name) != nil)) {
+		return err
+	}
+	file, err := at.Parent.OpenFile(at.Name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if file.HasWriter() {
+		return localfs.ErrInUse
+	}
+	return nil
 }
 
 func checkSignature(directory localfs.Directory, name string, expected localfs.StatSignature) error {
@@ -195,12 +217,14 @@ func prepareInstall(at leaf.Location, temporaryName string, staged localfs.StatS
 	if databaseName, hasSuffix := sqlitefile.CutSuffix(at.Name); hasSuffix {
 		// The log of an encrypted database follows that. For any other, the content has arrived since IsStoredSidecar was asked.
 		header, err := sqlitefile.ReadHeader(directory, temporaryName)
-		if (sqlitefile.HasSidecarHeader(header) && !sqlitefile.HasOtherContent(directory, databaseName)) ||
+		_, isConflictCopy := fold.ParseConflictName(at.Name)
+		if (sqlitefile.HasSidecarHeader(header) && replaced == nil && !isConflictCopy && !sqlitefile.HasOtherContent(directory, databaseName)) ||
 			(err == nil && sqlitefile.MayBeSidecar(header) && sqlitefile.IsDatabase(directory, databaseName)) {
 			return inUseError(fmt.Sprintf("it waits for the version of %q that it belongs to", databaseName))
 		}
 	}
 	if replaced == nil {
+		releaseConflictSource(at)
 		return removeOrphanedSidecars(leaf.Location{Parent: at.Parent, Name: temporaryName}, at, staged)
 	}
 	if isDatabase(at.Parent, at.Name, *replaced) {
@@ -214,4 +238,22 @@ func prepareInstall(at leaf.Location, temporaryName string, staged localfs.StatS
 		return err
 	}
 	return convertDatabaseError(sqlitefile.DetachSidecars(directory, at.Name, mayBeDatabase))
+}
+
+// releaseConflictSource merges the sidecar files of the database of which at names a conflict copy, because the user
+// may rename the copy over it. If that is not possible now, DiscardSidecars follows such a rename.
+func releaseConflictSource(at leaf.Location) {
+	if name, isDerived := fold.ParseConflictName(at.Name); isDerived && name != "" {
+		if info, err := at.Parent.Stat(name); err == nil {
+			_ = releaseDatabase(at.Parent, name, addSidecars(at.Parent, name, info).StatSignature)
+		}
+	}
+}
+
+// DiscardSidecars removes the sidecar files beside the database at a location, which belong to the file that it has replaced.
+func (h *Handler) DiscardSidecars(at leaf.Location) error {
+	if isOpenElsewhere(at.Parent, at.Name) {
+		return convertDatabaseError(sqlitefile.ErrInUse)
+	}
+	return sqlitefile.RemoveSidecars(databaseDirectory{at.Parent}, at.Name)
 }

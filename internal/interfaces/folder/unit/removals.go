@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -85,4 +87,25 @@ func (h *Handler) RestoreRemovedMembers(edit Edit) error {
 	maps.Copy(members, readCache(skippedPath))
 	members.addSkipped(h.findRemoval(edit).members, nil)
 	return writeSkipped(skippedPath, members)
+}
+
+// FindIgnoredFile returns the path of a file that the recorded version of the bundle at path has, and that this folder
+// ignores, or "".
+func (h *Handler) FindIgnoredFile(path string, record *state.Record) string {
+	if !record.Content.IsBundle() {
+		return ""
+	}
+	cachePath, f := h.getCachePath(path, record.StatSignature.Inode), h.newFilter(leaf.Location{Path: path})
+	known, _, _ := h.loadBaseline(cachePath, "", record.Content) // Without it, the list of skipped members has to suffice.
+	_, ignored := f.splitManifest(known.manifest)
+	members := cache{}
+	if members.addSkipped(ignored, nil); known.manifest == nil {
+		members = readCache(cachePath + skippedSuffix)
+	}
+	for _, memberPath := range slices.Sorted(maps.Keys(members)) {
+		if !members[memberPath].signature.IsDirectory() && f.classifyPath(memberPath, false) != roleDisposable {
+			return memberPath
+		}
+	}
+	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"os"
 	"slices"
 	"strings"
 
@@ -120,7 +121,12 @@ func (h *Handler) scanBundle(at leaf.Location, options scanOptions) (*scan, erro
 	options.sessionID, options.twins = h.sessionID, h.twins
 	s, err := scanDirectory(at.Parent, at.Name, h.newFilter(at), options)
 	if err == nil && at.Known.IsBundle() {
-		s.loadSkipped(h.getSkippedPath(at.Path, s.root.Inode))
+		skippedPath := h.getSkippedPath(at.Path, s.root.Inode)
+		if at.Record != nil && at.Record.StatSignature.Inode != s.root.Inode {
+			// A copy or a restore has replaced the directory. Most bundles have no list.
+			_ = os.Rename(h.getSkippedPath(at.Path, at.Record.StatSignature.Inode), skippedPath)
+		}
+		s.loadSkipped(skippedPath)
 	}
 	return s, err
 }
