@@ -30,11 +30,12 @@ func Read(input io.Reader, visit func(Member) error) error {
 // ReadPartial is Read for the output of WritePartial, and calls onFailure for each member that the writer could not read.
 // If that member has begun, its content returns the *Failure instead of io.EOF, and the result of visit is ignored.
 func ReadPartial(input io.Reader, visit func(Member) error, onFailure func(*Failure) error) error {
-	archive := &archiveReader{Reader: tar.NewReader(bufio.NewReaderSize(input, bufferSize))}
+	buffered := bufio.NewReaderSize(input, bufferSize)
+	archive := &archiveReader{Reader: tar.NewReader(unterminatedReader{buffered})}
 	for {
 		header, err := archive.peekHeader()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return checkPadding(buffered)
 		}
 		if err != nil {
 			return errcode.Invalid.Errorf("read the tar stream: %w", err)
@@ -50,6 +51,31 @@ func ReadPartial(input io.Reader, visit func(Member) error, onFailure func(*Fail
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// unterminatedReader is a stream before its end-of-archive marker, which archive/tar does not require.
+type unterminatedReader struct{ io.Reader }
+
+func (r unterminatedReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
+// checkPadding requires that only zeros follow the end-of-archive marker.
+func checkPadding(input io.ByteReader) error {
+	for {
+		switch value, err := input.ReadByte(); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case value != 0:
+			return errcode.Invalid.Errorf("the tar stream has data after its end-of-archive marker")
 		}
 	}
 }

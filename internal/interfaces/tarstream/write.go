@@ -60,7 +60,7 @@ type Opener func() (Member, error)
 
 // Write writes the members that produce submits, in order, and reads small ones ahead in parallel.
 // addProgress receives the number of content bytes written since its last call.
-// After an error the caller must abort output, because a tar stream that ends between members looks complete.
+// After an error the caller must abort output, because other programs take a tar stream that ends between members as complete.
 func Write(ctx context.Context, output io.Writer, addProgress func(int64), produce func(submit func(Opener) error) error) error {
 	return WritePartial(ctx, output, addProgress, nil, func(submit func(string, Opener) error) error {
 		return produce(func(open Opener) error { return submit("", open) })
@@ -129,20 +129,26 @@ type namedOpener struct {
 // readAhead returns an opener that holds no open file, so that a canceled pipeline can drop it.
 func readAhead(open Opener) Opener {
 	member, err := open()
-	if member.OpenInOrder != nil {
-		return member.OpenInOrder
+	switch {
+	case member.OpenInOrder != nil:
+		open = member.OpenInOrder
+	case err == nil && member.IsDirectory:
+	case err == nil && member.Size > SmallFileSize:
+		member.Content.Close()
+	default:
+		member, err = loadSmallMember(member, err)
+		return func() (Member, error) { return member, err }
 	}
-	if err == nil && member.IsDirectory {
-		return open
+	return func() (Member, error) { return loadSmallMember(open()) } // The file may have shrunk.
+}
+
+// loadSmallMember loads the result of an opener unless that is large enough to be revocable. Its content then cannot fail after its header.
+func loadSmallMember(member Member, err error) (Member, error) {
+	if err != nil || member.IsDirectory || member.Size > SmallFileSize {
+		return member, err
 	}
-	if err == nil {
-		defer member.Content.Close()
-		if member.Size > SmallFileSize {
-			return open
-		}
-		member, err = LoadMember(member)
-	}
-	return func() (Member, error) { return member, err }
+	defer member.Content.Close()
+	return LoadMember(member)
 }
 
 // LoadMember returns member with its content in memory. It does not close the original content.
