@@ -21,8 +21,20 @@ type UploadDeclaration struct {
 	// DryRun returns the collisions and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	// Placeholder records an original whose files are not declared yet, and creates no directory. No verdict at, above
-	// or below Path is safe until the record is deleted. It replaces a placeholder with the same Path and Source.
+	// or below Path is safe until the record is deleted.
 	Placeholder bool `json:"placeholder,omitempty"`
+	// Listing identifies the original of a placeholder. That replaces a placeholder with the same Path and Source whose
+	// listing was empty or equal, or lacked only files with later mtimes.
+	Listing []OriginalFile `json:"listing,omitempty"`
+	// PlaceholderID is the placeholder of this upload's original. A later upload that supersedes this one deletes both.
+	PlaceholderID string `json:"placeholder_id,omitempty"`
+}
+
+// OriginalFile is a file in the listing of a placeholder. Its path need not be valid in a project.
+type OriginalFile struct {
+	Path    string    `json:"path"`
+	Size    int64     `json:"size"`
+	ModTime time.Time `json:"mtime,omitzero"`
 }
 
 // DeclaredFile is a file or symlink of an upload.
@@ -83,13 +95,15 @@ type VerdictState string
 
 // The verdict states, in the order of the conditions.
 const (
+	// VerdictExpired means that only a tombstone is left of the record, because newer ones displaced it or it is unreadable.
+	VerdictExpired VerdictState = "expired"
 	// VerdictPlaceholder means that the record is a placeholder, whose upload is running or has not succeeded.
 	VerdictPlaceholder VerdictState = "placeholder"
 	// VerdictEmpty means that no file was declared, as for a card that could not be read.
 	VerdictEmpty VerdictState = "empty"
 	// VerdictUnsaved means that a declared file has not been saved.
 	VerdictUnsaved VerdictState = "unsaved"
-	// VerdictUnknown means that the project is catching up.
+	// VerdictUnknown means that the project is catching up or, if all other conditions are met, that there are PlaceholderIDs.
 	VerdictUnknown VerdictState = "unknown"
 	// VerdictChanged means that a saved file has been replaced or deleted, or has lost a conflict.
 	VerdictChanged      VerdictState = "changed"
@@ -126,12 +140,18 @@ type Verdict struct {
 	Copies Copies `json:"copies,omitzero"`
 	// VerifiedAt is the end of the verification that a safe verdict rests on.
 	VerifiedAt time.Time `json:"verified_at,omitzero"`
+	// PlaceholderIDs has the placeholders at or above the upload's files, if only they keep the verdict from being safe.
+	PlaceholderIDs []string `json:"placeholder_ids,omitempty"`
 }
 
 // VerdictList is the response of GET /v1/verdicts/REMOTE.
 type VerdictList struct {
-	// SafeToErase reports that there is an upload, and that all of them are safe.
+	// SafeToErase reports that there is an upload, that all of them are safe, and that there are no UncoveredFiles.
 	SafeToErase bool `json:"safe_to_erase"`
+	// Reason says, in a phrase for users, why a path with Uploads is not safe.
+	Reason string `json:"reason,omitempty"`
+	// UncoveredFiles has, if there are Uploads, the remote paths of the first 20 files that none of them saved.
+	UncoveredFiles []string `json:"uncovered_files,omitempty"`
 	// Uploads are this device's uploads with a file at or below the path, newest first.
 	Uploads []Verdict `json:"uploads"`
 }

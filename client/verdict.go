@@ -49,7 +49,7 @@ func (c *Client) ListVerdicts(ctx context.Context, remotePath string) (apitype.V
 
 // WaitForVerdict returns once a fully sent upload is safe to erase or, without verify, has enough copies.
 // reportProgress gets each earlier verdict. The error has the code "conflict" if a file is unsaved or has
-// changed, and "incomplete" if too few devices can hold a copy.
+// changed, or if only placeholders withhold the verdict, and "incomplete" if too few devices can hold a copy.
 func (c *Client) WaitForVerdict(ctx context.Context, id string, verify bool, reportProgress func(apitype.Verdict)) (apitype.Verdict, error) {
 	hasEnoughCopies := func(verdict apitype.Verdict) bool {
 		return verdict.Copies.Minimum > 0 && verdict.Copies.BelowMinimumCount == 0
@@ -57,13 +57,15 @@ func (c *Client) WaitForVerdict(ctx context.Context, id string, verify bool, rep
 	startTime := time.Now()
 	for interval := minCopiesPollInterval; ; interval = min(2*interval, maxCopiesPollInterval) {
 		verdict, err := c.GetVerdict(ctx, id, false)
-		if err == nil && verify && !verdict.SafeToErase && hasEnoughCopies(verdict) {
+		if err == nil && verify && !verdict.Copies.Verified && hasEnoughCopies(verdict) {
 			reportProgress(verdict)
 			verdict, err = c.GetVerdict(ctx, id, true)
 		}
 		switch {
 		case err != nil || verdict.SafeToErase || (!verify && hasEnoughCopies(verdict)):
 			return verdict, err
+		case len(verdict.PlaceholderIDs) > 0:
+			return verdict, errcode.Conflict.Errorf("%s", verdict.Reason)
 		case verdict.State == apitype.VerdictEmpty || verdict.State == apitype.VerdictPlaceholder:
 			return verdict, errcode.Invalid.Errorf("%s", verdict.Reason)
 		case verdict.State == apitype.VerdictUnsaved || verdict.State == apitype.VerdictChanged:

@@ -22,8 +22,9 @@ const (
 // File is a read-only file. Each byte that it returns was read from the medium after Open, so open the
 // file again for each verification. The system does not read ahead: use buffers of 1 MiB or more.
 type File struct {
-	file   *os.File
-	offset int64 // of the next Read
+	file     *os.File
+	offset   int64 // of the next Read
+	cacheErr error
 }
 
 // Open opens the regular file at path.
@@ -32,8 +33,11 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{file: file}, nil
+	return &File{file: file, cacheErr: evictDeviceCache(file)}, nil
 }
+
+// GetCacheError returns the reason if, as an exception, reads may come from the cache of the file's block device.
+func (f *File) GetCacheError() error { return f.cacheErr }
 
 // Stat describes the open file.
 func (f *File) Stat() (fs.FileInfo, error) { return f.file.Stat() }

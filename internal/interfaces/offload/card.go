@@ -1,6 +1,7 @@
 package offload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/base/uncached"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/offload/mhl"
@@ -30,6 +32,8 @@ type cardFile struct {
 	isSymlink bool
 	size      int64
 	modTime   time.Time
+	// changeTime is the ctime, or zero if the system reports none.
+	changeTime time.Time
 
 	// hashedFile has the bytes that manifests describe under this name: the file itself, or the file of the card
 	// that a symlink leads to. It is nil for any other symlink.
@@ -42,6 +46,8 @@ type cardFile struct {
 	hasMismatch bool
 	// isImported is set if this run saved the file.
 	isImported bool
+	// cacheErr is why the last openOnMedium could not bypass the cache.
+	cacheErr error
 }
 
 // card is the result of one scan.
@@ -63,6 +69,7 @@ func checkCardExists(directory string) error {
 	return nil
 }
 
+// scanCard returns the readable entries also with the error of another one.
 func scanCard(ctx context.Context, directory string) (*card, error) {
 	if err := checkCardExists(directory); err != nil {
 		return nil, err
@@ -71,19 +78,24 @@ func scanCard(ctx context.Context, directory string) (*card, error) {
 		return nil, fmt.Errorf("skipped %q and saved nothing: %s", directory, localtree.PeerDirectoryReason)
 	}
 	scanned := &card{filesByName: map[string]*cardFile{}, directoryTimes: map[string]time.Time{}}
+	var entryErr error
 	err := localtree.WalkDirectory(directory, "", func(localPath, name string, entry fs.DirEntry) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return scanned.addEntry(localPath, norm.NFC.String(name), entry)
+		err := scanned.addEntry(localPath, norm.NFC.String(name), entry)
+		if err != nil && !errors.Is(err, fs.SkipDir) {
+			entryErr, err = cmp.Or(entryErr, err), fs.SkipDir
+		}
+		return err
 	})
-	if err == nil && len(scanned.files) == 0 && len(scanned.peerNames) > 0 {
+	if err = cmp.Or(entryErr, err); err == nil && len(scanned.files) == 0 && len(scanned.peerNames) > 0 {
 		err = fmt.Errorf("skipped %q and saved nothing: it holds secret keys of a pmesh peer", scanned.peerNames[0])
 	} else if err == nil && len(scanned.files) == 0 {
 		err = fmt.Errorf("card directory %q has no files; is the card mounted?", directory)
 	}
 	if err != nil {
-		return nil, err
+		return scanned, err
 	}
 	return scanned, scanned.resolveSymlinks(directory)
 }
@@ -135,6 +147,7 @@ func (c *card) addEntry(localPath, name string, entry fs.DirEntry) error {
 		return nil
 	}
 	file := &cardFile{name: name, localPath: localPath, isSymlink: entry.Type() == fs.ModeSymlink, size: info.Size(), modTime: info.ModTime()}
+	file.changeTime = platform.GetChangeTime(info)
 	c.files, c.filesByName[name] = append(c.files, file), file
 	return nil
 }
@@ -158,16 +171,6 @@ func (c *card) isSkipped(name string) bool {
 	return slices.Contains(c.skippedNames, topName)
 }
 
-// findChangedFile returns the name of a file of later that c lacks or has in another state, or "".
-func (c *card) findChangedFile(later *card) string {
-	for _, file := range later.files {
-		if earlier := c.filesByName[file.name]; earlier == nil || earlier.size != file.size || !earlier.modTime.Equal(file.modTime) {
-			return file.name
-		}
-	}
-	return ""
-}
-
 func (f *cardFile) openMember() (tarstream.Member, error) {
 	if f.isSymlink {
 		return localtree.OpenSymlink(f.localPath, f.name)
@@ -184,6 +187,7 @@ func (f *cardFile) openOnMedium() (tarstream.Member, error) {
 	if err != nil {
 		return tarstream.Member{}, err
 	}
+	f.cacheErr = file.GetCacheError()
 	info, err := file.Stat()
 	if err != nil {
 		return tarstream.Member{}, errors.Join(err, file.Close())

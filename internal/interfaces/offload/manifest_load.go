@@ -101,6 +101,11 @@ func (j *job) loadHistory(ctx context.Context, current *scope) error {
 	if err != nil && data != nil {
 		return fmt.Errorf(`cannot extend the malformed chain file %q; save the card with "pmesh put --copies": %w`, current.prefix+mhl.ChainPath, err)
 	}
+	if data != nil { // An extended chain is not compared with the stored one, which would set its digests.
+		hasher := mhl.NewHasher(nil, mhl.XXH64)
+		_, _ = hasher.Write(data) // A hash accepts every write.
+		j.card.filesByName[current.prefix+mhl.ChainPath].digests = hasher.ComputeDigests()
+	}
 	for _, generation := range chain {
 		name := current.getManifestName(generation.Path)
 		if data, err = j.readCardManifest(name); err != nil {

@@ -5,6 +5,7 @@
 package offload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -42,6 +43,8 @@ type Options struct {
 	CopyCount int
 	// AcceptsMismatches continues if the card differs from its own manifests.
 	AcceptsMismatches bool
+	// AcceptsCachedReads continues if the second read of the card may have come from the cache of its block device.
+	AcceptsCachedReads bool
 	// ToolVersion is recorded in the manifest.
 	ToolVersion string
 	Observer    Observer
@@ -91,7 +94,7 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
 		j.readCreator, j.refreshListing, j.declarePlaceholder, j.loadCard, j.checkNoBundle, j.loadManifests, j.transferFiles, j.writeManifests,
-		j.checkMismatches, j.checkNoPeerDirectory, j.checkCardUnchanged, j.waitForVerdict,
+		j.checkMismatches, j.checkNoPeerDirectory, j.checkReadsUncached, j.checkListingUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {
 			return Result{}, err
@@ -107,7 +110,13 @@ func (j *job) readCreator(ctx context.Context) error {
 }
 
 func (j *job) loadCard(ctx context.Context) (err error) {
-	if j.card, err = scanCard(ctx, j.options.CardDirectory); err != nil {
+	j.card, err = scanCard(ctx, j.options.CardDirectory)
+	if j.card != nil && len(j.card.files) > 0 { // The listing of a failed or interrupted scan identifies the card too.
+		uncanceled, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerTimeout)
+		defer cancel()
+		err = cmp.Or(err, j.declarePlaceholder(uncanceled))
+	}
+	if err != nil {
 		return err
 	}
 	if fileCount := len(j.card.files); fileCount > maxFileCount {
@@ -140,15 +149,4 @@ func (j *job) checkNoPeerDirectory(context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("the card is saved without %q, which hold secret keys of pmesh peers; move them off the card and run again", j.card.peerNames)
-}
-
-func (j *job) checkCardUnchanged(ctx context.Context) error {
-	current, err := scanCard(ctx, j.options.CardDirectory)
-	if err != nil {
-		return fmt.Errorf("cannot confirm that the card is unchanged: %w", err)
-	}
-	if name := j.card.findChangedFile(current); name != "" {
-		return fmt.Errorf("file %q was added or changed on the card during the offload; run it again", name)
-	}
-	return nil
 }

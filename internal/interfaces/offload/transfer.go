@@ -82,6 +82,9 @@ func (j *job) importFiles(ctx context.Context, files []*cardFile) error {
 	}
 	addBytes, finish := j.options.Observer.StartPhase(ctx, "importing", len(files), sumSizes(files))
 	defer finish()
+	if err := j.createDestination(ctx); err != nil {
+		return err
+	}
 	return j.addMembers(ctx, openers, addBytes)
 }
 

@@ -2,9 +2,12 @@ package offload_test
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
@@ -13,8 +16,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-// requirePeerVerdict verifies each upload at remotePath, as the web page does, and compares the verdict of the path.
-func requirePeerVerdict(t *testing.T, server *apitest.Server, remotePath string, expected bool) []apitype.Verdict {
+// verifyUploads verifies each upload at remotePath, as the web page does.
+func verifyUploads(t *testing.T, server *apitest.Server, remotePath string) {
 	t.Helper()
 	list, err := server.ListVerdicts(t.Context(), remotePath)
 	testutil.RequireNoError(t, err)
@@ -22,7 +25,12 @@ func requirePeerVerdict(t *testing.T, server *apitest.Server, remotePath string,
 		_, err := server.GetVerdict(t.Context(), upload.ID, true)
 		testutil.RequireNoError(t, err)
 	}
-	list, err = server.ListVerdicts(t.Context(), remotePath)
+}
+
+func requirePeerVerdict(t *testing.T, server *apitest.Server, remotePath string, expected bool) []apitype.Verdict {
+	t.Helper()
+	verifyUploads(t, server, remotePath)
+	list, err := server.ListVerdicts(t.Context(), remotePath)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, expected, list.SafeToErase)
 	return list.Uploads
@@ -101,4 +109,44 @@ func TestResultNamesTheManifestAfterARename(t *testing.T) {
 	testutil.RequireEqual(t, true, strings.HasPrefix(manifest, "film/renamed/ascmhl/"))
 	testutil.RequireContains(t, server.ReadFile(manifest), "C001.mov")
 	requirePeerVerdict(t, server, "film", true)
+}
+
+// interruptOffload cancels an offload at the start of phase.
+func interruptOffload(t *testing.T, server *apitest.Server, options offload.Options, phase string) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	options.Observer = hooks{phase: cancel}
+	_, err := offload.Run(ctx, server.Client, options)
+	testutil.RequireErrorIs(t, context.Canceled, err)
+}
+
+func TestInterruptedOffloadFollowsARenameUntilItIsRepeated(t *testing.T) {
+	server := startPeer(t)
+	interrupted, other := createCard(t, fileMap{"A.mov": "card 1"}), createCard(t, fileMap{"B.mov": "card 2"})
+	interrupted.RemotePath, other.RemotePath = "film/day1/A001", "film/renamed/B001"
+	interruptOffload(t, server, interrupted, "reading back")
+	_, err := server.Move(t.Context(), "film/day1", "film/renamed")
+	testutil.RequireNoError(t, err)
+	requireSafe(t, server, other)
+	interrupted.RemotePath = "film/renamed/A001"
+	testutil.RequireEqual(t, interrupted.RemotePath, requirePeerVerdict(t, server, "film/renamed", false)[1].Path)
+	requireSafe(t, server, interrupted)
+	requirePeerVerdict(t, server, "film", true)
+}
+
+func TestOnlyTheSameCardEndsThePlaceholderOfAnInterruptedOffload(t *testing.T) {
+	server := startPeer(t)
+	for _, isSameCard := range []bool{false, true} {
+		options := createCard(t, fileMap{"A.mov": "card 1"})
+		options.RemotePath = fmt.Sprint("film/", isSameCard)
+		clipPath := filepath.Join(options.CardDirectory, "A.mov")
+		testutil.RequireNoError(t, os.Chtimes(clipPath, time.Time{}, time.Now().Add(-time.Hour)))
+		interruptOffload(t, server, options, "importing")
+		if !isSameCard {
+			testutil.RequireNoError(t, os.Remove(clipPath))
+		}
+		writeFiles(t, options.CardDirectory, fileMap{"B.mov": "later clip"})
+		requireSafe(t, server, options)
+		requirePeerVerdict(t, server, options.RemotePath, isSameCard)
+	}
 }

@@ -42,10 +42,14 @@ func (r *Registry) Declare(ctx context.Context, project claim.ProjectID, destina
 	}
 	d.ID, d.Project, d.DeclaredAt = rand.Text(), blob.Ref(project), r.options.Now().UTC()
 	if d.IsPlaceholder {
-		if err := r.addPlaceholder(d); err != nil {
+		if err := r.addPlaceholder(d, request.Listing); err != nil {
 			return result, fmt.Errorf("record the placeholder: %w", err)
 		}
-		return apitype.DeclarationResult{ID: d.ID, Collisions: []apitype.UploadCollision{}}, nil
+		return apitype.DeclarationResult{ID: d.ID, Collisions: []apitype.UploadCollision{}}, r.bindPlaceholders(project)
+	}
+	// Another run may have replaced the placeholder.
+	if placeholder, err := r.findRecord(request.PlaceholderID); err == nil && placeholder.IsPlaceholder {
+		d.PlaceholderID = placeholder.ID
 	}
 	unfinished := r.listRecords(func(other *record) bool {
 		return other.getProject() == project && !other.IsPlaceholder && !other.isSaved()
@@ -67,6 +71,10 @@ func (r *Registry) Declare(ctx context.Context, project claim.ProjectID, destina
 		return result, fmt.Errorf("record the upload: %w", err)
 	}
 	result.ID = added.ID
+	r.expireRecords(added)
+	if err := r.bindPlaceholders(project); err != nil {
+		return result, err
+	}
 	if err := r.adoptFiles(ctx, added, d.stored); err != nil {
 		return result, err
 	}
@@ -77,8 +85,10 @@ func parseDeclaration(destination string, request apitype.UploadDeclaration) (d 
 	switch {
 	case max(len(request.Files), len(request.Directories)) > MaxFileCount:
 		return nil, errcode.TooLarge.Errorf("the upload has %d files and %d directories; the limit is %d of each", len(request.Files), len(request.Directories), MaxFileCount)
-	case request.Placeholder && (len(request.Files)+len(request.Directories) > 0 || request.DryRun || request.Replace):
-		return nil, errcode.Invalid.Errorf("field placeholder excludes the fields files, directories, dry_run and replace")
+	case request.Placeholder && (len(request.Files)+len(request.Directories) > 0 || request.DryRun || request.Replace || request.PlaceholderID != ""):
+		return nil, errcode.Invalid.Errorf("field placeholder excludes the fields files, directories, dry_run, replace and placeholder_id")
+	case !request.Placeholder && len(request.Listing) > 0:
+		return nil, errcode.Invalid.Errorf("field listing needs the field placeholder")
 	case request.CopyCount < 0:
 		return nil, errcode.Invalid.Errorf("field copy_count is %d, which is negative", request.CopyCount)
 	case request.Source == "" || len(request.Source) > maxSourceSize:

@@ -80,3 +80,11 @@ func moveEntry(t *testing.T, server *apitest.Server, source, destination string)
 	_, err := server.Move(t.Context(), source, destination)
 	testutil.RequireNoError(t, err)
 }
+
+func requirePathVerdict(t *testing.T, server *apitest.Server, remotePath string, expected bool) apitype.VerdictList {
+	t.Helper()
+	list, err := server.ListVerdicts(t.Context(), remotePath)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, expected, list.SafeToErase)
+	return list
+}

@@ -25,13 +25,29 @@ func TestPlaceholderCreatesNothingAndWithholdsTheVerdictUntilItIsDeleted(t *test
 	_, err = server.GetEntry(t.Context(), "film/day", client.ListOptions{})
 	testutil.RequireEqual(t, true, errors.Is(err, errcode.NotFound))
 
-	waitUntilSafe(t, server, files.uploadFiles(t, server, "film/day/A001", 1))
+	id := files.uploadFiles(t, server, "film/day/A001", 1)
+	verdict, err := server.WaitForVerdict(t.Context(), id, true, func(apitype.Verdict) {})
+	testutil.RequireErrorIs(t, errcode.Conflict, err)
+	testutil.RequireEqual(t, []string{placeholderID}, verdict.PlaceholderIDs)
 	for _, expected := range []bool{false, true} {
 		if expected {
 			testutil.RequireNoError(t, server.ForgetUpload(t.Context(), placeholderID))
 		}
-		list, err := server.ListVerdicts(t.Context(), "film/day")
+		requirePathVerdict(t, server, "film/day", expected)
+		verdict, err := server.GetVerdict(t.Context(), id, false)
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, expected, list.SafeToErase)
+		testutil.RequireEqual(t, expected, verdict.SafeToErase)
 	}
+}
+
+func TestPlaceholderFollowsADirectoryThatWasCreatedAfterIt(t *testing.T) {
+	t.Parallel()
+	server := apitest.StartMesh(t, 1)[0]
+	id := declareUpload(t, server, apitype.UploadDeclaration{Path: "film/day1/A001", Source: "card", Placeholder: true}).ID
+	otherID := card{"clip.mov": "clip"}.uploadFiles(t, server, "film/day1/B001", 1)
+	moveEntry(t, server, "film/day1", "film/renamed")
+	server = server.Restart()
+	waitUntilSafe(t, server, otherID)
+	requirePathVerdict(t, server, "film/renamed", false)
+	testutil.RequireEqual(t, "film/renamed/A001", requireState(t, server, id, false, apitype.VerdictPlaceholder).Path)
 }

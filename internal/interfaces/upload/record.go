@@ -40,6 +40,14 @@ type declaration struct {
 	// A placeholder has no Files. Its destination is Subpath below Directories[""], which is zero for the project's root.
 	IsPlaceholder bool   `json:"placeholder,omitempty"`
 	Subpath       string `json:"subpath,omitempty"`
+	// PlaceholderID is the placeholder that the client declared for the same original.
+	PlaceholderID string `json:"placeholder_id,omitempty"`
+	// A tombstone is what remains of an expired record: no Files, and some Directories. If its Project is zero, the record was unreadable.
+	IsTombstone bool `json:"tombstone,omitempty"`
+	// Digest identifies the original: by computeContentDigest in a tombstone, and by computeListingDigest,
+	// with LatestModTime, in a placeholder.
+	Digest        blob.Ref  `json:"digest,omitzero"`
+	LatestModTime time.Time `json:"latest_mtime,omitzero"`
 }
 
 type declaredFile struct {
@@ -108,7 +116,8 @@ func loadRecord(path string) (*record, error) {
 	}
 	loaded := newRecord(path, declared)
 	for _, line := range lines[1:] {
-		if files, err := decodeLine[[]savedFile](line); err == nil {
+		// A request that was running when its record expired has appended to the tombstone.
+		if files, err := decodeLine[[]savedFile](line); err == nil && !declared.IsTombstone {
 			loaded.applySavedLocked(files)
 		}
 	}

@@ -2,7 +2,8 @@
 //
 // An upload is declared before its first byte. The declaration creates its directories and binds each file to
 // the permanode of its parent, so no move separates the files. A file counts as saved only after its claim is
-// durable. Every loss of a record therefore makes a verdict stricter or removes it.
+// durable. A path is safe only if records cover all of its files, and a record that expires or is unreadable
+// leaves a tombstone. The loss of a record therefore never makes a verdict safe.
 package upload
 
 import (
@@ -14,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,9 +30,6 @@ const (
 	directoryName = "uploads"
 	// MaxFileCount bounds the files, and separately the directories, of one upload.
 	MaxFileCount = 250_000
-	// Beyond either bound the oldest records are deleted, those of fully saved uploads first.
-	maxRecordCount       = 200
-	maxRecordedFileCount = 2 * MaxFileCount
 )
 
 // Options holds the dependencies of a Registry.
@@ -50,16 +49,19 @@ type Registry struct {
 	options   Options
 	directory string
 
+	// fileMutex serializes the replacement and the removal of record files.
+	fileMutex sync.Mutex
+
 	mutex   sync.Mutex
 	records map[string]*record
 }
 
-// Open loads the records. It logs and skips one that it cannot read, whose upload then has no verdict.
+// Open loads the records. One that it cannot read could be of any path, so it counts as a tombstone at all of them.
 func Open(options Options) *Registry {
 	r := &Registry{options: options, directory: filepath.Join(options.Directory, directoryName), records: map[string]*record{}}
 	entries, err := os.ReadDir(r.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		options.Logger.Error("list the records of uploads", "error", err)
+		r.addUnreadable(directoryName, err)
 	}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != recordExtension {
@@ -67,7 +69,7 @@ func Open(options Options) *Registry {
 		}
 		loaded, err := loadRecord(filepath.Join(r.directory, entry.Name()))
 		if err != nil {
-			options.Logger.Error("read the record of an upload", "name", entry.Name(), "error", err)
+			r.addUnreadable(strings.TrimSuffix(entry.Name(), recordExtension), err)
 			continue
 		}
 		r.records[loaded.ID] = loaded
@@ -75,13 +77,32 @@ func Open(options Options) *Registry {
 	return r
 }
 
-func (r *Registry) findRecord(id string) (*record, error) {
+func (r *Registry) addUnreadable(id string, cause error) {
+	r.options.Logger.Error("read the record of an upload", "id", id, "error", cause)
+	r.records[id] = newRecord(r.getRecordPath(id), declaration{ID: id, Source: "unknown original", DeclaredAt: r.options.Now().UTC(), IsTombstone: true})
+}
+
+func (r *Registry) getRecordPath(id string) string {
+	return filepath.Join(r.directory, id+recordExtension)
+}
+
+// getRecord returns nil if there is no such record.
+func (r *Registry) getRecord(id string) *record {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if found := r.records[id]; found != nil {
+	return r.records[id]
+}
+
+// findRecord returns no tombstone.
+func (r *Registry) findRecord(id string) (*record, error) {
+	if found := r.getRecord(id); found != nil && !found.IsTombstone {
 		return found, nil
 	}
-	return nil, errcode.NotFound.Errorf("this device has no record of the upload %.80q", id)
+	return nil, newNotFoundError(id)
+}
+
+func newNotFoundError(id string) error {
+	return errcode.NotFound.Errorf("this device has no record of the upload %.80q", id)
 }
 
 // listRecords returns the records for which isSelected is true, newest first.
@@ -94,7 +115,7 @@ func (r *Registry) listRecords(isSelected func(*record) bool) []*record {
 	return records
 }
 
-// addRecord durably saves a new record, and deletes those that exceed the bounds.
+// addRecord durably saves a new record.
 func (r *Registry) addRecord(declared declaration) (*record, error) {
 	if err := os.MkdirAll(r.directory, 0o700); err != nil {
 		return nil, err
@@ -102,37 +123,39 @@ func (r *Registry) addRecord(declared declaration) (*record, error) {
 	if err := atomicfile.SyncDirectory(r.options.Directory); err != nil {
 		return nil, err
 	}
-	added, err := createRecord(filepath.Join(r.directory, declared.ID+recordExtension), declared)
+	added, err := createRecord(r.getRecordPath(declared.ID), declared)
 	if err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()
 	r.records[added.ID] = added
 	r.mutex.Unlock()
-
-	others := r.listRecords(func(other *record) bool { return other != added && !other.isSaved() })
-	others = append(others, r.listRecords(func(other *record) bool { return other != added && !slices.Contains(others, other) })...)
-	fileCount := len(added.Files)
-	for index, other := range others {
-		if fileCount += len(other.Files); index+1 >= maxRecordCount || fileCount > maxRecordedFileCount {
-			if err := r.Forget(other.ID); err != nil && !errors.Is(err, errcode.NotFound) {
-				r.options.Logger.Error("delete the record of an upload", "id", other.ID, "error", err)
-			}
-		}
-	}
 	return added, nil
 }
 
-// Forget deletes the record of an upload. Its saved files stay.
-func (r *Registry) Forget(id string) error {
-	found, err := r.findRecord(id)
-	if err == nil {
-		err = atomicfile.Remove(found.path)
-	}
-	if err == nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.records, id)
+// replaceRecord replaces previous, unless another request has replaced or deleted it, by a record with the same id.
+func (r *Registry) replaceRecord(previous *record, declared declaration) (err error) {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	if r.getRecord(previous.ID) == previous {
+		_, err = r.addRecord(declared)
 	}
 	return err
+}
+
+// Forget deletes the record or the tombstone of an upload. Its saved files stay.
+func (r *Registry) Forget(id string) error {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	found := r.getRecord(id)
+	if found == nil {
+		return newNotFoundError(id)
+	}
+	if err := atomicfile.Remove(found.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.records, id)
+	return nil
 }

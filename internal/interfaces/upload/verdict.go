@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
@@ -47,7 +46,7 @@ func (r *record) setVerification(value verification) {
 
 // GetVerdict decides whether the original of an upload can be erased. It can if every declared file is saved, the
 // saved content is listed under the file's current name, enough devices have recently read and hashed it, and the
-// same devices confirm it now. With needsVerification they read it for this request.
+// same devices confirm it now. No placeholder may be at or above a file. With needsVerification they read it for this request.
 func (r *Registry) GetVerdict(ctx context.Context, id string, needsVerification bool) (apitype.Verdict, error) {
 	upload, err := r.findRecord(id)
 	if err != nil {
@@ -99,15 +98,25 @@ func (r *Registry) computeVerdict(ctx context.Context, upload *record) (apitype.
 		return verdict, err
 	}
 	// A count can take seconds, in which a file may change or another verification may fail.
-	if verdict, _, err = r.checkFiles(ctx, upload); err != nil || verdict.State != "" {
+	if verdict, versions, err = r.checkFiles(ctx, upload); err != nil || verdict.State != "" {
 		return verdict, err
 	}
 	latest := upload.getVerification()
 	verdict.State, verdict.Reason = classifyCopies(report, latest, r.options.Now())
 	verdict.Copies, verdict.Copies.Versions = report, nil
-	if verdict.SafeToErase = verdict.State == apitype.VerdictSafe; verdict.SafeToErase {
-		verdict.VerifiedAt, verdict.Copies.Verified = latest.endTime.UTC(), true
+	if verdict.State != apitype.VerdictSafe {
+		return verdict, nil
 	}
+	placeholders, err := r.findPlaceholders(upload.getProject(), versions)
+	if err != nil {
+		return apitype.Verdict{}, err
+	}
+	for _, placeholder := range placeholders {
+		verdict.PlaceholderIDs = append(verdict.PlaceholderIDs, placeholder.ID)
+		verdict.State = apitype.VerdictUnknown
+		verdict.Reason = fmt.Sprintf("an upload or offload of %q to the same path is still running, was canceled or has failed", placeholder.Source)
+	}
+	verdict.SafeToErase, verdict.VerifiedAt, verdict.Copies.Verified = len(placeholders) == 0, latest.endTime.UTC(), true
 	return verdict, nil
 }
 
@@ -164,6 +173,10 @@ func classifyCopies(report apitype.Copies, verified verification, now time.Time)
 // checkFiles returns the saved versions, and a verdict without a State, if all are listed.
 func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apitype.Verdict, versions []copies.SavedVersion, err error) {
 	verdict = apitype.Verdict{ID: upload.ID, Source: upload.Source, DeclaredAt: upload.DeclaredAt, RequiredCopyCount: upload.CopyCount, FileCount: len(upload.Files)}
+	if upload.Project.IsZero() {
+		verdict.State, verdict.Reason = apitype.VerdictExpired, "the record of the upload is unreadable"
+		return verdict, nil, nil
+	}
 	savedFiles, readyErr := upload.listSaved(), r.options.Syncer.WaitUntilReady(ctx, upload.getProject())
 	var unsavedPaths, changedPaths []string
 	for index, file := range upload.Files {
@@ -179,9 +192,8 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 			return
 		}
 		for index, saved := range savedFiles {
-			path, _ := locator.GetPath(saved.Permanode)
-			if entry, _ := locator.FindEntry(path); entry.Content.Root.Ref == saved.Ref {
-				versions = append(versions, copies.SavedVersion{Path: slashpath.Join(project.Name, path), Claim: entry.Claim, Ref: saved.Ref})
+			if entry, isIntact := saved.findEntry(locator); isIntact {
+				versions = append(versions, copies.SavedVersion{Path: slashpath.Join(project.Name, entry.Path), Claim: entry.Claim, Ref: saved.Ref})
 			} else {
 				changedPaths = append(changedPaths, upload.Files[index].Path)
 			}
@@ -189,6 +201,8 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 	})
 	total := english.Plural(verdict.FileCount, "file", "")
 	switch {
+	case upload.IsTombstone:
+		verdict.State, verdict.Reason = apitype.VerdictExpired, "this device no longer has the list of the upload's files"
 	case upload.IsPlaceholder:
 		verdict.State, verdict.Reason = apitype.VerdictPlaceholder, "its upload or offload is still running, was canceled or has failed"
 	case verdict.FileCount == 0:
@@ -207,58 +221,7 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 	return verdict, versions, err
 }
 
-// ListVerdicts returns the verdicts of the uploads that have a file at or below path.
-func (r *Registry) ListVerdicts(ctx context.Context, project claim.ProjectID, path string) (list apitype.VerdictList, err error) {
-	if path, err = namespace.NormalizePath(path); err != nil {
-		return list, err
-	}
-	uploads, err := r.findUploads(project, path)
-	if err != nil {
-		return list, err
-	}
-	list.Uploads = make([]apitype.Verdict, len(uploads))
-	var workers errgroup.Group
-	workers.SetLimit(verdictConcurrency)
-	for index, upload := range uploads {
-		workers.Go(func() (err error) {
-			list.Uploads[index], err = r.computeVerdict(ctx, upload)
-			return err
-		})
-	}
-	if err := workers.Wait(); err != nil {
-		return list, err
-	}
-	latest, err := r.findUploads(project, path) // Another upload may have started meanwhile.
-	list.SafeToErase = len(uploads) > 0 && slices.Equal(uploads, latest) &&
-		!slices.ContainsFunc(list.Uploads, func(verdict apitype.Verdict) bool { return !verdict.SafeToErase })
-	return list, err
-}
-
-func (r *Registry) findUploads(project claim.ProjectID, path string) (uploads []*record, err error) {
-	err = r.options.Namespace.ReadLocator(project, func(locator namespace.Locator) {
-		uploads = r.listRecords(func(upload *record) bool { return upload.getProject() == project && upload.hasFileAt(locator, path) })
-	})
-	return uploads, err
-}
-
-// hasFileAt reports whether a file was declared at or below path, with its directory where that is now,
-// or is the file that has since been moved to path. A placeholder may have any file below its destination.
-func (r *record) hasFileAt(locator namespace.Locator, path string) bool {
-	if r.IsPlaceholder {
-		destination := r.locateDestination(locator)
-		return slashpath.Contains(path, destination) || slashpath.Contains(destination, path)
-	}
-	directoryPaths := r.locateDirectories(locator)
-	listed, _ := locator.FindEntry(path)
-	for index, saved := range r.listSaved() {
-		directory, name := r.getLocation(index)
-		// A directory that this device no longer knows could be anywhere.
-		if parent, isKnown := directoryPaths[directory]; !isKnown || slashpath.Contains(path, slashpath.Join(parent, name)) {
-			return true
-		}
-		if !saved.Ref.IsZero() && saved.Permanode == listed.Permanode {
-			return true
-		}
-	}
-	return false
+func (r *Registry) formatRemotePath(id claim.ProjectID, path string) string {
+	project, _ := r.options.Catalog.GetProject(id)
+	return slashpath.Join(project.Name, path)
 }
