@@ -5,12 +5,20 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 )
 
+// recentChangeAge exceeds the time for which a page stays dirty. A write through a shared mapping changes the
+// file's times only if its page is clean, and so may any write within the resolution of those times.
+const recentChangeAge = 2 * time.Minute
+
 // OpenFile returns the regular file at path as a member called name. The caller closes its content.
-// If the file's size or mtime changes while it is read, the content fails instead of returning its last
+// If the file changes while it is read, the content fails instead of returning its last
 // bytes, so that a consumer never has a whole file of mixed versions.
 func OpenFile(path, name string) (tarstream.Member, error) {
 	file, err := os.Open(path)
@@ -30,14 +38,22 @@ func OpenFile(path, name string) (tarstream.Member, error) {
 		IsExecutable: info.Mode()&0o100 != 0,
 		ModTime:      info.ModTime(),
 		Size:         info.Size(),
-		Content:      &sourceFile{file: file, info: info, remaining: info.Size()},
+		Content:      &sourceFile{file: file, info: info, remaining: info.Size(), hasher: xxhash.New(), isRecent: isRecentlyChanged(info)},
 	}, nil
+}
+
+func isRecentlyChanged(info fs.FileInfo) bool {
+	return time.Since(info.ModTime()).Abs() < recentChangeAge
 }
 
 type sourceFile struct {
 	file      *os.File
 	info      fs.FileInfo
 	remaining int64
+	// hasher has the bytes that were read. It is nil if some have bypassed Read.
+	hasher *xxhash.Digest
+	// isRecent means that equal times do not rule out a write.
+	isRecent bool
 }
 
 func (s *sourceFile) Read(buffer []byte) (int, error) {
@@ -45,17 +61,50 @@ func (s *sourceFile) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := s.file.Read(buffer[:min(int64(len(buffer)), s.remaining)])
-	if err == io.EOF || int64(count) == s.remaining {
-		current, statErr := s.file.Stat()
-		if statErr != nil {
-			return 0, statErr
-		}
-		if err != nil || current.Size() != s.info.Size() || !current.ModTime().Equal(s.info.ModTime()) {
-			return 0, fmt.Errorf("file %q changed while it was read; save it again when its writer has finished", s.file.Name())
+	if s.hasher != nil {
+		_, _ = s.hasher.Write(buffer[:count]) // A hash accepts every write.
+	}
+	if err == io.EOF {
+		return 0, s.newChangeError()
+	}
+	if int64(count) == s.remaining {
+		if err := s.checkUnchanged(); err != nil {
+			return 0, err
 		}
 	}
 	s.remaining -= int64(count)
 	return count, err
+}
+
+// checkUnchanged compares the bytes that were read with a second read, unless the size and the times decide.
+// The ctime alone does not, because a new link or permission changes it too.
+func (s *sourceFile) checkUnchanged() error {
+	switch current, err := s.file.Stat(); {
+	case err != nil:
+		return err
+	case current.Size() != s.info.Size() || !current.ModTime().Equal(s.info.ModTime()):
+		return s.newChangeError()
+	case !s.isRecent && platform.GetChangeTime(current).Equal(platform.GetChangeTime(s.info)):
+		return nil
+	case s.hasher == nil:
+		return s.newChangeError()
+	}
+	checksum, err := computeChecksum(s.file, s.info.Size())
+	if err == nil && checksum != s.hasher.Sum64() {
+		return s.newChangeError()
+	}
+	return err
+}
+
+func (s *sourceFile) newChangeError() error {
+	return fmt.Errorf("file %q changed while it was read; save it again when its writer has finished", s.file.Name())
+}
+
+// computeChecksum hashes the first size bytes of file.
+func computeChecksum(file io.ReaderAt, size int64) (uint64, error) {
+	hasher := xxhash.New()
+	_, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, size), make([]byte, min(size+1, copyBufferSize)))
+	return hasher.Sum64(), err
 }
 
 func (s *sourceFile) Close() error { return s.file.Close() }

@@ -27,10 +27,11 @@ func (u Upload) Read(buffer []byte) (int, error) {
 }
 
 // WriteTo implements io.WriterTo. If the content is from OpenFile and output is a TCP connection,
-// the kernel sends all but the file's end without copying it.
+// the kernel sends all but the file's end without copying it, unless the file has changed recently.
 func (u Upload) WriteTo(output io.Writer) (totalCount int64, err error) {
 	file, isFile := u.Content.(*sourceFile)
-	for isFile && file.remaining > copiedTailSize {
+	for isFile && !file.isRecent && file.remaining > copiedTailSize {
+		file.hasher = nil
 		count, err := io.Copy(output, io.LimitReader(file.file, min(progressStepSize, file.remaining-copiedTailSize)))
 		file.remaining, totalCount = file.remaining-count, totalCount+count
 		u.AddProgress(count)

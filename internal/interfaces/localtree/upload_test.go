@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -31,6 +32,7 @@ func uploadLargeFile(t *testing.T, data []byte, newSize int64) (checksum uint32,
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "clip")
 	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	testutil.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour))) // A recent file is not sent by sendfile.
 	member, err := OpenFile(path, "clip")
 	testutil.RequireNoError(t, err)
 	defer member.Content.Close()
