@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
 // application holds the streams and global flags of one command line.
@@ -27,9 +29,35 @@ type application struct {
 // resolveDirectory returns the peer's directory.
 func (a *application) resolveDirectory() (string, error) {
 	if directory := cmp.Or(a.directory, os.Getenv("PMESH_DIR")); directory != "" {
-		return expandHome(directory), nil
+		return resolveLocalPath(directory)
 	}
 	return findDefaultDirectory()
+}
+
+// resolveLocalPath returns a path without "~" and ".." for a local path of the command line. Package filepath removes ".."
+// lexically, which after a symlink, also one in $PWD, leads elsewhere than the system does. Windows too removes it lexically.
+func resolveLocalPath(argument string) (string, error) {
+	path := expandHome(argument)
+	index := strings.LastIndex("/"+path+"/", "/../")
+	if index < 0 || runtime.GOOS == "windows" {
+		return path, nil
+	}
+	ancestor, rest := path[:index+len("..")], path[index+len(".."):]
+	if !filepath.IsAbs(ancestor) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		ancestor = workingDirectory + "/" + ancestor
+	}
+	ancestor, err := filepath.EvalSymlinks(ancestor)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", errcode.NotFound.Errorf(`local path %q does not exist up to its last ".."`, path)
+	}
+	if rest != "" {
+		ancestor = strings.TrimSuffix(ancestor, "/")
+	}
+	return ancestor + rest, err
 }
 
 // expandHome replaces a first path component "~". Windows shells pass it on, and others do in quotes or after "--dir=".

@@ -21,7 +21,10 @@ const maxStatusProblems = 10
 // runOnFolder returns a command function that calls change with the last argument as an absolute path.
 func (a *application) runOnFolder(change func(ctx context.Context, api *client.Client, arguments []string, localPath string) (apitype.Folder, error)) func(*cobra.Command, []string) error {
 	return a.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-		localPath, err := filepath.Abs(expandHome(arguments[len(arguments)-1]))
+		localPath, err := resolveLocalPath(arguments[len(arguments)-1])
+		if err == nil {
+			localPath, err = filepath.Abs(localPath)
+		}
 		if err != nil {
 			return err
 		}

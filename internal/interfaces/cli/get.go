@@ -79,7 +79,11 @@ hold, are named, the rest is written, and the command fails.`,
 	transfer := newDownload(app, command)
 	command.Flags().BoolVar(&transfer.sync, "sync", false, "fsync each file, for a drive that may lose power or be unplugged")
 	command.RunE = app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-		return transfer.getEntry(ctx, api, arguments[0], expandHome(arguments[1]))
+		localPath, err := resolveLocalPath(arguments[1])
+		if err != nil {
+			return err
+		}
+		return transfer.getEntry(ctx, api, arguments[0], localPath)
 	})
 	return command
 }

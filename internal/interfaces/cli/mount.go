@@ -26,7 +26,11 @@ from the peer's store, so nothing is stored twice. A file that this device lacks
 				return err
 			}
 			options.Logger = slog.New(slog.NewTextHandler(app.Stderr, nil))
-			return mount.Serve(ctx, expandHome(paths[0]), options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
+			localPath, err := resolveLocalPath(paths[0])
+			if err != nil {
+				return err
+			}
+			return mount.Serve(ctx, localPath, options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
 		}),
 	}
 	command.Flags().BoolVar(&options.IsStreaming, "stream", false, "open incomplete files at once, and fetch the ranges that are read first")

@@ -34,7 +34,11 @@ once enough devices have each verified every file. After an interruption, run it
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, paths []string) error {
-			options.CardDirectory, options.RemotePath, options.ToolVersion = expandHome(paths[0]), paths[1], readBuildInfo().Version
+			localPath, err := resolveLocalPath(paths[0])
+			if err != nil {
+				return err
+			}
+			options.CardDirectory, options.RemotePath, options.ToolVersion = localPath, paths[1], readBuildInfo().Version
 			if err := app.checkPeerOutsideCard(options.CardDirectory); err != nil {
 				return err
 			}
@@ -51,6 +55,7 @@ once enough devices have each verified every file. After an interruption, run it
 	addCopyCountFlag(command, &options.CopyCount, "copies", "the number of devices, this one included, that must verify each file (default 3)")
 	addDurationFlag(command, &timeout, "timeout", "stop after this long and exit with code 4 (default: no limit)")
 	command.Flags().BoolVar(&options.AcceptsMismatches, "accept-mismatches", false, "continue if the card differs from its own MHL manifests")
+	command.Flags().BoolVar(&options.AcceptsCachedReads, "accept-cached-reads", false, "continue if the cache of the card's block device cannot be emptied")
 	return command
 }
 

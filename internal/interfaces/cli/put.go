@@ -41,7 +41,11 @@ Peer directories are skipped, because they hold secret keys.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			transfer := upload{app: app, api: api, localPath: expandHome(arguments[0]), remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
+			localPath, err := resolveLocalPath(arguments[0])
+			if err != nil {
+				return err
+			}
+			transfer := upload{app: app, api: api, localPath: localPath, remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
 			transfer.failures.app = app
 			if err := transfer.saveLocalPath(ctx); err != nil {
 				return err

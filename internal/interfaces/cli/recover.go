@@ -56,7 +56,10 @@ prints the result. Check it: a thief can backdate claims.`,
 }
 
 func runRecover(ctx context.Context, app *application, api *client.Client, options recoverOptions) (err error) {
-	if options.request.Key, err = readRecoveryKey(app, expandHome(options.keyPath)); err != nil {
+	if options.keyPath, err = resolveLocalPath(options.keyPath); err != nil {
+		return err
+	}
+	if options.request.Key, err = readRecoveryKey(app, options.keyPath); err != nil {
 		return err
 	}
 	change, err := api.RecoverMesh(ctx, options.request)

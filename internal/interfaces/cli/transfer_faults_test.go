@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -167,20 +166,9 @@ func TestGetDoesNotWriteThroughAFetchedSymlink(t *testing.T) {
 	requireLocalFiles(t, map[string]string{"a": "a"}, outside)
 }
 
-// mountExFAT returns the root of a new exFAT image of 32 MiB.
-func mountExFAT(t *testing.T) string {
-	image, directory := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(image, nil, 0o600), os.Truncate(image, 32<<20)))
-	testutil.FindProgram(t, "mount.exfat-fuse")
-	testutil.RunProgram(t, "mkfs.exfat", image)
-	testutil.RequirePrerequisite(t, exec.CommandContext(t.Context(), "mount", "-t", "exfat-fuse", "-o", "loop", image, directory).Run())
-	t.Cleanup(func() { testutil.RequireNoError(t, exec.Command("umount", directory).Run()) }) //nolint:noctx // The test's context has ended.
-	return directory
-}
-
 func TestGetToExFATWritesWhatItCanHold(t *testing.T) {
 	runner := startRunners(t, 1)[0]
-	destination := mountExFAT(t)
+	destination := testutil.MountExFATDisk(t).Directory
 	expected := map[string]string{"Reel": "1", "b.fcpbundle/event": "2", "large": apitest.GenerateContent(1, 20<<20), "z/z": "3"}
 	source := createLocalTree(t, t.TempDir(), expected)
 	createLocalTree(t, source, map[string]string{"reel": "4", "why?": "5", "a:b/child": "6", "a.fcpbundle/event": "7", "a.fcpbundle/why?": "8"})
