@@ -139,3 +139,12 @@ func TestFormerRootBelowAMountPointIsNotFilled(t *testing.T) {
 	a.waitForStatus(apitype.FolderPaused, "drive is missing")
 	a.requireNoError(a.Compare(snapshot{}))
 }
+
+func TestOtherDriveWithEqualNamesAndSizesIsNotAdopted(t *testing.T) {
+	a, _ := startPair(t, linux, snapshot{"A001/0.dng": "v1", "A001/1.dng": "v2"})
+	a.stopSync()
+	a.RenamePath("", "../drive")
+	a.WriteFiles(snapshot{"A001/0.dng": "v3", "A001/1.dng": "v4", "private": "v5"})
+	a.startSync()
+	a.waitForStatus(apitype.FolderPaused, "drive is missing")
+}

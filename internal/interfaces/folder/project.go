@@ -35,6 +35,7 @@ type peerProject struct {
 	group         *workqueue.Group
 	requests      *workqueue.Queue
 	isReconciling atomic.Bool
+	lastCopies    lastCopySearch
 }
 
 func newPeerProject(f *Folder) *peerProject {
@@ -105,7 +106,8 @@ func (p *peerProject) IsComplete(root tree.Root) (bool, error) {
 }
 
 func (p *peerProject) NeedsRepair(version state.Version) (bool, error) {
-	if p.peer.Content().CountMissing(p.id) == 0 {
+	isRequested := p.peer.Replication().IsRequested(p.id, version.Content.Root)
+	if !isRequested && p.peer.Content().CountMissing(p.id) == 0 {
 		return false, nil
 	}
 	isComplete, err := p.IsComplete(version.Content.Root)
@@ -113,7 +115,7 @@ func (p *peerProject) NeedsRepair(version state.Version) (bool, error) {
 		return false, err
 	}
 	isEvicted, err := p.peer.Retention().IsEvicted(p.id, version.Claim, version.Content.Root)
-	return !isEvicted, err
+	return !isEvicted || (isRequested && p.isLastCopy(version)), err
 }
 
 func (p *peerProject) IsHidden(version state.Version) (bool, error) {

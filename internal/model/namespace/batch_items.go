@@ -14,7 +14,8 @@ import (
 // AddFile stores the bytes of source and adds a put of them.
 func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, options PutOptions) error {
 	return b.addItem(ctx, false, []string{path}, func(g *batchGroup, paths []string) (planStep, error) {
-		if hasBase := options.Base != (Base{}); !hasBase || b.refusesCatchUpWrite {
+		hasBase := options.Base != (Base{})
+		if !hasBase || b.refusesCatchUpWrite {
 			current, err := g.start.findPutTarget(paths[0])
 			if current != nil && current.head.Content().IsBundle() {
 				return nil, newIsDirectoryError(paths[0])
@@ -31,7 +32,15 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 		}
 		root, err := g.writer.WriteFile(ctx, source)
 		g.byteCount += root.Size
-		return func(p *plan) (outcome, error) { return b.planPut(p, paths[0], root, options) }, err
+		return func(p *plan) (outcome, error) {
+			// A claim that has not arrived may have moved the listed file, which the caller cannot even read.
+			if !hasBase && p.isCatchingUp {
+				if current := p.findItem(paths[0]); current != nil && !b.namespace.isCatchUpWrite(p.resolver, current) {
+					options.Base = getBase(nil)
+				}
+			}
+			return b.planPut(p, paths[0], root, options)
+		}, err
 	})
 }
 

@@ -1,12 +1,14 @@
 package catchup
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -41,10 +43,28 @@ func readFormat1State(peerDirectory string) (state, error) {
 			migrated.Projects[claim.ProjectID(id)], migrated.CopyID = projectState{Reconciled: migrated.Incarnation}, ""
 		}
 	}
+	if isFormat1Copy(peerDirectory) {
+		migrated.Incarnation, migrated.CopyID = newIncarnation(), rand.Text()
+	}
 	if json.Unmarshal(readFile(subscriptionsFileName), &migrated.Subscriptions) != nil || migrated.Subscriptions.validate() != nil {
 		migrated.Subscriptions = Subscriptions{}
 	}
 	return migrated, errors.Join(errs...)
+}
+
+// isFormat1Copy reports whether a program has copied the directory with its mtimes, which leaves later change times.
+// Format 1 has no witness. A slow disk can delay the rename of one file, so each of several must show it.
+func isFormat1Copy(peerDirectory string) bool {
+	const maxRenameDelay = 2 * time.Second
+	for _, name := range []string{caughtUpFileName, "credentials", "device.key"} {
+		path := filepath.Join(peerDirectory, name)
+		info, err := os.Stat(path)
+		changeTime, changeErr := readChangeTime(path)
+		if err != nil || changeErr != nil || time.Unix(0, changeTime).Sub(info.ModTime()) <= maxRenameDelay {
+			return false
+		}
+	}
+	return true
 }
 
 // removeFormat1Files durably removes those of the named files that exist.

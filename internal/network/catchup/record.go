@@ -213,3 +213,18 @@ func (t *Tracker) CheckClaims(id claim.ProjectID, suspects []claim.Rank, hasClai
 	}
 	return hasNewLoss, nil
 }
+
+// RecordRank adds a stored claim to the record of a project.
+func (t *Tracker) RecordRank(id claim.ProjectID, rank claim.Rank) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.record.addEntry(id, recordEntry{rank: rank})
+	t.scheduleFlushLocked(writtenFlushDelay)
+}
+
+// HasRecord reports whether the record names a claim of a project.
+func (t *Tracker) HasRecord(id claim.ProjectID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.record[id]) > 0
+}

@@ -52,7 +52,7 @@ type ProjectStatus struct {
 	IsAccepted bool
 	// WasReconciled is set if the project was reconciled since it was subscribed to, in any incarnation.
 	WasReconciled bool
-	// MayHaveLostClaims is set while the project has a gap, or is catching up for another reason than a
+	// MayHaveLostClaims is set while the project has missing claims, or is catching up for another reason than a
 	// new subscription.
 	MayHaveLostClaims bool
 	// MissingCount is the number of claims that the device is known to have had and lacks.
@@ -130,7 +130,7 @@ func (t *Tracker) GetStatus(id claim.ProjectID) ProjectStatus {
 	}
 	status.IsAuthoritative = !status.IsCatchingUp && !project.IsUnconfirmed
 	status.IsAccepted = !status.IsCatchingUp && project.IsAccepted
-	status.MayHaveLostClaims = (status.IsCatchingUp && project.Subscribed != current) || (!status.IsCatchingUp && status.MissingCount > 0)
+	status.MayHaveLostClaims = (status.IsCatchingUp && project.Subscribed != current) || status.MissingCount > 0
 	return status
 }
 
@@ -156,9 +156,14 @@ func (t *Tracker) updateProjects(ids []claim.ProjectID, update func(*projectStat
 	}
 }
 
-// MarkSubscribed records that the subscription to a project began in the current incarnation.
+// MarkSubscribed records that the subscription to a project began in the current incarnation. One that was
+// reconciled before, and not forgotten since, has only returned with the catalog.
 func (t *Tracker) MarkSubscribed(id claim.ProjectID) {
-	t.updateProjects([]claim.ProjectID{id}, func(project *projectState) { project.Subscribed = t.state.Incarnation })
+	t.updateProjects([]claim.ProjectID{id}, func(project *projectState) {
+		if project.Reconciled == (Incarnation{}) || project.Reconciled == t.state.Incarnation {
+			project.Subscribed = t.state.Incarnation
+		}
+	})
 }
 
 // MarkReconciled ends the catching up of projects, unless incarnation is no longer the current one.

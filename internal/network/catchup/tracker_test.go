@@ -216,3 +216,26 @@ func BenchmarkRecordClaims(b *testing.B) {
 		tracker.RecordClaims(claims, false)
 	}
 }
+
+func TestSubscriptionThatReturnsWithTheCatalogIsNotNew(t *testing.T) {
+	tracker := openReconciled(t, t.TempDir())
+	tracker.RecordClaims([]*claim.Claim{newClaim(1, 1)}, false)
+	testutil.RequireNoError(t, tracker.RecordLoss())
+	tracker.MarkSubscribed(film)
+	testutil.RequireEqual(t, true, tracker.GetStatus(film).MayHaveLostClaims)
+
+	testutil.RequireNoError(t, tracker.ForgetProjects(film))
+	tracker.MarkSubscribed(film)
+	testutil.RequireEqual(t, []int64{1}, listMissing(t, tracker))
+	testutil.RequireEqual(t, true, tracker.GetStatus(film).MayHaveLostClaims)
+}
+
+func TestCopyOfAFormat1DirectoryCatchesUp(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{caughtUpFileName, "credentials", "device.key"} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), fmt.Appendln(nil, film), 0o600))
+		testutil.RequireNoError(t, os.Chtimes(filepath.Join(directory, name), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	tracker := openTracker(t, directory)
+	testutil.RequireEqual(t, []bool{true, true}, []bool{tracker.GetStatus(film).IsCatchingUp, tracker.CopyID() != ""})
+}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -64,6 +65,8 @@ type Wait struct {
 	// readyExchangeTime is zero until an exchange with a ready subscriber. A suspension moves it.
 	readyExchangeTime time.Time
 	reconciledDevices map[claim.DeviceID]bool
+	// awaitedDevices is the last argument of UpdateAwaited.
+	awaitedDevices []claim.DeviceID
 }
 
 // NewWait starts a wait at now.
@@ -77,6 +80,18 @@ func (w *Wait) RecordExchange(device claim.DeviceID, wasRemoteReady bool, now ti
 	if w.reconciledDevices[device] = true; wasRemoteReady && w.readyExchangeTime.IsZero() {
 		w.readyExchangeTime = now
 	}
+}
+
+// UpdateAwaited takes the subscribers without an exchange, and reports whether one of the previous ones has left while
+// none was ready. Its claims may have moved to the others, so the exchanges so far prove nothing.
+func (w *Wait) UpdateAwaited(devices []claim.DeviceID) (isOutdated bool) {
+	isAwaited := make(map[claim.DeviceID]bool, len(devices))
+	for _, device := range devices {
+		isAwaited[device] = true
+	}
+	hasLeft := slices.ContainsFunc(w.awaitedDevices, func(device claim.DeviceID) bool { return !isAwaited[device] && !w.HasExchanged(device) })
+	w.awaitedDevices = slices.Clone(devices)
+	return hasLeft && len(w.reconciledDevices) > 0 && !w.HasReadyExchange()
 }
 
 // HasExchanged reports whether an exchange with device has counted.

@@ -29,6 +29,11 @@ func (e *Engine) detectOldStore() error {
 		if err != nil {
 			return fmt.Errorf("look up the last claims of project %s: %w", id, err)
 		}
+		if !e.options.CatchUp.HasRecord(id) {
+			if err := e.recordNewestClaim(id); err != nil {
+				return err
+			}
+		}
 		isOld = isOld || (hasNewLoss && !e.options.CatchUp.GetStatus(id).IsCatchingUp)
 	}
 	if !isOld {
@@ -36,6 +41,19 @@ func (e *Engine) detectOldStore() error {
 	}
 	e.options.Logger.Warn("the store lacks claims that it had, so all projects catch up again")
 	return e.options.CatchUp.RecordLoss()
+}
+
+// recordNewestClaim lets the next start notice a store that is older than the present one.
+func (e *Engine) recordNewestClaim(id claim.ProjectID) error {
+	var newest [claim.RankSize]byte
+	err := e.options.Sets.GetClaimSet(id).Scan(nil, func(key []byte) bool {
+		copy(newest[:], key)
+		return true
+	})
+	if rank := claim.DecodeRank(newest); err == nil && !rank.Ref.IsZero() {
+		e.options.CatchUp.RecordRank(id, rank)
+	}
+	return err
 }
 
 // detectLostDevices notices a device that has only its credentials left. Those of the founder name no other
@@ -202,6 +220,9 @@ func (e *Engine) markCreated(ids []claim.ProjectID) (created []claim.ProjectID) 
 // forgetUnsubscribed needs subscriptionMutex. A project that still has its claims is left to ForgetProject,
 // because its drop may yet be refused.
 func (e *Engine) forgetUnsubscribed() error {
+	if status := e.options.CatchUp.GetStatus(e.options.Catalog.ProjectID()); status.IsCatchingUp && status.WasReconciled {
+		return nil // A host's subscriptions return with the catalog.
+	}
 	return e.options.CatchUp.ForgetProjects(slices.DeleteFunc(e.options.CatchUp.ListProjects(), func(id claim.ProjectID) bool {
 		if e.projects[id] != nil || e.creating[id] {
 			return true
@@ -244,6 +265,9 @@ func (e *Engine) AcceptProject(id claim.ProjectID) error {
 		}
 		summary, err := e.options.Sets.GetClaimSet(accepted.id).Summarize()
 		if err != nil {
+			return err
+		}
+		if err := e.recordNewestClaim(accepted.id); err != nil {
 			return err
 		}
 		// Even a wiped catalog has the claims of the credentials.

@@ -322,3 +322,65 @@ func TestRevertedUnsubscriptionNeedsNoCatchingUp(t *testing.T) {
 		node.WaitForFile(time.Second, project, "script", oldText)
 	})
 }
+
+func TestPutOnARestoredStoreDoesNotOverwriteAMovedFile(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		server, laptop, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		laptop.PutFile(project, "inbox", oldText)
+		backup := laptop.CreateBackup()
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		_, err := laptop.Namespace.Move(t.Context(), project, "inbox", project, "day1", namespace.MoveOptions{})
+		testutil.RequireNoError(t, err)
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		server.Stop()
+		backup.RestoreStore()
+		laptop.Start()
+		laptop.PutFile(project, "inbox", newText)
+		server.Start()
+		server.WaitForFile(90*time.Second, project, "inbox", newText)
+		server.WaitForFile(0, project, "day1", oldText)
+	})
+}
+
+func TestRestoreOfAnOlderStoreAfterAnAcceptCatchesUp(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		server, laptop, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		var backups []simtest.Backup
+		for index := range 3 {
+			server.PutFile(project, "script", fmt.Append(nil, index))
+			mesh.WaitUntilSynced(project, mesh.Nodes...)
+			backups = append(backups, laptop.CreateBackup())
+		}
+		server.Stop()
+		backups[1].RestoreStore()
+		laptop.Start()
+		testutil.RequireNoError(t, laptop.Engine.AcceptProject(project))
+		backups[0].RestoreStore()
+		laptop.Start()
+		mesh.Advance(5 * time.Second)
+		requireCatchingUp(t, laptop, project)
+	})
+}
+
+func TestExchangeWithAnEmptySubscriberExpiresWhenTheHolderLeaves(t *testing.T) {
+	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+		oldServer, newServer, laptop := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2]
+		project := mesh.CreateProject("film", oldServer)
+		oldServer.PutFile(project, "script", oldText)
+		mesh.WaitUntilSynced(oldServer.Catalog.ProjectID(), mesh.Nodes...)
+		oldServer.Stop()
+		newServer.Subscribe("film", catalog.ModeKeep)
+		laptop.Subscribe("film", catalog.ModeKeep)
+		mesh.Advance(10 * time.Second)
+		laptop.SetOffline(true)
+		oldServer.Start()
+		newServer.WaitForFile(90*time.Second, project, "script", oldText)
+		setSubscription(t, oldServer, "film", catalog.ModeNone)
+		newServer.Stop()
+		laptop.SetOffline(false)
+		mesh.Advance(2 * time.Minute)
+		requireCatchingUp(t, laptop, project)
+		newServer.Start()
+		laptop.WaitForFile(90*time.Second, project, "script", oldText)
+	})
+}

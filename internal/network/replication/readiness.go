@@ -133,6 +133,13 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	remaining = slices.DeleteFunc(remaining, subscribed.wait.HasExchanged)
+	if !subscribed.isAuthoritative && subscribed.wait.UpdateAwaited(remaining) {
+		subscribed.wait = catchup.NewWait(now)
+		for _, channel := range subscribed.channels {
+			channel.requestExchangeLocked(0)
+		}
+		return catchup.OutcomePending, now
+	}
 	observed := e.observeLocked(subscribed, len(remaining))
 	// Without a reason to search, each further link would only be one more exchange to wait for.
 	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || (!subscribed.wait.HasReadyExchange() && !subscribed.awaitsRingsLocked(now, len(remaining))))

@@ -4,6 +4,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // GetState returns the state of a project. One without a subscription is offline.
@@ -65,3 +66,8 @@ func (e *Engine) IsDiskFull() bool { return e.fetcher.IsDiskFull() }
 
 // FetchStats returns the content transfer counters.
 func (e *Engine) FetchStats() fetch.Stats { return e.fetcher.Stats() }
+
+// IsRequested reports whether this device or a neighbor is waiting for the tree root.
+func (e *Engine) IsRequested(id claim.ProjectID, root tree.Root) bool {
+	return e.fetcher.IsRequested(id, root)
+}

@@ -99,6 +99,11 @@ type Engine struct {
 	rollback  rollbackDetector
 	// laterClaims caches the result of isLaterClaim during a recovery.
 	laterClaims map[blob.Ref]bool
+	// isOwnSequence has the sequence numbers that this session has used while it could mistake them for a replay's.
+	isOwnSequence   map[int64]bool
+	isReplayChecked bool
+	// formerRules caches the parsed state.Header.FormerRules.
+	formerRules map[string]*ignore.Rules
 	// images has the contents that isImageOf has recognized.
 	images map[storedImage]bool
 	// moves is loaded only while old copies are searched for.
@@ -117,7 +122,8 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 		absences: absenceTracker{nodes: nodeSet{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
 	}
 	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
-	e.laterClaims, e.images = map[blob.Ref]bool{}, map[storedImage]bool{}
+	e.laterClaims, e.formerRules, e.images = map[blob.Ref]bool{}, map[string]*ignore.Rules{}, map[storedImage]bool{}
+	e.isOwnSequence = map[int64]bool{}
 	return e, e.identifyRoot()
 }
 

@@ -115,7 +115,9 @@ func (e *Engine) identifyRoot() (err error) {
 	defer e.root.Directory.Close()
 	header, info, device := &e.state.Header, e.root.info, e.options.Project.DeviceID().String()
 	isCopy := header.CopyID != e.options.CopyID || cmp.Or(header.Device, device) != device
-	if !isCopy && info.Inode != 0 && info.BirthTime != 0 && info.Inode == header.RootInode && info.BirthTime == header.RootBirthTime {
+	// The roots of two volumes have one inode number, and can have been made in the same second.
+	isSameDirectory := info.Inode != 0 && info.BirthTime != 0 && info.Inode == header.RootInode && info.BirthTime == header.RootBirthTime
+	if !isCopy && isSameDirectory && !strings.Contains(e.marker, e.options.ID) && (info.BirthTime%int64(time.Second) != 0 || e.isCopyOfFolder()) {
 		e.restoreMarker(e.root, e.marker, header.Marker)
 	}
 	markerTime, isInStep := parseMarkerTime(e.marker), e.marker != "" && (e.marker == header.Marker || e.marker == header.PreviousMarker)
@@ -131,7 +133,7 @@ func (e *Engine) identifyRoot() (err error) {
 	case isOwnMarker || e.options.AcceptsUnmarkedRoot:
 	case e.marker == removedMarkerPrefix+e.options.ID:
 		return ErrRemovedFolder
-	case !e.hasRecordedFiles(state.RootID, e.root.Directory, false):
+	case !e.hasRecordedFiles(state.RootID, e.root.Directory, false) || !e.isCopyOfFolder():
 		return cmp.Or(e.state.Err(), ErrUnmarkedRoot)
 	}
 	header.CopyID, header.Device, header.RootInode, header.RootBirthTime = e.options.CopyID, device, info.Inode, info.BirthTime
@@ -145,7 +147,8 @@ func (e *Engine) identifyRoot() (err error) {
 	case isInStep:
 		header.BeginRecovery(state.RecoveryRestored, e.findSyncedUntil())
 	case isStateOlder:
-		header.Recovery, header.RecoveryPaths, header.SyncedUntil = state.RecoveryRestored, "", markerTime
+		header.BeginRecovery(state.RecoveryRestored, 0)
+		header.SyncedUntil = markerTime
 	default:
 		header.BeginRecovery(state.RecoveryRestored, 0)
 	}

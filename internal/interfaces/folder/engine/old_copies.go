@@ -7,6 +7,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
@@ -21,6 +22,11 @@ import (
 
 // identifyCopy records the version in the project's history that an unrecorded local entry is a copy of, if there is one.
 func (e *Engine) identifyCopy(node *plan.Node) error {
+	if !e.needsIdentification(node) {
+		node.IsIdentified, node.IsPurgedCopy = true, false
+		e.scheduler.notifyChange(node)
+		return nil
+	}
 	isReplay := e.state.Header.Recovery == state.RecoveryReplayed
 	search := copySearch{
 		acceptsClaim: func(version namespace.Version) bool {
@@ -50,6 +56,25 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 		return nil
 	}
 	return e.options.Project.OfferContent(version.Content.Root)
+}
+
+// needsIdentification is false if only a change of the rules has caused the recovery, and the former ones did not ignore node.
+func (e *Engine) needsIdentification(node *plan.Node) bool {
+	if e.state.Header.FormerRules == "" || strings.Contains(node.Local.Name, fold.ConflictMarker) {
+		return true
+	}
+	for text := range strings.SplitSeq(e.state.Header.FormerRules, "\x00") {
+		if e.formerRules[text] == nil {
+			e.formerRules[text] = ignore.Parse(text)
+		}
+		isDirectory := node.IsDirectory || node.Local.Kind == localfs.KindUnit
+		for path := node.GetPath(); path != ""; path, isDirectory = slashpath.GetParent(path), true {
+			if e.formerRules[text].IsIgnored(path, isDirectory) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (e *Engine) loadMoves() namespace.MoveIndex {

@@ -30,17 +30,14 @@ const (
 // Decide applies decision in the next step.
 func (e *Engine) Decide(decision Decision) { e.decision = cmp.Or(decision, e.decision) }
 
-// applyDecision answers the held changes or, if there are none, the missing mounts and lost versions.
+// applyDecision answers the held changes or, if there are none, the entries that wait for a decision.
 func (e *Engine) applyDecision() error {
 	decision, header := e.decision, &e.state.Header
 	if e.decision = DecisionNone; decision == DecisionNone {
 		return nil
 	}
 	if !header.IsDeleteHeld && !header.IsRollbackHeld {
-		for _, node := range e.scheduler.listWaiting(plan.CauseMissingMount, plan.CauseLostVersion) {
-			e.decideNode(node, decision)
-		}
-		e.decideRemovedMembers(decision)
+		e.decideEntries(decision)
 		return nil
 	}
 	switch {
@@ -60,6 +57,21 @@ func (e *Engine) applyDecision() error {
 	e.absences.scheduleReview(e.now)
 	e.scheduler.wakeCondition(plan.ConditionConfirmed)
 	return nil
+}
+
+// decideEntries answers one kind of entry, and a missing drive only if nothing else awaits the decision.
+func (e *Engine) decideEntries(decision Decision) {
+	if len(e.scheduler.listWaiting(plan.CauseRemovedMembers)) > 0 {
+		e.decideRemovedMembers(decision)
+		return
+	}
+	nodes := e.scheduler.listWaiting(plan.CauseLostVersion)
+	if len(nodes) == 0 || decision == DecisionRestore {
+		nodes = e.scheduler.listWaiting(plan.CauseMissingMount)
+	}
+	for _, node := range nodes {
+		e.decideNode(node, decision)
+	}
 }
 
 func (e *Engine) decideNode(node *plan.Node, decision Decision) {
@@ -109,6 +121,7 @@ func (e *Engine) endRecovery() {
 	if header.RecoveryPaths = joinRecoveryPaths(paths); len(paths) == 0 {
 		header.Recovery, header.SyncedUntil = state.RecoveryNone, 0
 		clear(e.laterClaims)
+		clear(e.formerRules)
 	}
 	if len(e.rollback.suspects) == 0 {
 		e.moves = nil

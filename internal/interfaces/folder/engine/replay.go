@@ -31,6 +31,9 @@ func (e *Engine) getMarkPrefix() []byte {
 func (e *Engine) createFolderMark() []byte {
 	header := &e.state.Header
 	header.Sequence = max(header.Sequence+1, e.now.UnixNano())
+	if !e.isReplayChecked || header.Recovery == state.RecoveryReplayed {
+		e.isOwnSequence[header.Sequence] = true
+	}
 	return binary.BigEndian.AppendUint64(e.getMarkPrefix(), uint64(header.Sequence))
 }
 
@@ -46,7 +49,7 @@ func (e *Engine) isLaterClaim(author claim.DeviceID, ref blob.Ref) bool {
 	}
 	if encoded, isOwn := bytes.CutPrefix(namespace.GetFolderMark(written), e.getMarkPrefix()); isOwn && len(encoded) == 8 {
 		header, sequence := &e.state.Header, int64(binary.BigEndian.Uint64(encoded))
-		isLater, header.Sequence = sequence > header.ReplaySequence, max(header.Sequence, sequence)
+		isLater, header.Sequence = sequence > header.ReplaySequence && !e.isOwnSequence[sequence], max(header.Sequence, sequence)
 	}
 	e.laterClaims[ref] = isLater
 	return isLater
@@ -83,8 +86,12 @@ func (e *Engine) hasLaterClaim(changed []*plan.Node) bool {
 	})
 }
 
-// detectReplay starts a recovery if the folder has published claims that the state has not seen.
+// detectReplay starts a recovery if the folder has published claims that the state has not seen. Only its first call does.
 func (e *Engine) detectReplay() {
+	if e.isReplayChecked {
+		return
+	}
+	e.isReplayChecked = true
 	header, mirror := &e.state.Header, e.remote.mirror
 	changed := slices.DeleteFunc(e.trees.ListNodes(), func(node *plan.Node) bool { return !node.IsOffline || node.Local == nil || !node.HasLocalChange() })
 	// From now on, the state accounts for all that the folder has published so far.

@@ -34,12 +34,14 @@ func (d *rollbackDetector) clearSuspects() {
 
 // inspectFirstListing precedes the observation of the sorted names, and any change that the folder makes in opened.
 func (e *Engine) inspectFirstListing(opened *directory, names []string) {
-	if _, wasUnlisted := e.rollback.unlisted[opened.node]; wasUnlisted {
+	// What happens to a drive while it is unplugged is like what happens while the peer is stopped.
+	hasReturned := opened.node.Synced != nil && opened.node.Synced.IsMountPoint && !opened.node.IsListed
+	if _, wasUnlisted := e.rollback.unlisted[opened.node]; wasUnlisted || hasReturned {
 		delete(e.rollback.unlisted, opened.node)
 		e.scanner.isStarting = true
 	}
 	// FAT has no ctime, and not every system updates the mtimes of its directories.
-	if !e.scanner.isStarting || opened.node.IsListed || opened.info.Inode == 0 {
+	if !e.scanner.isStarting || opened.info.Inode == 0 {
 		return
 	}
 	absent := slices.DeleteFunc(e.trees.ListLoadedChildren(opened.node), func(child *plan.Node) bool {
@@ -94,7 +96,8 @@ func (e *Engine) isOfflineChange(node *plan.Node) bool {
 		return synced.Doubt < state.DoubtContent
 	}
 	// An entry that is older than the last session was put back from the trash.
-	return node.GetRecovery(e.state.Header) <= state.RecoveryReplayed && cmp.Or(local.BirthTime, local.ChangeTime) > e.scanner.lastSessionTime
+	isIdentified := node.GetRecovery(e.state.Header) > state.RecoveryReplayed && e.needsIdentification(node)
+	return !isIdentified && cmp.Or(local.BirthTime, local.ChangeTime) > e.scanner.lastSessionTime
 }
 
 // isUnitRolledBack reports whether a bundle or a database has changed without any entry of it getting a new mtime.
@@ -116,7 +119,7 @@ func (e *Engine) newRollbackSearch(node *plan.Node) copySearch {
 	}
 	return copySearch{
 		acceptsClaim: func(version namespace.Version) bool {
-			return e.state.Header.Recovery == state.RecoveryNone || !e.isLaterClaim(version.Author, version.Claim)
+			return e.state.Header.Recovery != state.RecoveryReplayed || !e.isLaterClaim(version.Author, version.Claim)
 		},
 		acceptsModTime: func(signature localfs.StatSignature, modTime int64) bool {
 			return signature.ModTime < syncTime || plan.MayHaveCopiedModTime(signature, modTime)

@@ -49,10 +49,10 @@ func (e *Engine) loadRules() error {
 	}
 	// A file that was ignored has no record, and may be an old copy.
 	if header.RulesDigest != "" && header.RulesDigest != digest && header.RulesDigest != blob.ComputeRef(nil).String() {
-		header.BeginRecovery(state.RecoveryJoined, header.CommitTime)
+		header.EndRules()
 	}
 	e.rules.Store(ignore.Parse(text))
-	header.RulesDigest = digest
+	header.RulesDigest, header.Rules = digest, text
 	for _, node := range e.trees.ListNodes() {
 		node.IsListed = false
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -72,6 +73,9 @@ type Header struct {
 	RootBirthTime int64  `json:"root_birth_time"`
 	// RulesDigest identifies the ignore rules that were last applied.
 	RulesDigest string `json:"rules_digest"`
+	// Rules is their text. FormerRules has the NUL-separated texts of earlier rules, if only their end has caused the recovery.
+	Rules       string `json:"rules,omitempty"`
+	FormerRules string `json:"former_rules,omitempty"`
 	// IsDeleteHeld and IsRollbackHeld report that a mass delete, or a return to older files, waits for confirmation.
 	IsDeleteHeld   bool `json:"delete_held"`
 	IsRollbackHeld bool `json:"rollback_held"`
@@ -83,7 +87,15 @@ func (h *Header) BeginRecovery(recovery Recovery, syncedUntil int64) {
 	if h.Recovery != RecoveryNone && h.RecoveryPaths == "" {
 		syncedUntil = min(syncedUntil, h.SyncedUntil)
 	}
-	h.Recovery, h.RecoveryPaths, h.SyncedUntil = max(h.Recovery, recovery), "", syncedUntil
+	h.Recovery, h.RecoveryPaths, h.FormerRules, h.SyncedUntil = max(h.Recovery, recovery), "", "", syncedUntil
+}
+
+// EndRules begins the recovery of the entries that Rules have ignored.
+func (h *Header) EndRules() {
+	isOnlyCause, formerRules := h.Rules != "" && (h.Recovery == RecoveryNone || h.FormerRules != ""), strings.Split(h.FormerRules, "\x00")
+	if h.BeginRecovery(RecoveryJoined, h.CommitTime); isOnlyCause {
+		h.FormerRules = strings.Join(append(slices.DeleteFunc(formerRules, func(text string) bool { return text == "" || text == h.Rules }), h.Rules), "\x00")
+	}
 }
 
 // Options modifies Open.
