@@ -50,6 +50,8 @@ type FetchPlanner struct {
 	watchTasks *workqueue.Group
 	// sources is nil until SetSources.
 	sources atomic.Pointer[fetchSources]
+	// startsWatches is set by Start. Without a Service, a follower fetches nothing by itself.
+	startsWatches atomic.Bool
 	// decisionMutex orders the records that hold versions with the frees from the cache. No holder waits for another device.
 	decisionMutex sync.Mutex
 
@@ -93,7 +95,7 @@ func (f *FetchPlanner) IsAwaitingContent(project claim.ProjectID) bool {
 		if watch := f.getPinWatch(project); watch != nil {
 			return watch.isAwaitingContent()
 		}
-		return f.sources.Load() != nil && f.tracker.CountMissing(project) > 0 // The watch is about to start.
+		return f.startsWatches.Load() && f.tracker.CountMissing(project) > 0 // The watch is about to start.
 	}
 	if !f.isKept(project) || f.tracker.CountMissing(project) == 0 {
 		return false

@@ -64,6 +64,7 @@ func Start(options Options) *Service {
 	}
 	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy}
 	s.cache = newCacheCleaner(s)
+	planner.startsWatches.Store(true)
 	planner.SetSources(options.Namespace, options.Downloads)
 	return s
 }
