@@ -5,6 +5,8 @@ package cli_test
 import (
 	"path/filepath"
 	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func TestPutOfAMemberWaitsForTheCopiesOfItsBundle(t *testing.T) {
@@ -14,4 +16,13 @@ func TestPutOfAMemberWaitsForTheCopiesOfItsBundle(t *testing.T) {
 	for range 2 {
 		runner.requireSuccess("put", filepath.Join(source, "event"), libraryPath+"/clip", "--copies", "1")
 	}
+}
+
+func TestRefusedFileDeletesNothingOfALibraryThatStaysPlain(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	runner.server.WriteFile(libraryPath+"/event/data", "0")
+	runner.requireSuccess("tag", "add", libraryPath+"/event/data", "final")
+	exitCode, _, _ := runner.runCommand("put", createLibrary(t, map[string]string{"event": "1"}), libraryPath)
+	testutil.RequireEqual(t, 1, exitCode)
+	runner.requireOutput("0", "cat", libraryPath+"/event/data")
 }

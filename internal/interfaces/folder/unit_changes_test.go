@@ -3,6 +3,11 @@
 package folder_test
 
 import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,4 +63,47 @@ func TestFormerVersionThatCannotBeRemovedIsReported(t *testing.T) {
 	b.waitForStatus(apitype.FolderBlocked, ".pmesh-new-", "cannot be removed")
 	b.disk.SetHook(nil)
 	expectFiles(snapshot{library + "/timeline": "AA"}, a, b)
+}
+
+func TestSaveOfAPlainLibraryDoesNotPublishItsHeldDeletes(t *testing.T) {
+	a, b := startPair(t, linux, foldertest.MergeSnapshots(snapshot{"Cut/timeline": "0"}, foldertest.GenerateFiles("Cut/media/clip", 101)))
+	a.RenamePath("Cut", library)
+	syncDevices(a, b)
+	expected := foldertest.MergeSnapshots(a.readFiles(), snapshot{library + "/timeline": "autosave"})
+	a.RemovePath(library + "/media")
+	a.waitForStatus(apitype.FolderBlocked, "101")
+	a.WriteFile(library+"/timeline", "autosave")
+	// A later file that has been published shows that the save has been planned.
+	for _, name := range []string{"first", "second"} {
+		expected[name] = name
+		a.WriteFile(name, name)
+		testutil.WaitUntil(t, func() error { _, err := os.Stat(b.GetPath(name)); return err })
+	}
+	a.requireNoError(a.getFolder().Confirm(folder.DecisionRestore))
+	expectContents(slices.Sorted(maps.Values(expected)), a, b)
+}
+
+func TestPausedCopyOfABundlePublishesNoPartOfIt(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/timeline": "0"})
+	a.WriteFile(library+"/clip", "the rest of the copy")
+	syncDevices(a, b)
+	var violation error
+	if versionCount := b.countVersions(library); versionCount > 1 {
+		violation = fmt.Errorf("one copy gave %d versions", versionCount)
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestLibraryThatFolderAddRenamesIsAConflict(t *testing.T) {
+	a, b := startCarriedPair(t, true)
+	a.putFile(library+"/timeline", "0")
+	b.waitForClaimsOf(a)
+	b.WriteFile(library+"/unknown", "local")
+	b.addFolder("")
+	syncDevices(a, b)
+	var violation error
+	if entry := b.getEntry(filepath.Dir(b.findPath("local"))); !entry.IsConflict {
+		violation = fmt.Errorf("%q is not listed as a conflict", entry.Path)
+	}
+	testutil.ExpectFailure(t, violation)
 }

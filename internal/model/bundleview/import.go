@@ -99,6 +99,10 @@ func (i *Import) AddFile(ctx context.Context, path string, source io.Reader, opt
 		return false, err
 	}
 	owner, err := i.findOwner(ctx, slashpath.GetParent(path))
+	// The file will be refused, so the directory at its path must keep its files.
+	maps.DeleteFunc(i.unmatched, func(_ string, entries map[string]namespace.Entry) bool {
+		return entries[path].Type == apitype.TypeDirectory
+	})
 	if i.matchPath(path); owner == nil {
 		return false, err
 	}

@@ -228,6 +228,10 @@ func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
 	}
 	attempt = &conversionAttempt{incoming: r.findIncomingBundle(directory), location: directory.Local.Location}
 	r.conversions.attempts[directory] = attempt
+	if r.hasHeldDeletes(directory) {
+		attempt.wait = &plan.Wait{Cause: plan.CauseIncomplete, Deadline: r.now.Add(plan.AbsenceDelay)}
+		return attempt
+	}
 	delete(r.plainReasons, directory)
 	switch err := r.convertDirectory(directory, attempt); {
 	case errors.Is(err, bundleview.ErrHasMetadata):

@@ -173,3 +173,14 @@ func (e *Engine) decideRemovedMembers(decision Decision) {
 		e.decideNode(node, decision)
 	}
 }
+
+// hasHeldDeletes reports whether the guard for mass deletes has yet to pass a delete below directory, which its
+// conversion would publish.
+func (e *Engine) hasHeldDeletes(directory *plan.Node) bool {
+	for node := range e.absences.nodes {
+		if directory.ContainsLocally(node.SyncedParent) {
+			return true
+		}
+	}
+	return false
+}

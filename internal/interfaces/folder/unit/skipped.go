@@ -80,7 +80,7 @@ func writeSkipped(path string, members cache) error {
 func (r *bundleRead) recordSkipped(cached cache) error {
 	path := r.getSkippedPath(r.at.Path, r.root.Inode)
 	if !r.at.Known.IsBundle() {
-		return nil
+		return writeSkipped(path, nil) // A deleted bundle may have had the inode number.
 	}
 	known, _, err := r.loadBaseline(r.cachePath, r.bundleName, r.at.Known)
 	members := r.listSkipped()
