@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,8 @@ type osDirectory struct {
 	createMutex sync.Mutex
 	// hasStableInodes is a property of the file system.
 	hasStableInodes bool
+	// lacksExclusiveRename is set once the file system has refused a rename that replaces nothing.
+	lacksExclusiveRename atomic.Bool
 }
 
 type osFile struct {

@@ -128,13 +128,22 @@ func (d *osDirectory) Rename(name string, destination Directory, newName string)
 	from, to := d.getDescriptor(), destination.(*osDirectory).getDescriptor()
 	err := renameWithFlags(from, name, to, newName, renameNoReplace)
 	if isUnsupported(err) {
-		if _, err = destination.Stat(newName); errors.Is(err, fs.ErrNotExist) {
-			err = unix.Renameat(from, name, to, newName)
-		} else {
-			err = cmp.Or(err, fs.ErrExist)
-		}
+		d.lacksExclusiveRename.Store(true)
+		err = d.renameIfAbsent(name, destination.(*osDirectory), newName)
 	}
 	return wrapError("rename to", newName, err)
+}
+
+// renameIfAbsent is atomic only for an incoming file on a disk with hard links. A crash would leave any other with two names.
+func (d *osDirectory) renameIfAbsent(name string, destination *osDirectory, newName string) error {
+	from, to := d.getDescriptor(), destination.getDescriptor()
+	if IsTemporaryName(name) && unix.Linkat(from, name, to, newName, 0) == nil {
+		return unix.Unlinkat(from, name, 0)
+	}
+	if _, err := destination.Stat(newName); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return unix.Renameat(from, name, to, newName)
 }
 
 func (d *osDirectory) Exchange(name, otherName string) error {

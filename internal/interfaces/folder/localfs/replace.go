@@ -77,8 +77,10 @@ func Replace(directory Directory, temporaryName string, incoming StatSignature, 
 	if err := directory.Rename(temporaryName, directory, displacedName); err != nil {
 		return err
 	}
-	err := SwapEntries(directory, displacedName, name)
-	if err == nil {
+	var err error
+	if native, isNative := directory.(*osDirectory); isNative && native.lacksExclusiveRename.Load() && expected.Kind == KindFile {
+		err = native.overwriteFile(displacedName, name, expected)
+	} else if err = SwapEntries(directory, displacedName, name); err == nil {
 		if err = checkUnchanged(directory, displacedName, expected.Kind, expected.EqualsAfterRename); err != nil {
 			err = errors.Join(err, SwapEntries(directory, displacedName, name))
 		}
