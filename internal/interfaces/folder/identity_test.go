@@ -103,7 +103,8 @@ func TestFileThatIsRenamedOverItsConflictCopySurvivesAnEditOfTheCopy(t *testing.
 	b.WriteFile(copyName, "edit")
 	a.node.WaitForFile(a.project, copyName, []byte("edit"))
 	a.startSync()
-	expectContents([]string{"edit", "newer"}, a, b)
+	// The edit has resolved the conflict and kept x, so x survives its concurrent removal.
+	expectFiles(snapshot{"x": "newer", copyName: "newer", formatConflictName(copyName, "edit"): "edit"}, a, b)
 }
 
 func TestEntriesThatMoveToAnotherFolderKeepTheirTags(t *testing.T) {
@@ -148,13 +149,13 @@ func TestIncomingVersionKeepsExtendedAttributesAndGroup(t *testing.T) {
 	testutil.RequireEqual(t, groupID, int(stat.Gid))
 }
 
-func TestRenameAndNewModeOfALargeFileReadNoContent(t *testing.T) {
+func TestRenameAndNewModeOfALargeFileAreReadOnlyWhereTheyWereMade(t *testing.T) {
 	clip := apitest.GenerateContent(1, largeSize)
 	a, b := startPair(t, linux, snapshot{"clip": clip})
 	var accessCount atomic.Int64
 	for _, d := range []*device{a, b} {
 		d.disk.SetHook(func(operation, _ string) error {
-			if operation == "ReadFile" || operation == "WriteFile" {
+			if (operation == "ReadFile" && d == b) || operation == "WriteFile" {
 				accessCount.Add(1)
 			}
 			return nil

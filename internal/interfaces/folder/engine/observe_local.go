@@ -337,12 +337,9 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 		return nil
 	case last.StatSignature == local.StatSignature:
 		return last.Content
-	case !o.isMetadataEvent(last, local, hint):
-		return nil
 	}
-	value := *last.Content
-	value.IsExecutable = local.IsExecutable
-	return &value
+	// No event tells a rename or a chmod from a write through a memory map or another name that restores the mtime.
+	return nil
 }
 
 // mayHaveTwin reports whether another file may have the stat signature of local. A twin that was never recorded
@@ -350,15 +347,6 @@ func (o *localObserver) findKnownContent(node *plan.Node, last, local *plan.Loca
 func (o *localObserver) mayHaveTwin(local *plan.Local) bool {
 	hasChanged := o.parent.isRoot || o.parent.info.ModTime+int64(plan.CoarseTimeStep) >= o.scanner.lastSessionTime
 	return (hasChanged && local.Size <= o.options.MaxInlineSize) || o.state.HasTwins(local.StatSignature)
-}
-
-// isMetadataEvent reports whether a new ctime comes from a rename or a change of attributes. A program
-// can write and then restore the mtime, so that is known only while every write raises an event.
-func (o *localObserver) isMetadataEvent(last, local *plan.Local, hint hint) bool {
-	expected := last.StatSignature
-	expected.IsExecutable = local.IsExecutable
-	return hint == hintEvent && local.Kind == localfs.KindFile && local.Size > o.options.MaxInlineSize && expected.EqualsAfterRename(local.StatSignature) &&
-		!local.HasHardLinks && local.BirthTime <= last.ChangeTime && o.scanner.startTime.IsZero() && o.options.Watcher.Err() == nil
 }
 
 // doubtSubtree makes the records at and below node describe a disk that may have been replaced by an older or empty one.

@@ -1,0 +1,39 @@
+//go:build linux
+
+package folder_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+)
+
+func TestWriteWithoutAnEventIsPublishedAlthoughItRestoresTheModTime(t *testing.T) {
+	const header = "SCENE=12"
+	clip := apitest.GenerateContent(1, largeSize)
+	a, b := startPair(t, linux, snapshot{"mapped": clip, "renamed": clip})
+	patchFile := func(path string, write func(*os.File) error) {
+		file, err := os.OpenFile(a.GetPath(path), os.O_RDWR, 0)
+		a.requireNoError(err)
+		info, err := file.Stat()
+		a.requireNoError(errors.Join(err, write(file), file.Close(), os.Chtimes(file.Name(), time.Time{}, info.ModTime())))
+	}
+	patchFile("mapped", func(file *os.File) error {
+		mapping, err := unix.Mmap(int(file.Fd()), 0, len(header), unix.PROT_WRITE, unix.MAP_SHARED)
+		copy(mapping, header)
+		return errors.Join(err, unix.Munmap(mapping))
+	})
+	a.RenamePath("renamed", "renamed.tmp")
+	patchFile("renamed.tmp", func(file *os.File) error {
+		_, err := file.WriteString(header)
+		return err
+	})
+	a.RenamePath("renamed.tmp", "renamed")
+	edited := header + clip[len(header):]
+	expectFiles(snapshot{"mapped": edited, "renamed": edited}, a, b)
+}
