@@ -22,6 +22,8 @@ type MirrorEntry struct {
 	Members []blob.Ref
 	// HasOtherVersions reports that a member has several listed versions.
 	HasOtherVersions bool
+	// Seen is empty for a directory.
+	Seen Seen
 }
 
 // ReadMirror calls read with a snapshot once the project is ready.
@@ -53,7 +55,11 @@ func (m *Mirror) ListChildren(path string, realNames []string) (entries []Mirror
 	}
 	appendItem := func(_ int, child *item) bool {
 		hasOtherVersions := slices.ContainsFunc(child.members, func(member fold.Child) bool { return member.HasOtherVersions() })
-		entries = append(entries, MirrorEntry{Entry: r.describeItem(child), Members: listPermanodes(child.members), HasOtherVersions: hasOtherVersions})
+		entry := MirrorEntry{Entry: r.describeItem(child), Members: listPermanodes(child.members), HasOtherVersions: hasOtherVersions}
+		if !child.isDirectory() {
+			entry.Seen = r.computeSeen(child)
+		}
+		entries = append(entries, entry)
 		return true
 	}
 	if realNames == nil {

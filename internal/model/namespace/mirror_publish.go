@@ -35,10 +35,12 @@ type Change struct {
 	// Path is the entry that results, or that is deleted. Parent is a member of the directory that contains it.
 	Path   string
 	Parent blob.Ref
-	// Source is the path that a move starts from.
+	// Source is the path that a move starts from. It is empty for the directory of Origin if the project has deleted that.
 	Source string
 	// Base is the version that is replaced, moved or deleted. For a directory it has only a Permanode.
 	Base Base
+	// Origin, if set, limits what the change supersedes. With Base.IsNone, it is the file that was moved to Path.
+	Origin *Origin
 	// Content is the value of a put. Its tree is stored by the time the claim is committed.
 	Content claim.Content
 	// Template has the tags and attributes of a new entry.
@@ -145,6 +147,7 @@ func isDirectoryWithMember(found *item, permanode blob.Ref) bool {
 }
 
 func (p *plan) putMirrored(change Change, current *item) (*Entry, error) {
+	isMove := change.Base.IsNone && !change.IsConcurrent
 	// The caller decides whether its file is the one that has moved, once it has seen the move.
 	if path, isListed := p.view.GetPath(change.Base.Permanode); !change.Base.IsNone && !isRealPathOf(path, change.Path) {
 		if isListed {
@@ -154,6 +157,14 @@ func (p *plan) putMirrored(change Change, current *item) (*Entry, error) {
 	}
 	if current != nil && (current.isDirectory() || change.IsConcurrent) {
 		current = nil
+	}
+	if change.Origin != nil && isMove {
+		return p.putMovedFile(change, current)
+	}
+	if change.Origin != nil && !change.Base.IsNone {
+		if entry := p.keepSeenCopy(change); entry != nil {
+			return entry, nil
+		}
 	}
 	entry, err := p.putFile(change.Path, current, change.Content.Encode(), change.Base, change.Template)
 	if err == nil && change.StaleSave != nil {
@@ -169,6 +180,10 @@ func isRealPathOf(realPath, path string) bool {
 }
 
 func (p *plan) moveMirrored(change Change) (*Entry, error) {
+	origin := change.Origin
+	if origin != nil && change.Source == "" {
+		return p.moveDeletedDirectory(change), nil
+	}
 	source := p.findItem(change.Source)
 	if source == nil || slashpath.Contains(change.Source, change.Path) {
 		return nil, ErrStale
@@ -176,9 +191,21 @@ func (p *plan) moveMirrored(change Change) (*Entry, error) {
 	if _, isMember := source.findMember(change.Base.Permanode); !isMember || source.head.Claim != change.Base.Claim {
 		return nil, ErrStale
 	}
+	entry, err := p.moveMirroredItem(source, change)
+	if err == nil && origin != nil && origin.HasMoved {
+		p.keepUnseenLocations(source, origin)
+	}
+	return entry, err
+}
+
+func (p *plan) moveMirroredItem(source *item, change Change) (*Entry, error) {
 	moved := p.describeItem(source)
-	if moved.setPath(change.Path); !source.isDirectory() {
+	switch moved.setPath(change.Path); {
+	case source.isDirectory():
+	case change.Origin == nil || change.Origin.IsInConflict:
 		return p.moveFile(source, moved), nil
+	default:
+		return p.moveAllVersions(source, moved), nil
 	}
 	// Each move at or below the root of a cycle assigns its location, and a second assignment would start another claim.
 	topName, _, _ := strings.Cut(change.Source, "/")
@@ -193,6 +220,11 @@ func (p *plan) moveMirrored(change Change) (*Entry, error) {
 
 // deleteMirrored treats a version that is already gone as deleted.
 func (p *plan) deleteMirrored(change Change) error {
+	origin := change.Origin
+	if !change.Base.Claim.IsZero() && origin != nil {
+		p.deleteOrigin(origin)
+		return nil
+	}
 	if !change.Base.Claim.IsZero() {
 		_ = p.deletePath(change.Path, DeleteOptions{Base: change.Base}) // Its only refusal is that nothing is left to delete.
 		return nil
@@ -201,7 +233,11 @@ func (p *plan) deleteMirrored(change Change) error {
 	if !isDirectoryWithMember(current, change.Base.Permanode) || len(current.listParents()) > 0 {
 		return ErrStale
 	}
-	return p.deleteDirectory(current, false)
+	err := p.deleteDirectory(current, false)
+	if err == nil && origin != nil && origin.HasMoved {
+		p.recordSeenLocation(current, origin)
+	}
+	return err
 }
 
 // Destination is the path that an item creates or overwrites.

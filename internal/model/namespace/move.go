@@ -99,9 +99,7 @@ func (p *plan) moveFile(source *item, moved Entry) *Entry {
 			splitOff.members = append(splitOff.members, member)
 			continue
 		}
-		p.detachTransfer(member.Permanode)
-		p.addOperations(p.replaceHeads(member.Permanode, claim.KeyLocation, p.createLocation(moved.Path)), p.recordSeenVersion(member.Permanode, included))
-		if p.isListedByMove(source, member) {
+		if p.relocateFile(member.Permanode, moved.Path, included); p.isListedByMove(source, member) {
 			result = p.trackVersion(moved, source.head.Value)
 		}
 	}

@@ -120,7 +120,7 @@ func (e *Engine) resolveOverwrite(missing *plan.Node) {
 		return
 	}
 	e.rebindLocal(source, missing)
-	source.ChangeTime = e.now.Add(-plan.AbsenceDelay)
+	source.ChangeTime, missing.IsOverwritten = e.now.Add(-plan.AbsenceDelay), true
 }
 
 // rebindLocal gives the local entry of source to destination.

@@ -401,6 +401,8 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	if done.Kind != plan.KindRename {
 		record.SetVersion(node.Remote.Version)
 		record.StatSignature = cmp.Or(done.before, local.StatSignature)
+	} else {
+		record.Seen = plan.MergeSeen(node)
 	}
 	switch isUnchanged := done.Kind != plan.KindRename || (done.before == record.StatSignature && node.Local.Content != nil && plan.HasEqualBytes(*node.Local.Content, record.Content)); {
 	case node.IsDirectory:

@@ -301,7 +301,7 @@ func (e *Engine) convertVersion(entry *namespace.Entry) state.Version {
 
 func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *plan.Remote {
 	remote := &plan.Remote{Location: plan.Location{Parent: parent, Name: entry.Name}, Version: e.convertVersion(&entry.Entry)}
-	if len(entry.Members) > 1 {
+	if remote.Seen = string(entry.Seen); len(entry.Members) > 1 {
 		remote.Members = entry.Members
 	}
 	remote.Sidecar = e.findStoredSidecar(&entry.Entry)

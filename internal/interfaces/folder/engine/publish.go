@@ -24,16 +24,17 @@ type publication struct {
 // publishChanges commits the deletes apart, because all of one review share a write time. Restore then sees them as one command.
 func (r *round) publishChanges() error {
 	var changes, deletes []*publication
+	isPublished := r.newPublicationTest()
 	for _, next := range r.publications {
 		if r.reportFailure(next) {
 			continue
 		}
 		r.markUnsynced(next.Node)
 		if next.Kind != plan.KindPublishDelete {
-			changes = append(changes, r.buildPublication(next))
+			changes = append(changes, r.buildPublication(next, isPublished))
 			continue
 		}
-		deletion := r.buildPublication(next)
+		deletion := r.buildPublication(next, isPublished)
 		if next.Node.IsDirectory {
 			// A directory stays if the project has entries in it that this folder ignores.
 			if r.forgetIgnoredChildren(next.Node); len(r.remote.mirror.ListChildren(deletion.change.Path, nil)) > 0 {
@@ -67,7 +68,7 @@ func (r *round) getRemotePath(location plan.Location) string {
 	return r.getProjectPath(slashpath.Join(parentPath, location.Name))
 }
 
-func (r *round) buildPublication(planned *task) *publication {
+func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool) *publication {
 	node := planned.Node
 	p := &publication{task: planned, change: namespace.Change{Content: planned.Content, Base: namespace.Base{IsNone: true}}}
 	switch _, isListed := node.GetRemotePath(); {
@@ -85,6 +86,10 @@ func (r *round) buildPublication(planned *task) *publication {
 		p.location = node.Local.Location
 	}
 	p.change.Path, p.change.Parent = r.getRemotePath(p.location), p.location.Parent.Remote.Permanode
+	// A conflict copy that is published as a file of its own leaves the version alone if that is the only one.
+	if isPut := planned.Kind < plan.KindPublishMove; node.Synced != nil && (!isPut || !node.Synced.IsConflict || (planned.Kind == plan.KindPublishEntry && len(r.trees.ListOtherVersions(node)) > 0)) {
+		p.change.Origin = r.buildOrigin(planned, isPublished)
+	}
 	switch planned.Kind {
 	case plan.KindPublishDelete:
 		p.change.Kind, p.change.Base = namespace.ChangeDelete, namespace.Base{Claim: node.Synced.Claim, Permanode: node.Synced.Permanode}
@@ -92,9 +97,9 @@ func (r *round) buildPublication(planned *task) *publication {
 			p.change.Base.Permanode = node.Remote.Permanode
 		}
 	case plan.KindPublishMove:
-		source := r.selectMoveSource(node)
-		p.change.Kind, p.change.Source = namespace.ChangeMove, r.getRemotePath(source.Location)
-		p.change.Base = namespace.Base{Claim: source.Claim, Permanode: source.Permanode}
+		if p.change.Kind = namespace.ChangeMove; node.Remote != nil {
+			p.change.Source, p.change.Base = r.getRemotePath(node.Remote.Location), namespace.Base{Claim: node.Remote.Claim, Permanode: node.Remote.Permanode}
+		}
 	case plan.KindPublishContent:
 		base := r.selectEditBase(node)
 		// A version that has left the folder is not superseded: the edit becomes a new file.
@@ -138,19 +143,6 @@ func extendAncestry(node *plan.Node, base state.Version) state.Ancestry {
 		return state.Ancestry{Base: base.Claim, Timestamp: max(base.Timestamp, remote.Timestamp)}
 	}
 	return node.Synced.Ancestry
-}
-
-// selectMoveSource returns the entry with the version that the user has moved, if a conflict has since given that another name.
-func (r *round) selectMoveSource(node *plan.Node) *plan.Remote {
-	if !plan.HasEqualBytes(node.Remote.Content, node.Synced.Content) {
-		if conflictCopy := r.trees.FindInGroup(node.Remote.Location, func(other *plan.Node) bool {
-			remote := other.Remote
-			return remote != nil && remote.IsConflict && remote.Parent == node.Remote.Parent && remote.HasMember(node.Synced.Permanode) && plan.HasEqualBytes(remote.Content, node.Synced.Content)
-		}); conflictCopy != nil {
-			return conflictCopy.Remote
-		}
-	}
-	return node.Remote
 }
 
 func (r *round) chooseRemoteSubstitute(location plan.Location) string {
@@ -212,6 +204,9 @@ func (r *round) buildPublishedRecord(p *publication, entry *namespace.Entry) (re
 	} else if record = node.BuildMovedRecord(node.Local.Location, node.Local.LocalName); entry.Content == record.Content {
 		record.Version = r.convertVersion(entry)
 	}
+	if node.Synced != nil && node.Synced.Permanode == record.Permanode {
+		record.Seen = plan.MergeSeen(node)
+	}
 	// The record says that the local entry had the substitute too, so its real name is a move that is yet to be published.
 	if p.UsesSubstitute {
 		record.Name, record.LocalName = p.location.Name, p.location.Name
@@ -225,6 +220,10 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	if entry == nil {
 		r.trees.SetRemote(node, nil)
 		r.setSynced(node, nil)
+		return
+	}
+	if p.Kind == plan.KindPublishMove && previous == nil {
+		r.setSynced(node, r.buildPublishedRecord(p, entry)) // The directory stays deleted.
 		return
 	}
 	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
@@ -246,6 +245,6 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 		local.Name = p.location.Name
 		r.trees.SetLocal(node, &local)
 	}
-	node.Absence = plan.AbsenceRemoved
+	node.Absence, node.IsOverwritten = plan.AbsenceRemoved, false
 	r.setSynced(node, r.buildPublishedRecord(p, entry))
 }

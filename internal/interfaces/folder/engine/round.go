@@ -243,7 +243,7 @@ func (r *round) claimAncestors(node *plan.Node, operation plan.Operation) bool {
 			ancestors = append(ancestors, ancestor)
 		}
 	}
-	if operation.Kind == plan.KindPublishMove && parent != node.Remote.Parent {
+	if operation.Kind == plan.KindPublishMove && node.Remote != nil && parent != node.Remote.Parent {
 		for ancestor := parent; ancestor != nil && ancestor.Remote != nil; ancestor = ancestor.Remote.Parent {
 			ancestors = append(ancestors, ancestor)
 		}

@@ -1,11 +1,77 @@
 package plan
 
-// When one side of a conflict is deleted or moved, the other gets the real name. A local change of a conflict copy that has
-// got the real name is dropped, because it may be the opposite of another member's resolution. If one user changes
-// both sides, the change of the copy therefore goes first. It would also remove a version with its bytes that was just saved under the real name.
+import (
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+)
+
+// A delete or a move of one side of a conflict keeps the other sides that the disk has, so no incoming change replaces
+// those before it is published. The other side then gets the real name, after which a delete of its conflict name is
+// dropped. If one user changes both sides, the change of the copy therefore goes first.
 
 // maxBlockerCount bounds the search for what a conflict copy waits for.
 const maxBlockerCount = 32
+
+// ListOtherVersions returns the recorded files that were in conflict with the recorded node.
+func (t *Trees) ListOtherVersions(node *Node) []*Node {
+	if node.IsDirectory {
+		return nil
+	}
+	return slices.DeleteFunc(t.ListGroup(node.GetSyncedLocation().GetSlot()), func(other *Node) bool {
+		return other.SyncedParent != node.SyncedParent || other.IsDirectory || other.IsIgnored() || HasEqualBytes(other.Synced.Content, node.Synced.Content) ||
+			(!other.Synced.IsConflict && !node.Synced.IsConflict) || (other.Synced.Permanode != node.Synced.Permanode && getRealName(other.Synced) != getRealName(node.Synced))
+	})
+}
+
+func getRealName(record *state.Record) string {
+	if source, isDerived := fold.ParseConflictName(record.Name); isDerived && record.IsConflict {
+		return source
+	}
+	return record.Name
+}
+
+// IsAtRecordedLocation reports whether a recorded node has been neither moved nor deleted on the disk.
+func IsAtRecordedLocation(node *Node) bool {
+	return node.Local != nil && node.Local.Location == node.GetSyncedLocation()
+}
+
+// keepsOtherVersion reports whether the delete of node resolves a conflict.
+func (p *Planner) keepsOtherVersion(node *Node) bool {
+	return slices.ContainsFunc(p.Trees.ListOtherVersions(node), IsAtRecordedLocation)
+}
+
+// waitForVersion has a deadline, because what other waits for can change without a change of other.
+func (p *Planner) waitForVersion(other *Node) Operation {
+	return newWait(Wait{Cause: CauseBusy, Blocker: other, Deadline: p.Now.Add(AbsenceDelay)})
+}
+
+// findPrecedingVersion returns another side of the conflict of node whose local change is published before operation, or nil.
+func (p *Planner) findPrecedingVersion(node *Node, operation Operation) *Node {
+	switch {
+	case node.Synced == nil || operation.Kind < KindInstall || operation.Node != nil:
+		return nil
+	case operation.Kind >= KindPublishContent:
+		return p.findChangedCopy(node)
+	}
+	return FindNode(p.Trees.ListOtherVersions(node), func(other *Node) bool {
+		return (!IsAtRecordedLocation(other) || mayBeSavedWithBytesOf(other, node)) && p.canProceedWithout(other, node)
+	})
+}
+
+// findSavedPrimary returns the file over which the missing conflictCopy may have been renamed or copied, or nil.
+// That save resolves the conflict in favor of the copy, whereas a delete before it would discard the copy.
+func (p *Planner) findSavedPrimary(conflictCopy *Node) *Node {
+	return FindNode(p.Trees.ListOtherVersions(conflictCopy), func(other *Node) bool { return mayBeSavedWithBytesOf(other, conflictCopy) })
+}
+
+func mayBeSavedWithBytesOf(primary, conflictCopy *Node) bool {
+	if primary.Synced.IsConflict || !IsAtRecordedLocation(primary) || primary.Remote == nil || primary.Failure != nil || primary.Obstacle != nil {
+		return false
+	}
+	return primary.Local.Content == nil || HasEqualBytes(*primary.Local.Content, conflictCopy.Synced.Content)
+}
 
 // findChangedCopy returns a conflict copy of the recorded node whose local change is about to be published, or nil.
 func (p *Planner) findChangedCopy(node *Node) *Node {

@@ -24,17 +24,24 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 		return waitForNode(findMovedAncestor(node, local.Parent, getSyncedParent))
 	}
 	record := newRecord(node.BuildMovedRecord(local.Location, local.LocalName))
+	overwritten := p.Trees.FindInGroup(local.Location, func(other *Node) bool {
+		return other.IsMissing() && !other.IsAbsenceFinal && !other.IsDirectory && other.GetSyncedLocation() == local.Location
+	})
 	switch _, isListed := node.GetRemotePath(); {
+	case overwritten != nil && !node.IsDirectory:
+		return waitForNode(overwritten) // The review of its absence decides whether the move is a save of it.
 	case local.Location == node.GetSyncedLocation() || (remote != nil && remote.Location == local.Location):
 		return record
 	case !node.IsDirectory && getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval) > 0:
 		// A program that renames a file to a backup name is about to write the original name again.
 		return p.waitForProgram(getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval))
-	case remote == nil && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
+	case remote == nil && node.IsDirectory && p.isMovedDuringDelete(node):
+		return p.CheckPublishable(node, Operation{Kind: KindPublishMove})
+	case (remote == nil || p.isRemoteReplaced(node)) && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
 		return record // A move does not save a purged file.
 	case remote == nil && node.Absence == AbsenceRenamed && local.Inode != 0 && !local.EqualsAfterRename(node.Synced.StatSignature):
 		return Operation{Kind: KindRebind} // A delete then supersedes the edited version, which is now a conflict copy.
-	case remote == nil:
+	case remote == nil || p.isRemoteReplaced(node):
 		return p.planAddition(node) // A move survives a concurrent delete.
 	case !isListed:
 		return waitForNode(remote.Parent)
@@ -45,6 +52,29 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 		return record // The move would close a cycle with a remote one, which wins.
 	}
 	return p.takeRemoteName(node, KindPublishMove)
+}
+
+// HasRemoteMove reports whether the project lists a recorded node at another location. It is false if only its
+// directory has merged with another.
+func HasRemoteMove(node *Node) bool {
+	remote, parent := node.Remote, node.SyncedParent
+	if remote == nil || remote.Parent.Remote == nil {
+		return false
+	}
+	return remote.Name != node.Synced.Name || (remote.Parent != parent && (parent.IsRoot() || !remote.Parent.Remote.HasMember(parent.Synced.Permanode)))
+}
+
+// isMovedDuringDelete reports whether a directory was moved on the disk before the delete of its children was applied there.
+func (p *Planner) isMovedDuringDelete(directory *Node) bool {
+	_, isParentListed := directory.Local.Parent.GetRemotePath()
+	return isParentListed && directory.Absence == AbsenceRemoved && !p.isRetained(directory) &&
+		slices.ContainsFunc(p.Trees.ListChildren(directory), func(child *Node) bool { return child.SyncedParent == directory && !child.IsIgnored() })
+}
+
+// isRemoteReplaced reports whether the remote side of a recorded file is another file, or may be another side of its conflict.
+func (p *Planner) isRemoteReplaced(node *Node) bool {
+	synced, remote := node.Synced, node.Remote
+	return !node.IsDirectory && remote.Claim != synced.Claim && (!remote.HasMember(synced.Permanode) || len(p.Trees.ListOtherVersions(node)) > 0)
 }
 
 // findMovedAncestor returns the directory between descendant and node in one tree that a local move takes out of node, or else node.

@@ -120,6 +120,8 @@ type Facts struct {
 	IsDisowned bool
 	// IsConfirmed reports that the user wants a file published whose recorded version is lost, or a bundle without most of its members.
 	IsConfirmed bool
+	// IsOverwritten reports that another recorded file was renamed over this one, which is a save even if their bytes are equal.
+	IsOverwritten bool
 	// KeptName is an ignored entry that prevents the removal of a directory.
 	KeptName string
 }

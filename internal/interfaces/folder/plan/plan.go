@@ -65,10 +65,8 @@ type Planner struct {
 // PlanNode returns the next operation of node.
 func (p *Planner) PlanNode(node *Node) Operation {
 	operation := p.selectOperation(node)
-	if operation.Kind == KindPublishDelete || operation.Kind == KindPublishMove || operation.Kind == KindPublishContent {
-		if conflictCopy := p.findChangedCopy(node); conflictCopy != nil {
-			operation = newWait(Wait{Cause: CauseBusy, Blocker: conflictCopy, Deadline: p.Now.Add(AbsenceDelay)})
-		}
+	if first := p.findPrecedingVersion(node, operation); first != nil {
+		operation = p.waitForVersion(first)
 	}
 	if operation.Node == nil {
 		operation.Node = node
@@ -257,7 +255,10 @@ func (p *Planner) planMissing(node *Node) Operation {
 	_, isDeleted := node.GetRemotePath()
 	if !node.IsDirectory {
 		_, hasParent := node.SyncedParent.GetRemotePath()
-		isDeleted = (isDeleted && !hasRemoteMove(node)) || (hasParent && node.Remote == nil && node.Absence == AbsenceRenamed)
+		if primary := p.findSavedPrimary(node); primary != nil {
+			return p.waitForVersion(primary)
+		}
+		isDeleted = isDeleted || (hasParent && node.Remote == nil && (node.Absence == AbsenceRenamed || p.keepsOtherVersion(node)))
 	}
 	if node.IsDirectory {
 		for _, child := range p.Trees.ListChildren(node) {
@@ -272,13 +273,6 @@ func (p *Planner) planMissing(node *Node) Operation {
 		return Operation{Kind: KindForget}
 	}
 	return p.CheckPublishable(node, Operation{Kind: KindPublishDelete})
-}
-
-// hasRemoteMove reports whether a listed node was moved in the project, which a concurrent delete yields to.
-// It is false if only its directory has merged with another.
-func hasRemoteMove(node *Node) bool {
-	remote, parent := node.Remote, node.SyncedParent
-	return remote.Name != node.Synced.Name || (remote.Parent != parent && (parent.IsRoot() || !remote.Parent.Remote.HasMember(parent.Synced.Permanode)))
 }
 
 // planDoubted decides what a local entry is whose record may be older or newer than the disk.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
@@ -30,6 +31,8 @@ func (p *Planner) planValue(node *Node) Operation {
 		return newRecord(node.BuildRecord(remote.Version))
 	case !HasEqualBytes(*local.Content, synced.Content):
 		return p.planEdit(node)
+	case local.StatSignature != synced.StatSignature && node.IsOverwritten:
+		return p.planEdit(node)
 	case local.StatSignature != synced.StatSignature:
 		return p.planMetadataEdit(node, isRemoteEqual)
 	case !isRemoteEqual || node.IsOutdated():
@@ -43,6 +46,17 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planRead(node)
 	}
 	return Operation{}
+}
+
+// MergeSeen returns the state.Version.Seen of a recorded node whose disk has caught up with its remote side.
+func MergeSeen(node *Node) string {
+	switch synced, remote := node.Synced, node.Remote; {
+	case remote == nil || strings.HasSuffix(synced.Seen, remote.Seen):
+		return synced.Seen
+	case HasEqualBytes(remote.Content, synced.Content):
+		return remote.Seen
+	}
+	return node.Synced.Seen + node.Remote.Seen
 }
 
 func (p *Planner) planDirectory(node *Node) Operation {

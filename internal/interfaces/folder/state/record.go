@@ -31,7 +31,15 @@ type Version struct {
 	IsConflict       bool
 	// IsOwn reports that this device wrote Claim.
 	IsOwn bool
+	// Seen is the entry's namespace.Seen.
+	Seen string
 }
+
+// The flags of an encoded Version. Format 2 has only the first.
+const (
+	versionIsOwn = 1 << iota
+	versionHasSeen
+)
 
 // Ancestry is what a version that the folder has published as an edit is known to supersede, directly or
 // not. The project has that in claims, but they are lost if the store is wiped before they are sent.
@@ -137,7 +145,11 @@ func appendVersion(data []byte, version *Version) []byte {
 	}
 	data = codec.AppendBytes(append(append(data, version.Permanode[:]...), version.Claim[:]...), value)
 	data = binary.BigEndian.AppendUint64(data, uint64(version.Timestamp))
-	return codec.AppendBool(codec.AppendBool(data, version.IsConflict), version.IsOwn)
+	if data = codec.AppendBool(codec.AppendBool(data, version.IsConflict), version.IsOwn); version.Seen == "" {
+		return data
+	}
+	data[len(data)-1] |= versionHasSeen
+	return codec.AppendBytes(data, version.Seen)
 }
 
 func readVersion(decoder *codec.Decoder) (version Version) {
@@ -145,7 +157,11 @@ func readVersion(decoder *codec.Decoder) (version Version) {
 	if value := decoder.ReadBytes(); len(value) > 0 {
 		version.Content, _ = claim.DecodeContent(value) // The checksum covers it.
 	}
-	version.Timestamp, version.IsConflict, version.IsOwn = int64(decoder.ReadUint64()), decoder.ReadBool(), decoder.ReadBool()
+	version.Timestamp, version.IsConflict = int64(decoder.ReadUint64()), decoder.ReadBool()
+	flags := decoder.ReadUint8()
+	if version.IsOwn = flags&versionIsOwn != 0; flags&versionHasSeen != 0 {
+		version.Seen = string(decoder.ReadBytes())
+	}
 	return version
 }
 
