@@ -49,3 +49,19 @@ func TestAcceptEndsTheCatchUpOfOnlyOneProject(t *testing.T) {
 		})
 	}
 }
+
+func TestProjectThatHasLostItsClaimsCannotBeDropped(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	laptop, server, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+	laptop.PutFile(project, "clip", []byte("footage"))
+	server.WaitForFile(project, "clip", []byte("footage"))
+	laptop.Stop()
+	server.WipeStore()
+	server.Start()
+	_, err := server.Retention().DropProject(t.Context(), project)
+	testutil.RequireErrorIs(t, errcode.CatchingUp, err)
+	testutil.RequireNoError(t, server.Replication().AcceptProject(project))
+	_, err = server.Retention().DropProject(t.Context(), project)
+	testutil.RequireNoError(t, err)
+}

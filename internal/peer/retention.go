@@ -40,6 +40,7 @@ func (p *Peer) startRetention() {
 	p.retention = retention.Start(retention.Options{
 		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
+		MayHaveLostClaims: p.replication.MayHaveLostClaims,
 		SetModeIf: p.setModeIf,
 	})
 	p.addCloser(p.retention.Close)

@@ -75,6 +75,10 @@ func (e *eviction) unsubscribeProject(ctx context.Context) error {
 			return errors.Join(err, scanErr)
 		}
 	}
+	// The content of a lost claim cannot be confirmed, and only the subscription keeps a reclaim from freeing it.
+	if s.options.MayHaveLostClaims(e.project) {
+		return errcode.CatchingUp.Errorf(`nothing was removed: this device may hold content of project %q whose claims it has lost; let it catch up, or give them up with "pmesh project accept"`, s.getProjectName(e.project))
+	}
 	if err := e.confirmAndUnsubscribe(ctx); err != nil {
 		return err
 	}

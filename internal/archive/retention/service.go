@@ -35,6 +35,8 @@ type Options struct {
 	ForgetProject func(claim.ProjectID) error
 	// CheckClaims returns errcode.CatchingUp if the store may hold content whose claims it has lost.
 	CheckClaims func(context.Context) error
+	// MayHaveLostClaims reports whether the store may hold content of a project without its claims.
+	MayHaveLostClaims func(claim.ProjectID) bool
 }
 
 // Service implements the commands that change what a device holds, and frees the cache. It is safe for concurrent use.

@@ -292,6 +292,12 @@ func (e *Engine) CountMissingClaims(id claim.ProjectID) int {
 	return e.options.CatchUp.GetStatus(id).MissingCount
 }
 
+// MayHaveLostClaims reports whether a subscribed project has missing claims, or has not caught up since a loss.
+func (e *Engine) MayHaveLostClaims(id claim.ProjectID) bool {
+	_, err := e.getProject(id)
+	return err == nil && e.options.CatchUp.GetStatus(id).MayHaveLostClaims
+}
+
 // CheckNoLostClaims returns errcode.CatchingUp while the store may hold content whose claims it has lost: a
 // project or the catalog has a gap, or has not caught up since a loss. A new subscription does not count.
 func (e *Engine) CheckNoLostClaims(context.Context) error {
