@@ -27,7 +27,7 @@ const PeerDirectoryReason = "it is the directory of a pmesh peer, which holds se
 type ArchiveOptions struct {
 	// AddProgress receives the number of content bytes written since its last call.
 	AddProgress func(byteCount int64)
-	// ReportSkipped receives each entry that is never stored: a socket, device, named pipe, peer directory or orphaned sidecar file.
+	// ReportSkipped receives each entry that is never stored: a socket, device, named pipe, peer directory, secret file or orphaned sidecar file.
 	ReportSkipped func(path, reason string)
 	// ReportFailure receives each entry that cannot be read. If it is nil, the first one ends the stream.
 	ReportFailure func(*tarstream.Failure)
