@@ -48,7 +48,7 @@ type DeclaredFile struct {
 	// Replaces is the ref of the only other content that the file may replace.
 	Replaces string `json:"replaces,omitempty"`
 	// Ref states that the content listed at Path has this ref and equals the original, so it need not be sent.
-	// The peer saves it again, which makes it survive a concurrent delete, unless Claim is the listed version's.
+	// The peer confirms it, which makes it survive a concurrent delete, unless Claim is the listed version's.
 	Ref string `json:"ref,omitempty"`
 	// Claim is the claim of the client's own put of Ref.
 	Claim string `json:"claim,omitempty"`

@@ -40,6 +40,8 @@ type cardFile struct {
 	hashedFile *cardFile
 	// records are the statements of earlier manifests about the file, and linkRecords those about symlinks to it.
 	records, linkRecords []mhl.Record
+	// storedRecords are the statements of the manifests that only the project has.
+	storedRecords []mhl.Record
 	// digests and storedEntry are set once the stored file has been compared with the card.
 	digests     mhl.Digests
 	storedEntry apitype.Entry

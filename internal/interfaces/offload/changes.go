@@ -68,29 +68,39 @@ func (j *job) checkContentUnchanged(ctx context.Context) error {
 	if len(files) == 0 {
 		return nil
 	}
-	addBytes, finish := j.options.Observer.StartPhase(ctx, "checking the card for changes", len(files), sumSizes(files))
-	defer finish()
-	buffer := make([]byte, comparisonBufferSize)
+	if err := j.hashFiles(ctx, "checking the card for changes", files); err != nil {
+		return newUnconfirmedError(err)
+	}
 	for _, file := range files {
-		digests, err := file.computeDigests(ctx, nil, buffer, addBytes)
-		if err != nil {
-			return newUnconfirmedError(err)
-		}
-		if digests[mhl.XXH64] != j.card.filesByName[file.name].digests[mhl.XXH64] {
+		if file.digests[mhl.XXH64] != j.card.filesByName[file.name].digests[mhl.XXH64] {
 			return newCardChangeError(file.name)
 		}
 	}
 	return j.checkListingUnchanged(ctx)
 }
 
-// computeDigests hashes the file with XXH64 and in the formats of records.
-func (f *cardFile) computeDigests(ctx context.Context, records []mhl.Record, buffer []byte, addBytes func(int64)) (mhl.Digests, error) {
+// hashFiles sets the digests of files.
+func (j *job) hashFiles(ctx context.Context, description string, files []*cardFile) (err error) {
+	if len(files) == 0 {
+		return nil
+	}
+	addBytes, finish := j.options.Observer.StartPhase(ctx, description, len(files), sumSizes(files))
+	defer finish()
+	buffer := make([]byte, comparisonBufferSize)
+	for index := 0; index < len(files) && err == nil; index++ {
+		files[index].digests, err = files[index].computeDigests(ctx, buffer, addBytes)
+	}
+	return err
+}
+
+// computeDigests hashes the file with XXH64 and in the formats of its storedRecords.
+func (f *cardFile) computeDigests(ctx context.Context, buffer []byte, addBytes func(int64)) (mhl.Digests, error) {
 	member, err := f.openMember()
 	if err != nil {
 		return nil, err
 	}
 	defer member.Content.Close()
-	hasher := mhl.NewHasher(records, mhl.XXH64)
+	hasher := mhl.NewHasher(f.storedRecords, mhl.XXH64)
 	for ctx.Err() == nil {
 		byteCount, err := io.CopyBuffer(hasher, io.LimitReader(member.Content, int64(len(buffer))), buffer)
 		if err != nil || byteCount == 0 {

@@ -121,9 +121,8 @@ func (j *job) loadHistory(ctx context.Context, current *scope) error {
 		}
 	}
 	for _, directoryPath := range slices.Sorted(maps.Keys(current.history.Directories)) {
-		name := current.prefix + directoryPath
-		if _, isOnCard := j.card.directoryTimes[name]; !isOnCard && !current.history.IsIgnored(directoryPath, true) && !j.card.isSkipped(name) {
-			j.addMismatch(name, errNotOnCard)
+		if !current.history.IsIgnored(directoryPath, true) {
+			j.requireDirectory(current.prefix + directoryPath)
 		}
 	}
 	for _, manifestPath := range slices.Sorted(maps.Keys(current.history.References)) {
@@ -173,9 +172,9 @@ func (j *job) loadStoredGenerations(ctx context.Context, current *scope) error {
 		j.requireFile(name, j.storedEntries[name], false)
 		current.isExtended, current.chainEntry = true, j.storedEntries[chainName]
 	}
-	for filePath := range history.Records {
-		if name := current.prefix + filePath; cardRecords[filePath] == nil && j.card.filesByName[name] == nil {
-			return errcode.Conflict.Errorf("%q holds another card, whose manifest lists %q; give each card its own directory", j.options.RemotePath, name)
+	for filePath, records := range history.Records {
+		if err := j.assignStoredRecords(current.prefix+filePath, records[min(len(cardRecords[filePath]), len(records)):]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -202,12 +201,21 @@ func (j *job) loadStandaloneManifest(name string) error {
 			return err
 		}
 	}
+	for _, record := range manifest.Directories {
+		j.requireDirectory(path.Join(directory, record.Path))
+	}
 	for _, record := range manifest.Records {
 		if record.Action != mhl.ActionFailed {
 			j.assignRecords(path.Join(directory, record.Path), record)
 		}
 	}
 	return nil
+}
+
+func (j *job) requireDirectory(name string) {
+	if _, isOnCard := j.card.directoryTimes[name]; !isOnCard && name != "." && !j.card.isSkipped(name) {
+		j.addMismatch(name, errNotOnCard)
+	}
 }
 
 func (j *job) assignRecords(name string, records ...mhl.Record) {
@@ -238,7 +246,10 @@ func (j *job) readCardManifest(name string) ([]byte, error) {
 
 // readStoredManifest is readCardManifest for the remote directory.
 func (j *job) readStoredManifest(ctx context.Context, name string) ([]byte, error) {
-	entry := j.storedEntries[name]
+	return j.readStoredEntry(ctx, name, j.storedEntries[name])
+}
+
+func (j *job) readStoredEntry(ctx context.Context, name string, entry apitype.Entry) ([]byte, error) {
 	if entry.Type != apitype.TypeFile {
 		return nil, nil
 	}

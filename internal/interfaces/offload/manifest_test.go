@@ -154,3 +154,19 @@ func TestSealedCardsOfOtherProgramsMatch(t *testing.T) {
 		testutil.RequireEqual(t, result.Manifest, requireSafe(t, server, options).Manifest)
 	}
 }
+
+func TestManifestOmitsWhatSyncedFoldersOmitOrRewrite(t *testing.T) {
+	server, database := startPeer(t), "SQLite format 3\x00"+string(make([]byte, 496))
+	files := fileMap{"C001.mov": "clip", "C002.TMP": "part", ".pmesh-tmp-1": "part", ".git/index.lock": "", "closed.db": database, "open.db": database, "open.db-wal": ""}
+	manifest := server.ReadFile(requireSafe(t, server, createCard(t, files)).Manifest)
+	testutil.RequireEqual(t, []string{"C001.mov", "closed.db"}, findSubmatches(`<path size[^>]+>([^<]+)</path>`, manifest))
+	testutil.RequireEqual(t, "part", server.ReadFile(remoteDirectory+"/C002.TMP"))
+}
+
+func TestAbsentDirectoryOfAStandaloneManifestIsAMismatch(t *testing.T) {
+	const manifest = `<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0"><hashes><directoryhash><path>EMPTY</path></directoryhash></hashes></hashlist>`
+	server, options := startPeer(t), createCard(t, fileMap{"A/card.mhl": manifest})
+	requireUnsafe(t, server, options, "differs from its MHL manifests")
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(options.CardDirectory, "A/EMPTY"), 0o755))
+	requireSafe(t, server, options)
+}

@@ -93,7 +93,8 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	options.RemotePath = norm.NFC.String(strings.TrimRight(options.RemotePath, "/"))
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
-		j.readCreator, j.refreshListing, j.declarePlaceholder, j.loadCard, j.checkNoBundle, j.loadManifests, j.transferFiles, j.writeManifests,
+		j.readCreator, j.checkCardNotSynced, j.declarePlaceholder, j.loadCard, j.refreshListing, j.checkNoBundle,
+		j.loadManifests, j.loadOtherHistories, j.transferFiles, j.writeManifests,
 		j.checkMismatches, j.checkNoPeerDirectory, j.checkReadsUncached, j.checkListingUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {

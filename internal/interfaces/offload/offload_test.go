@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -239,4 +240,22 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		options.RemotePath = remotePath
 		requireUnsafe(t, server, options, expectedMessage)
 	}
+}
+
+func TestStoredFilesAndConflictCopiesGetNoNewVersion(t *testing.T) {
+	server := startPeer(t)
+	base := server.WriteFile(remoteDirectory+"/take.wav", "\x00base")
+	for _, content := range []string{"\x00first", "\x00second"} {
+		_, err := server.PutFile(t.Context(), remoteDirectory+"/take.wav", strings.NewReader(content), client.PutOptions{Base: base.Claim})
+		testutil.RequireNoError(t, err)
+	}
+	listTakes := func() []apitype.Entry {
+		page, err := server.GetEntry(t.Context(), remoteDirectory, client.ListOptions{Prefix: "take"})
+		testutil.RequireNoError(t, err)
+		return page.Entries
+	}
+	expected := listTakes()
+	requireSafe(t, server, createCard(t, fileMap{expected[0].Name: "\x00second", expected[1].Name: "\x00first"}))
+	testutil.RequireEqual(t, expected, listTakes())
+	requirePeerVerdict(t, server, remoteDirectory, true)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"path"
+	"path/filepath"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -65,6 +67,24 @@ func (j *job) checkNoBundle(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkCardNotSynced refuses a card to which a synced folder would write the manifest.
+func (j *job) checkCardNotSynced(ctx context.Context) error {
+	folders, err := j.api.ListFolders(ctx)
+	card, cardErr := os.Stat(j.options.CardDirectory) // The scan reports this error.
+	for _, folder := range folders {
+		if cardErr != nil || !slashpath.Contains(folder.Remote, j.options.RemotePath) {
+			continue
+		}
+		ancestor := filepath.Join(folder.Local, j.options.RemotePath[len(folder.Remote):])
+		for child := ""; ancestor != child; child, ancestor = ancestor, filepath.Dir(ancestor) {
+			if info, err := os.Stat(ancestor); err == nil && os.SameFile(card, info) {
+				return errcode.Conflict.Errorf("the folder %q syncs %q, so it would write to the card; offload to another directory", folder.Local, j.options.RemotePath)
+			}
+		}
+	}
+	return err
 }
 
 func (j *job) listDirectory(ctx context.Context, directory string) error {

@@ -32,6 +32,9 @@ func (j *job) transferFiles(ctx context.Context) error {
 	if err := j.compareFiles(ctx, "comparing files that are already stored", existing, j.newCollisionError); err != nil {
 		return err
 	}
+	if err := j.checkStoredRecords(ctx); err != nil {
+		return err
+	}
 	if err := j.importFiles(ctx, missing); err != nil {
 		return err
 	}
@@ -67,21 +70,31 @@ func (j *job) partitionFiles() (existing, missing []*cardFile, err error) {
 	return existing, missing, nil
 }
 
+// importFiles first sends the files that are listed but incomplete, which only the import can compare with the card.
 func (j *job) importFiles(ctx context.Context, files []*cardFile) error {
-	var openers []tarstream.Opener
+	var listedOpeners, openers []tarstream.Opener
 	for _, name := range j.card.directoryNames {
 		if _, isListed := j.storedEntries[name]; !isListed {
 			openers = append(openers, func() (tarstream.Member, error) { return tarstream.Member{Name: name, IsDirectory: true}, nil })
 		}
 	}
 	for _, file := range files {
-		openers = append(openers, file.openMember)
+		if _, isListed := j.storedEntries[file.name]; isListed {
+			listedOpeners = append(listedOpeners, file.openMember)
+		} else {
+			openers = append(openers, file.openMember)
+		}
 	}
-	if j.result.ImportedCount = len(files); len(openers) == 0 {
+	if j.result.ImportedCount = len(files); len(listedOpeners)+len(openers) == 0 {
 		return nil
 	}
 	addBytes, finish := j.options.Observer.StartPhase(ctx, "importing", len(files), sumSizes(files))
 	defer finish()
+	if len(listedOpeners) > 0 {
+		if err := j.addMembers(ctx, listedOpeners, addBytes); err != nil || len(openers) == 0 {
+			return err
+		}
+	}
 	if err := j.createDestination(ctx); err != nil {
 		return err
 	}
@@ -131,7 +144,7 @@ func (j *job) compareFile(ctx context.Context, file *cardFile, addBytes func(int
 		return newReadBackError(file.name, err)
 	}
 	defer stored.Close()
-	hasher := mhl.NewHasher(slices.Concat(file.records, file.linkRecords), j.hashFormats...)
+	hasher := mhl.NewHasher(slices.Concat(file.records, file.linkRecords, file.storedRecords), j.hashFormats...)
 	if err := compareContent(member, io.TeeReader(stored, hasher), addBytes); err != nil {
 		return err
 	}

@@ -150,3 +150,11 @@ func TestOnlyTheSameCardEndsThePlaceholderOfAnInterruptedOffload(t *testing.T) {
 		requirePeerVerdict(t, server, options.RemotePath, isSameCard)
 	}
 }
+
+func TestCardWhoseDestinationCannotBeListedLeavesAPlaceholder(t *testing.T) {
+	server, options := startPeer(t), createCard(t, fileMap{"C001.mov": "card 1"})
+	requireSafe(t, server, options)
+	options.RemotePath += "/C001.mov"
+	requireUnsafe(t, server, options, "not a directory")
+	requirePeerVerdict(t, server, remoteDirectory, false)
+}

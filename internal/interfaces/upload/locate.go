@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -68,11 +69,16 @@ func (v projectView) listPaths(upload *record, permanode blob.Ref) (paths []stri
 }
 
 // findEntry returns what is listed at the current or last path of a saved file, and whether that has the saved content.
-func (s savedFile) findEntry(locator namespace.Locator) (entry namespace.Entry, isIntact bool) {
-	if s.Ref.IsZero() {
+// A conflict copy counts only if the file was declared under its name.
+func (d *declaration) findEntry(locator namespace.Locator, saved savedFile) (entry namespace.Entry, isIntact bool) {
+	if saved.Ref.IsZero() {
 		return entry, false
 	}
-	path, _ := locator.GetPath(s.Permanode)
-	entry, _ = locator.FindEntry(path)
-	return entry, entry.Content.Root.Ref == s.Ref
+	path, _ := locator.GetPath(saved.Permanode)
+	if entry, _ = locator.FindEntry(path); entry.Content.Root.Ref == saved.Ref {
+		return entry, true
+	}
+	_, name := d.getLocation(saved.Index)
+	entry, _ = locator.FindEntry(slashpath.Join(slashpath.GetParent(path), name))
+	return entry, entry.IsConflict && entry.Content.Root.Ref == saved.Ref
 }

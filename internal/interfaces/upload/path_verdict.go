@@ -153,7 +153,7 @@ func (v projectView) removeResavedFiles(files []namespace.ListedFile, isSelected
 			if !isUnmatched[saved.Ref] {
 				continue
 			}
-			if entry, isIntact := saved.findEntry(v.Locator); isIntact {
+			if entry, isIntact := upload.findEntry(v.Locator, saved); isIntact {
 				isResaved[entry.Path] = true
 			}
 		}
@@ -199,7 +199,7 @@ func (r *record) isDeclaredAt(view projectView, path string) bool {
 	}
 	for index, saved := range r.listSaved() {
 		if isBelowPath(r.getLocation(index)) {
-			if entry, isIntact := saved.findEntry(view.Locator); !isIntact || slashpath.Contains(path, entry.Path) {
+			if entry, isIntact := r.findEntry(view.Locator, saved); !isIntact || slashpath.Contains(path, entry.Path) {
 				return true
 			}
 		}

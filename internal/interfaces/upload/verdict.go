@@ -192,7 +192,7 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 			return
 		}
 		for index, saved := range savedFiles {
-			if entry, isIntact := saved.findEntry(locator); isIntact {
+			if entry, isIntact := upload.findEntry(locator, saved); isIntact {
 				versions = append(versions, copies.SavedVersion{Path: slashpath.Join(project.Name, entry.Path), Claim: entry.Claim, Ref: saved.Ref})
 			} else {
 				changedPaths = append(changedPaths, upload.Files[index].Path)

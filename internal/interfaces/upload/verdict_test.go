@@ -148,10 +148,17 @@ func TestStoredFilesAreAdoptedByRef(t *testing.T) {
 	declaration := apitype.UploadDeclaration{Path: "film", Source: "card", CopyCount: 1, Files: []apitype.DeclaredFile{
 		{Path: "a", Size: 7, Ref: written.Ref, Claim: written.Claim}, {Path: "b", Size: 5, Ref: found.Ref},
 	}}
+	countClaims := func() int64 {
+		project, err := server.GetProject(t.Context(), "film")
+		testutil.RequireNoError(t, err)
+		return project.ClaimCount
+	}
+	expectedClaimCount := countClaims() + 1 // It confirms the file b.
 	waitUntilSafe(t, server, declareUpload(t, server, declaration).ID)
+	testutil.RequireEqual(t, expectedClaimCount, countClaims())
 	listing, err := server.GetEntry(t.Context(), "film", client.ListOptions{})
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, []bool{true, false}, []bool{listing.Entries[0].Claim == written.Claim, listing.Entries[1].Claim == found.Claim})
+	testutil.RequireEqual(t, []bool{true, true}, []bool{listing.Entries[0].Claim == written.Claim, listing.Entries[1].Claim == found.Claim})
 	server.WriteFile("film/b", "other")
 	_, err = server.DeclareUpload(t.Context(), declaration)
 	testutil.RequireErrorIs(t, errcode.Conflict, err)

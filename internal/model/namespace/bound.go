@@ -66,8 +66,8 @@ func (b *BoundBatch) AdoptContent(ctx context.Context, root tree.Root) error {
 // Close releases the content that Commit has not referenced.
 func (b *BoundBatch) Close() { b.writer.Close() }
 
-// Commit saves files, whose content the batch has stored, and returns a result for each. It writes a version
-// even of unchanged bytes, so each put survives a concurrent delete.
+// Commit saves files, whose content the batch has stored, and returns a result for each. It confirms an unchanged
+// file without a new version, so each put survives a concurrent delete and displaces no concurrent edit.
 func (b *BoundBatch) Commit(ctx context.Context, files []BoundFile) ([]ItemResult, error) {
 	if err := b.writer.Flush(ctx); err != nil {
 		return nil, err
@@ -104,17 +104,25 @@ func (b *BoundBatch) tryCommit(ctx context.Context, files []BoundFile) (results 
 		}
 		for index, file := range files {
 			if results[index].Err == nil {
-				entries[index], results[index].Err = p.putBoundFile(paths[index], file)
+				var saved outcome
+				saved, results[index].Err = p.putBoundFile(paths[index], file)
+				entries[index], results[index].IsUnchanged = saved.entry, saved.isUnchanged
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	var unchanged []Entry
 	for index, entry := range entries {
 		if entry != nil {
-			results[index].Entry = *entry
+			if results[index].Entry = *entry; results[index].IsUnchanged {
+				unchanged = append(unchanged, *entry)
+			}
 		}
 	}
-	return results, err
+	return results, n.options.Retention.RetainSaved(ctx, b.project, unchanged)
 }
 
 // locateBoundFile returns the path of file, which is its last path if the error is set.
@@ -130,21 +138,26 @@ func (r *resolver) locateBoundFile(file BoundFile) (string, error) {
 	}
 }
 
-func (p *plan) putBoundFile(path string, file BoundFile) (*Entry, error) {
+func (p *plan) putBoundFile(path string, file BoundFile) (outcome, error) {
 	if _, err := NormalizePath(path); err != nil {
-		return nil, err
+		return outcome{}, err
 	}
 	current, err := p.findPutTarget(path)
 	if err != nil {
-		return nil, err
+		return outcome{}, err
 	}
 	if current != nil {
 		listed := current.head.Content()
 		if listed.Root.Ref != file.Replaces && (listed.Root != file.Content.Root || listed.IsSymlink != file.Content.IsSymlink) {
-			return nil, &OccupiedError{Path: path, Ref: listed.Root.Ref}
+			return outcome{}, &OccupiedError{Path: path, Ref: listed.Root.Ref}
+		}
+		// While catching up, a claim that has not arrived yet may have superseded the listed version.
+		if listed == file.Content && !p.isCatchingUp {
+			return outcome{entry: p.confirmItem(current), isUnchanged: true}, nil
 		}
 	}
-	return p.putFile(path, current, file.Content.Encode(), getBase(current), Entry{})
+	entry, err := p.putFile(path, current, file.Content.Encode(), getBase(current), Entry{})
+	return outcome{entry: entry}, err
 }
 
 // Locator looks entries up in one snapshot.
