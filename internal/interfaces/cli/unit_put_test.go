@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -25,4 +26,18 @@ func TestRefusedFileDeletesNothingOfALibraryThatStaysPlain(t *testing.T) {
 	exitCode, _, _ := runner.runCommand("put", createLibrary(t, map[string]string{"event": "1"}), libraryPath)
 	testutil.RequireEqual(t, 1, exitCode)
 	runner.requireOutput("0", "cat", libraryPath+"/event/data")
+}
+
+func TestGetDoesNotWriteTheStoredLogOfAnotherVersion(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.WriteFile("film/takes.db", database)
+	runner.server.WriteFile("film/takes.db-wal", log)
+	testutil.RequireEqual(t, 2, len(runner.readLibrary("film")))
+	newer, _ := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.WriteFile("film/takes.db", newer)
+	destination := t.TempDir()
+	_, _, stderr := runner.runCommand("get", "film", destination)
+	testutil.RequireContains(t, stderr, "takes.db-wal", "another version")
+	testutil.RequireEqual(t, "0", sqlitetest.Run(t, filepath.Join(destination, "takes.db"), "SELECT label FROM takes;"))
 }
