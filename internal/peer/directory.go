@@ -8,7 +8,9 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -27,6 +29,10 @@ const (
 func lockDirectory(directory string) (*flock.Flock, error) {
 	lock := flock.New(filepath.Join(directory, lockFileName))
 	isLocked, err := lock.TryLock()
+	if platform.IsReadOnlyDisk(err) { // The lock file is absent, so no process that can write has the directory open.
+		lock = flock.New(filepath.Join(directory, config.FileName), flock.SetFlag(os.O_RDONLY))
+		isLocked, err = lock.TryLock()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock peer directory %s: %w", directory, err)
 	}

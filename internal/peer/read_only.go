@@ -36,6 +36,11 @@ func isMirrored(entry fs.DirEntry) bool {
 // probeReadOnlyDisk returns the error that shows a read-only disk under directory, or nil.
 func probeReadOnlyDisk(directory string) error {
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) { // A backup may omit the lock file.
+		if file, err = os.CreateTemp(directory, "probe-*.tmp"); err == nil {
+			defer os.Remove(file.Name())
+		}
+	}
 	if err == nil {
 		_ = file.Close() // Nothing was written.
 	} else if platform.IsReadOnlyDisk(err) {

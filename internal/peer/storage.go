@@ -12,7 +12,7 @@ func (p *Peer) Scrubber() *scrub.Scrubber { return p.scrubber }
 func (p *Peer) startScrubber() {
 	p.scrubber = scrub.Start(scrub.Options{
 		Catalog: p.catalog, Content: p.content, Retention: p.retention, Fold: p.fold, Store: p.store, Syncer: p.replication, Logger: p.logger,
-		RecoveredDamage: p.recovery.Damaged, BytesPerSecond: p.config.ScrubRate,
+		RecoveredDamage: p.recovery.Damaged, BytesPerSecond: p.config.ScrubRate, CountMissingClaims: p.replication.CountMissingClaims,
 	})
 	p.addCloser(p.scrubber.Close)
 }

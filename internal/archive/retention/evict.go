@@ -40,6 +40,9 @@ func (e *eviction) evictPath(ctx context.Context, path string) error {
 	if err == nil {
 		err = e.confirmCandidates(ctx)
 	}
+	if err == nil {
+		e.earlyFreedBytes, err = e.evictWhileSpaceIsShort(ctx, path)
+	}
 	if err != nil {
 		return err
 	}

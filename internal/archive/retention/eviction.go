@@ -64,6 +64,8 @@ type eviction struct {
 	releasedCount int
 	// isOutcomeUnknown is set if a record may take effect in the next recovery, so the intent must stay until then.
 	isOutcomeUnknown bool
+	// earlyFreedBytes is the result of evictWhileSpaceIsShort.
+	earlyFreedBytes int64
 }
 
 // runEviction calls decide, which does steps 2 and 3, and then step 4 and finish.
@@ -119,7 +121,7 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 	}
 	s.cache.watchSpace()
 	freedBytes, compactErr := s.compactStore(ctx)
-	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: freedBytes, Notices: e.partial.listNotices()}
+	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: e.earlyFreedBytes + freedBytes, Notices: e.partial.listNotices()}
 	if err := cmp.Or(freeErr, compactErr); err != nil {
 		result.ReclaimError = err.Error()
 	}

@@ -253,6 +253,8 @@ func (f *FetchPlanner) NewIncompleteError(project claim.ProjectID, claimRef blob
 	}[availability]
 	if f.IsWaitingForSpace(project, root) {
 		failure.Code, cause = errcode.DiskFull, "the disk is full"
+	} else if f.options.Store.IsReadOnly() {
+		cause = "its store is read-only, so it cannot receive the missing content"
 	}
 	failure.Message = fmt.Sprintf("%s is incomplete on this peer: %s", subject, cause)
 	return failure
@@ -260,6 +262,9 @@ func (f *FetchPlanner) NewIncompleteError(project claim.ProjectID, claimRef blob
 
 // IsWaitingForSpace reports whether a full disk keeps an incomplete tree from arriving.
 func (f *FetchPlanner) IsWaitingForSpace(project claim.ProjectID, root tree.Root) bool {
+	if f.options.Store.IsReadOnly() {
+		return false
+	}
 	state := f.getDownloadState(project, root)
 	// The downloads of a range or a deep tree are those of subtrees, and one that has not started has no state.
 	return state == fetch.DownloadDiskFull || (state != fetch.DownloadUnavailable && !f.options.Store.HasSpace(min(root.Size, blob.MaxSize)))

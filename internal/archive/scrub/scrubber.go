@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -36,6 +37,8 @@ type Options struct {
 	Store     *store.Store
 	Syncer    namespace.Syncer
 	Logger    *slog.Logger
+	// CountMissingClaims returns the size of a project's gap. Only Verify needs it.
+	CountMissingClaims func(claim.ProjectID) int
 	// RecoveredDamage is what the store's recovery found.
 	RecoveredDamage []store.Damage
 	// BytesPerSecond limits the background scrub. 0 disables it.

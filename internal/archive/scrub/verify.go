@@ -41,8 +41,17 @@ func (s *Scrubber) Verify(ctx context.Context, repairTimeout time.Duration) (api
 	s.forgetRepairedDamage(damaged, lostClaims, files)
 	return apitype.VerifyReport{
 		BlobCount: scrubbed.BlobCount, ByteCount: scrubbed.ByteCount, DamagedBlobCount: len(damaged),
-		LostClaimCount: s.options.Store.CountAllLostClaims(), CatchingUp: s.listCatchingUp(ctx), Files: files, Truncated: search.isTruncated,
+		LostClaimCount: s.countLostClaims(), CatchingUp: s.listCatchingUp(ctx), Files: files, Truncated: search.isTruncated,
 	}, scrubbed.PackErr
+}
+
+// countLostClaims returns a lower bound, because one loss can count for several projects.
+func (s *Scrubber) countLostClaims() int {
+	count := s.options.CountMissingClaims(s.options.Catalog.ProjectID())
+	for _, project := range s.options.Catalog.ListSubscribedProjects() {
+		count = max(count, s.options.CountMissingClaims(project.ID))
+	}
+	return count
 }
 
 func (s *Scrubber) listCatchingUp(ctx context.Context) (names []string) {
@@ -62,7 +71,7 @@ func (s *Scrubber) waitForClaims(ctx context.Context, damaged damageSet) damageS
 			_, isPresent, err := s.options.Store.Stat(ref)
 			return kind != store.KindClaim || (isPresent && err == nil)
 		})
-		if s.options.Store.CountAllLostClaims() == 0 || ctx.Err() != nil {
+		if s.countLostClaims() == 0 || ctx.Err() != nil {
 			return lost
 		}
 		time.Sleep(claimPollInterval)

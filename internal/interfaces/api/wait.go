@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -25,9 +26,13 @@ func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apity
 	}
 	// The catalog comes first, because it may add subscribers, and projects to a device that keeps all.
 	catalogProject := catalog.Project{ID: s.peer.Catalog().ProjectID()}
-	if pollUntil(ctx, func() bool { return s.getState(catalogProject) != apitype.StateCatchingUp }) != nil ||
-		s.peer.Replication().SyncProject(ctx, catalogProject.ID) != nil {
+	if err = pollUntil(ctx, func() bool { return s.getState(catalogProject) != apitype.StateCatchingUp }); err == nil {
+		err = s.peer.Replication().SyncProject(ctx, catalogProject.ID)
+	}
+	if err != nil && ctx.Err() != nil {
 		return apitype.ProjectList{}, errcode.CatchingUp.Errorf("timed out: the catalog of devices and projects is not synced")
+	} else if err != nil && !errors.Is(err, errcode.DiskFull) { // Catalog claims that the disk refuses are applied in memory.
+		return apitype.ProjectList{}, err
 	}
 	projects, err := s.resolveProjects(call.ctx, request.Projects)
 	if err != nil {

@@ -276,6 +276,7 @@ func (e *Engine) AcceptProject(id claim.ProjectID) error {
 			e.options.Logger.Warn("recording an accepted project failed; it catches up again after a restart", "error", err)
 		}
 	}
+	e.acceptLostClaims(id)
 	e.markReady(projects)
 	return nil
 }
@@ -289,7 +290,7 @@ func (e *Engine) IsCatchingUp(id claim.ProjectID) bool {
 // CountMissingClaims returns the number of claims of a project that this device is known to have had and
 // lacks. Once the project has stopped catching up, they are its gap. More may be missing than are counted.
 func (e *Engine) CountMissingClaims(id claim.ProjectID) int {
-	return e.options.CatchUp.GetStatus(id).MissingCount
+	return max(e.options.CatchUp.GetStatus(id).MissingCount, e.countLostClaims(id))
 }
 
 // MayHaveLostClaims reports whether a subscribed project has missing claims, or has not caught up since a loss.
@@ -308,7 +309,7 @@ func (e *Engine) CheckNoLostClaims(context.Context) error {
 		}
 		if status := e.options.CatchUp.GetStatus(id); status.MayHaveLostClaims && status.IsCatchingUp {
 			return errcode.CatchingUp.Errorf("%s is catching up after a possible loss of claims", e.describeProject(id))
-		} else if status.MayHaveLostClaims {
+		} else if status.MayHaveLostClaims || e.countLostClaims(id) > 0 {
 			return errcode.CatchingUp.Errorf(`%s lacks claims that this device had; see "pmesh status"`, e.describeProject(id))
 		}
 	}

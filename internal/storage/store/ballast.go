@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	ballastSize      = ballastFileCount * ballastFileSize
 	// metadataBytes is the space for a new pack, the manifest, the index's metadata and a few state files.
 	metadataBytes = 128 << 10
+	// metadataFileCount is the number of those files that a start or a compaction adds.
+	metadataFileCount = 5
 )
 
 // ballast is a set of files whose only purpose is to be deleted when other programs have filled the disk, so
@@ -35,12 +39,34 @@ func (b *ballast) getFilePath(index int) string {
 
 // release deletes files until neededBytes are free or no file is left. A failure leaves the caller to its own error.
 func (b *ballast) release(neededBytes int64) {
-	if !b.isEnabled || b.directory.getFreeBytes() >= neededBytes {
+	b.releaseWhile(func() bool { return b.directory.getFreeBytes() < neededBytes })
+}
+
+// releaseForFiles deletes files until a few can be created. The free space shows neither a lack of inodes nor a quota.
+func (b *ballast) releaseForFiles() {
+	b.releaseWhile(func() bool { return platform.IsDiskFull(b.createProbes(metadataFileCount)) })
+}
+
+// createProbes creates fileCount files of one byte, and removes them.
+func (b *ballast) createProbes(fileCount int) error {
+	path := b.directory.joinPath(fmt.Sprintf("probe-%d.tmp", fileCount))
+	file, err := b.directory.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write([]byte{0}); err == nil && fileCount > 1 {
+		err = b.createProbes(fileCount - 1)
+	}
+	return errors.Join(err, file.Close(), b.directory.fs.Remove(path))
+}
+
+func (b *ballast) releaseWhile(isFull func() bool) {
+	if !b.isEnabled || !isFull() {
 		return
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for index := 0; index < ballastFileCount && b.directory.getFreeBytes() < neededBytes; index++ {
+	for index := 0; index < ballastFileCount && isFull(); index++ {
 		if b.directory.fs.Remove(b.getFilePath(index)) == nil {
 			b.missingBytes.Store(min(b.missingBytes.Load()+ballastFileSize, ballastSize))
 			_ = b.directory.sync() // A journaling file system reuses the blocks only after its next commit.
@@ -56,7 +82,7 @@ func (b *ballast) restore() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, index := range b.listMissingFiles() {
-		if b.createFile(index) != nil {
+		if platform.IsDiskFull(b.createProbes(metadataFileCount+1)) || b.createFile(index) != nil {
 			break
 		}
 	}
@@ -94,5 +120,7 @@ func (b *ballast) createFile(index int) error {
 // ReleaseSpaceForStart deletes enough of the ballast of the closed store in directory for a start on a full disk.
 // Open does so too; call it before writing other files. A nil fileSystem selects the operating system's.
 func ReleaseSpaceForStart(fileSystem vfs.FS, directory string) {
-	(&ballast{directory: newPackDirectory(fileSystem, directory), isEnabled: true}).release(metadataBytes)
+	files := &ballast{directory: newPackDirectory(fileSystem, directory), isEnabled: true}
+	files.release(metadataBytes)
+	files.releaseForFiles()
 }

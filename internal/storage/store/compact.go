@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -113,26 +114,33 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 	if report.restoredCount, err = s.reviewQuarantine(ctx, nil); err != nil && !platform.IsDiskFull(err) {
 		return report, err
 	}
-	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
-		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
-		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
-	})
-	slices.SortStableFunc(rows, func(left, right packRow) int {
-		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
-	})
+	rows := s.listPacksToCompact(maxCopyRatio)
+	if len(rows) > 0 || s.replacement != nil {
+		s.space.ballast.releaseForFiles()
+	}
 	if report.FreedBytes, err = s.makeRoomForCopies(ctx, rows); err == nil {
 		err = s.removeReplacedPack()
 	}
 	if err != nil {
 		return report, classifyError(err)
 	}
-	for _, row := range rows {
-		punched, isPunched := s.punchedPacks[row.name]
+	for i, row := range rows {
+		_, isPunched := s.punchedPacks[row.name]
 		if isPunched && row.getLiveBytes() > 0 && row.getLiveBytes() > s.directory.getFreeBytes()-s.space.editFloor-metadataBytes {
 			report.SkippedCount++
 			continue // Its holes have freed the space, and a later call copies it.
 		}
 		freedBytes, err := s.compactPack(ctx, row.name)
+		if platform.IsDiskFull(err) { // The free space has not shown this limit.
+			s.space.ballast.release(metadataBytes)
+			s.space.ballast.releaseForFiles()
+			punchedBytes, _ := s.punchPacks(ctx, rows[i:], math.MaxInt64) // The next step reports a lasting failure.
+			if report.FreedBytes += punchedBytes; s.replacement != nil {
+				err = s.removeReplacedPack()
+			} else {
+				freedBytes, err = s.compactPack(ctx, row.name)
+			}
+		}
 		if errors.Is(err, errPackNeeded) {
 			freedBytes, err = s.eraseInPlace(ctx, row.name)
 			if report.FreedBytes += freedBytes; err == nil {
@@ -147,10 +155,21 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 			return report, fmt.Errorf("compact pack %s: %w", row.name, classifyError(err))
 		}
 		report.PackCount++
-		report.FreedBytes += freedBytes - punched.holeBytes
+		report.FreedBytes += freedBytes - s.punchedPacks[row.name].holeBytes
 		delete(s.punchedPacks, row.name)
 	}
 	return report, nil
+}
+
+func (s *Store) listPacksToCompact(maxCopyRatio int64) []packRow {
+	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
+		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
+		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
+	})
+	slices.SortStableFunc(rows, func(left, right packRow) int {
+		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
+	})
+	return rows
 }
 
 // errPackNeeded means that a pack may have the only copy of a record that cannot be copied now.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -108,4 +109,33 @@ func TestStoreFailsWhenDiskTurnsReadOnlyAndReopensWithoutChangingIt(t *testing.T
 	_, err = f.Compact(t.Context())
 	testutil.RequireErrorIs(t, errcode.DiskFull, err)
 	requireEqual(t, "HasSpace", false, f.HasSpace(0))
+}
+
+func TestCompactFreesSmallRecordsOnAFullDisk(t *testing.T) {
+	disk := testutil.MountDisk(t, 64<<20, "rw")
+	options := Options{Directory: disk.Directory, KeepsBallast: true, packSize: 1 << 30}
+	f := openFixture(t, options)
+	claim, records := makeRecord(KindClaim, 0, 100), makeRecords(KindContent, 0, 5000, 3500)
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, append(records, claim)...))
+	disk.Fill(t)
+	f.dropRecords(t, records[:2000]...)
+	report, err := f.Compact(t.Context())
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "freed MB", 7, report.FreedBytes/1e6)
+
+	testutil.RequireNoError(t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(disk.Directory, "index"))))
+	f = openFixture(t, options)
+	f.requireClaimLoss(t, false)
+	f.requireStored(t, append(records[2000:], claim)...)
+}
+
+func TestCompactFreesADiskWithoutFreeInode(t *testing.T) {
+	disk := testutil.MountDisk(t, 16<<20, "rw")
+	f, records := openFixture(t, Options{Directory: disk.Directory, KeepsBallast: true}), makeRecords(KindContent, 0, 2, 1000)
+	f.writeEach(t, PackClassBulk, records...)
+	for index := 0; os.WriteFile(filepath.Join(disk.Directory, strconv.Itoa(index)), nil, 0o600) == nil; {
+		index++
+	}
+	f.dropRecords(t, records[0])
+	f.requireCompaction(t, records[1])
 }

@@ -49,7 +49,7 @@ func TestOldCopyOfAPackDoesNotDisplaceItsNewerGeneration(t *testing.T) {
 			f.requireStored(t, append(records, freed)...)
 
 			f = f.reopen(t, fs).requireDurablyStored(t, fs, append(records, freed)...)
-			requireEqual(t, "lost claims", 0, f.CountAllLostClaims())
+			requireEqual(t, "lost claims", 0, f.countLosses())
 			f.reopenWithoutIndex(t, fs).requireStored(t, records...)
 		}
 	})
@@ -72,7 +72,7 @@ func TestPackMayReturnAfterSeveralStarts(t *testing.T) {
 			requireEqual(t, "reuse of the sequence", !keepsManifest, fs.PathBase(path)[:8] == fs.PathBase(laterPath)[:8])
 			testutil.RequireNoError(t, errors.Join(f.Close(), fs.Rename("saved", path)))
 			f = openTestStore(t, fs).requireDurablyStored(t, fs, records...)
-			requireEqual(t, "lost claims", 0, f.CountAllLostClaims())
+			requireEqual(t, "lost claims", 0, f.countLosses())
 		}
 	})
 }
@@ -91,7 +91,7 @@ func TestTruncatedPackMayReturnWhole(t *testing.T) {
 			testutil.RequireNoError(t, f.Close())
 			restore()
 			f = openTestStore(t, fs).requireDurablyStored(t, fs, records...)
-			requireEqual(t, "lost claims", 0, f.CountAllLostClaims())
+			requireEqual(t, "lost claims", 0, f.countLosses())
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 // may still locate blobs in the holes of the pack.
 const holeMarkerSuffix = ".punched"
 
+// maxRunSize bounds the records that are joined for one hole.
+const maxRunSize = 1 << 20
+
 // errNoHoles means that the file system cannot free a part of a file, like exFAT.
 var errNoHoles = errors.New("cannot punch a hole")
 
@@ -28,8 +32,8 @@ type punchedPack struct {
 
 // makeRoomForCopies frees space without needing any, if the copies of rows may not fit. It returns the freed bytes.
 //
-// It releases the ballast, and punches holes in place of the content that the index does not refer to. The record
-// headers stay, so a scan takes each hole for one damaged blob that nothing needs.
+// It releases the ballast, and punches holes in place of the content that the index does not refer to. One record
+// header precedes each hole, so a scan takes each hole for one damaged blob that nothing needs.
 func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedBytes int64, err error) {
 	neededBytes := s.space.editFloor + metadataBytes
 	if len(rows) > 0 {
@@ -39,11 +43,33 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 		return 0, nil
 	}
 	s.space.ballast.release(neededBytes)
+	return s.punchPacks(ctx, rows, neededBytes)
+}
+
+// PunchUnused frees the space of dropped content in place, and returns the freed bytes. Unlike Compact, it takes
+// no space for a copy or for the index. It frees nothing on a file system without holes.
+func (s *Store) PunchUnused(ctx context.Context) (freedBytes int64, err error) {
+	if err := s.operations.begin(); err != nil {
+		return 0, err
+	}
+	defer s.operations.end()
+	if err := s.checkWritable(); err != nil {
+		return 0, err
+	}
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	freedBytes, err = s.punchPacks(ctx, s.listPacksToCompact(maxCopiedPerFreedByte), math.MaxInt64)
+	return freedBytes, classifyError(err)
+}
+
+// punchPacks punches holes into rows until neededBytes are free.
+func (s *Store) punchPacks(ctx context.Context, rows []packRow, neededBytes int64) (freedBytes int64, err error) {
 	for _, row := range rows {
 		previous, isPunched := s.punchedPacks[row.name]
+		_, isIndexed := s.locations.getPack(row.name.id) // A crash may return the index to a replaced pack.
 		if s.directory.getFreeBytes() >= neededBytes {
 			break
-		} else if isPunched && previous.liveBytes == row.getLiveBytes() {
+		} else if !isIndexed || (isPunched && previous.liveBytes == row.getLiveBytes()) {
 			continue
 		}
 		holeBytes, err := s.clearUnusedPayloads(ctx, row, punchPayload)
@@ -51,7 +77,7 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 		case errors.Is(err, errNoHoles):
 			s.logger.Debug("compaction needs free space", "pack", row.name, "error", err)
 			return freedBytes, nil
-		case err != nil && !isDamage(err) && !isUnreadable(classifyPackError(err)):
+		case err != nil && !isDamage(err) && !isPackError(err):
 			return freedBytes, fmt.Errorf("free the unused records of pack %s: %w", row.name, err)
 		}
 	}
@@ -61,12 +87,12 @@ func (s *Store) makeRoomForCopies(ctx context.Context, rows []packRow) (freedByt
 // clearUnusedPayloads calls clearPayload for the content records of a pack that are neither indexed nor possibly
 // needed, once no crash can make the index refer to them again. It returns the bytes that this has freed.
 func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPayload func(vfs.File, byteRange) (holeBytes int64, err error)) (freedBytes int64, err error) {
-	payloads, err := s.listUnusedPayloads(ctx, row)
+	runs, err := s.listUnusedRuns(ctx, row)
 	if err != nil {
 		return 0, err
 	}
 	var holeBytes int64
-	if len(payloads) > 0 {
+	if len(runs) > 0 {
 		if err := s.recordHoles(row.name); err != nil {
 			return 0, err
 		}
@@ -75,8 +101,11 @@ func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPaylo
 			return 0, err
 		}
 		defer file.Close()
-		for _, payload := range payloads {
-			byteCount, err := clearPayload(file, payload)
+		if err := joinRuns(file, row.name, runs); err != nil {
+			return 0, err
+		}
+		for _, run := range runs {
+			byteCount, err := clearPayload(file, byteRange{run.start + recordHeaderSize, run.end})
 			if err != nil {
 				return 0, err
 			}
@@ -91,7 +120,40 @@ func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPaylo
 	return freedBytes, nil
 }
 
-func (s *Store) listUnusedPayloads(ctx context.Context, row packRow) (payloads []byteRange, err error) {
+// unusedRun is a sequence of adjacent unused records.
+type unusedRun struct {
+	byteRange
+	recordCount int
+}
+
+// appendToRuns keeps the last record apart, whose header Open compares with the index.
+func appendToRuns(runs []unusedRun, unused location, row packRow) []unusedRun {
+	const atomicWriteSize = 512
+	if len(runs) > 0 && unused.offset != row.lastRecord.offset {
+		last := &runs[len(runs)-1]
+		isHeaderAtomic := last.start%atomicWriteSize+recordHeaderSize <= atomicWriteSize
+		if isHeaderAtomic && last.end == unused.offset && unused.size < minUnbufferedSize && unused.getEnd()-last.start <= maxRunSize {
+			last.end, last.recordCount = unused.getEnd(), last.recordCount+1
+			return runs
+		}
+	}
+	return append(runs, unusedRun{byteRange{unused.offset, unused.getEnd()}, 1})
+}
+
+// joinRuns durably turns each run into one record, because the payload of a small record contains no whole sector.
+func joinRuns(file vfs.File, pack packName, runs []unusedRun) error {
+	for _, run := range runs {
+		if run.recordCount > 1 {
+			header := recordHeader{kind: KindContent, size: run.end - run.start - recordHeaderSize}
+			if _, err := file.WriteAt(appendRecordHeader(nil, header, pack.salt, run.start), run.start); err != nil {
+				return err
+			}
+		}
+	}
+	return file.SyncData()
+}
+
+func (s *Store) listUnusedRuns(ctx context.Context, row packRow) (runs []unusedRun, err error) {
 	var entries []entry
 	window, _ := s.openSalvageWindow(row.name, row.cursor)
 	err = window.scanSpans(packHeaderSize, func(current *span) error {
@@ -108,13 +170,13 @@ func (s *Store) listUnusedPayloads(ctx context.Context, row packRow) (payloads [
 			for _, scanned := range part {
 				isQuarantined, lookupErr := s.locations.isQuarantined(scanned.Ref, scanned.location)
 				if err = errors.Join(err, lookupErr); !isQuarantined && scanned.previous.position != scanned.location.position {
-					payloads = append(payloads, byteRange{scanned.location.offset + recordHeaderSize, scanned.location.getEnd()})
+					runs = appendToRuns(runs, scanned.location, row)
 				}
 			}
 			return err
 		}))
 	}
-	return payloads, err
+	return runs, err
 }
 
 // punchPayload frees the whole sectors within payload.
@@ -140,17 +202,23 @@ func erasePayload(file vfs.File, payload byteRange) (holeBytes int64, err error)
 	return holeBytes, errors.Join(startErr, endErr)
 }
 
-// recordHoles makes the drops of the blobs in pack durable. If the flush does not fit, it creates the marker, which needs no block.
+// recordHoles makes the drops of the blobs in pack durable. If the flush may not fit, it creates the marker, which needs no block.
 func (s *Store) recordHoles(pack packName) error {
-	if err := s.index.flush(); !platform.IsDiskFull(err) {
-		return err
+	if s.space.getFreeBytes() > s.space.editFloor {
+		if err := s.index.flush(); !platform.IsDiskFull(err) {
+			return err
+		}
+	}
+	if s.holeMarkers[pack] {
+		return nil
 	}
 	file, err := s.directory.fs.Create(s.directory.joinPath(pack.String()+holeMarkerSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s.holeMarkers[pack] = true
-	return errors.Join(file.Sync(), file.Close(), s.directory.sync())
+	err = errors.Join(file.Sync(), file.Close(), s.directory.sync())
+	s.holeMarkers[pack] = err == nil
+	return err
 }
 
 // removeHoleMarkers must follow a successful flush of the index.

@@ -63,7 +63,8 @@ type index struct {
 	unconfirmedFlushErr atomic.Pointer[error]
 }
 
-func openIndex(fs vfs.FS, path string, logger *slog.Logger) (*index, error) {
+func openIndex(space spacePolicy, path string, logger *slog.Logger) (*index, error) {
+	fs := space.directory.fs
 	if _, err := fs.Stat(fs.PathJoin(path, corruptionMarkerName)); err == nil {
 		return nil, errors.New("the index was marked corrupt")
 	}
@@ -72,7 +73,7 @@ func openIndex(fs vfs.FS, path string, logger *slog.Logger) (*index, error) {
 	}
 	x := &index{path: path, logger: logger}
 	x.failure, x.setFailure = context.WithCancelCause(context.Background())
-	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure, markCorrupt: x.markCorrupt}
+	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure, markCorrupt: x.markCorrupt, space: space}
 	var err error
 	options := x.buildOptions()
 	options.Cache = newBlockCache()
@@ -220,6 +221,8 @@ func (x *index) startFlush() {
 func (x *index) flush() error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
+	x.fs.isFlushAwaited.Store(true)
+	defer x.fs.isFlushAwaited.Store(false)
 	attempt, cancel := context.WithCancelCause(x.failure)
 	defer cancel(nil)
 	x.cancelFlush.Store(&cancel)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,9 @@ type indexFS struct {
 	markCorrupt   func(error)
 	backgroundErr atomic.Pointer[error] // of the last flush or compaction
 	isClosing     atomic.Bool
+	// isFlushAwaited is set during index.flush. Other flushes and compactions must not take the released ballast.
+	isFlushAwaited atomic.Bool
+	space          spacePolicy
 }
 
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
@@ -50,11 +54,14 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.
 	if err := context.Cause(f.failure); err != nil {
 		return nil, err
 	}
+	if isTable(name) && !f.isFlushAwaited.Load() && f.space.ballast.missingBytes.Load() > 0 && f.space.getFreeBytes() < tableSize {
+		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
+	}
 	return f.FS.Create(name, category)
 }
 
 func (f *indexFS) Open(name string, options ...vfs.OpenOption) (file vfs.File, err error) {
-	if !strings.HasSuffix(name, ".sst") {
+	if !isTable(name) {
 		return f.FS.Open(name, options...)
 	}
 	err = f.readTable(func() (err error) {
@@ -134,3 +141,5 @@ func (m metadataFile) Sync() error {
 	m.fs.runUnlessFailed(m.File.Sync)
 	return nil
 }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -152,13 +152,6 @@ func (s *Store) CountLostClaims(scope ClaimScope) (assignedCount, unassignedCoun
 	return l.counts[scope], unassignedCount
 }
 
-// CountAllLostClaims returns the number of known losses in all scopes.
-func (s *Store) CountAllLostClaims() int {
-	s.lost.mutex.Lock()
-	defer s.lost.mutex.Unlock()
-	return len(s.lost.scopes) + len(s.lost.ranges)
-}
-
 // AcceptLostClaims gives up the lost claims of scopes. The losses of an unknown scope are given up once each of
 // allScopes has accepted them. If the owners' tables may still have rows of a claim that is given up, the store fails
 // with ErrRebuildRequested, and the next Open rebuilds them.

@@ -8,6 +8,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
+func (f *fixture) countLosses() int { return len(f.lost.scopes) + len(f.lost.ranges) }
+
 func (f *fixture) requireLossIn(t *testing.T, scope ClaimScope, expected bool) {
 	t.Helper()
 	assignedCount, unassignedCount := f.CountLostClaims(scope)
@@ -46,7 +48,7 @@ func TestClaimLossLastsUntilItIsRepairedOrAccepted(t *testing.T) {
 			f.requireLossIn(t, scopes[1], !test.isRefKnown)
 			openTestStore(t, fs.CloneAfterCrash(faultfs.CrashDrop, 0)).requireLossIn(t, scopes[1], !test.isRefKnown)
 			testutil.RequireNoError(t, errors.Join(f.AcceptLostClaims(scopes[1:], scopes), f.Err()))
-			requireEqual(t, "lost claims", 0, f.reopen(t, fs).CountAllLostClaims())
+			requireEqual(t, "lost claims", 0, f.reopen(t, fs).countLosses())
 		})
 	}
 }

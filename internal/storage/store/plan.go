@@ -162,7 +162,7 @@ func (s *Store) isShorterThan(pack packName, length int64) bool {
 func (s *Store) loadIndex(path string) (err error) {
 	s.locations, s.recovery.recordedOwners = &locationTable{}, nil
 	s.discardIndex()
-	if s.index, err = openIndex(s.directory.fs, path, s.logger); err != nil {
+	if s.index, err = openIndex(s.space, path, s.logger); err != nil {
 		return err
 	}
 	table, err := loadLocationTable(s.index, s.lost)

@@ -71,7 +71,7 @@ func (s *Store) findChangedPacks(rows []packRow) (changed []packName, err error)
 			continue
 		}
 		size, err := s.directory.getPackSize(row.name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable(classifyPackError(err)) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isPackError(err) {
 			return nil, err
 		}
 		if size < row.cursor {

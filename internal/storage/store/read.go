@@ -10,7 +10,6 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 )
@@ -29,7 +28,7 @@ type ReadCursor struct {
 }
 
 // Read returns a blob, verified against ref. A damaged blob is dropped from the index and reported to
-// the damage handler; it then yields errcode.NotFound like an absent one. So does a blob on a bad sector. Either record
+// the damage handler; it then yields errcode.NotFound like an absent one. So does a blob that stays unreadable. Either record
 // stays in quarantine.
 func (s *Store) Read(ref blob.Ref) ([]byte, error) { return s.AppendBlob(nil, ref) }
 
@@ -86,7 +85,7 @@ func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) e
 			cursor.last = stored
 			return nil
 		}
-		if isDamage(err) || (platform.IsMediumError(err) && s.isOnBadSector(s.handles, stored)) {
+		if isDamage(err) || (isPackError(err) && s.staysUnreadable(stored)) {
 			_, err = s.dropDamagedBlob(ref, stored)
 		}
 		if err != nil {

@@ -143,7 +143,7 @@ func requireFullRecovery(t *testing.T, fs *faultfs.FS, known history) {
 	run.writeRecords(PackClassBulk, makeRecord(KindContent, 1000, 100))
 	crashed, visible = run.cloneAfterCrash(faultfs.CrashDrop, 0)
 	maintained := run.store.requireDurablyStored(t, fs, visible.acknowledged...)
-	requireEqual(t, "lost claims", 0, maintained.CountAllLostClaims())
+	requireEqual(t, "lost claims", 0, maintained.countLosses())
 	testutil.RequireNoError(t, errors.Join(run.err, second.Close(), maintained.Close(), crashed.RemoveAll(testIndexPath)))
 	rebuilt, _ := requireRecovery(t, crashed, visible)
 	testutil.RequireNoError(t, rebuilt.Close())

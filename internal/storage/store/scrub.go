@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
@@ -32,7 +34,7 @@ type ScrubReport struct {
 	BlobCount, ByteCount int64
 	// Damaged lists the blobs that were dropped, and the damaged decisions.
 	Damaged []Damage
-	// PackErr names the packs that could not be verified, or is nil. Their blobs stay indexed.
+	// PackErr names the packs that could not be verified, or is nil.
 	PackErr error
 }
 
@@ -63,7 +65,7 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubRe
 		}
 		if err := pass.scrubPack(ctx, row, offset); err != nil {
 			err = fmt.Errorf("scrub pack %s: %w", row.name, err)
-			if !isUnreadable(classifyPackError(err)) || !s.directory.isDriveResponding(row.name) {
+			if !isPackError(err) || !s.directory.isDriveResponding(row.name) {
 				return pass.report, err
 			}
 			if failureCount++; failureCount <= maxReportedPackErrors {
@@ -125,6 +127,8 @@ func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) er
 	})
 	if (err == nil && hasGap) || isDamage(err) || platform.IsMediumError(err) {
 		return p.verifyByIndex(ctx, row.name.id)
+	} else if errors.Is(err, fs.ErrPermission) { // Only the operator can correct this cause.
+		return cmp.Or(p.verifyByIndex(ctx, row.name.id), err)
 	}
 	return err
 }
@@ -195,7 +199,7 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
 		return true, p.store.Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
 	}
-	if !isDamage(err) && (!platform.IsMediumError(err) || !p.store.directory.isDriveResponding(row.name)) {
+	if !isDamage(err) && (!isPackError(err) || !p.store.directory.isDriveResponding(row.name)) {
 		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)

@@ -51,7 +51,7 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 	if current.isGap || current.header.kind == KindClaim {
 		a.firstBadClaimOffset = min(a.firstBadClaimOffset, current.start)
 	}
-	if !current.isGap && !current.header.isOpaque() && len(a.badRecords) < maxReportedDamage {
+	if !current.isGap && !current.header.isOpaque() && !current.header.ref.IsZero() && len(a.badRecords) < maxReportedDamage {
 		a.badRecords = append(a.badRecords, badRecord{Damage{current.header.ref, current.header.kind}, current.start})
 	}
 	return false

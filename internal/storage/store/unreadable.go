@@ -26,10 +26,14 @@ var errUnreadablePack = errors.New("pack is unreadable")
 
 func isUnreadable(err error) bool { return errors.Is(err, errUnreadablePack) }
 
+func isPackError(err error) bool {
+	return platform.IsMediumError(err) || errors.Is(err, fs.ErrPermission)
+}
+
 // classifyPackError wraps an error of opening or reading one pack in errUnreadablePack, unless its cause, such
 // as a lack of file descriptors, is not specific to that pack.
 func classifyPackError(err error) error {
-	if platform.IsMediumError(err) || errors.Is(err, fs.ErrPermission) {
+	if isPackError(err) {
 		return fmt.Errorf("%w: %w", errUnreadablePack, err)
 	}
 	return err
@@ -45,12 +49,12 @@ func retryAfterMediumError(operation func() error) error {
 	}
 }
 
-// isOnBadSector reports whether each attempt to read a payload fails with an I/O error while the drive responds.
-func (s *Store) isOnBadSector(handles *handleCache, stored location) bool {
+// staysUnreadable reports whether each further attempt to read a payload fails while the drive responds.
+func (s *Store) staysUnreadable(stored location) bool {
 	payload := make([]byte, stored.size)
-	err := retryAfterMediumError(func() error { return s.readUnverifiedPayload(handles, payload, stored) })
+	err := retryAfterMediumError(func() error { return s.readUnverifiedPayload(s.handles, payload, stored) })
 	row, _ := s.locations.getPack(stored.pack)
-	return platform.IsMediumError(err) && s.directory.isDriveResponding(row.name)
+	return isPackError(err) && s.directory.isDriveResponding(row.name)
 }
 
 // salvageReader reads a pack for a replay or a compaction. It replaces unreadable sectors by bytes that fail every

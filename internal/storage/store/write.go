@@ -132,6 +132,9 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 	if slices.ContainsFunc(group.entries, func(e entry) bool { return e.Kind == KindDecision }) ||
 		slices.ContainsFunc(group.writes, func(write *pendingWrite) bool { return write.UsesBallast }) {
 		s.space.ballast.release(sumEncodedSizes(group.entries) + metadataBytes)
+		if !s.canAppend(packClass) {
+			s.space.ballast.releaseForFiles()
+		}
 	} else if s.compactionMutex.TryLock() { // A running compaction may need the released space.
 		s.space.ballast.restore()
 		s.compactionMutex.Unlock()
@@ -166,10 +169,14 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 	return nil
 }
 
+func (s *Store) canAppend(packClass PackClass) bool {
+	return s.writers[packClass] != nil && s.writers[packClass].length < s.space.packSize
+}
+
 // getWriter returns the writer of pack class, with a new pack if the last one is full or closed.
 func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
-	if writer := s.writers[packClass]; writer != nil && writer.length < s.space.packSize {
-		return writer, nil
+	if s.canAppend(packClass) {
+		return s.writers[packClass], nil
 	}
 	if err := s.closeWriter(packClass); err != nil {
 		return nil, err

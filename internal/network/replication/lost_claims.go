@@ -1,0 +1,27 @@
+package replication
+
+import (
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+)
+
+// countLostClaims returns the number of losses in the store that may concern a project. Those of an unknown project
+// do not count for the catalog, which is accepted with any project.
+func (e *Engine) countLostClaims(id claim.ProjectID) int {
+	assignedCount, unassignedCount := e.options.Store.CountLostClaims(store.ClaimScope(id))
+	if id == e.options.Catalog.ProjectID() {
+		return assignedCount
+	}
+	return assignedCount + unassignedCount
+}
+
+// acceptLostClaims needs subscriptionMutex.
+func (e *Engine) acceptLostClaims(id claim.ProjectID) {
+	var allScopes []store.ClaimScope
+	for subscribed := range e.projects {
+		allScopes = append(allScopes, store.ClaimScope(subscribed))
+	}
+	if err := e.options.Store.AcceptLostClaims([]store.ClaimScope{store.ClaimScope(e.catalog.id), store.ClaimScope(id)}, allScopes); err != nil {
+		e.options.Logger.Warn("recording an accepted loss failed; the gap opens again after a restart", "error", err)
+	}
+}
