@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
@@ -60,6 +62,9 @@ func (r *round) addDiskTask(added *task) {
 	default:
 		added.localName, added.err = node.Local.LocalName, r.options.Leaves.CheckIdle(added.getSource(), node.Local.StatSignature)
 	}
+	if added.err == nil && added.Kind == plan.KindRename {
+		added.err = r.recordMovedIgnored(added)
+	}
 	isSameName := added.Kind == plan.KindRename && added.source == added.destination && added.localName == node.Local.LocalName
 	switch {
 	case r.reportFailure(added):
@@ -83,12 +88,12 @@ func (r *round) removeSystemFiles(node *plan.Node) error {
 	names, err := opened.ListNames()
 	slices.Sort(names)
 	for _, name := range names {
-		if r.GetRules().IsSystemFile(name) {
+		info, statErr := opened.Stat(name)
+		if r.GetRules().IsSystemFile(name) && !info.IsDirectory() {
 			continue
 		}
-		info, statErr := opened.Stat(name)
 		isSidecar := r.options.Leaves.FindOwner(opened.getLocation(name, name, nil)) != name
-		if r.findOccupant(node, name) == nil && !isSidecar && (statErr != nil || localfs.IsTemporaryName(name) || !r.isIgnored(opened.path, name, info.IsDirectory())) {
+		if r.findOccupant(node, name) == nil && !isSidecar && (statErr != nil || localfs.IsTemporaryName(name) || !r.isLocalIgnored(opened, name, norm.NFC.String(name), info.IsDirectory())) {
 			r.scanner.markDirectory(node, false)
 			return localfs.ErrChanged
 		}

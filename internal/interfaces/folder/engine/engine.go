@@ -88,7 +88,7 @@ type Engine struct {
 	markerID        string
 	isMarkerDurable bool
 	rules           atomic.Pointer[ignore.Rules]
-	rulesSignature  localfs.StatSignature
+	ruleFile        ruleFile
 
 	scanner   scanner
 	scheduler *scheduler
@@ -182,7 +182,7 @@ func (e *Engine) runStep(mirror *namespace.Mirror) (err error) {
 			return err
 		}
 	}
-	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.observeChanges, e.reviewAbsences, e.runRound, e.reviewSuspects, e.finishStep} {
+	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.observeChanges, e.reviewAbsences, e.runRound, e.loadRules, e.reviewSuspects, e.finishStep} {
 		if err := cmp.Or(phase(), e.getQueryError()); err != nil {
 			return err
 		}
@@ -217,6 +217,7 @@ func (e *Engine) newPlanner() *plan.Planner {
 
 func (e *Engine) finishStep() error {
 	if e.isStable() {
+		e.state.Header.HasSeenHeads = true
 		e.endRecovery()
 	}
 	if e.state.HasChanges() {

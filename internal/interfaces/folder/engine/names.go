@@ -127,13 +127,22 @@ func (r *round) chooseLocalName(planned *task) (string, error) {
 		}
 		if r.trees.FindInGroup(plan.Location{Parent: parent.node, Name: name}, func(other *plan.Node) bool {
 			return other.Local != nil && other.Local.Parent == parent.node && isConfusable(other.Local.LocalName, name)
-		}) == nil {
+		}) == nil && !r.isNameOfIgnoredEntry(parent, name) {
 			// A program has just created the name, in this spelling or another.
 			r.scanner.markDirectory(parent.node, false)
 			break
 		}
 	}
 	return "", localfs.ErrChanged
+}
+
+// isNameOfIgnoredEntry reports whether the rules exclude the entry that the disk finds under name, which may be spelled otherwise.
+func (e *Engine) isNameOfIgnoredEntry(parent *directory, name string) bool {
+	info, err := parent.Stat(name)
+	names, listErr := parent.ListNames()
+	return err == nil && listErr == nil && slices.ContainsFunc(names, func(localName string) bool {
+		return isConfusable(localName, name) && e.isLocalIgnored(parent, localName, norm.NFC.String(localName), info.IsDirectory())
+	})
 }
 
 // canHoldName reports whether the disk's rules allow name, whatever else the directory contains.

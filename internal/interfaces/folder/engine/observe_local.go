@@ -147,7 +147,12 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	}
 	isKnown := occupant != nil && occupant.Synced != nil && occupant.GetSyncedLocation() == local.Location && occupant.IsDirectory == info.IsDirectory()
 	switch {
-	case errors.Is(err, fs.ErrNotExist), !isKnown && o.isIgnored(parent.path, local.Name, info.IsDirectory() || info.Kind == localfs.KindUnit):
+	case errors.Is(err, fs.ErrNotExist):
+		if occupant == nil {
+			o.releaseName(local) // An ignored entry may have had it.
+		}
+		return o.observeAbsence(occupant, hint)
+	case !isKnown && (err == nil || occupant == nil) && o.isLocalIgnored(parent, localName, local.Name, err != nil || info.IsDirectory() || info.Kind == localfs.KindUnit):
 		return o.observeAbsence(occupant, hint)
 	case err != nil:
 		return o.reportUnreadable(occupant, local, err)

@@ -47,5 +47,8 @@ func (r *round) buildOrigin(planned *task, isPublished func(blob.Ref) bool) *nam
 func (e *Engine) describeRecordedVersion(node *plan.Node) namespace.MirroredVersion {
 	record := node.Synced
 	version := namespace.MirroredVersion{Permanode: record.Permanode, Claim: record.Claim, Content: record.Content, Seen: namespace.Seen(record.Seen)}
+	if !e.state.Header.HasSeenHeads && node.Remote != nil {
+		version.Seen += namespace.Seen(node.Remote.Seen)
+	}
 	return version
 }

@@ -1,76 +1,54 @@
 package engine
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/permanode-mesh/pmesh/internal/base/config"
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // GetRules returns the ignore rules, or nil before the first step. It is safe for concurrent use.
 func (e *Engine) GetRules() *ignore.Rules { return e.rules.Load() }
 
-// loadRules reads the ignore rules if they have changed. While the file is being saved it may be
-// empty or absent, so the previous rules stay until it has become stable.
-func (e *Engine) loadRules() error {
-	info, err := e.root.Stat(ignore.FileName)
-	isDebouncing := info.Size == 0 && plan.GetDebounceInterval(e.now, info.StatSignature) > 0
-	if errors.Is(err, fs.ErrNotExist) {
-		info, err = localfs.Info{}, nil
-		isDebouncing = e.rulesSignature != info.StatSignature && nil != e.trees.FindInGroup(plan.Location{Parent: e.trees.Root, Name: ignore.FileName}, func(node *plan.Node) bool {
-			return node.Synced != nil && node.Synced.Name == ignore.FileName
-		})
-	}
-	if err == nil && e.GetRules() != nil && (info.StatSignature == e.rulesSignature || isDebouncing) {
-		return nil
-	}
-	if info.Size > ignore.MaxFileSize {
-		return errcode.TooLarge.Errorf("%s has %d bytes, over the limit of %d", ignore.FileName, info.Size, ignore.MaxFileSize)
-	}
-	text, readErr := localfs.ReadOptionalFile(e.root.Directory, ignore.FileName, ignore.MaxFileSize)
-	if err = cmp.Or(err, readErr, ignore.CheckEncoding(text)); err != nil {
-		return fmt.Errorf("read the ignore rules: %w", err)
-	}
-	header, digest := &e.state.Header, blob.ComputeRef([]byte(text)).String()
-	if e.rulesSignature = info.StatSignature; e.GetRules() != nil && digest == header.RulesDigest {
-		return nil
-	}
-	// A file that was ignored has no record, and may be an old copy.
-	if header.RulesDigest != "" && header.RulesDigest != digest && header.RulesDigest != blob.ComputeRef(nil).String() {
-		header.EndRules()
-	}
-	e.rules.Store(ignore.Parse(text))
-	header.RulesDigest, header.Rules = digest, text
-	for _, node := range e.trees.ListNodes() {
-		node.IsListed = false
-	}
-	e.RequestScan()
-	return nil
-}
-
 // isIgnored also covers the conflict copies of an ignored file or bundle. For the rules a bundle is a directory.
 func (e *Engine) isIgnored(parentPath, name string, isDirectory bool) bool {
+	if parentPath == "" && isRuleFileName(name) {
+		return e.ruleFile.isUnshared
+	}
 	if source, isDerived := fold.ParseConflictName(name); isDerived && source != "" && (!isDirectory || e.hasBundleName(name)) && e.isIgnored(parentPath, source, isDirectory) {
 		return true
 	}
 	return strings.HasPrefix(name, localfs.ReservedPrefix) || e.GetRules().IsIgnored(slashpath.Join(parentPath, name), isDirectory)
 }
 
-// reviewIgnored applies the rules to the records in a directory that is about to be listed.
-func (e *Engine) reviewIgnored(parent *directory) {
+// isLocalIgnored is isIgnored for an unrecorded entry on the disk. The rules also apply to its local path, because the
+// substitute that the project has for a name which is not UTF-8, or is a second spelling, would evade them.
+func (e *Engine) isLocalIgnored(parent *directory, localName, name string, isDirectory bool) bool {
+	if e.isIgnored(parent.path, name, isDirectory) || e.isMovedIgnored(parent.node, localName) {
+		return true
+	}
+	if localname.IsSubstitute(localName, name) {
+		localName = name
+	}
+	return (localName != name || parent.localPath != parent.path) && e.isIgnored(norm.NFC.String(parent.localPath), norm.NFC.String(localName), isDirectory)
+}
+
+// reviewIgnored applies the rules to the records in a directory whose sorted names are about to be observed.
+func (e *Engine) reviewIgnored(parent *directory, names []string) {
 	for _, node := range e.trees.ListLoadedChildren(parent.node) {
+		if node.SyncedParent == parent.node && node.Synced.FormerPath != "" {
+			e.reviewMovedIgnored(parent, node, names)
+			continue
+		}
 		if node.SyncedParent != parent.node || e.isIgnored(parent.path, node.Synced.Name, node.IsDirectory || node.Synced.Content.IsBundle()) == node.IsIgnored() {
 			continue
 		}

@@ -298,7 +298,7 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	verifiesTwins := isRecursive && e.hasNewListing(opened, names)
 	differences := e.listDifferences(opened, names, verifiesTwins)
 	e.inspectFirstListing(opened, names)
-	e.reviewIgnored(opened)
+	e.reviewIgnored(opened, names)
 	e.matchEntries(node, differences.entries, e.trees.ListLoadedChildren(node))
 	e.resolveDisplaced()
 	e.observeListing(opened, names, differences.localNames, verifiesTwins)

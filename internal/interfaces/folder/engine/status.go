@@ -18,6 +18,8 @@ type Status struct {
 	IsIdle          bool
 	HeldDeleteCount int
 	IsRollbackHeld  bool
+	// RulesErr is the reason why the rule file on the disk cannot be used.
+	RulesErr error
 	// Problems has the first of the ProblemCount entries that are not synced or have a substitute name, the most severe first.
 	Problems     []Problem
 	ProblemCount int
@@ -39,6 +41,8 @@ func (s Status) GetState() (state apitype.FolderState, reason string) {
 			`"pmesh folder confirm" publishes those changes, and with --restore brings the folder up to date`
 	case s.HeldDeleteCount > 0:
 		return apitype.FolderBlocked, fmt.Sprintf(`%d files were deleted here; "pmesh folder confirm" deletes them everywhere, and with --restore brings them back`, s.HeldDeleteCount)
+	case s.RulesErr != nil:
+		return apitype.FolderBlocked, "no content is sent until the ignore rules can be read: " + s.RulesErr.Error()
 	case s.countWaits(plan.CauseFault) > 0:
 		return apitype.FolderBlocked, "some entries cannot be synced"
 	case !s.IsIdle || s.countWaits(plan.CauseIncomplete) > 0:
@@ -125,6 +129,7 @@ func getReportedPath(node *plan.Node, cause plan.Cause) string {
 
 func (e *Engine) reportProgress() {
 	e.scheduler.updateStatus(func(status *Status) {
-		status.IsIdle, status.HeldDeleteCount, status.IsRollbackHeld = e.isStable(), e.absences.heldCount, e.state.Header.IsRollbackHeld
+		status.IsIdle, status.HeldDeleteCount, status.IsRollbackHeld = e.isStable() && !e.ruleFile.isChanging(), e.absences.heldCount, e.state.Header.IsRollbackHeld
+		status.RulesErr = e.ruleFile.local.err
 	})
 }

@@ -31,16 +31,37 @@ func ListSystemPatterns() []string {
 	return strings.Split(systemFilePatterns+" "+systemDirectoryPatterns, " ")
 }
 
-// Rules is the default patterns and those of one rule file, which take precedence.
-type Rules struct{ all, systemFiles, systemDirectories []rule }
+// textSeparator cannot occur in a valid rule file.
+const textSeparator = "\x00"
+
+// Rules is the default patterns and those of some rule files, which take precedence.
+type Rules struct {
+	// files has the rules of each file, after the defaults.
+	files                          [][]rule
+	systemFiles, systemDirectories []rule
+}
+
+// JoinTexts returns the text for Parse that excludes whatever one of texts does. Each may be a result of JoinTexts.
+func JoinTexts(texts []string) string {
+	texts = strings.FieldsFunc(strings.Join(texts, textSeparator), func(character rune) bool { return string(character) == textSeparator })
+	slices.Sort(texts)
+	return strings.Join(slices.Compact(texts), textSeparator)
+}
 
 // Parse returns the rules for the text of a rule file. They have the meaning that git gives them in
 // the .gitignore of a repository's root, after the defaults.
 func Parse(text string) *Rules {
-	lines := slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(text))
-	return &Rules{
-		all: parseRules(lines), systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " ")),
+	rules := &Rules{systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " "))}
+	for fileText := range strings.SplitSeq(text, textSeparator) {
+		rules.files = append(rules.files, parseRules(slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(fileText))))
 	}
+	return rules
+}
+
+// ExcludesRuleFile reports whether text names FileName. A pattern such as ".*" does not exclude that file.
+func ExcludesRuleFile(text string) bool {
+	lines := slices.DeleteFunc(splitLines(text), func(line string) bool { return !strings.Contains(line, FileName) })
+	return isExcluded(parseRules(lines), FileName, false)
 }
 
 // splitLines removes a byte order mark and converts to the Unicode form of paths. A line ends with LF or
@@ -55,7 +76,12 @@ func splitLines(text string) []string {
 
 // IsIgnored reports whether the entry at entryPath, whose ancestors are not ignored, is.
 func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
-	return isExcluded(r.all, entryPath, isDirectory)
+	return slices.ContainsFunc(r.files, func(rules []rule) bool { return isExcluded(rules, entryPath, isDirectory) })
+}
+
+// HasPathRules reports whether the move of a directory can change which of its descendants are ignored.
+func (r *Rules) HasPathRules() bool {
+	return slices.ContainsFunc(slices.Concat(r.files...), func(next rule) bool { return next.isForPaths })
 }
 
 // IsSystemFile reports whether an ignored file called name may be deleted with its directory.

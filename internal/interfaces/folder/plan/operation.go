@@ -101,6 +101,7 @@ const (
 	ConditionScanComplete
 	ConditionReconciled
 	ConditionConfirmed
+	ConditionRulesChanged
 	ConditionCount
 )
 

@@ -77,10 +77,19 @@ type Record struct {
 	Volume string
 	// IsIgnored is set while the entry or an ancestor matches an ignore rule.
 	IsIgnored bool
-	Doubt     Doubt
+	// FormerPath is set in a record without a version, whose entry was ignored at that path before an incoming
+	// move. It ends with a slash for a directory.
+	FormerPath string
+	Doubt      Doubt
 	// Intended is the version that the folder was about to write over this one, or nil.
 	Intended *Version
 }
+
+// The last flags of an encoded Record. Format 2 has only the first.
+const (
+	recordHasIntended = 1 << iota
+	recordHasFormerPath
+)
 
 // DescendsFrom reports whether the ancestry of the record includes version, which is one of the same file.
 func (r *Record) DescendsFrom(version Version) bool {
@@ -192,7 +201,11 @@ func appendRecord(data []byte, record *Record) []byte {
 	if data = codec.AppendBool(data, !record.Ancestry.Base.IsZero()); !record.Ancestry.Base.IsZero() {
 		data = binary.BigEndian.AppendUint64(append(data, record.Ancestry.Base[:]...), uint64(record.Ancestry.Timestamp))
 	}
-	if data = codec.AppendBool(data, record.Intended != nil); record.Intended != nil {
+	if data = codec.AppendBool(data, record.Intended != nil); record.FormerPath != "" {
+		data[len(data)-1] |= recordHasFormerPath
+		data = codec.AppendBytes(data, record.FormerPath)
+	}
+	if record.Intended != nil {
 		data = appendVersion(data, record.Intended)
 	}
 	return data
@@ -215,7 +228,11 @@ func readRecord(decoder *codec.Decoder, record *Record) {
 	if decoder.ReadBool() {
 		record.Ancestry = Ancestry{Base: decoder.ReadRef(), Timestamp: int64(decoder.ReadUint64())}
 	}
-	if decoder.ReadBool() {
+	flags := decoder.ReadUint8()
+	if flags&recordHasFormerPath != 0 {
+		record.FormerPath = string(decoder.ReadBytes())
+	}
+	if flags&recordHasIntended != 0 {
 		record.Intended = new(readVersion(decoder))
 	}
 }

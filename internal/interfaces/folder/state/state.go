@@ -11,11 +11,12 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 )
 
 // The bucket names contain the format version.
@@ -76,6 +77,8 @@ type Header struct {
 	// Rules is their text. FormerRules has the NUL-separated texts of earlier rules, if only their end has caused the recovery.
 	Rules       string `json:"rules,omitempty"`
 	FormerRules string `json:"former_rules,omitempty"`
+	// HasSeenHeads is false until a scan has given the records of format 2 their Version.Seen.
+	HasSeenHeads bool `json:"seen_heads"`
 	// IsDeleteHeld and IsRollbackHeld report that a mass delete, or a return to older files, waits for confirmation.
 	IsDeleteHeld   bool `json:"delete_held"`
 	IsRollbackHeld bool `json:"rollback_held"`
@@ -92,9 +95,9 @@ func (h *Header) BeginRecovery(recovery Recovery, syncedUntil int64) {
 
 // EndRules begins the recovery of the entries that Rules have ignored.
 func (h *Header) EndRules() {
-	isOnlyCause, formerRules := h.Rules != "" && (h.Recovery == RecoveryNone || h.FormerRules != ""), strings.Split(h.FormerRules, "\x00")
+	isOnlyCause, formerRules := h.Rules != "" && (h.Recovery == RecoveryNone || h.FormerRules != ""), h.FormerRules
 	if h.BeginRecovery(RecoveryJoined, h.CommitTime); isOnlyCause {
-		h.FormerRules = strings.Join(append(slices.DeleteFunc(formerRules, func(text string) bool { return text == "" || text == h.Rules }), h.Rules), "\x00")
+		h.FormerRules = ignore.JoinTexts([]string{formerRules, h.Rules})
 	}
 }
 
