@@ -39,6 +39,7 @@ func newLaunchdService(peer target) (*Service, error) {
 		Log:            logPath,
 		definition:     fmt.Appendf(nil, launchdAgentFormat, label, escapeXML(peer.executable), escapeXML(peer.directory), escapeXML(logPath)),
 		loadSteps:      []step{newStep("launchctl", "enable", agent), newStep("launchctl", "bootstrap", domain, definitionPath)},
+		stopStep:       newStep("launchctl", "bootout", agent),
 		unloadSteps:    []step{{command: []string{"launchctl", "bootout", agent}, mayFail: true}},
 		probe:          []string{"launchctl", "print", agent},
 	}, nil

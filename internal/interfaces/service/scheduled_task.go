@@ -60,6 +60,7 @@ func newScheduledTask(peer target) (*Service, error) {
 		Log:            filepath.Join(peer.directory, LogFileName),
 		definition:     definition,
 		loadSteps:      []step{newStep("schtasks", "/Create", "/F", "/TN", name, "/XML", definitionPath)},
+		stopStep:       newStep("schtasks", "/End", "/TN", name),
 		unloadSteps:    []step{{command: []string{"schtasks", "/End", "/TN", name}, mayFail: true}, newStep("schtasks", "/Delete", "/F", "/TN", name)},
 		probe:          []string{"schtasks", "/Query", "/TN", name},
 	}, err

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -37,6 +38,8 @@ type Service struct {
 	definition []byte
 	// loadSteps register the definition and start the peer. unloadSteps reverse that.
 	loadSteps, unloadSteps []step
+	// stopStep ends the peer until the next login. It may fail if that is not running.
+	stopStep step
 	// probe is a command that succeeds only if there is something to unload. If it is nil, there always is.
 	probe []string
 }
@@ -113,20 +116,22 @@ func (s *Service) Install(ctx context.Context) error {
 // Reinstall is Install for the peer in directory, whose service may be installed. It refuses a peer that runs outside
 // the service, which shows only once that has stopped. A service that was installed then stays so.
 func (s *Service) Reinstall(ctx context.Context, directory string) error {
-	wasInstalled := s.IsInstalled()
+	const shutdownTimeout = 5 * time.Second // Only systemd waits for the end of the process.
+	if s.IsInstalled() && runSteps(ctx, s.stopStep) == nil {
+		shutdownCtx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+		defer cancel()
+		pollUntil(shutdownCtx, func(ctx context.Context) bool { return !IsPeerRunning(ctx, directory) })
+	}
+	if IsPeerRunning(ctx, directory) {
+		return errcode.Conflict.Errorf(`the peer in %s is already running; stop that "pmesh serve" and repeat this command`, directory)
+	}
 	if err := s.Uninstall(ctx); err != nil {
 		return err
 	}
-	var refusal error
-	if IsPeerRunning(ctx, directory) {
-		refusal = errcode.Conflict.Errorf(`the peer in %s is already running; stop that "pmesh serve" and repeat this command`, directory)
+	if err := s.Install(ctx); err != nil {
+		return fmt.Errorf(`%w; no service is installed now: run this command in your own login session, without sudo, or use "pmesh serve" instead`, err)
 	}
-	if refusal == nil || wasInstalled {
-		if err := s.Install(ctx); err != nil {
-			return fmt.Errorf(`%w; no service is installed now: run this command in your own login session, without sudo, or use "pmesh serve" instead`, err)
-		}
-	}
-	return refusal
+	return nil
 }
 
 // Uninstall stops the service and removes its definition, if it is installed. The peer's data stays.

@@ -35,6 +35,7 @@ func newSystemdService(peer target) (*Service, error) {
 		Log:            "journalctl --user-unit " + unit,
 		definition:     FormatSystemdUnit(peer.executable, "serve", "--dir", peer.directory),
 		loadSteps:      []step{newStep("systemctl", "--user", "daemon-reload"), newStep("systemctl", "--user", "enable", "--now", unit)},
+		stopStep:       newStep("systemctl", "--user", "stop", unit),
 		unloadSteps:    []step{newStep("systemctl", "--user", "disable", "--now", unit)},
 	}, nil
 }
