@@ -28,3 +28,13 @@ func TestBundleWithASecretFileIsHeld(t *testing.T) {
 	syncDevices(a, b)
 	b.requireNoError(b.Compare(expected))
 }
+
+func TestDeletedDirectoryIsKeptForASecretFile(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"backup/notes": "v1", "other": "v1"})
+	a.WriteFile("backup/recovery.key", peertest.CreateSecretFiles(t)["backup/recovery.key"])
+	a.waitForStatus(apitype.FolderSynced, "backup/recovery.key", "secret file")
+	b.RenamePath("backup", "../backup")
+	a.waitForStatus(apitype.FolderSynced, "backup", "deleted in the project")
+	syncDevices(a, b)
+	b.requireNoError(b.Compare(snapshot{"other": "v1"}))
+}

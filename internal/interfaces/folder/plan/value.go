@@ -77,7 +77,8 @@ func (p *Planner) planDirectory(node *Node) Operation {
 		return waitForScan()
 	}
 	for _, child := range p.Trees.ListChildren(node) {
-		isSkipped := child.KeptName != "" || child.IsIgnored() || (child.Synced == nil && child.Local != nil && (child.Local.Kind == localfs.KindSpecial || child.Local.HasOnlyIgnoredFiles || child.Obstacle != nil))
+		hasNotice := child.Failure != nil && child.Failure.Cause == CauseNotice
+		isSkipped := child.KeptName != "" || child.IsIgnored() || (child.Synced == nil && child.Local != nil && (child.Local.Kind == localfs.KindSpecial || child.Local.HasOnlyIgnoredFiles || child.Obstacle != nil || hasNotice))
 		if !isSkipped {
 			return waitForNode(child)
 		}
