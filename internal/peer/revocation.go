@@ -109,7 +109,7 @@ func (p *Peer) PromoteDevice(ctx context.Context, recoveryKey ed25519.PrivateKey
 	}
 	ref, err := p.commitWithRecoveryKey(ctx, recoveryKey, p.catalog.BuildPromotion(p.Now()))
 	if err == nil && p.Device().IsRevoked {
-		err = errcode.Conflict.Errorf("this device (%q) stays revoked until a recovery names the device that revoked it", p.DeviceName())
+		err = errcode.Conflict.Errorf("the promotion is recorded, but this device (%q) stays revoked until a recovery names the device that revoked it", p.DeviceName())
 	}
 	return ref, err
 }

@@ -1,0 +1,48 @@
+package peer_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// checkRefused returns an error if target accepts a link from the stopped device in source's directory.
+func checkRefused(t *testing.T, target, source *peertest.Node, proof []byte) error {
+	t.Helper()
+	if connectWithProof(t, target, readDeviceKey(t, source), proof) == nil {
+		return errors.New("expected a refusal, actual a link")
+	}
+	return nil
+}
+
+func TestWipedPeerRefusesARevokedDevice(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	server, laptop := mesh.Nodes[0], mesh.Nodes[1]
+	id, proof := laptop.DeviceID(), laptop.Catalog().GetProof()
+	laptop.Stop()
+	revokeDevice(t, server, catalog.RevocationOptions{Device: id})
+	server.WipeStore()
+	server.Start()
+	testutil.ExpectFailure(t, checkRefused(t, server, laptop, proof))
+}
+
+func TestAdministratorThatAnOrdinaryDeviceRevokedCannotReturn(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	stolen, phone := mesh.Nodes[0], mesh.Nodes[1]
+	mesh.CreateProject("film")
+	id := stolen.DeviceID()
+	phone.Stop()
+	successor := mesh.AddNode(stolen, peer.InviteOptions{MemberName: "eve"})
+	proof := successor.Catalog().GetProof()
+	successor.Stop()
+	stolen.Stop()
+	phone.Start()
+	revokeDevice(t, phone, catalog.RevocationOptions{Device: id})
+	testutil.ExpectFailure(t, checkRefused(t, phone, successor, proof))
+}
