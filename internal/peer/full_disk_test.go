@@ -17,15 +17,39 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func TestRevocationsTakeEffectOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	mesh, disk := peertest.NewMesh(t, 4), faultfs.New()
-	administrator, full := mesh.Nodes[0], mesh.Nodes[1]
+// newMeshWithDisk returns a synced mesh and the disk of its second node.
+func newMeshWithDisk(t *testing.T, nodeCount int) (*peertest.Mesh, *faultfs.FS) {
+	mesh, disk := peertest.NewMesh(t, nodeCount), faultfs.New()
+	full := mesh.Nodes[1]
 	full.Stop()
 	full.Options.FS = disk
 	full.Start()
 	mesh.CreateProject("film")
+	return mesh, disk
+}
+
+func TestRevocationSurvivesARestartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	mesh, disk := newMeshWithDisk(t, 3)
+	administrator, full, lostID := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2].DeviceID()
+	mesh.Nodes[2].Stop()
 	disk.SetCapacity(disk.CountUsedBytes() + 1000)
+	revokeDevice(t, administrator, catalog.RevocationOptions{Device: lostID})
+	waitForMembers(t, full, "peer0", "peer1")
+	administrator.Stop()
+	full.Stop()
+	full.Start()
+	testutil.RequireIdentical(t, "IsMember", false, full.Catalog().IsMember(lostID))
+}
+
+func TestRevocationsTakeEffectOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	mesh, disk := newMeshWithDisk(t, 4)
+	administrator, full := mesh.Nodes[0], mesh.Nodes[1]
+	for index := range 8 { // The ballast is used up.
+		testutil.RequireNoError(t, disk.Remove(disk.PathJoin(full.Options.Directory, "store", fmt.Sprint("ballast-", index))))
+	}
+	disk.SetCapacity(disk.CountUsedBytes())
 
 	// The second revocation arrives when the store has already refused a claim.
 	for index, expected := range [][]string{{"peer0", "peer1", "peer3"}, {"peer0", "peer1"}} {

@@ -143,3 +143,9 @@ func IsOrder(body claim.Body) bool {
 		return o.Key == keyPurge || o.Key == keyCancelPurge || o.Key == keyCopies
 	})
 }
+
+// IsMembershipClaim reports whether a catalog claim is an admission, a revocation or a recovery statement.
+func IsMembershipClaim(signed *claim.Claim) bool {
+	key := getMembershipKey(signed)
+	return key == keyAdmit || key == keyRevoke || key == keyRecover
+}

@@ -141,6 +141,7 @@ func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, clai
 	if err == nil {
 		e.recordStoredClaims(claims, false)
 	} else if subscribed == e.catalog {
+		e.storeMembershipClaims(claims)
 		e.options.Catalog.Apply(claims)
 	}
 	e.mutex.Lock()
