@@ -145,3 +145,8 @@ type History struct {
 	// Attributes has the assignments of the listed entry's attributes, newest first.
 	Attributes []AttributeValue `json:"attributes,omitempty"`
 }
+
+// IsSameDirectory reports whether two pages are of one directory or, for a bundle, of one version of it.
+func (e Entry) IsSameDirectory(other Entry) bool {
+	return e.Type == other.Type && e.Permanode == other.Permanode && e.Ref == other.Ref
+}

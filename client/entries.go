@@ -36,11 +36,17 @@ func (c *Client) GetEntry(ctx context.Context, remotePath string, options ListOp
 }
 
 // ListEntries iterates over all children of a directory, one page at a time. For a file it yields the
-// file itself. An error is the last element.
+// file itself. An error is the last element. It has the code "conflict" if another entry takes the path meanwhile.
 func (c *Client) ListEntries(ctx context.Context, remotePath string, options ListOptions) iter.Seq2[apitype.Entry, error] {
 	return func(yield func(apitype.Entry, error) bool) {
+		var firstPage apitype.Entry
 		for pageOptions := options; ; {
 			page, err := c.GetEntry(ctx, remotePath, pageOptions)
+			if firstPage.Type == "" {
+				firstPage = page
+			} else if err == nil && !page.IsSameDirectory(firstPage) {
+				page, err = apitype.Entry{}, apitype.CodeConflict.Errorf("directory %q was replaced while it was listed; list it again", remotePath)
+			}
 			if err != nil || page.Type != apitype.TypeDirectory {
 				yield(page, err)
 				return

@@ -21,7 +21,7 @@ type PutOptions struct {
 	Executable bool
 	// Symlink saves a symlink whose target is the content.
 	Symlink bool
-	// Size is 0 or the exact length of the content, which then gets the connection if it is an io.WriterTo.
+	// Size is 0 or the exact length of the content. An io.WriterTo whose Len method confirms it gets the connection.
 	Size int64
 }
 
@@ -37,8 +37,8 @@ func (c *Client) PutFile(ctx context.Context, remotePath string, content io.Read
 	if err != nil {
 		return apitype.Entry{}, err
 	}
-	if writer, isWriter := content.(io.WriterTo); isWriter && options.Size > 0 {
-		request.ContentLength, request.Body = options.Size, sizedBody{request.Body, writer}
+	if options.Size > 0 && content != nil {
+		request.ContentLength, request.Body, request.GetBody = options.Size, newSizedBody(request.Body, content, options.Size), nil
 	}
 	return receiveJSON[apitype.Entry](c, request)
 }

@@ -45,7 +45,37 @@ func readLargeJSON[Request any](call *call, maxSize int64) (request Request, err
 	if _, err := decoder.Token(); err != io.EOF {
 		return request, errcode.Invalid.Errorf("the JSON request has data after its first value")
 	}
-	return request, nil
+	return request, checkUniqueKeys(json.NewDecoder(bytes.NewReader(body)), false)
+}
+
+// checkUniqueKeys consumes one valid JSON value, and refuses a repeated key, whose earlier value encoding/json drops.
+// That matches field names in any letter case. isMap marks the only object whose keys are not field names.
+func checkUniqueKeys(decoder *json.Decoder, isMap bool) error {
+	opening, err := decoder.Token()
+	if _, isContainer := opening.(json.Delim); !isContainer {
+		return err
+	}
+	for isSeen := map[string]bool{}; decoder.More(); {
+		var key string
+		if opening == json.Delim('{') {
+			token, err := decoder.Token()
+			if err != nil {
+				return err
+			}
+			if key = token.(string); !isMap {
+				key = strings.ToLower(strings.ToUpper(key))
+			}
+			if isSeen[key] {
+				return errcode.Invalid.Errorf("the JSON request repeats the key %.80q", token)
+			}
+			isSeen[key] = true
+		}
+		if err := checkUniqueKeys(decoder, key == "attributes"); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
 
 // parameters collects the errors of parsing a request's options. The caller checks err after the last one.

@@ -26,6 +26,14 @@ func (u Upload) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// Len returns the number of bytes that remain of a content from OpenFile, which never exceeds it, and otherwise -1.
+func (u Upload) Len() int {
+	if file, isFile := u.Content.(*sourceFile); isFile {
+		return int(file.remaining)
+	}
+	return -1
+}
+
 // WriteTo implements io.WriterTo. If the content is from OpenFile and output is a TCP connection,
 // the kernel sends all but the file's end without copying it, unless the file has changed recently.
 func (u Upload) WriteTo(output io.Writer) (totalCount int64, err error) {

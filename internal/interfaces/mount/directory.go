@@ -7,6 +7,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -39,11 +40,17 @@ func (d *directoryNode) Lookup(request context.Context, name string, out *fuse.E
 
 func (d *directoryNode) findChild(request context.Context, name string) (apitype.Entry, syscall.Errno) {
 	if !d.IsRoot() {
+		// The cache lags by the delivery of an event. An open notices that, but not after it has followed a symlink, and not in its retry.
 		remotePath := d.remotePath + "/" + name
-		if entry, isCurrent := d.system.listed.findEntry(remotePath); isCurrent {
+		entry, isCurrent := d.system.listed.findEntry(remotePath)
+		if isCurrent && entry.Type != apitype.TypeSymlink && !d.system.staleOpens.Contains(newOpenKey(request, remotePath)) {
 			return entry, 0
 		}
-		return d.system.getEntry(request, remotePath)
+		entry, errno := d.system.getEntry(request, remotePath)
+		if errno == syscall.ENOENT {
+			errno = cmp.Or(d.rejectStaleDirectory(request), errno)
+		}
+		return entry, errno
 	}
 	// Unlike its root entry, the list of projects is available while a project is catching up.
 	page, errno := d.readPage(request, "")
@@ -55,6 +62,22 @@ func (d *directoryNode) findChild(request context.Context, name string) (apitype
 		return page.Entries[index], 0
 	}
 	return apitype.Entry{}, syscall.ENOENT
+}
+
+// rejectStaleDirectory returns ESTALE if the kernel resolved a path from its cache that is no longer that of a directory.
+// Linux then resolves it again.
+func (d *directoryNode) rejectStaleDirectory(request context.Context) syscall.Errno {
+	if !isStaleOpenRetried || !strings.Contains(d.remotePath, "/") {
+		return 0
+	}
+	current, errno := d.system.getEntry(request, d.remotePath)
+	if errno != syscall.ENOENT && (errno != 0 || current.Type == apitype.TypeDirectory) {
+		return errno
+	}
+	for ancestor := path.Dir(d.remotePath); ancestor != "."; ancestor = path.Dir(ancestor) {
+		d.system.listed.entries.Remove(ancestor)
+	}
+	return syscall.ESTALE
 }
 
 func (d *directoryNode) readPage(request context.Context, cursor string) (page apitype.Entry, errno syscall.Errno) {
@@ -69,6 +92,7 @@ func (d *directoryNode) requestPage(ctx context.Context, api *client.Client, cur
 	if !d.IsRoot() {
 		return api.GetEntry(ctx, d.remotePath, client.ListOptions{Cursor: cursor})
 	}
+	page.Type = apitype.TypeDirectory
 	projects, err := api.ListProjects(ctx)
 	for _, project := range projects {
 		if project.Mode != apitype.ModeNone {
@@ -79,7 +103,8 @@ func (d *directoryNode) requestPage(ctx context.Context, api *client.Client, cur
 }
 
 // newChild returns the inode of an entry that was requested from the peer at requestTime. The entry
-// timeout counts from then, so a slow listing cannot bring an old version back.
+// timeout counts from then, so a slow listing cannot bring an old version back. Only a directory has one, because the
+// kernel follows a cached symlink, and refuses a path below a cached file, without a request.
 func (d *directoryNode) newChild(request context.Context, entry apitype.Entry, requestTime time.Time, out *fuse.EntryOut) *fs.Inode {
 	remotePath := path.Join(d.remotePath, entry.Name)
 	var child fs.InodeEmbedder = &fileNode{node{system: d.system, remotePath: remotePath, entry: entry}}
@@ -88,22 +113,27 @@ func (d *directoryNode) newChild(request context.Context, entry apitype.Entry, r
 		// The current mtime needs a listing. The attributes expire at once, so that only a stat of the directory pays for it.
 		last, _ := d.system.directoryTimes.observations.Peek(remotePath)
 		entry.ModTime = cmp.Or(last.modTime, d.system.startTime)
+		out.SetEntryTimeout(max(0, entryTimeout-time.Since(requestTime)))
 	} else {
 		out.SetAttrTimeout(attributeTimeout)
 	}
 	fillAttributes(&out.Attr, entry)
-	out.SetEntryTimeout(max(0, entryTimeout-time.Since(requestTime)))
 	return d.NewInode(request, child, computeIdentity(remotePath, entry))
 }
 
 // OpendirHandle implements fs.NodeOpendirHandler.
-func (d *directoryNode) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+func (d *directoryNode) OpendirHandle(request context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	if errno := d.rejectStaleDirectory(request); errno != 0 {
+		return nil, 0, errno
+	}
 	return newListing(d), 0, 0
 }
 
 // listing is an open directory. It holds one page of children. go-fuse serializes its calls.
 type listing struct {
 	directory *directoryNode
+	// firstPage is the entry of the directory that is being listed. Its Type is empty until a page is loaded.
+	firstPage apitype.Entry
 	// pending is the unread part of the page.
 	pending     []fuse.DirEntry
 	entries     map[string]apitype.Entry
@@ -162,9 +192,14 @@ func (l *listing) readEntry(request context.Context) (*fuse.DirEntry, syscall.Er
 func (l *listing) loadPage(request context.Context) syscall.Errno {
 	requestTime := time.Now()
 	page, errno := l.directory.readPage(request, l.nextCursor)
-	if errno != 0 {
+	if errno != 0 && errno != syscall.ENOENT {
 		return errno
 	}
+	// The C library would take ENOENT for the end of the listing.
+	if page.Type != apitype.TypeDirectory || (l.firstPage.Type != "" && !page.IsSameDirectory(l.firstPage)) {
+		return syscall.ESTALE
+	}
+	l.firstPage = trimEntry(page)
 	l.requestTime, l.nextCursor, l.isLastPage = requestTime, page.NextCursor, page.NextCursor == ""
 	l.entries = make(map[string]apitype.Entry, len(page.Entries))
 	for _, entry := range page.Entries {
@@ -192,6 +227,9 @@ func (l *listing) Lookup(request context.Context, name string, out *fuse.EntryOu
 // Seekdir implements fs.FileSeekdirer. offset is the number of entries to skip.
 func (l *listing) Seekdir(request context.Context, offset uint64) syscall.Errno {
 	restarted := newListing(l.directory)
+	if offset > 0 {
+		restarted.firstPage = l.firstPage
+	}
 	for range offset {
 		if entry, errno := restarted.readEntry(request); errno != 0 {
 			return errno

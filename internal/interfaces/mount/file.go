@@ -31,6 +31,11 @@ type openKey struct {
 	remotePath string
 }
 
+func newOpenKey(request context.Context, remotePath string) openKey {
+	caller, _ := fuse.FromContext(request)
+	return openKey{threadID: caller.Pid, remotePath: remotePath}
+}
+
 // Open implements fs.NodeOpener. Without Options.IsStreaming it returns once the content is complete.
 func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
@@ -54,11 +59,11 @@ func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, u
 
 // rejectStaleOpen returns ESTALE if the kernel resolved the name from its cache to a superseded
 // version. Linux then resolves it again, but only once, so the second attempt is always accepted.
+// Its lookup has asked the peer.
 func (f *fileNode) rejectStaleOpen(request context.Context, isCurrent bool) syscall.Errno {
-	caller, _ := fuse.FromContext(request)
-	key := openKey{threadID: caller.Pid, remotePath: f.remotePath}
+	key := newOpenKey(request, f.remotePath)
 	// Callers outside the mount's PID namespace all have the id 0, so their attempts cannot be matched.
-	if isRetry := f.system.staleOpens.Remove(key); isCurrent || isRetry || !isStaleOpenRetried || caller.Pid == 0 {
+	if isRetry := f.system.staleOpens.Remove(key); isCurrent || isRetry || !isStaleOpenRetried || key.threadID == 0 {
 		return 0
 	}
 	f.system.staleOpens.Add(key, struct{}{})

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/mount"
@@ -29,7 +28,9 @@ const (
 func startMount(t testing.TB, server *apitest.Server, options mount.Options) (projectDirectory string, unmount func()) {
 	t.Helper()
 	mountPoint, peerDirectory := filepath.Join(t.TempDir(), "mount"), server.Node.Options.Directory
-	options.Connect = func() (*client.Client, error) { return client.Open(peerDirectory) }
+	if options.Connect == nil {
+		options.Connect = func() (*client.Client, error) { return client.Open(peerDirectory) }
+	}
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan error)
@@ -56,14 +57,11 @@ func startKeeper(t *testing.T, options mount.Options) (server *apitest.Server, p
 // startFollower marks the test as parallel and starts a keeper of film/clip and a follower that lacks its content.
 func startFollower(t *testing.T, content string) (keeper, follower *apitest.Server) {
 	t.Parallel()
-	servers := apitest.StartMesh(t, 2)
-	_, err := servers[1].Subscribe(t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: apitype.ModeFollow})
-	testutil.RequireNoError(t, err)
-	servers[1].SyncProjects()
-	servers[0].WriteFile("film/clip", content)
-	servers[1].SyncProjects()
-	testutil.RequireEqual(t, false, isClipComplete(t, servers[1]))
-	return servers[0], servers[1]
+	keeper, follower = apitest.StartKeeperAndFollower(t)
+	keeper.WriteFile("film/clip", content)
+	follower.SyncProjects()
+	testutil.RequireEqual(t, false, isClipComplete(t, follower))
+	return keeper, follower
 }
 
 func isClipComplete(t *testing.T, server *apitest.Server) bool {

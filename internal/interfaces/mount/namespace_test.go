@@ -93,7 +93,7 @@ func TestInodeNumberSurvivesEditMoveAndRemount(t *testing.T) {
 }
 
 // putFrames saves several pages of empty files and returns their names.
-func putFrames(t *testing.T, server *apitest.Server) []string {
+func putFrames(t *testing.T, server *apitest.Server, remotePath string) []string {
 	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)
 	expected := make([]string, 2500)
@@ -102,14 +102,14 @@ func putFrames(t *testing.T, server *apitest.Server) []string {
 		testutil.RequireNoError(t, writer.WriteHeader(&tar.Header{Name: expected[index]}))
 	}
 	testutil.RequireNoError(t, writer.Close())
-	_, err := server.PutTree(t.Context(), "film", &archive)
+	_, err := server.PutTree(t.Context(), remotePath, &archive)
 	testutil.RequireNoError(t, err)
 	return expected
 }
 
 func TestInterruptedListingOmitsNoEntry(t *testing.T) {
 	server, film := startKeeper(t, mount.Options{Timeout: longTimeout})
-	expected, directory := putFrames(t, server), openFile(t, film)
+	expected, directory := putFrames(t, server, "film"), openFile(t, film)
 	server.Stop()
 	var actual []string
 	threadIDs, results := make(chan int), make(chan error, 1)
@@ -142,7 +142,7 @@ func TestListingOfAStoppedPeerFails(t *testing.T) {
 
 func TestListingSpansPagesAndRewinds(t *testing.T) {
 	server, film := startKeeper(t, mount.Options{Timeout: longTimeout})
-	expected, directory := putFrames(t, server), openFile(t, film)
+	expected, directory := putFrames(t, server, "film"), openFile(t, film)
 	for range 2 {
 		actual, err := directory.Readdirnames(0)
 		testutil.RequireNoError(t, err)

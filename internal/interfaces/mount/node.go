@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// entryTimeout is how long the kernel may resolve a name without asking the peer.
+	// entryTimeout is how long the kernel may resolve a directory's name without asking the peer.
 	entryTimeout = 500 * time.Millisecond
 	// attributeTimeout is long because the attributes of a file's node never change.
 	attributeTimeout = 24 * time.Hour

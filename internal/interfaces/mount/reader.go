@@ -190,6 +190,8 @@ func (r *reader) startReadAheadLocked(selected blockRange) {
 // transferBlocks completes consecutive blocks. After a lost connection it resumes at the current
 // block. An error is reported only for the block at which it occurred, and is not cached.
 func (r *reader) transferBlocks(ctx context.Context, blocks []*block) {
+	ctx, stopWatching := r.file.system.watchPeer(ctx)
+	defer stopWatching()
 	var stream io.ReadCloser
 	var err error
 	end := min((blocks[len(blocks)-1].key.index+1)*blockSize, r.file.entry.Size)
@@ -199,6 +201,8 @@ func (r *reader) transferBlocks(ctx context.Context, blocks []*block) {
 			current.data = r.file.system.allocateBuffer(min(blockSize, end-start))
 			if stream, err = r.fillBuffer(ctx, stream, current.data, start, end); ctx.Err() == nil {
 				current.err = err
+			} else if cause := context.Cause(ctx); errors.Is(cause, errPeerStalled) {
+				current.err = cause
 			}
 		}
 		if current.err != nil {

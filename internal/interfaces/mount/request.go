@@ -20,7 +20,38 @@ const (
 	// interruptDelay is how long an operation continues after an interrupt. The kernel sends one for
 	// every signal that has a handler, and few programs expect EINTR from a quick stat or open.
 	interruptDelay = 500 * time.Millisecond
+	// probeInterval is how long a request runs before, and between, the checks that the peer still answers.
+	probeInterval = 500 * time.Millisecond
+	// minProbeTimeout keeps a short Options.Timeout from taking a busy peer for a stalled one.
+	minProbeTimeout = 3 * time.Second
 )
+
+var errPeerStalled = errors.New("the peer accepts connections but does not answer")
+
+// watchPeer returns a context that ends with the cause errPeerStalled if the peer stops answering. A request has no
+// deadline of its own, because it may wait for as long as content arrives. The caller calls stop.
+func (s *fileSystem) watchPeer(parent context.Context) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	s.tasks.Go(func() {
+		for timing.Sleep(ctx, probeInterval) == nil {
+			if s.isPeerStalled(ctx) {
+				cancel(errPeerStalled)
+			}
+		}
+	})
+	return ctx, func() { cancel(nil) }
+}
+
+// isPeerStalled is false for a peer that is down, which the request notices itself.
+func (s *fileSystem) isPeerStalled(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, max(s.options.Timeout, minProbeTimeout))
+	defer cancel()
+	api, err := s.getClient()
+	if err == nil {
+		_, err = api.GetStatus(ctx)
+	}
+	return errors.Is(err, context.DeadlineExceeded)
+}
 
 func (s *fileSystem) getClient() (api *client.Client, err error) {
 	s.clientMutex.Lock()
@@ -70,7 +101,7 @@ func (s *fileSystem) callPeer(ctx context.Context, send func(*client.Client) err
 
 // runRequest is callPeer for the kernel's request on remotePath, which the kernel may interrupt.
 func (s *fileSystem) runRequest(request context.Context, remotePath string, send func(context.Context, *client.Client) error) syscall.Errno {
-	ctx, cancel := context.WithCancel(s.tasks.Context())
+	ctx, cancel := s.watchPeer(s.tasks.Context())
 	defer cancel()
 	interrupted := request.Done()
 	s.tasks.Go(func() {
@@ -85,6 +116,9 @@ func (s *fileSystem) runRequest(request context.Context, remotePath string, send
 	err := s.callPeer(ctx, func(api *client.Client) error { return send(ctx, api) })
 	if err == nil {
 		return 0
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errPeerStalled) {
+		return s.reportFailure(remotePath, cause)
 	}
 	if ctx.Err() != nil && s.tasks.Context().Err() == nil {
 		return syscall.EINTR
