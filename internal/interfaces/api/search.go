@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
@@ -85,7 +83,6 @@ func (s *Server) parseSearchQuery(options *parameters) (namespace.Query, error) 
 	}
 	for _, attribute := range options.values["attribute"] {
 		name, value, hasValue := strings.Cut(attribute, "=")
-		name = norm.NFC.String(strings.TrimSpace(name))
 		if _, isRepeated := query.Attributes[name]; isRepeated {
 			return query, errcode.Invalid.Errorf("parameter attribute has the name %.80q more than once", name)
 		}

@@ -18,7 +18,7 @@ func TestRepeatedKeysAreRefused(t *testing.T) {
 }
 
 func TestRepeatedAttributeOfASearchIsRefused(t *testing.T) {
-	sendRaw(t, startPeer(t), "GET /v1/find/film?attribute=state=rejected&attribute=+state", "").requireError(400, "invalid", "more than once")
+	sendRaw(t, startPeer(t), "GET /v1/find/film?attribute=state=rejected&attribute=state", "").requireError(400, "invalid", "more than once")
 }
 
 func TestListingFailsIfAnotherDirectoryTakesThePath(t *testing.T) {
