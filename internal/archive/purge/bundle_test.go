@@ -33,3 +33,12 @@ func TestPurgeListsEqualMembersOfBundles(t *testing.T) {
 		testutil.RequireEqual(t, expected, plan.SameBytes[0].Path)
 	}
 }
+
+func TestPurgeOfAMemberOfAConvertedBundleIsRefused(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/cut.fcpbundle/interview.mov", generateClip(1))
+	d.ImportBundle("film/cut.fcpbundle", "interview.mov", generateClip(1), "timeline", "second")
+	_, err := d.Purge(t.Context(), apitype.PurgeRequest{Path: "film/cut.fcpbundle/interview.mov", Confirm: true})
+	testutil.RequireErrorText(t, "only as a whole", err)
+}

@@ -166,12 +166,22 @@ func (s *Service) CheckReadable(project claim.ProjectID, claimRef blob.Ref, root
 		return nil
 	}
 	return s.fold.Read(project, func(view *fold.View) error {
-		if !view.MayHavePurged(claimRef) {
+		isNamed := view.MayHavePurged(claimRef)
+		if !isNamed && s.plainClaims.Contains(claimRef) {
 			return nil
 		}
 		source, err := s.listing.options.Replica.ReadClaim(claimRef)
-		if err != nil {
+		if !isNamed && errors.Is(err, errcode.NotFound) {
+			return nil
+		} else if err != nil {
 			return err
+		}
+		// A purge covers a concurrent move or merge without naming it.
+		if !isNamed && !slices.ContainsFunc(source.Operations, func(operation claim.Operation) bool {
+			return operation.Value != nil && (operation.Key == claim.KeyMovedContent || operation.Key == claim.KeyMerge)
+		}) {
+			s.plainClaims.Add(claimRef, struct{}{})
+			return nil
 		}
 		for _, operation := range source.Operations {
 			if !operation.Key.HasContentValue() || operation.Value == nil {

@@ -74,7 +74,7 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		s.logFailure("repeat the purges", s.options.Retention.ReopenErasures(project))
 	}
 	unfinished, err := s.listUnerasedPurges(project)
-	if len(unfinished) == 0 && err == nil {
+	if lacksLists := s.fetchRefusedLists(ctx, project); len(unfinished) == 0 && !lacksLists && err == nil {
 		return 0
 	}
 	if s.options.Engine.IsCatchingUp(project) {

@@ -163,6 +163,12 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []s
 	if err == nil {
 		err = s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path, addFile)
 	}
+	if errors.Is(err, errcode.NotFound) {
+		var isInBundle bool // A conversion may have taken the files over.
+		if isInBundle, err = s.options.Namespace.IsInBundle(purge.Project, purge.Path); isInBundle {
+			paths[slashpath.Join(project.Name, purge.Path)] = true
+		}
+	}
 	if errors.Is(err, fs.SkipAll) || errcode.Classify(err) != errcode.Internal {
 		err = nil
 	}
@@ -172,7 +178,7 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []s
 func hasUnpurgedVersion(file namespace.FileHistory) bool {
 	for _, key := range listVersionKeys() {
 		for head := range file.View.ScanHistory(file.Permanode, key) {
-			if head.Value != nil && !file.View.IsPurged(file.Permanode, key, &head) {
+			if file.IncludesVersion(&head) && !file.View.IsPurged(file.Permanode, key, &head) {
 				return true
 			}
 		}

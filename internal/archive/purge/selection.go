@@ -35,6 +35,8 @@ type selection struct {
 	project catalog.Project
 	order   catalog.PurgeOrder
 	files   []claim.PurgedFile
+	// countedFile is the last argument of countFile.
+	countedFile blob.Ref
 	// versions omits the moves.
 	versions []completeness.Version
 	// bundles has the distinct bundles among the versions of a purge that is no prune.
@@ -79,7 +81,8 @@ func (s *Service) PurgePath(ctx context.Context, project catalog.Project, path s
 	return selected.finishPlan(ctx, isConfirmed)
 }
 
-// addWholeFile includes the versions of pending prunes, whose cancel would otherwise bring them back.
+// addWholeFile includes the versions of other purges and prunes, whose cancel would otherwise bring them back. The plan
+// does not count those that a purge has erased here.
 func (s *selection) addWholeFile(file namespace.FileHistory) error {
 	if isSparedIgnoreFile(s.order.Path, file.Path) {
 		return nil
@@ -88,12 +91,21 @@ func (s *selection) addWholeFile(file namespace.FileHistory) error {
 		heads := slices.Collect(file.View.ScanHistory(file.Permanode, key))
 		slices.SortFunc(heads, func(a, b fold.Head) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
 		for _, head := range heads {
-			if head.Value == nil || (file.Side != nil && *file.Side != head.Content().Root) || file.View.IsHidden(file.Permanode, key, &head) {
+			if !file.IncludesVersion(&head) {
 				continue
 			}
-			if key == claim.KeyMovedContent {
+			isErased, err := s.options.Retention.IsErased(s.project.ID, newVersion(file.Permanode, &head), key == claim.KeyMovedContent)
+			switch {
+			case err != nil:
+			case isErased && file.View.IsHidden(file.Permanode, key, &head):
 				s.addClaim(file.Permanode, head.Claim)
-			} else if err := s.addVersion(file.Path, file.Permanode, &head, file.View.IsListedVersion(file.Permanode, head.Claim, head.Content().Root)); err != nil {
+			case key == claim.KeyMovedContent:
+				s.countFile(file.Permanode)
+				s.addClaim(file.Permanode, head.Claim)
+			default:
+				err = s.addVersion(file.Path, file.Permanode, &head, file.View.IsListedVersion(file.Permanode, head.Claim, head.Content().Root))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -105,6 +117,14 @@ func (s *selection) addWholeFile(file namespace.FileHistory) error {
 func isSparedIgnoreFile(purgedPath, path string) bool {
 	_, name := slashpath.Split(path)
 	return name == apitype.IgnoreFileName && path != purgedPath
+}
+
+// countFile expects the calls for one file together.
+func (s *selection) countFile(permanode blob.Ref) {
+	if s.countedFile != permanode {
+		s.countedFile = permanode
+		s.plan.FileCount++
+	}
 }
 
 // addClaim expects the claims of one file together.
@@ -120,6 +140,7 @@ func (s *selection) addVersion(path string, permanode blob.Ref, head *fold.Head,
 	if len(s.versions) == maxPurgeVersions {
 		return errcode.TooLarge.Errorf("more than %d versions are selected; repeat the command for each subdirectory", maxPurgeVersions)
 	}
+	s.countFile(permanode)
 	s.addClaim(permanode, head.Claim)
 	s.versions = append(s.versions, newVersion(permanode, head))
 	if value := head.Content(); value.IsBundle() && !s.order.IsPrune {
@@ -136,7 +157,7 @@ func (s *selection) addVersion(path string, permanode blob.Ref, head *fold.Head,
 }
 
 func (s *selection) finishPlan(ctx context.Context, isConfirmed bool) (_ apitype.PurgePlan, err error) {
-	if s.plan.FileCount, s.plan.VersionCount = int64(len(s.files)), int64(len(s.versions)); len(s.files) == 0 {
+	if s.plan.VersionCount = int64(len(s.versions)); s.plan.FileCount == 0 {
 		return s.plan, nil
 	}
 	if s.plan.FreedBytes, err = s.options.Content.MeasureExclusive(ctx, s.project.ID, s.versions); err == nil {

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -36,6 +38,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
+
+const maxPlainClaimCount = 4096
 
 // Options holds the dependencies of a Service.
 type Options struct {
@@ -76,8 +80,12 @@ type Service struct {
 	examinedRevisions map[blob.Ref]blob.Ref
 	// linkTimes has the time of the last linkSubscribers for each project. Only runEraser uses it.
 	linkTimes map[claim.ProjectID]time.Time
+	// ballastBytes is the size of the lists that fetchList has stored. Only runEraser uses it.
+	ballastBytes int
 	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
+	// plainClaims has recently read claims with neither a move nor a merge, so that CheckReadable reads each once.
+	plainClaims *lru.Cache[blob.Ref, struct{}]
 	// folders is nil until SetFolders.
 	folders atomic.Pointer[Folders]
 
@@ -94,6 +102,7 @@ func Start(options Options) *Service {
 		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
 		examinedRevisions: map[blob.Ref]blob.Ref{}, linkTimes: map[claim.ProjectID]time.Time{},
 	}
+	s.plainClaims, _ = lru.New[blob.Ref, struct{}](maxPlainClaimCount) // It fails only for a size below 1.
 	startTasks := sync.OnceFunc(func() {
 		options.Content.SetWrittenTreeHandler(s.repeatErasures)
 		s.tasks.Go(func() { s.runListing(s.tasks.Context()) })
@@ -107,6 +116,7 @@ func Start(options Options) *Service {
 	}
 	options.Transport.HandleCalls(serviceName, s.handleCall)
 	options.Transport.HandleCalls(ageServiceName, s.handleAgeCall)
+	options.Transport.HandleCalls(listServiceName, s.handleListCall)
 	s.catalog.AddChangeHandler(handleChange)
 	handleChange(nil)
 	return s

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -123,4 +126,33 @@ func TestListNamesConcurrentSavesThatArriveAfterTheDeletion(t *testing.T) {
 	laptop.restart()
 	syncAll(devices...)
 	testutil.RequireEqual(t, []string{"film/x/added", "film/x/edited"}, d.getLastPurge().Survivors)
+}
+
+func TestEvictedFileThatAMoveListsIsEvicted(t *testing.T) {
+	keeper, other := startMeshWithLateMove(t)
+	other.restart()
+	_, err := other.Subscribe(t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: apitype.ModeKeep})
+	testutil.RequireNoError(t, err)
+	syncAll(keeper, other)
+	testutil.RequireNoError(t, config.Update(keeper.Node.Options.Directory, func(settings *config.Config) { settings.MinCopies = 1 }))
+	keeper.restart()
+	keeper.SyncProjects()
+	_, evictErr := keeper.EvictPath(t.Context(), "film/b")
+	entry, err := keeper.GetEntry(t.Context(), "film/b", client.ListOptions{})
+	testutil.RequireNoError(t, errors.Join(evictErr, err))
+	testutil.RequireEqual(t, apitype.AvailabilityEvicted, entry.Availability)
+}
+
+func TestPurgedBytesAreNotReadableThroughAConcurrentMove(t *testing.T) {
+	keeper, follower := startMeshWithLateMove(t)
+	keeper.purgePath("film/a")
+	keeper.Stop()
+	follower.restart()
+	moved, err := follower.Node.Namespace().GetEntry(t.Context(), follower.getProjectID(), "b")
+	testutil.RequireNoError(t, err)
+	moveRef, err := follower.Node.Namespace().Move(t.Context(), follower.getProjectID(), "b", follower.getProjectID(), "c", namespace.MoveOptions{})
+	testutil.RequireNoError(t, err)
+	keeper.restart()
+	syncAll(keeper, follower)
+	testutil.RequireErrorIs(t, errcode.NotFound, keeper.Node.Purges().CheckReadable(keeper.getProjectID(), moveRef, moved.Content.Root))
 }

@@ -90,7 +90,7 @@ func (c *usageCounter) addFile(ctx context.Context, project claim.ProjectID, ent
 		for head := range file.View.ScanHistory(file.Permanode, key) {
 			value := head.Content()
 			switch {
-			case head.Value == nil || (file.Side != nil && *file.Side != value.Root):
+			case !file.IncludesVersion(&head):
 				continue
 			case file.View.IsPurged(file.Permanode, key, &head):
 				if isErased, err := c.options.Retention.IsErased(project, newVersion(file.Permanode, &head), false); err != nil {

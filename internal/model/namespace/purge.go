@@ -20,13 +20,62 @@ type FileHistory struct {
 	// Path is the last path of the file.
 	Path      string
 	Permanode blob.Ref
-	// Side, if not nil, restricts the file to the versions with that tree, because the path named one conflict copy.
-	Side *tree.Root
+	// Side, if not nil, restricts the file to the versions of these claims, because the path named one conflict copy.
+	Side fold.ClaimSet
+}
+
+// IncludesVersion reports whether head, an operation with a content value, is a version that the path selects.
+func (f FileHistory) IncludesVersion(head *fold.Head) bool {
+	return head.Value != nil && (f.Side == nil || f.Side.Contains(head.Claim))
+}
+
+// listSideClaims returns the claims of the versions of permanode that have the tree root, those of their
+// ancestors from which no other listed version descends, and those of the moves of both.
+func listSideClaims(view *fold.View, permanode blob.Ref, root tree.Root) fold.ClaimSet {
+	parents, side := map[blob.Ref][]blob.Ref{}, fold.ClaimSet{}
+	for _, operation := range slices.Concat(view.ListOperations(permanode, claim.KeyContent), view.ListOperations(permanode, claim.KeyMerge)) {
+		if parents[operation.Claim] = operation.Inputs; !operation.IsMerge() {
+			parents[operation.Claim] = slices.Concat(operation.Supersedes, operation.Repeats)
+		}
+		if operation.Value != nil && operation.Content().Root == root {
+			side[operation.Claim] = struct{}{}
+		}
+	}
+	moves, ancestors := view.ListOperations(permanode, claim.KeyMovedContent), map[bool]fold.ClaimSet{}
+	for _, move := range moves {
+		parents[move.Claim] = slices.Concat(parents[move.Claim], move.Repeats)
+	}
+	for _, isSide := range []bool{false, true} {
+		var heads []blob.Ref
+		for _, head := range view.ListVersions(permanode) {
+			if (head.Content().Root == root) == isSide {
+				heads = append(heads, head.Claim)
+			}
+		}
+		ancestors[isSide] = fold.ComputeClosure(heads, func(ref blob.Ref) []blob.Ref { return parents[ref] })
+	}
+	for ref := range ancestors[true] {
+		if !ancestors[false].Contains(ref) {
+			side[ref] = struct{}{}
+		}
+	}
+	for _, move := range moves {
+		if move.Content().Root == root || slices.ContainsFunc(move.Repeats, side.Contains) {
+			side[move.Claim] = struct{}{}
+		}
+	}
+	return side
 }
 
 // WalkFileHistories visits each listed or deleted file whose last path is at or below path, in the order of a depth-first listing.
 func (n *Namespace) WalkFileHistories(ctx context.Context, project claim.ProjectID, path string, visit func(FileHistory) error) error {
 	return n.runQuery(ctx, project, path, func(r *resolver, path string) error {
+		// The deleted files from which a bundle was converted must not stand for its members.
+		for parent := slashpath.GetParent(path); parent != ""; parent = slashpath.GetParent(parent) {
+			if found := r.findItem(parent); found != nil && found.head.Content().IsBundle() {
+				return newNotFoundError(path)
+			}
+		}
 		children, side := r.findAllChildren(path), (*tree.Root)(nil)
 		if len(children) == 0 {
 			found, err := r.requireItem(path)
@@ -38,7 +87,9 @@ func (n *Namespace) WalkFileHistories(ctx context.Context, project claim.Project
 			}
 		}
 		return walkHistories(r.view, path, children, func(file FileHistory) error {
-			file.Side = side
+			if side != nil {
+				file.Side = listSideClaims(file.View, file.Permanode, *side)
+			}
 			return cmp.Or(ctx.Err(), visit(file))
 		})
 	})

@@ -1,0 +1,81 @@
+package purge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+)
+
+// A device whose disk has no free byte receives catalog claims, but no claims of projects. It requests the lists of a purge
+// by their refs instead, and stores them in the space of the ballast, so that it hides the versions.
+
+const (
+	// listServiceName ends in the version of the messages, which are a project's id with the ref of a list, and that claim.
+	listServiceName = "purge-lists/1"
+	// maxBallastBytes bounds the lists that one process stores in this way. The rest of the ballast is for freeing space.
+	maxBallastBytes = 512 << 10
+)
+
+func (s *Service) handleListCall(_ context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	project, ref := claim.ProjectID(decoder.ReadRef()), decoder.ReadRef()
+	if err := decoder.Finish(); err != nil {
+		return nil, errcode.Invalid.Errorf("list request: %w", err)
+	}
+	list, err := s.listing.readList(project, ref)
+	if err != nil {
+		return nil, err
+	}
+	return list.Data, nil
+}
+
+// fetchRefusedLists reports whether a purge of project that hides versions lacked a list.
+func (s *Service) fetchRefusedLists(ctx context.Context, project claim.ProjectID) (lacksLists bool) {
+	folded, err := s.readFolded(project)
+	for _, purge := range s.catalog.ListPurges(project) {
+		if purge.IsCanceled || purge.IsPrune || folded.hasAllLists(purge) {
+			continue
+		}
+		lacksLists = true
+		for index := 0; index < len(purge.Lists) && err == nil && errors.Is(s.options.Engine.GetStoreError(project), errcode.DiskFull); index++ {
+			if _, err = s.listing.readList(project, purge.Lists[index]); errors.Is(err, errcode.NotFound) {
+				err = s.fetchList(ctx, project, purge.Lists[index])
+			}
+		}
+	}
+	s.logFailure("fetch the lists of a purge", err)
+	return lacksLists
+}
+
+// fetchList does nothing if no linked subscriber sends the list.
+func (s *Service) fetchList(ctx context.Context, project claim.ProjectID, ref blob.Ref) error {
+	for _, device := range s.listLinkedSubscribers(project) {
+		if s.ballastBytes >= maxBallastBytes {
+			break
+		}
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		data, err := s.options.Transport.Call(callCtx, device, listServiceName, slices.Concat(project[:], ref[:]))
+		if cancel(); err != nil || blob.ComputeRef(data) != ref {
+			continue
+		}
+		list, err := claim.DecodeWithRef(data, ref)
+		if err == nil {
+			err = claim.NewVerifier().VerifyClaims(list)
+		}
+		if err != nil || list.Project != project {
+			return err
+		}
+		records := []store.Record{{Kind: store.KindClaim, Ref: ref, Data: data}}
+		if err = s.listing.options.Store.Write(ctx, store.WriteRequest{PackClass: store.PackClassSmall, Records: records, UsesBallast: true}); err == nil {
+			s.ballastBytes += len(data)
+		}
+		return err
+	}
+	return nil
+}

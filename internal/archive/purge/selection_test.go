@@ -1,0 +1,85 @@
+package purge_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestPurgeOfAConflictCopyCoversTheEarlierVersionsOfItsSide(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	base := d.WriteFile("film/a.mov", generateClip(1))
+	d.WriteFile("film/a.mov", generateClip(2))
+	side := d.WriteFile("film/a.mov", generateClip(3))
+	_, err := d.PutFile(t.Context(), "film/a.mov", strings.NewReader(generateClip(4)), client.PutOptions{Base: base.Claim})
+	testutil.RequireNoError(t, err)
+	finishPurge(d.purgePath("film/a.conflict-"+side.Ref[:12]+".mov").ID, d)
+	requireErased(generateClip(2)+generateClip(3), d)
+	requireStored(generateClip(1), d)
+	d.waitForFile("film/a.mov", generateClip(4))
+}
+
+func TestPurgeOfAConflictCopyThatIsAMergeCoversItsInputs(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	d, secret := devices[0], "a line that must not remain anywhere\n"
+	devices[1].Stop()
+	base := d.WriteFile("film/notes.txt", "one\n"+secret+"three\n")
+	for _, text := range []string{"ONE\n" + secret + "three\n", "one\n" + secret + "THREE\n"} {
+		_, err := d.PutFile(t.Context(), "film/notes.txt", strings.NewReader(text), client.PutOptions{Base: base.Claim})
+		testutil.RequireNoError(t, err)
+	}
+	merged := "ONE\n" + secret + "THREE\n"
+	d.waitForFile("film/notes.txt", merged)
+	d.Stop()
+	devices[1].restart()
+	devices[1].WriteFile("film/notes.txt", generateClip(1))
+	d.restart()
+	syncAll(devices...)
+	copyPath := "film/notes.conflict-" + tree.ComputeChunkRoot([]byte(merged)).Ref.String()[:12] + ".txt"
+	finishPurge(d.purgePath(copyPath).ID, d)
+	d.requireUnlisted(copyPath)
+	requireErased(secret, d)
+}
+
+func TestPurgeCoversTheVersionsOfAnEarlierPurge(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/x/a", generateClip(1))
+	d.WriteFile("film/x/b", generateClip(2))
+	firstID := d.purgePath("film/x/a").ID
+	secondID := d.purgePath("film/x").ID
+	d.cancelPurge(firstID)
+	d.requireUnlisted("film/x/a")
+	finishPurge(secondID, d)
+	requireErased(generateClip(1), d)
+	testutil.RequireEqual(t, "", d.purgePath("film/x").ID)
+}
+
+func TestDeviceWithAFullDiskHidesPurgedFiles(t *testing.T) {
+	_, devices := startMesh(t, 3)
+	d, disk := devices[1], faultfs.New()
+	disk.SetCapacity(1 << 30)
+	d.Stop()
+	d.Node.WipeStore()
+	d.Node.Options.FS = disk
+	d.endDelay()
+	devices[0].WriteFile("film/a", generateClip(1))
+	syncAll(devices...)
+	disk.SetCapacity(disk.CountUsedBytes())
+	defer disk.SetCapacity(1 << 30)
+	devices[0].WriteFile("film/refused", "")
+	devices[0].purgePath("film/a")
+	testutil.WaitUntil(t, func() error {
+		if _, err := d.Client.ReadFile(t.Context(), "film/a", client.ReadOptions{}); !errors.Is(err, errcode.NotFound) {
+			return errors.Join(err, errors.New("the purged file is still listed"))
+		}
+		return nil
+	})
+}
