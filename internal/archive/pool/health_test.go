@@ -171,3 +171,16 @@ func TestStatusSummarizesManyProjects(t *testing.T) {
 		return err
 	})
 }
+
+func TestOfflineDeviceCannotCheckAMemberRemoval(t *testing.T) {
+	f := newFixture(t)
+	keeper := f.addSubscriber("bob", apitype.ModeKeep)
+	f.writeFiles(1)
+	keeper.SyncProjects()
+	f.writer.SyncProjects()
+	f.writer.Stop()
+	keeper.WriteFile(apitest.Project+"/only", "one copy")
+	keeper.Stop()
+	_, err := f.writer.Restart().RemoveMember(t.Context(), apitype.MemberRemovalRequest{Member: "bob"})
+	testutil.RequireErrorIs(t, errcode.Conflict, err)
+}

@@ -1,17 +1,23 @@
 package pool_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -81,4 +87,77 @@ func TestLeavingHostGoesOnFollowingAProjectWithAPin(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, catalog.ModeFollow, host.Node.Catalog().GetMode(host.Node.DeviceID(), f.project))
 	testutil.RequireEqual(t, retention.PinnedPaths{"edits"}, paths)
+}
+
+// startBlockedDownload returns a host, with a subscription in mode, that has reserved clip0 and stored its root. The only
+// holder reads no content until resume is called, and confirms every version.
+func (f *fixture) startBlockedDownload(mode apitype.Mode) (host *apitest.Server, resume func()) {
+	f.subscribe(f.writer, apitype.ModeFollow)
+	author, disk := replaceDisk(f.addSubscriber("author", apitype.ModeKeep), ample)
+	f.files["clip0"] = author.Node.PutFile(f.project, "clip0", testutil.GenerateBytes(1, 4<<20))
+	root := f.files["clip0"].Content.Root
+	node, err := author.Node.Store().Read(root.Ref)
+	testutil.RequireNoError(f.t, err)
+	isResumed, resume := context.WithCancel(f.t.Context())
+	disk.SetInjector(func(operation faultfs.Operation) error {
+		if operation.Kind == faultfs.OperationRead && strings.Contains(operation.Path, "-bulk-") {
+			<-isResumed.Done()
+		}
+		return nil
+	})
+	author.Node.Transport().HandleCalls("copies/2", func(context.Context, claim.DeviceID, []byte) ([]byte, error) {
+		return append(make([]byte, len(catchup.Incarnation{})), byte(copies.StatusRequired)), nil
+	})
+	host = f.addDevice("a")
+	_, err = host.Subscribe(f.t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: mode})
+	testutil.RequireNoError(f.t, err)
+	f.join(host, ample)
+	testutil.WaitUntil(f.t, func() error {
+		if status := host.Node.Pool().GetStatus(f.t.Context()); status.Hosts[0].ReservedBytes == 0 {
+			return fmt.Errorf("expected a reservation, actual %+v", status)
+		}
+		return nil
+	})
+	records := []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: node}}
+	testutil.RequireNoError(f.t, host.Node.Store().Write(f.t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: records}))
+	return host, resume
+}
+
+func TestEndOfAReservationLeavesTheDownloadOfAKeeperRunning(t *testing.T) {
+	f := newFixture(t)
+	host, resume := f.startBlockedDownload(apitype.ModeKeep)
+	defer resume()
+	_, err := host.Node.Pool().Leave(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, true, host.Node.Replication().GetDownloadState(f.project, f.files["clip0"].Content.Root) != fetch.DownloadNone)
+	resume()
+	host.SyncProjects()
+}
+
+func TestCacheDoesNotFreeADownloadOfThePool(t *testing.T) {
+	f := newFixture(t)
+	host, resume := f.startBlockedDownload(apitype.ModeFollow)
+	defer resume()
+	removalEpoch := host.Node.Store().RemovalEpoch()
+	_, err := host.Node.Retention().ReclaimSpace(t.Context(), true)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, removalEpoch, host.Node.Store().RemovalEpoch())
+	resume()
+	f.waitForCopies([]*apitest.Server{host}, 1, 1)
+}
+
+func TestVerificationNamesADamagedPoolCopyOfAnEvictedFile(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("ab", ample)
+	f.setCopies(2)
+	f.writeFiles(1)
+	f.waitForOwnCount(hosts[0])
+	_, err := hosts[0].EvictPath(t.Context(), apitest.Project)
+	testutil.RequireNoError(t, err)
+	f.writer.Stop()
+	hosts[1].Stop()
+	hosts[0].Node.FlipStoredBit(f.content["clip0"][:64], 0)
+	report, err := hosts[0].Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 1, len(report.Files))
 }

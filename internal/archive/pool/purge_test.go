@@ -1,13 +1,18 @@
 package pool_test
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -46,4 +51,35 @@ func TestPurgedVersionIsRepairedDuringItsDelayDroppedAfterItAndCopiedAgainAfterA
 	_, err = f.writer.CancelPurge(t.Context(), purged.ID)
 	testutil.RequireNoError(t, err)
 	f.waitForCopies(hosts, 3, 3)
+}
+
+func TestPurgeFinishesOnAMemberWhoseOnlyNeighborIsItsAuthor(t *testing.T) {
+	f := newFixture(t)
+	hostsByID := map[claim.DeviceID]*apitest.Server{}
+	for range 2 {
+		host := f.join(apitest.StartServer(t, f.mesh.AddNode(f.writer.Node, peer.InviteOptions{IsAdministrator: true})), 1)
+		hostsByID[host.Node.DeviceID()] = host
+	}
+	f.waitForHosts(slices.Collect(maps.Values(hostsByID)))
+	f.writeFiles(1)
+	testutil.RequireNoError(t, config.Update(f.writer.Node.Options.Directory, func(settings *config.Config) { settings.PurgeDelay = time.Second }))
+	f.writer = f.writer.Restart()
+	f.writer.SyncProjects()
+	var author *apitest.Server
+	testutil.WaitUntil(t, func() error {
+		neighbors, err := f.writer.Node.Replication().SyncWithReadyDevices(t.Context(), f.project)
+		if len(neighbors) != 1 {
+			return errors.Join(err, fmt.Errorf("expected 1 neighbor, actual %d", len(neighbors)))
+		}
+		author = hostsByID[neighbors[0]]
+		return nil
+	})
+	_, err := author.Purge(t.Context(), apitype.PurgeRequest{Path: apitest.Project + "/clip0", Confirm: true})
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, func() error {
+		if purges := f.writer.Node.Purges().ListPurges(f.project); len(purges) != 1 || purges[0].State != apitype.PurgeDeleted {
+			return fmt.Errorf("expected a deleted purge, actual %+v", purges)
+		}
+		return nil
+	})
 }

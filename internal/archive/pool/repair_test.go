@@ -315,3 +315,21 @@ func TestClonedHostTakesNoCopies(t *testing.T) {
 	f.waitForCopies(hosts[1:], 3, 3)
 	testutil.RequireEqual(t, 0, f.countCopies([]*apitest.Server{hosts[0], {Node: clone}}))
 }
+
+func TestRoomForAnotherProjectDoesNotPermitSecondCopies(t *testing.T) {
+	f := newFixture(t)
+	f.mesh.CreateProject("other", f.writer.Node)
+	f.waitForHosts([]*apitest.Server{f.join(f.addDevice("large"), ample, "other")})
+	f.writeFiles(18)
+	var hosts []*apitest.Server
+	for _, member := range "abc" {
+		hosts = append(hosts, f.addHosts(string(member), 6*fileSize)...)
+		testutil.WaitUntil(t, func() error {
+			if copyCount := f.countCopies(hosts); copyCount != 6*len(hosts) {
+				return fmt.Errorf("%d hosts have %d copies", len(hosts), copyCount)
+			}
+			return nil
+		})
+	}
+	testutil.RequireEqual(t, len(f.files), len(f.describePlacement(hosts)))
+}

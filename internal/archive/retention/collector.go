@@ -46,6 +46,8 @@ type collection struct {
 	live *liveSet
 	// unreadableCount counts the tree nodes that the marking could not read.
 	unreadableCount atomic.Int64
+	// lostNodes has the parent prefixes of the unreadable nodes of required and pinned versions.
+	lostNodes map[blob.Ref]bool
 	// check, if not nil, is Erasure.Check.
 	check func() error
 }
@@ -62,7 +64,7 @@ func (c *collector) runCollection(ctx context.Context, markProject func(*collect
 	for _, project := range projects {
 		elementCount += 2 * c.tracker.CountMissing(project) // its root and that root's absence key
 	}
-	run := &collection{collector: c, live: newLiveSet(elementCount)}
+	run := &collection{collector: c, live: newLiveSet(elementCount), lostNodes: map[blob.Ref]bool{}}
 	c.tracker.InstallObserver(run.live)
 	defer c.tracker.InstallObserver(nil)
 	if err := run.markTrees(ctx, c.tracker.ListWriterTrees()...); err != nil {
@@ -155,6 +157,10 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 
 // markClaims marks every unerased version of a project, whatever its class.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
+	holdings, err := c.policy.newClassifier(project)
+	if err != nil {
+		return err
+	}
 	lostCount, err := c.tracker.ScanClaims(ctx, project, func(source *claim.Claim) (err error) {
 		unreadableCount, isMarked := c.unreadableCount.Load(), map[tree.Root]bool{}
 		err = visitReferences(source, func(item fileVersion) error {
@@ -162,7 +168,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 				return err
 			}
 			isMarked[item.Root] = true
-			return c.markTrees(ctx, item.Root)
+			return c.markVersion(ctx, holdings, item)
 		})
 		if err != nil || c.unreadableCount.Load() == unreadableCount {
 			return err
@@ -173,6 +179,20 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 		return errcode.CatchingUp.Errorf("%d damaged claims of project %s have to be fetched again", lostCount, project)
 	}
 	return err
+}
+
+// markVersion marks the tree of a version, and records its unreadable nodes if the device holds it.
+func (c *collection) markVersion(ctx context.Context, holdings *classifier, item fileVersion) error {
+	var unreadable []blob.Ref
+	if err := c.walkTrees(ctx, func(node blob.Ref) { unreadable = append(unreadable, node) }, item.Root); len(unreadable) == 0 || err != nil {
+		return err
+	}
+	result, classifyErr := holdings.classifyVersion(item.Version, item.isMove)
+	isPooled, err := c.policy.IsPooled(holdings.state.id, item.Root)
+	for ; len(unreadable) > 0 && (isPooled || result.reasons != 0); unreadable = unreadable[1:] {
+		c.lostNodes[completeness.TruncateToParentPrefix(unreadable[0])] = true
+	}
+	return errors.Join(err, classifyErr)
 }
 
 // markMembers marks the manifest of each marked bundle in source and the members that it lists. They are fetched
@@ -282,6 +302,11 @@ func (c *collection) markStoredTrees(ctx context.Context, nodes []tree.Root) err
 }
 
 func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
+	return c.walkTrees(ctx, func(blob.Ref) {}, roots...)
+}
+
+// walkTrees marks roots, and passes their unreadable nodes to visitUnreadable.
+func (c *collection) walkTrees(ctx context.Context, visitUnreadable func(blob.Ref), roots ...tree.Root) error {
 	walk := content.TreeWalk{
 		VisitBlob: func(subtree tree.Root) error {
 			c.live.AddBlob(subtree.Ref)
@@ -289,6 +314,7 @@ func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
 		},
 		VisitUnreadable: func(node tree.Root, _ error) error {
 			c.unreadableCount.Add(1)
+			visitUnreadable(node.Ref)
 			c.live.AddBlob(deriveAbsenceKey(node.Ref))
 			// The node may have arrived, and been checked, just before that.
 			children, _ := c.tracker.ReadChildren(node)
@@ -310,14 +336,25 @@ func (c *collection) sweepStore(ctx context.Context) error {
 			candidates = append(candidates, tree.Root{Ref: ref})
 		}
 		if len(candidates) == maxBatchTrees {
-			candidates, err = nil, c.removeTrees(ctx, candidates)
+			candidates, err = nil, c.removeUnclaimed(ctx, candidates)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.removeTrees(ctx, candidates)
+	return c.removeUnclaimed(ctx, candidates)
+}
+
+// removeUnclaimed spares the children of lostNodes, which the marking could not reach.
+func (c *collection) removeUnclaimed(ctx context.Context, candidates []tree.Root) error {
+	isSpared := map[blob.Ref]bool{}
+	if len(c.lostNodes) > 0 {
+		if err := c.tracker.VisitParents(candidates, func(child, parentPrefix blob.Ref) { isSpared[child] = isSpared[child] || c.lostNodes[parentPrefix] }); err != nil {
+			return err
+		}
+	}
+	return c.removeTrees(ctx, slices.DeleteFunc(candidates, func(root tree.Root) bool { return isSpared[root.Ref] }))
 }
 
 func (c *collection) removeTrees(ctx context.Context, roots []tree.Root) error {

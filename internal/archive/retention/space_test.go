@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -109,4 +110,16 @@ func TestFullDiskIsNamedAsPendingReasonAndAllowsADrop(t *testing.T) {
 	}
 	_, err = devices[1].GetProject(t.Context(), "film")
 	testutil.RequireErrorIs(t, errcode.NotSubscribed, err)
+}
+
+func TestCacheKeepsABundleWhileItsTreeIsRead(t *testing.T) {
+	devices := startMesh(t, 1, 1, 2, nil)
+	devices[0].ImportBundle("film/a.fcpbundle", "clip", apitest.GenerateContent(1, 48<<20)) // More than the sockets buffer.
+	syncAll(devices)
+	archive, err := devices[1].OpenTree(t.Context(), "film/a.fcpbundle", client.ReadOptions{Wait: time.Minute})
+	testutil.RequireNoError(t, err)
+	defer archive.Close()
+	_, err = io.CopyN(io.Discard, archive, 1<<20)
+	testutil.RequireNoError(t, err)
+	devices[1].requireHeld("film/a.fcpbundle/clip")
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // maxParallelFetches bounds the incomplete files that one read of a tree waits for at a time.
@@ -26,6 +27,8 @@ const maxParallelFetches = 128
 
 // treeExport is one read of a directory tree.
 type treeExport struct {
+	// holdTree keeps the cache from freeing a tree until the export has ended.
+	holdTree  func(tree.Root)
 	namespace *namespace.Namespace
 	bundles   *bundleview.View
 	root      location
@@ -82,6 +85,18 @@ func (s *Server) getTree(call *call) error {
 	if options.allowPrevious && options.version.IsZero() && s.bundles.IsInIncompleteBundle(call.ctx, export.root.project.ID, export.root.path) {
 		call.writer.Header().Set(apitype.HeaderPrevious, "true")
 	}
+	exportCtx, endExport := context.WithCancel(call.ctx)
+	defer endExport()
+	export.holdTree = func(root tree.Root) {
+		context.AfterFunc(exportCtx, s.peer.Retention().BeginRead(export.root.project.ID, root))
+	}
+	owner := export.rootEntry
+	if owner.BundlePath != "" {
+		owner, _ = export.namespace.GetEntry(call.ctx, export.root.project.ID, owner.BundlePath) // The walk reports a failure.
+	}
+	if owner.Content.IsBundle() && export.cache == nil {
+		export.holdTree(owner.Content.Root)
+	}
 	var onFailure func(*tarstream.Failure)
 	if export.isPartial {
 		onFailure = func(*tarstream.Failure) {}
@@ -110,6 +125,7 @@ type submitFunc = func(name string, open tarstream.Opener) error
 // only after the earlier members are sent, and is held until its own are.
 func (e *treeExport) submitCachedBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
 	if e.cache == nil {
+		e.holdTree(entry.Content.Root)
 		return e.submitBundle(ctx, name, entry, submit)
 	}
 	if err := submit(name, nil); err != nil {

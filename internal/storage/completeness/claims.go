@@ -197,17 +197,13 @@ func (t *Tracker) ScanClaims(ctx context.Context, project claim.ProjectID, visit
 	err = scanSetPages(ctx, t.sets.GetClaimSet(project), func(keys [][]byte) error {
 		for _, key := range keys {
 			ref := claim.DecodeRank([claim.RankSize]byte(key)).Ref
-			data, err := t.store.Read(ref)
-			if errors.Is(err, errcode.NotFound) {
+			decoded, err := t.readClaim(ref)
+			if err != nil {
+				return err
+			}
+			if decoded == nil {
 				lostCount++
 				continue
-			}
-			if err != nil {
-				return err
-			}
-			decoded, err := claim.DecodeWithRef(data, ref)
-			if err != nil {
-				return err
 			}
 			if err := cmp.Or(visit(decoded), ctx.Err()); err != nil {
 				return err
@@ -216,6 +212,18 @@ func (t *Tracker) ScanClaims(ctx context.Context, project claim.ProjectID, visit
 		return nil
 	})
 	return lostCount, err
+}
+
+// readClaim returns nil for a claim whose blob is lost.
+func (t *Tracker) readClaim(ref blob.Ref) (*claim.Claim, error) {
+	data, err := t.store.Read(ref)
+	if errors.Is(err, errcode.NotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return claim.DecodeWithRef(data, ref)
 }
 
 // scanSetPages visits a set's keys in pages, so that no iterator stays open during slow work.

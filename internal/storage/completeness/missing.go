@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -112,17 +113,34 @@ func (t *Tracker) scanIncompleteRows(table byte, project claim.ProjectID, from b
 	return iterator.Close()
 }
 
-// FindIncomplete returns the missing and the deferred versions that one claim gives the tree root.
+// FindIncomplete returns the missing and the deferred versions that one claim gives the tree root. A move of a
+// tree that was released has no row, so the versions of the moved file stand for it.
 func (t *Tracker) FindIncomplete(project claim.ProjectID, claimRef blob.Ref, root tree.Root) (missing, deferred []Version, err error) {
-	prefixes := [][]byte{append(encodeTreeKey(tableMissing, project, root), claimRef[:]...), append(encodeTreeKey(tableDeferred, project, root), claimRef[:]...)}
-	err = indexrow.ScanPrefixes(t.index, prefixes, func(key, value []byte) {
-		if row := decodeMissingRow(key, value); row.isDeferred {
-			deferred = append(deferred, row.Version)
-		} else {
-			missing = append(missing, row.Version)
-		}
-	})
-	return missing, deferred, err
+	collectRows := func(suffix []byte) error {
+		prefixes := [][]byte{append(encodeTreeKey(tableMissing, project, root), suffix...), append(encodeTreeKey(tableDeferred, project, root), suffix...)}
+		return indexrow.ScanPrefixes(t.index, prefixes, func(key, value []byte) {
+			if row := decodeMissingRow(key, value); row.isDeferred {
+				deferred = append(deferred, row.Version)
+			} else {
+				missing = append(missing, row.Version)
+			}
+		})
+	}
+	if err := collectRows(claimRef[:]); len(missing)+len(deferred) > 0 || err != nil {
+		return missing, deferred, err
+	}
+	if err := collectRows(nil); len(missing)+len(deferred) == 0 || err != nil {
+		return nil, nil, err
+	}
+	source, err := t.readClaim(claimRef)
+	if source == nil {
+		return nil, nil, err
+	}
+	references := source.ListReferences()
+	isOtherFile := func(version Version) bool {
+		return !slices.Contains(references, claim.Reference{Permanode: version.Permanode, Root: root, IsMove: true})
+	}
+	return slices.DeleteFunc(missing, isOtherFile), slices.DeleteFunc(deferred, isOtherFile), nil
 }
 
 // FindMissing returns the missing trees of the project whose root blob is one of refs. It is fastest for
