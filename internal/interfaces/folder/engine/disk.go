@@ -118,15 +118,11 @@ func (r *round) changeDisk() error {
 		next.intent = buildDiskIntent(next)
 		r.state.SetRecord(next.Node.ID, next.intent)
 	}
-	err := r.runInParallel(2, func(index int) error {
-		if index == 0 {
-			// The new marker reveals a backup of the state that lacks these intents, even if the round is interrupted.
-			return r.commitRecords()
-		}
-		r.stageLeaves(interleaveDirectories(r.diskTasks))
-		return nil
-	})
-	if err != nil {
+	installs := interleaveDirectories(r.diskTasks)
+	r.stageLeaves(installs)
+	r.recordInstalls(installs)
+	// The new marker reveals a backup of the state that lacks these intents, even if the round is interrupted.
+	if err := r.commitRecords(); err != nil {
 		return err
 	}
 	tasks := slices.DeleteFunc(slices.Clone(r.diskTasks), (*task).isDirectoryChange)
@@ -405,6 +401,7 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
 		record.SetVersion(node.Remote.Version)
+		record.Ancestry = cmp.Or(record.Ancestry, r.findInstalledAncestry(node))
 		record.StatSignature = cmp.Or(done.before, local.StatSignature)
 	} else {
 		record.Seen = plan.MergeSeen(node)
@@ -435,7 +432,7 @@ func (r *round) abortDiskTask(failed *task) {
 	}
 	// The leaf of a job outlasts a failure, so that a large file is not written again while a program holds the old one open.
 	if failed.Kind == plan.KindInstall && r.scheduler.openWork(node).job == nil {
-		_ = r.options.Leaves.CleanUp(failed.destination.Directory, failed.temporaryName) // The next listing tries again.
+		r.abandoned = append(r.abandoned, failed)
 	} else if failed.Kind == plan.KindInstall {
 		if _, err := failed.destination.Stat(failed.temporaryName); err != nil {
 			r.discardJob(node)

@@ -268,7 +268,7 @@ func (e *Engine) releaseName(previous *plan.Local) {
 // noteOrigin records whether a local change was made while the folder was watching.
 func (e *Engine) noteOrigin(node *plan.Node, hint hint, isLiveParent bool) {
 	if hint > hintNone || isLiveParent {
-		node.IsLive, node.IsOffline = true, false
+		node.IsLive, node.IsOffline = true, node.IsOffline && (node.IsSuspect || e.isRollbackUndecided())
 	} else if e.scanner.isStarting && !node.IsLive {
 		node.IsOffline = true
 	}
@@ -312,7 +312,9 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 	if !node.IsDirectory && (last == nil || last.StatSignature != local.StatSignature || local.Content == nil) {
 		o.releaseWork(node)
 	}
-	if node.Synced != nil || previous == nil || hint == hintWrite {
+	// New permissions or attributes do not make a user's save of what the first scan has found.
+	isAttributeChange := node.IsOffline && !isMoved && previous.Inode == local.Inode && previous.Size == local.Size && previous.ModTime == local.ModTime
+	if (node.Synced != nil || previous == nil || hint == hintWrite) && !isAttributeChange {
 		o.noteOrigin(node, hint, o.parent.node.IsLive && o.parent.node.Synced == nil)
 	}
 	node.Failure, node.IsIdentified = nil, false

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -211,4 +212,15 @@ func (v *storeView) FindRepeatedVersion(node *plan.Node) *state.Version {
 		}
 	}
 	return nil
+}
+
+// findInstalledAncestry returns the ancestry of the remote version of node, if this device has written that over the
+// recorded one by a command or a merge. Its claim is lost like that of an edit if the store is wiped before it is sent.
+func (e *Engine) findInstalledAncestry(node *plan.Node) state.Ancestry {
+	synced, remote := node.Synced, node.Remote
+	if synced == nil || !remote.IsOwn || remote.Permanode != synced.Permanode || remote.IsConflict || synced.IsConflict ||
+		e.remote.mirror.IsCurrent(namespace.Version{Permanode: synced.Permanode, Content: synced.Content}) {
+		return state.Ancestry{}
+	}
+	return cmp.Or(synced.Ancestry, state.Ancestry{Base: synced.Claim, Timestamp: synced.Timestamp})
 }

@@ -1,0 +1,89 @@
+//go:build linux
+
+package folder_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// wipeAndReconnect makes d lose the claims that it has written while other was disconnected.
+func (d *device) wipeAndReconnect(other *device) {
+	d.stopPeer()
+	d.node.WipeStore()
+	d.requireNoError(os.RemoveAll(d.getPeerPath("catch-up/last-claims"))) // It would await the claims for a minute.
+	other.setConnected(true)
+	d.startSync()
+}
+
+func TestRemoteDirectoryWhoseClaimWasWipedIsCreatedAgain(t *testing.T) {
+	a, b := startCarriedPair(t, true)
+	a.setConnected(false)
+	b.addFolder("shoot/day1")
+	b.WriteFile("clip", "v1")
+	b.scanFolder()
+	b.wipeAndReconnect(a)
+	a.waitForFiles(snapshot{"shoot/day1/clip": "v1"})
+}
+
+func TestWipedResolutionDoesNotRevertALaterEdit(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"cut": "base"})
+	a.setConnected(false)
+	b.putFile("cut", "discarded")
+	a.putFile("cut", "kept")
+	a.setConnected(true)
+	copyName := formatConflictName("cut", "discarded")
+	expectFiles(snapshot{"cut": "kept", copyName: "discarded"}, a, b)
+	a.setConnected(false)
+	b.RemovePath(copyName)
+	b.scanFolder()
+	a.WriteFile("cut", "later")
+	a.scanFolder()
+	b.wipeAndReconnect(a)
+	expectFiles(snapshot{"cut": "later", copyName: "discarded"}, a, b)
+}
+
+func TestWipedPutSupersedesTheVersionThatItReplaced(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"cut": "v1"})
+	a.setConnected(false)
+	b.putFile("cut", "v2")
+	b.waitForFiles(snapshot{"cut": "v2"})
+	b.scanFolder()
+	b.wipeAndReconnect(a)
+	expectFiles(snapshot{"cut": "v2"}, a, b)
+}
+
+func TestExecutableBitIsBroughtUpToDateAfterTheLossOfTheState(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"render": "v1"})
+	b.stopSync()
+	a.requireNoError(os.Chmod(a.GetPath("render"), 0o755))
+	a.scanFolder()
+	b.waitForClaimsOf(a)
+	b.requireNoError(os.RemoveAll(b.getPeerPath("folders")))
+	b.startSync()
+	syncDevices(a, b)
+	info, err := os.Stat(b.GetPath("render"))
+	b.requireNoError(err)
+	testutil.RequireEqual(t, os.FileMode(0o100), info.Mode()&0o100)
+}
+
+func TestEvictedFileIsReadBackForKeepersThatHaveLostIt(t *testing.T) {
+	devices, _ := startDevices(t, linux, linux, linux)
+	a, keepers := devices[0], devices[1:]
+	a.WriteFile("clip", "v1")
+	expectFiles(snapshot{"clip": "v1"}, devices...)
+	_, err := a.node.Retention().EvictPath(t.Context(), a.project, "clip")
+	a.requireNoError(err)
+	for _, keeper := range keepers {
+		keeper.stopPeer()
+		keeper.node.WipeStore()
+	}
+	keepers[0].node.Start()
+	testutil.WaitUntil(t, func() error {
+		a.waitForScan()
+		_, err := keepers[0].node.ReadFile(a.project, "clip")
+		return err
+	})
+}
