@@ -46,21 +46,34 @@ func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apity
 	return s.describeProjects(projects)
 }
 
-// waitForProjectAndFolders waits a second time after a merge, so that the others have its record and the folders its result.
+// waitForProjectAndFolders returns once each folder has published what its disk had at the call, and has received what the others had.
 func (s *Server) waitForProjectAndFolders(ctx context.Context, project catalog.Project) error {
-	if err := s.waitForProject(ctx, project); err != nil {
+	folders := slices.DeleteFunc(s.folders.ListFolders(), func(synced *folder.Folder) bool { return synced.Project != project.ID })
+	if _, err := s.waitForMergedProject(ctx, project); err != nil || len(folders) == 0 {
 		return err
 	}
-	hasWaited, err := s.peer.Merger().WaitForMerges(ctx, project.ID)
-	if err != nil {
-		return errcode.Incomplete.Errorf("timed out: concurrent edits in project %q are still being merged", project.Name)
+	if err := s.waitForFolders(ctx, folders); err != nil {
+		return err
 	}
-	if hasWaited {
-		if err := s.waitForProject(ctx, project); err != nil {
-			return err
-		}
+	// The scans may have published changes that the neighbors lack, that merge, or that the other folders have yet to write.
+	if hasMerged, err := s.waitForMergedProject(ctx, project); err != nil || (len(folders) == 1 && !hasMerged) {
+		return err
 	}
-	return s.waitForFolders(ctx, project)
+	return s.waitForFolders(ctx, folders)
+}
+
+// waitForMergedProject waits a second time after a merge, so that the others have its record.
+func (s *Server) waitForMergedProject(ctx context.Context, project catalog.Project) (hasMerged bool, err error) {
+	if err := s.waitForProject(ctx, project); err != nil {
+		return false, err
+	}
+	if hasMerged, err = s.peer.Merger().WaitForMerges(ctx, project.ID); err != nil {
+		return false, errcode.Incomplete.Errorf("timed out: concurrent edits in project %q are still being merged", project.Name)
+	}
+	if hasMerged {
+		err = s.waitForProject(ctx, project)
+	}
+	return hasMerged, err
 }
 
 func (s *Server) waitForProject(ctx context.Context, project catalog.Project) error {
@@ -83,23 +96,18 @@ func (s *Server) waitForProject(ctx context.Context, project catalog.Project) er
 	return code.Errorf("timed out: project %q is not synced: %s", project.Name, pending.Reason)
 }
 
-// waitForFolders scans the folders of a synced project and waits until they are synced.
-func (s *Server) waitForFolders(ctx context.Context, project catalog.Project) error {
-	for _, synced := range s.folders.ListFolders() {
-		if synced.Project != project.ID {
-			continue
-		}
+// waitForFolders scans folders and waits until they are synced.
+func (s *Server) waitForFolders(ctx context.Context, folders []*folder.Folder) error {
+	for _, synced := range folders {
 		synced.Rescan()
+	}
+	for _, synced := range folders {
 		var status folder.Status
 		if pollUntil(ctx, func() bool {
 			status = synced.GetStatus()
 			return status.State == apitype.FolderSynced || !slices.Contains(s.folders.ListFolders(), synced)
 		}) != nil {
 			return errcode.Incomplete.Errorf("timed out: folder %q is %s: %s", synced.LocalPath, status.State, cmp.Or(status.Reason, `see "pmesh folder list"`))
-		}
-		// The scan may have published changes that the neighbors lack.
-		if err := s.waitForProject(ctx, project); err != nil {
-			return err
 		}
 	}
 	return nil
