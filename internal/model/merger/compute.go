@@ -171,6 +171,8 @@ type attempt struct {
 	digest blob.Ref
 	// isMergeable reports that a record would change the listing, and isIncomplete that a claim or content was missing.
 	isMergeable, isIncomplete bool
+	// metadataMerge, if set, precedes a merge of the texts.
+	metadataMerge *metadataMerge
 }
 
 func (a *attempt) run() error {
@@ -181,6 +183,9 @@ func (a *attempt) run() error {
 	heads, err := a.loadHeads()
 	if err != nil || !a.isWorthMerging(heads) {
 		return err
+	}
+	if a.metadataMerge != nil {
+		return a.recordMetadataMerge()
 	}
 	subscription, _ := a.options.Catalog.GetProject(project)
 	a.mayFetch = a.mayFetch || subscription.IsHosted || slices.ContainsFunc(heads, func(head fold.Head) bool { return head.Author == a.options.Self })
@@ -204,8 +209,10 @@ func (a *attempt) run() error {
 
 func (a *attempt) loadHeads() (heads []fold.Head, err error) {
 	err = a.options.Fold.Read(a.id.project, func(view *fold.View) error {
-		if versions := newSelector(view).listCandidateVersions(a.id.permanode); len(versions) > 1 {
+		selector := a.newSelector(view)
+		if versions := selector.listCandidateVersions(a.id.permanode); len(versions) > 1 {
 			a.digest, heads = computeDigest(versions), view.ListHeads(a.id.permanode, claim.KeyContent)
+			a.metadataMerge = selector.findMetadataMerge(a.id.permanode)
 			a.loadGraph(view)
 		}
 		return nil

@@ -23,11 +23,12 @@ func ValidateAttribute(name, value string) error {
 // selector finds the files of one snapshot that merges apply to.
 type selector struct {
 	view        *fold.View
+	readClaim   func(blob.Ref) (*claim.Claim, error)
 	getPatterns func() namepattern.Patterns
 }
 
-func newSelector(view *fold.View) *selector {
-	return &selector{view: view, getPatterns: sync.OnceValue(func() namepattern.Patterns {
+func (s *Service) newSelector(view *fold.View) *selector {
+	return &selector{view: view, readClaim: s.options.Namespace.ReadClaim, getPatterns: sync.OnceValue(func() namepattern.Patterns {
 		attributes := map[string]string{}
 		for key, primary := range view.ScanMetadata(blob.Ref{}) {
 			if name, isAttribute := strings.CutPrefix(string(key), string(claim.KeyPrefixAttribute)); isAttribute {
@@ -39,10 +40,10 @@ func newSelector(view *fold.View) *selector {
 }
 
 // listCandidateVersions returns the listed versions of a file that is a merge, or that has several
-// versions and a matching name. It returns nil for other permanodes.
+// versions and a matching name or a metadataMerge. It returns nil for other permanodes.
 func (s *selector) listCandidateVersions(permanode blob.Ref) []fold.Head {
 	child := s.view.GetChild(permanode)
-	if child.HasOtherVersions() && s.getPatterns().MatchName(child.Name) {
+	if child.HasOtherVersions() && (s.getPatterns().MatchName(child.Name) || s.findMetadataMerge(permanode) != nil) {
 		return s.view.ListVersions(permanode)
 	}
 	if child.Primary.IsMerge() {

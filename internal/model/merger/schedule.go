@@ -244,7 +244,7 @@ func (s *Service) watchFileLocked(id fileID, file *fileState) {
 // IsPending reports, for a synced folder, whether the versions that view lists for permanode may be about to merge.
 // If it returns true, event.MergeEnded or event.Applied is published for permanode when that changes.
 func (s *Service) IsPending(project claim.ProjectID, view *fold.View, permanode blob.Ref) bool {
-	id, versions := fileID{project: project, permanode: permanode}, newSelector(view).listCandidateVersions(permanode)
+	id, versions := fileID{project: project, permanode: permanode}, s.newSelector(view).listCandidateVersions(permanode)
 	if len(versions) < 2 {
 		return false
 	}

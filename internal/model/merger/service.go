@@ -160,7 +160,7 @@ func (s *Service) examineFilesLocked(project claim.ProjectID, permanodes []blob.
 			}
 		}
 		slices.SortFunc(permanodes, blob.Ref.Compare)
-		selector := newSelector(view)
+		selector := s.newSelector(view)
 		for _, permanode := range slices.Compact(permanodes) {
 			s.examineFileLocked(selector, fileID{project: project, permanode: permanode})
 		}

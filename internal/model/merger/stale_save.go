@@ -24,7 +24,7 @@ const (
 func (s *Service) DetectStaleSave(project claim.ProjectID, view *fold.View, base namespace.Base, saved claim.Content) *claim.StaleSave {
 	replaced, isFound := view.GetVersion(base.Permanode, base.Claim)
 	if !isFound || s.isOwnEdit(replaced) || !isMergeableContent(saved) || saved.Root == replaced.Content().Root ||
-		!newSelector(view).getPatterns().MatchName(view.GetChild(base.Permanode).Name) {
+		!s.newSelector(view).getPatterns().MatchName(view.GetChild(base.Permanode).Name) {
 		return nil
 	}
 	graph := mergegraph.Load(view, base.Permanode)

@@ -30,6 +30,11 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 	for index := range inputs {
 		value.ModTime = max(value.ModTime, inputs[index].Content().ModTime+mergeModTimeOffset)
 	}
+	return n.RecordMergedValue(ctx, project, permanode, inputs, value)
+}
+
+// RecordMergedValue is RecordMerge on a ready project, for a value whose tree is stored or is that of an input.
+func (n *Namespace) RecordMergedValue(ctx context.Context, project claim.ProjectID, permanode blob.Ref, inputs []fold.Head, value claim.Content) error {
 	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: claim.MarkMerged(value.Encode()), Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...)}
 	slices.SortFunc(record.Repeats, blob.Ref.Compare)
 	// A record supersedes nothing, so it needs no lock: after a concurrent command it merely does not apply.

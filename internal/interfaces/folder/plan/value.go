@@ -144,13 +144,17 @@ func (p *Planner) planEdit(node *Node) Operation {
 	return operation
 }
 
-// planMetadataEdit handles a file with its recorded bytes and another stat signature. A new mtime or executable bit
-// yields to a remote change of the bytes, because as a concurrent version it would be a conflict.
+// planMetadataEdit handles a file with its recorded bytes and another stat signature. A new mtime
+// yields to a remote edit of the bytes, and a new executable bit merges with it.
 func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	synced, value := node.Synced, getLocalContent(node)
 	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict && isModTimeChange(p.Now, synced.StatSignature, node.Local.StatSignature)
 	hasNewMode := value.IsExecutable != synced.Content.IsExecutable
-	if _, isListed := node.GetRemotePath(); !isRemoteEqual || !isListed || (!hasNewModTime && !hasNewMode) {
+	_, isListed := node.GetRemotePath()
+	if isListed && !isRemoteEqual && hasNewMode && !p.isRemoteReplaced(node) {
+		return p.planEdit(node)
+	}
+	if !isRemoteEqual || !isListed || (!hasNewModTime && !hasNewMode) {
 		return newRecord(node.BuildRecord(synced.Version))
 	}
 	if !hasNewModTime {
