@@ -89,7 +89,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	}
 	listing := p.newPurgeListing()
 	p.namespace = namespace.New(namespace.Options{
-		Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
+		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices, RequestMergeResult: p.requestMergeResult, SyncWithHolders: p.syncWithHolders,
 	})

@@ -52,7 +52,7 @@ func (s *Server) getDiff(call *call) (apitype.Diff, error) {
 func (s *Server) describeDiffVersion(project catalog.Project, version *namespace.ComparedVersion) apitype.DiffVersion {
 	entry := version.Entry
 	return apitype.DiffVersion{
-		Path: formatRemotePath(project, entry.Path), Claim: entry.Claim.String(), Size: entry.Content.GetSize(),
+		Path: formatRemotePath(project, entry.Path), Claim: version.ID.String(), Size: entry.Content.GetSize(),
 		Timestamp: convertTime(version.WriteTime), Merged: entry.IsMerged, Authorship: s.describeAuthor(entry.Author),
 	}
 }

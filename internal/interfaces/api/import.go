@@ -130,6 +130,9 @@ func (i *treeImport) commitBundles(ctx context.Context) error {
 
 func (i *treeImport) openBatch(ctx context.Context) (err error) {
 	options := namespace.BatchOptions{OnSaved: i.onSaved, ConfirmUnchanged: true}
+	if i.bundles != nil {
+		options.Start = i.bundles.Start
+	}
 	if i.refusals != nil {
 		items := new([]importedItem)
 		i.batchItems, options.OnResult = items, func(result namespace.ItemResult) {

@@ -23,6 +23,10 @@ type edit struct {
 	writer *content.Writer
 	// base, unless it is zero, is the version of the bundle in which the client saw the member.
 	base blob.Ref
+	// start, unless it is nil, replaces base: it is the bundle at the start of an import, or zero if there was none.
+	start *namespace.Entry
+	// replacedPaths are the members that an import replaces, with their descendants.
+	replacedPaths []string
 	// condition, unless it is nil, applies to the member in the listed version.
 	condition namespace.Condition
 	// isDelete makes the members that have changed since base stay, as files do.
@@ -135,7 +139,10 @@ func (v *View) loadListedVersion(ctx context.Context, e edit) (bundle.Manifest, 
 // selectBase returns the version that the edit supersedes. That is the listed one, which has manifest, unless
 // the member has changed since e.base.
 func (v *View) selectBase(ctx context.Context, e edit, manifest bundle.Manifest) (namespace.Entry, bundle.Manifest, error) {
-	if e.base.IsZero() || e.base == e.bundle.Claim {
+	if e.start != nil {
+		return v.selectImportBase(ctx, e, manifest)
+	}
+	if e.base.IsZero() || e.base == e.bundle.GetVersionID() {
 		return e.bundle, manifest, nil
 	}
 	base, err := v.findVersion(ctx, e.project, e.bundle.Path, e.base)
@@ -147,6 +154,19 @@ func (v *View) selectBase(ctx context.Context, e edit, manifest bundle.Manifest)
 		return e.bundle, manifest, err
 	}
 	return base, baseManifest, err
+}
+
+// selectImportBase is selectBase for e.start and e.replacedPaths.
+func (v *View) selectImportBase(ctx context.Context, e edit, manifest bundle.Manifest) (_ namespace.Entry, startManifest bundle.Manifest, err error) {
+	if e.start.Content.IsBundle() {
+		startManifest, err = v.fetchManifest(ctx, e.project, *e.start, 0)
+	}
+	if slices.ContainsFunc(e.replacedPaths, func(path string) bool {
+		return !slices.Equal(listSubtree(startManifest, path), listSubtree(manifest, path))
+	}) {
+		return *e.start, startManifest, err
+	}
+	return e.bundle, manifest, err
 }
 
 // GetPutOptions returns the options with which a batch saves value, a bundle, on base.
@@ -215,7 +235,7 @@ func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string
 	if err != nil {
 		return namespace.Entry{}, err
 	}
-	saved, err := v.applyEdit(ctx, edit{location: at, writer: writer, base: cmp.Or(options.Base.Claim, at.bundle.Claim), condition: options.Condition, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
+	saved, err := v.applyEdit(ctx, edit{location: at, writer: writer, base: cmp.Or(options.Base.Claim, at.bundle.GetVersionID()), condition: options.Condition, apply: func(_ bundle.Manifest, draft bundle.Draft) error {
 		if existing, exists := draft[member.Path]; exists && options.IsExclusive && existing.Content.Root != member.Content.Root {
 			return errcode.Conflict.Errorf("path %.200q already has different content", at.getPath())
 		}
@@ -292,11 +312,6 @@ func (v *View) Move(ctx context.Context, sourceProject claim.ProjectID, source s
 		}})
 	case isFromMember || isToMember:
 		return blob.Ref{}, errcode.Invalid.Errorf("source %.200q and destination %.200q are not in the same bundle; copy the entry with get and put instead", source, destination)
-	case from != nil && to != nil && from.bundle.IsConflict && (from.bundle.RealName == to.bundle.Name || from.bundle.Path == to.bundle.Path):
-	case from != nil || to != nil:
-		if _, err := v.namespace.GetEntry(ctx, destinationProject, destination); err == nil {
-			return blob.Ref{}, errcode.Conflict.Errorf("destination %.200q already exists", destination)
-		}
 	}
 	return v.namespace.Move(ctx, sourceProject, source, destinationProject, destination, options)
 }

@@ -32,6 +32,9 @@ type ImportOptions struct {
 // A bundle below the root is replaced as a whole. One that contains or is the root keeps its other members.
 // An Import is for one goroutine.
 type Import struct {
+	// Start is the state that the import supersedes. It is valid until Close.
+	Start *namespace.Snapshot
+
 	view     *View
 	project  claim.ProjectID
 	options  ImportOptions
@@ -72,14 +75,17 @@ func (v *View) StartImport(ctx context.Context, project claim.ProjectID, options
 		return nil, err
 	}
 	return &Import{
-		view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil, hasUnknownPatterns: errors.Is(err, errUnknownPatterns),
+		Start: v.namespace.OpenSnapshot(project), view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil, hasUnknownPatterns: errors.Is(err, errUnknownPatterns),
 		writer: v.content.NewWriter(project), bundles: map[string]*importedBundle{}, isPlain: map[string]bool{},
 		unmatched: map[string]map[string]namespace.Entry{},
 	}, nil
 }
 
 // Close releases the content of the bundles that were not committed.
-func (i *Import) Close() { i.writer.Close() }
+func (i *Import) Close() {
+	i.writer.Close()
+	i.Start.Close()
+}
 
 // AddDirectory adds the directory at path. If no bundle contains or is it, the caller saves it.
 func (i *Import) AddDirectory(ctx context.Context, path string) (isAdded bool, err error) {
@@ -191,11 +197,15 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 	if errors.Is(err, ErrHasMetadata) {
 		i.TaggedDirectories, i.unmatched[path] = append(i.TaggedDirectories, path), map[string]namespace.Entry{}
 		return nil, i.view.namespace.Walk(ctx, i.project, path, func(entry namespace.Entry) error {
-			if entry.Path != path {
-				i.unmatched[path][entry.Path] = entry
+			seen, err := i.Start.FindEntry(entry.Path)
+			if seen.Path != "" && seen.Path != path {
+				i.unmatched[path][seen.Path] = seen
 			}
-			return nil
+			return err
 		})
+	}
+	if err == nil {
+		descendants, err = i.listSeenDescendants(path, descendants)
 	}
 	if err == nil {
 		started.plain, err = i.view.NewPlainDirectory(ctx, i.project, directory, descendants)
@@ -204,6 +214,33 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 		return nil, err
 	}
 	return started, nil
+}
+
+// listSeenDescendants returns the entries that i.Start has at the paths of descendants, which are relative to path.
+func (i *Import) listSeenDescendants(path string, descendants []namespace.Entry) (entries []namespace.Entry, err error) {
+	for _, descendant := range descendants {
+		seen, err := i.Start.FindEntry(slashpath.Join(path, descendant.Path))
+		if err != nil {
+			return nil, err
+		}
+		if seen.Path != "" {
+			seen.Path = descendant.Path
+			entries = append(entries, seen)
+		}
+	}
+	return entries, nil
+}
+
+// findSeenBundle returns the version that i.Start has of the bundle listed, or the zero entry.
+func (i *Import) findSeenBundle(ctx context.Context, listed namespace.Entry) (namespace.Entry, error) {
+	seen, err := i.Start.FindEntry(listed.Path)
+	switch {
+	case err != nil || !seen.Content.IsBundle():
+		return namespace.Entry{}, err
+	case seen.Permanode == listed.Permanode:
+		return seen, nil
+	}
+	return i.view.findVersion(ctx, i.project, listed.Path, seen.GetVersionID())
 }
 
 // Commit saves the bundles, and passes the entry of each to onSaved.
@@ -248,10 +285,24 @@ func (i *Import) deleteUnmatched(ctx context.Context) error {
 
 func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (namespace.Entry, error) {
 	added := imported.draft.BuildManifest()
+	seen, err := i.findSeenBundle(ctx, imported.listed)
+	if err != nil {
+		return namespace.Entry{}, err
+	}
 	if !imported.isWhole {
 		at := &location{project: i.project, bundle: imported.listed}
-		return i.view.applyEdit(ctx, edit{location: at, writer: i.writer, apply: func(_ bundle.Manifest, draft bundle.Draft) (err error) {
-			if innerPath, isInner := strings.CutPrefix(i.options.Root, imported.path+"/"); isInner && i.options.IsWhole {
+		innerPath, isInner := strings.CutPrefix(i.options.Root, imported.path+"/")
+		var replacedPaths []string
+		if isInner && i.options.IsWhole {
+			replacedPaths = append(replacedPaths, innerPath)
+		}
+		for _, member := range added {
+			if !member.IsDirectory {
+				replacedPaths = append(replacedPaths, member.Path)
+			}
+		}
+		return i.view.applyEdit(ctx, edit{location: at, writer: i.writer, start: &seen, replacedPaths: replacedPaths, apply: func(_ bundle.Manifest, draft bundle.Draft) (err error) {
+			if isInner && i.options.IsWhole {
 				draft.RemoveSubtree(innerPath)
 			}
 			for index := 0; index < len(added) && err == nil; index++ {
@@ -267,5 +318,5 @@ func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (name
 	case imported.plain != nil:
 		return i.view.ConvertDirectory(ctx, i.project, i.writer, imported.plain, value)
 	}
-	return i.view.saveVersion(ctx, i.project, imported.path, value, getBase(imported.listed), nil)
+	return i.view.saveVersion(ctx, i.project, imported.path, value, getBase(seen), nil)
 }

@@ -114,7 +114,7 @@ func (v *View) findBundle(ctx context.Context, project claim.ProjectID, path str
 			continue
 		}
 		isListed := err == nil
-		if !version.IsZero() && entry.Claim != version {
+		if !version.IsZero() {
 			if entry, err = v.findVersion(ctx, project, ancestor, version); err != nil {
 				return nil, err
 			}
@@ -129,22 +129,13 @@ func (v *View) findBundle(ctx context.Context, project claim.ProjectID, path str
 	return nil, err
 }
 
-// findVersion returns the entry that a claim gave to path, or the zero entry.
-func (v *View) findVersion(ctx context.Context, project claim.ProjectID, path string, claimRef blob.Ref) (namespace.Entry, error) {
-	versions, err := v.namespace.ListHistory(ctx, project, path)
-	index := slices.IndexFunc(versions, func(version namespace.Version) bool { return version.Claim == claimRef && !version.IsDeleted })
-	if index < 0 {
-		if errors.Is(err, errcode.NotFound) {
-			err = nil
-		}
-		return namespace.Entry{}, err
+// findVersion returns the entry of the version id of path, or the zero entry.
+func (v *View) findVersion(ctx context.Context, project claim.ProjectID, path string, id blob.Ref) (namespace.Entry, error) {
+	entry, err := v.namespace.GetVersion(ctx, project, path, id)
+	if errors.Is(err, errcode.NotFound) {
+		return namespace.Entry{}, nil
 	}
-	_, name := slashpath.Split(path)
-	version := versions[index]
-	return namespace.Entry{
-		Path: path, Name: name, RealName: name, Type: apitype.TypeFile, Permanode: version.Permanode,
-		Content: version.Content, Claim: version.Claim, Author: version.Author, Timestamp: version.Timestamp,
-	}, nil
+	return entry, err
 }
 
 // findMemberAfter returns the location of path if the namespace refused it with cause because a bundle
@@ -221,6 +212,7 @@ func describeMember(owner namespace.Entry, member bundle.Member) namespace.Entry
 	entry.RealName, entry.Permanode = entry.Name, blob.ComputeRef(append(identity, member.Path...))
 	if !member.IsDirectory {
 		entry.Type, entry.Content, entry.Claim, entry.Author, entry.Timestamp = apitype.TypeFile, member.Content, owner.Claim, owner.Author, owner.Timestamp
+		entry.VersionOwner = owner.VersionOwner
 	}
 	if member.Content.IsSymlink {
 		entry.Type = apitype.TypeSymlink

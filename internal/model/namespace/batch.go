@@ -20,6 +20,8 @@ type Batch struct {
 	options   BatchOptions
 	// refusesCatchUpWrite makes AddFile return the refusal of its path before it reads the source.
 	refusesCatchUpWrite bool
+	// ownsStart is set if the batch has opened options.Start.
+	ownsStart bool
 	// deleteTimestamp is that of all groups with a delete, by which Restore sees them as one command.
 	deleteTimestamp int64
 
@@ -64,6 +66,10 @@ func (b *Batch) Close() {
 		b.group.releaseResources()
 		b.group = nil
 	}
+	if b.ownsStart {
+		b.options.Start.Close()
+		b.options.Start, b.ownsStart = nil, false
+	}
 }
 
 // addItem normalizes paths, opens a group that has no dependency on them, and adds the step that
@@ -95,6 +101,9 @@ func (b *Batch) addItem(ctx context.Context, isDirectory bool, paths []string, p
 }
 
 func (b *Batch) openGroup() *batchGroup {
+	if b.options.Start == nil {
+		b.options.Start, b.ownsStart = b.namespace.OpenSnapshot(b.project), true
+	}
 	if n := b.namespace; b.group == nil {
 		b.group = &batchGroup{
 			start:      n.newResolver(b.project, n.options.Fold.OpenView(b.project)),
@@ -165,6 +174,11 @@ func (b *Batch) saveGroup(ctx context.Context, g *batchGroup) (err error) {
 		}
 		return nil
 	})
+	for _, saved := range g.items {
+		if saved.entry != nil && !saved.isUnchanged && !saved.entry.Claim.IsZero() {
+			b.options.Start.writtenClaims.LoadOrStore(saved.entry.Claim, nil)
+		}
+	}
 	if g.lastClaim = summary.Claim; err != nil || !b.options.ConfirmUnchanged {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 
 // batchGroup is the items that one plan commits.
 type batchGroup struct {
-	// start is the snapshot from before the first item, which supplies the default bases.
+	// start is the snapshot from before the first item, by which an item is refused before its bytes are read.
 	start     *resolver
 	writer    *content.Writer
 	items     []batchItem

@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -27,21 +28,53 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 				return nil, cmp.Or(indexErr, err)
 			}
 			if !hasBase {
-				options.Base = getBase(current)
+				if options.Base, err = b.options.Start.findBase(paths[0]); err != nil {
+					return nil, err
+				}
 			}
 		}
 		root, err := g.writer.WriteFile(ctx, source)
 		g.byteCount += root.Size
 		return func(p *plan) (outcome, error) {
-			// A claim that has not arrived may have moved the listed file, which the caller cannot even read.
-			if !hasBase && p.isCatchingUp {
-				if current := p.findItem(paths[0]); current != nil && !b.namespace.isCatchUpWrite(p.resolver, current) {
-					options.Base = getBase(nil)
-				}
+			if !hasBase {
+				options.Base = b.adjustDefaultBase(p, paths[0], options)
 			}
 			return b.planPut(p, paths[0], root, options)
 		}, err
 	})
+}
+
+// adjustDefaultBase returns the base of a put that has taken options.Base from the start of its request.
+func (b *Batch) adjustDefaultBase(p *plan, path string, options PutOptions) Base {
+	switch current := p.findItem(path); {
+	case current != nil && p.isCatchingUp && !b.namespace.isCatchUpWrite(p.resolver, current):
+		// A claim that has not arrived may have moved the listed file, which the caller cannot even read.
+		return getBase(nil)
+	case options.IsExclusive, current != nil && b.options.Start.isOwnWrite(current):
+		return getBase(current)
+	case options.Condition != nil:
+		// The condition holds for path, so the put does not follow a move.
+		if basePath, _ := p.view.GetPath(options.Base.Permanode); getDependencyKey(basePath) != getDependencyKey(path) {
+			return getBase(nil)
+		}
+	}
+	return options.Base
+}
+
+// confirmStaleBase plans a put of the unchanged bytes of its base, which an edit has superseded since. The edit
+// stays listed, as it does if it arrives after the put. The entry is nil for any other put.
+func (p *plan) confirmStaleBase(current *item, value claim.Content, base Base) outcome {
+	index, isMember := current.findMember(base.Permanode)
+	if !isMember {
+		return outcome{}
+	}
+	head, isFound := p.view.GetVersion(base.Permanode, base.Claim)
+	if !isFound || head.Content() != value || p.view.IsVersionPurged(base.Permanode, base.Claim) {
+		return outcome{}
+	}
+	entry := p.describeItem(&item{version: version{head: head, members: current.members[index : index+1]}, path: current.path, realName: current.realName})
+	p.addOperations(repeatHeads(base.Permanode, claim.KeyMovedContent, []fold.Head{head}, nil))
+	return outcome{entry: &entry, isUnchanged: true, confirmation: p.trackVersion(entry, head.Value)}
 }
 
 func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions) (outcome, error) {
@@ -74,6 +107,11 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 		if value == listed {
 			return outcome{entry: new(p.describeItem(current)), isUnchanged: true}, nil
 		}
+		if p.confirmsUnchanged && options.Condition == nil {
+			if result := p.confirmStaleBase(current, value, options.Base); result.entry != nil {
+				return result, nil
+			}
+		}
 	}
 	if options.ModTime.IsZero() {
 		value.ModTime = p.timestamp
@@ -84,23 +122,32 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 
 // AddDirectory adds a CreateDirectory.
 func (b *Batch) AddDirectory(ctx context.Context, path string) error {
-	return b.addCopy(ctx, path, Entry{Type: apitype.TypeDirectory}, Base{})
+	return b.addCopy(ctx, path, Entry{Type: apitype.TypeDirectory}, Base{}, nil)
 }
 
-// addCopy adds a file or an empty directory with the stored content and the metadata of template.
-func (b *Batch) addCopy(ctx context.Context, path string, template Entry, base Base) error {
+// addCopy adds a file or an empty directory with the stored content and the metadata of template. checkTarget,
+// unless it is nil, can refuse the item while its path is locked.
+func (b *Batch) addCopy(ctx context.Context, path string, template Entry, base Base, checkTarget func(*resolver) error) error {
 	isDirectory := template.Type == apitype.TypeDirectory
-	return b.addItem(ctx, isDirectory, []string{path}, func(g *batchGroup, paths []string) (planStep, error) {
-		if isDirectory {
-			return func(p *plan) (outcome, error) { return p.makeDirectory(paths[0], template) }, nil
+	return b.addItem(ctx, isDirectory, []string{path}, func(g *batchGroup, paths []string) (_ planStep, err error) {
+		if !isDirectory {
+			err = g.writer.AdoptTree(ctx, template.Content.Root)
 		}
 		return func(p *plan) (result outcome, err error) {
+			if checkTarget != nil {
+				if err := checkTarget(p.resolver); err != nil {
+					return result, err
+				}
+			}
+			if isDirectory {
+				return p.makeDirectory(paths[0], template)
+			}
 			current, err := p.findPutTarget(paths[0])
 			if err == nil {
 				result.entry, err = p.putFile(paths[0], current, template.Content.Encode(), base, template)
 			}
 			return result, err
-		}, g.writer.AdoptTree(ctx, template.Content.Root)
+		}, err
 	})
 }
 

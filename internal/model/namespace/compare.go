@@ -11,6 +11,8 @@ import (
 
 // ComparedVersion is one side of a comparison.
 type ComparedVersion struct {
+	// ID is Version.ID at Entry.Path.
+	ID        blob.Ref
 	Entry     Entry
 	WriteTime int64
 }
@@ -21,7 +23,8 @@ type ComparedVersion struct {
 func (n *Namespace) SelectComparison(ctx context.Context, project claim.ProjectID, path string, oldID, newID blob.Ref) (oldVersion, newVersion *ComparedVersion, err error) {
 	err = n.runQuery(ctx, project, path, func(r *resolver, path string) error {
 		describe := func(source *item) *ComparedVersion {
-			return &ComparedVersion{Entry: r.describeItem(source), WriteTime: source.head.WriteTime}
+			id := r.selectID(source.path, r.findFileOwners(source.path), &revision{Head: source.head, owner: r.findHeadOwner(&source.version)})
+			return &ComparedVersion{ID: id, Entry: r.describeItem(source), WriteTime: source.head.WriteTime}
 		}
 		describeRevision := func(found *revision) *ComparedVersion {
 			if found == nil {
@@ -38,7 +41,7 @@ func (n *Namespace) SelectComparison(ctx context.Context, project claim.ProjectI
 		case current == nil:
 			selected, err = r.findNewest(owners, hasValue), newNotFoundError(path)
 		default:
-			selected, err = r.findRevision(owners, current.head.Claim), newIsDirectoryError(path)
+			selected, err = r.findRevision([]fold.Child{r.findHeadOwner(&current.version)}, current.head.Claim), newIsDirectoryError(path)
 		}
 		if selected == nil {
 			return err

@@ -15,8 +15,7 @@ import (
 // conflictScan visits the conflicts of one snapshot.
 type conflictScan struct {
 	*resolver
-	namespace *Namespace
-	visit     func(Conflict) error
+	visit func(Conflict) error
 	// isExamined has the paths that were already examined for a kind. ConflictCopy stands for visitGroup.
 	isExamined map[examination]bool
 }
@@ -33,7 +32,7 @@ func (n *Namespace) ListConflicts(ctx context.Context, project claim.ProjectID, 
 }
 
 func (n *Namespace) scanConflicts(ctx context.Context, r *resolver, visit func(Conflict) error) error {
-	scan := conflictScan{resolver: r, namespace: n, visit: visit, isExamined: map[examination]bool{}}
+	scan := conflictScan{resolver: r, visit: visit, isExamined: map[examination]bool{}}
 	for permanode := range r.view.ScanConflictCandidates() {
 		err := ctx.Err()
 		if err == nil {

@@ -23,7 +23,7 @@ func (n *Namespace) Delete(ctx context.Context, project claim.ProjectID, path st
 
 func (p *plan) deletePath(path string, options DeleteOptions) error {
 	current := p.findItem(path)
-	if err := options.Expected.checkItem(path, current); err != nil {
+	if err := p.checkExpected(path, current, options.Expected); err != nil {
 		return err
 	}
 	if current != nil && current.isDirectory() {
@@ -31,6 +31,9 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 			return p.deleteDirectory(current, options.IsRecursive)
 		}
 		current = nil
+	}
+	if current != nil && options.Base == (Base{Claim: current.head.Claim}) {
+		options.Base.Permanode = options.Expected.Permanode
 	}
 	removed, err := p.resolveBase(path, current, options.Base)
 	if removed == nil && (err == nil || current == nil) {
@@ -40,6 +43,7 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 		return err
 	}
 	if current == nil || removed != &current.version {
+		removed.deleter = &p.namespace.options.Self
 		// A file that has moved since its base was listed stays, as it does after a concurrent move.
 		owners := listPermanodes(append(p.findFileOwners(path), p.findFileOwners(trimConflictMarkers(path))...))
 		removed.members = slices.DeleteFunc(removed.members, func(member fold.Child) bool { return !slices.Contains(owners, member.Permanode) })

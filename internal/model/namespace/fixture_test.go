@@ -66,7 +66,7 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	p := &testPeer{t: t, ctx: t.Context(), project: claim.ProjectID{1}, device: claim.GetDeviceID(key), claims: map[blob.Ref]*claim.Claim{}}
 	packs, err := store.Open(storeOptions)
 	testutil.RequireErrorIs(t, nil, err)
-	options := Options{Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
+	options := Options{Self: p.device, Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
 	options.Now = func() time.Time { return time.Unix(0, p.clock) }
 	options.IsRevoked = func(device claim.DeviceID) bool { return slices.Contains(p.revoked, device) }
 	options.Retention = p

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -59,13 +60,12 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 		}
 		revisions := r.listRevisions(owners)
 		if current := r.findItem(path); current != nil {
-			moveToFront(revisions, current.head.Claim)
+			moveToFront(revisions, &current.head)
 		}
 		revisions = removeDuplicateMerges(revisions)
-		ids := r.listVersionIDs(owners, revisions)
-		for index, next := range revisions {
+		for _, next := range revisions {
 			version := Version{
-				ID: ids[index], Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
+				ID: r.selectID(path, owners, &next), Claim: next.Claim, Permanode: next.owner.Permanode, Author: next.Author, Timestamp: next.Timestamp, WriteTime: next.WriteTime,
 				IsDeleted: next.Value == nil, IsMerged: next.IsMergeResult(), MergeInputs: r.findMergeInputs(next.owner.Permanode, &next.Head),
 			}
 			if next.owner.IsFile() {
@@ -78,41 +78,9 @@ func (n *Namespace) ListHistory(ctx context.Context, project claim.ProjectID, pa
 	return versions, err
 }
 
-// listVersionIDs returns the Version.ID of each revision.
-func (r *resolver) listVersionIDs(owners []fold.Child, revisions []revision) []blob.Ref {
-	ids, useCounts := make([]blob.Ref, len(revisions)), map[blob.Ref]int{}
-	for _, next := range revisions {
-		useCounts[next.Claim]++
-	}
-	for index, next := range revisions {
-		if ids[index] = next.Claim; useCounts[next.Claim] > 1 {
-			if named := r.findRevision(owners, next.Claim); named != nil && getContentID(&named.Head) != getContentID(&next.Head) {
-				ids[index] = next.deriveID()
-			}
-		}
-	}
-	return ids
-}
-
-func (v *revision) deriveID() blob.Ref {
-	return blob.ComputeRef(append(v.Claim[:], v.owner.Permanode[:]...))
-}
-
-// findVersion returns the version of the owners that has a Version.ID, or nil.
-func (r *resolver) findVersion(owners []fold.Child, id blob.Ref) *revision {
-	if found := r.findRevision(owners, id); found != nil || len(owners) < 2 || id.IsZero() {
-		return found
-	}
-	for _, next := range r.listRevisions(owners) {
-		if next.Value != nil && next.deriveID() == id {
-			return &next
-		}
-	}
-	return nil
-}
-
-func moveToFront(revisions []revision, claimRef blob.Ref) {
-	if index := slices.IndexFunc(revisions, func(next revision) bool { return next.Claim == claimRef }); index > 0 {
+func moveToFront(revisions []revision, listed *fold.Head) {
+	isListed := func(next revision) bool { return next.Claim == listed.Claim && bytes.Equal(next.Value, listed.Value) }
+	if index := slices.IndexFunc(revisions, isListed); index > 0 {
 		moved := revisions[index]
 		copy(revisions[1:], revisions[:index])
 		revisions[0] = moved
@@ -142,12 +110,23 @@ func (r *resolver) listRevisions(owners []fold.Child) []revision {
 		revisions = r.appendHistory(revisions, owner)
 	}
 	slices.SortFunc(revisions, func(a, b revision) int {
-		return cmp.Or(compareRevisions(&b, &a), a.owner.Permanode.Compare(b.owner.Permanode))
+		return cmp.Or(compareRevisions(&b, &a), compareOwners(&a.owner, &b.owner))
 	})
 	// A resolution repeats one owner's version and deletes another's, which is no delete of the path.
 	return slices.CompactFunc(revisions, func(a, b revision) bool {
 		return a.Claim == b.Claim && (a.Value == nil || b.Value == nil || bytes.Equal(a.Value, b.Value))
 	})
+}
+
+// compareOwners orders listed files before deleted ones, and then by permanode.
+func compareOwners(a, b *fold.Child) int {
+	switch {
+	case a.IsDeleted() == b.IsDeleted():
+		return a.Permanode.Compare(b.Permanode)
+	case a.IsDeleted():
+		return 1
+	}
+	return -1
 }
 
 // appendHistory appends the operations on the content or directory register of owner, and its merges. It omits purged versions.
@@ -163,23 +142,50 @@ func (r *resolver) appendHistory(revisions []revision, owner fold.Child) []revis
 // findRevision returns the content that a claim assigned to one of the owners, or nil.
 func (r *resolver) findRevision(owners []fold.Child, claimRef blob.Ref) *revision {
 	for _, owner := range owners {
-		for _, key := range []claim.Key{claim.KeyContent, claim.KeyMovedContent, claim.KeyMerge} {
-			if head, _ := r.view.GetOperation(owner.Permanode, key, claimRef); head.Value != nil {
-				return &revision{Head: head, owner: owner}
-			}
+		if head, isFound := r.view.GetVersion(owner.Permanode, claimRef); isFound {
+			return &revision{Head: head, owner: owner}
 		}
 	}
 	return nil
 }
 
-func (r *resolver) requireRevision(path string, claimRef blob.Ref) (*revision, error) {
-	if found := r.findVersion(r.findFileOwners(path), claimRef); found != nil {
-		if r.isPurged(*found) {
-			return nil, newPurgedError(path, claimRef)
+// requireRevision returns the version in the history of path that has id as its version id or as an unambiguous claim.
+func (r *resolver) requireRevision(path string, id blob.Ref) (*revision, error) {
+	owners := r.findFileOwners(path)
+	found := r.findVersion(owners, id)
+	switch {
+	case found == nil:
+		return nil, errcode.NotFound.Errorf("version %s is not in the history of %.200q", id, path)
+	case r.isPurged(*found):
+		return nil, newPurgedError(path, id)
+	case found.Claim == id:
+		if err := r.checkClaimSelectsContent(path, owners, found); err != nil {
+			return nil, err
 		}
-		return found, nil
 	}
-	return nil, errcode.NotFound.Errorf("version %s is not in the history of %.200q", claimRef, path)
+	return found, nil
+}
+
+// GetVersion returns the entry of the version id in the history of path.
+func (n *Namespace) GetVersion(ctx context.Context, project claim.ProjectID, path string, id blob.Ref) (entry Entry, err error) {
+	path, readyErr := n.admitRequest(ctx, project, path)
+	if readyErr != nil && !errors.Is(readyErr, errcode.CatchingUp) {
+		return entry, readyErr
+	}
+	err = n.readSnapshot(project, func(r *resolver) error {
+		found, err := r.requireRevision(path, id)
+		current := r.findItem(path)
+		switch isListed := err == nil && current != nil && current.head.Claim == found.Claim && bytes.Equal(current.head.Value, found.Value); {
+		case readyErr != nil && (!isListed || !n.isCatchUpWrite(r, current)):
+			return readyErr
+		case isListed:
+			entry, err = r.buildEntry(current)
+		case err == nil:
+			entry, err = r.buildEntry(&item{version: found.toVersion(), path: path, realName: found.owner.Name})
+		}
+		return err
+	})
+	return entry, err
 }
 
 // findNewest returns the newest revision in the owners' histories that accept selects, or nil.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -21,6 +22,8 @@ type version struct {
 	members []fold.Child
 	// siblings has all listed files of the real name, if it has several permanodes.
 	siblings []fold.Child
+	// deleter is set for the stale base of a delete, which has not seen the later repeats of other devices.
+	deleter *claim.DeviceID
 }
 
 // item is one listed name: every directory, or every file with one content, at a path.

@@ -27,7 +27,7 @@ type subtreeLock struct {
 }
 
 func (l *subtreeLock) coversPaths(paths []string) bool {
-	return !slices.ContainsFunc(paths, func(path string) bool { return !l.coversPath(path) })
+	return !slices.ContainsFunc(paths, func(path string) bool { return !l.coversPath(getDependencyKey(path)) })
 }
 
 func (l *subtreeLock) coversPath(path string) bool {
@@ -38,7 +38,12 @@ func (l *subtreeLock) overlapsLock(other *subtreeLock) bool {
 	return slices.ContainsFunc(other.paths, l.coversPath) || slices.ContainsFunc(l.paths, other.coversPath)
 }
 
+// newSubtreeLock locks a conflict copy under its real name, because a change to either can write the registers of both.
 func newSubtreeLock(paths []string) *subtreeLock {
+	paths = slices.Clone(paths)
+	for index, path := range paths {
+		paths[index] = getDependencyKey(path)
+	}
 	if len(paths) > maxLockedPaths {
 		ancestor := paths[0]
 		for _, path := range paths {

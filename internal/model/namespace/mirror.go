@@ -164,13 +164,8 @@ func (m *Mirror) IsFile(permanode blob.Ref) bool {
 }
 
 // ListLocations returns every location that a claim has given to permanode.
-func (m *Mirror) ListLocations(permanode blob.Ref) (locations []claim.Location) {
-	for head := range m.resolver.view.ScanHistory(permanode, claim.KeyLocation) {
-		if location, err := claim.DecodeLocation(head.Value); err == nil {
-			locations = append(locations, location)
-		}
-	}
-	return locations
+func (m *Mirror) ListLocations(permanode blob.Ref) []claim.Location {
+	return m.resolver.listLocations(permanode)
 }
 
 // MoveIndex maps each former location to the permanodes that have left it.

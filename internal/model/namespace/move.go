@@ -29,6 +29,11 @@ func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, sou
 			return err
 		})
 	} else {
+		lock := n.transferLocks.enqueueLock(sourceProject, []string{source}, nil)
+		if err := n.transferLocks.waitForLock(ctx, sourceProject, lock); err != nil {
+			return blob.Ref{}, err
+		}
+		defer n.transferLocks.releaseLock(sourceProject, lock)
 		err = n.readSnapshot(sourceProject, func(r *resolver) error {
 			summary, err = n.transferEntry(ctx, r, source, destinationProject, destination, options)
 			return err
@@ -46,10 +51,16 @@ func (r *resolver) requireMoveSource(path string, expected Precondition) (*item,
 
 // findMoveTarget returns the file that a move to destination replaces, or nil, or the move's refusal.
 func (r *resolver) findMoveTarget(source *item, destination string, isExclusive bool) (*item, error) {
-	if (isExclusive || source.isDirectory()) && r.findItem(destination) != nil {
+	if target := r.findItem(destination); target != nil && (isExclusive || !canReplace(source, target)) {
 		return nil, errcode.Conflict.Errorf("destination %.200q already exists", destination)
 	}
 	return r.findPutTarget(destination)
+}
+
+// canReplace is false for a directory. A bundle neither replaces nor is replaced, except by a conflict copy of its name.
+func canReplace(source, target *item) bool {
+	isBundle := source.head.Content().IsBundle()
+	return !source.isDirectory() && isBundle == target.head.Content().IsBundle() && (!isBundle || (source.isConflict && !target.isConflict && source.realName == target.realName))
 }
 
 func (p *plan) movePath(sourcePath, destination string, options MoveOptions) (*Entry, error) {

@@ -51,6 +51,7 @@ type Retention interface {
 
 // Options holds the dependencies of a Namespace.
 type Options struct {
+	Self      claim.DeviceID
 	Fold      *fold.Fold
 	Content   *completeness.Tracker
 	Store     *store.Store
@@ -74,6 +75,8 @@ type Options struct {
 type Namespace struct {
 	options Options
 	locks   lockTable
+	// transferLocks orders the transfers whose sources overlap. A holder may wait for locks, but not the reverse.
+	transferLocks lockTable
 }
 
 // New returns a namespace.

@@ -20,15 +20,12 @@ const OnDemandTimeout = 30 * time.Second
 // OpenFile opens a version of the file at path. The error is errcode.Incomplete if its tree is not
 // complete in time and no other version was allowed. The caller closes the file.
 func (n *Namespace) OpenFile(ctx context.Context, project claim.ProjectID, path string, options OpenOptions) (*File, error) {
-	entry, err := n.GetEntry(ctx, project, path)
-	if !options.Version.IsZero() && (err != nil || entry.Claim != options.Version) {
-		err = n.runQuery(ctx, project, path, func(r *resolver, path string) error {
-			found, err := r.requireRevision(path, options.Version)
-			if err == nil {
-				entry = r.describeItem(&item{version: found.toVersion(), path: path, realName: found.owner.Name})
-			}
-			return err
-		})
+	var entry Entry
+	var err error
+	if options.Version.IsZero() {
+		entry, err = n.GetEntry(ctx, project, path)
+	} else {
+		entry, err = n.GetVersion(ctx, project, path, options.Version)
 	}
 	if err != nil {
 		return nil, err

@@ -208,6 +208,7 @@ func (p *plan) clearRegisters(permanode blob.Ref, keys ...claim.Key) {
 // when that is committed.
 func (p *plan) trackVersion(entry Entry, value []byte) *Entry {
 	entry.setVersion(&fold.Head{Value: value})
+	entry.VersionOwner = entry.Permanode
 	p.unsignedEntries = append(p.unsignedEntries, &entry)
 	return &entry
 }

@@ -10,7 +10,7 @@ import (
 // Precondition names what the caller saw at a path. If something else is listed there, the command fails
 // with errcode.Conflict and changes nothing. A zero field accepts everything.
 type Precondition struct {
-	// Claim is the Entry.Claim of a file, and Permanode the Entry.Permanode of any entry.
+	// Claim is the Entry.Claim or the version id of a file, and Permanode the Entry.Permanode of any entry.
 	Claim, Permanode blob.Ref
 	// Condition returns its own errors.
 	Condition Condition
@@ -48,7 +48,7 @@ func (c Precondition) checkItem(path string, current *item) error {
 	if _, isMember := current.findMember(c.Permanode); !isMember && !c.Permanode.IsZero() {
 		return errcode.Conflict.Errorf("path %.200q now has another entry than permanode %s", path, c.Permanode)
 	}
-	if !c.Claim.IsZero() && c.Claim != current.head.Claim {
+	if !c.Claim.IsZero() && c.Claim != current.head.Claim && !current.hasVersionID(c.Claim) {
 		return errcode.Conflict.Errorf("path %.200q has changed since version %s", path, c.Claim)
 	}
 	return nil
@@ -62,13 +62,24 @@ func (c Precondition) CheckEntry(entry Entry) error {
 		}
 		c.Condition = nil
 	}
+	if c.Claim == entry.GetVersionID() {
+		c.Claim = entry.Claim
+	}
 	return c.checkItem(entry.Path, &item{version: version{head: fold.Head{Claim: entry.Claim}, members: []fold.Child{{Permanode: entry.Permanode}}}})
+}
+
+// checkExpected is checkItem that also refuses an ambiguous claim.
+func (r *resolver) checkExpected(path string, current *item, expected Precondition) error {
+	if err := expected.checkItem(path, current); err != nil || expected.Claim.IsZero() || expected.Claim != current.head.Claim || !expected.Permanode.IsZero() {
+		return err
+	}
+	return r.checkClaimSelectsEntry(path, r.findFileOwners(path), &revision{Head: current.head, owner: r.findHeadOwner(&current.version)})
 }
 
 // requireExpected returns the item at path if it satisfies expected.
 func (r *resolver) requireExpected(path string, expected Precondition) (*item, error) {
 	current := r.findItem(path)
-	if err := expected.checkItem(path, current); err != nil {
+	if err := r.checkExpected(path, current, expected); err != nil {
 		return nil, err
 	}
 	if current == nil {

@@ -55,34 +55,57 @@ func (r *resolver) resolveBase(path string, current *item, base Base) (*version,
 	if base.IsNone || (base.Claim.IsZero() && current == nil) {
 		return nil, nil
 	}
-	if current != nil && (base.Claim.IsZero() || base.Claim == current.head.Claim) {
-		// One claim can write many files, and another of them may have been moved to path.
-		if _, isMember := current.findMember(base.Permanode); isMember || base.Permanode.IsZero() {
+	if current != nil {
+		if _, isMember := current.findMember(base.Permanode); base.Claim.IsZero() || (isMember && base.Claim == current.head.Claim) || current.hasVersionID(base.Claim) {
 			return &current.version, nil
 		}
 	}
 	owners := r.findFileOwners(path)
-	found := r.findRevision(append([]fold.Child{r.view.GetChild(base.Permanode)}, owners...), base.Claim)
-	if found == nil {
-		if base.Permanode.IsZero() {
-			return nil, errcode.Conflict.Errorf("base %s is not in the history of %.200q", base.Claim, path)
-		}
-		return nil, nil
+	found, err := r.findBaseRevision(path, owners, base)
+	switch {
+	case found == nil || err != nil:
+		return nil, err
+	case current != nil && base == Base{Claim: current.head.Claim}:
+		return &current.version, nil
 	}
 	resolved := found.toVersion()
+	foundPath, _ := r.view.GetPath(found.owner.Permanode)
 	for _, owner := range owners {
-		// The members of one entry share the claim of each edit, also after it was superseded.
-		shared, isShared := r.view.GetVersion(owner.Permanode, base.Claim)
-		if (isShared && !owner.IsDeleted() && resolved.includesHead(shared)) || slices.ContainsFunc(r.view.ListVersions(owner.Permanode), resolved.includesHead) {
+		// The members of one entry share the claim of each edit, also after it was superseded. A claim creates only one of them.
+		shared, isShared := r.view.GetOperation(owner.Permanode, claim.KeyContent, found.Claim)
+		if _, isCreated := r.view.GetOperation(owner.Permanode, claim.KeyLocation, found.Claim); isShared && isCreated {
+			continue
+		} else if !isShared {
+			shared, isShared = r.view.GetVersion(owner.Permanode, found.Claim)
+		}
+		if isShared && !owner.IsDeleted() && resolved.includesHead(shared) && isRealPathOf(foundPath, path) {
 			resolved.addMember(owner)
 		}
 	}
 	return &resolved, nil
 }
 
-// includesHead reports whether head was listed as one entry with v. A later write of equal bytes
+// findBaseRevision returns nil for an unknown version of base.Permanode.
+func (r *resolver) findBaseRevision(path string, owners []fold.Child, base Base) (*revision, error) {
+	if !base.Permanode.IsZero() {
+		return r.findVersion(append([]fold.Child{r.view.GetChild(base.Permanode)}, owners...), base.Claim), nil
+	}
+	switch found := r.findVersion(owners, base.Claim); {
+	case found == nil:
+		return nil, errcode.Conflict.Errorf("base %s is not in the history of %.200q", base.Claim, path)
+	case found.Claim == base.Claim:
+		return found, r.checkClaimSelectsEntry(path, owners, found)
+	default:
+		return found, nil
+	}
+}
+
+// includesHead reports whether head, of a member, was listed as one entry with v. A later write of equal bytes
 // has a greater rank, so it is not included.
 func (v *version) includesHead(head fold.Head) bool {
+	if v.deleter != nil && head.Author != *v.deleter && head.IsRepeat && head.Timestamp > v.head.Timestamp {
+		return false
+	}
 	return head.Rank.Compare(v.head.Rank) <= 0 && getContentID(&head) == getContentID(&v.head)
 }
 

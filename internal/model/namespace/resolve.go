@@ -44,7 +44,7 @@ func (n *Namespace) ResolveConflict(ctx context.Context, project claim.ProjectID
 func (n *Namespace) selectKind(ctx context.Context, r *resolver, path string, options ResolveOptions) (apitype.ConflictKind, error) {
 	current := r.findItem(path)
 	if current != nil || trimConflictMarkers(path) != path {
-		if err := options.Expected.checkItem(path, current); err != nil && options.Kind != apitype.ConflictDeleted && options.Kind != apitype.ConflictLostMetadata {
+		if err := r.checkExpected(path, current, options.Expected); err != nil && options.Kind != apitype.ConflictDeleted && options.Kind != apitype.ConflictLostMetadata {
 			return "", err
 		}
 	}

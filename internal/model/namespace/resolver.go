@@ -19,17 +19,18 @@ const maxCachedDirectories = 4096
 
 // resolver looks up paths in one snapshot.
 type resolver struct {
-	project claim.ProjectID
-	view    *fold.View
-	content *completeness.Tracker
-	root    *item
+	project   claim.ProjectID
+	view      *fold.View
+	content   *completeness.Tracker
+	namespace *Namespace
+	root      *item
 	// ancestors caches the lookups of parent paths. A nil value is an absent path.
 	ancestors map[string]*item
 }
 
 func (n *Namespace) newResolver(project claim.ProjectID, view *fold.View) *resolver {
 	root := &item{version: version{members: []fold.Child{fold.GetRoot()}}}
-	return &resolver{project: project, view: view, content: n.options.Content, root: root, ancestors: map[string]*item{}}
+	return &resolver{project: project, view: view, content: n.options.Content, namespace: n, root: root, ancestors: map[string]*item{}}
 }
 
 // findAncestor is findItem with a cache.
@@ -141,6 +142,7 @@ func (r *resolver) describeItem(source *item) Entry {
 	r.mergeMetadata(&entry, source.members)
 	if !source.isDirectory() {
 		entry.setVersion(&source.head)
+		entry.VersionOwner = r.findHeadOwner(&source.version).Permanode
 	}
 	return entry
 }

@@ -84,7 +84,7 @@ func (r *restoration) collectSteps(n *Namespace, path string) error {
 	deletions := r.listDeletions(children, isTombstone)
 	if index := slices.IndexFunc(deletions, func(next *deletion) bool { return next.owner.Permanode == expected.Permanode }); index >= 0 && expected.Claim.IsZero() {
 		deletions, r.options.IsDeleted = deletions[index:], true
-	} else if err := expected.checkItem(path, current); err != nil {
+	} else if err := r.checkExpected(path, current, expected); err != nil {
 		return err
 	}
 	switch {

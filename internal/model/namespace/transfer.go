@@ -20,6 +20,26 @@ import (
 // A transfer is a move to another project. It copies the entries, records a fold.Transfer on each source
 // permanode and deletes it. A concurrent change stays in the source project as an apitype.ConflictMoved.
 
+// transferTarget is the destination of a transfer.
+type transferTarget struct {
+	project claim.ProjectID
+	path    string
+	// base is what was listed at path when the transfer started.
+	base        Base
+	isExclusive bool
+}
+
+// checkDestination repeats the checks of the start of the transfer of source.
+func (t transferTarget) checkDestination(r *resolver, source *item) error {
+	if _, err := r.findMoveTarget(source, t.path, t.isExclusive); err != nil || t.base.IsNone {
+		return err
+	}
+	if basePath, _ := r.view.GetPath(t.base.Permanode); getDependencyKey(basePath) != getDependencyKey(t.path) {
+		return errcode.Conflict.Errorf("nothing was moved: the file at destination %.200q was moved meanwhile", t.path)
+	}
+	return nil
+}
+
 // transferEntry deletes exactly what it copied, because both steps read one snapshot. It does not
 // lock the source: a change to it meanwhile survives like a concurrent change on another peer.
 func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath string, project claim.ProjectID, destination string, options MoveOptions) (Summary, error) {
@@ -27,8 +47,10 @@ func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath s
 	if err != nil {
 		return Summary{}, err
 	}
+	target := transferTarget{project: project, path: destination, isExclusive: options.IsExclusive}
 	err = n.readSnapshot(project, func(destinationResolver *resolver) error {
-		_, err := destinationResolver.findMoveTarget(source, destination, options.IsExclusive)
+		replaced, err := destinationResolver.findMoveTarget(source, destination, options.IsExclusive)
+		target.base = getBase(replaced)
 		return err
 	})
 	if err != nil {
@@ -37,7 +59,7 @@ func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath s
 	if err := r.checkTransferConflicts(ctx, source); err != nil {
 		return Summary{}, err
 	}
-	copies, err := n.copySubtree(ctx, r, source, project, destination)
+	copies, err := n.copySubtree(ctx, r, source, target)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -81,7 +103,8 @@ func (r *resolver) keepsOtherVersions(member fold.Child, removed *item) bool {
 }
 
 // copySubtree returns the copies by path. It first checks every path and tree, so that a refused copy writes nothing.
-func (n *Namespace) copySubtree(ctx context.Context, r *resolver, source *item, project claim.ProjectID, destination string) (map[string]fold.Transfer, error) {
+func (n *Namespace) copySubtree(ctx context.Context, r *resolver, source *item, target transferTarget) (map[string]fold.Transfer, error) {
+	project, destination := target.project, target.path
 	err := r.walkEntries(ctx, source, func(entry Entry) error {
 		suffix := entry.Path[len(source.path):]
 		_, err := NormalizePath(destination + suffix)
@@ -99,7 +122,10 @@ func (n *Namespace) copySubtree(ctx context.Context, r *resolver, source *item, 
 	}}
 	_, err = n.runBatch(ctx, project, options, func(batch *Batch) error {
 		return r.walkEntries(ctx, source, func(entry Entry) error {
-			return batch.addCopy(ctx, destination+entry.Path[len(source.path):], entry, Base{})
+			if entry.Path == source.path {
+				return batch.addCopy(ctx, destination, entry, target.base, func(locked *resolver) error { return target.checkDestination(locked, source) })
+			}
+			return batch.addCopy(ctx, destination+entry.Path[len(source.path):], entry, Base{IsNone: true}, nil)
 		})
 	})
 	return copies, err
@@ -288,7 +314,7 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 		err = n.fetchTree(ctx, r.project, entry, cmp.Or(timeout, OnDemandTimeout))
 	}
 	if err == nil && needsCopy {
-		_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error { return batch.addCopy(ctx, destination, entry, base) })
+		_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error { return batch.addCopy(ctx, destination, entry, base, nil) })
 	}
 	if err == nil && len(update.AddTags)+len(update.RemoveTags)+len(update.Attributes) > 0 {
 		_, err = n.UpdateMetadata(ctx, project, destination, update)

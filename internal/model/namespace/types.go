@@ -29,6 +29,8 @@ type Entry struct {
 	Claim     blob.Ref
 	Author    claim.DeviceID
 	Timestamp int64
+	// VersionOwner is the permanode to which Claim gave the version. For a member of a bundle it is that of the bundle.
+	VersionOwner blob.Ref
 
 	// IsMerged reports that the version is the result of a text merge. Claim is then the merge record, or a repeat of its value.
 	IsMerged   bool
@@ -47,11 +49,11 @@ type Entry struct {
 // Base names the version that a change was made from. The zero value selects the version that is
 // listed at the path when the request starts.
 type Base struct {
-	// Claim is the version's Entry.Claim.
+	// Claim is the version's Entry.Claim or its version id.
 	Claim blob.Ref
 	// Permanode is the version's Entry.Permanode, and is optional. With it, a put follows a file that
 	// has moved, and an unknown version counts as IsNone. Without it, a Claim that is not in the
-	// history of the path is an errcode.Conflict.
+	// history of the path, or that is ambiguous there, is an errcode.Conflict.
 	Permanode blob.Ref
 	// IsNone makes a put an independent add: it supersedes nothing.
 	IsNone bool
@@ -141,8 +143,7 @@ type MetadataUpdate struct {
 
 // Version is one item of a path's history.
 type Version struct {
-	// ID selects the version in OpenOptions and RestoreOptions. It is Claim, unless that claim wrote several
-	// files that have since had this path, and selects another of them.
+	// ID selects the version in OpenOptions and RestoreOptions. It is Claim or, if that is ambiguous at this path, the version id.
 	ID        blob.Ref
 	Claim     blob.Ref
 	Permanode blob.Ref
@@ -171,6 +172,8 @@ type BatchOptions struct {
 	// ConfirmUnchanged makes an unchanged file or an existing directory survive a concurrent delete. It gets
 	// no new version, and still counts as unchanged.
 	ConfirmUnchanged bool
+	// Start supplies the default bases. Nil selects the state before the batch's first item.
+	Start *Snapshot
 }
 
 // ItemResult is the outcome of one item of a Batch.
