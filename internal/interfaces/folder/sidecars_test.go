@@ -149,3 +149,13 @@ func TestConcurrentLogsOfAnEncryptedDatabaseAreBothReceived(t *testing.T) {
 	a.setConnected(true)
 	expectContents(slices.Sorted(slices.Values([]string{database, log + "A", log + "B"})), a, b)
 }
+
+func TestDatabaseThatIsRenamedOverAnotherDoesNotGetItsLog(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"notes": "text"})
+	sqlitetest.CreateLoggedDatabase(t, a.GetPath("takes.db"))
+	sqlitetest.Run(t, a.GetPath("other.db"), "PRAGMA journal_mode=WAL;"+sqlitetest.Schema+sqlitetest.Insert("other"))
+	syncDevices(a, b)
+	a.RenamePath("other.db", "takes.db")
+	syncDevices(a, b)
+	testutil.RequireEqual(t, [][]string{{"ok other"}, {"ok other"}}, [][]string{a.readDatabases("*.db"), b.readDatabases("*.db")})
+}

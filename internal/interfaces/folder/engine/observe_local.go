@@ -163,6 +163,9 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	}
 	node := o.identifyEntry(occupant, local)
 	if occupant != nil && occupant != node {
+		if err := o.discardForeignSidecars(at, occupant, node, local); err != nil {
+			return o.reportUnreadable(occupant, local, err)
+		}
 		o.removeLocal(occupant, hint)
 	}
 	if o.placeLocal(node, local, hint); hint >= hintEvent {

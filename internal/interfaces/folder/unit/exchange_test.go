@@ -61,7 +61,8 @@ func TestErrorAtEachStepOfAnExchangeLeavesOneWholeBundle(t *testing.T) {
 		first, second := createFixtures(t)
 		value, expected := prepareOutcomes(first, second)
 		previous, actual := second.known, map[string]bool{}
-		for failedStep, stepCount := 1, 1; failedStep <= stepCount; failedStep++ {
+		// The last run ends before it reaches failedStep.
+		for failedStep, stepCount := 1, 0; failedStep <= stepCount+1; failedStep++ {
 			stepCount = 0
 			second.parent.hook = func(operation string) error {
 				if stepCount++; stepCount == failedStep {
