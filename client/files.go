@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
 
 // PutOptions are the options of PutFile.
 type PutOptions struct {
 	// Base is the claim of the version that the content was made from. Only that version is superseded.
 	Base string
-	// ModTime defaults to the peer's current time.
+	// ModTime defaults to the peer's current time. One before the year 1678 or after 2262 is clamped.
 	ModTime    time.Time
 	Executable bool
 	// Symlink saves a symlink whose target is the content.
@@ -30,7 +31,9 @@ type PutOptions struct {
 func (c *Client) PutFile(ctx context.Context, remotePath string, content io.Reader, options PutOptions) (apitype.Entry, error) {
 	query := url.Values{}
 	setOption(query, "base", options.Base)
-	setTimeOption(query, "mtime", options.ModTime)
+	if !options.ModTime.IsZero() {
+		setTimeOption(query, "mtime", time.Unix(0, units.ConvertToUnixNano(options.ModTime)))
+	}
 	setOption(query, "executable", options.Executable)
 	setOption(query, "symlink", options.Symlink)
 	request, err := c.newRequest(ctx, http.MethodPut, "/v1/files/"+remotePath, query, content)

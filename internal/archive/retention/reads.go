@@ -73,9 +73,12 @@ func (p *Policy) deleteReadTime(project claim.ProjectID, root tree.Root) error {
 
 // RecordBundleRead counts a read of a part of the bundle entry as one of the bundle. If that has just fetched the manifest,
 // it fetches the nodes of the bundle's tree in the background. They make the members that are read a partial download of
-// that version, which the cache and evict can find.
+// that version, which the cache and evict can find. No download has the bundle's own root, so it also has that resolved.
 func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool) {
 	s.BeginRead(project, entry.Content.Root)()
+	if !entry.IsComplete {
+		s.tracker.RequestResolve(project, entry.Content.Root)
+	}
 	if !hasFetchedManifest || !s.mayHaveCache(project) {
 		return
 	}
@@ -84,5 +87,6 @@ func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entr
 		if err := s.options.Downloads.FetchNodes(ctx, project, version); err != nil && ctx.Err() == nil {
 			s.Policy.options.Logger.Warn("cannot fetch the tree nodes of a bundle", "path", entry.Path, "error", err)
 		}
+		s.tracker.RequestResolve(project, entry.Content.Root)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -21,6 +22,8 @@ type contentRequest struct {
 	fetch.RangeRequest
 	claim       blob.Ref
 	isStreaming bool
+	// owner is the bundle of which the tree is a member, if startFetch has found one.
+	owner namespace.Entry
 }
 
 func (s *Server) parseContentRequest(call *call) (request contentRequest, err error) {
@@ -62,7 +65,10 @@ func (s *Server) getContent(call *call) error {
 	defer s.peer.Retention().BeginRead(request.Project, request.Root)()
 	isComplete, err := s.peer.Content().IsComplete(request.Project, request.Root)
 	if !isComplete && err == nil {
-		err = s.startFetch(call.ctx, &request)
+		if err = s.startFetch(call.ctx, &request); request.owner.Content.IsBundle() {
+			defer s.peer.Retention().BeginRead(request.Project, request.owner.Content.Root)()
+			defer s.peer.Retention().RecordBundleRead(request.Project, request.owner, false)
+		}
 	}
 	if err != nil {
 		return err
@@ -89,7 +95,14 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 		return err
 	}
 	hasRoot := func(reference claim.Reference) bool { return reference.Root == request.Root }
-	if err != nil || source.Project != request.Project || (!slices.ContainsFunc(source.ListReferences(), hasRoot) && !s.bundles.HasMember(source, request.Root)) {
+	isReferenced := err == nil && source.Project == request.Project
+	if isReferenced && !slices.ContainsFunc(source.ListReferences(), hasRoot) {
+		if request.owner, err = s.bundles.FetchOwner(ctx, request.claim, source, request.Root, request.IdleTimeout); err != nil {
+			return err
+		}
+		isReferenced = request.owner.Content.IsBundle()
+	}
+	if !isReferenced {
 		return errcode.NotFound.Errorf("the project has no claim %s that references the tree %s with depth %d and size %d",
 			request.claim, request.Root.Ref, request.Root.Depth, request.Root.Size)
 	}

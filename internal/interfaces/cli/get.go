@@ -77,7 +77,7 @@ hold, are named, the rest is written, and the command fails.`,
 		ValidArgsFunction: completeArguments(app.completeRemotePath, completeLocalPath),
 	}
 	transfer := newDownload(app, command)
-	command.Flags().BoolVar(&transfer.sync, "sync", false, "fsync each file, for a drive that may lose power or be unplugged")
+	command.Flags().BoolVar(&transfer.sync, "sync", false, "fsync each file and directory, for a drive that may lose power or be unplugged")
 	command.RunE = app.runWithClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 		localPath, err := resolveLocalPath(arguments[1])
 		if err != nil {
@@ -188,7 +188,7 @@ func (d *download) getFile(ctx context.Context, api *client.Client, remotePath, 
 	})
 }
 
-// prepareLocalFile returns the path that a file called name is written to, and creates its parents.
+// prepareLocalFile returns the path that a file called name is written to.
 func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
 	isDirectory := isLocalDirectory(localPath)
 	if isDirectory && isLocalSymlink(localPath) {
@@ -201,13 +201,13 @@ func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
 		if err := localtree.ValidateName(name); err != nil {
 			return "", err
 		}
-		localPath = filepath.Join(localPath, name)
+		localPath = filepath.Join(localPath, localtree.FindLocalName(localPath, name))
 	}
 	// A rename would replace a path such as /dev/stdout.
 	if info, err := os.Lstat(localPath); err == nil && !info.Mode().IsRegular() && (!isSymlink || info.Mode().Type() != fs.ModeSymlink) {
 		return "", fmt.Errorf("destination %q exists and is not a regular file; remove it, or use - for stdout", localPath)
 	}
-	return localPath, os.MkdirAll(filepath.Dir(localPath), 0o777)
+	return localPath, nil
 }
 
 func (d *download) writeWithProgress(ctx context.Context, localPath string, totalBytes int64, write func(localtree.WriteOptions) error) error {

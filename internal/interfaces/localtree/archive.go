@@ -135,7 +135,7 @@ func WalkDirectory(directory, prefix string, visit func(path, name string, entry
 }
 
 // walkEntries is WalkDirectory, which continues if onFailure returns nil. That receives each subdirectory that cannot be
-// listed, and each entry whose name the peer would normalize to that of an earlier one, which it would replace.
+// listed, and each entry whose name the peer would normalize to that of another one.
 func walkEntries(directory, prefix string, visit func(path, name string, entry fs.DirEntry) error, onFailure func(name string, cause error) error) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil && prefix != "" {
@@ -143,18 +143,21 @@ func walkEntries(directory, prefix string, visit func(path, name string, entry f
 	} else if err != nil {
 		return err
 	}
-	originalNames := make(map[string]string, len(entries))
+	originalNames := make(map[string][]string, len(entries))
+	for _, entry := range entries {
+		normalized := norm.NFC.String(entry.Name())
+		originalNames[normalized] = append(originalNames[normalized], entry.Name())
+	}
 	for _, entry := range entries {
 		path, name, normalized := filepath.Join(directory, entry.Name()), prefix+entry.Name(), norm.NFC.String(entry.Name())
-		if other, exists := originalNames[normalized]; exists {
-			err = onFailure(name, fmt.Errorf("names %+q and %+q in %q are equal in Unicode form NFC; rename one", other, entry.Name(), directory))
+		if names := originalNames[normalized]; len(names) > 1 {
+			err = onFailure(name, fmt.Errorf("names %+q and %+q in %q are equal in Unicode form NFC; rename one", names[0], names[1], directory))
 		} else if err = visit(path, name, entry); err == nil && entry.IsDir() {
 			err = walkEntries(path, name+"/", visit, onFailure)
 		}
 		if err != nil && !errors.Is(err, fs.SkipDir) {
 			return err
 		}
-		originalNames[normalized] = entry.Name()
 	}
 	return nil
 }

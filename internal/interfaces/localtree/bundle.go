@@ -8,8 +8,10 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -25,8 +27,9 @@ func walkBundle(directory string, visit func(path, name string, entry fs.DirEntr
 	})
 }
 
-// computeFingerprint hashes the names, sizes and mtimes in a bundle, except those that a reader of a database changes.
-func computeFingerprint(directory string) (string, error) {
+// computeFingerprint hashes the names, sizes and times in a bundle, except those that a reader of a database changes.
+// For a file that was recent at startTime, it hashes the bytes instead of the ctime.
+func computeFingerprint(directory string, startTime time.Time) (string, error) {
 	digest := sha256.New()
 	err := walkBundle(directory, func(path, name string, entry fs.DirEntry) error {
 		if entry.IsDir() && config.IsPeerDirectoryPath(path) {
@@ -40,9 +43,14 @@ func computeFingerprint(directory string) (string, error) {
 			return nil
 		}
 		info, err := entry.Info()
-		if err == nil && (info.Size() > 0 || !strings.HasSuffix(name, sqlitefile.SuffixWAL)) {
-			fmt.Fprintf(digest, "%q %d %d\n", name, info.Size(), info.ModTime().UnixNano())
+		if err != nil || (info.Size() == 0 && strings.HasSuffix(name, sqlitefile.SuffixWAL)) {
+			return err
 		}
+		state := uint64(platform.GetChangeTime(info).UnixNano())
+		if info.Mode().IsRegular() && isRecentlyChanged(info, startTime) {
+			state, err = computeFileChecksum(path, info.Size())
+		}
+		fmt.Fprintf(digest, "%q %d %d %d\n", name, info.Size(), info.ModTime().UnixNano(), state)
 		return err
 	})
 	return string(digest.Sum(nil)), err
@@ -51,7 +59,8 @@ func computeFingerprint(directory string) (string, error) {
 // submitBundle submits the members of the bundle at directory, whose name in the stream is name. Any error
 // must be in the stream, because the peer otherwise saves the members that it has received as the whole bundle.
 func (a archiver) submitBundle(directory, name string) error {
-	fingerprint, err := computeFingerprint(directory)
+	startTime := time.Now()
+	fingerprint, err := computeFingerprint(directory, startTime)
 	if err != nil {
 		return a.submitFailure(name, err)
 	}
@@ -63,7 +72,7 @@ func (a archiver) submitBundle(directory, name string) error {
 	}
 	// The stream repeats the directory, whose opener is last called after all members have been read.
 	return a.submit(name, func() (tarstream.Member, error) {
-		if current, err := computeFingerprint(directory); current != fingerprint {
+		if current, err := computeFingerprint(directory, startTime); current != fingerprint {
 			return tarstream.Member{}, cmp.Or(err, fmt.Errorf("bundle %q changed while it was read; save it again when its program has finished", directory))
 		}
 		return tarstream.Member{Name: cmp.Or(name, "."), IsDirectory: true}, nil

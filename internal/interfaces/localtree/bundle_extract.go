@@ -86,6 +86,9 @@ func replaceWithCopy(root *os.Root, name string, info fs.FileInfo, options Write
 	if err = errors.Join(err, source.Close()); err == nil {
 		err = root.Rename(temporaryName, name)
 	}
+	if err == nil {
+		err = options.syncDirectory(filepath.Join(root.Name(), path.Dir(name)))
+	}
 	if err != nil {
 		_ = root.Remove(temporaryName) // It may not exist.
 	}
@@ -120,11 +123,12 @@ func (s *stagedBundle) inheritAccess(root *os.Root, previous fs.FileInfo) {
 }
 
 // replaceDirectory keeps the previous directory under another name if it has files that the bundle does not replace.
-// After an error the previous directory still has the name.
+// After an error, except that of the last fsync, the previous directory still has the name.
 func (s *stagedBundle) replaceDirectory(root *os.Root, options WriteOptions) error {
+	parentPath := filepath.Join(root.Name(), path.Dir(s.path))
 	info, err := root.Lstat(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return root.Rename(s.temporaryPath, s.path)
+		return cmp.Or(root.Rename(s.temporaryPath, s.path), options.syncDirectory(parentPath))
 	}
 	if err != nil || !info.IsDir() {
 		return cmp.Or(err, fmt.Errorf("write the bundle %q: the destination has a file or symlink of that name", s.path))
@@ -139,6 +143,9 @@ func (s *stagedBundle) replaceDirectory(root *os.Root, options WriteOptions) err
 	previousPath := strings.TrimSuffix(s.path, extension) + time.Now().Format(".replaced-20060102-150405.000") + extension
 	if err := s.exchangeDirectories(root, previousPath); err != nil {
 		return err
+	}
+	if err := options.syncDirectory(parentPath); err != nil {
+		return fmt.Errorf("kept the previous directory as %q: %w", previousPath, err)
 	}
 	reason := "it has files that the bundle lacks"
 	if !hasExtraFiles(root, previousPath, s.path) {

@@ -9,14 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
-	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/text/cases"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
@@ -37,7 +33,7 @@ func ExtractArchive(ctx context.Context, input io.Reader, destination string, op
 
 // extractBelow extracts to destination or, unless bundleName is empty, to the bundle of that name in it.
 func extractBelow(ctx context.Context, input io.Reader, destination, bundleName string, options WriteOptions) error {
-	if err := os.MkdirAll(destination, 0o777); err != nil {
+	if err := options.createDirectories(destination); err != nil {
 		return err
 	}
 	root, err := os.OpenRoot(destination)
@@ -46,40 +42,26 @@ func extractBelow(ctx context.Context, input io.Reader, destination, bundleName 
 	}
 	defer root.Close()
 	removeStaleTemporaries(root)
-	e := &extractor{options: options, bundleName: bundleName}
-	if err := e.probeNameRules(destination); err != nil {
+	e := &extractor{options: options, bundleName: bundleName, probeRules: probeNameRules}
+	if _, err := probeNameRules(root); err != nil { // Each member would fail.
 		return fmt.Errorf("write to %q: %w", destination, err)
 	}
 	return e.extractStream(ctx, input, root)
-}
-
-// probeNameRules finds out which spellings of a name the file system treats as equal.
-func (e *extractor) probeNameRules(directory string) error {
-	name := newTemporaryName()
-	if err := os.Mkdir(filepath.Join(directory, name), 0o700); err != nil {
-		return err
-	}
-	exists := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(directory, name))
-		return err == nil
-	}
-	e.ignoresCase, e.ignoresTrailingDots = exists(strings.ToLower(name)), exists(name+".")
-	return os.Remove(filepath.Join(directory, name))
 }
 
 // extractor holds an open handle for each ancestor of the current member. Every system call names one
 // component relative to such a handle, so no symlink can redirect it, whether it came from the stream or not.
 // Small files go to the workers in batches, each with its own handle of the parent.
 type extractor struct {
-	options                          WriteOptions
-	bundleName                       string
-	ignoresCase, ignoresTrailingDots bool
-	root                             *os.Root
-	workers                          *errgroup.Group
-	ancestors                        []openDirectory
-	batch                            []tarstream.Member
-	pendingBatches                   sync.WaitGroup
-	bundles                          []*stagedBundle
+	options        WriteOptions
+	bundleName     string
+	probeRules     func(*os.Root) (nameRules, error)
+	root           *os.Root
+	workers        *errgroup.Group
+	ancestors      []openDirectory
+	batch          []tarstream.Member
+	pendingBatches sync.WaitGroup
+	bundles        []*stagedBundle
 	// reportMutex serializes the calls of options.ReportFailure, and guards failedNames.
 	reportMutex sync.Mutex
 	failedNames map[string]bool
@@ -90,12 +72,13 @@ type extractor struct {
 type openDirectory struct {
 	// handle is nil if the directory could not be created. Its descendants are then skipped.
 	handle *os.Root
-	// prefix is the start of its children's member names.
-	prefix string
+	// prefix is the start of its children's member names, and localPrefix that of their relative paths.
+	prefix, localPrefix string
+	spellings           spellingMap
 	// bundle is the bundle that contains or is the directory, if any.
 	bundle *stagedBundle
-	// childNames maps case-folded names to real names. It is filled only if the file system ignores letter case.
-	childNames map[string]string
+	// childNames maps case-folded names without trailing dots to real names.
+	childNames map[string][]string
 }
 
 func (d openDirectory) close() {
@@ -108,7 +91,7 @@ func (e *extractor) extractStream(ctx context.Context, input io.Reader, root *os
 	e.workers, ctx = errgroup.WithContext(ctx)
 	e.workers.SetLimit(extractWorkerCount)
 	e.failedNames = map[string]bool{}
-	e.root, e.ancestors = root, []openDirectory{{handle: root, childNames: map[string]string{}}}
+	e.root, e.ancestors = root, []openDirectory{{handle: root, spellings: readSpellings(root), childNames: map[string][]string{}}}
 	if e.bundleName != "" {
 		directory, err := e.createDirectory(e.bundleName, "", true)
 		if err != nil {
@@ -215,7 +198,7 @@ func (e *extractor) extractFile(name string, member tarstream.Member) error {
 		if parent.bundle != nil {
 			parent.bundle.linkPrevious(e.root, member)
 		}
-		return replaceChild(parent.handle, name, member, e.options)
+		return replaceChild(parent.handle, parent.spellings.getLocalName(name), member, e.options)
 	}
 	member, err := tarstream.LoadMember(member)
 	if err != nil {
@@ -227,56 +210,30 @@ func (e *extractor) extractFile(name string, member tarstream.Member) error {
 	return nil
 }
 
-// ValidateName refuses a name that this operating system reads as a path, a device or another name.
-// Windows drops trailing dots and spaces.
-func ValidateName(name string) error {
-	isAlias := runtime.GOOS == "windows" && strings.TrimRight(name, ". ") != name
-	if isAlias || !filepath.IsLocal(name) || filepath.Base(name) != name {
-		return fmt.Errorf("this operating system does not allow the file name %q", name)
-	}
-	return nil
-}
-
-// reserveName refuses an invalid name, and one that the file system reads as the name of an earlier sibling.
-func (e *extractor) reserveName(name string) error {
-	if err := ValidateName(name); err != nil {
-		return err
-	}
-	if e.ignoresCase {
-		childNames, key := e.getParent().childNames, cases.Fold().String(name)
-		if e.ignoresTrailingDots {
-			key = strings.TrimRight(key, ".")
-		}
-		if other, exists := childNames[key]; exists {
-			return fmt.Errorf("it would replace %q, because the destination ignores letter case or trailing dots", other)
-		}
-		childNames[key] = name
-	}
-	return nil
-}
-
 // createDirectory opens the child called name of the current directory. After an error the result has no handle.
 func (e *extractor) createDirectory(name, prefix string, isBundle bool) (openDirectory, error) {
 	parent := e.getParent()
-	directory := openDirectory{prefix: prefix, bundle: parent.bundle, childNames: map[string]string{}}
-	err, localName := e.reserveName(name), name
+	directory := openDirectory{prefix: prefix, bundle: parent.bundle, childNames: map[string][]string{}}
+	finalName := parent.spellings.getLocalName(name)
+	err, localName := e.reserveName(name), finalName
 	if isBundle = isBundle && parent.bundle == nil; isBundle {
 		localName = newTemporaryName()
 	}
 	if err == nil {
-		directory.handle, err = openChildDirectory(parent.handle, localName)
+		directory.handle, err = openChildDirectory(parent.handle, localName, e.options)
 	}
 	if err != nil {
 		return directory, fmt.Errorf("create directory %q: %w", parent.prefix+name, err)
 	}
+	directory.localPrefix, directory.spellings = parent.localPrefix+localName+"/", readSpellings(directory.handle)
 	if isBundle {
-		directory.bundle = &stagedBundle{temporaryPath: parent.prefix + localName, path: parent.prefix + name, prefix: prefix}
+		directory.bundle = &stagedBundle{temporaryPath: parent.localPrefix + localName, path: parent.localPrefix + finalName, prefix: prefix}
 		e.bundles = append(e.bundles, directory.bundle)
 	}
 	return directory, nil
 }
 
-func openChildDirectory(parent *os.Root, name string) (*os.Root, error) {
+func openChildDirectory(parent *os.Root, name string, options WriteOptions) (*os.Root, error) {
 	err := parent.Mkdir(name, 0o777)
 	isExisting := errors.Is(err, fs.ErrExist)
 	if isExisting {
@@ -284,6 +241,9 @@ func openChildDirectory(parent *os.Root, name string) (*os.Root, error) {
 		if info, err = parent.Lstat(name); err == nil && !info.IsDir() {
 			err = errors.New("the destination has a file or symlink of that name")
 		}
+	}
+	if err == nil {
+		err = options.syncDirectory(parent.Name())
 	}
 	if err != nil {
 		return nil, err
@@ -311,7 +271,7 @@ func (e *extractor) submitBatch() {
 	if len(e.batch) == 0 {
 		return
 	}
-	batch, bundle := e.batch, e.getParent().bundle
+	batch, bundle, spellings := e.batch, e.getParent().bundle, e.getParent().spellings
 	e.batch = nil
 	directory, openErr := e.getParent().handle.OpenRoot(".")
 	e.pendingBatches.Add(1)
@@ -323,7 +283,7 @@ func (e *extractor) submitBatch() {
 		for _, member := range batch {
 			err := openErr
 			if err == nil {
-				err = replaceChild(directory, path.Base(member.Name), member, e.options)
+				err = replaceChild(directory, spellings.getLocalName(path.Base(member.Name)), member, e.options)
 			}
 			if err := e.handleFailure(bundle, member.Name, err); err != nil {
 				e.isAborted.Store(true)

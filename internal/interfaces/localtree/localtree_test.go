@@ -86,7 +86,7 @@ func TestNamesThatWouldReplaceEachOtherAreRefused(t *testing.T) {
 	root, err := os.OpenRoot(t.TempDir())
 	testutil.RequireNoError(t, err)
 	defer root.Close()
-	caseInsensitive := extractor{options: WriteOptions{AddProgress: ignoreProgress}, ignoresCase: true}
+	caseInsensitive := extractor{options: WriteOptions{AddProgress: ignoreProgress}, probeRules: func(*os.Root) (nameRules, error) { return nameRules{ignoresCase: true}, nil }}
 	testutil.RequireErrorText(t, "letter case", caseInsensitive.extractStream(t.Context(), buildStream(t, "Reel=a", "reel=b"), root))
 	testutil.RequireErrorText(t, "letter case", caseInsensitive.extractStream(t.Context(), buildStream(t, "ΦΩΣ=a", "φως=b"), root))
 

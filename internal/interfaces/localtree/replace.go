@@ -19,8 +19,8 @@ const copyBufferSize = 1 << 20
 type WriteOptions struct {
 	// AddProgress receives the number of content bytes written since its last call, from several goroutines.
 	AddProgress func(byteCount int64)
-	// Sync fsyncs each file before its rename, so that even a power cut leaves no short file under a final
-	// name. It is off by default because it slows the command down and the peer still has the content. Turn it
+	// Sync fsyncs each file before its rename and each changed directory after it, so that a power cut loses
+	// nothing. It is off by default because it slows the command down and the peer still has the content. Turn it
 	// on for a drive that may be unplugged. See journal/bulk-transfer.md.
 	Sync bool
 	// ReportReplaced receives the path under which a directory was kept after a bundle took its name, and why.
@@ -32,9 +32,12 @@ type WriteOptions struct {
 	ReportFailure func(*tarstream.Failure)
 }
 
-// ReplaceFile writes member, a file or a symlink, to a temporary name and then renames it to path.
+// ReplaceFile writes member, a file or a symlink, to a temporary name and then renames it to path, whose parents it creates.
 func ReplaceFile(path string, member tarstream.Member, options WriteOptions) error {
 	directoryPath, name := filepath.Split(path)
+	if err := options.createDirectories(filepath.Dir(path)); err != nil {
+		return err
+	}
 	directory, err := os.OpenRoot(directoryPath + ".")
 	if err != nil {
 		return err
@@ -49,6 +52,9 @@ func ReplaceFile(path string, member tarstream.Member, options WriteOptions) err
 // replaceChild follows no symlink: a rename replaces an existing one. It leaves a file that has the content of member in place.
 func replaceChild(directory *os.Root, name string, member tarstream.Member, options WriteOptions) (err error) {
 	defer func() {
+		if err == nil {
+			err = options.syncDirectory(directory.Name())
+		}
 		if err != nil {
 			err = fmt.Errorf("write %q: %w", filepath.Join(directory.Name(), name), err)
 		}
@@ -117,15 +123,17 @@ func createFile(directory *os.Root, name string, member tarstream.Member, previo
 	if err == nil && size != member.Size {
 		err = fmt.Errorf("received %d of %d bytes", size, member.Size)
 	}
-	if err == nil && options.Sync {
-		err = platform.SyncFile(file)
-	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	err = directory.Chtimes(name, time.Now(), member.ModTime)
+	if err = directory.Chtimes(name, time.Now(), member.ModTime); err == nil && options.Sync {
+		file, err = directory.OpenFile(name, os.O_WRONLY, 0) // The permissions of previous may not allow that.
+	}
 	if previous != nil {
 		copyAccess(directory, name, previous, member.IsExecutable)
 	}
-	return err
+	if err != nil || !options.Sync {
+		return err
+	}
+	return errors.Join(platform.SyncFile(file), file.Close())
 }

@@ -38,12 +38,12 @@ func OpenFile(path, name string) (tarstream.Member, error) {
 		IsExecutable: info.Mode()&0o100 != 0,
 		ModTime:      info.ModTime(),
 		Size:         info.Size(),
-		Content:      &sourceFile{file: file, info: info, remaining: info.Size(), hasher: xxhash.New(), isRecent: isRecentlyChanged(info)},
+		Content:      &sourceFile{file: file, info: info, remaining: info.Size(), hasher: xxhash.New(), isRecent: isRecentlyChanged(info, time.Now())},
 	}, nil
 }
 
-func isRecentlyChanged(info fs.FileInfo) bool {
-	return time.Since(info.ModTime()).Abs() < recentChangeAge
+func isRecentlyChanged(info fs.FileInfo, now time.Time) bool {
+	return now.Sub(info.ModTime()).Abs() < recentChangeAge
 }
 
 type sourceFile struct {
@@ -98,6 +98,15 @@ func (s *sourceFile) checkUnchanged() error {
 
 func (s *sourceFile) newChangeError() error {
 	return fmt.Errorf("file %q changed while it was read; save it again when its writer has finished", s.file.Name())
+}
+
+func computeFileChecksum(path string, size int64) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return computeChecksum(file, size)
 }
 
 // computeChecksum hashes the first size bytes of file.

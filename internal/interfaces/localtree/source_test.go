@@ -64,3 +64,10 @@ func TestWriteThatRestoresTheMtimeFailsTheReadIfTheBytesDiffer(t *testing.T) {
 		testutil.RequireEqual(t, isExpectedToFail, err != nil)
 	}
 }
+
+func TestWriteThroughAMappingToASentMemberFailsTheBundle(t *testing.T) {
+	directory := t.TempDir()
+	mapping := mapNewFile(t, filepath.Join(directory, "member"), 2)
+	err := WriteArchive(t.Context(), io.Discard, directory, ArchiveOptions{IsBundle: true, AddProgress: func(int64) { mapping[0]++ }})
+	testutil.RequireErrorText(t, "changed while it was read", err)
+}

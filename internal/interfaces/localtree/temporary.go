@@ -29,13 +29,7 @@ func newTemporaryName() string {
 // removeStaleTemporaries removes the files and staged bundles that a killed process left in directory.
 // One that cannot be listed or removed only takes up space, so errors are ignored.
 func removeStaleTemporaries(directory *os.Root) {
-	listing, err := directory.Open(".")
-	if err != nil {
-		return
-	}
-	names, _ := listing.Readdirnames(-1)
-	listing.Close()
-	for _, name := range names {
+	for _, name := range listNames(directory) {
 		if !isStaleTemporary(directory, name) {
 			continue
 		}

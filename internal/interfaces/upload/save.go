@@ -6,12 +6,12 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -85,7 +85,7 @@ func (s *saver) addMember(ctx context.Context, member tarstream.Member) error {
 		case err == nil && !savedRef.IsZero() && savedRef != root.Ref:
 			err = errcode.Conflict.Errorf("file %.200q differs from the content that this upload has already saved for it", member.Name)
 		}
-		modTime := int64(member.ModTime.Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.
+		modTime := units.ConvertToUnixNano(member.ModTime)
 		return claim.Content{Root: root, ModTime: modTime, IsExecutable: member.IsExecutable, IsSymlink: member.IsSymlink}, err
 	})
 }

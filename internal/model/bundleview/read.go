@@ -7,9 +7,11 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
@@ -127,7 +129,12 @@ func (v *View) OpenFile(ctx context.Context, project claim.ProjectID, path strin
 		return nil, err
 	}
 	file.IsPrevious = isPrevious
-	file.AddCloseHandler(endRead)
+	file.AddCloseHandler(func() {
+		if !at.bundle.IsComplete { // The read may have completed it.
+			v.cache.RecordBundleRead(project, at.bundle, false)
+		}
+		endRead()
+	})
 	return file, nil
 }
 
@@ -193,23 +200,40 @@ func (v *View) listSubtree(ctx context.Context, at *location, options namespace.
 	return entries, isPrevious, err
 }
 
-// HasMember reports whether root is the tree of a member of a bundle that source saves, and whose manifest is stored.
-func (v *View) HasMember(source *claim.Claim, root tree.Root) bool {
-	_, member := v.FindMemberByRef(source, root.Ref)
-	return member.Path != "" && member.Content.Root == root
+// FetchOwner returns the bundle that source saves and that has a member with the tree root, or an entry without content.
+// It fetches the manifests that are not stored, and waits up to timeout for them.
+func (v *View) FetchOwner(ctx context.Context, claimRef blob.Ref, source *claim.Claim, root tree.Root, timeout time.Duration) (owner namespace.Entry, err error) {
+	candidates, deadline := listBundles(source), time.Now().Add(timeout)
+	if stored, _ := v.FindMemberByRef(source, root.Ref); stored.IsBundle() {
+		candidates = []claim.Content{stored}
+	}
+	for _, value := range candidates {
+		owner = namespace.Entry{Path: value.Root.Ref.String(), Type: apitype.TypeFile, Content: value, Claim: claimRef, Author: source.Author}
+		manifest, fetchErr := v.fetchManifest(ctx, source.Project, owner, max(time.Until(deadline), time.Nanosecond))
+		if slices.ContainsFunc(manifest, func(member bundle.Member) bool { return member.Content.Root == root }) {
+			return owner, nil
+		}
+		err = cmp.Or(err, fetchErr)
+	}
+	return namespace.Entry{}, err
+}
+
+func listBundles(source *claim.Claim) (bundles []claim.Content) {
+	for _, operation := range source.Operations {
+		if operation.Key != claim.KeyContent && operation.Key != claim.KeyMovedContent {
+			continue
+		}
+		if value, err := claim.DecodeContent(operation.Value); err == nil && value.IsBundle() {
+			bundles = append(bundles, value)
+		}
+	}
+	return bundles
 }
 
 // FindMemberByRef returns a bundle that source saves, whose manifest is stored, and its member whose tree has ref.
 // Both are zero if there is none.
 func (v *View) FindMemberByRef(source *claim.Claim, ref blob.Ref) (claim.Content, bundle.Member) {
-	for _, operation := range source.Operations {
-		if operation.Key != claim.KeyContent && operation.Key != claim.KeyMovedContent {
-			continue
-		}
-		value, err := claim.DecodeContent(operation.Value)
-		if err != nil || !value.IsBundle() {
-			continue
-		}
+	for _, value := range listBundles(source) {
 		manifest, _ := v.ReadManifest(value.Bundle) // No client has listed the members of an unreadable manifest.
 		if index := slices.IndexFunc(manifest, func(member bundle.Member) bool { return member.Content.Root.Ref == ref }); index >= 0 {
 			return value, manifest[index]

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
 
 // RootDirectory is the Directory of the operating system that Root names.
@@ -17,7 +18,7 @@ func (f osFile) GetState() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	return State{Size: info.Size(), ModTime: info.ModTime().UnixNano()}, nil
+	return State{Size: info.Size(), ModTime: units.ConvertToUnixNano(info.ModTime())}, nil
 }
 
 func (f osFile) Sync() error { return platform.SyncFile(f.File) }

@@ -26,7 +26,7 @@ func (q *resolveQueue) addTree(project claim.ProjectID, root tree.Root) {
 	if q.roots == nil {
 		q.roots = map[claim.ProjectID][]tree.Root{}
 	}
-	if len(q.roots[project]) < maxQueuedTrees {
+	if roots := q.roots[project]; len(roots) < maxQueuedTrees && (len(roots) == 0 || roots[len(roots)-1] != root) {
 		q.roots[project] = append(q.roots[project], root)
 	}
 }
@@ -36,6 +36,12 @@ func (q *resolveQueue) takeTrees() (roots map[claim.ProjectID][]tree.Root) {
 	defer q.mutex.Unlock()
 	roots, q.roots = q.roots, nil
 	return roots
+}
+
+// RequestResolve resolves root in the background.
+func (t *Tracker) RequestResolve(project claim.ProjectID, root tree.Root) {
+	t.resolveQueue.addTree(project, root)
+	t.resolver.RequestRun()
 }
 
 // ResolveQueuedTrees resolves the missing trees whose root node was stored when they were recorded. It runs in

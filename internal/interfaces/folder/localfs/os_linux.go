@@ -3,8 +3,11 @@ package localfs
 import (
 	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
 
 const (
@@ -46,7 +49,9 @@ func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
 	return info, err
 }
 
-func convertTime(value unix.StatxTimestamp) int64 { return value.Sec*1e9 + int64(value.Nsec) }
+func convertTime(value unix.StatxTimestamp) int64 {
+	return units.ConvertToUnixNano(time.Unix(value.Sec, int64(value.Nsec)))
+}
 
 func renameWithFlags(from int, name string, to int, newName string, flags uint) error {
 	return unix.Renameat2(from, name, to, newName, flags)

@@ -10,10 +10,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
 
 const (
@@ -52,7 +54,7 @@ func (s *StatSignature) setMode(mode uint32) {
 
 //nolint:unconvert // The sizes of the fields differ between systems.
 func convertStat(stat *unix.Stat_t, hasStableInodes bool) Info {
-	info := Info{StatSignature: StatSignature{Size: stat.Size, ModTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
+	info := Info{StatSignature: StatSignature{Size: stat.Size, ModTime: units.ConvertToUnixNano(time.Unix(stat.Mtim.Unix())), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
 	info.setMode(uint32(stat.Mode))
 	info.setFileID(stat.Ino, hasStableInodes)
 	return info

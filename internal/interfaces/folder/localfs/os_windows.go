@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
 
 const errNoSymlinks = windows.ERROR_PRIVILEGE_NOT_HELD
@@ -30,7 +32,7 @@ func (d *osDirectory) Stat(name string) (Info, error) {
 	case err != nil:
 		return Info{}, err
 	case info.Mode()&fs.ModeSymlink != 0:
-		modTime := info.ModTime().UnixNano()
+		modTime := units.ConvertToUnixNano(info.ModTime())
 		return Info{StatSignature: StatSignature{Kind: KindSymlink, ModTime: modTime, ChangeTime: modTime}}, nil
 	case info.Mode().Type()&^fs.ModeDir != 0:
 		return Info{StatSignature: StatSignature{Kind: KindSpecial}}, nil
@@ -54,7 +56,7 @@ func (f osFile) Stat() (Info, error) {
 	changeTime := cmp.Or(basic.changeTime, info.LastWriteTime) // FAT has no change time.
 	signature := StatSignature{
 		Size:    int64(info.FileSizeHigh)<<32 | int64(info.FileSizeLow),
-		ModTime: info.LastWriteTime.Nanoseconds(), ChangeTime: changeTime.Nanoseconds(),
+		ModTime: convertTime(info.LastWriteTime), ChangeTime: changeTime.Nanoseconds(),
 	}
 	if info.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY != 0 {
 		signature.Kind = KindDirectory
@@ -62,6 +64,13 @@ func (f osFile) Stat() (Info, error) {
 	result := Info{StatSignature: signature, Device: uint64(info.VolumeSerialNumber), BirthTime: info.CreationTime.Nanoseconds(), HasHardLinks: info.NumberOfLinks > 1}
 	result.setFileID(uint64(info.FileIndexHigh)<<32|uint64(info.FileIndexLow), f.hasStableInodes)
 	return result, wrapError("stat", f.Name(), err)
+}
+
+// convertTime converts a count of 100 ns since 1601. Filetime.Nanoseconds would overflow.
+func convertTime(value windows.Filetime) int64 {
+	const ticksPerSecond, secondsBeforeUnixEpoch = 10_000_000, 11_644_473_600
+	tickCount := int64(value.HighDateTime)<<32 | int64(value.LowDateTime)
+	return units.ConvertToUnixNano(time.Unix(tickCount/ticksPerSecond-secondsBeforeUnixEpoch, tickCount%ticksPerSecond*100))
 }
 
 // hasStableInodes is false for FAT and exFAT, where the file id is the position of the directory entry.
