@@ -87,3 +87,19 @@ func TestEvictedFileIsReadBackForKeepersThatHaveLostIt(t *testing.T) {
 		return err
 	})
 }
+
+func TestWipedDeletesAndMovesArePublishedAgain(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"outtakes/clip": "v1", "inbox/cut": "v2", "notes": "v3", "edited": "v4", "contended": "v5"})
+	expectedPermanode := a.getEntry("notes").Permanode
+	a.setConnected(false)
+	b.WriteFile("edited", "v6")
+	b.RenamePath("notes", "draft")
+	b.scanFolder()
+	runShell(t, b.Root, "rm -r outtakes edited contended && mv inbox day1 && mv draft day1/notes")
+	b.scanFolder()
+	a.WriteFile("contended", "v7")
+	a.scanFolder()
+	b.wipeAndReconnect(a)
+	expectFiles(snapshot{"day1/cut": "v2", "day1/notes": "v3", "contended": "v7"}, a, b)
+	testutil.RequireEqual(t, expectedPermanode, a.getEntry("day1/notes").Permanode)
+}

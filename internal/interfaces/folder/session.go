@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"path/filepath"
 	"sync/atomic"
@@ -76,7 +77,8 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	jobs := newJobPool(workerCount, f.wake.Notify)
 	units := s.newUnitHandler()
 	s.engine, err = engine.New(ctx, engine.Options{
-		ID: f.ID, CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
+		ID: f.ID, Incarnation: hex.EncodeToString(f.peer.CatchUp().GetWriteToken(f.Project)),
+		CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
 		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,

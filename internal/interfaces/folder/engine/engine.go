@@ -40,6 +40,8 @@ const reconcilePollInterval = 250 * time.Millisecond
 type Options struct {
 	// ID is the folder's, which its marker starts with.
 	ID string
+	// Incarnation changes when the store may have lost claims of the project.
+	Incarnation string
 	// CopyID changes when the peer directory, and so State, may have been copied or restored.
 	CopyID   string
 	State    *state.Store
@@ -205,7 +207,10 @@ func (e *Engine) loadTrees() error {
 	}
 	e.trees = plan.NewTrees(e.state)
 	e.RequestScan()
-	return e.resolveInstalls(installs)
+	if err := e.resolveInstalls(installs); err != nil {
+		return err
+	}
+	return e.revertLostChanges()
 }
 
 func (e *Engine) newPlanner() *plan.Planner {

@@ -181,6 +181,7 @@ func (r *round) commitPublications(publications []*publication, writeTime *int64
 	}
 	for index, p := range publications {
 		if p.err = results[index].Err; !r.reportFailure(p.task) {
+			r.rememberPublication(p, results[index].Entry, *writeTime)
 			r.finishPublication(p, results[index].Entry)
 		} else if isRace(p.err) {
 			r.scanner.markRemote(p.location)

@@ -105,7 +105,8 @@ func (d *device) startEngine() {
 	d.cancel = cancel
 	d.runGuarded(func() (err error) {
 		d.engine, err = engine.New(ctx, engine.Options{
-			ID: folderID, State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
+			ID: folderID, Incarnation: fmt.Sprint(d.replica.incarnation),
+			State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
 			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
 		})
 		if d.records.Header.Recovery == state.RecoveryRestored && !d.causes.wasRestored {

@@ -72,6 +72,8 @@ type replica struct {
 	claims    []*claim.Claim
 	byRef     map[blob.Ref]*claim.Claim
 	contents  map[tree.Root]string
+	// incarnation counts the resets.
+	incarnation int
 	// events has the permanodes of the applied claims, and completions those of the completed trees.
 	events, completions []blob.Ref
 }
@@ -81,6 +83,7 @@ func (r *replica) reset() {
 	r.fold, r.claims, r.byRef, r.contents, r.events = r.index.openFold(r.device.t), nil, map[blob.Ref]*claim.Claim{}, map[tree.Root]string{}, nil
 	// Only some resets open a store, which draws random bytes.
 	r.device.resetCount++
+	r.incarnation++
 	cryptotest.SetGlobalRandom(r.device.t, r.device.seed<<8+r.device.resetCount)
 	r.namespace = namespace.New(namespace.Options{Fold: r.fold, Committer: r, Syncer: r, Now: r.device.getTime})
 }

@@ -69,6 +69,8 @@ type Header struct {
 	// CopyID identifies the copy of the peer directory that has written the state, and Device its key. Device is empty if that is unknown.
 	CopyID string `json:"copy_id"`
 	Device string `json:"device"`
+	// Incarnation is that of the store in which ListPublished was last checked.
+	Incarnation string `json:"incarnation"`
 	// RootInode and RootBirthTime identify the root directory, unless one of them is zero.
 	RootInode     uint64 `json:"root_inode"`
 	RootBirthTime int64  `json:"root_birth_time"`
@@ -121,6 +123,7 @@ type Store struct {
 	// hasIntents reports that the last commit has saved intents or installs. installs are for the next one.
 	hasIntents bool
 	installs   []Install
+	published  publishedChanges
 	deleted    deletedRecords
 	err        error
 }
@@ -261,6 +264,7 @@ func (s *Store) Commit(intents ...Intent) error {
 			return s.database.Update(func(tx *bbolt.Tx) error { return s.applyChanges(tx, intents) })
 		})
 	}
+	s.published = publishedChanges{}
 	s.changes, s.savedHeader, s.hasIntents, s.installs = map[ID]*Record{}, s.Header, len(intents)+len(s.installs) > 0, nil
 	return s.err
 }
@@ -283,5 +287,5 @@ func (s *Store) applyChanges(tx *bbolt.Tx, intents []Intent) error {
 		}
 	}
 	header, err := json.Marshal(s.Header)
-	return cmp.Or(err, putList(t, intentsKey, intents, appendIntent), putList(t, installsKey, s.installs, appendInstall), t.header.Put([]byte(headerKey), header))
+	return cmp.Or(err, s.published.apply(tx), putList(t, intentsKey, intents, appendIntent), putList(t, installsKey, s.installs, appendInstall), t.header.Put([]byte(headerKey), header))
 }
