@@ -17,7 +17,9 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
@@ -28,6 +30,30 @@ func getBundlePatterns(ctx context.Context, api *client.Client, remotePath strin
 	return bundle.NewPatterns(root.Attributes)
 }
 
+// newBundleFinder returns the localtree.ArchiveOptions.FindBundleName of a put to remotePath. A directory is also saved as a
+// bundle if only its destination has the name of one, or if a bundle is listed there.
+func newBundleFinder(ctx context.Context, api *client.Client, remotePath string, patterns bundle.Patterns) func(name string) string {
+	remotePath = strings.TrimRight(remotePath, "/")
+	isListed := map[string]bool{}
+	return func(name string) string {
+		destination := path.Join(remotePath, name)
+		if name == "" && strings.Contains(destination, "/") && patterns.MatchName(path.Base(destination)) {
+			return path.Base(destination)
+		}
+		if name != "" && !isListed[slashpath.GetParent(name)] {
+			return ""
+		}
+		entry, _ := statEntry(ctx, api, destination) // The peer finds no listed bundle either if it cannot read the project.
+		if isListed[name] = entry.Type == apitype.TypeDirectory; !entry.Bundle {
+			return ""
+		}
+		if source, isDerived := fold.ParseConflictName(path.Base(destination)); isDerived && source != "" {
+			return source
+		}
+		return path.Base(destination)
+	}
+}
+
 // isBundleDestination reports whether localPath is meant as a copy of a bundle, and not as a directory that
 // also holds other files.
 func isBundleDestination(ctx context.Context, api *client.Client, remotePath, localPath string) bool {
@@ -35,7 +61,7 @@ func isBundleDestination(ctx context.Context, api *client.Client, remotePath, lo
 		return true
 	}
 	absolutePath, err := filepath.Abs(localPath)
-	return err == nil && getBundlePatterns(ctx, api, remotePath).MatchName(filepath.Base(absolutePath))
+	return err == nil && (filepath.Base(absolutePath) == path.Base(remotePath) || getBundlePatterns(ctx, api, remotePath).MatchName(filepath.Base(absolutePath)))
 }
 
 // databaseSet holds the remote paths of the SQLite databases that a put has saved. It is safe for concurrent use.
@@ -66,19 +92,17 @@ func (s *databaseSet) removeUnsaved(root string, failedNames, skippedBundles []s
 	}
 }
 
-// deleteSidecars deletes the sidecar files that were stored beside earlier versions of the databases. SQLite
-// would apply them to the new versions, and corrupt those. A project that is catching up lists none.
-func (s *databaseSet) deleteSidecars(ctx context.Context, api *client.Client) error {
+// deleteSidecars deletes the sidecar files that were stored beside earlier versions of the databases. One that
+// stays, as while the project is catching up, is no longer paired with its database.
+func (s *databaseSet) deleteSidecars(ctx context.Context, app *application, api *client.Client) error {
 	for remotePath := range s.paths {
 		for _, suffix := range sqlitefile.ListSuffixes() {
-			entry, err := statEntry(ctx, api, remotePath+suffix)
-			if err == nil && entry.Type == apitype.TypeFile && sqlitefile.MayBeSidecar(readHeader(ctx, api, remotePath+suffix)) {
-				_, err = api.Delete(ctx, remotePath+suffix, client.DeleteOptions{Base: entry.Claim})
-			}
-			if errors.Is(err, apitype.CodeCatchingUp) {
+			switch err := deleteSidecar(ctx, api, remotePath+suffix); {
+			case errors.Is(err, apitype.CodeCatchingUp):
 				return nil
-			}
-			if err != nil && !errors.Is(err, apitype.CodeNotFound) {
+			case errors.Is(err, apitype.CodeIncomplete):
+				app.printNotice("kept %q, which may belong to an earlier version of the database: its content is not on this device", remotePath+suffix)
+			case err != nil && !errors.Is(err, apitype.CodeNotFound):
 				return fmt.Errorf("delete the outdated file %q: %w", remotePath+suffix, err)
 			}
 		}
@@ -86,13 +110,31 @@ func (s *databaseSet) deleteSidecars(ctx context.Context, api *client.Client) er
 	return nil
 }
 
-// readHeader returns the first bytes of the file at remotePath, or nothing if they are unavailable.
-func readHeader(ctx context.Context, api *client.Client, remotePath string) []byte {
-	file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Length: int64(sqlitefile.HeaderSize)})
-	if err != nil {
-		return nil
+// deleteSidecar deletes the file at remotePath if its first bytes are those of a sidecar file.
+func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) error {
+	entry, err := statEntry(ctx, api, remotePath)
+	if err != nil || entry.Type != apitype.TypeFile {
+		return err
 	}
-	defer file.Close()
-	header, _ := io.ReadAll(file)
-	return header
+	if entry.Size > 0 {
+		file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Version: entry.Claim, Length: int64(sqlitefile.HeaderSize), Wait: fetchStallTimeout})
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if header, err := io.ReadAll(file); err != nil || !sqlitefile.MayBeSidecar(header) {
+			return err
+		}
+	}
+	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Claim})
+	return err
+}
+
+// supersedesListedVersion reports whether a put to remotePath on base, which may be empty, leaves no conflict copy that needs the sidecar files.
+func supersedesListedVersion(ctx context.Context, api *client.Client, remotePath, base string) bool {
+	if base == "" {
+		return true
+	}
+	entry, err := statEntry(ctx, api, remotePath)
+	return err == nil && strings.HasPrefix(entry.Claim, base)
 }

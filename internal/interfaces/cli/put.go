@@ -50,7 +50,7 @@ Peer directories are skipped, because they hold secret keys.`,
 			if err := transfer.saveLocalPath(ctx); err != nil {
 				return err
 			}
-			if err := transfer.databases.deleteSidecars(ctx, api); err != nil {
+			if err := transfer.databases.deleteSidecars(ctx, app, api); err != nil {
 				return err
 			}
 			if err := transfer.failures.buildError("saved"); err != nil {
@@ -98,7 +98,7 @@ func (u *upload) saveLocalPath(ctx context.Context) error {
 	if u.remotePath, err = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath)); err != nil && u.base == "" {
 		return fmt.Errorf(`%w, so it cannot tell whether %q is a directory; end it with "/" if it is one, or save a file under that name from stdin`, err, u.remotePath)
 	}
-	if isDatabase {
+	if isDatabase && supersedesListedVersion(ctx, u.api, u.remotePath, u.base) {
 		u.databases.addPath(u.remotePath)
 	}
 	return u.saveFile(ctx, member)
@@ -200,11 +200,13 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 		return apitype.ImportResult{}, err
 	}
 	patterns := getBundlePatterns(ctx, u.api, u.remotePath)
-	isBundle := patterns.MatchName(filepath.Base(directory))
+	target, _ := filepath.EvalSymlinks(directory) // The walk reports the error.
+	isBundle := patterns.MatchName(filepath.Base(directory)) || patterns.MatchName(filepath.Base(target))
 	return tarstream.Pipe(func(output io.Writer) error {
 		return localtree.WriteArchive(ctx, output, directory, localtree.ArchiveOptions{
 			Patterns:       patterns,
 			IsBundle:       isBundle,
+			FindBundleName: newBundleFinder(ctx, u.api, u.remotePath, patterns),
 			ReportDatabase: func(name string) { u.databases.addPath(u.remotePath + "/" + name) },
 			AddProgress:    bar.addBytes,
 			ReportSkipped:  func(path, reason string) { u.app.printNotice("skipped %q: %s", path, reason) },

@@ -3,9 +3,12 @@
 package cli_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -40,4 +43,38 @@ func TestGetDoesNotWriteTheStoredLogOfAnotherVersion(t *testing.T) {
 	_, _, stderr := runner.runCommand("get", "film", destination)
 	testutil.RequireContains(t, stderr, "takes.db-wal", "another version")
 	testutil.RequireEqual(t, "0", sqlitetest.Run(t, filepath.Join(destination, "takes.db"), "SELECT label FROM takes;"))
+}
+
+func TestPutAppliesTheRulesOfABundleIfOnlyTheDestinationIsOne(t *testing.T) {
+	runner, parent := startRunners(t, 1)[0], t.TempDir()
+	testutil.RequireNoError(t, os.Rename(createLibrary(t, map[string]string{"event": "1", ".lock": ""}), filepath.Join(parent, "copy")))
+	runner.requireSuccess("put", filepath.Join(parent, "copy"), libraryPath)
+	testutil.RequireEqual(t, map[string]string{"event": "1"}, runner.readLibrary(libraryPath))
+	runner.requireSuccess("mv", libraryPath, "film/copy")
+	runner.requireSuccess("put", parent, "film")
+	testutil.RequireEqual(t, map[string]string{"event": "1"}, runner.readLibrary("film/copy"))
+}
+
+func TestPutKeepsAFileNamedLikeAJournalWhoseContentIsUnavailable(t *testing.T) {
+	runners := startRunners(t, 2)
+	keeper, follower := runners[0], runners[1]
+	follower.requireSuccess("project", "follow", "film")
+	keeper.server.WriteFile("film/shoot-journal", strings.Repeat("Monday: rain\n", 10_000))
+	testutil.WaitUntil(t, func() error {
+		_, err := follower.server.GetEntry(t.Context(), "film/shoot-journal", client.ListOptions{})
+		return err
+	})
+	keeper.server.Stop()
+	source := filepath.Join(t.TempDir(), "shoot")
+	sqlitetest.Run(t, source, sqlitetest.Schema)
+	follower.requireSuccess("put", source, "film/shoot")
+	follower.requireOutput("shoot\nshoot-journal\n", "ls", "film")
+}
+
+func TestPutOfASymlinkToABundleReplacesTheBundle(t *testing.T) {
+	runner, link, expected := startRunners(t, 1)[0], filepath.Join(t.TempDir(), "current"), map[string]string{"event": "1"}
+	runner.requireSuccess("put", createLibrary(t, map[string]string{"deleted": "0"}), libraryPath)
+	testutil.RequireNoError(t, os.Symlink(createLibrary(t, expected), link))
+	runner.requireSuccess("put", link, libraryPath)
+	testutil.RequireEqual(t, expected, runner.readLibrary(libraryPath))
 }

@@ -2,6 +2,7 @@
 package localtree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ type ArchiveOptions struct {
 	// Patterns selects the subdirectories that must not change while they are read. IsBundle selects the directory itself.
 	Patterns bundle.Patterns
 	IsBundle bool
+	// FindBundleName, if set, selects further directories. It gets the name of one in the stream, or "" for the directory
+	// itself, and returns the name of the bundle that it is saved as, or "". Parents precede their children.
+	FindBundleName func(name string) string
 }
 
 // WriteArchive writes the descendants of directory to output as a tar stream. It follows no symlink below directory.
@@ -45,17 +49,18 @@ func WriteArchive(ctx context.Context, output io.Writer, directory string, optio
 	}
 	return tarstream.WritePartial(ctx, output, options.AddProgress, options.ReportFailure, func(submit func(string, tarstream.Opener) error) error {
 		a := archiver{options: options, submit: submit}
-		if options.IsBundle {
-			return a.submitBundle(directory, "")
+		if bundleName := a.getBundleName(directory, "", options.IsBundle); bundleName != "" {
+			return a.submitBundle(directory, "", bundleName)
 		}
 		return walkEntries(directory, "", func(path, name string, entry fs.DirEntry) error {
 			err := a.submitEntry(path, name, entry)
-			if err == nil && entry.IsDir() && options.Patterns.MatchName(entry.Name()) {
-				if err = a.submitBundle(path, name); err == nil {
-					return fs.SkipDir
-				}
+			if err != nil || !entry.IsDir() {
+				return err
 			}
-			return err
+			if bundleName := a.getBundleName(path, name, options.Patterns.MatchName(entry.Name())); bundleName != "" {
+				return cmp.Or(a.submitBundle(path, name, bundleName), fs.SkipDir)
+			}
+			return nil
 		}, a.submitFailure)
 	})
 }

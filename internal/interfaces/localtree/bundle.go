@@ -18,9 +18,9 @@ import (
 )
 
 // walkBundle is WalkDirectory without the transient members of the bundle at directory. name is relative to that.
-func walkBundle(directory string, visit func(path, name string, entry fs.DirEntry) error) error {
+func walkBundle(directory, bundleName string, visit func(path, name string, entry fs.DirEntry) error) error {
 	return WalkDirectory(directory, "", func(path, name string, entry fs.DirEntry) error {
-		if bundle.IsTransient(filepath.Base(directory), name) {
+		if bundle.IsTransient(bundleName, name) {
 			return fs.SkipDir
 		}
 		return visit(path, name, entry)
@@ -29,9 +29,9 @@ func walkBundle(directory string, visit func(path, name string, entry fs.DirEntr
 
 // computeFingerprint hashes the names, sizes and times in a bundle, except those that a reader of a database changes.
 // For a file that was recent at startTime, it hashes the bytes instead of the ctime.
-func computeFingerprint(directory string, startTime time.Time) (string, error) {
+func computeFingerprint(directory, bundleName string, startTime time.Time) (string, error) {
 	digest := sha256.New()
-	err := walkBundle(directory, func(path, name string, entry fs.DirEntry) error {
+	err := walkBundle(directory, bundleName, func(path, name string, entry fs.DirEntry) error {
 		if entry.IsDir() && config.IsPeerDirectoryPath(path) {
 			return fs.SkipDir
 		}
@@ -58,13 +58,13 @@ func computeFingerprint(directory string, startTime time.Time) (string, error) {
 
 // submitBundle submits the members of the bundle at directory, whose name in the stream is name. Any error
 // must be in the stream, because the peer otherwise saves the members that it has received as the whole bundle.
-func (a archiver) submitBundle(directory, name string) error {
+func (a archiver) submitBundle(directory, name, bundleName string) error {
 	startTime := time.Now()
-	fingerprint, err := computeFingerprint(directory, startTime)
+	fingerprint, err := computeFingerprint(directory, bundleName, startTime)
 	if err != nil {
 		return a.submitFailure(name, err)
 	}
-	err = walkBundle(directory, func(memberPath, memberName string, entry fs.DirEntry) error {
+	err = walkBundle(directory, bundleName, func(memberPath, memberName string, entry fs.DirEntry) error {
 		return a.submitEntry(memberPath, path.Join(name, memberName), entry)
 	})
 	if err != nil {
@@ -72,9 +72,21 @@ func (a archiver) submitBundle(directory, name string) error {
 	}
 	// The stream repeats the directory, whose opener is last called after all members have been read.
 	return a.submit(name, func() (tarstream.Member, error) {
-		if current, err := computeFingerprint(directory, startTime); current != fingerprint {
+		if current, err := computeFingerprint(directory, bundleName, startTime); current != fingerprint {
 			return tarstream.Member{}, cmp.Or(err, fmt.Errorf("bundle %q changed while it was read; save it again when its program has finished", directory))
 		}
 		return tarstream.Member{Name: cmp.Or(name, "."), IsDirectory: true}, nil
 	})
+}
+
+// getBundleName returns the name of the bundle that directory, whose name in the stream is name, is saved as, or "".
+func (a archiver) getBundleName(directory, name string, hasBundleName bool) string {
+	localName, bundleName := filepath.Base(directory), ""
+	if a.options.FindBundleName != nil && !a.options.Patterns.MatchName(localName) {
+		bundleName = a.options.FindBundleName(name)
+	}
+	if hasBundleName {
+		return cmp.Or(bundleName, localName)
+	}
+	return bundleName
 }
