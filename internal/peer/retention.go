@@ -41,7 +41,7 @@ func (p *Peer) startRetention() {
 		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
 		MayHaveLostClaims: p.replication.MayHaveLostClaims,
-		SetModeIf: p.setModeIf,
+		SetModeIf:         p.setModeIf,
 	})
 	p.addCloser(p.retention.Close)
 	p.runOnCatalogChange(func(ctx context.Context) { // It must not wait for an eviction, as the next task does.

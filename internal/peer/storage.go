@@ -4,6 +4,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/scrub"
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // Scrubber returns the verifier of the store.
@@ -35,4 +36,19 @@ func (p *Peer) repeatAcceptances() {
 	for _, scope := range p.recovery.AcceptedScopes {
 		p.logFailure("accept a project again", p.replication.AcceptProject(claim.ProjectID(scope)))
 	}
+}
+
+// listClaimChunks implements store.Options.ListClaimChunks.
+func listClaimChunks(data []byte) (chunks []blob.Ref) {
+	decoded, err := claim.Decode(data)
+	if err != nil {
+		return nil
+	}
+	for _, reference := range decoded.ListReferences() {
+		if reference.Root.Depth > 0 {
+			return nil
+		}
+		chunks = append(chunks, reference.Root.Ref)
+	}
+	return chunks
 }

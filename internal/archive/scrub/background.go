@@ -17,9 +17,10 @@ const (
 	// defaultStartDelay, plus up to as much again, leaves the disk to the sync that follows a start.
 	defaultStartDelay = 10 * time.Minute
 	// passInterval is the time from the end of one pass to the start of the next.
-	passInterval  = 7 * 24 * time.Hour
-	checkInterval = time.Hour
-	burstBytes    = 1 << 20
+	passInterval      = 7 * 24 * time.Hour
+	checkInterval     = time.Hour
+	packCheckInterval = time.Minute
+	burstBytes        = 1 << 20
 	// tableLastPass is the index key of the Unix time at which the last background pass ended.
 	tableLastPass = 0x2f
 )
@@ -31,6 +32,12 @@ func (s *Scrubber) scheduleFirstPass() {
 func (s *Scrubber) checkSchedule() {
 	s.logFailure("background scrub", s.runDuePass())
 	s.tasks.RunAfter(checkInterval, s.checkSchedule)
+}
+
+// checkPacks lets an idle peer notice a deleted pack. The pool counts a host's copies without asking it.
+func (s *Scrubber) checkPacks() {
+	s.logFailure("check the packs", s.options.Store.CheckPacks())
+	s.tasks.RunAfter(packCheckInterval, s.checkPacks)
 }
 
 // runDuePass continues an interrupted pass, even one from before a restart. A last pass in the

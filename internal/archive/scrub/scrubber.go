@@ -77,6 +77,7 @@ func Start(options Options) *Scrubber {
 	s.mutex.Lock()
 	s.scheduleRestoreLocked(0)
 	s.mutex.Unlock()
+	s.tasks.RunAfter(packCheckInterval, s.checkPacks)
 	if options.BytesPerSecond > 0 {
 		s.scheduleFirstPass()
 	}

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -77,4 +79,16 @@ func TestClaimIsSkippedOnlyIfItsOwnGroupIsTorn(t *testing.T) {
 			f.reopenWithoutIndex(t, fs).requireIndexed(t, test.expected...)
 		})
 	}
+}
+
+func TestDamageInTheLastGroupSparesTheClaimsOfIntactContent(t *testing.T) {
+	fs, contents, claims := faultfs.New(), makeRecords(KindContent, 0, 2, 1000), makeRecords(KindClaim, 0, 2, 100)
+	f := openTestStore(t, fs)
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, contents[0], claims[0], contents[1], claims[1]))
+	f.flipRecordBit(t, fs, contents[0], recordHeaderSize)
+	options := buildTestOptions(fs.CloneAfterCrash(faultfs.CrashProcess, 0))
+	options.ListClaimChunks = func(claim []byte) []blob.Ref {
+		return []blob.Ref{contents[slices.Index(listRefs(claims), blob.ComputeRef(claim))].Ref}
+	}
+	openFixture(t, options).requireIndexed(t, claims[1])
 }

@@ -181,3 +181,10 @@ func TestDamageToAnyIndexFileLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedCommitAfterTheIndexerFailsTheStore(t *testing.T) {
+	f := openTestStore(t, faultfs.New())
+	err := f.commitIndexed(makeRecords(KindClaim, 0, 1, 100), nil, func(*locationUpdate) error { return syscall.EMFILE })
+	testutil.RequireErrorIs(t, syscall.EMFILE, err)
+	testutil.RequireErrorIs(t, syscall.EMFILE, f.Err())
+}

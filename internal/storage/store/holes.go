@@ -101,11 +101,17 @@ func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPaylo
 			return 0, err
 		}
 		defer file.Close()
-		if err := joinRuns(file, row.name, runs); err != nil {
+		if err := joinRuns(file, row.name, runs); platform.IsDiskFull(err) { // A copy-on-write file system needs space for that.
+			runs = slices.DeleteFunc(runs, func(run unusedRun) bool { return run.recordCount > 1 })
+		} else if err != nil {
 			return 0, err
 		}
 		for _, run := range runs {
-			byteCount, err := clearPayload(file, byteRange{run.start + recordHeaderSize, run.end})
+			payload := byteRange{run.start + recordHeaderSize, run.end}
+			if run.recordCount > 1 {
+				_, _ = erasePayload(file, payload) // An index from a backup must not find a record that no scan finds.
+			}
+			byteCount, err := clearPayload(file, payload)
 			if err != nil {
 				return 0, err
 			}
@@ -235,26 +241,44 @@ func (s *Store) dropPunchedBlobs() error {
 	if err != nil {
 		return err
 	}
-	isMarked := map[packID]bool{}
+	joinedRuns := map[packID][]byteRange{}
 	for _, fileName := range fileNames {
 		packFileName, isMarker := strings.CutSuffix(fileName, holeMarkerSuffix)
 		if !isMarker {
 			continue
 		}
 		if pack, isValid := parsePackName(packFileName); isValid {
-			s.holeMarkers[pack], isMarked[pack.id] = true, true
+			s.holeMarkers[pack], joinedRuns[pack.id] = true, s.listJoinedRuns(pack)
 		}
 	}
-	if len(isMarked) == 0 {
+	if len(joinedRuns) == 0 {
 		return nil
 	}
 	return s.locations.scanLocations(context.Background(), func(ref blob.Ref, stored location) error {
-		if !isMarked[stored.pack] || stored.kind != KindContent || s.verifyStoredRecord(ref, stored) == nil {
+		runs, isMarked := joinedRuns[stored.pack]
+		isJoined := slices.ContainsFunc(runs, func(run byteRange) bool { return run.start <= stored.offset && stored.offset < run.end })
+		if !isMarked || stored.kind != KindContent || (!isJoined && s.verifyStoredRecord(ref, stored) == nil) {
 			return nil
 		}
 		return s.locations.commitUpdate(nil, func(update *locationUpdate) error {
-			update.beginQuarantine(ref, stored)
+			if isJoined {
+				update.setLocation(ref, stored, location{})
+			} else {
+				update.beginQuarantine(ref, stored) // The failure may have another cause than a hole.
+			}
 			return nil
 		})
 	})
+}
+
+func (s *Store) listJoinedRuns(pack packName) (runs []byteRange) {
+	// After an error the blobs of the pack fail their verification.
+	size, _ := s.directory.getPackSize(pack)
+	_ = s.openReplayWindow(pack, size).scanSpans(packHeaderSize, func(current *span) error {
+		if !current.isGap && current.header.ref.IsZero() {
+			runs = append(runs, byteRange{current.start, current.end})
+		}
+		return nil
+	})
+	return runs
 }

@@ -51,21 +51,23 @@ func (f *fullFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func TestPunchedBlobsStayAbsentWithoutAFlush(t *testing.T) {
-	fs, records := &fullFS{FS: vfs.Default}, makeRecords(KindContent, 0, 3, 4*sectorSize)
+	fs, records := &fullFS{FS: vfs.Default}, append(makeRecords(KindContent, 0, 3, 4*sectorSize), makeRecords(KindContent, 10, 30, 1000)...)
 	options := Options{FS: fs, Directory: t.TempDir()}
 	f := openFixture(t, options)
 	f.writeEach(t, PackClassSmall, records...)
 	testutil.RequireNoError(t, f.index.flush())
 	fs.isFull.Store(true)
 	f.dropRecords(t, records[1])
+	f.dropRecords(t, records[3:]...)
 	report, err := f.Compact(t.Context())
 	testutil.RequireNoError(t, err)
-	requireEqual(t, "FreedBytes", 3*sectorSize, report.FreedBytes)
+	requireEqual(t, "holes for large and small records", true, report.FreedBytes > 6*sectorSize)
 	testutil.RequireErrorIs(t, errcode.DiskFull, f.Close())
 	fs.isFull.Store(false)
 	f = openFixture(t, options)
 	f.requireConsistentIndex(t)
-	f.requireStored(t, omitRecord(records, 1)...)
+	f.compactAll(t)
+	f.requireStored(t, records[0], records[2])
 }
 
 // corruptInodeFS fails each access to path, as ext4 does after a wrong checksum of its inode.

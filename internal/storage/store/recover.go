@@ -348,7 +348,7 @@ func (s *Store) replayClaims(row packRow, end int64) error {
 		return nil
 	}
 	batch := replayBatch{store: s, cursor: position{row.name.id, start}, maxCount: maxReplayClaimCount}
-	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name)}
+	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name), isIntact: map[blob.Ref]bool{}}
 	err := s.openReplayWindow(row.name, end).scanSpans(start, func(current *span) error {
 		if isReplayedAsContent(current.header, PackClassSmall) || !current.isIntact() {
 			return nil

@@ -102,6 +102,10 @@ type Options struct {
 	// also called when dropped claims have been indexed again.
 	OnClaimDropped func()
 
+	// ListClaimChunks, which may be nil, returns the content of a claim if each of its files is one chunk. With it, a
+	// replay keeps a dependent claim that follows bad bytes if its own content is intact.
+	ListClaimChunks func(claim []byte) []blob.Ref
+
 	packSize int64 // overrides spacePolicy.packSize in tests
 }
 
@@ -116,11 +120,12 @@ var ErrClosed = errors.New("store is closed")
 
 // Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, locationTable.mutex.
 type Store struct {
-	logger         *slog.Logger
-	onClaimLoss    func() error
-	onClaimDropped func()
-	damageHandler  atomic.Pointer[func(blob.Ref, Kind)]
-	restoreHandler atomic.Pointer[func()]
+	logger          *slog.Logger
+	onClaimLoss     func() error
+	onClaimDropped  func()
+	listClaimChunks func([]byte) []blob.Ref
+	damageHandler   atomic.Pointer[func(blob.Ref, Kind)]
+	restoreHandler  atomic.Pointer[func()]
 
 	directoryLock io.Closer
 	directoryPin  *atomicfile.DirectoryPin // nil for a read-only store or a simulated file system
@@ -167,7 +172,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
-	s.holeMarkers, s.saltOffset = map[packName]bool{}, generateSalt()
+	s.holeMarkers, s.saltOffset, s.listClaimChunks = map[packName]bool{}, generateSalt(), options.ListClaimChunks
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}

@@ -1,6 +1,11 @@
 package store
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
 
 // maxSkippedRangeCount bounds the damaged parts of a pack that each start reads again.
 const maxSkippedRangeCount = 64
@@ -96,9 +101,9 @@ func (a *tailAnalysis) listDurableDamage() (damaged []Damage) {
 	return damaged
 }
 
-// orphanDetector finds the dependent claims that follow a torn record of their own group. Such a claim was never
-// acknowledged or sent, and its content may exist nowhere, so the replay skips it. The verdict depends only on
-// the pack and its manifest entry, so that a repeated replay or an index rebuild reaches the same one.
+// orphanDetector finds the dependent claims that follow a torn record of their own group and lack their content.
+// Such a claim was never acknowledged or sent, and its content may exist nowhere, so the replay skips it.
+// The verdict depends only on the pack and its manifest entry, so that a repeated replay or an index rebuild reaches the same one.
 type orphanDetector struct {
 	store  *Store
 	pack   packName
@@ -106,6 +111,7 @@ type orphanDetector struct {
 	// The scanned bytes end at scannedEnd. Only the last group of a pack can lie beyond listed.intactLength.
 	scannedEnd    int64
 	hasTornRecord bool
+	isIntact      map[blob.Ref]bool
 }
 
 // isOrphan takes intact records in pack order.
@@ -116,8 +122,16 @@ func (d *orphanDetector) isOrphan(record *span) (bool, error) {
 	start := max(d.scannedEnd, record.header.durableLength)
 	d.scannedEnd = record.end
 	err := d.store.openReplayWindow(d.pack, record.start).scanSpans(start, func(earlier *span) error {
-		d.hasTornRecord = d.hasTornRecord || !earlier.isIntact()
+		if earlier.isIntact() {
+			d.isIntact[earlier.header.ref] = true
+		} else {
+			d.hasTornRecord = true
+		}
 		return nil
 	})
-	return d.hasTornRecord, err
+	if !d.hasTornRecord || d.store.listClaimChunks == nil {
+		return d.hasTornRecord, err
+	}
+	chunks := d.store.listClaimChunks(record.payload)
+	return len(chunks) == 0 || slices.ContainsFunc(chunks, func(ref blob.Ref) bool { return !d.isIntact[ref] }), err
 }

@@ -259,7 +259,11 @@ func (s *Store) commitIndexed(records []Record, entries []entry, apply func(*loc
 	if err != nil {
 		return err
 	}
-	return s.locations.commitUpdate(batch, apply)
+	if err = s.locations.commitUpdate(batch, apply); err != nil && !errors.Is(err, errNotQuarantined) {
+		// The Indexer may have applied the records to state in memory, which only a reopening discards.
+		s.index.setFailure(fmt.Errorf("commit indexed records: %w", err))
+	}
+	return err
 }
 
 // addEntries adds entries, whose blobs have distinct refs, to update.
