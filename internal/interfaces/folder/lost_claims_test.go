@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -102,4 +103,17 @@ func TestWipedDeletesAndMovesArePublishedAgain(t *testing.T) {
 	b.wipeAndReconnect(a)
 	expectFiles(snapshot{"day1/cut": "v2", "day1/notes": "v3", "contended": "v7"}, a, b)
 	testutil.RequireEqual(t, expectedPermanode, a.getEntry("day1/notes").Permanode)
+}
+
+// The folder cannot know whether the author will return with that claim and later ones.
+func TestFoldersBecomeEqualAfterEveryStoreHasLostAVersion(t *testing.T) {
+	devices, _ := startDevices(t, linux, linux, linux)
+	author, receiver, server := devices[0], devices[1], devices[2]
+	server.setConnected(false)
+	author.WriteFile("lost", "v1")
+	expectFiles(snapshot{"lost": "v1"}, author, receiver)
+	author.stopPeer()
+	receiver.wipeAndReconnect(server)
+	receiver.waitForStatus(apitype.FolderBlocked, "its version is not in the store")
+	testutil.ExpectFailure(t, server.Compare(receiver.readFiles()))
 }
