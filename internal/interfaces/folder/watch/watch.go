@@ -58,6 +58,7 @@ type Watcher struct {
 	// source is nil if the operating system refused to create it.
 	source *source
 	reader sync.WaitGroup
+	mounts *mountTable
 	// paths finds the previous path of a renamed directory, under which fsnotify would report its events.
 	paths      map[identity]string
 	watchCount int
@@ -81,7 +82,7 @@ func New(limits Limits, notify func()) *Watcher {
 	if limits.MaxWatches == 0 && limits.countsEntries {
 		limits.MaxWatches = maxKqueueWatches
 	}
-	w := &Watcher{limits: limits, notify: notify, events: map[Event]struct{}{}}
+	w := &Watcher{limits: limits, notify: notify, mounts: openMountTable(), events: map[Event]struct{}{}}
 	w.openSource()
 	return w
 }
@@ -98,6 +99,11 @@ func (w *Watcher) openSource() {
 
 // Close releases all watches.
 func (w *Watcher) Close() {
+	w.closeSource()
+	w.mounts.close()
+}
+
+func (w *Watcher) closeSource() {
 	if w.source != nil {
 		_ = w.source.Close() // Nothing was written.
 	}
@@ -187,16 +193,31 @@ func (w *Watcher) removeWatch(path string) {
 // TakeEvents empties the buffer. hasOverflowed reports that events were lost since the last call,
 // or watches, so the caller scans and adds all directories again.
 func (w *Watcher) TakeEvents() (events map[Event]struct{}, hasOverflowed bool) {
+	w.bufferMountEvents()
 	w.mutex.Lock()
 	events, hasOverflowed = w.events, w.hasOverflowed
 	w.events, w.hasOverflowed = map[Event]struct{}{}, false
 	needsRestart := w.limits.countsEntries && w.uncountedWatches > w.limits.MaxWatches/4
 	w.mutex.Unlock()
 	if needsRestart {
-		w.Close()
+		w.closeSource()
 		w.openSource()
 	}
 	return events, hasOverflowed || needsRestart
+}
+
+// bufferMountEvents reports each watched directory that a mount has covered, or an unmount has taken away, as a new one.
+func (w *Watcher) bufferMountEvents() {
+	names := w.mounts.takeChangedNames()
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	for path, directory := range w.directories { // Only this goroutine writes the map.
+		if _, isMountName := slices.BinarySearch(names, filepath.Base(path)); isMountName && (getIdentity(path) != directory.identity || !w.IsWatched(path)) {
+			w.bufferEvent(fsnotify.Event{Name: path, Op: fsnotify.Create})
+		}
+	}
 }
 
 func (w *Watcher) readEvents() {
