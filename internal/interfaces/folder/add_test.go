@@ -141,10 +141,10 @@ func TestFilesStayWhenTheRemoteDirectoryIsDeletedInSeveralClaims(t *testing.T) {
 			d.requireNoError(d.Compare(files))
 
 			// Without the directory's own delete, the files go after the timeout.
-			_, err := d.node.Namespace().CreateDirectory(t.Context(), d.project, "edit")
+			_, err := d.node.Namespace().Restore(t.Context(), d.project, "edit", namespace.RestoreOptions{})
 			d.requireNoError(err)
 			d.setClaimTimeout(10 * time.Millisecond)
-			d.waitForFiles(snapshot{})
+			d.waitForFiles(deleted.later)
 		})
 	}
 }

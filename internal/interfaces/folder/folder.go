@@ -50,6 +50,10 @@ type Folder struct {
 	fault   error
 
 	staleSaves []StaleSave
+
+	// recordsMutex guards sharedRecords, which is the state while a session has it open, for other folders to read.
+	recordsMutex  sync.Mutex
+	sharedRecords *state.Store
 }
 
 func (m *Manager) newFolder(definition Definition) *Folder {

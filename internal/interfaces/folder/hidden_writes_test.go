@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func TestWriteWithoutAnEventIsPublishedAlthoughItRestoresTheModTime(t *testing.T) {
@@ -36,4 +39,21 @@ func TestWriteWithoutAnEventIsPublishedAlthoughItRestoresTheModTime(t *testing.T
 	a.RenamePath("renamed.tmp", "renamed")
 	edited := header + clip[len(header):]
 	expectFiles(snapshot{"mapped": edited, "renamed": edited}, a, b)
+}
+
+func TestOpenFileDoesNotKeepANewFolderFromKeepingItsProject(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	a := newDevice(t, mesh.Nodes[1], mesh.CreateProject(projectName, mesh.Nodes[0]), linux)
+	a.WriteFile("editor.log", "v1")
+	file, err := os.OpenFile(a.GetPath("editor.log"), os.O_WRONLY, 0)
+	a.requireNoError(err)
+	defer file.Close()
+	a.addFolder("")
+	testutil.WaitUntil(t, func() error {
+		if project, _ := a.node.Catalog().GetProject(a.project); project.Mode != catalog.ModeKeep {
+			return errors.New("the device does not keep the project")
+		}
+		return nil
+	})
 }

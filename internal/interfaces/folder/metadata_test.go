@@ -3,11 +3,16 @@
 package folder_test
 
 import (
+	"errors"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -37,4 +42,34 @@ func TestNewModeMergesWithAnEditWhetherThePeerWasOfflineOrStopped(t *testing.T) 
 	a.node.WaitForFile(a.project, "stopped.bin", []byte("v4"))
 	a.startSync()
 	expectFiles(snapshot{"offline.bin": foldertest.ExecutablePrefix + "v3", "stopped.bin": foldertest.ExecutablePrefix + "v4"}, a, b)
+}
+
+func TestIncomingMetadataReplacesAHardLinkOrAFileOfAnotherUser(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"first": "v1", "foreign": "v2"})
+	a.requireNoError(os.Link(a.GetPath("first"), a.GetPath("second")))
+	syncDevices(a, b)
+	a.failOperation("SetModTime", "foreign", syscall.EPERM)
+	modTime := time.Unix(1_600_000_000, 0)
+	b.requireNoError(errors.Join(os.Chmod(b.GetPath("first"), 0o755), os.Chtimes(b.GetPath("foreign"), time.Time{}, modTime)))
+	expectFiles(snapshot{"first": foldertest.ExecutablePrefix + "v1", "second": "v1", "foreign": "v2"}, b, a)
+	info, err := os.Stat(a.GetPath("foreign"))
+	a.requireNoError(err)
+	testutil.RequireEqual(t, modTime.Unix(), info.ModTime().Unix())
+}
+
+func TestModTimeThatExFATCannotHoldIsNoEditAfterARemount(t *testing.T) {
+	t.Parallel()
+	mesh, mountPoint := peertest.NewMesh(t, 1), t.TempDir()
+	remount := mountExFAT(t, mountPoint)
+	a := newDevice(t, mesh.Nodes[0], mesh.CreateProject(projectName), linux)
+	_, err := a.node.Namespace().PutFile(t.Context(), a.project, "take", strings.NewReader("v1"), namespace.PutOptions{ModTime: time.Unix(86_400, 0)})
+	a.requireNoError(err)
+	a.Root = mountPoint
+	a.addFolder("")
+	a.scanFolder()
+	a.stopSync()
+	remount()
+	a.startSync()
+	a.scanFolder()
+	testutil.RequireEqual(t, []string{"v1"}, a.listHistory("take"))
 }

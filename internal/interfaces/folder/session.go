@@ -30,6 +30,8 @@ const (
 	descriptorsPerWorker = 48
 	// retentionPauseFactor times the duration of a failed attempt to keep or pin the files passes before the next.
 	retentionPauseFactor = 50
+	// programTimeout is how long the first attempt waits for the files that other programs are writing.
+	programTimeout = 3 * time.Second
 )
 
 // session runs one engine, from its first scan until a fault that affects the whole folder.
@@ -48,6 +50,7 @@ type session struct {
 	hasRetainedFiles   bool
 	retentionErr       error
 	retentionRetryTime time.Time
+	startTime          time.Time
 }
 
 // rootWatcher is a watcher that takes paths relative to rootPath.
@@ -63,15 +66,15 @@ func (w rootWatcher) Add(localPath, label string, info localfs.Info) {
 func (w rootWatcher) HasLostRoot() bool { return w.Err() == nil && !w.IsWatched(w.rootPath) }
 
 func (f *Folder) runSession(ctx context.Context) (err error) {
-	records, err := f.openState()
+	records, err := f.openSharedState()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, records.Close()) }()
+	defer func() { err = errors.Join(err, f.closeSharedState()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	options, workerCount := f.manager.options, min(max(localfs.GetDescriptorLimit()/descriptorsPerWorker, 2), maxWorkerCount)
-	s := &session{Folder: f, records: records, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
+	s := &session{Folder: f, startTime: time.Now(), records: records, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
 	defer s.project.close()
 	defer s.watcher.Close()
 	jobs := newJobPool(workerCount, f.wake.Notify)
@@ -119,35 +122,6 @@ func (f *Folder) saveBinding(binding engine.Binding) error {
 	})
 }
 
-// findMetadata returns the tags and attributes of an entry that a program has moved here from another folder.
-func (s *session) findMetadata(info localfs.Info) (entry namespace.Entry) {
-	for _, other := range s.manager.ListFolders() {
-		var source *session
-		if other.runLocked(func() { source = other.session }); source == nil || source == s {
-			continue
-		}
-		if permanode, isFound := source.records.FindMovedPermanode(info); isFound && other.isOnDevice(info.Device) {
-			// The entry is published without them if the other project cannot be read now.
-			_ = source.project.ReadMirror(s.group.Context(), func(mirror *namespace.Mirror) error {
-				entry = mirror.GetMetadata(permanode)
-				return nil
-			})
-			break
-		}
-	}
-	return entry
-}
-
-func (f *Folder) isOnDevice(device uint64) bool {
-	root, err := f.manager.options.OpenRoot(f.LocalPath)
-	if err != nil {
-		return false
-	}
-	defer root.Close()
-	info, err := root.Stat(".")
-	return err == nil && info.Device == device
-}
-
 func (s *session) runStep(ctx context.Context) error {
 	requestedScans := s.startedScans
 	s.runLocked(func() { requestedScans = s.requestedScans })
@@ -164,7 +138,8 @@ func (s *session) runStep(ctx context.Context) error {
 		return err
 	}
 	progress := s.engine.GetProgress()
-	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles {
+	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles &&
+		(progress.WaitCounts[plan.CauseProgram] == 0 || time.Since(s.startTime) > programTimeout) {
 		next = timing.SelectEarliest(next, s.attemptRetention(ctx))
 	}
 	s.runLocked(func() {

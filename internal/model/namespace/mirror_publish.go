@@ -43,6 +43,8 @@ type Change struct {
 	Origin *Origin
 	// Content is the value of a put. Its tree is stored by the time the claim is committed.
 	Content claim.Content
+	// DeletedChildren has the sorted names of the files that the delete of a directory covers. Any other child refuses it.
+	DeletedChildren []string
 	// Template has the tags and attributes of a new entry.
 	Template Entry
 	// StaleSave, if set, is recorded in the claim of a put.
@@ -230,10 +232,16 @@ func (p *plan) deleteMirrored(change Change) error {
 		return nil
 	}
 	current := p.findItem(change.Path)
-	if !isDirectoryWithMember(current, change.Base.Permanode) || len(current.listParents()) > 0 {
+	if !isDirectoryWithMember(current, change.Base.Permanode) {
 		return ErrStale
 	}
-	err := p.deleteDirectory(current, false)
+	for group := range p.view.ScanChildren(current.listParents(), fold.Listed, "") {
+		directories, _ := partitionChildren(group)
+		if _, isCovered := slices.BinarySearch(change.DeletedChildren, group[0].Name); !isCovered || len(directories) > 0 {
+			return ErrStale
+		}
+	}
+	err := p.deleteDirectory(current, len(change.DeletedChildren) > 0)
 	if err == nil && origin != nil && origin.HasMoved {
 		p.recordSeenLocation(current, origin)
 	}

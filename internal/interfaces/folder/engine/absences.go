@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -24,12 +27,21 @@ type absenceTracker struct {
 	dueTime, deadline time.Time
 	// hasBlockedNodes reports that the last review skipped a node because of its directory.
 	hasBlockedNodes bool
+	// hasNewDirectory reports that nodes has a directory whose descendants are not in it yet.
+	hasNewDirectory bool
 	heldCount       int
 	// isConfirmed lets the next review pass a mass delete.
 	isConfirmed bool
 	// burstCount is the number of files by which local changes have shrunk the folder in the burst that lasts until burstEndTime.
 	burstCount   int
 	burstEndTime time.Time
+	// Additions and deletes with pauses below burstGap form a series, which lasts until seriesEndTime. firstAddedID
+	// is the least ID that it has added, and replacedCount the number of earlier files that it has deleted.
+	seriesEndTime time.Time
+	firstAddedID  state.ID
+	replacedCount int
+	// scanCounts has, for the nodes that may have moved to a directory that raises no event, the scanner.scanCount at their first review.
+	scanCounts map[*plan.Node]int
 	// writeTime is that of the claims which publish the last review's deletes, or zero before the first.
 	writeTime int64
 }
@@ -47,7 +59,7 @@ func (t *absenceTracker) scheduleReview(now time.Time) {
 
 func (t *absenceTracker) addNode(node *plan.Node, now time.Time) {
 	if !node.IsAbsenceFinal {
-		t.nodes[node] = struct{}{}
+		t.nodes[node], t.hasNewDirectory = struct{}{}, t.hasNewDirectory || node.IsDirectory
 		t.scheduleReview(now)
 	}
 }
@@ -62,6 +74,25 @@ func (t *absenceTracker) removeNode(node *plan.Node, now time.Time) {
 		t.scheduleReview(now)
 	case t.heldCount == 0 && len(t.nodes) == 0:
 		t.dueTime = time.Time{}
+	}
+}
+
+// extendSeries is called for a change that lasted from startTime until now.
+func (t *absenceTracker) extendSeries(startTime, now time.Time) {
+	if startTime.After(t.seriesEndTime) {
+		t.firstAddedID, t.replacedCount = math.MaxUint64, 0
+	}
+	t.seriesEndTime = now.Add(burstGap)
+}
+
+func (t *absenceTracker) noteAddition(node *plan.Node, fileCount int, now time.Time) {
+	t.extendSeries(node.ChangeTime, now)
+	t.burstCount, t.firstAddedID = max(t.burstCount-fileCount, 0), min(t.firstAddedID, node.ID)
+}
+
+func (t *absenceTracker) noteDelete(node *plan.Node, fileCount int, now time.Time) {
+	if t.burstCount, t.burstEndTime = t.burstCount+fileCount, now.Add(burstGap); node.ID < t.firstAddedID {
+		t.replacedCount += fileCount
 	}
 }
 
@@ -94,18 +125,44 @@ func (e *Engine) reviewAbsences() error {
 	if e.observeEvents(); !e.scanner.isComplete() {
 		return nil
 	}
-	if t.deadline.Add(-maxAbsenceDelay).After(t.burstEndTime) {
+	startTime := t.deadline.Add(-maxAbsenceDelay)
+	if t.extendSeries(startTime, e.now); startTime.After(t.burstEndTime) {
 		t.burstCount = 0
 	}
+	isUnscanned, hasNewDirectory := e.findUnscannedAbsences(), false
 	for _, node := range t.nodes.listNodes() {
-		if e.now.Sub(node.ChangeTime) >= plan.AbsenceDelay && plan.FindUnverifiedAncestor(node) == nil {
+		switch {
+		case plan.FindUnverifiedAncestor(node) != nil:
+		case e.now.Sub(node.ChangeTime) < plan.AbsenceDelay || isUnscanned[node]:
+			hasNewDirectory = hasNewDirectory || node.IsDirectory
+		default:
 			e.resolveOverwrite(node)
 			e.expandAbsence(node)
 		}
 	}
-	t.dueTime, t.writeTime = time.Time{}, 0
-	e.finalizeAbsences(t.nodes.listNodes())
+	t.dueTime, t.writeTime, t.hasNewDirectory = time.Time{}, 0, hasNewDirectory
+	e.finalizeAbsences(t.nodes.listNodes(), isUnscanned)
 	return nil
+}
+
+// findUnscannedAbsences returns the nodes that wait for a scan which begins after their absence was found, and starts it.
+// A scan is no snapshot: it misses an entry that moves to a directory which it has listed and which raises no event.
+func (e *Engine) findUnscannedAbsences() map[*plan.Node]bool {
+	t, previous, isUnscanned := &e.absences, e.absences.scanCounts, map[*plan.Node]bool{}
+	t.scanCounts = map[*plan.Node]int{}
+	isWatched := e.options.Watcher.Err() == nil
+	for node := range t.nodes {
+		if node.IsAbsenceDoubted() || (isWatched && (node.IsLive || node.IsOffline)) {
+			continue
+		}
+		if t.scanCounts[node] = cmp.Or(previous[node], e.scanner.scanCount); t.scanCounts[node] == e.scanner.scanCount {
+			isUnscanned[node] = true
+		}
+	}
+	if len(isUnscanned) > 0 {
+		e.RequestScan()
+	}
+	return isUnscanned
 }
 
 // resolveOverwrite treats a recorded file that was renamed over a missing one as a save of that, which
@@ -125,7 +182,10 @@ func (e *Engine) resolveOverwrite(missing *plan.Node) {
 
 // rebindLocal gives the local entry of source to destination.
 func (e *Engine) rebindLocal(source, destination *plan.Node) {
-	local, origin := source.Local, source.Facts
+	local, origin := new(*source.Local), source.Facts
+	if record := destination.Synced; record != nil && record.LocalName == local.LocalName {
+		local.Name = record.Name // It may be a substitute.
+	}
 	e.removeLocal(source, hintNone)
 	e.trees.SetLocal(destination, local)
 	e.absences.removeNode(destination, e.now)
@@ -140,7 +200,9 @@ func (e *Engine) expandAbsence(node *plan.Node) {
 	}
 	e.observeRemoteChildren(node)
 	for _, child := range e.trees.ListChildren(node) {
-		if child.Local != nil && child.Local.Parent == node {
+		if isMountPointIn(child, node) {
+			e.setObstacle(child, &plan.Wait{Cause: plan.CauseMissingMount, Reason: missingMountReason})
+		} else if child.Local != nil && child.Local.Parent == node {
 			e.removeLocal(child, hintNone)
 			child.ChangeTime, child.IsLive, child.IsOffline = node.ChangeTime, node.IsLive, node.IsOffline
 			e.expandAbsence(child)
@@ -148,29 +210,40 @@ func (e *Engine) expandAbsence(node *plan.Node) {
 	}
 }
 
-func (e *Engine) finalizeAbsences(nodes []*plan.Node) {
+func isMountPointIn(child, parent *plan.Node) bool {
+	return child.Local != nil && child.Local.Parent == parent && child.Synced != nil && child.Synced.IsMountPoint
+}
+
+func (e *Engine) finalizeAbsences(nodes []*plan.Node, isUnscanned map[*plan.Node]bool) {
 	t, header := &e.absences, &e.state.Header
 	isDelete := func(node *plan.Node) bool { return node.Remote != nil && !node.IsAbsenceDoubted() }
-	fileCount := 0
+	fileCount, earlierCount := 0, 0
 	for _, node := range nodes {
-		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil {
-			fileCount += e.countFiles(node.Synced.Content)
+		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil && !isUnscanned[node] {
+			count := e.countFiles(node.Synced.Content)
+			if fileCount += count; node.ID < t.firstAddedID {
+				earlierCount += count
+			}
 		}
 	}
-	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount); header.IsDeleteHeld {
+	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount, earlierCount, len(isUnscanned)); header.IsDeleteHeld {
+		t.replacedCount = 0
 		t.heldCount = fileCount
 	}
 	isRenameCandidate := e.listRenameCandidates()
 	for _, node := range nodes {
 		switch age := e.now.Sub(node.ChangeTime); {
-		case plan.FindUnverifiedAncestor(node) != nil:
+		case plan.FindUnverifiedAncestor(node) != nil,
+			node.IsDirectory && slices.ContainsFunc(e.trees.ListLoadedChildren(node), func(child *plan.Node) bool { return child.Obstacle != nil && isMountPointIn(child, node) }):
 			t.hasBlockedNodes = true
+		case isUnscanned[node]:
+			t.scheduleReview(e.now)
 		case header.IsDeleteHeld && isDelete(node):
 		case age < plan.AbsenceDelay || isRenameCandidate(node, age):
 			t.scheduleReview(e.now)
 		default:
 			if !node.IsDirectory && isDelete(node) && !t.isConfirmed {
-				t.burstCount, t.burstEndTime = t.burstCount+e.countFiles(node.Synced.Content), e.now.Add(burstGap)
+				t.noteDelete(node, e.countFiles(node.Synced.Content), e.now)
 			}
 			node.IsAbsenceFinal = true
 			delete(t.nodes, node)
@@ -204,16 +277,23 @@ func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Durati
 }
 
 // isMassDelete stays true for a held delete, however the folder grows, until the files are back.
-func (e *Engine) isMassDelete(fileCount int) bool {
-	if fileCount == 0 || e.state.Header.IsDeleteHeld {
-		return fileCount > 0
+// earlierCount of the fileCount files precede the additions of the series, which must not hide their delete.
+func (e *Engine) isMassDelete(fileCount, earlierCount, unscannedCount int) bool {
+	t := &e.absences
+	if e.state.Header.IsDeleteHeld {
+		return fileCount+unscannedCount > 0
 	}
-	deletedCount, keptCount := fileCount+e.absences.burstCount, 0
+	return fileCount > 0 && (e.exceedsKeptFiles(fileCount+t.burstCount, math.MaxUint64) || e.exceedsKeptFiles(earlierCount+t.replacedCount, t.firstAddedID))
+}
+
+// exceedsKeptFiles compares deletedCount with massDeleteCount, and with the remaining files whose IDs are below endID.
+func (e *Engine) exceedsKeptFiles(deletedCount int, endID state.ID) bool {
+	keptCount := 0
 	if deletedCount <= massDeleteCount {
 		return false
 	}
 	for record := range e.state.ScanRecords {
-		if node := e.trees.GetNode(record.ID); !record.StatSignature.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
+		if node := e.trees.GetNode(record.ID); record.ID < endID && !record.StatSignature.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
 			if keptCount += e.countFiles(record.Content); keptCount >= deletedCount {
 				return false
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -163,13 +164,13 @@ func (e *Engine) classifyError(err error, elapsed time.Duration) *plan.Wait {
 	now, counts := e.options.Now(), e.scheduler.status.WaitCounts
 	switch {
 	case errors.Is(err, localfs.ErrInUse):
-		delay := max(inUseRetryDelay, time.Duration(counts[plan.CauseBusy])*time.Second/maxRetryRate)
-		return &plan.Wait{Cause: plan.CauseBusy, Reason: err.Error(), Deadline: now.Add(min(delay, faultRetryDelay) + elapsed)}
+		delay := max(inUseRetryDelay, time.Duration(counts[plan.CauseProgram])*time.Second/maxRetryRate)
+		return &plan.Wait{Cause: plan.CauseProgram, Reason: err.Error(), Deadline: now.Add(min(delay, faultRetryDelay) + elapsed)}
 	case isRace(err):
-		return &plan.Wait{Cause: plan.CauseBusy, Reason: localfs.ErrChanged.Error(), Deadline: now.Add(raceRetryDelay)}
+		return &plan.Wait{Cause: plan.CauseProgram, Reason: localfs.ErrChanged.Error(), Deadline: now.Add(raceRetryDelay)}
 	case err == leaf.ErrSecret: //nolint:errorlint // A bundle wraps it, and is held as a whole.
 		return &plan.Wait{Cause: plan.CauseNotice, Reason: "not synced: " + err.Error()}
-	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, leaf.ErrSecret), errors.Is(err, errcode.Invalid), errors.Is(err, errcode.TooLarge):
+	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, leaf.ErrSecret), errors.Is(err, errcode.Invalid), errors.Is(err, errcode.TooLarge), errors.Is(err, syscall.EFBIG):
 		return &plan.Wait{Cause: plan.CauseFault, Reason: "not synced: " + err.Error()}
 	}
 	delay := max(faultRetryDelay, time.Duration(counts[plan.CauseFault])*time.Second/maxRetryRate, maxDutyDivisor*elapsed)

@@ -3,8 +3,10 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
@@ -41,6 +43,16 @@ func (t *task) getLocation() plan.Location {
 		return t.Node.Remote.Location
 	}
 	return t.Node.GetLocation()
+}
+
+// errSharedInode refuses a change of metadata that would also change another name.
+var errSharedInode = fmt.Errorf("the file has hard links: %w", fs.ErrPermission)
+
+// isRefused reports whether the error of the task shows that it has had no effect.
+func (t *task) isRefused() bool {
+	isOneCall := t.Kind == plan.KindSetMetadata || t.isDirectoryChange() || (t.Kind == plan.KindRename && t.Node.Local.Signature == 0)
+	return (t.Kind == plan.KindRename && errors.Is(t.err, syscall.EXDEV)) ||
+		(isOneCall && (errors.Is(t.err, fs.ErrPermission) || errors.Is(t.err, syscall.EROFS) || errors.Is(t.err, syscall.EBUSY)))
 }
 
 // isDirectoryChange is true for the tasks that run last and alone, because the others use open directories.
@@ -245,7 +257,7 @@ func (r *round) runTasks(tasks []*task) {
 		for _, next := range groups[index] {
 			if next.err == nil {
 				next.err = r.runTask(next)
-				next.isAttempted = next.isAttempted || (!isRace(next.err) && !errors.Is(next.err, localfs.ErrInUse))
+				next.isAttempted = next.isAttempted || (!isRace(next.err) && !errors.Is(next.err, localfs.ErrInUse) && !next.isRefused())
 			}
 		}
 		return nil
@@ -339,11 +351,16 @@ func (r *round) setMetadata(next *task) error {
 	if err := r.options.Leaves.CheckIdle(next.getSource(), local.StatSignature); err != nil {
 		return err
 	}
+	if actual, err := next.source.Stat(local.LocalName); err != nil || actual.HasHardLinks {
+		return cmp.Or(err, errSharedInode)
+	}
 	if next.before = local.StatSignature; value.IsExecutable != synced.IsExecutable {
 		// Not every disk stores the bit.
-		if next.source.SetExecutable(local.LocalName, value.IsExecutable) == nil {
+		if err := next.source.SetExecutable(local.LocalName, value.IsExecutable); err == nil {
 			actual, _ := next.source.Stat(local.LocalName)
 			next.before.IsExecutable = actual.IsExecutable
+		} else if errors.Is(err, fs.ErrPermission) && local.Inode != 0 {
+			return err
 		}
 	}
 	if value.ModTime == synced.ModTime || plan.HasModTime(local.StatSignature, value.ModTime) {
@@ -427,8 +444,18 @@ func (r *round) abortDiskTask(failed *task) {
 	} else {
 		r.state.SetRecord(node.ID, node.Synced)
 	}
-	if errors.Is(failed.err, fs.ErrExist) {
+	switch {
+	case errors.Is(failed.err, fs.ErrExist):
 		r.scanner.markDirectory(failed.getLocation().Parent, false)
+	case failed.Kind == plan.KindSetMetadata && errors.Is(failed.err, fs.ErrPermission):
+		node.NeedsInstall = true
+		r.scheduler.notifyChange(node)
+		return
+	case failed.Kind == plan.KindRename && errors.Is(failed.err, syscall.EXDEV):
+		node.UnreachableLocation = node.Remote.Location
+		r.revisitRemote(node.Remote.Location)
+		r.scheduler.notifyChange(node)
+		return
 	}
 	// The leaf of a job outlasts a failure, so that a large file is not written again while a program holds the old one open.
 	if failed.Kind == plan.KindInstall && r.scheduler.openWork(node).job == nil {

@@ -217,6 +217,7 @@ func (e *Engine) newPlanner() *plan.Planner {
 	return &plan.Planner{
 		Trees: e.trees, Store: e.store, Header: e.state.Header, Now: e.now, IsScanComplete: e.scanner.isComplete(), IsStarting: e.scanner.isStarting,
 		IsRollbackSuspected: e.rollback.isSuspected(), IsReconciled: e.isReconciled, ClaimTimeout: e.options.ClaimTimeout, OrphanDeadline: e.orphanDeadline,
+		HasUnreviewedDirectory: e.absences.hasNewDirectory && !e.absences.dueTime.IsZero(),
 	}
 }
 

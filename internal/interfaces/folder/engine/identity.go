@@ -6,15 +6,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 const (
 	// probeSize is the number of children by which a directory is recognized, and maxProbeDepth how far below it they may be.
 	probeSize     = 8
 	maxProbeDepth = 4
+	// maxProbedFileSize bounds the file that a step reads to tell two directories apart.
+	maxProbedFileSize = 256 << 20
+
+	missingMountReason = `the drive that was mounted here is missing; if that is intended, see "pmesh folder confirm"`
 )
 
 // identifyEntry decides which node a local entry is. occupant, which may be nil, had its name so far.
@@ -39,7 +45,7 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 	}
 	group := slices.DeleteFunc(o.trees.ListGroup(local.GetSlot()), func(node *plan.Node) bool { return !isCompatible(node) })
 	owner := plan.FindNode(group, func(node *plan.Node) bool {
-		isAvailable := node == occupant || !node.IsOnDisk() || (!node.IsDirectory && node.Synced != nil && node.Synced.Doubt == state.DoubtNone && node.Local.Location != local.Location)
+		isAvailable := node == occupant || !node.IsOnDisk() || (!node.IsDirectory && node.Synced != nil && node.Synced.Doubt == state.DoubtNone && node.Local.Location != local.Location && o.trees.MayBeBackup(node, node.Local))
 		return node.GetSyncedLocation() == local.Location && isAvailable && !node.IsDisowned
 	})
 	switch {
@@ -97,7 +103,7 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 	}
 	var found *plan.Node
 	o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
-		found = plan.FindNode(o.probeDirectory(opened, maxProbeDepth), func(node *plan.Node) bool {
+		isMatch := func(node *plan.Node) bool {
 			// Children that the folder may have moved one by one are no evidence. Nor are twins, against a directory that has the name already.
 			sample := o.state.ListChildren(node.ID, probeSize)
 			isAmbiguous := !slices.ContainsFunc(sample, func(child *state.Record) bool { return child.Doubt == state.DoubtNone }) ||
@@ -105,10 +111,58 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.mayBeUnmoved(node, opened) })
 			})
-		})
+		}
+		found = o.selectByBytes(slices.DeleteFunc(o.probeDirectory(opened, maxProbeDepth), func(node *plan.Node) bool { return !isMatch(node) }), opened, maxProbeDepth)
 		return true
 	})
 	return found
+}
+
+// selectByBytes returns the one of candidates that opened is, given that their files have equal names, sizes and
+// mtimes. It returns nil if no bytes tell them apart.
+func (e *Engine) selectByBytes(candidates []*plan.Node, opened localfs.Directory, depth int) (selected *plan.Node) {
+	if len(candidates) == 1 {
+		return candidates[0]
+	} else if len(candidates) == 0 || depth == 0 {
+		return nil
+	}
+	for _, sampled := range e.state.ListChildren(candidates[0].ID, probeSize) {
+		var children []*plan.Node
+		for _, candidate := range candidates {
+			location := plan.Location{Parent: candidate, Name: sampled.Name}
+			if child := e.trees.FindInGroup(location, func(node *plan.Node) bool { return node.GetSyncedLocation() == location }); child != nil {
+				children = append(children, child)
+			}
+		}
+		if sampled.StatSignature.IsDirectory() {
+			e.inspectDirectory(opened, sampled.LocalName, func(child localfs.Directory) bool {
+				selected = e.selectByBytes(children, child, depth-1)
+				return true
+			})
+		} else {
+			value := e.readProbedFile(opened, sampled.LocalName)
+			selected = e.selectByBytes(slices.DeleteFunc(children, func(child *plan.Node) bool { return child.IsDirectory || child.Synced.Content.Root != value.Root }), opened, 0)
+		}
+		if selected != nil {
+			return selected.SyncedParent
+		}
+	}
+	return nil
+}
+
+// readProbedFile returns the zero value if the file cannot be read now, or is too large.
+func (e *Engine) readProbedFile(parent localfs.Directory, name string) claim.Content {
+	info, err := parent.Stat(name)
+	if err != nil || info.Size > maxProbedFileSize {
+		return claim.Content{}
+	}
+	writer := e.options.Project.NewWriter()
+	defer writer.Close()
+	value, err := leaf.Files{}.Read(e.ctx, leaf.Location{Parent: parent, Name: name}, leaf.ReadOptions{Expected: info.StatSignature}, writer)
+	if err != nil {
+		return claim.Content{}
+	}
+	return value
 }
 
 func (o *localObserver) isMoveCandidate(node *plan.Node, local *plan.Local) bool {
@@ -135,7 +189,8 @@ func (o *localObserver) hasIdentity(node *plan.Node, local *plan.Local) bool {
 	case recorded.Inode != local.Inode:
 		return false
 	case !node.IsDirectory:
-		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone
+		isRebound := node.Local != nil && node.Local.Inode != local.Inode && node.Synced.Doubt == state.DoubtNone &&
+			(!plan.IsAtRecordedLocation(node) || node.IsOverwritten || o.trees.MayBeBackup(node, local))
 		isOlder := local.BirthTime != 0 && local.BirthTime <= recorded.ChangeTime && recorded.Kind == local.Kind && (local.Kind == localfs.KindFile || local.Kind == localfs.KindUnit)
 		return !isRebound && (isOlder || (recorded.EqualsAfterRename(local.StatSignature) && (recorded.ChangeTime == 0 || local.BirthTime <= recorded.ChangeTime)))
 	case local.BirthTime != 0:
@@ -256,7 +311,12 @@ func (o *localObserver) isRecordedVolume(node *plan.Node, local *plan.Local) boo
 	case record.Volume != "":
 		return record.Volume == local.Volume
 	}
-	return o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool { return o.hasRecordedFiles(node.ID, opened, true) })
+	return o.inspectDirectory(o.parent.Directory, local.LocalName, func(opened localfs.Directory) bool {
+		// Cameras reuse names and sizes.
+		return o.matchRecordedFiles(node.ID, opened, true, func(info localfs.Info, record *state.Record) bool {
+			return info.IsDirectory() || (info.Size == record.StatSignature.Size && plan.HasModTimeInAnyZone(info.StatSignature, record.StatSignature.ModTime))
+		})
+	})
 }
 
 // isMountMissing reports whether it has blocked node because the entry, which is nil if absent, is not its volume.
@@ -264,7 +324,7 @@ func (o *localObserver) isMountMissing(node *plan.Node, local *plan.Local) bool 
 	if !o.isRecordedVolume(node, local) {
 		o.setObstacle(node, &plan.Wait{
 			Cause: plan.CauseMissingMount, Deadline: o.now.Add(faultRetryDelay),
-			Reason: `the drive that was mounted here is missing; if that is intended, see "pmesh folder confirm"`,
+			Reason: missingMountReason,
 		})
 		return true
 	}

@@ -113,8 +113,15 @@ func (o *localObserver) findRealName(substitute string) string {
 // chooseLocalName returns the real name if the disk can hold it and no known entry has it, and else a substitute.
 func (r *round) chooseLocalName(planned *task) (string, error) {
 	node, parent, name := planned.Node, planned.destination, planned.getLocation().Name
+	if node.Local != nil && node.Local.IsMountPoint {
+		return node.Local.LocalName, nil
+	}
+	isValid, err := canHoldName(parent.Directory, name)
+	if err != nil {
+		return "", err
+	}
 	for depth := 0; depth <= localname.MaxSubstituteDepth; depth, name = depth+1, localname.FormatSubstitute(name) {
-		if depth == 0 && (planned.UsesSubstitute || !canHoldName(parent.Directory, name)) {
+		if depth == 0 && (planned.UsesSubstitute || !isValid) {
 			continue
 		}
 		if node.Local != nil && node.Local.Parent == parent.node && depth > 0 && isConfusable(node.Local.LocalName, name) {
@@ -146,11 +153,21 @@ func (e *Engine) isNameOfIgnoredEntry(parent *directory, name string) bool {
 }
 
 // canHoldName reports whether the disk's rules allow name, whatever else the directory contains.
-func canHoldName(parent localfs.Directory, name string) bool {
+func canHoldName(parent localfs.Directory, name string) (bool, error) {
 	if len(name) > localname.MaxSize || localname.IsValidOnWindows(name) {
-		return len(name) <= localname.MaxSize
+		return len(name) <= localname.MaxSize, nil
 	}
-	probeName := localfs.NewTemporaryName() + "?"
-	probe, err := parent.CreateFile(probeName, false)
-	return err == nil && errors.Join(probe.Close(), parent.Remove(probeName)) == nil
+	if probeName(parent, localfs.NewTemporaryName()+"?") == nil {
+		return true, nil
+	}
+	// A full or failing disk refuses a valid name too.
+	return false, probeName(parent, localfs.NewTemporaryName()+"_")
+}
+
+func probeName(parent localfs.Directory, name string) error {
+	probe, err := parent.CreateFile(name, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(probe.Close(), parent.Remove(name))
 }

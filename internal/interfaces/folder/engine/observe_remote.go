@@ -39,7 +39,8 @@ func newRemoteObserver(mirror *namespace.Mirror) *remoteObserver {
 	return &remoteObserver{mirror: mirror, isObserved: map[plan.Location]bool{}, isVerified: map[directoryPath]bool{}, lacksSidecars: map[string]bool{}, pendingMerges: map[blob.Ref]bool{}}
 }
 
-// resolveBinding finds the remote directory by its permanode. If that is not listed, the folder takes the directory at its last path.
+// resolveBinding finds the remote directory by its permanode. If that is not listed, the folder takes
+// the directory at its last path, unless that is unrelated.
 func (e *Engine) resolveBinding() error {
 	mirror, binding := e.remote.mirror, e.options.Binding
 	if binding.Permanode.IsZero() && binding.Path != "" {
@@ -55,7 +56,7 @@ func (e *Engine) resolveBinding() error {
 		return fmt.Errorf("the remote directory %.200q has become a bundle or a part of one, which syncs only as a whole; remove the folder and add a directory that contains the bundle", binding.Path)
 	} else if members == nil && e.isBindingUnknown(binding) {
 		return fmt.Errorf("%w %.200q; it is created again once a connected device confirms that", ErrUnknownBinding, binding.Path)
-	} else if members == nil {
+	} else if members == nil || e.isUnrelatedDirectory(binding, members) {
 		return fmt.Errorf("the remote directory %.200q was deleted; restore it or remove the folder", binding.Path)
 	}
 	if !slices.Contains(members, binding.Permanode) {
@@ -330,6 +331,10 @@ func (e *Engine) isMergePending(permanode blob.Ref) bool {
 // outranks the name. A conflict copy shares its permanode, so it is known only by its name.
 func (e *Engine) identifyRemote(remote *plan.Remote, entry *namespace.MirrorEntry, isMatched map[*plan.Node]bool) *plan.Node {
 	isAvailable := func(node *plan.Node) bool {
+		// A new node then writes the entry, after which this one is removed.
+		if node.UnreachableLocation == remote.Location && node.Synced != nil && !node.HasLocalChange() {
+			return false
+		}
 		return !isMatched[node] && !node.IsIgnored() && node.IsDirectory == (entry.Type == apitype.TypeDirectory) && !node.ContainsRemotely(remote.Parent)
 	}
 	hasPermanode := func(node *plan.Node) bool {
@@ -373,7 +378,7 @@ func (e *Engine) placeRemote(node *plan.Node, remote *plan.Remote) {
 	}
 	e.trees.SetRemote(node, remote)
 	if node.Absence, node.Failure = plan.AbsenceRemoved, nil; isMoved {
-		node.ChangeTime = e.now
+		node.ChangeTime, node.UnreachableLocation = e.now, plan.Location{}
 		if previous != nil {
 			e.revisitRemote(previous.Location)
 		}

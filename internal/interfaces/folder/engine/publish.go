@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -36,9 +38,11 @@ func (r *round) publishChanges() error {
 		}
 		deletion := r.buildPublication(next, isPublished)
 		if next.Node.IsDirectory {
-			// A directory stays if the project has entries in it that this folder ignores.
-			if r.forgetIgnoredChildren(next.Node); len(r.remote.mirror.ListChildren(deletion.change.Path, nil)) > 0 {
-				r.forgetNode(next.Node)
+			r.forgetIgnoredChildren(next.Node)
+			if name := r.findRetainedChild(deletion); name != "" {
+				if r.forgetNode(next.Node); r.isIgnored(next.Node.GetPath(), name, true) {
+					next.Node.HiddenName = name
+				}
 				continue
 			}
 		}
@@ -61,6 +65,26 @@ func (r *round) publishChanges() error {
 		return err
 	}
 	return r.deleteStoredSidecars(append(changes, deletes...))
+}
+
+// findRetainedChild returns the name of an entry that keeps a deleted directory in the project, or "". System files go with it.
+func (r *round) findRetainedChild(deletion *publication) string {
+	for _, entry := range r.remote.mirror.ListChildren(deletion.change.Path, nil) {
+		if bundleview.IsDirectory(entry.Entry) || !r.GetRules().IsSystemFile(entry.RealName) || !r.isIgnored(deletion.Node.GetPath(), entry.Name, false) {
+			return entry.RealName
+		}
+		deletion.change.DeletedChildren = append(deletion.change.DeletedChildren, entry.RealName)
+	}
+	return ""
+}
+
+// findHiddenChildWait returns the notice of a directory that the project still keeps for its plan.Facts.HiddenName, or nil.
+func (r *round) findHiddenChildWait(directory *plan.Node) *plan.Wait {
+	if _, isListed := directory.GetRemotePath(); !isListed || len(r.listRemoteChildren(directory, []string{directory.HiddenName})) == 0 {
+		return nil
+	}
+	reason := fmt.Sprintf(`deleted here, but kept because the project has the ignored entry %q in it; "pmesh rm -r" deletes both`, directory.HiddenName)
+	return &plan.Wait{Cause: plan.CauseNotice, Reason: reason, Deadline: r.now.Add(scanInterval)}
 }
 
 func (r *round) getRemotePath(location plan.Location) string {
@@ -228,7 +252,7 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 		return
 	}
 	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
-		r.absences.burstCount = max(r.absences.burstCount-r.countFiles(entry.Content), 0)
+		r.absences.noteAddition(node, r.countFiles(entry.Content), r.now)
 	}
 	remote := &plan.Remote{Location: p.location, Version: r.convertVersion(entry)}
 	if previous != nil {
@@ -246,6 +270,6 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 		local.Name = p.location.Name
 		r.trees.SetLocal(node, &local)
 	}
-	node.Absence, node.IsOverwritten = plan.AbsenceRemoved, false
+	node.Absence, node.IsOverwritten, node.UnreachableLocation = plan.AbsenceRemoved, false, plan.Location{}
 	r.setSynced(node, r.buildPublishedRecord(p, entry))
 }

@@ -217,6 +217,8 @@ func (r *round) findRulesWait(operation plan.Operation) *plan.Wait {
 	switch startupDeadline := f.startTime.Add(startupRulesTimeout); {
 	case (isReceived || kind == plan.KindRename) && node.Remote.Location == plan.Location{Parent: r.trees.Root, Name: ignore.FileName}:
 		return newRulesWait("not written", f.remote[node.Remote.Content].err)
+	case kind == plan.KindNone && node.HiddenName != "":
+		return r.findHiddenChildWait(node)
 	case isSent && isRuleFile(node.Local.Location):
 		return newRulesWait("not sent", f.local.err)
 	case isSent && f.err != nil:

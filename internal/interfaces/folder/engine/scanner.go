@@ -59,6 +59,8 @@ type scanner struct {
 	// lastSessionTime is that of the last commit before the first scan, or zero.
 	isStarting      bool
 	lastSessionTime int64
+	// scanCount is the number of full scans that have been requested.
+	scanCount int
 	// startTime is zero unless a full scan is running.
 	startTime, endTime time.Time
 	duration           time.Duration
@@ -132,6 +134,7 @@ func (e *Engine) RequestScan() {
 		clear(e.scanner.listingDigests)
 	}
 	e.scanner.markDirectory(e.trees.Root, true)
+	e.scanner.scanCount++
 	e.scanner.startTime, e.scanner.nextRootCheckTime = e.options.Now(), e.options.Now().Add(rootCheckInterval)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -105,6 +106,10 @@ func (d *directory) CreateDirectory(name string) error {
 
 func (d *directory) CreateSymlink(name, target string) error {
 	return d.runUnlessWindows("CreateSymlink", name, func(realName string) error { return d.Directory.CreateSymlink(realName, target) })
+}
+
+func (d *directory) SetModTime(name string, modTime time.Time) error {
+	return d.runOperation("SetModTime", name, func(realName string) error { return d.Directory.SetModTime(realName, modTime) })
 }
 
 func (d *directory) Rename(name string, destination localfs.Directory, newName string) error {

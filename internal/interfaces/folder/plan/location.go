@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -149,6 +150,13 @@ func (p *Planner) planRevival(directory *Node) Operation {
 // planRemoteMove handles a recorded entry that is elsewhere in the project.
 func (p *Planner) planRemoteMove(node *Node) Operation {
 	parent := node.Remote.Parent
+	if node.UnreachableLocation == node.Remote.Location {
+		return newWait(Wait{Cause: CauseBusy, Reason: "being moved to another drive", Deadline: p.Now.Add(AbsenceDelay)})
+	}
+	if node.Local.IsMountPoint && parent != node.Local.Parent {
+		remotePath, _ := node.GetRemotePath()
+		return newWait(Wait{Cause: CauseFault, Reason: fmt.Sprintf("not moved to %q: a drive is mounted here; move it back in the project", remotePath)})
+	}
 	if parent.Local == nil && parent.Synced == nil && parent.Remote != nil && parent.Remote.IsProvisional {
 		return newWait(Wait{Cause: CauseIncomplete, Reason: orphanReason, Blocker: parent})
 	}
@@ -217,7 +225,7 @@ func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
 	case node.IsDirectory && occupant.GetSyncedLocation() == location && occupant.IsDirectory && p.isRetained(occupant):
 		// The occupant becomes the project's directory, so the children of node move into it.
 		return Operation{Kind: KindRecord, Node: occupant, Record: occupant.BuildRecord(node.Remote.Version)}
-	case occupant.KeptName != "":
+	case occupant.KeptName != "", occupant.Synced == nil && p.selectOperation(occupant).Wait.Cause >= CauseFault:
 	case occupant.GetSyncedLocation() != location || occupant.Synced.Doubt != state.DoubtNone || kind == KindInstall:
 		// An entry that a user has put there is published first, and the fold decides which one has the name.
 		return waitForNode(occupant)

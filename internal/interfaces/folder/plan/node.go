@@ -122,6 +122,12 @@ type Facts struct {
 	IsConfirmed bool
 	// IsOverwritten reports that another recorded file was renamed over this one, which is a save even if their bytes are equal.
 	IsOverwritten bool
+	// NeedsInstall reports that the mtime and the mode of the local file cannot be set, or are shared with a hard link.
+	NeedsInstall bool
+	// UnreachableLocation is a remote location to which the disk cannot rename the entry, because it is on another volume.
+	UnreachableLocation Location
+	// HiddenName is an ignored entry of the project that has prevented the delete of a directory.
+	HiddenName string
 	// KeptName is an ignored entry that prevents the removal of a directory.
 	KeptName string
 }

@@ -76,7 +76,9 @@ const (
 	CauseNotice Cause = iota
 	// CauseIncomplete waits for other peers or for another node.
 	CauseIncomplete
-	// CauseBusy waits for the local disk or for another program.
+	// CauseProgram waits for another program.
+	CauseProgram
+	// CauseBusy waits for the folder's own work.
 	CauseBusy
 	// CauseFault blocks the folder.
 	CauseFault

@@ -52,6 +52,8 @@ type Planner struct {
 	Now    time.Time
 	// IsScanComplete reports that every known change has been observed. IsStarting holds until it first does.
 	IsScanComplete, IsStarting bool
+	// HasUnreviewedDirectory reports a missing directory whose files do not count as missing yet.
+	HasUnreviewedDirectory bool
 	// IsRollbackSuspected holds while it is undecided whether the offline changes come from a restored backup.
 	IsRollbackSuspected bool
 	// IsReconciled reports that this peer has compared claims with one that has caught up, or that there is no other.
@@ -214,6 +216,9 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 		if source := p.findRenameSource(node); source != nil {
 			return Operation{Kind: KindRebind, Other: source}
 		}
+		if p.HasUnreviewedDirectory {
+			return newWait(Wait{Cause: CauseBusy, Deadline: p.Now.Add(AbsenceDelay)})
+		}
 	}
 	recovery := node.GetRecovery(p.Header)
 	if recovery == state.RecoveryRestored && !p.IsReconciled {
@@ -340,6 +345,8 @@ func (p *Planner) planLocalName(node *Node) Operation {
 		return p.planRemoteMove(node)
 	case hasPlainName(local):
 		return Operation{}
+	case local.IsMountPoint:
+		return newNotice(fmt.Sprintf("is called %q here, because a mount point cannot be renamed", local.LocalName))
 	case !local.HasSubstitute():
 		return newNotice(fmt.Sprintf("stands for the local name %+q, which is not UTF-8 or clashes with another spelling", local.LocalName))
 	case node.IsNameTaken || node.Remote == nil:

@@ -39,6 +39,9 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planReplacement(node)
 	case (remote.Claim != synced.Claim || remote.Content.IsExecutable != synced.Content.IsExecutable) && remote.Content != synced.Content &&
 		local.Kind == localfs.KindFile && local.Signature == 0:
+		if node.NeedsInstall {
+			return p.planReplacement(node)
+		}
 		return Operation{Kind: KindSetMetadata}
 	case remote.Version != synced.Version:
 		return newRecord(node.BuildRecord(remote.Version))
@@ -106,7 +109,7 @@ func (p *Planner) planRead(node *Node) Operation {
 }
 
 func (p *Planner) waitForProgram(delay time.Duration) Operation {
-	return newWait(Wait{Cause: CauseBusy, Reason: localfs.ErrChanged.Error(), Deadline: p.Now.Add(delay)})
+	return newWait(Wait{Cause: CauseProgram, Reason: localfs.ErrChanged.Error(), Deadline: p.Now.Add(delay)})
 }
 
 // requireStableContent returns KindNone once the local content may be published.
@@ -148,7 +151,8 @@ func (p *Planner) planEdit(node *Node) Operation {
 // yields to a remote edit of the bytes, and a new executable bit merges with it.
 func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	synced, value := node.Synced, getLocalContent(node)
-	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict && isModTimeChange(p.Now, synced.StatSignature, node.Local.StatSignature)
+	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict &&
+		isModTimeChange(p.Now, synced.StatSignature, node.Local.StatSignature) && !isModTimeClamped(p.Now, synced.StatSignature, node.Local.StatSignature)
 	hasNewMode := value.IsExecutable != synced.Content.IsExecutable
 	_, isListed := node.GetRemotePath()
 	if isListed && !isRemoteEqual && hasNewMode && !p.isRemoteReplaced(node) {
@@ -170,6 +174,13 @@ func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 		return waitForReconciliation("its new mtime waits for a connection, so that it cannot conflict with an edit")
 	}
 	return p.CheckPublishable(node, Operation{Kind: KindPublishContent, Content: value})
+}
+
+// isModTimeClamped reports whether a FAT disk has replaced a recorded mtime that only its cache could hold.
+func isModTimeClamped(now time.Time, recorded, actual localfs.StatSignature) bool {
+	const firstYear, lastYear = 1980, 2107
+	recordedYear, actualTime := time.Unix(0, recorded.ModTime).Year(), time.Unix(0, actual.ModTime)
+	return actual.Inode == 0 && (recordedYear > lastYear || recordedYear < firstYear) && (actualTime.Year() <= firstYear || actualTime.After(now))
 }
 
 // planReplacement removes or overwrites an unchanged local leaf, once that loses nothing.

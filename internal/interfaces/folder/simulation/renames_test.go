@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestRenamesWhileStoppedKeepIdentities(t *testing.T) {
+	for _, test := range []struct {
+		rules           fileSystem
+		setup, commands string
+		// sources maps each resulting path to the earlier path of its permanode.
+		sources map[string]string
+	}{
+		{fileSystems[0], "save s1, save s2", "mv s2 s3, mv s1 s2, save s1", map[string]string{"s2": "s1", "s3": "s2"}},
+		{fileSystems[0], "save s2, save s3", "mv s2 s1, mv s3 s2, save s3", map[string]string{"s1": "s2", "s2": "s3"}},
+		{fileSystems[0], "mkdir done, save clip", "mv clip done/clip, save clip", map[string]string{"done/clip": "clip"}},
+		{fileSystems[0], "save cut, save cut.bak", "rm cut.bak, mv cut cut.bak, save cut", map[string]string{"cut": "cut", "cut.bak": "cut.bak"}},
+		{exFAT, "mkdir inbox, save inbox/clip", "mv inbox/clip clip, rm inbox", map[string]string{"clip": "inbox/clip"}},
+		{exFAT, "mkdir l, mkdir r, save l/1, save r/1", "mv l b, mv r a", map[string]string{"b": "l", "a": "r"}},
+	} {
+		t.Run(fmt.Sprint(test.rules.name, ":", test.commands), func(t *testing.T) {
+			runScriptOn(t, test.rules, nil, func(first, _ *device) {
+				first.runCommands(test.setup)
+				first.converge()
+				before := first.replica.listEntries()
+				first.stopEngine()
+				first.runCommands(test.commands)
+				first.converge()
+				for path, source := range test.sources {
+					testutil.RequireIdentical(t, path, before[source].Permanode, first.replica.listEntries()[path].Permanode)
+				}
+			})
+		})
+	}
+}
+
+func TestMovedSubstituteKeepsItsRealNameWithoutInodeNumbers(t *testing.T) {
+	runScriptOn(t, exFAT, []string{"done"}, func(first, second *device) {
+		second.savePath("notes")
+		second.runFor(convergenceDuration)
+		first.savePath("NOTES")
+		first.converge()
+		substitute := localname.FormatSubstitute("notes")
+		first.movePath(substitute, "done/"+substitute)
+		first.converge()
+		testutil.RequireEqual(t, "notes", first.replica.listEntries()["done/notes"].Name)
+	})
+}
+
+func TestAdditionsDoNotHideAMassDelete(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		runScript(t, []string{"old1", "old2", "new1", "new2"}, func(first, _ *device) {
+			saveFiles := func(path string) {
+				for index := range 60 {
+					first.savePath(fmt.Sprint(path, "/", index))
+				}
+			}
+			saveFiles("old1")
+			saveFiles("old2")
+			first.converge()
+			if first.runFor(time.Minute); isStopped {
+				first.stopEngine()
+			}
+			for _, suffix := range []string{"1", "2"} {
+				saveFiles("new" + suffix)
+				if first.runCommands("rm old" + suffix); !isStopped {
+					first.runFor(time.Second)
+				}
+			}
+			first.runFor(time.Second)
+			testutil.RequireEqual(t, true, first.engine.GetProgress().HeldDeleteCount >= 60)
+		})
+	}
+}
