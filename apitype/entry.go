@@ -43,6 +43,8 @@ type Entry struct {
 	Claim      string    `json:"claim,omitempty"`
 	Author     string    `json:"author,omitempty"`
 	Executable bool      `json:"executable,omitempty"`
+	// Version identifies this version of this file, as a base and in reads. Other files may share Claim.
+	Version string `json:"version,omitempty"`
 	// Depth is the number of node levels in the tree Ref.
 	Depth uint8 `json:"depth,omitempty"`
 	// Conflict marks a conflict copy, whose name is derived.
@@ -122,8 +124,8 @@ type MoveRequest struct {
 
 // Version is one saved state of a file.
 type Version struct {
-	// Claim selects the version in a read or a restore. If one claim wrote several files that have since had
-	// this path, all but one of those versions have a value that is derived from the claim.
+	// Claim selects the version in a read or a restore. If one claim wrote several files that have had
+	// this path, it is the Entry.Version instead.
 	Claim string `json:"claim"`
 	// Ref is empty if Deleted is set.
 	Ref        string    `json:"ref"`

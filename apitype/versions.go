@@ -28,6 +28,8 @@ type ChangeSummary struct {
 	Entry *Entry `json:"entry,omitempty"`
 	// PurgedCount counts the files that a restore or revert left unchanged, because their version of that time is purged or pruned.
 	PurgedCount int `json:"purged_count,omitempty"`
+	// OmittedCount counts the entries of an undeleted directory that stay deleted, because other commands deleted them.
+	OmittedCount int `json:"omitted_count,omitempty"`
 	// CanceledPurgeCount counts the purges and prunes that a revert canceled.
 	CanceledPurgeCount int `json:"canceled_purge_count,omitempty"`
 }

@@ -53,7 +53,7 @@ func describeEntry(entry namespace.Entry) apitype.Entry {
 	if entry.Type != apitype.TypeDirectory {
 		described.Ref, described.Size, described.Depth = entry.Content.Root.Ref.String(), entry.Content.Root.Size, entry.Content.Root.Depth
 		described.ModTime, described.Executable = convertTime(entry.Content.ModTime), entry.Content.IsExecutable
-		described.Claim, described.Author = entry.Claim.String(), entry.Author.String()
+		described.Claim, described.Version, described.Author = entry.Claim.String(), entry.GetVersionID().String(), entry.Author.String()
 	}
 	if described.Bundle, described.BundlePath = entry.Content.IsBundle(), entry.BundlePath; described.Bundle {
 		described.Type, described.Size = apitype.TypeDirectory, entry.Content.Bundle.Size

@@ -33,7 +33,7 @@ func (s *Server) restoreEntry(call *call, request apitype.RestoreRequest) (apity
 		Version: version, At: at, DeleteNewer: request.DeleteNewer, IsDeleted: request.Deleted, Expected: expected, Wait: wait,
 	})
 	outcome, err := s.describeOutcome(call.ctx, realTarget, summary.Claim, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
-	return apitype.ChangeSummary{Claim: outcome.Claim, ChangedCount: summary.ChangedCount, PurgedCount: summary.PurgedCount, Entry: outcome.Entry}, err
+	return apitype.ChangeSummary{Claim: outcome.Claim, ChangedCount: summary.ChangedCount, PurgedCount: summary.PurgedCount, OmittedCount: summary.OmittedCount, Entry: outcome.Entry}, err
 }
 
 // parseWait never returns zero, which would select the default.

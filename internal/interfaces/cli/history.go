@@ -146,6 +146,9 @@ func (a *application) printChangeSummary(summary apitype.ChangeSummary, err erro
 		if summary.PurgedCount > 0 {
 			rows.addRow("Skipped " + english.Plural(summary.PurgedCount, "file", "") + " whose version of that time was purged or pruned")
 		}
+		if summary.OmittedCount > 0 {
+			rows.addRow("Skipped " + english.Plural(summary.OmittedCount, "entry", "") + ` that other commands deleted; see "pmesh ls --deleted", or restore with --at`)
+		}
 		if summary.CanceledPurgeCount > 0 {
 			rows.addRow("Canceled " + english.Plural(summary.CanceledPurgeCount, "purge", ""))
 		}

@@ -109,6 +109,7 @@ func addEntryRows(rows table, entry apitype.Entry) {
 		rows.addRow("executable", strconv.FormatBool(entry.Executable))
 		rows.addRow("ref", entry.Ref)
 		rows.addRow("claim", entry.Claim)
+		rows.addRow("version", entry.Version)
 		rows.addRow("author", entry.Author)
 		rows.addRow("conflict", strconv.FormatBool(entry.Conflict))
 		if entry.Merged {

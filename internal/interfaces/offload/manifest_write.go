@@ -104,9 +104,9 @@ func (j *job) writeGeneration(ctx context.Context, current *scope) error {
 	case err != nil:
 		return err
 	case current.isExtended:
-		return j.replaceFile(ctx, chainName, data, current.chainEntry.Claim)
+		return j.replaceFile(ctx, chainName, data, current.chainEntry.Version)
 	case j.card.filesByName[chainName] != nil:
-		return j.replaceFile(ctx, chainName, data, j.card.filesByName[chainName].storedEntry.Claim)
+		return j.replaceFile(ctx, chainName, data, j.card.filesByName[chainName].storedEntry.Version)
 	}
 	return j.addFile(ctx, chainName, data)
 }
@@ -145,9 +145,9 @@ func (j *job) addFile(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-// replaceFile supersedes only the version baseClaim, which stays in the file's history.
-func (j *job) replaceFile(ctx context.Context, name string, data []byte, baseClaim string) error {
-	entry, err := j.api.PutFile(ctx, j.getRemotePath(name), bytes.NewReader(data), client.PutOptions{Base: baseClaim})
+// replaceFile supersedes only the version baseVersion, which stays in the file's history.
+func (j *job) replaceFile(ctx context.Context, name string, data []byte, baseVersion string) error {
+	entry, err := j.api.PutFile(ctx, j.getRemotePath(name), bytes.NewReader(data), client.PutOptions{Base: baseVersion})
 	j.requireFile(name, entry, true)
 	return err
 }

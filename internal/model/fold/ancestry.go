@@ -48,6 +48,17 @@ func (s ClaimSet) Contains(claimRef blob.Ref) bool {
 	return isMember
 }
 
+// CollectSuperseded returns the claims that one of operations supersedes.
+func CollectSuperseded(operations []Operation) ClaimSet {
+	superseded := ClaimSet{}
+	for index := range operations {
+		for _, claimRef := range operations[index].Supersedes {
+			superseded[claimRef] = struct{}{}
+		}
+	}
+	return superseded
+}
+
 // ComputeClosure returns starts and all claims that listNext leads to from them.
 func ComputeClosure(starts []blob.Ref, listNext func(blob.Ref) []blob.Ref) ClaimSet {
 	closure := ClaimSet{}

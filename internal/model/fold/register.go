@@ -42,12 +42,15 @@ type register struct {
 	lacksRecords bool
 	// hasRemovals is set once isRemoval has held for an operation.
 	hasRemovals bool
+	// hasSeveralRemovals is set once it has held for two.
+	hasSeveralRemovals bool
 }
 
 const (
 	registerHasRecords = 1 << iota
 	registerLacksRecords
 	registerHasRemovals
+	registerHasSeveralRemovals
 )
 
 func (r *register) hasHeads() bool { return len(r.inline) > 0 }
@@ -72,7 +75,8 @@ func (r *register) findInline(claimRef blob.Ref) int {
 }
 
 func appendRegister(buffer []byte, r *register) []byte {
-	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords)|selectFlag(registerHasRemovals, r.hasRemovals))
+	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords)|selectFlag(registerHasRemovals, r.hasRemovals)|
+		selectFlag(registerHasSeveralRemovals, r.hasSeveralRemovals))
 	buffer = binary.AppendUvarint(buffer, uint64(r.overflowCount))
 	buffer = append(buffer, byte(len(r.inline)))
 	for index := range r.inline {
@@ -85,6 +89,7 @@ func appendRegister(buffer []byte, r *register) []byte {
 func readRegisterHeader(decoder *codec.Decoder) (register, int) {
 	flags := decoder.ReadUint8()
 	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, hasRemovals: flags&registerHasRemovals != 0}
+	r.hasSeveralRemovals = flags&registerHasSeveralRemovals != 0
 	r.overflowCount = int(decoder.ReadBounded(math.MaxInt32))
 	return r, decoder.ReadCount(minHeadSize)
 }
@@ -138,13 +143,15 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 		head.Inputs = operation.Repeats
 	}
 	head.IsRepeat = !head.IsMerge() && (operation.Rank != nil || len(operation.Repeats) > 0)
-	r.hasRemovals = r.hasRemovals || isRemoval(c, operation)
 	if r.overflowCount > 0 {
 		t.modifyOverflow(id, r)
 	}
 	record := t.readRecord(id, r, head.Claim)
 	if len(record) > 0 {
 		return
+	}
+	if isRemoval(c, operation) {
+		r.hasRemovals, r.hasSeveralRemovals = true, r.hasRemovals
 	}
 	isCurrent := record == nil && head.Value != nil && !t.isSupersededWithoutRecord(id, r, head.Claim)
 	if t.writeAncestry(id, r, head, operation); !isCurrent {

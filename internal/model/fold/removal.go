@@ -2,13 +2,15 @@ package fold
 
 import (
 	"encoding/binary"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// KeyDeletedWith is the register in which the delete of a file records the tags and attributes that it saw,
+// KeyDeletedWith is the register in which a delete records the tags and attributes that it saw,
 // as 8 bytes of HashMetadata each. It affects no listing.
 const KeyDeletedWith claim.Key = "deleted_with"
 
@@ -20,7 +22,7 @@ func isRemoval(c *claim.Claim, operation *claim.Operation) bool {
 	return operation.Value == nil && len(operation.Repeats) == 0 && !c.IsVersion1
 }
 
-// mayHaveLostRemoval is false if the only head names no claim, as after the restore of a deleted file.
+// mayHaveLostRemoval is false if the only head names no claim.
 func (r *register) mayHaveLostRemoval() bool {
 	return r.hasRemovals && (r.countHeads() > 1 || (r.hasHeads() && r.inline[0].ancestry != nil))
 }
@@ -30,7 +32,9 @@ func (n *node) mayHaveLostDelete() bool {
 }
 
 func (n *node) mayHaveUnseenMetadata() bool {
-	if !n.content.hasRemovals || n.metadataCount == 0 || n.isListed() || n.movedTo.hasHeads() {
+	// The delete of a directory records what it saw only since directory format 3.
+	isRecorded := n.content.hasRemovals || (n.directory.hasRemovals && n.deletedWith.hasHeads())
+	if !isRecorded || n.metadataCount == 0 || n.isListed() || n.movedTo.hasHeads() {
 		return false
 	}
 	difference := n.metadataDigest
@@ -49,41 +53,54 @@ func (v *View) EncodeMetadataHashes(permanode blob.Ref) []byte {
 	return value
 }
 
-// FindUnseenMetadata returns a tag or attribute of a deleted file that none of its deletes saw.
+// FindUnseenMetadata returns a tag or attribute of a deleted entry that none of its deletes saw.
 func (v *View) FindUnseenMetadata(permanode blob.Ref) (key claim.Key, head Head, isFound bool) {
-	if !v.loadNode(permanode).mayHaveUnseenMetadata() {
-		return key, head, false
-	}
-	isSeen := map[uint64]bool{}
-	for _, record := range v.ListHeads(permanode, KeyDeletedWith) {
-		for hash := range slices.Chunk(record.Value, metadataHashSize) {
-			isSeen[binary.BigEndian.Uint64(hash)] = true
-		}
-	}
-	for key, primary := range v.ScanMetadata(permanode) {
-		// A revert repeats a value that the file had before its delete.
-		if !isSeen[HashMetadata(key, primary.Value)] && !primary.IsRepeat {
-			return key, primary.Head, true
-		}
+	for key, head := range v.ScanUnseenMetadata(permanode) {
+		return key, head, true
 	}
 	return key, head, false
 }
 
+// ScanUnseenMetadata yields each tag and attribute that FindUnseenMetadata can return.
+func (v *View) ScanUnseenMetadata(permanode blob.Ref) iter.Seq2[claim.Key, Head] {
+	return func(yield func(claim.Key, Head) bool) {
+		if !v.loadNode(permanode).mayHaveUnseenMetadata() {
+			return
+		}
+		isSeen := map[uint64]bool{}
+		for _, record := range v.ListHeads(permanode, KeyDeletedWith) {
+			for hash := range slices.Chunk(record.Value, metadataHashSize) {
+				isSeen[binary.BigEndian.Uint64(hash)] = true
+			}
+		}
+		for key, primary := range v.ScanMetadata(permanode) {
+			// A revert repeats a value that the entry had before its delete.
+			if !isSeen[HashMetadata(key, primary.Value)] && !primary.IsRepeat && !yield(key, primary.Head) {
+				return
+			}
+		}
+	}
+}
+
+// LostRemoval is a tombstone that a concurrent change has overridden.
+type LostRemoval struct {
+	Head
+	// OverridingRepeats is empty if an edit or a move has overridden it.
+	OverridingRepeats []Head
+}
+
 // ListLostRemovals returns the tombstones on a content or tag register that a concurrent change has overridden,
 // and that no resolution has superseded. A listed value descends from such a change, which the tombstone's author
-// had not seen, and which replaced or moved a value that the author had seen.
-func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones []Head) {
+// had not seen, and which replaced, moved or, for a content, repeated a value that the author had seen.
+func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones []LostRemoval) {
 	r, isContent := v.loadRegister(registerID{permanode: permanode, key: key}), key == claim.KeyContent
 	if !r.mayHaveLostRemoval() && (!isContent || !v.loadNode(permanode).mayHaveLostDelete()) {
 		return nil
 	}
-	history, isSuperseded := v.ListOperations(permanode, key), map[blob.Ref]bool{}
-	operations := make(map[blob.Ref]Operation, len(history))
+	history := v.ListOperations(permanode, key)
+	superseded, operations := CollectSuperseded(history), make(map[blob.Ref]Operation, len(history))
 	for _, operation := range history {
 		operations[operation.Claim] = operation
-		for _, claimRef := range operation.Supersedes {
-			isSuperseded[claimRef] = true
-		}
 	}
 	listed := v.ListHeads(permanode, key)
 	if len(listed) == 0 {
@@ -94,24 +111,31 @@ func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones [
 	}
 	successors := map[blob.Ref][]blob.Ref{}
 	for ancestor := range ComputeClosure(ListClaims(listed...), func(ref blob.Ref) []blob.Ref { return new(operations[ref]).ListParents() }) {
-		for _, replaced := range operations[ancestor].Supersedes {
-			if len(operations[ancestor].Repeats) == 0 {
+		for _, replaced := range new(operations[ancestor]).ListParents() {
+			if len(operations[ancestor].Repeats) == 0 || isContent {
 				successors[replaced] = append(successors[replaced], ancestor)
 			}
 		}
 	}
 	for _, operation := range history {
-		if operation.Value != nil || len(operation.Repeats) > 0 || isSuperseded[operation.Claim] {
+		if operation.Value != nil || len(operation.Repeats) > 0 || superseded.Contains(operation.Claim) {
 			continue
 		}
 		seen := ComputeClosure(operation.Supersedes, func(ref blob.Ref) []blob.Ref { return operations[ref].Supersedes })
+		overriding := map[blob.Ref]Head{}
 		for claimRef := range seen {
-			if slices.ContainsFunc(successors[claimRef], func(successor blob.Ref) bool { return !seen.Contains(successor) }) {
-				tombstones = append(tombstones, operation.Head)
-				break
+			for _, successor := range successors[claimRef] {
+				if !seen.Contains(successor) {
+					overriding[successor] = operations[successor].Head
+				}
 			}
 		}
+		if changes := slices.Collect(maps.Values(overriding)); slices.ContainsFunc(changes, func(change Head) bool { return !change.IsRepeat }) {
+			tombstones = append(tombstones, LostRemoval{Head: operation.Head})
+		} else if len(changes) > 0 {
+			tombstones = append(tombstones, LostRemoval{Head: operation.Head, OverridingRepeats: changes})
+		}
 	}
-	slices.SortFunc(tombstones, func(a, b Head) int { return b.Compare(&a) })
+	slices.SortFunc(tombstones, func(a, b LostRemoval) int { return b.Compare(&a.Head) })
 	return tombstones
 }

@@ -59,14 +59,14 @@ func (n *node) getTransfer() (transfer Transfer, isTransferred bool) {
 }
 
 // isChangedDuringTransfer reports whether the node was moved to another project, and is still listed,
-// has other tags or attributes than were copied, or has an attribute with several heads.
+// has other tags or attributes than were copied, has an attribute with several heads, or was deleted more than once.
 func (n *node) isChangedDuringTransfer() bool {
 	transfer, isTransferred := n.getTransfer()
 	difference := n.metadataDigest
 	for _, hash := range transfer.MetadataHashes {
 		difference ^= hash
 	}
-	return isTransferred && (n.isListed() || difference != 0 || n.contestedMetadataCount > 0)
+	return isTransferred && (n.isListed() || difference != 0 || n.contestedMetadataCount > 0 || n.content.hasSeveralRemovals)
 }
 
 // GetTransfer returns the record of the move of permanode to another project, if there is one.
@@ -75,7 +75,8 @@ func (v *View) GetTransfer(permanode blob.Ref) (transfer Transfer, isTransferred
 }
 
 // IsChangedDuringTransfer reports whether permanode may have a change that its move to another project did not see.
-// The false positives are an attribute whose heads all have the copied value, and a tag that was removed and set again.
+// The false positives are an attribute whose heads all have the copied value, a tag that was removed and set again,
+// and a file whose other deletes were undone or resolved.
 func (v *View) IsChangedDuringTransfer(permanode blob.Ref) bool {
 	return v.loadNode(permanode).isChangedDuringTransfer()
 }

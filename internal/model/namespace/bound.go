@@ -128,6 +128,7 @@ func (b *BoundBatch) tryCommit(ctx context.Context, files []BoundFile) (results 
 // locateBoundFile returns the path of file, which is its last path if the error is set.
 func (r *resolver) locateBoundFile(file BoundFile) (string, error) {
 	directory, isListed := r.view.GetPath(file.Directory)
+	directory = r.findDirectoryPath(directory)
 	switch path := slashpath.Join(directory, file.Name); {
 	case !isListed:
 		return path, errcode.NotFound.Errorf("directory %.200q was deleted or moved to another project", directory)
@@ -174,7 +175,10 @@ func (n *Namespace) ReadLocator(project claim.ProjectID, read func(Locator)) err
 // GetPath returns the path of permanode under its real name, or its last path if it is deleted.
 // isKnown is false if no claim gives it a location, or if it is too deep for a path.
 func (l Locator) GetPath(permanode blob.Ref) (path string, isKnown bool) {
-	path, _ = l.resolver.view.GetPath(permanode)
+	path, isListed := l.resolver.findListedPath(permanode)
+	if child := l.resolver.view.GetChild(permanode); isListed && !child.IsFile() {
+		path = l.resolver.findDirectoryPath(path)
+	}
 	return path, path != "" || permanode.IsZero()
 }
 

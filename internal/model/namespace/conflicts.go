@@ -213,7 +213,7 @@ func (s *conflictScan) reportStrandedChange(change strandedChange) error {
 	if err != nil {
 		return err
 	}
-	return s.reportItem(change.item, Conflict{Kind: apitype.ConflictMoved, Resolutions: listBothResolutions(), OtherProject: change.transfer.Project, OtherPath: destination})
+	return s.reportItem(change.item, Conflict{Kind: apitype.ConflictMoved, Resolutions: listBothResolutions(), Author: change.author, OtherProject: change.transfer.Project, OtherPath: destination})
 }
 
 func (s *conflictScan) reportLateChange(device claim.DeviceID, change registerChange) error {
@@ -248,11 +248,15 @@ func (s *conflictScan) visitDeletedDirectory(path string) error {
 	if err := s.reportItem(deleted, Conflict{Kind: apitype.ConflictDeleted, Resolutions: listBothResolutions()}); err != nil {
 		return err
 	}
-	return s.visitDeletedFiles(path, directories, deletions[0])
+	command, err := s.findDeleteCommand(deletions[0], directories)
+	if err != nil {
+		return err
+	}
+	return s.visitDeletedFiles(path, directories, command)
 }
 
 // visitDeletedFiles reports the files that Restore brings back.
-func (s *conflictScan) visitDeletedFiles(path string, directories []fold.Child, top *deletion) (err error) {
+func (s *conflictScan) visitDeletedFiles(path string, directories []fold.Child, top *deleteCommand) (err error) {
 	if countComponents(path) >= MaxPathComponents {
 		return nil
 	}
@@ -260,7 +264,7 @@ func (s *conflictScan) visitDeletedFiles(path string, directories []fold.Child, 
 	for group := range s.view.ScanChildren(listPermanodes(directories), fold.Listed|fold.Deleted, "") {
 		subdirectories, files := partitionChildren(group)
 		isListed := slices.ContainsFunc(files, func(file fold.Child) bool { return !file.IsDeleted() })
-		if revisions := listDeletedVersions(s.listDeletions(files, top.includesTombstone)); len(revisions) > 0 && !isListed {
+		if revisions := s.listDeletedVersions(top, files, top.includesTombstone); len(revisions) > 0 && !isListed {
 			conflict := Conflict{Kind: apitype.ConflictDeleted, Resolutions: []apitype.Resolution{apitype.ResolutionKeep}}
 			err = s.reportItem(parent.newChild(group[0].Name, revisions[0].toVersion()), conflict)
 		}

@@ -98,9 +98,10 @@ func (p *plan) removeSubtrees(children []fold.Child) {
 	}
 }
 
-// removeDirectory also records the location that it sees, by which a concurrent move is detected.
+// removeDirectory also records the location, tags and attributes that it sees, by which a concurrent change is detected.
 func (p *plan) removeDirectory(permanode blob.Ref) {
-	p.addOperations(p.replaceHeads(permanode, claim.KeyDirectory, nil), p.recordDeletedLocation(permanode))
+	p.addOperations(p.replaceHeads(permanode, claim.KeyDirectory, nil), p.recordDeletedLocation(permanode),
+		p.replaceHeads(permanode, fold.KeyDeletedWith, p.view.EncodeMetadataHashes(permanode)))
 }
 
 func (r *resolver) recordDeletedLocation(permanode blob.Ref) claim.Operation {

@@ -211,7 +211,7 @@ func (r *resolver) visitPermanodes(ctx context.Context, permanodes iter.Seq[blob
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		realPath, isListed := r.view.GetPath(permanode)
+		realPath, isListed := r.findListedPath(permanode)
 		if !isListed || permanode.IsZero() || isVisited[permanode] {
 			continue
 		}

@@ -24,6 +24,8 @@ type version struct {
 	siblings []fold.Child
 	// deleter is set for the stale base of a delete, which has not seen the later repeats of other devices.
 	deleter *claim.DeviceID
+	// sharedInputs has the inputs of a merge that are also heads of other members, which an edit of one entry wrote.
+	sharedInputs []blob.Ref
 }
 
 // item is one listed name: every directory, or every file with one content, at a path.
@@ -117,6 +119,7 @@ func (r *resolver) mergeVersions(files []fold.Child, headLimit int) (_ []version
 		}
 	}
 	if len(files) > 1 {
+		r.applySiblingMerges(versions)
 		// One claim can give equal heads to several permanodes. The greatest of those stays first.
 		slices.SortStableFunc(versions, func(a, b version) int { return b.head.Compare(&a.head) })
 	}
@@ -125,6 +128,7 @@ func (r *resolver) mergeVersions(files []fold.Child, headLimit int) (_ []version
 		id := getContentID(&next.head)
 		if index, ok := indexes[id]; ok {
 			merged[index].addMember(next.members[0])
+			merged[index].sharedInputs = append(merged[index].sharedInputs, next.sharedInputs...)
 		} else {
 			if len(files) > 1 {
 				next.siblings = files
@@ -133,6 +137,25 @@ func (r *resolver) mergeVersions(files []fold.Child, headLimit int) (_ []version
 		}
 	}
 	return merged, isTruncated
+}
+
+// applySiblingMerges replaces each of the versions of one name that is an input of another file's listed merge by that merge.
+func (r *resolver) applySiblingMerges(versions []version) {
+	for _, merge := range slices.DeleteFunc(slices.Clone(versions), func(next version) bool { return !next.head.IsMerge() }) {
+		for index := range versions {
+			next := &versions[index]
+			if _, isInput := slices.BinarySearchFunc(merge.head.Inputs, next.head.Claim, blob.Ref.Compare); !isInput {
+				continue
+			}
+			if input, _ := r.view.GetVersion(merge.members[0].Permanode, next.head.Claim); getContentID(&input) == getContentID(&next.head) {
+				next.sharedInputs, next.head = []blob.Ref{input.Claim}, merge.head
+			}
+		}
+	}
+}
+
+func (r *resolver) hasListedMerge(file fold.Child) bool {
+	return file.Primary.IsMerge() || (file.HasOtherVersions() && slices.ContainsFunc(r.view.ListVersions(file.Permanode), func(head fold.Head) bool { return head.IsMerge() }))
 }
 
 func (v *version) findMember(permanode blob.Ref) (index int, isMember bool) {
@@ -159,6 +182,10 @@ func (r *resolver) getRealItem(parent *item, group []fold.Child) *item {
 
 // findPrimaryVersion returns the first result of mergeVersions without sorting or grouping the others.
 func (r *resolver) findPrimaryVersion(files []fold.Child) version {
+	if slices.ContainsFunc(files, r.hasListedMerge) {
+		versions, _ := r.mergeVersions(files, math.MaxInt)
+		return versions[0]
+	}
 	primary := version{head: files[0].Primary, siblings: files}
 	for index := range files {
 		if files[index].Primary.Compare(&primary.head) >= 0 {

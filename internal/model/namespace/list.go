@@ -17,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -33,14 +34,42 @@ const (
 type position struct {
 	realName string
 	index    int
+	// order locates a conflict copy, whose index changes when an earlier one is resolved.
+	order copyOrder
 	// prefix ends the listing at the first real name without it. It is not part of a cursor.
 	prefix string
 	// pageSize, if set, is the number of items after which a scan yields only the real name of the next one.
 	pageSize int
 }
 
+// copyOrder descends along the conflict copies of a name. Equal ranks are those of one claim in several files.
+type copyOrder struct {
+	rank      claim.Rank
+	permanode blob.Ref
+}
+
+func (i *item) getCopyOrder() copyOrder {
+	if i.isDirectory() {
+		return copyOrder{rank: claim.Rank{Timestamp: math.MinInt64}}
+	}
+	return copyOrder{rank: i.head.Rank, permanode: i.members[0].Permanode}
+}
+
+// followsItem reports whether conflictCopy is before p in a listing.
+func (p position) followsItem(conflictCopy *item) bool {
+	if p.index == 0 || conflictCopy.realName != p.realName {
+		return false
+	}
+	other := conflictCopy.getCopyOrder()
+	return cmp.Or(other.rank.Compare(p.order.rank), other.permanode.Compare(p.order.permanode)) > 0
+}
+
 func (p position) encodeCursor() string {
-	return base64.RawURLEncoding.EncodeToString(codec.AppendBytes(binary.AppendUvarint(nil, uint64(p.index)), p.realName))
+	encoded := codec.AppendBytes(binary.AppendUvarint(nil, uint64(p.index)), p.realName)
+	if p.index > 0 {
+		encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(p.order.rank.Timestamp)), p.order.rank.Ref[:]...), p.order.permanode[:]...)
+	}
+	return base64.RawURLEncoding.EncodeToString(encoded)
 }
 
 func decodeCursor(cursor string) (position, error) {
@@ -50,6 +79,9 @@ func decodeCursor(cursor string) (position, error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
 	decoder := codec.NewDecoder(encoded)
 	start := position{index: int(decoder.ReadBounded(math.MaxInt32)), realName: string(decoder.ReadBytes())}
+	if start.index > 0 {
+		start.order = copyOrder{rank: claim.Rank{Timestamp: int64(decoder.ReadUint64()), Ref: decoder.ReadRef()}, permanode: decoder.ReadRef()}
+	}
 	if err != nil || decoder.Finish() != nil {
 		return position{}, errcode.Invalid.Errorf("cursor %.80q is not the next_cursor of a listing", cursor)
 	}
@@ -105,7 +137,7 @@ func (r *resolver) buildPage(directory *item, children iter.Seq2[int, *item], li
 	emptyRoot := tree.GetEmptyRoot()
 	for index, child := range children {
 		if len(page.Entries) == limit {
-			page.NextCursor = position{realName: child.realName, index: index}.encodeCursor()
+			page.NextCursor = position{realName: child.realName, index: index, order: child.getCopyOrder()}.encodeCursor()
 			break
 		}
 		entry, root := r.describeItem(child), emptyRoot
@@ -144,7 +176,10 @@ func (r *resolver) scanDirectory(directory *item, start position) iter.Seq2[int,
 				yield(0, &item{realName: group[0].Name})
 				return
 			}
-			for index, child := range r.scanGroup(directory, group, start.getFirstIndex(group[0].Name)) {
+			for index, child := range r.scanGroup(directory, group, min(start.getFirstIndex(group[0].Name), 1)) {
+				if start.followsItem(child) {
+					continue
+				}
 				if itemCount++; !yield(index, child) {
 					return
 				}

@@ -160,6 +160,7 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 	if head, isApplied := s.view.GetOperation(operation.Permanode, operation.Key, source.Ref); !isApplied || s.isDuplicateMerge(operation.Permanode, head) {
 		return false
 	}
+	record.Path, _ = s.findListedPath(operation.Permanode)
 	switch record.Kind {
 	case apitype.ChangeEdit:
 		if save, isStale := source.FindStaleSave(operation.Permanode); isStale {
@@ -167,8 +168,12 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 		}
 	case apitype.ChangeKeep:
 		if index := slices.IndexFunc(operation.Supersedes, func(ref blob.Ref) bool { return !slices.Contains(operation.ListRepeated(), ref) }); index >= 0 {
-			discarded, _ := s.view.GetOperation(operation.Permanode, operation.Key, operation.Supersedes[index])
-			record.OtherDevice = discarded.Author
+			discarded, isFound := s.view.GetOperation(operation.Permanode, operation.Key, operation.Supersedes[index])
+			if isFound && discarded.Value == nil && operation.Rank == nil {
+				record.Kind = apitype.ChangeRestore
+			} else {
+				record.OtherDevice = discarded.Author
+			}
 		}
 	}
 	if operation.Key == claim.KeyLocation {

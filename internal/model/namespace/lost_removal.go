@@ -14,24 +14,46 @@ import (
 // This file reports and resolves a delete or an untag that lost to a concurrent change, and a tag or an
 // attribute that lost to a concurrent delete.
 
-// listLostRemovals omits those of revoked devices, and the delete of a transfer, which is an apitype.ConflictMoved.
-func (n *Namespace) listLostRemovals(r *resolver, key claim.Key, members ...fold.Child) (tombstones []fold.Head) {
+// listLostRemovals omits void removals, and the delete of a transfer, which is an apitype.ConflictMoved.
+func (r *resolver) listLostRemovals(key claim.Key, members ...fold.Child) (tombstones []fold.Head) {
 	for _, member := range members {
-		if _, isTransferred := r.view.GetTransfer(member.Permanode); !isTransferred {
-			tombstones = append(tombstones, r.view.ListLostRemovals(member.Permanode, key)...)
+		if _, isTransferred := r.view.GetTransfer(member.Permanode); isTransferred {
+			continue
+		}
+		for _, lost := range r.view.ListLostRemovals(member.Permanode, key) {
+			if !r.isVoidRemoval(&lost.Head) && (len(lost.OverridingRepeats) == 0 || r.isLostToResolution(member, lost)) {
+				tombstones = append(tombstones, lost.Head)
+			}
 		}
 	}
-	return slices.DeleteFunc(tombstones, func(tombstone fold.Head) bool { return n.isRevoked(tombstone.Author) })
+	return tombstones
+}
+
+// isVoidRemoval reports whether the author of tombstone is revoked, or a revert covers it.
+func (r *resolver) isVoidRemoval(tombstone *fold.Head) bool {
+	return r.namespace.isRevoked(tombstone.Author) || slices.ContainsFunc(r.listRevertRecords(), func(record revertRecord) bool { return record.coversHead(tombstone) })
+}
+
+// isLostToResolution is false if only reverts have overridden lost. It is also false if lost removed one side of
+// a conflict, because opposite resolutions leave that conflict.
+func (r *resolver) isLostToResolution(member fold.Child, lost fold.LostRemoval) bool {
+	path, _ := r.view.GetPath(member.Permanode)
+	if survivor := r.findRevision(r.findAllChildren(path), lost.Claim); survivor != nil && isDiscard(&survivor.Head) {
+		return false
+	}
+	return slices.ContainsFunc(lost.OverridingRepeats, func(repeat fold.Head) bool {
+		return !slices.ContainsFunc(r.listRevertRecords(), func(record revertRecord) bool { return isSameCommand(&record.head, &repeat) })
+	})
 }
 
 func (s *conflictScan) reportLostRemovals(listed *item) error {
-	if lost := s.namespace.listLostRemovals(s.resolver, claim.KeyContent, listed.members...); len(lost) > 0 {
+	if lost := s.listLostRemovals(claim.KeyContent, listed.members...); len(lost) > 0 {
 		if err := s.reportItem(listed, Conflict{Kind: apitype.ConflictLostDelete, Resolutions: listBothResolutions(), Author: lost[0].Author}); err != nil {
 			return err
 		}
 	}
 	for _, tag := range s.describeItem(listed).Tags {
-		if lost := s.namespace.listLostRemovals(s.resolver, claim.KeyPrefixTag+claim.Key(tag), listed.members...); len(lost) > 0 {
+		if lost := s.listLostRemovals(claim.KeyPrefixTag+claim.Key(tag), listed.members...); len(lost) > 0 {
 			if err := s.reportItem(listed, Conflict{Kind: apitype.ConflictLostUntag, Resolutions: listBothResolutions(), Author: lost[0].Author, Tag: tag}); err != nil {
 				return err
 			}
@@ -68,13 +90,13 @@ func (p *plan) recordDeletedMetadata(child fold.Child) {
 
 // resolveLostDelete discards a delete like any other side of a conflict: by a repeat of the kept side that supersedes both.
 func (n *Namespace) resolveLostDelete(p *plan, current *item, isKept bool) error {
-	if len(n.listLostRemovals(p.resolver, claim.KeyContent, current.members...)) == 0 {
+	if len(p.listLostRemovals(claim.KeyContent, current.members...)) == 0 {
 		return newNoConflictError(current.path)
 	}
 	for _, member := range current.members {
 		if isKept {
 			p.removeFile(member.Permanode)
-		} else if lost := n.listLostRemovals(p.resolver, claim.KeyContent, member); len(lost) > 0 {
+		} else if lost := p.listLostRemovals(claim.KeyContent, member); len(lost) > 0 {
 			p.repeatSurvivor(&revision{Head: member.Primary, owner: member}, lost...)
 		}
 	}
@@ -86,7 +108,7 @@ func (n *Namespace) resolveLostUntags(p *plan, current *item, selectedTag string
 	err := newNoConflictError(current.path)
 	for _, tag := range p.describeItem(current).Tags {
 		key := claim.KeyPrefixTag + claim.Key(tag)
-		if (selectedTag != "" && tag != selectedTag) || len(n.listLostRemovals(p.resolver, key, current.members...)) == 0 {
+		if (selectedTag != "" && tag != selectedTag) || len(p.listLostRemovals(key, current.members...)) == 0 {
 			continue
 		}
 		if err = nil; isKept {
@@ -94,7 +116,7 @@ func (n *Namespace) resolveLostUntags(p *plan, current *item, selectedTag string
 			continue
 		}
 		for _, member := range current.members {
-			if lost, heads := n.listLostRemovals(p.resolver, key, member), p.view.ListHeads(member.Permanode, key); len(lost) > 0 {
+			if lost, heads := p.listLostRemovals(key, member), p.view.ListHeads(member.Permanode, key); len(lost) > 0 {
 				p.addOperations(repeatHeads(member.Permanode, key, heads[:1], slices.Concat(heads, lost)))
 			}
 		}
@@ -107,13 +129,21 @@ func (n *Namespace) resolveLostMetadata(p *plan, path string, isKept bool) error
 		_, _, isFound := p.view.FindUnseenMetadata(child.Permanode)
 		return !isFound
 	})
+	// A bundle that was converted from the deleted directory takes its place.
+	current := p.findItem(path)
+	isConverted := current != nil && current.head.Content().IsBundle() && !slices.ContainsFunc(files, func(file fold.Child) bool { return file.IsFile() })
 	switch {
 	case len(files) == 0:
 		return newNoConflictError(path)
-	case isKept:
+	case isKept && !isConverted:
 		return n.planRestore(p, path, RestoreOptions{Expected: Precondition{Permanode: files[0].Permanode}})
 	}
 	for _, file := range files {
+		if isKept {
+			for key, head := range p.view.ScanUnseenMetadata(file.Permanode) {
+				p.assignMetadata(current, key, head.Value)
+			}
+		}
 		p.recordDeletedMetadata(file)
 	}
 	return nil

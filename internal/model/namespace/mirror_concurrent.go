@@ -16,6 +16,22 @@ func (p *plan) deleteOrigin(origin *Origin) {
 	members := p.listSeenMembers(origin, origin.MirroredVersion)
 	if !origin.HasMoved || slices.ContainsFunc(members, p.hasUnseenMove) {
 		p.removeSeenMembers(members, origin)
+		p.removeSharedInputs(members, origin)
+	}
+}
+
+// removeSharedInputs removes the members of the merge of origin that have only its inputs, and so are not among removed.
+func (p *plan) removeSharedInputs(removed []seenMember, origin *Origin) {
+	current := p.findItem(origin.Path)
+	if current == nil || current.head.Claim != origin.Claim || len(current.sharedInputs) == 0 {
+		return
+	}
+	for _, member := range current.members {
+		inputs := &version{sharedInputs: current.sharedInputs}
+		included, _ := partitionHeads(p.view.ListVersions(member.Permanode), inputs)
+		if len(included) > 0 && !slices.ContainsFunc(removed, func(seen seenMember) bool { return seen.permanode == member.Permanode }) {
+			p.removeFromPermanode(member.Permanode, inputs)
+		}
 	}
 }
 

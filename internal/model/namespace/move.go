@@ -103,7 +103,7 @@ func (p *plan) movePath(sourcePath, destination string, options MoveOptions) (*E
 
 // moveFile moves source to the absent path of moved, and returns the resulting entry.
 func (p *plan) moveFile(source *item, moved Entry) *Entry {
-	result, splitOff := &moved, version{head: source.head, siblings: source.siblings}
+	result, splitOff := &moved, version{head: source.head, siblings: source.siblings, sharedInputs: source.sharedInputs}
 	for _, member := range source.members {
 		included, others := partitionHeads(p.view.ListVersions(member.Permanode), &source.version)
 		if len(others) > 0 || len(included) == 0 {

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // OnDemandTimeout is how long a read without OpenOptions.Wait waits for content that nothing but
@@ -96,18 +99,15 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 	return cmp.Or(ctx.Err(), n.options.Retention.NewIncompleteError(project, entry.Claim, entry.Content.Root, fmt.Sprintf("the content of %.200q", entry.Path)))
 }
 
-// openPrevious opens the newest complete version of the listed files that share the real name of entry.
-// It never returns a deleted file.
+// openPrevious opens the newest complete version that entry has replaced, directly or not. It never returns a deleted file.
 func (n *Namespace) openPrevious(project claim.ProjectID, entry Entry) (file *File, err error) {
 	err = n.readSnapshot(project, func(r *resolver) error {
 		_, group := r.findGroup(slashpath.Join(slashpath.GetParent(entry.Path), entry.RealName))
 		_, files := partitionChildren(group)
 		currentClaim := entry.Claim
-		for _, candidate := range r.listRevisions(files) {
-			if candidate.Value == nil {
-				continue
-			}
+		for _, candidate := range r.listReplacedRevisions(files, entry) {
 			entry.setVersion(&candidate.Head)
+			entry.VersionOwner = candidate.owner.Permanode
 			if file, err = n.openTree(project, entry); err == nil {
 				file.IsPrevious = candidate.Claim != currentClaim
 			}
@@ -118,4 +118,25 @@ func (n *Namespace) openPrevious(project claim.ProjectID, entry Entry) (file *Fi
 		return errcode.Incomplete.Errorf("the content of %.200q is incomplete on this peer, and so is every previous version", entry.Path)
 	})
 	return file, err
+}
+
+// listReplacedRevisions returns the version of entry in files, those that it has replaced and their merges, newest first.
+func (r *resolver) listReplacedRevisions(files []fold.Child, entry Entry) (revisions []revision) {
+	for index, file := range files {
+		head, _ := r.view.GetVersion(file.Permanode, entry.Claim)
+		if head.Value == nil || head.Content().Root != entry.Content.Root {
+			continue
+		}
+		operations := r.indexOperations(file.Permanode, claim.KeyMovedContent, claim.KeyContent)
+		replaced := fold.ComputeClosure(fold.ListClaims(head), func(claimRef blob.Ref) []blob.Ref {
+			return slices.Concat(operations[claimRef].Supersedes, operations[claimRef].Repeats)
+		})
+		for _, next := range r.listRevisions(files[index : index+1]) {
+			if next.Value != nil && !slices.ContainsFunc(fold.ListClaims(next.Head), func(claimRef blob.Ref) bool { return !replaced.Contains(claimRef) }) {
+				revisions = append(revisions, next)
+			}
+		}
+	}
+	slices.SortStableFunc(revisions, func(a, b revision) int { return compareRevisions(&b, &a) })
+	return revisions
 }

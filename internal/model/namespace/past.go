@@ -54,10 +54,6 @@ func listExistenceKeys(child *fold.Child) []claim.Key {
 // listRevisionsAt returns the versions that the children had at a write time, primary first.
 func (r *resolver) listRevisionsAt(children []fold.Child, writeTime int64) (revisions []revision) {
 	for _, child := range children {
-		if child.HasOneHead() && child.Primary.WriteTime <= writeTime {
-			revisions = append(revisions, revision{Head: child.Primary, owner: child})
-			continue
-		}
 		for _, key := range listExistenceKeys(&child) {
 			heads := listSurvivors(r.view.ListOperations(child.Permanode, key), func(operation *fold.Operation) bool { return operation.WriteTime <= writeTime })
 			if revisions = r.appendRevisions(revisions, child, key, heads, writeTime); len(heads) > 0 {
@@ -145,19 +141,6 @@ func (r *resolver) listDeletions(children []fold.Child, accept func(tombstone *f
 // isPresent reports whether child is a listed file or has a directory head.
 func (r *resolver) isPresent(child fold.Child) bool {
 	return child.Primary.Value != nil || child.Permanode.IsZero() || (!child.IsFile() && len(r.view.ListHeads(child.Permanode, claim.KeyDirectory)) > 0)
-}
-
-// includesTombstone reports whether the delete of a descendant belongs to the delete of a directory. The
-// claims of one command have one write time, but format version 1 recorded only a timestamp at or above it.
-func (d *deletion) includesTombstone(tombstone *fold.Head) bool {
-	return tombstone.Author == d.tombstone.Author && tombstone.WriteTime >= d.tombstone.WriteTime
-}
-
-func listDeletedVersions(deletions []*deletion) (revisions []revision) {
-	for _, deleted := range deletions {
-		revisions = append(revisions, deleted.versions...)
-	}
-	return sortRevisions(revisions)
 }
 
 func listDeletedDirectories(deletions []*deletion) (directories []fold.Child) {

@@ -106,7 +106,7 @@ func (v *version) includesHead(head fold.Head) bool {
 	if v.deleter != nil && head.Author != *v.deleter && head.IsRepeat && head.Timestamp > v.head.Timestamp {
 		return false
 	}
-	return head.Rank.Compare(v.head.Rank) <= 0 && getContentID(&head) == getContentID(&v.head)
+	return slices.Contains(v.sharedInputs, head.Claim) || (head.Rank.Compare(v.head.Rank) <= 0 && getContentID(&head) == getContentID(&v.head))
 }
 
 // putFile plans a put on the result of findPutTarget. A new file gets the metadata of template.

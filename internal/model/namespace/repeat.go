@@ -72,13 +72,31 @@ func (p *plan) removeFromPermanode(permanode blob.Ref, versions ...*version) {
 	switch included, others := partitionHeads(p.view.ListVersions(permanode), versions...); {
 	case len(included) == 0:
 		// A stale base. This is the claim that the author would have written before it was superseded.
-		p.addOperations(newOperation(permanode, claim.KeyContent, nil, []fold.Head{versions[0].head}))
+		tombstones := []claim.Operation{newOperation(permanode, claim.KeyContent, nil, []fold.Head{versions[0].head})}
+		if moves := p.listOutdatedMoves(permanode, versions[0].head); len(moves) > 0 {
+			tombstones = append(tombstones, newOperation(permanode, claim.KeyMovedContent, nil, moves))
+		}
+		p.addOperations(tombstones...)
 		p.exceedHeads(versions[0].head)
 	case len(others) == 0:
 		p.removeFile(permanode)
 	default:
 		p.repeatSurvivor(&revision{Head: others[0], owner: fold.Child{Permanode: permanode}}, included...)
 	}
+}
+
+// listOutdatedMoves returns the heads of moved_content that repeat only versions which base has replaced.
+func (r *resolver) listOutdatedMoves(permanode blob.Ref, base fold.Head) []fold.Head {
+	operations := r.indexOperations(permanode, claim.KeyContent)
+	var parents []blob.Ref
+	for _, claimRef := range fold.ListClaims(base) {
+		parents = append(parents, operations[claimRef].Supersedes...)
+	}
+	replaced := fold.ComputeClosure(parents, func(claimRef blob.Ref) []blob.Ref { return operations[claimRef].Supersedes })
+	moves := r.indexOperations(permanode, claim.KeyMovedContent)
+	return slices.DeleteFunc(slices.Clone(r.view.ListHeads(permanode, claim.KeyMovedContent)), func(move fold.Head) bool {
+		return slices.ContainsFunc(moves[move.Claim].Repeats, func(claimRef blob.Ref) bool { return !replaced.Contains(claimRef) })
+	})
 }
 
 // keepCopy gives a conflict copy its real name in place of primary. The permanodes of both get the

@@ -26,6 +26,8 @@ type resolver struct {
 	root      *item
 	// ancestors caches the lookups of parent paths. A nil value is an absent path.
 	ancestors map[string]*item
+	// revertRecords caches listRevertRecords.
+	revertRecords *[]revertRecord
 }
 
 func (n *Namespace) newResolver(project claim.ProjectID, view *fold.View) *resolver {

@@ -24,6 +24,14 @@ type restoration struct {
 	// passes[k] has the steps that write the conflict copy number k of each name, and passes[0] all others.
 	// Each pass has its own claims, so a claim names one content of a path.
 	passes [][]func()
+	// contested has the overwritten files that have other versions.
+	contested []replacedVersion
+}
+
+// replacedVersion is a version that a restore overwrites with the content restored.
+type replacedVersion struct {
+	version
+	restored contentID
 }
 
 // Restore writes new versions with a past state of the file or directory at path, which may be deleted.
@@ -61,7 +69,25 @@ func (n *Namespace) planRestore(p *plan, path string, options RestoreOptions) er
 			p.commitClaim()
 		}
 	}
+	for _, replaced := range r.contested {
+		p.preventMerge(replaced)
+	}
 	return nil
+}
+
+// preventMerge keeps the conflict copies of a restored file from merging with it, which would undo the restore. Each
+// is repeated, and discards replaced, from which the restored version descends.
+func (p *plan) preventMerge(replaced replacedVersion) {
+	for _, member := range replaced.members {
+		discarded, others := partitionHeads(p.view.ListContentVersions(member.Permanode), &replaced.version)
+		for index := range others {
+			if id := getContentID(&others[index]); id != replaced.restored && !id.isBundle && !id.isSymlink {
+				superseded := append(slices.Clip(discarded), others[index])
+				p.addOperations(repeatHeads(member.Permanode, claim.KeyContent, others[index:index+1], superseded))
+				p.exceedHeads(superseded...)
+			}
+		}
+	}
 }
 
 func (r *restoration) addStep(pass int, step func()) {
@@ -86,6 +112,12 @@ func (r *restoration) collectSteps(n *Namespace, path string) error {
 		deletions, r.options.IsDeleted = deletions[index:], true
 	} else if err := r.checkExpected(path, current, expected); err != nil {
 		return err
+	}
+	if isBundle := current != nil && current.head.Content().IsBundle(); isBundle && !r.options.IsDeleted {
+		deletions = r.omitConversions(deletions, current)
+		if !r.options.At.IsZero() && r.wasPlainDirectory(directories, files, convertTime(r.options.At)) {
+			return r.restorePlainDirectory(path, directories, files, convertTime(r.options.At))
+		}
 	}
 	switch {
 	case r.options.IsDeleted && len(deletions) == 0:
@@ -167,6 +199,9 @@ func (r *restoration) overwriteFile(current *item, selected *revision) {
 		return
 	}
 	r.check.addVersion(current.path, &selected.Head)
+	if slices.ContainsFunc(current.members, func(member fold.Child) bool { return member.HasOtherVersions() }) {
+		r.contested = append(r.contested, replacedVersion{version: current.version, restored: getContentID(&selected.Head)})
+	}
 	target := *current
 	target.path, target.isConflict = current.getRealPath(), false
 	r.addStep(0, func() {
@@ -193,11 +228,32 @@ func (r *restoration) undeleteVersions(revisions []revision) {
 			isRestored[id] = true
 			r.addStep(pass, func() {
 				r.detachTransfer(id.permanode)
-				r.addOperations(newOperation(id.permanode, claim.KeyContent, selected.Value, nil))
+				r.addOperations(r.newUndelete(&selected))
 				r.exceedHeads(slices.AppendSeq([]fold.Head{selected.Head}, r.view.ScanHistory(id.permanode, claim.KeyContent))...)
 			})
 		}
 	}
+}
+
+// newUndelete returns a repeat of selected with a new rank, which supersedes the deletes of its file. A reverted
+// version becomes a new one instead, because its repeat would be reverted too.
+func (r *resolver) newUndelete(selected *revision) claim.Operation {
+	permanode := selected.owner.Permanode
+	operations, repeated := r.view.ListOperations(permanode, claim.KeyContent), fold.ListClaims(selected.Head)
+	reverts := reversion{resolver: r, windows: listWindows(r.listRevertRecords())}
+	isReverted := reverts.findRevertedClaims(slices.Concat(operations, r.view.ListOperations(permanode, claim.KeyMovedContent)))
+	undelete := newOperation(permanode, claim.KeyContent, selected.Value, nil)
+	if slices.ContainsFunc(repeated, func(claimRef blob.Ref) bool { return isReverted[claimRef] }) {
+		return undelete
+	}
+	undelete.Repeats, undelete.Supersedes = repeated, slices.Clone(repeated)
+	superseded := fold.CollectSuperseded(operations)
+	for _, operation := range operations {
+		if operation.Value == nil && !superseded.Contains(operation.Claim) {
+			undelete.Supersedes = append(undelete.Supersedes, operation.Claim)
+		}
+	}
+	return undelete
 }
 
 // undeleteDescendant is undeleteVersions for a name in the restored directory at parentPath.
@@ -220,26 +276,34 @@ func (r *restoration) undeleteDirectory(permanode blob.Ref) {
 // undeleteEntry undoes the first of the deletions at path, with the others of the same command.
 func (r *restoration) undeleteEntry(path string, current *item, deletions []*deletion) error {
 	chosen := deletions[0]
+	directories, files := partitionChildren(r.findAllChildren(path))
+	owners := directories
+	if chosen.owner.IsFile() {
+		owners = files
+	}
+	command, err := r.findDeleteCommand(chosen, owners)
+	if err != nil {
+		return err
+	}
 	deletions = slices.DeleteFunc(deletions, func(other *deletion) bool {
-		if chosen.owner.IsFile() || other.owner.IsFile() {
-			return other.owner.IsFile() != chosen.owner.IsFile() || other.tombstone.Claim != chosen.tombstone.Claim
-		}
-		return other.tombstone.Author != chosen.tombstone.Author || other.tombstone.WriteTime != chosen.tombstone.WriteTime
+		return other.owner.IsFile() != chosen.owner.IsFile() || !isSameCommand(&other.tombstone, &chosen.tombstone)
 	})
 	if current != nil && !slices.ContainsFunc(deletions, func(next *deletion) bool { return !next.owner.IsDeleted() }) {
 		return newClashError(path)
 	}
 	if !chosen.owner.IsFile() {
-		return r.undeleteDirectories(path, listDeletedDirectories(deletions), chosen)
+		return r.undeleteDirectories(path, listDeletedDirectories(deletions), command)
 	}
-	revisions := listDeletedVersions(deletions)
+	revisions := r.listDeletedVersions(command, files, func(tombstone *fold.Head) bool {
+		return tombstone.Claim == chosen.tombstone.Claim || command.folderClaims.Contains(tombstone.Claim)
+	})
 	r.check.addVersion(path, &revisions[0].Head)
 	r.undeleteVersions(revisions)
 	return nil
 }
 
 // undeleteDirectories restores the directories at path, and the descendants that top deleted.
-func (r *restoration) undeleteDirectories(path string, directories []fold.Child, top *deletion) error {
+func (r *restoration) undeleteDirectories(path string, directories []fold.Child, top *deleteCommand) error {
 	for _, directory := range directories {
 		if !r.isPresent(directory) {
 			r.undeleteDirectory(directory.Permanode)
@@ -249,8 +313,11 @@ func (r *restoration) undeleteDirectories(path string, directories []fold.Child,
 		childPath := slashpath.Join(path, group[0].Name)
 		subdirectories, files := partitionChildren(group)
 		subdirectories = slices.DeleteFunc(slices.Clone(subdirectories), func(child fold.Child) bool { return r.findDeletion(child, top.includesTombstone) == nil })
-		revisions := listDeletedVersions(r.listDeletions(files, top.includesTombstone))
+		revisions := r.listDeletedVersions(top, files, top.includesTombstone)
 		if len(revisions)+len(subdirectories) == 0 {
+			if !slices.ContainsFunc(group, isListedChild) {
+				r.summary.OmittedCount++
+			}
 			continue
 		}
 		if err := cmp.Or(checkDepth(childPath), r.checkUndelete(childPath, subdirectories, revisions, top)); err != nil {
@@ -266,9 +333,9 @@ func (r *restoration) undeleteDirectories(path string, directories []fold.Child,
 
 // checkUndelete refuses to restore directories and revisions at a path that has an unrelated entry. An
 // entry with equal content is related, and so is one that top deleted and a concurrent change kept.
-func (r *restoration) checkUndelete(path string, directories []fold.Child, revisions []revision, top *deletion) error {
+func (r *restoration) checkUndelete(path string, directories []fold.Child, revisions []revision, top *deleteCommand) error {
 	current := r.findItem(path)
-	if current == nil || (len(revisions) == 0 && slices.ContainsFunc(directories, func(directory fold.Child) bool { return !directory.IsDeleted() })) {
+	if current == nil || (len(revisions) == 0 && slices.ContainsFunc(directories, isListedChild)) {
 		return nil
 	}
 	isEqual := !current.isDirectory() && slices.ContainsFunc(revisions, func(next revision) bool { return getContentID(&next.Head) == getContentID(&current.head) })
@@ -278,7 +345,9 @@ func (r *restoration) checkUndelete(path string, directories []fold.Child, revis
 	return newClashError(path)
 }
 
-func (r *resolver) wasDeletedBy(child fold.Child, top *deletion) bool {
+func isListedChild(child fold.Child) bool { return !child.IsDeleted() }
+
+func (r *resolver) wasDeletedBy(child fold.Child, top *deleteCommand) bool {
 	return r.findNewest([]fold.Child{child}, func(head *fold.Head) bool { return isTombstone(head) && top.includesTombstone(head) }) != nil
 }
 
@@ -299,6 +368,12 @@ func (r *restoration) restoreDirectories(path string, directories []fold.Child, 
 		childPath := slashpath.Join(path, group[0].Name)
 		if err := checkDepth(childPath); err != nil {
 			return err
+		}
+		if r.wasPlainDirectory(subdirectories, files, writeTime) {
+			if err := r.restorePlainDirectory(childPath, subdirectories, files, writeTime); err != nil {
+				return err
+			}
+			continue
 		}
 		r.restoreFiles(path, files, writeTime)
 		if err := r.restoreDirectories(childPath, subdirectories, writeTime); err != nil {

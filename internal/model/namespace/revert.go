@@ -21,6 +21,8 @@ type reversion struct {
 	windows []revertWindow
 	// prunedCount counts the files that stay as they are, because the version to bring back is pruned.
 	prunedCount int
+	// hasHiddenVersions is set once a register had a version that a purge hides.
+	hasHiddenVersions bool
 }
 
 // RevertDevice writes claims that undo the edits, adds, deletes, moves and metadata changes whose
@@ -36,7 +38,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 		requested.since = math.MinInt64
 	}
 	return n.runCommand(ctx, project, []string{""}, func(p *plan) error {
-		records := slices.DeleteFunc(n.listRevertRecords(p.resolver), func(record revertRecord) bool { return requested.coversHead(&record.head) })
+		records := p.selectRevertRecords(requested)
 		r := reversion{resolver: p.resolver, windows: append(listWindows(records), requested)}
 		err := n.visitRevertedRegisters(ctx, &r, requested, func(changes []registerChange) error {
 			isCounted := map[blob.Ref]bool{}
@@ -48,7 +50,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 			return p.err
 		})
 		if p.summary.PurgedCount = r.prunedCount; err == nil {
-			p.recordRevert(requested, n.isRevoked(device), records)
+			p.recordRevert(requested, n.isRevoked(device), r.hasHiddenVersions, records)
 		}
 		return err
 	})
@@ -74,8 +76,9 @@ func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, wi
 		var changes []registerChange
 		for _, operation := range reverted.Operations {
 			keys := []claim.Key{operation.Key}
-			if operation.Key == claim.KeyContent {
-				keys = append(keys, claim.KeyMovedContent) // Another device's move may repeat the version.
+			// Another device's move may repeat the version. A canceled purge may have hidden versions from an earlier revert.
+			if operation.Key == claim.KeyContent || operation.Key == claim.KeyPurge {
+				keys = []claim.Key{claim.KeyContent, claim.KeyMovedContent}
 			}
 			for _, key := range keys {
 				if id := (registerID{permanode: operation.Permanode, key: key}); !isVisited[id] && id.permanode != getRecordsPermanode() {
@@ -108,6 +111,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		return r.computeMergeChange(id)
 	}
 	operations := r.view.ListOperations(id.permanode, id.key)
+	r.hasHiddenVersions = r.hasHiddenVersions || slices.ContainsFunc(operations, func(operation fold.Operation) bool { return r.view.IsHidden(id.permanode, id.key, &operation.Head) })
 	sources := operations
 	if id.key == claim.KeyMovedContent && len(operations) > 0 {
 		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
@@ -157,7 +161,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 }
 
 func (r *reversion) isCovered(head *fold.Head) bool {
-	return slices.ContainsFunc(r.windows, func(window revertWindow) bool { return window.coversHead(head) })
+	return coversHead(r.windows, head)
 }
 
 func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref]bool {

@@ -62,8 +62,47 @@ func (n *Namespace) isRevoked(device claim.DeviceID) bool {
 	return n.options.IsRevoked != nil && n.options.IsRevoked(device)
 }
 
-// listRevertRecords omits malformed records and those that a revoked device wrote.
-func (n *Namespace) listRevertRecords(r *resolver) (records []revertRecord) {
+// listRevertRecords returns the records that are in force. The result is read-only.
+func (r *resolver) listRevertRecords() []revertRecord {
+	if r.revertRecords == nil {
+		r.revertRecords = new(r.selectRevertRecords())
+	}
+	return *r.revertRecords
+}
+
+// selectRevertRecords returns the records that are in force once the windows requested are reverted too. A record is
+// void if a newer one in force covers it. A revoked device may have forged its times, so its record is also void if an
+// older record of a member in force, or an open-ended one of a revoked device, covers it.
+func (r *resolver) selectRevertRecords(requested ...revertWindow) []revertRecord {
+	n, records := r.namespace, r.readRevertRecords()
+	slices.SortFunc(records, func(a, b revertRecord) int { return compareTimes(&b.head, &a.head) })
+	isRevoked := func(record revertRecord) bool { return n.isRevoked(record.head.Author) }
+	trusted := slices.Concat(listWindows(omitUndoneRecords(slices.DeleteFunc(slices.Clone(records), isRevoked), requested)), requested, n.listAccompliceWindows(nil))
+	records = slices.DeleteFunc(records, func(record revertRecord) bool { return isRevoked(record) && coversHead(trusted, &record.head) })
+	return omitUndoneRecords(slices.DeleteFunc(slices.Clone(records), func(record revertRecord) bool {
+		return isRevoked(record) && slices.ContainsFunc(records, func(other revertRecord) bool {
+			return isRevoked(other) && other.until == math.MaxInt64 && other.coversHead(&record.head)
+		})
+	}), requested)
+}
+
+// omitUndoneRecords returns those of records, which are newest first, that neither windows nor an earlier result covers.
+func omitUndoneRecords(records []revertRecord, windows []revertWindow) (inForce []revertRecord) {
+	windows = slices.Clip(windows)
+	for _, record := range records {
+		if !coversHead(windows, &record.head) {
+			inForce, windows = append(inForce, record), append(windows, record.revertWindow)
+		}
+	}
+	return inForce
+}
+
+func coversHead(windows []revertWindow, head *fold.Head) bool {
+	return slices.ContainsFunc(windows, func(window revertWindow) bool { return window.coversHead(head) })
+}
+
+// readRevertRecords omits malformed records.
+func (r *resolver) readRevertRecords() (records []revertRecord) {
 	for _, key := range r.view.ListMetadataKeys(getRecordsPermanode()) {
 		var device claim.DeviceID
 		if text, isRevert := strings.CutPrefix(string(key), string(revertKeyPrefix)); !isRevert || device.UnmarshalText([]byte(text)) != nil {
@@ -72,7 +111,7 @@ func (n *Namespace) listRevertRecords(r *resolver) (records []revertRecord) {
 		for head := range r.view.ScanHistory(getRecordsPermanode(), key) {
 			decoder := codec.NewDecoder(head.Value)
 			window := revertWindow{device: device, since: int64(decoder.ReadUint64()), until: int64(decoder.ReadUint64())}
-			if digest := decoder.ReadRef(); decoder.Finish() == nil && !n.isRevoked(head.Author) {
+			if digest := decoder.ReadRef(); decoder.Finish() == nil {
 				records = append(records, revertRecord{revertWindow: window, digest: digest, head: head})
 			}
 		}
@@ -94,8 +133,9 @@ func isRecorded(records []revertRecord, window revertWindow, digest blob.Ref) bo
 }
 
 // recordRevert adds the record of a finished revert. A device that is not revoked goes on writing, so its
-// window ends with its last claim so far.
-func (p *plan) recordRevert(window revertWindow, isRevoked bool, records []revertRecord) {
+// window ends with its last claim so far. If a purge hid versions from the revert, the digest is zero, so that they are
+// reported if that purge is canceled.
+func (p *plan) recordRevert(window revertWindow, isRevoked, hasHiddenVersions bool, records []revertRecord) {
 	if !isRevoked {
 		window.until = p.timestamp - 1
 		if window.since > window.until {
@@ -107,9 +147,16 @@ func (p *plan) recordRevert(window revertWindow, isRevoked bool, records []rever
 		}
 		window.until = lastWriteTime
 	}
-	if digest := window.computeDigest(p.view); !isRecorded(records, window, digest) {
+	var digest blob.Ref
+	if !hasHiddenVersions {
+		digest = window.computeDigest(p.view)
+	}
+	if !isRecorded(records, window, digest) {
 		value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(window.since)), uint64(window.until))
 		p.addOperations(p.replaceHeads(getRecordsPermanode(), revertKeyPrefix+claim.Key(window.device.String()), append(value, digest[:]...)))
+		for _, earlier := range p.readRevertRecords() {
+			p.exceedHeads(earlier.head)
+		}
 	}
 }
 
@@ -129,7 +176,7 @@ func (n *Namespace) listAccompliceWindows(records []revertRecord) (windows []rev
 
 // visitLateChanges calls visit for each register that a reverted device or an accomplice has changed in a claim that no revert saw.
 func (n *Namespace) visitLateChanges(ctx context.Context, r *resolver, visit func(claim.DeviceID, registerChange) error) error {
-	records := n.listRevertRecords(r)
+	records := r.listRevertRecords()
 	late := reversion{resolver: r, windows: append(listWindows(records), n.listAccompliceWindows(records)...)}
 	for _, window := range late.windows {
 		if isRecorded(records, window, window.computeDigest(r.view)) {

@@ -149,6 +149,11 @@ type strandedChange struct {
 	// transfer is that of the item or, for an added item, of the ancestor that suffix is relative to.
 	transfer fold.Transfer
 	suffix   string
+	// deletes is set if the change is a delete of the file. isLostTransfer means that it is transfer itself, which made a second copy.
+	deletes        []fold.Head
+	isLostTransfer bool
+	// author is zero if the item tells it.
+	author claim.DeviceID
 }
 
 // visitStrandedChanges visits the changes of a permanode for which IsChangedDuringTransfer is true.
@@ -171,12 +176,7 @@ func (r *resolver) visitStrandedChanges(permanode blob.Ref, visit func(strandedC
 		}
 		return nil
 	case child.IsFile():
-		last := r.findNewest(own.members, hasValue)
-		if last == nil || !r.hasStrandedMetadata(child, transfer) {
-			return nil
-		}
-		own.head = last.Head
-		return visit(strandedChange{item: own, transfer: transfer})
+		return r.visitDeletedFileChanges(own, transfer, visit)
 	}
 	if r.isPresent(child) || r.hasStrandedMetadata(child, transfer) {
 		if err := visit(strandedChange{item: own, transfer: transfer}); err != nil {
@@ -236,12 +236,15 @@ func (n *Namespace) resolveTransfer(ctx context.Context, r *resolver, path strin
 	var changes []strandedChange
 	for permanode := range r.view.ScanConflictCandidates() {
 		if r.view.IsChangedDuringTransfer(permanode) {
-			_ = r.visitStrandedChanges(permanode, func(change strandedChange) error { // The visitor returns no error.
+			err := r.visitStrandedChanges(permanode, func(change strandedChange) error {
 				if slashpath.Contains(path, change.path) {
 					changes = append(changes, change)
 				}
 				return nil
 			})
+			if err != nil {
+				return Summary{}, err
+			}
 		}
 	}
 	if len(changes) == 0 {
@@ -265,9 +268,13 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 	var versions []*version
 	isRecorded := map[blob.Ref]bool{}
 	for _, change := range changes {
+		if len(change.deletes) > 0 {
+			p.addOperations(newOperation(change.members[0].Permanode, claim.KeyContent, nil, change.deletes))
+			continue
+		}
 		if !change.isDirectory() && !change.members[0].IsDeleted() {
 			// Without siblings no other file of the name is repeated, which could be stranded itself.
-			versions = append(versions, &version{head: change.head, members: change.members})
+			versions = append(versions, &version{head: change.head, members: change.members, sharedInputs: change.sharedInputs})
 		}
 		for _, member := range change.members {
 			if isRecorded[member.Permanode] {
@@ -288,6 +295,9 @@ func (p *plan) removeStrandedChanges(changes []strandedChange) {
 
 // applyStrandedChange saves a version as an edit of the copy, so it conflicts with an edit made there since.
 func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change strandedChange, timeout time.Duration) error {
+	if change.isLostTransfer {
+		return nil // Its copy exists already.
+	}
 	project := change.transfer.Project
 	if err := n.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
@@ -296,6 +306,9 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 	destination, err := n.findDestination(change)
 	if err = cmp.Or(entryErr, err); err != nil || destination == "" {
 		return cmp.Or(err, errcode.Incomplete.Errorf("the copy of %.200q in the other project has not arrived on this peer", change.path))
+	}
+	if len(change.deletes) > 0 {
+		return n.applyStrandedDelete(ctx, change.transfer, destination)
 	}
 	base, needsCopy := Base{IsNone: true}, !entry.IsDeleted
 	var update MetadataUpdate
@@ -318,6 +331,9 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 	}
 	if err == nil && len(update.AddTags)+len(update.RemoveTags)+len(update.Attributes) > 0 {
 		_, err = n.UpdateMetadata(ctx, project, destination, update)
+	}
+	if err == nil && change.suffix == "" && !change.isDirectory() && !change.isConflict {
+		err = n.applyStrandedRename(ctx, r, change, destination)
 	}
 	return err
 }

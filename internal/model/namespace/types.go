@@ -192,6 +192,8 @@ type ItemResult struct {
 type Summary struct {
 	// PurgedCount counts the files that a restore or revert left unchanged, because their version of that time is purged.
 	PurgedCount int
+	// OmittedCount counts the entries of an undeleted directory that stay deleted, because other commands deleted them.
+	OmittedCount int
 	// Claim is the last claim written. It is zero if there was nothing to change.
 	Claim                        blob.Ref
 	ChangedCount, UnchangedCount int

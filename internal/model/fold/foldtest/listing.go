@@ -71,6 +71,14 @@ func (l *listing) addDirectory(directoryPath string, permanodes []blob.Ref) {
 		l.addDirectory(path.Join(directoryPath, name), members)
 	}
 	for realName, heads := range files {
+		for _, merge := range slices.Clone(heads) {
+			isRecord := slices.ContainsFunc(l.state[merge.permanode][claim.KeyMerge], func(record Head) bool { return record.Claim == merge.Claim })
+			for index := range heads {
+				if isRecord && slices.Contains(merge.Repeats, heads[index].Claim) {
+					heads[index].Head, heads[index].content = merge.Head, merge.content
+				}
+			}
+		}
 		slices.SortFunc(heads, func(a, b ownedHead) int {
 			return cmp.Or(compareHeads(b.Head, a.Head), b.permanode.Compare(a.permanode))
 		})

@@ -65,6 +65,6 @@ export function renderDifferences(path, versions, labels) {
 
 /** left and right are entries, each with a label. Both are in the history of the path of left. */
 export function renderComparison(left, right) {
-  if (isComparableText(left, right)) return renderDifferences(left.path, { version: left.claim, new_version: right.claim }, [left.label, right.label]);
+  if (isComparableText(left, right)) return renderDifferences(left.path, { version: left.version, new_version: right.version }, [left.label, right.label]);
   return html.div({ class: 'side-by-side' }, [left, right].map((entry) => html.div({ class: 'stack' }, html.h3(entry.label), renderVersionPreview(entry))));
 }

@@ -62,7 +62,7 @@ function createResolveButton(conflict, resolution) {
   const label = kinds[kind]?.[resolution];
   const name = getBaseName(conflict.real_path);
   const resolveConflict = () => {
-    const request = sendJson('POST', '/v1/resolve', { path, kind, attribute, tag, resolution, primary_base: primary?.claim, ...getPreconditions(conflict) });
+    const request = sendJson('POST', '/v1/resolve', { path, kind, attribute, tag, resolution, primary_base: primary?.version, ...getPreconditions(conflict) });
     return commitChange(request.catch(explainStaleEntry({ name })), ({ claim }) => (claim ? `Resolved the conflict of “${name}”.` : ['This conflict was already resolved.', 'info']));
   };
   // With its own key, the focus does not pass to the same button of the next conflict.

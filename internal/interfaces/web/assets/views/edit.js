@@ -170,7 +170,7 @@ export async function downloadEntries(selectedEntries) {
   for (const entries of Map.groupBy(selectTopEntries(selectedEntries), (entry) => getProjectName(entry.path)).values()) {
     const [first] = entries;
     if (entries.length === 1 && first.claim) {
-      await downloadUrl(buildUrl(first.bundle ? 'trees' : 'files', first.path, { version: first.claim }), first.bundle ? `${first.name}.tar` : first.name);
+      await downloadUrl(buildUrl(first.bundle ? 'trees' : 'files', first.path, { version: first.version }), first.bundle ? `${first.name}.tar` : first.name);
       continue;
     }
     let directory = first.path;

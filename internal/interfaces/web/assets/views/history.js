@@ -39,8 +39,8 @@ function showVersionDialog(old, current) {
 function renderVersion(path, version, current) {
   const time = formatExactTime(version.timestamp);
   if (!version.ref) return renderListItem(time, `${version.deleted ? 'Deleted' : 'Created'} by ${version.author_name}`);
-  const old = { path, name: getBaseName(path), type: version.bundle ? 'directory' : 'file', bundle: version.bundle, claim: version.claim, ref: version.ref, size: version.size, time };
-  const isCurrent = version.claim === current?.claim;
+  const old = { path, name: getBaseName(path), type: version.bundle ? 'directory' : 'file', bundle: version.bundle, claim: version.claim, version: version.claim, ref: version.ref, size: version.size, time };
+  const isCurrent = [current?.claim, current?.version].includes(version.claim);
   const getKey = (action) => ({ 'data-key': `${action} ${version.claim}` });
   return renderListItem(
     time,

@@ -15,7 +15,7 @@ const encodingsByMark = { '255,254': 'utf-16le', '254,255': 'utf-16be' };
 
 const renderPlaceholder = (kind, explanation) => html.div({ class: 'empty' }, renderIcon(kind), renderHint(explanation));
 // With version, all ranges of a video come from the same content, even if the file is replaced meanwhile.
-const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.claim, ...options });
+const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.version, ...options });
 
 /** Stops waiting when the route changes, which frees the browser's connection. The peer continues the transfer. */
 function fetchFile(path) {
@@ -75,7 +75,7 @@ async function loadPreview(entry) {
   return media;
 }
 
-/** Shows the version entry.claim of entry.path, and fetches it if necessary. */
+/** Shows the version entry.version of entry.path, and fetches it if necessary. */
 export function renderVersionPreview(entry) {
   const container = html.div({ class: 'preview' }, html.p({ class: 'loading muted' }, 'Loading…'));
   loadPreview(entry).catch(renderError).then((content) => replaceContent(container, content));
