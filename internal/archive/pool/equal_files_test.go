@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -45,4 +46,15 @@ func TestHostsFindASourceThatHoldsTheTreeAsAnotherVersion(t *testing.T) {
 		return err
 	})
 	f.waitForCopies(f.addHosts("a", ample), 1, 1)
+}
+
+func TestHostTakesAVersionWhoseNewChunksFit(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("a", 3<<19)
+	f.setCopies(1)
+	f.writeFile("clip", 1<<20)
+	f.waitForCopies(hosts, 1, 1)
+	f.files["appended"] = f.writer.Node.PutFile(f.project, "clip", slices.Concat(f.content["clip"], testutil.GenerateBytes(9, 10_000)))
+	f.waitForCopies(hosts, 1, 1)
+	f.waitForOwnCount(hosts[0].Restart())
 }

@@ -125,11 +125,12 @@ type planner struct {
 	taking  takingState
 	release releaseState
 	handoff handoffState
+	sharing sharingState
 }
 
 func (h *host) runPlanner(ctx context.Context) {
 	p := &planner{host: h, key: h.ledger.self, results: make(chan func() error), unreadySince: map[claim.ProjectID]time.Time{}, stepTime: time.Now()}
-	p.scan.open = map[treeKey]bool{}
+	p.scan.open, p.sharing.nextTimes = map[treeKey]bool{}, map[treeKey]time.Time{}
 	p.own.needsEpoch, p.taking, p.release = true, newTakingState(), newReleaseState()
 	completions := h.options.Bus.Subscribe(event.Filter{Types: []event.Type{event.TreeComplete}}, 1)
 	defer completions.Close()
@@ -199,7 +200,7 @@ func (p *planner) takeStep(ctx context.Context) error {
 		return err
 	}
 	if p.wasInformed {
-		for _, runStage := range []func(context.Context) error{p.examineTrees, p.startDownloads, p.advanceHandoff, p.startRelease} {
+		for _, runStage := range []func(context.Context) error{p.examineTrees, p.startDownloads, p.measureStuckTree, p.advanceHandoff, p.startRelease} {
 			// Each stage reads this host's own entries from the rows.
 			if err := errors.Join(p.publishEntries(), runStage(ctx)); err != nil {
 				return err

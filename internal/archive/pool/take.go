@@ -42,6 +42,8 @@ type candidate struct {
 	// rank is the number of copies that precede this host's.
 	rank              int
 	isOld, isDeclined bool
+	// sharedBytes is the part of the tree that is known to be stored already, and needs no reservation.
+	sharedBytes int64
 	// order breaks ties. It is random, so that no retry starves.
 	order uint32
 }
@@ -277,7 +279,7 @@ func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) e
 func (p *planner) trackDownload(next *candidate) *download {
 	t := &p.taking
 	t.downloads[next.key] = &download{candidate: next, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root)}
-	if t.reservedBytes += next.version.Root.Size; next.version.Root.Size > smallTreeSize {
+	if t.reservedBytes += next.version.Root.Size - next.sharedBytes; next.version.Root.Size > smallTreeSize {
 		t.largeCount++
 	}
 	return t.downloads[next.key]
@@ -292,7 +294,7 @@ func (p *planner) endDownload(d *download, state placement.State) {
 		t.deliveryTimes[d.version.Author] = time.Now()
 	}
 	delete(t.sources, d.key)
-	if t.reservedBytes -= root.Size; root.Size > smallTreeSize {
+	if t.reservedBytes -= root.Size - d.sharedBytes; root.Size > smallTreeSize {
 		t.largeCount--
 	}
 	if state != placement.Held && d.requestCount > 0 {

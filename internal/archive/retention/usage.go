@@ -70,3 +70,21 @@ func (m *StorageMeter) AddTrees(ctx context.Context, roots []tree.Root) (byteCou
 
 // Close deletes the meter's index rows.
 func (m *StorageMeter) Close() error { return m.visited.deleteRows() }
+
+// MeasureAbsentBytes returns the size of the distinct subtrees of root whose top blobs are not stored.
+func (s *Service) MeasureAbsentBytes(ctx context.Context, root tree.Root) (byteCount int64, err error) {
+	visited, err := s.versionSets.newSet()
+	if err != nil {
+		return 0, err
+	}
+	err = s.walkNewBlobs(ctx, visited, []tree.Root{root}, func(blobs []completeness.Version) error {
+		located, err := s.store.LocateBlobs(tree.ListRefs(listRoots(blobs)))
+		for index, result := range located {
+			if !result.IsPresent() {
+				byteCount += blobs[index].Root.Size
+			}
+		}
+		return err
+	})
+	return byteCount, errors.Join(err, visited.deleteRows())
+}
