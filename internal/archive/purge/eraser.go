@@ -199,6 +199,9 @@ func (a *erasureAttempt) exchangeClaims(ctx context.Context) (err error) {
 }
 
 func (s *Service) exchangeProject(ctx context.Context, project claim.ProjectID) ([]claim.DeviceID, error) {
+	if err := s.storeInBallast(ctx, s.options.Engine.ListRefusedClaims(project)...); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	return s.options.Engine.SyncWithReadyDevices(ctx, project)

@@ -13,14 +13,11 @@ import (
 )
 
 // A device whose disk has no free byte receives catalog claims, but no claims of projects. It requests the lists of a purge
-// by their refs instead, and stores them in the space of the ballast, so that it hides the versions.
+// by their refs instead, and stores them in the space of the ballast, so that it hides the versions. It also uses that space for the
+// refused claims that keep it from the exchange before a deletion.
 
-const (
-	// listServiceName ends in the version of the messages, which are a project's id with the ref of a list, and that claim.
-	listServiceName = "purge-lists/1"
-	// maxBallastBytes bounds the lists that one process stores in this way. The rest of the ballast is for freeing space.
-	maxBallastBytes = 512 << 10
-)
+// listServiceName ends in the version of the messages, which are a project's id with the ref of a list, and that claim.
+const listServiceName = "purge-lists/1"
 
 func (s *Service) handleListCall(_ context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
@@ -35,11 +32,11 @@ func (s *Service) handleListCall(_ context.Context, _ claim.DeviceID, request []
 	return list.Data, nil
 }
 
-// fetchRefusedLists reports whether a purge of project that hides versions lacked a list.
+// fetchRefusedLists reports whether a purge of project lacked a list.
 func (s *Service) fetchRefusedLists(ctx context.Context, project claim.ProjectID) (lacksLists bool) {
 	folded, err := s.readFolded(project)
 	for _, purge := range s.catalog.ListPurges(project) {
-		if purge.IsCanceled || purge.IsPrune || folded.hasAllLists(purge) {
+		if purge.IsCanceled || folded.hasAllLists(purge) {
 			continue
 		}
 		lacksLists = true
@@ -55,10 +52,10 @@ func (s *Service) fetchRefusedLists(ctx context.Context, project claim.ProjectID
 
 // fetchList does nothing if no linked subscriber sends the list.
 func (s *Service) fetchList(ctx context.Context, project claim.ProjectID, ref blob.Ref) error {
+	if !s.listing.options.Store.HasSpareBallast(1) {
+		return nil
+	}
 	for _, device := range s.listLinkedSubscribers(project) {
-		if s.ballastBytes >= maxBallastBytes {
-			break
-		}
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		data, err := s.options.Transport.Call(callCtx, device, listServiceName, slices.Concat(project[:], ref[:]))
 		if cancel(); err != nil || blob.ComputeRef(data) != ref {
@@ -71,11 +68,20 @@ func (s *Service) fetchList(ctx context.Context, project claim.ProjectID, ref bl
 		if err != nil || list.Project != project {
 			return err
 		}
-		records := []store.Record{{Kind: store.KindClaim, Ref: ref, Data: data}}
-		if err = s.listing.options.Store.Write(ctx, store.WriteRequest{PackClass: store.PackClassSmall, Records: records, UsesBallast: true}); err == nil {
-			s.ballastBytes += len(data)
-		}
-		return err
+		return s.storeInBallast(ctx, list)
 	}
 	return nil
+}
+
+// storeInBallast stores verified claims, unless that leaves too little of the ballast to free space.
+func (s *Service) storeInBallast(ctx context.Context, claims ...*claim.Claim) error {
+	packs, request, byteCount := s.listing.options.Store, store.WriteRequest{PackClass: store.PackClassSmall, UsesBallast: true}, int64(0)
+	for _, signed := range claims {
+		request.Records = append(request.Records, store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data})
+		byteCount += int64(len(signed.Data))
+	}
+	if len(claims) == 0 || packs.IsReadOnly() || !packs.HasSpareBallast(byteCount) {
+		return nil
+	}
+	return packs.Write(ctx, request)
 }

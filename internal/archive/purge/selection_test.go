@@ -1,12 +1,12 @@
 package purge_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -62,7 +62,7 @@ func TestPurgeCoversTheVersionsOfAnEarlierPurge(t *testing.T) {
 	testutil.RequireEqual(t, "", d.purgePath("film/x").ID)
 }
 
-func TestDeviceWithAFullDiskHidesPurgedFiles(t *testing.T) {
+func TestDeviceWithAFullDiskHidesAndErasesPurgedFiles(t *testing.T) {
 	_, devices := startMesh(t, 3)
 	d, disk := devices[1], faultfs.New()
 	disk.SetCapacity(1 << 30)
@@ -70,16 +70,11 @@ func TestDeviceWithAFullDiskHidesPurgedFiles(t *testing.T) {
 	d.Node.WipeStore()
 	d.Node.Options.FS = disk
 	d.endDelay()
-	devices[0].WriteFile("film/a", generateClip(1))
+	devices[0].WriteFile("film/a", apitest.GenerateContent(1, 6<<20))
 	syncAll(devices...)
 	disk.SetCapacity(disk.CountUsedBytes())
 	defer disk.SetCapacity(1 << 30)
 	devices[0].WriteFile("film/refused", "")
-	devices[0].purgePath("film/a")
-	testutil.WaitUntil(t, func() error {
-		if _, err := d.Client.ReadFile(t.Context(), "film/a", client.ReadOptions{}); !errors.Is(err, errcode.NotFound) {
-			return errors.Join(err, errors.New("the purged file is still listed"))
-		}
-		return nil
-	})
+	d.waitForState(devices[0].purgePath("film/a").ID, apitype.PurgeDeleted, "")
+	d.requireUnlisted("film/a")
 }

@@ -80,8 +80,6 @@ type Service struct {
 	examinedRevisions map[blob.Ref]blob.Ref
 	// linkTimes has the time of the last linkSubscribers for each project. Only runEraser uses it.
 	linkTimes map[claim.ProjectID]time.Time
-	// ballastBytes is the size of the lists that fetchList has stored. Only runEraser uses it.
-	ballastBytes int
 	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
 	// plainClaims has recently read claims with neither a move nor a merge, so that CheckReadable reads each once.
