@@ -87,10 +87,12 @@ func parseReadOptions(call *call) (readOptions, error) {
 	return options, query.err
 }
 
-func (o readOptions) buildOpenOptions() namespace.OpenOptions {
+func (o readOptions) buildOpenOptions(waiter *contentWaiter) namespace.OpenOptions {
 	options := namespace.OpenOptions{AllowPrevious: o.allowPrevious, Version: o.version}
 	if !o.deadline.IsZero() {
 		options.Wait = max(time.Nanosecond, time.Until(o.deadline)) // Zero would select a follower's default.
+	} else {
+		options.WaitOnDemand = waiter.waitForEntry
 	}
 	return options
 }
@@ -103,7 +105,7 @@ func (s *Server) getFile(call *call) error {
 	var project claim.ProjectID
 	var openOptions namespace.OpenOptions
 	file, err := readWhenCaughtUp(s, call, options.deadline, func(target location) (*namespace.File, error) {
-		project, openOptions = target.project.ID, options.buildOpenOptions()
+		project, openOptions = target.project.ID, options.buildOpenOptions(s.newContentWaiter(target.project.ID))
 		// Only a fetch of the whole file can tell whether previous=true must fall back.
 		openOptions.AllowPartial = call.request.Method == http.MethodHead || (getSingleRange(call.request) != "" && !options.allowPrevious)
 		return s.bundles.OpenFile(call.ctx, project, target.path, openOptions)

@@ -15,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/upload"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/web"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 )
 
@@ -37,6 +38,8 @@ type Server struct {
 	routes      []route
 	uploads     *upload.Registry
 	sequences   sequenceTable
+	// idleTimeout is that of each contentWaiter.
+	idleTimeout time.Duration
 	// prefetches has the goroutines of streamRange, which end soon after their request.
 	prefetches sync.WaitGroup
 	// stopping is closed when the shutdown starts, which ends the event streams.
@@ -45,20 +48,28 @@ type Server struct {
 
 // Serve answers requests on listener until ctx ends. It closes listener, and returns after the last handler has.
 func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), stopping: ctx.Done()}
+	return newServer(node, folders, token, logger).serveListener(ctx, listener)
+}
+
+func newServer(node *peer.Peer, folders *folder.Manager, token string, logger *slog.Logger) *Server {
+	server := &Server{peer: node, folders: folders, logger: logger, token: token, tokenDigest: sha256.Sum256([]byte(token)), idleTimeout: namespace.OnDemandTimeout}
 	server.authority = web.NewAuthority(token, time.Now)
 	server.bundles = bundleview.New(node.Namespace(), node.Content(), node.Retention())
 	server.routes = server.listRoutes()
 	server.uploads = openUploads(node, logger)
+	return server
+}
 
+func (s *Server) serveListener(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.stopping = ctx.Done()
 	requestContext, cancelRequests := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	httpServer := &http.Server{
-		Handler:           server,
+		Handler:           s,
 		ReadHeaderTimeout: readHeaderTimeout,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			switch state {
@@ -84,7 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, node *peer.Peer, folders 
 	}
 	cancelRequests()
 	goroutines.Wait()
-	server.prefetches.Wait()
+	s.prefetches.Wait()
 	return serveErr
 }
 

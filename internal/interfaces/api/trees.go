@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,7 @@ type treeExport struct {
 	failures map[string]error
 	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, by name.
 	sidecars map[string]namespace.Entry
+	waiter   *contentWaiter
 	// cache is nil unless the files do not fit on the disk together.
 	cache *cacheReader
 }
@@ -58,7 +60,10 @@ func (s *Server) getTree(call *call) error {
 		return query.err
 	}
 	byteCount, err := readWhenCaughtUp(s, call, options.deadline, func(root location) (int64, error) {
-		export.root = root
+		export.root, export.waiter = root, s.newContentWaiter(root.project.ID)
+		export.waiter.visitEntries = func(visit func(namespace.Entry)) {
+			export.visitIncomplete(call.ctx, s.newCacheReader(root.project.ID), visit)
+		}
 		byteCount, err := export.prepareFiles(call.ctx, s.newCacheReader(root.project.ID))
 		if err != nil {
 			return 0, err
@@ -140,9 +145,9 @@ func (e *treeExport) submitCachedBundle(ctx context.Context, name string, entry 
 
 // submitBundle submits a bundle as a directory, and then the members of one complete version of it.
 func (e *treeExport) submitBundle(ctx context.Context, name string, entry namespace.Entry, submit submitFunc) error {
-	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions())
+	members, isPrevious, listErr := e.bundles.ListMembers(ctx, e.root.project.ID, entry, e.options.buildOpenOptions(e.waiter))
 	err := submit(name, func() (tarstream.Member, error) {
-		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious && e.isPartial}, listErr
+		return tarstream.Member{Name: name, IsDirectory: true, IsBundle: true, IsPrevious: isPrevious}, listErr
 	})
 	for index := 0; index < len(members) && err == nil; index++ {
 		member, memberName := members[index], name+members[index].Path[len(entry.Path):]
@@ -157,7 +162,7 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxParallelFetches)
 	var failuresMutex sync.Mutex
-	var failedBytes int64
+	var omittedBytes atomic.Int64
 	e.failures, e.sidecars = map[string]error{}, map[string]namespace.Entry{}
 	isOversized := false
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
@@ -172,16 +177,18 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 			return err
 		}
 		fetches.Go(func() error {
-			member, err := e.openMember(ctx, name, entry)
+			file, err := e.openFile(ctx, entry)
 			if err == nil {
-				return member.Content.Close()
+				omittedBytes.Add(entry.Content.GetSize() - file.Entry.Content.GetSize())
+				return file.Close()
 			}
 			if !e.isPartial || ctx.Err() != nil || errors.Is(err, errcode.CatchingUp) {
 				return err
 			}
 			failuresMutex.Lock()
 			defer failuresMutex.Unlock()
-			e.failures[name], failedBytes = err, failedBytes+entry.Content.GetSize()
+			e.failures[name] = err
+			omittedBytes.Add(entry.Content.GetSize())
 			return nil
 		})
 		return ctx.Err()
@@ -189,7 +196,24 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 	if err = cmp.Or(fetches.Wait(), err); isOversized {
 		e.cache = cache
 	}
-	return byteCount - failedBytes, err
+	return byteCount - omittedBytes.Load(), err
+}
+
+// visitIncomplete visits the entries that prepareFiles fetches. It waits for none, and may run during another walk.
+func (e *treeExport) visitIncomplete(ctx context.Context, cache *cacheReader, visit func(namespace.Entry)) {
+	walker := &treeExport{bundles: e.bundles, root: e.root, options: e.options, includes: e.includes}
+	walker.options.deadline = time.Now()
+	// prepareFiles meets the same error.
+	_ = walker.walkDescendants(ctx, func(_ string, entry namespace.Entry) error {
+		if entry.IsComplete {
+			return nil
+		}
+		fits, err := cache.reserveSpace(entry)
+		if fits {
+			visit(entry)
+		}
+		return err
+	})
 }
 
 // refuseOutdatedSidecars treats the sidecar files that would corrupt their databases as unreadable, and returns their total size.
@@ -212,7 +236,7 @@ func (e *treeExport) walkDescendants(ctx context.Context, visit func(name string
 		return e.walkIncludes(ctx, visit)
 	}
 	isRoot, rootPath := true, ""
-	return e.bundles.Walk(ctx, e.root.project.ID, e.root.path, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
+	return e.bundles.Walk(ctx, e.root.project.ID, e.root.path, e.options.buildOpenOptions(e.waiter), func(entry namespace.Entry) error {
 		if !isRoot {
 			return visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry)
 		}
@@ -233,7 +257,7 @@ func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, e
 			return errcode.Invalid.Errorf("parameter include is empty")
 		}
 		isRoot := true
-		err := e.bundles.Walk(ctx, e.root.project.ID, rootPath+"/"+include, e.options.buildOpenOptions(), func(entry namespace.Entry) error {
+		err := e.bundles.Walk(ctx, e.root.project.ID, rootPath+"/"+include, e.options.buildOpenOptions(e.waiter), func(entry namespace.Entry) error {
 			isFirst := isRoot
 			isRoot = false
 			if err := visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry); err != nil || !isFirst || !entry.Content.IsBundle() {
@@ -261,18 +285,22 @@ func (e *treeExport) openMember(ctx context.Context, name string, entry namespac
 	if entry.Type == apitype.TypeDirectory {
 		return tarstream.Member{Name: name, IsDirectory: true}, nil
 	}
-	options := e.options.buildOpenOptions()
-	if e.cache != nil {
-		defer e.cache.holdEntry(ctx, entry)()
-		options.Wait = max(options.Wait, time.Nanosecond) // Zero would wait a second time.
-	}
-	file, err := e.namespace.OpenEntry(ctx, e.root.project.ID, entry, options)
+	file, err := e.openFile(ctx, entry)
 	if err != nil {
 		return tarstream.Member{}, err
 	}
 	content := file.Entry.Content
 	return tarstream.Member{
 		Name: name, IsSymlink: content.IsSymlink, IsExecutable: content.IsExecutable, ModTime: convertTime(content.ModTime),
-		Content: file, Size: content.Root.Size, IsPrevious: file.IsPrevious && e.isPartial,
+		Content: file, Size: content.Root.Size, IsPrevious: file.IsPrevious,
 	}, nil
+}
+
+func (e *treeExport) openFile(ctx context.Context, entry namespace.Entry) (*namespace.File, error) {
+	options := e.options.buildOpenOptions(e.waiter)
+	if e.cache != nil {
+		defer e.cache.holdEntry(ctx, entry)()
+		options.Wait, options.WaitOnDemand = max(options.Wait, time.Nanosecond), nil // The defaults would wait a second time.
+	}
+	return e.namespace.OpenEntry(ctx, e.root.project.ID, entry, options)
 }

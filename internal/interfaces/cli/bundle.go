@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -22,6 +23,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
+
+// headerFetchTimeout bounds the wait for the first bytes of a file that is not on this device.
+const headerFetchTimeout = 5 * time.Second
 
 // getBundlePatterns returns the patterns of the project of remotePath. If the project cannot be read, the
 // request that follows reports why or, while the project is catching up, also uses the defaults.
@@ -117,7 +121,7 @@ func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) e
 		return err
 	}
 	if entry.Size > 0 {
-		file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Version: entry.Claim, Length: int64(sqlitefile.HeaderSize), Wait: fetchStallTimeout})
+		file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Version: entry.Claim, Length: int64(sqlitefile.HeaderSize), Wait: headerFetchTimeout})
 		if err != nil {
 			return err
 		}

@@ -20,9 +20,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 )
 
-// fetchStallTimeout is how long a read of a followed project waits while no content arrives.
-const fetchStallTimeout = 5 * time.Second
-
 // download is one run of get or cat.
 type download struct {
 	app     *application
@@ -119,7 +116,7 @@ func (d *download) getTree(ctx context.Context, api *client.Client, remotePath, 
 	if isLocalSymlink(localPath) {
 		return newSymlinkError(localPath)
 	}
-	archive, err := d.openTree(ctx, api, remotePath)
+	archive, err := api.OpenPartialTree(ctx, remotePath, d.options)
 	if err != nil {
 		return err
 	}
@@ -141,24 +138,6 @@ func (d *download) getTree(ctx context.Context, api *client.Client, remotePath, 
 		}
 		return cmp.Or(localtree.ExtractArchive(ctx, archive, localPath, options), failures.buildError("written"))
 	})
-}
-
-// openTree returns the stream of the last attempt, which lacks the files whose content has not arrived.
-func (d *download) openTree(ctx context.Context, api *client.Client, remotePath string) (*client.Tree, error) {
-	var archive *client.Tree
-	_, err := openOnDemand(ctx, api, remotePath, d.options, func(ctx context.Context, remotePath string, options client.ReadOptions) (_ *client.Tree, err error) {
-		if archive != nil {
-			archive.Close()
-		}
-		if archive, err = api.OpenPartialTree(ctx, remotePath, options); err == nil && archive.UnavailableCount > 0 {
-			err = apitype.CodeIncomplete
-		}
-		return archive, err
-	})
-	if archive == nil {
-		return nil, err
-	}
-	return archive, nil
 }
 
 // isLocalSymlink reports whether path names a symlink. With a trailing slash it names the symlink's target.
@@ -235,35 +214,9 @@ func (d *download) copyFile(ctx context.Context, api *client.Client, remotePath 
 }
 
 func (d *download) openFile(ctx context.Context, api *client.Client, remotePath string) (*client.File, error) {
-	file, err := openOnDemand(ctx, api, remotePath, d.options, api.OpenFile)
+	file, err := api.OpenFile(ctx, remotePath, d.options)
 	if err == nil && file.IsPrevious {
 		d.app.printNotice("the current version of %q is incomplete; this is the previous version %s", remotePath, file.Claim)
 	}
 	return file, err
-}
-
-// openOnDemand calls open. A follower fetches content only when it is read, so without --wait the call is
-// repeated on a followed project for as long as content arrives.
-func openOnDemand[Stream any](ctx context.Context, api *client.Client, remotePath string, options client.ReadOptions,
-	open func(context.Context, string, client.ReadOptions) (Stream, error),
-) (Stream, error) {
-	stream, err := open(ctx, remotePath, options)
-	if !errors.Is(err, apitype.CodeIncomplete) || options.Wait != 0 || !isFollowed(ctx, api, remotePath) {
-		return stream, err
-	}
-	options.Wait = fetchStallTimeout
-	for previousBlobCount := int64(-1); errors.Is(err, apitype.CodeIncomplete); {
-		status, statusErr := api.GetStatus(ctx)
-		if statusErr != nil || status.ReceivedBlobCount == previousBlobCount {
-			break
-		}
-		previousBlobCount = status.ReceivedBlobCount
-		stream, err = open(ctx, remotePath, options)
-	}
-	return stream, err
-}
-
-func isFollowed(ctx context.Context, api *client.Client, remotePath string) bool {
-	project, err := api.GetProject(ctx, apitype.GetProjectName(remotePath))
-	return err == nil && project.Mode == apitype.ModeFollow
 }

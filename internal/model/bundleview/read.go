@@ -123,7 +123,7 @@ func (v *View) OpenFile(ctx context.Context, project claim.ProjectID, path strin
 	}
 	// The cache frees the members together with their bundle.
 	endRead := v.cache.BeginRead(project, at.bundle.Content.Root)
-	file, err := v.namespace.OpenEntry(ctx, project, describeMember(at.bundle, member), namespace.OpenOptions{Wait: cmp.Or(options.Wait, fetchTimeout), AllowPartial: options.AllowPartial})
+	file, err := v.namespace.OpenEntry(ctx, project, describeMember(at.bundle, member), namespace.OpenOptions{Wait: cmp.Or(options.Wait, fetchTimeout), AllowPartial: options.AllowPartial, WaitOnDemand: options.WaitOnDemand})
 	if err != nil {
 		endRead()
 		return nil, err

@@ -46,13 +46,20 @@ func (n *Namespace) OpenEntry(ctx context.Context, project claim.ProjectID, entr
 	if !errors.Is(err, errcode.Incomplete) {
 		return file, err
 	}
-	if root := entry.Content.Root; options.AllowPartial && !entry.Content.IsUnsupported && !entry.IsMerged {
-		if isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, root); err != nil {
-			return nil, err
-		} else if isOnDemand {
-			entry.IsComplete = false
-			return &File{Reader: n.options.Content.OpenIncompleteTree(project, root), Entry: entry}, nil
+	isOnDemand, err := n.options.Retention.IsOnDemand(project, entry.Claim, entry.Content.Root)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isOnDemand || entry.Content.IsUnsupported:
+	case options.AllowPartial && !entry.IsMerged:
+		entry.IsComplete = false
+		return &File{Reader: n.options.Content.OpenIncompleteTree(project, entry.Content.Root), Entry: entry}, nil
+	case options.WaitOnDemand != nil:
+		options.WaitOnDemand(ctx, entry, options.AllowPrevious && n.hasPrevious(project, entry))
+		if file, err := n.openTree(project, entry); !errors.Is(err, errcode.Incomplete) {
+			return file, err
 		}
+		options.Wait = time.Nanosecond
 	}
 	if err = n.fetchTree(ctx, project, entry, options.Wait); err == nil {
 		return n.openTree(project, entry)
@@ -97,6 +104,11 @@ func (n *Namespace) fetchTree(ctx context.Context, project claim.ProjectID, entr
 		return err
 	}
 	return cmp.Or(ctx.Err(), n.options.Retention.NewIncompleteError(project, entry.Claim, entry.Content.Root, fmt.Sprintf("the content of %.200q", entry.Path)))
+}
+
+func (n *Namespace) hasPrevious(project claim.ProjectID, entry Entry) bool {
+	file, err := n.openPrevious(project, entry)
+	return err == nil && file.Close() == nil
 }
 
 // openPrevious opens the newest complete version that entry has replaced, directly or not. It never returns a deleted file.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"context"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -95,6 +96,9 @@ type MoveOptions struct {
 type OpenOptions struct {
 	// Wait is how long to wait for an incomplete tree.
 	Wait time.Duration
+	// WaitOnDemand, if set, replaces Wait for a tree that only a read fetches. It returns when the tree is complete or
+	// the caller gives up. hasFallback reports that AllowPrevious would then find a version.
+	WaitOnDemand func(ctx context.Context, entry Entry, hasFallback bool)
 	// AllowPrevious returns the newest complete version if the current one is incomplete.
 	AllowPrevious bool
 	// AllowPartial opens an incomplete tree that only a read would fetch, and fetches none of it. The caller
