@@ -83,6 +83,8 @@ func Replace(directory Directory, temporaryName string, incoming StatSignature, 
 	} else if err = SwapEntries(directory, displacedName, name); err == nil {
 		if err = checkUnchanged(directory, displacedName, expected.Kind, expected.EqualsAfterRename); err != nil {
 			err = errors.Join(err, SwapEntries(directory, displacedName, name))
+		} else if isNative {
+			native.watchLateWrites(displacedName, expected)
 		}
 	}
 	// After a crash, the absence of the incoming file would count as its install.
@@ -120,6 +122,9 @@ func RemoveUnchanged(directory Directory, name string, expected StatSignature) e
 	}
 	if err := checkUnchanged(directory, displacedName, expected.Kind, expected.EqualsAfterRename); err != nil {
 		return errors.Join(err, directory.Rename(displacedName, directory, name))
+	}
+	if native, isNative := directory.(*osDirectory); isNative {
+		native.watchLateWrites(displacedName, expected)
 	}
 	return directory.Remove(displacedName)
 }
