@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -56,4 +57,25 @@ func TestOpenFileDoesNotKeepANewFolderFromKeepingItsProject(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop(t *testing.T) {
+	clip := apitest.GenerateContent(1, largeSize)
+	a, b := startPair(t, foldertest.Rules{HasCoarseTimes: true}, snapshot{"clip": clip})
+	b.stopSync()
+	info, err := os.Stat(b.GetPath("clip"))
+	b.requireNoError(err)
+	edited := snapshot{"clip": apitest.GenerateContent(2, largeSize)}
+	b.WriteFiles(edited)
+	b.requireNoError(os.Chtimes(b.GetPath("clip"), time.Time{}, info.ModTime()))
+	b.startSync()
+	syncDevices(b, a)
+	testutil.ExpectFailure(t, a.Compare(edited))
+}
+
+func TestFileOnADiskWithoutFsyncIsPublished(t *testing.T) {
+	a, b := startPair(t, linux, nil)
+	a.failOperation("SyncFile", "clip", unix.EINVAL)
+	a.WriteFile("clip", "v1")
+	expectFiles(snapshot{"clip": "v1"}, a, b)
 }

@@ -41,7 +41,8 @@ type absenceTracker struct {
 	firstAddedID  state.ID
 	replacedCount int
 	// scanCounts has, for the nodes that may have moved to a directory that raises no event, the scanner.scanCount at their first review.
-	scanCounts map[*plan.Node]int
+	scanCounts  map[*plan.Node]int
+	renumbering renumberingTracker
 	// writeTime is that of the claims which publish the last review's deletes, or zero before the first.
 	writeTime int64
 }
@@ -115,6 +116,7 @@ func (t *absenceTracker) scheduleIfHeld(header state.Header, now time.Time) {
 func (e *Engine) reviewAbsences() error {
 	t := &e.absences
 	if !t.isDue(e.now) || !e.scanner.isComplete() {
+		e.matchRenumbered()
 		return nil
 	}
 	for _, node := range t.nodes.listNodes() {
@@ -129,11 +131,15 @@ func (e *Engine) reviewAbsences() error {
 	if t.extendSeries(startTime, e.now); startTime.After(t.burstEndTime) {
 		t.burstCount = 0
 	}
-	isUnscanned, hasNewDirectory := e.findUnscannedAbsences(), false
+	undecided := e.matchRenumbered()
+	isDeferred, hasNewDirectory := e.findUnscannedAbsences(), false
+	for _, node := range undecided {
+		isDeferred[node] = true
+	}
 	for _, node := range t.nodes.listNodes() {
 		switch {
 		case plan.FindUnverifiedAncestor(node) != nil:
-		case e.now.Sub(node.ChangeTime) < plan.AbsenceDelay || isUnscanned[node]:
+		case e.now.Sub(node.ChangeTime) < plan.AbsenceDelay || isDeferred[node]:
 			hasNewDirectory = hasNewDirectory || node.IsDirectory
 		default:
 			e.resolveOverwrite(node)
@@ -141,7 +147,7 @@ func (e *Engine) reviewAbsences() error {
 		}
 	}
 	t.dueTime, t.writeTime, t.hasNewDirectory = time.Time{}, 0, hasNewDirectory
-	e.finalizeAbsences(t.nodes.listNodes(), isUnscanned)
+	e.finalizeAbsences(t.nodes.listNodes(), isDeferred)
 	return nil
 }
 
@@ -168,7 +174,7 @@ func (e *Engine) findUnscannedAbsences() map[*plan.Node]bool {
 // resolveOverwrite treats a recorded file that was renamed over a missing one as a save of that, which
 // keeps its history and tags. In a swap or a renumbering the source's name is used again, and each is a move.
 func (e *Engine) resolveOverwrite(missing *plan.Node) {
-	if !missing.IsMissing() || missing.IsDirectory || missing.IsAbsenceDoubted() {
+	if !missing.IsMissing() || missing.IsDirectory || missing.Synced.Doubt == state.DoubtContent || missing.SyncedParent.IsAbsenceDoubted() {
 		return
 	}
 	source := e.findOccupant(missing.SyncedParent, missing.Synced.LocalName)
@@ -214,19 +220,19 @@ func isMountPointIn(child, parent *plan.Node) bool {
 	return child.Local != nil && child.Local.Parent == parent && child.Synced != nil && child.Synced.IsMountPoint
 }
 
-func (e *Engine) finalizeAbsences(nodes []*plan.Node, isUnscanned map[*plan.Node]bool) {
+func (e *Engine) finalizeAbsences(nodes []*plan.Node, isDeferred map[*plan.Node]bool) {
 	t, header := &e.absences, &e.state.Header
 	isDelete := func(node *plan.Node) bool { return node.Remote != nil && !node.IsAbsenceDoubted() }
 	fileCount, earlierCount := 0, 0
 	for _, node := range nodes {
-		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil && !isUnscanned[node] {
+		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil && !isDeferred[node] {
 			count := e.countFiles(node.Synced.Content)
 			if fileCount += count; node.ID < t.firstAddedID {
 				earlierCount += count
 			}
 		}
 	}
-	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount, earlierCount, len(isUnscanned)); header.IsDeleteHeld {
+	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount, earlierCount, len(isDeferred)); header.IsDeleteHeld {
 		t.replacedCount = 0
 		t.heldCount = fileCount
 	}
@@ -236,7 +242,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node, isUnscanned map[*plan.Node
 		case plan.FindUnverifiedAncestor(node) != nil,
 			node.IsDirectory && slices.ContainsFunc(e.trees.ListLoadedChildren(node), func(child *plan.Node) bool { return child.Obstacle != nil && isMountPointIn(child, node) }):
 			t.hasBlockedNodes = true
-		case isUnscanned[node]:
+		case isDeferred[node]:
 			t.scheduleReview(e.now)
 		case header.IsDeleteHeld && isDelete(node):
 		case age < plan.AbsenceDelay || isRenameCandidate(node, age):
@@ -256,7 +262,6 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node, isUnscanned map[*plan.Node
 // listRenameCandidates returns a function that reports whether the bytes of a new file on a disk without
 // inode numbers may yet show that it is the missing node.
 func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Duration) bool {
-	type fingerprint struct{ size, modTime int64 }
 	var isBeingRead map[fingerprint]bool
 	return func(missing *plan.Node, age time.Duration) bool {
 		if missing.IsDirectory || missing.Synced.StatSignature.Inode != 0 {
@@ -266,22 +271,22 @@ func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Durati
 			isBeingRead = map[fingerprint]bool{}
 			for node, w := range e.scheduler.works {
 				if node.Synced == nil && node.Local != nil && !node.IsDirectory && node.Failure == nil {
-					key := fingerprint{node.Local.Size, node.Local.ModTime}
+					key := getFingerprint(node.Local.StatSignature)
 					isBeingRead[key] = isBeingRead[key] || w.job != nil
 				}
 			}
 		}
-		hasJob, isCandidate := isBeingRead[fingerprint{missing.Synced.StatSignature.Size, missing.Synced.StatSignature.ModTime}]
+		hasJob, isCandidate := isBeingRead[getFingerprint(missing.Synced.StatSignature)]
 		return isCandidate && (hasJob || age < maxAbsenceDelay)
 	}
 }
 
 // isMassDelete stays true for a held delete, however the folder grows, until the files are back.
 // earlierCount of the fileCount files precede the additions of the series, which must not hide their delete.
-func (e *Engine) isMassDelete(fileCount, earlierCount, unscannedCount int) bool {
+func (e *Engine) isMassDelete(fileCount, earlierCount, deferredCount int) bool {
 	t := &e.absences
 	if e.state.Header.IsDeleteHeld {
-		return fileCount+unscannedCount > 0
+		return fileCount+deferredCount > 0
 	}
 	return fileCount > 0 && (e.exceedsKeptFiles(fileCount+t.burstCount, math.MaxUint64) || e.exceedsKeptFiles(earlierCount+t.replacedCount, t.firstAddedID))
 }

@@ -54,6 +54,7 @@ func (e *Engine) invalidateContent(node *plan.Node) {
 		local.Content = nil
 		e.releaseWork(node)
 		e.trees.SetLocal(node, &local)
+		e.absences.renumbering.noteLocalChange(node)
 		e.scheduler.notifyChange(node)
 	}
 }
@@ -322,6 +323,7 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 	}
 	node.Failure, node.IsIdentified = nil, false
 	o.absences.removeNode(node, o.now)
+	o.absences.renumbering.noteLocalChange(node)
 	o.scheduler.notifyChange(node)
 	if local.HasHardLinks && !node.IsDirectory && hint >= hintEvent {
 		o.markHardLinks(node)

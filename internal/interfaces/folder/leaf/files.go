@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -93,8 +94,8 @@ func readFile(ctx context.Context, at Location, options ReadOptions, writer Writ
 	}
 	var syncer errgroup.Group
 	if expected.Size >= minOverlappedSyncSize {
-		syncer.Go(file.Sync)
-	} else if err := file.Sync(); err != nil {
+		syncer.Go(func() error { return syncFile(file) })
+	} else if err := syncFile(file); err != nil {
 		return tree.Root{}, err
 	}
 	root, err := writer.WriteFile(ctx, io.LimitReader(file, expected.Size))
@@ -102,6 +103,14 @@ func readFile(ctx context.Context, at Location, options ReadOptions, writer Writ
 		err = localfs.ErrChanged
 	}
 	return root, err
+}
+
+// syncFile accepts a file system without fsync, such as that of an optical disc.
+func syncFile(file localfs.File) error {
+	if err := file.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }
 
 // Stage implements Handler.

@@ -11,14 +11,14 @@ import (
 // MayBeBackup reports whether a program that saves the recorded node may have renamed the previous file to local.
 // That has a new name in the same directory, or one that is derived from the node's. Any other is a move.
 func (t *Trees) MayBeBackup(node *Node, local *Local) bool {
-	if isBackupName(local.Name, node.Synced.Name) {
+	if IsBackupName(local.Name, node.Synced.Name) {
 		return true
 	}
 	return local.Parent == node.SyncedParent && nil == t.FindInGroup(local.Location, func(other *Node) bool { return other.GetSyncedLocation() == local.Location })
 }
 
-// isBackupName accepts "x.bak", "x.blend1" and "Backup of x.wbk" for "x.blend", but not "take10.mov" for "take1.mov".
-func isBackupName(name, originalName string) bool {
+// IsBackupName accepts "x.bak", "x.blend1" and "Backup of x.wbk" for "x.blend", but not "take10.mov" for "take1.mov".
+func IsBackupName(name, originalName string) bool {
 	_, suffix, hasStem := strings.Cut(name, strings.TrimSuffix(originalName, path.Ext(originalName)))
 	return hasStem && name != originalName && strings.TrimLeft(suffix, "0123456789") == suffix
 }

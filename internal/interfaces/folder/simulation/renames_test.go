@@ -20,6 +20,10 @@ func TestRenamesWhileStoppedKeepIdentities(t *testing.T) {
 		{fileSystems[0], "save s2, save s3", "mv s2 s1, mv s3 s2, save s3", map[string]string{"s1": "s2", "s2": "s3"}},
 		{fileSystems[0], "mkdir done, save clip", "mv clip done/clip, save clip", map[string]string{"done/clip": "clip"}},
 		{fileSystems[0], "save cut, save cut.bak", "rm cut.bak, mv cut cut.bak, save cut", map[string]string{"cut": "cut", "cut.bak": "cut.bak"}},
+		{exFAT, "save s1, save s2", "mv s2 s3, mv s1 s2, save s1", map[string]string{"s2": "s1", "s3": "s2"}},
+		{exFAT, "save s1, save s2, save s3", "mv s3 s4, mv s2 s3, mv s1 s2", map[string]string{"s2": "s1", "s3": "s2", "s4": "s3"}},
+		{exFAT, "save l, save r", "mv l x, mv r l, mv x r", map[string]string{"l": "r", "r": "l"}},
+		{exFAT, "save cut, save cut.bak", "rm cut.bak, mv cut cut.bak, save cut", map[string]string{"cut": "cut", "cut.bak": "cut.bak"}},
 		{exFAT, "mkdir inbox, save inbox/clip", "mv inbox/clip clip, rm inbox", map[string]string{"clip": "inbox/clip"}},
 		{exFAT, "mkdir l, mkdir r, save l/1, save r/1", "mv l b, mv r a", map[string]string{"b": "l", "a": "r"}},
 	} {
@@ -74,6 +78,25 @@ func TestAdditionsDoNotHideAMassDelete(t *testing.T) {
 			}
 			first.runFor(time.Second)
 			testutil.RequireEqual(t, true, first.engine.GetProgress().HeldDeleteCount >= 60)
+		})
+	}
+}
+
+func TestRenameOverAnIgnoredFileIsPublishedOnceTheRuleEnds(t *testing.T) {
+	for variant := range 4 {
+		runScript(t, nil, func(first, second *device) {
+			first.runCommands("save a, save c")
+			first.converge()
+			first.toggleRules()
+			if first.runFor(time.Second); variant&1 != 0 {
+				first.stopEngine()
+			}
+			if first.runCommands("rm c, mv a c"); variant&2 != 0 {
+				first.runFor(time.Second)
+			}
+			expected := first.describeFiles()
+			first.converge()
+			testutil.RequireIdentical(t, fmt.Sprint("variant ", variant), expected, second.describeFiles())
 		})
 	}
 }
