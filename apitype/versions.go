@@ -59,7 +59,9 @@ const (
 	ConflictLostDelete ConflictKind = "lost_delete"
 	// ConflictLostUntag is a tag that stayed because it was set again concurrently with its removal.
 	ConflictLostUntag ConflictKind = "lost_untag"
-	// ConflictLostMetadata is a deleted file with a tag or an attribute that its delete did not see.
+	// ConflictLostUnset is an attribute that stayed because it was set again concurrently with its removal.
+	ConflictLostUnset ConflictKind = "lost_unset"
+	// ConflictLostMetadata is a deleted entry with a tag or an attribute that its delete did not see.
 	ConflictLostMetadata ConflictKind = "lost_metadata"
 	// ConflictDepth is a directory whose children concurrent moves have put below the limit on path components.
 	ConflictDepth ConflictKind = "depth"
@@ -81,8 +83,11 @@ type Conflict struct {
 	// Tag is that of a ConflictLostUntag. A ConflictLostMetadata has either Tag or Attribute.
 	Tag string `json:"tag,omitempty"`
 	// OtherPath is the remote path at which ResolutionKeep applies a ConflictLocation or a ConflictMoved. It is
-	// only the project's name if this device does not subscribe to that.
+	// only the project's name if this device does not subscribe to that. For a ConflictLostDelete it is the first
+	// deleted member, if only members of a bundle were deleted.
 	OtherPath string `json:"other_path,omitempty"`
+	// Change is set for a ConflictMoved whose losing change is a delete, or a second move to another project.
+	Change ChangeKind `json:"change,omitempty"`
 }
 
 // SkippedProject is a project that a search of all projects could not read.

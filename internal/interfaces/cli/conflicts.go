@@ -66,10 +66,20 @@ func formatConflict(conflict apitype.Conflict) string {
 		cause = fmt.Sprintf("%s concurrently moved it to %s", conflict.AuthorName, conflict.OtherPath)
 	case apitype.ConflictMoved:
 		cause = fmt.Sprintf("changed while another device moved it to %s; --keep applies the change there", conflict.OtherPath)
+		if conflict.Change == apitype.ChangeDelete {
+			cause = fmt.Sprintf("%s deleted it while another device moved it to %s; --keep deletes it there", conflict.AuthorName, conflict.OtherPath)
+		} else if conflict.Change != "" {
+			cause = fmt.Sprintf("two devices moved it, so a second copy is at %s; --discard ends this report", conflict.OtherPath)
+		}
 	case apitype.ConflictReverted:
 		cause = fmt.Sprintf("changed by the revoked or reverted device %s, and not undone yet; --discard reverts it", conflict.AuthorName)
 	case apitype.ConflictLostDelete:
 		cause = fmt.Sprintf("%s deleted it while another device changed it; --keep deletes it, --discard leaves it", conflict.AuthorName)
+		if conflict.OtherPath != "" {
+			cause = fmt.Sprintf("%s deleted members, such as %s, while another device saved it; delete them again if needed, then --discard", conflict.AuthorName, conflict.OtherPath)
+		}
+	case apitype.ConflictLostUnset:
+		cause = fmt.Sprintf("%s unset the attribute %s while another device set it; --keep unsets it, --discard leaves it", conflict.AuthorName, conflict.Attribute)
 	case apitype.ConflictLostUntag:
 		cause = fmt.Sprintf("%s removed the tag %s while another device set it; --keep removes it, --discard leaves it", conflict.AuthorName, conflict.Tag)
 	case apitype.ConflictLostMetadata:

@@ -84,7 +84,7 @@ func (n *node) computeRowState() (state rowState) {
 		state.isCandidate = n.ref.IsZero() && n.contestedMetadataCount > 0
 		return state
 	}
-	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer() || n.mayHaveLostDelete() || n.mayHaveUnseenMetadata()
+	state.isCandidate = state.isCandidate || n.isDeletedDuringMove() || n.isChangedDuringTransfer() || n.mayHaveLostDelete() || n.mayHaveUnseenMetadata() || n.isDeletedRepeatedly()
 	state.location, state.tags = n.getListedLocation(), n.tags
 	if primary != nil {
 		state.primaryClaim, state.isMovedContent, state.isMerge = primary.Claim, !n.content.hasHeads(), primary.IsMerge()

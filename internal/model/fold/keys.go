@@ -25,7 +25,7 @@ const (
 	tableSearchRefs                            // block number: permanodes of those rows
 	tableSearchTail                            // first row's offset in the open block: rows, permanodes
 	tableSearchSummaries                       // block number: summary of its rows
-	tableAncestry                              // permanode, key, claim: a long ancestry
+	tableAncestry                              // permanode, key, claim: a long ancestry; parent, keyFormerChild, permanode: (empty)
 	tableAuthors                               // author, write time, claim: (empty)
 	tablePurges                                // see purge.go
 )

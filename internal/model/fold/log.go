@@ -8,7 +8,16 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
+
+// keyFormerChild is no register. It marks the rows of ScanFormerChildren.
+const keyFormerChild claim.Key = "former_child"
+
+// ScanFormerChildren yields at least the permanodes that have a superseded location in parent.
+func (v *View) ScanFormerChildren(parent blob.Ref) iter.Seq[blob.Ref] {
+	return v.scanPermanodes(v.buildRegisterPrefix(tableAncestry, registerID{permanode: parent, key: keyFormerChild}))
+}
 
 // ScanClaimsByTime yields the write time and the ref of each claim, in descending order from first on. If authors is
 // not nil, it yields only their claims. It merges the authors' rows, at one seek for each author and each claim.

@@ -29,7 +29,7 @@ type node struct {
 	metadataCount int64
 	// metadataDigest is the XOR of HashMetadata over those registers.
 	metadataDigest uint64
-	// contestedMetadataCount counts the attribute registers that have several heads, and the tags that may have outlived an untag.
+	// contestedMetadataCount counts the attribute registers that have several heads, and the tags and attributes that may have outlived a removal.
 	contestedMetadataCount int64
 	// height is at least the number of levels below the node, up to MaxDepth. It never decreases.
 	height int64

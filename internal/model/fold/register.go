@@ -214,4 +214,7 @@ func (t *transaction) writeRecord(id registerID, r *register, head *Head, isOver
 	r.hasRecords = true
 	record := appendHeadBody(codec.AppendBool(t.valueBuffer[:0], isOverflow), head)
 	t.queueReadableRow(t.buildRecordKey(id, head.Claim), record)
+	if id.key == claim.KeyLocation && head.Value != nil {
+		t.setRow(t.buildAncestryKey(registerID{permanode: blob.Ref(head.Value), key: keyFormerChild}, id.permanode), nil)
+	}
 }

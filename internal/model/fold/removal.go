@@ -44,6 +44,13 @@ func (n *node) mayHaveUnseenMetadata() bool {
 	return difference != 0
 }
 
+func (n *node) isDeletedRepeatedly() bool { return n.content.hasSeveralRemovals && !n.isListed() }
+
+// IsDeletedRepeatedly reports whether permanode is a deleted file with several deletes, which may be concurrent.
+func (v *View) IsDeletedRepeatedly(permanode blob.Ref) bool {
+	return v.loadNode(permanode).isDeletedRepeatedly()
+}
+
 // EncodeMetadataHashes returns the value of KeyDeletedWith for the present tags and attributes of permanode.
 func (v *View) EncodeMetadataHashes(permanode blob.Ref) []byte {
 	value := []byte{}

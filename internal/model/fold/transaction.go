@@ -58,10 +58,7 @@ type metadataRegister struct {
 }
 
 func (r *metadataRegister) isContested(key claim.Key) bool {
-	if strings.HasPrefix(string(key), string(claim.KeyPrefixTag)) {
-		return r.mayHaveLostRemoval()
-	}
-	return r.countHeads() > 1
+	return r.mayHaveLostRemoval() || (r.countHeads() > 1 && !strings.HasPrefix(string(key), string(claim.KeyPrefixTag)))
 }
 
 func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, movedCycleRoots MovedCycleRoots) *transaction {

@@ -189,7 +189,7 @@ func (v *View) GetHeightBound(permanode blob.Ref) int { return int(v.loadNode(pe
 
 // ScanConflictCandidates yields every orphan and cycle root, every listed permanode with several content heads,
 // locations or values of an attribute, every permanode that was deleted during a move or changed during
-// a transfer, every one with a result of ListLostRemovals or FindUnseenMetadata,
+// a transfer, every one with a result of ListLostRemovals, FindUnseenMetadata or IsDeletedRepeatedly,
 // every child of the root with a descendant below MaxDepth, and at least one of the listed
 // permanodes that share a parent and a name. It may yield others, which depend on the arrival order.
 func (v *View) ScanConflictCandidates() iter.Seq[blob.Ref] {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -112,5 +113,43 @@ func TestMergeCoversAnEqualImport(t *testing.T) {
 		a.expectDocuments("102")
 		change(a)
 		a.expectDocuments(expected)
+	}
+}
+
+func TestUnsetThatLosesIsReported(t *testing.T) {
+	for resolution, expected := range map[apitype.Resolution]string{apitype.ResolutionKeep: "", apitype.ResolutionDiscard: "ben"} {
+		a, b := newFilePair(t)
+		a.setAttribute("cut.mov", "owner", "ana")
+		mergePeers(a, b)
+		a.changeMetadata("cut.mov", MetadataUpdate{Attributes: map[string]*string{"owner": nil}})
+		b.setAttribute("cut.mov", "owner", "ben")
+		mergePeers(a, b)
+		a.resolveOnlyConflict("cut.mov", apitype.ConflictLostUnset, resolution)
+		testutil.RequireEqual(t, expected, a.requireEntry("cut.mov").Attributes["owner"])
+	}
+}
+
+func TestUntagBesideAnIndependentTagIsReported(t *testing.T) {
+	a, b := newFilePair(t)
+	a.addTags("cut.mov", "final")
+	a.changeMetadata("cut.mov", MetadataUpdate{RemoveTags: []string{"final"}})
+	b.addTags("cut.mov", "final")
+	mergePeers(a, b)
+	testutil.RequireEqual(t, []string{"final"}, a.requireEntry("cut.mov").Tags)
+	var violation error
+	if len(a.collectConflicts()) == 0 {
+		violation = errors.New("the untag is not reported")
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestDeleteThatAConversionOverridesIsReported(t *testing.T) {
+	for deletedPath, resolution := range map[string]apitype.Resolution{"edit/library": apitype.ResolutionKeep, "edit/library/x": apitype.ResolutionDiscard} {
+		a, b := newPair(t, fileMap{"edit/library/x": "good"})
+		a.convertLibrary()
+		b.deleteTree(deletedPath)
+		mergePeers(a, b)
+		a.resolveOnlyConflict("edit/library", apitype.ConflictLostDelete, resolution)
+		testutil.RequireEqual(t, resolution == apitype.ResolutionKeep, len(a.listFiles()) == 0)
 	}
 }

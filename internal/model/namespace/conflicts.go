@@ -66,6 +66,9 @@ func (s *conflictScan) visitCandidate(permanode blob.Ref) (err error) {
 	if err == nil && path != "" {
 		err = s.reportLostMetadata(permanode, path)
 	}
+	if err == nil && path != "" && s.view.IsDeletedRepeatedly(permanode) {
+		err = s.reportOverriddenDeletes(path)
+	}
 	if err == nil && s.view.IsChangedDuringTransfer(permanode) {
 		err = s.visitStrandedChanges(permanode, s.reportStrandedChange)
 	}
@@ -213,7 +216,13 @@ func (s *conflictScan) reportStrandedChange(change strandedChange) error {
 	if err != nil {
 		return err
 	}
-	return s.reportItem(change.item, Conflict{Kind: apitype.ConflictMoved, Resolutions: listBothResolutions(), Author: change.author, OtherProject: change.transfer.Project, OtherPath: destination})
+	conflict := Conflict{Kind: apitype.ConflictMoved, Resolutions: listBothResolutions(), Author: change.author, OtherProject: change.transfer.Project, OtherPath: destination}
+	if len(change.deletes) > 0 {
+		conflict.Change = apitype.ChangeDelete
+	} else if change.isLostTransfer {
+		conflict.Change, conflict.Resolutions = apitype.ChangeMove, []apitype.Resolution{apitype.ResolutionDiscard}
+	}
+	return s.reportItem(change.item, conflict)
 }
 
 func (s *conflictScan) reportLateChange(device claim.DeviceID, change registerChange) error {

@@ -28,7 +28,7 @@ func (p LogPosition) Compare(other LogPosition) int {
 
 // LogQuery selects changes. A zero field selects all.
 type LogQuery struct {
-	// Path selects the entries that are at or below it now, or were when they were deleted.
+	// Path selects the entries that are at or below it now, or were when they were deleted, and the moves out of it.
 	Path    string
 	Authors []claim.DeviceID
 	// Start is the first position.
@@ -141,6 +141,13 @@ func (s *logScan) scanSubtrees(children []fold.Child, depth int, yield func(fold
 		if child.IsFile() || depth == MaxPathComponents {
 			continue
 		}
+		for former := range s.view.ScanFormerChildren(child.Permanode) {
+			for head := range s.view.ScanHistory(former, claim.KeyLocation) {
+				if !yield(head) {
+					return false
+				}
+			}
+		}
 		for group := range s.view.ScanChildren([]blob.Ref{child.Permanode}, fold.Listed|fold.Deleted, "") {
 			if !s.scanSubtrees(group, depth+1, yield) {
 				return false
@@ -153,7 +160,18 @@ func (s *logScan) scanSubtrees(children []fold.Child, depth int, yield func(fold
 // locateRecord sets the paths of record. It reports whether the record is in the subtree, and the fold applied its operation.
 func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 	operation := &source.Operations[record.Position.OperationIndex]
-	if record.Path, _ = s.view.GetPath(operation.Permanode); !slashpath.Contains(s.path, record.Path) {
+	if operation.Key == claim.KeyLocation {
+		record.ToPath = s.formatLocation(operation.Value)
+		for _, superseded := range operation.Supersedes {
+			previous, _ := s.view.GetOperation(operation.Permanode, operation.Key, superseded)
+			if path := s.formatLocation(previous.Value); path != "" && path != record.ToPath {
+				record.FromPath = path
+				break
+			}
+		}
+	}
+	isFromSubtree := record.FromPath != "" && slashpath.Contains(s.path, slashpath.GetParent(record.FromPath))
+	if record.Path, _ = s.view.GetPath(operation.Permanode); !slashpath.Contains(s.path, record.Path) && !isFromSubtree {
 		s.skippedCount++
 		return false
 	}
@@ -173,16 +191,6 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 				record.Kind = apitype.ChangeRestore
 			} else {
 				record.OtherDevice = discarded.Author
-			}
-		}
-	}
-	if operation.Key == claim.KeyLocation {
-		record.ToPath = s.formatLocation(operation.Value)
-		for _, superseded := range operation.Supersedes {
-			previous, _ := s.view.GetOperation(operation.Permanode, operation.Key, superseded)
-			if path := s.formatLocation(previous.Value); path != "" && path != record.ToPath {
-				record.FromPath = path
-				break
 			}
 		}
 	}

@@ -62,10 +62,20 @@ func TestLogOfASubtreeIsTheFilteredLogOfTheProject(t *testing.T) {
 			query.Authors = []claim.DeviceID{first.Author}
 		}
 		expected := slices.DeleteFunc(slices.Clone(all[index:]), func(record LogRecord) bool {
-			return !slashpath.Contains(query.Path, record.Path) || (query.Authors != nil && record.Author != first.Author)
+			isFromSubtree := record.FromPath != "" && slashpath.Contains(query.Path, slashpath.GetParent(record.FromPath))
+			return (!slashpath.Contains(query.Path, record.Path) && !isFromSubtree) || (query.Authors != nil && record.Author != first.Author)
 		})
 		testutil.RequireEqual(t, expected, peers[index%len(peers)].collectLog(query, 0))
 	}
+}
+
+func TestLogOfADirectoryHasTheMovesOutOfIt(t *testing.T) {
+	_, p := newDirectoryPair(t)
+	p.movePath("audio/a.wav", "video/a.wav")
+	for p.clock = 21; p.clock < 40; p.clock++ {
+		p.putText("other", fmt.Sprint(p.clock))
+	}
+	testutil.RequireEqual(t, "audio/a.wav", p.collectLog(LogQuery{Path: "audio"}, 1)[0].FromPath)
 }
 
 // BenchmarkLog reads 100 changes among a million claims, which add 1,000 files to each of 1,000 directories in turn.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// This file reports and resolves a delete or an untag that lost to a concurrent change, and a tag or an
+// This file reports and resolves a delete, an untag or an unset that lost to a concurrent change, and a tag or an
 // attribute that lost to a concurrent delete.
 
 // listLostRemovals omits void removals, and the delete of a transfer, which is an apitype.ConflictMoved.
@@ -52,14 +53,36 @@ func (s *conflictScan) reportLostRemovals(listed *item) error {
 			return err
 		}
 	}
-	for _, tag := range s.describeItem(listed).Tags {
-		if lost := s.listLostRemovals(claim.KeyPrefixTag+claim.Key(tag), listed.members...); len(lost) > 0 {
-			if err := s.reportItem(listed, Conflict{Kind: apitype.ConflictLostUntag, Resolutions: listBothResolutions(), Author: lost[0].Author, Tag: tag}); err != nil {
-				return err
+	for _, kind := range []apitype.ConflictKind{apitype.ConflictLostUntag, apitype.ConflictLostUnset} {
+		prefix, names := s.listMetadataNames(listed, kind)
+		for _, name := range names {
+			if lost := s.listLostRemovals(prefix+claim.Key(name), listed.members...); len(lost) > 0 {
+				if err := s.reportItem(listed, newMetadataConflict(kind, prefix+claim.Key(name), lost[0].Author)); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
+}
+
+// listMetadataNames returns the tags of listed for apitype.ConflictLostUntag, and otherwise the names of its attributes.
+func (r *resolver) listMetadataNames(listed *item, kind apitype.ConflictKind) (prefix claim.Key, names []string) {
+	entry := r.describeItem(listed)
+	if kind == apitype.ConflictLostUntag {
+		return claim.KeyPrefixTag, entry.Tags
+	}
+	return claim.KeyPrefixAttribute, slices.Sorted(maps.Keys(entry.Attributes))
+}
+
+func newMetadataConflict(kind apitype.ConflictKind, key claim.Key, author claim.DeviceID) Conflict {
+	conflict := Conflict{Kind: kind, Resolutions: listBothResolutions(), Author: author}
+	if tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag)); isTag {
+		conflict.Tag = tag
+	} else {
+		conflict.Attribute = string(key[len(claim.KeyPrefixAttribute):])
+	}
+	return conflict
 }
 
 // reportLostMetadata takes the last path of permanode.
@@ -72,13 +95,7 @@ func (s *conflictScan) reportLostMetadata(permanode blob.Ref, path string) error
 	if len(items) == 0 || !s.startExamination(apitype.ConflictLostMetadata, path) {
 		return nil
 	}
-	conflict := Conflict{Kind: apitype.ConflictLostMetadata, Resolutions: listBothResolutions(), Author: head.Author}
-	if tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag)); isTag {
-		conflict.Tag = tag
-	} else {
-		conflict.Attribute = string(key[len(claim.KeyPrefixAttribute):])
-	}
-	return s.reportItem(items[0], conflict)
+	return s.reportItem(items[0], newMetadataConflict(apitype.ConflictLostMetadata, key, head.Author))
 }
 
 // recordDeletedMetadata records the tags and attributes that the delete of child sees.
@@ -91,7 +108,7 @@ func (p *plan) recordDeletedMetadata(child fold.Child) {
 // resolveLostDelete discards a delete like any other side of a conflict: by a repeat of the kept side that supersedes both.
 func (n *Namespace) resolveLostDelete(p *plan, current *item, isKept bool) error {
 	if len(p.listLostRemovals(claim.KeyContent, current.members...)) == 0 {
-		return newNoConflictError(current.path)
+		return p.resolveOverriddenDeletes(current, isKept)
 	}
 	for _, member := range current.members {
 		if isKept {
@@ -103,12 +120,13 @@ func (n *Namespace) resolveLostDelete(p *plan, current *item, isKept bool) error
 	return nil
 }
 
-// resolveLostUntags resolves the untag of selectedTag, or of all tags if that is empty.
-func (n *Namespace) resolveLostUntags(p *plan, current *item, selectedTag string, isKept bool) error {
+// resolveLostMetadataRemovals resolves the conflicts of kind for the tag or attribute selectedName, or for all if that is empty.
+func (p *plan) resolveLostMetadataRemovals(current *item, kind apitype.ConflictKind, selectedName string, isKept bool) error {
 	err := newNoConflictError(current.path)
-	for _, tag := range p.describeItem(current).Tags {
-		key := claim.KeyPrefixTag + claim.Key(tag)
-		if (selectedTag != "" && tag != selectedTag) || len(p.listLostRemovals(key, current.members...)) == 0 {
+	prefix, names := p.listMetadataNames(current, kind)
+	for _, name := range names {
+		key := prefix + claim.Key(name)
+		if (selectedName != "" && name != selectedName) || len(p.listLostRemovals(key, current.members...)) == 0 {
 			continue
 		}
 		if err = nil; isKept {
@@ -117,7 +135,9 @@ func (n *Namespace) resolveLostUntags(p *plan, current *item, selectedTag string
 		}
 		for _, member := range current.members {
 			if lost, heads := p.listLostRemovals(key, member), p.view.ListHeads(member.Permanode, key); len(lost) > 0 {
-				p.addOperations(repeatHeads(member.Permanode, key, heads[:1], slices.Concat(heads, lost)))
+				// Other values of an attribute stay a conflict of their own.
+				kept := excludeHeads(heads, func(head fold.Head) bool { return !slices.Equal(head.Value, heads[0].Value) })
+				p.addOperations(repeatHeads(member.Permanode, key, kept[:1], slices.Concat(kept, lost)))
 			}
 		}
 	}

@@ -97,7 +97,9 @@ func (n *Namespace) planResolution(ctx context.Context, p *plan, path string, op
 	case options.Kind == apitype.ConflictLostDelete:
 		return n.resolveLostDelete(p, current, isKept)
 	case options.Kind == apitype.ConflictLostUntag:
-		return n.resolveLostUntags(p, current, options.Tag, isKept)
+		return p.resolveLostMetadataRemovals(current, options.Kind, options.Tag, isKept)
+	case options.Kind == apitype.ConflictLostUnset:
+		return p.resolveLostMetadataRemovals(current, options.Kind, options.Attribute, isKept)
 	case options.Kind == apitype.ConflictLocation:
 		return p.resolveLocation(current, isKept)
 	}

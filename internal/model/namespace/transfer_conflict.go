@@ -16,9 +16,9 @@ import (
 
 func isSameCommand(a, b *fold.Head) bool { return a.Author == b.Author && a.WriteTime == b.WriteTime }
 
-// listStrandedDeletes returns the unresolved tombstones of other commands on versions that a transfer copied, or on their ancestors.
-func (r *resolver) listStrandedDeletes(permanode blob.Ref) (tombstones []fold.Head) {
-	transfers := slices.Collect(r.view.ScanHistory(permanode, fold.KeyMovedTo))
+// listConcurrentDeletes returns the unresolved tombstones of other commands on the versions that the commands of
+// copyOperations have copied and deleted, or on their ancestors.
+func (r *resolver) listConcurrentDeletes(permanode blob.Ref, copyOperations []fold.Head) (tombstones []fold.Head) {
 	operations := r.indexOperations(permanode, claim.KeyContent)
 	superseded := fold.CollectSuperseded(slices.Collect(maps.Values(operations)))
 	var copied []blob.Ref
@@ -26,7 +26,7 @@ func (r *resolver) listStrandedDeletes(permanode blob.Ref) (tombstones []fold.He
 	for _, operation := range operations {
 		switch {
 		case operation.Value != nil || len(operation.Repeats) > 0:
-		case slices.ContainsFunc(transfers, func(transfer fold.Head) bool { return isSameCommand(&transfer, &operation.Head) }):
+		case slices.ContainsFunc(copyOperations, func(head fold.Head) bool { return isSameCommand(&head, &operation.Head) }):
 			copied = append(copied, operation.Supersedes...)
 		default:
 			deletes = append(deletes, operation)
@@ -67,7 +67,8 @@ func (r *resolver) visitDeletedFileChanges(own *item, transfer fold.Transfer, vi
 	if r.hasStrandedMetadata(last.owner, transfer) {
 		return visit(strandedChange{item: own, transfer: transfer})
 	}
-	if deletes := r.listStrandedDeletes(last.owner.Permanode); len(deletes) > 0 {
+	transfers := slices.Collect(r.view.ScanHistory(last.owner.Permanode, fold.KeyMovedTo))
+	if deletes := r.listConcurrentDeletes(last.owner.Permanode, transfers); len(deletes) > 0 {
 		return visit(strandedChange{item: own, transfer: transfer, deletes: deletes, author: deletes[0].Author})
 	}
 	lost, author, err := r.findLostTransfer(last.owner.Permanode)

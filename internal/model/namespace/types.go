@@ -247,8 +247,10 @@ type Conflict struct {
 	Resolutions []apitype.Resolution
 	// Author wrote the losing change. It is zero if that is not known.
 	Author claim.DeviceID
-	// Attribute is set for apitype.ConflictAttribute, Tag for ConflictLostUntag, and one of them for ConflictLostMetadata.
+	// Attribute is set for apitype.ConflictAttribute and ConflictLostUnset, Tag for ConflictLostUntag, and one of them for ConflictLostMetadata.
 	Attribute, Tag string
+	// Change is apitype.Conflict.Change.
+	Change apitype.ChangeKind
 	// OtherProject and OtherPath are the destination for apitype.ConflictLocation and ConflictMoved.
 	// OtherPath is empty if this peer does not have the claims of that project.
 	OtherProject claim.ProjectID

@@ -29,14 +29,29 @@ const kinds = {
   deleted: { explain: () => 'One device deleted this while another moved its folder.', keep: 'Restore', discard: 'Leave deleted' },
   depth: { explain: () => 'Moves on two devices have put this deeper than a path can be. Move it to a higher folder.' },
   location: { explain: (conflict) => `Two devices moved this at the same time. The other one moved it to “${conflict.other_path}”.`, keep: 'Move there', discard: 'Leave here' },
-  lost_delete: { explain: (conflict) => `This was deleted on ${conflict.author_name} while another device changed it, so it is still here.`, keep: 'Delete it', discard: 'Keep the file' },
+  lost_delete: {
+    explain: (conflict) =>
+      conflict.other_path
+        ? `Files in this bundle, such as “${conflict.other_path}”, were deleted on ${conflict.author_name} while another device saved it, so they may still be here.`
+        : `This was deleted on ${conflict.author_name} while another device changed it, so it is still here.`,
+    keep: 'Delete it',
+    discard: 'Keep the file',
+  },
   lost_metadata: {
     explain: (conflict) => `This was deleted while “${conflict.tag ?? conflict.attribute}” was set on ${conflict.author_name}.`,
     keep: 'Restore',
     discard: 'Leave deleted',
   },
+  lost_unset: { explain: (conflict) => `“${conflict.attribute}” was removed on ${conflict.author_name} while another device set it.`, keep: 'Remove it', discard: 'Keep the value' },
   lost_untag: { explain: (conflict) => `The tag “${conflict.tag}” was removed on ${conflict.author_name} while another device set it.`, keep: 'Remove the tag', discard: 'Keep the tag' },
-  moved: { explain: (conflict) => `This was changed here while another device moved it to “${conflict.other_path}”.`, keep: 'Apply there', discard: 'Drop the change' },
+  moved: {
+    explain: (conflict) =>
+      conflict.change === 'move'
+        ? `Two devices moved this out of the project, so there is a second copy at “${conflict.other_path}”. Both copies stay.`
+        : `This was ${conflict.change === 'delete' ? 'deleted' : 'changed'} here while another device moved it to “${conflict.other_path}”.`,
+    keep: 'Apply there',
+    discard: 'Drop the change',
+  },
   orphan: { explain: () => 'The folder that this belongs in has not arrived yet. That usually resolves itself once the other devices are online.' },
   reverted: { explain: () => 'This change arrived after the changes of its device had been reverted.', keep: 'Keep the change', discard: 'Revert it too' },
 };
