@@ -19,6 +19,9 @@ import (
 type reversion struct {
 	*resolver
 	windows []revertWindow
+	// undoneWindows are those of the records that are void, and commands has the heads of all records.
+	undoneWindows []revertWindow
+	commands      []fold.Head
 	// prunedCount counts the files that stay as they are, because the version to bring back is pruned.
 	prunedCount int
 	// hasHiddenVersions is set once a register had a version that a purge hides.
@@ -40,7 +43,14 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 	return n.runCommand(ctx, project, []string{""}, func(p *plan) error {
 		records := p.selectRevertRecords(requested)
 		r := reversion{resolver: p.resolver, windows: append(listWindows(records), requested)}
-		err := n.visitRevertedRegisters(ctx, &r, requested, func(changes []registerChange) error {
+		for _, record := range p.readRevertRecords() {
+			if r.commands = append(r.commands, record.head); !slices.Contains(r.windows, record.revertWindow) {
+				r.undoneWindows = append(r.undoneWindows, record.revertWindow)
+			}
+		}
+		// Other reverts may have applied a record that this one voids to registers that device has not written.
+		voided := slices.DeleteFunc(listWindows(p.listRevertRecords()), func(window revertWindow) bool { return slices.Contains(r.windows, window) })
+		err := n.visitRevertedRegisters(ctx, &r, append(voided, requested), func(changes []registerChange) error {
 			isCounted := map[blob.Ref]bool{}
 			for _, change := range changes {
 				p.applyChange(change)
@@ -65,10 +75,10 @@ func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
 	return claim.DecodeWithRef(data, ref)
 }
 
-// visitRevertedRegisters calls visit, for each claim in window, with the changes that its registers still need.
-func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, window revertWindow, visit func([]registerChange) error) error {
+// visitRevertedRegisters calls visit, for each claim in windows, with the changes that its registers still need.
+func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, windows []revertWindow, visit func([]registerChange) error) error {
 	isVisited := map[registerID]bool{}
-	for _, claimRef := range window.scanClaims(r.view) {
+	for claimRef := range scanWindows(r.view, windows) {
 		reverted, err := n.ReadClaim(claimRef)
 		if err != nil {
 			return err
@@ -117,6 +127,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
 	}
 	isReverted := r.findRevertedClaims(sources)
+	r.markObsoleteRepeats(operations, isReverted)
 	for index := range operations {
 		// A repeat does not descend from what it discards, so it does not replace what that superseded.
 		if operation := &operations[index]; len(operation.Repeats) > 0 {
@@ -158,6 +169,25 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		change.superseded = nil
 	}
 	return change
+}
+
+// markObsoleteRepeats adds to isReverted the repeats by which a revert brought a version back only because the
+// operation that superseded it was in one of undoneWindows.
+func (r *reversion) markObsoleteRepeats(operations []fold.Operation, isReverted map[blob.Ref]bool) {
+	supersedes := map[blob.Ref][]blob.Ref{}
+	var replaced []blob.Ref
+	for _, operation := range operations {
+		if supersedes[operation.Claim] = operation.Supersedes; !isReverted[operation.Claim] && coversHead(r.undoneWindows, &operation.Head) {
+			replaced = append(replaced, operation.Supersedes...)
+		}
+	}
+	obsolete := fold.ComputeClosure(replaced, func(claimRef blob.Ref) []blob.Ref { return supersedes[claimRef] })
+	for _, operation := range operations {
+		if operation.Value != nil && slices.ContainsFunc(operation.Repeats, obsolete.Contains) && !coversHead(r.undoneWindows, &operation.Head) &&
+			slices.ContainsFunc(r.commands, func(command fold.Head) bool { return isSameCommand(&command, &operation.Head) }) {
+			isReverted[operation.Claim] = true
+		}
+	}
 }
 
 func (r *reversion) isCovered(head *fold.Head) bool {

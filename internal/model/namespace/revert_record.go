@@ -42,6 +42,18 @@ func (w revertWindow) scanClaims(view *fold.View) iter.Seq2[int64, blob.Ref] {
 	}
 }
 
+func scanWindows(view *fold.View, windows []revertWindow) iter.Seq[blob.Ref] {
+	return func(yield func(blob.Ref) bool) {
+		for _, window := range windows {
+			for _, claimRef := range window.scanClaims(view) {
+				if !yield(claimRef) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // computeDigest returns the XOR of the refs of the window's claims.
 func (w revertWindow) computeDigest(view *fold.View) (digest blob.Ref) {
 	for _, claimRef := range w.scanClaims(view) {
@@ -182,7 +194,7 @@ func (n *Namespace) visitLateChanges(ctx context.Context, r *resolver, visit fun
 		if isRecorded(records, window, window.computeDigest(r.view)) {
 			continue
 		}
-		err := n.visitRevertedRegisters(ctx, &late, window, func(changes []registerChange) (err error) {
+		err := n.visitRevertedRegisters(ctx, &late, []revertWindow{window}, func(changes []registerChange) (err error) {
 			for index := 0; index < len(changes) && err == nil; index++ {
 				err = visit(window.device, changes[index])
 			}

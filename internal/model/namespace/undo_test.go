@@ -144,6 +144,18 @@ func TestUndoneRevertStaysUndone(t *testing.T) {
 	server.expectFiles(fileMap{"cut": "first"})
 }
 
+func TestUndoOfARevertAlsoUndoesItsEffectOnOtherReverts(t *testing.T) {
+	server, first, second := newOverwritingPeers(t)
+	thief := newPeer(t, 'd', 40)
+	mergePeers(server, thief)
+	thief.revertDevice(first)
+	mergePeers(server, thief)
+	server.revertDevice(second)
+	server.clock = 60
+	server.revertDevice(thief)
+	server.expectFiles(fileMap{"cut": "first"})
+}
+
 func TestRevertCoversVersionsThatACanceledPurgeHid(t *testing.T) {
 	server, first := newFilePair(t)
 	purger, added := newPeer(t, 'c', 30), first.putText("added", "bad")
