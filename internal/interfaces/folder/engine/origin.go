@@ -35,8 +35,8 @@ func (r *round) buildOrigin(planned *task, isPublished func(blob.Ref) bool) *nam
 		origin.Path = r.getRemotePath(node.GetSyncedLocation())
 	}
 	for _, other := range r.trees.ListOtherVersions(node) {
-		// Nothing would remove the repeat of a conflict copy that has left its name on both sides.
-		isGone := other.Synced.IsConflict && other.Remote == nil && !plan.IsAtRecordedLocation(other)
+		// Nothing would remove the repeat of a conflict copy that both sides have removed.
+		isGone := other.Synced.IsConflict && other.Remote == nil && !plan.HasRecordedVersion(other)
 		if origin.IsInConflict = true; !isGone || planned.Kind == plan.KindPublishContent {
 			origin.Survivors = append(origin.Survivors, r.describeRecordedVersion(other))
 		}

@@ -37,9 +37,29 @@ func IsAtRecordedLocation(node *Node) bool {
 	return node.Local != nil && node.Local.Location == node.GetSyncedLocation()
 }
 
+// HasRecordedVersion reports whether the disk has kept the version of a recorded leaf, as far as that is known.
+func HasRecordedVersion(node *Node) bool {
+	switch local, record := node.Local, node.Synced; {
+	case !IsAtRecordedLocation(node):
+		return false
+	case local.Content == nil:
+		return local.Size == record.StatSignature.Size && local.ModTime == record.StatSignature.ModTime
+	default:
+		return HasEqualBytes(*local.Content, record.Content)
+	}
+}
+
 // keepsOtherVersion reports whether the delete of node resolves a conflict.
 func (p *Planner) keepsOtherVersion(node *Node) bool {
-	return slices.ContainsFunc(p.Trees.ListOtherVersions(node), IsAtRecordedLocation)
+	return slices.ContainsFunc(p.Trees.ListOtherVersions(node), HasRecordedVersion)
+}
+
+// isKeptUnderRealName reports whether the real name of a recorded conflict copy has its version too, which a delete of the copy would remove.
+func (p *Planner) isKeptUnderRealName(node *Node) bool {
+	location := Location{Parent: node.SyncedParent, Name: getRealName(node.Synced)}
+	return node.Synced.IsConflict && nil != p.Trees.FindInGroup(location, func(other *Node) bool {
+		return other.GetSyncedLocation() == location && HasEqualBytes(other.Synced.Content, node.Synced.Content) && HasRecordedVersion(other)
+	})
 }
 
 // waitForVersion has a deadline, because what other waits for can change without a change of other.

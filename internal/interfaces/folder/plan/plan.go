@@ -274,7 +274,7 @@ func (p *Planner) planMissing(node *Node) Operation {
 			isDeleted = isDeleted && getRemoteParent(child) != node
 		}
 	}
-	if !isDeleted || node.IsAbsenceDoubted() {
+	if !isDeleted || node.IsAbsenceDoubted() || p.isKeptUnderRealName(node) {
 		return Operation{Kind: KindForget}
 	}
 	return p.CheckPublishable(node, Operation{Kind: KindPublishDelete})

@@ -101,3 +101,9 @@ func TestRenameTakesAlongAConflictThatTheDiskNeverHad(t *testing.T) {
 		}
 	})
 }
+
+func TestResolutionInAStoppedFolderKeepsExactlyWhatItsDiskKept(t *testing.T) {
+	for _, pair := range [][2]string{{"rm d/f, mv COPY d/f", "save COPY"}, {"save COPY, rm d/f", "rm d/f, rm COPY"}} {
+		testutil.RequireEqual(t, runConcurrentCommands(t, pair, true, false), runConcurrentCommands(t, pair, true, true))
+	}
+}
