@@ -32,12 +32,23 @@ func (t *Tracker) IndexClaims(batch *pebble.Batch, claims []*claim.Claim) (finis
 	return t.joinIndexerBatch(batch, func(tx *transaction) error {
 		var missing []projectTree
 		tx.events, tx.addedRows = make([]event.Event, 0, len(claims)), map[claim.ProjectID][][]byte{}
+		resolvedRefs := map[*projectState][]blob.Ref{}
 		for _, source := range claims {
-			trees, err := t.indexClaim(tx, source)
+			trees, err := t.indexClaim(tx, source, resolvedRefs)
 			if err != nil {
 				return err
 			}
 			missing = append(missing, trees...)
+		}
+		for project, refs := range resolvedRefs { // Earlier claims may wait for the content that came with these.
+			slices.SortFunc(refs, blob.Ref.Compare)
+			earlier, err := t.FindMissing(project.id, slices.Compact(refs))
+			if err != nil {
+				return err
+			}
+			for _, version := range earlier {
+				missing = append(missing, projectTree{project, version})
+			}
 		}
 		for project, rows := range tx.addedRows {
 			slices.SortFunc(rows, bytes.Compare)
@@ -52,7 +63,9 @@ func (t *Tracker) IndexClaims(batch *pebble.Batch, claims []*claim.Claim) (finis
 	})
 }
 
-func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim) (trees []projectTree, err error) {
+// indexClaim returns the missing trees of source. It adds the root refs of the others to resolvedRefs if their
+// project has missing trees.
+func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim, resolvedRefs map[*projectState][]blob.Ref) (trees []projectTree, err error) {
 	checker, err := t.newChecker(source.Project)
 	if err := errors.Join(err, t.policy.IndexClaim(Update{t, tx}, source)); err != nil {
 		return nil, err
@@ -74,6 +87,9 @@ func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim) (trees []proj
 			return nil, err
 		}
 		if isResolved {
+			if checker.project.missingCount.Load() > 0 {
+				resolvedRefs[checker.project] = append(resolvedRefs[checker.project], reference.Root.Ref)
+			}
 			continue
 		}
 		row, err := t.newMissingRow(tx, checker.project, NewVersion(source, reference), reference.IsMove)
