@@ -28,6 +28,7 @@ const (
 	frameAddressExchange
 	frameAddressRecords
 	frameClone
+	frameReceiveWindow
 
 	frameKindBits = 4
 )
@@ -46,9 +47,11 @@ func (f frame) appendHeader(buffer []byte) []byte {
 	return binary.AppendUvarint(buffer, uint64(len(f.payload))<<frameKindBits|uint64(f.kind))
 }
 
+func (k frameKind) isAcknowledged() bool { return k != frameAck && k != framePing && k != framePong }
+
 // getAcknowledgedSize returns the number of bytes that the receiver acknowledges for the frame.
 func (f frame) getAcknowledgedSize() int64 {
-	if f.kind == frameAck || f.kind == framePing || f.kind == framePong {
+	if !f.kind.isAcknowledged() {
 		return 0
 	}
 	var header [binary.MaxVarintLen64]byte
@@ -69,13 +72,20 @@ type frameReader struct {
 	idleBuffer [idleBufferSize]byte
 	// burst is nil, or a pooled buffer that holds the start of the next frame.
 	burst []byte
+	// partialSize is valid during a read of source. It counts the received bytes of an unfinished frame of an
+	// acknowledged kind, once all earlier frames have been returned.
+	partialSize int
 }
 
 // readFrames appends at least one frame to frames, and does not wait once it has one, except for
 // the rest of a frame that did not fit the idle buffer. The caller owns each payload.
 func (r *frameReader) readFrames(frames []frame) ([]frame, error) {
 	for {
-		if header, headerSize, _ := parseHeader(r.burst); headerSize > 0 && header>>frameKindBits > burstBufferSize/2 {
+		header, headerSize, _ := parseHeader(r.burst)
+		if r.partialSize = 0; len(frames) == 0 && headerSize > 0 && getFrameKind(header).isAcknowledged() {
+			r.partialSize = len(r.burst)
+		}
+		if headerSize > 0 && header>>frameKindBits > burstBufferSize/2 {
 			if len(frames) > 0 {
 				return frames, nil
 			}
@@ -118,8 +128,14 @@ func (r *frameReader) readLargeFrame(frames []frame, header uint64, headerSize i
 	payload := AllocateMessage(int(header >> frameKindBits))
 	copied := copy(payload, r.burst[headerSize:])
 	r.keepRest(nil)
-	if _, err := io.ReadFull(r.source, payload[copied:]); err != nil {
-		return nil, err
+	for copied < len(payload) {
+		count, err := r.source.Read(payload[copied:])
+		if count == 0 && err != nil {
+			return nil, err
+		}
+		if copied += count; getFrameKind(header).isAcknowledged() {
+			r.partialSize += count
+		}
 	}
 	return append(frames, frame{kind: getFrameKind(header), payload: payload}), nil
 }

@@ -31,6 +31,9 @@ var ErrPaused = errors.New("syncing is paused")
 func (t *Transport) SetLimits(uploadRate, downloadRate int64) {
 	t.uploadLimit.setRate(uploadRate)
 	t.downloadLimit.setRate(downloadRate)
+	for _, link := range t.ListLinks() {
+		link.announceReceiveWindow()
+	}
 }
 
 // SetPaused closes all links and refuses new ones, or ends that state. Neighbors then choose other
@@ -80,17 +83,22 @@ func (r *rateLimit) getSliceSize(byteCount int) int {
 
 // waitForBytes counts a transferred slice, and waits until it is within the limit or ctx ends.
 func (r *rateLimit) waitForBytes(ctx context.Context, class Class, byteCount int) {
+	if delay := r.reserveBytes(class, byteCount); delay > 0 {
+		_ = timing.Sleep(ctx, delay) // The caller's next transfer fails once ctx has ended.
+	}
+}
+
+// reserveBytes is waitForBytes that returns the delay, which may be negative, instead of waiting.
+func (r *rateLimit) reserveBytes(class Class, byteCount int) time.Duration {
 	limiter := r.limiter.Load()
 	if limiter == nil {
-		return
+		return 0
 	}
 	delay := limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay()
 	if class == ClassControl {
 		delay -= controlAdvance
 	}
-	if delay > 0 {
-		_ = timing.Sleep(ctx, delay) // The caller's next transfer fails once ctx has ended.
-	}
+	return delay
 }
 
 // relayedStream is one end of a circuit that this device relays. Each byte in either direction is

@@ -63,6 +63,10 @@ type Link struct {
 	callCount   atomic.Int64
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
+	// The next two are nanoseconds since the link opened.
+	lastBacklogProgress, throttleExpiry atomic.Int64
+	// receiveWindow is the last value of announceReceiveWindow.
+	receiveWindow atomic.Int64
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -145,6 +149,7 @@ func (t *Transport) startLink(h *handshake) *Link {
 
 func (t *Transport) handleNewLink(link *Link) {
 	t.sweeper.requestSweep()
+	link.announceReceiveWindow()
 	for _, other := range t.links.listLinksOf(link.remote) {
 		if other != link {
 			other.sendPing() // Only a clone answers. After a restart the link is dead.
@@ -270,7 +275,7 @@ func (l *Link) CheckControlBacklog() error {
 	sender := &l.senders[ClassControl]
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	if len(sender.queue) > maxFrameCount || sender.countQueuedLocked() > maxByteCount {
+	if len(sender.queue)+len(sender.probes) > maxFrameCount || sender.countQueuedLocked() > maxByteCount {
 		return fmt.Errorf("the remote device has not read %d frames of %d bytes", len(sender.queue), sender.countQueuedLocked())
 	}
 	return nil

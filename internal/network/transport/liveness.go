@@ -29,6 +29,7 @@ type livenessState struct {
 	receivedBytes      int64
 	silentSweepCount   int
 	unneededSweepCount int
+	backlog            backlogSample
 }
 
 // checkLiveness sends delayed acknowledgments and probes, and closes a dead or unneeded link. It
@@ -38,6 +39,7 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	_, receivedBytes := l.socket.CountBytes()
 	newBytes := receivedBytes - l.liveness.receivedBytes
 	l.liveness.receivedBytes = receivedBytes
+	l.sampleBacklog()
 
 	// The sender must also hear from us while we cannot count its bytes: they are part of a frame
 	// that is still arriving, or the session is slow to take them.

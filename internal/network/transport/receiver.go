@@ -21,12 +21,15 @@ type receiver struct {
 	stream io.Reader
 	// ackInterval is the number of unacknowledged bytes that are acknowledged without delay.
 	ackInterval int64
+	// reader belongs to the reading goroutine.
+	reader *frameReader
 
 	hasStream     atomic.Bool
 	isBusy        atomic.Bool // The reading goroutine is not waiting for the network.
 	receivedBytes atomic.Int64
 	ackedBytes    atomic.Int64
 	lastReceived  atomic.Int64 // Nanoseconds since the link opened.
+	partialBytes  atomic.Int64 // Those of receivedBytes that belong to an unfinished control frame.
 }
 
 func (t *Transport) acceptBulkStream(stream network.Stream) {
@@ -42,11 +45,10 @@ func (r *receiver) readStream(stream io.Reader) {
 		r.link.Close(errors.New("the remote device opened a second bulk stream"))
 		return
 	}
-	r.stream = stream
-	reader := &frameReader{source: r}
+	r.stream, r.reader = stream, &frameReader{source: r}
 	var storage [8]frame
 	for r.link.isOpen() {
-		frames, err := reader.readFrames(storage[:0])
+		frames, err := r.reader.readFrames(storage[:0])
 		if err == nil {
 			err = r.deliverFrames(frames)
 		}
@@ -57,28 +59,35 @@ func (r *receiver) readStream(stream io.Reader) {
 	}
 }
 
-// Read counts bulk bytes as they arrive, so the sender's window moves inside a long message.
+// Read counts bytes as they arrive, so the sender's window moves inside a long message.
 func (r *receiver) Read(buffer []byte) (int, error) {
+	if partialBytes := int64(r.reader.partialSize); r.class == ClassControl && partialBytes > 0 {
+		r.countReceived(partialBytes-r.partialBytes.Swap(partialBytes), false)
+	}
 	r.isBusy.Store(false)
 	count, err := r.stream.Read(buffer[:r.link.downloadLimit.getSliceSize(len(buffer))])
 	r.isBusy.Store(true)
 	if count > 0 {
 		r.lastReceived.Store(int64(time.Since(r.link.openTime)))
 		r.link.transport.sweeper.requestSweep()
-		r.link.downloadLimit.waitForBytes(r.link.ctx, r.class, count)
+		r.link.waitForDownloadLimit(r.class, count)
 		if r.class == ClassBulk {
-			r.countReceived(int64(count))
+			r.countReceived(int64(count), false)
 		}
 	}
 	return count, err
 }
 
-func (r *receiver) countReceived(byteCount int64) {
+func (r *receiver) countReceived(byteCount int64, isAckPrompt bool) {
 	if byteCount == 0 {
 		return
 	}
 	r.link.transport.sweeper.requestSweep()
-	if r.receivedBytes.Add(byteCount)-r.ackedBytes.Load() >= r.ackInterval || (r.class == ClassControl && byteCount >= minPromptAckSize) {
+	ackInterval := r.ackInterval
+	if window := r.link.receiveWindow.Load(); r.class == ClassControl && window > 0 {
+		ackInterval = min(ackInterval, window/acksPerWindow)
+	}
+	if r.receivedBytes.Add(byteCount)-r.ackedBytes.Load() >= ackInterval || isAckPrompt {
 		r.link.senders[ClassControl].enqueueFrames()
 	}
 }
@@ -106,7 +115,7 @@ func (r *receiver) deliverFrames(frames []frame) error {
 		}
 	}
 	if r.class == ClassControl {
-		r.countReceived(byteCount)
+		r.countReceived(byteCount-r.partialBytes.Swap(0), byteCount >= minPromptAckSize)
 	}
 	if len(messages) == 0 {
 		return nil
@@ -129,6 +138,8 @@ func (l *Link) handleFrame(received frame) error {
 		return l.transport.gossip.mergeRecords(l, received.payload)
 	case frameClone:
 		return l.transport.clones.handleReport(l, received.payload)
+	case frameReceiveWindow:
+		return l.handleReceiveWindow(received.payload)
 	default:
 		return nil
 	}

@@ -32,6 +32,10 @@ type sender struct {
 	mutex     sync.Mutex
 	queue     []frame
 	isWriting bool
+	// probes holds the pings and pongs that overtake queue, while there is a receiveWindow.
+	probes []frame
+	// receiveWindow is the number of unacknowledged control bytes from which no further frame starts. 0 means no limit.
+	receiveWindow int64
 	// enqueuedBytes is the acknowledged size of all frames so far.
 	enqueuedBytes int64
 	window        sendWindow
@@ -45,15 +49,22 @@ func (s *sender) enqueueFrames(frames ...frame) {
 	if !s.link.isOpen() {
 		return
 	}
-	if !s.isWriting {
-		s.isWriting = s.link.tasks.Go(s.drainQueue)
-	}
-	s.queue = append(s.queue, frames...)
+	s.startWriterLocked()
 	for _, queued := range frames {
-		s.enqueuedBytes += queued.getAcknowledgedSize()
+		if s.receiveWindow > 0 && !queued.kind.isAcknowledged() {
+			s.probes = append(s.probes, queued)
+		} else {
+			s.queue, s.enqueuedBytes = append(s.queue, queued), s.enqueuedBytes+queued.getAcknowledgedSize()
+		}
 	}
 	if s.enqueuedBytes > s.window.ackedBytes {
 		s.link.transport.sweeper.requestSweep()
+	}
+}
+
+func (s *sender) startWriterLocked() {
+	if !s.isWriting {
+		s.isWriting = s.link.tasks.Go(s.drainQueue)
 	}
 }
 
@@ -66,15 +77,21 @@ func (s *sender) drainQueue() {
 	}
 }
 
-// takeQueue returns the queued frames and any pending acknowledgment, or ends the write.
+// takeQueue returns the queued frames that receiveWindow admits and any pending acknowledgment, or ends the write.
 func (s *sender) takeQueue() []frame {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queue
 	s.queue = nil
 	if s.class == ClassControl {
-		frames = s.link.appendAck(frames)
-		s.window.sentBytes = s.enqueuedBytes
+		for index, queued := range frames {
+			if s.receiveWindow > 0 && s.window.sentBytes-s.window.ackedBytes >= s.receiveWindow {
+				frames, s.queue = frames[:index:index], frames[index:]
+				break
+			}
+			s.window.sentBytes += queued.getAcknowledgedSize()
+		}
+		frames, s.probes = s.link.appendAck(append(frames, s.probes...)), nil
 		s.signalProgressLocked()
 	}
 	s.isWriting = len(frames) > 0
@@ -130,8 +147,10 @@ func (s *sender) writeBytes(data []byte) (err error) {
 			if count, err = s.reserveBulk(count); err != nil {
 				return err
 			}
-		} else if s.isUrgent {
-			count = s.link.waitForBurstSlot(count, true)
+		} else if s.link.IsSlow() {
+			if count = min(count, maxSlowWriteSize); s.isUrgent {
+				count = s.link.waitForBurstSlot(count, true)
+			}
 		}
 		if _, err := s.stream.Write(data[:count]); err != nil {
 			return err
@@ -214,6 +233,9 @@ func (s *sender) recordAck(ackedBytes int64, minRoundTrip time.Duration) error {
 		}
 		s.window.recordAck(ackedBytes, minRoundTrip, kernelRoundTrip, time.Now())
 		s.signalProgressLocked()
+		if len(s.queue) > 0 {
+			s.startWriterLocked()
+		}
 	}
 	return nil
 }
