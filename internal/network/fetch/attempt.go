@@ -47,23 +47,31 @@ type attempt struct {
 }
 
 // isOverdueLocked reports whether the unit should also be requested elsewhere: the source is silent,
-// or alternative, if not nil, would have delivered it several times over. A repeat through the same relay would
-// only slow the first request, and a source that stays silent loses its link.
+// or alternative, if not nil, would have delivered it several times over. A repeat through the same relay or download
+// limit would only slow the first request, and a source that stays silent loses its link.
 func (a *attempt) isOverdueLocked(alternative *Source) bool {
 	timeout, elapsed := a.job.getHedgeDelay()+4*a.source.link.RoundTrip(), time.Since(a.startTime)
 	switch {
-	case a.isAnswered || elapsed < timeout:
+	case a.isAnswered || elapsed < timeout || a.isThrottled():
 		return false
 	case a.striped != nil:
-		return a.striped.getStallDuration() >= timeout
+		return a.striped.getStallDuration(a.source) >= timeout
 	case a.job.isUrgent():
 		return elapsed >= timeout+time.Duration(max(a.unit.size-maxUrgentSize, 0))*time.Second/minStripeRate
 	case alternative != nil && a.source.sharesUplink(alternative):
 		return false
 	case time.Since(a.source.link.LastReceived(transport.ClassBulk)) > timeout:
 		return true
+	case alternative != nil && alternative.lastReplySize == 0 && len(a.unit.attempts) > 1:
+		return false // If two sources are slow, the bottleneck is probably this peer's downlink.
 	}
 	return alternative != nil && elapsed > timeout+4*alternative.estimateDurationLocked(a.unit.size)
+}
+
+// isThrottled reports whether the source is sending in the class of the reply as fast as the download limit allows.
+func (a *attempt) isThrottled() bool {
+	link := a.source.link
+	return link.IsThrottled() && (a.job.isUrgent() || time.Since(link.LastReceived(transport.ClassBulk)) < silenceTimeout)
 }
 
 func (a *attempt) run(ctx context.Context) error {

@@ -73,7 +73,7 @@ func (f *Fetcher) AbortDownload(project claim.ProjectID, root tree.Root) {
 }
 
 func (f *Fetcher) abortUnreadLocked(aborted *download) {
-	if aborted.readerCount > 0 {
+	if aborted.hasReader() {
 		return
 	}
 	f.abortDownloadLocked(aborted)

@@ -32,6 +32,8 @@ type downloadJob struct {
 	inlineDelta []byte
 	// hasWrongStripes is set once a striped reply has failed its verification.
 	hasWrongStripes bool
+	// wasDropped is set if an earlier download of the tree found no holder, so that this one starts as unavailable.
+	wasDropped bool
 }
 
 func (j downloadJob) hasDelta() bool { return j.base.Size > 0 || j.inlineDelta != nil }
@@ -63,7 +65,8 @@ type download struct {
 	hasSlot, isPromoted bool
 	// wasLiveEdit is set if the download is not urgent only because it has no short delta.
 	wasLiveEdit bool
-	// tieBreaker is random, so that peers ask one source for different trees of equal priority.
+	// tieBreaker is random, so that peers ask one source for different trees of equal priority. For a subtree
+	// of a range it is the file offset of its end.
 	tieBreaker uint64
 	// changed is notified when a transfer could make progress.
 	changed workqueue.Signal
@@ -93,6 +96,8 @@ type download struct {
 	// reservedParts holds the parts that this peer is fetching for its LAN.
 	reservedParts []int
 	receivedBytes int64
+	// activityTime is when bytes last arrived for the download, or ahead of its requests.
+	activityTime time.Time
 	// announcedCount is the size of the last announceProgress.
 	announcedCount int
 
@@ -108,7 +113,9 @@ func (f *Fetcher) trackJobLocked(job downloadJob) *download {
 	tracked := f.downloads[job.key]
 	if tracked == nil {
 		tracked = &download{downloadJob: job, tieBreaker: rand.Uint64(), changed: workqueue.NewSignal(), done: make(chan struct{})}
-		f.downloads[job.key] = tracked
+		if f.downloads[job.key] = tracked; job.wasDropped {
+			tracked.retryCount = watchRepeatRetryCount
+		}
 		f.getPool(isSmall(job.key.root)).tracked[job.priority]++
 		if !f.addToBatchLocked(tracked) {
 			f.queueDownloadLocked(tracked)
@@ -152,6 +159,8 @@ func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
 			f.stallDownloadLocked(pool, download, err)
 		case download.needsResolve.Load():
 			f.queueDownloadLocked(download)
+		case errors.Is(err, context.Canceled):
+			f.finishDownloadLocked(download, errStalled)
 		default:
 			f.finishDownloadLocked(download, err)
 		}
@@ -210,6 +219,7 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 		f.options.Logger.Warn("refusing a malformed tree", "root", download.key.root.Ref, "author", download.author, "error", err)
 	}
 	if err == nil {
+		download.recordActivityLocked(time.Now())
 		if download.priority != priorityLiveEdit {
 			f.getProjectLocked(download.key.project).sourceEpoch++
 		}
@@ -223,8 +233,22 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 // recordProgressLocked counts received content for the download and the deep trees above it.
 func (d *download) recordProgressLocked(byteCount int) {
 	d.receivedBytes += int64(byteCount)
-	d.retryCount, d.isDiskFull = 0, false
+	d.retryCount, d.isDiskFull, d.activityTime = 0, false, time.Now()
 	for _, parent := range d.parents {
 		parent.recordProgressLocked(byteCount)
 	}
+}
+
+func (d *download) recordActivityLocked(activityTime time.Time) {
+	if activityTime.After(d.activityTime) {
+		d.activityTime = activityTime
+		for _, parent := range d.parents {
+			parent.recordActivityLocked(activityTime)
+		}
+	}
+}
+
+// hasReader reports whether a read waits for the tree or for a deep tree above it.
+func (d *download) hasReader() bool {
+	return d.readerCount > 0 || slices.ContainsFunc(d.parents, (*download).hasReader)
 }

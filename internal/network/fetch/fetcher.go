@@ -104,6 +104,7 @@ type projectState struct {
 	keeperLinkTime time.Time
 	// hasUntrackedTrees is set when a stalled download was dropped from memory.
 	hasUntrackedTrees    bool
+	rescan               rescanState
 	smallScan, largeScan scanState
 }
 
@@ -139,23 +140,34 @@ func (f *Fetcher) Close() { f.group.Close() }
 func (f *Fetcher) getProjectLocked(project claim.ProjectID) *projectState {
 	state := f.projects[project]
 	if state == nil {
-		state = &projectState{removalTimes: map[claim.DeviceID]time.Time{}}
+		state = &projectState{removalTimes: map[claim.DeviceID]time.Time{}, rescan: rescanState{sourceAdded: workqueue.NewSignal()}}
 		f.projects[project] = state
 	}
 	return state
 }
 
-// SetKept starts or stops fetching all missing content of project.
+// SetKept starts or stops fetching all missing content of project. The downloads of waiting readers continue.
 func (f *Fetcher) SetKept(project claim.ProjectID, isKept bool) {
 	f.mutex.Lock()
 	f.getProjectLocked(project).isKept = isKept
 	for key, download := range f.downloads {
-		if !isKept && key.project == project {
+		if !isKept && key.project == project && !download.hasReader() {
 			f.abortDownloadLocked(download)
 		}
 	}
 	f.mutex.Unlock()
 	f.ScanProject(project)
+}
+
+// AbortProject stops all downloads of project. Their readers get errcode.Incomplete.
+func (f *Fetcher) AbortProject(project claim.ProjectID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for key, download := range f.downloads {
+		if key.project == project {
+			f.abortDownloadLocked(download)
+		}
+	}
 }
 
 // AddSource makes source a candidate holder of the content of project.
@@ -164,6 +176,7 @@ func (f *Fetcher) AddSource(project claim.ProjectID, source *Source) {
 	defer f.mutex.Unlock()
 	state := f.getProjectLocked(project)
 	state.sources = append(state.sources, source)
+	state.rescan.sourceAdded.Notify()
 	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
 	if state.removalTimes[source.link.Remote()].IsZero() {
 		state.sourceEpoch++
@@ -217,7 +230,7 @@ func (f *Fetcher) OfferStoredTrees(claims []*claim.Claim) {
 }
 
 // FetchTree downloads a tree or subtree ahead of background transfers and returns once it is
-// complete. If ctx ends first, the download continues.
+// complete. If ctx ends first, the download continues unless it stalls in a full pool.
 func (f *Fetcher) FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error {
 	job := downloadJob{key: treeKey{project, root}, priority: priorityReader}
 	if missing := f.listMissingTrees(project, root.Ref); len(missing) > 0 {

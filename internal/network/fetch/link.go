@@ -17,6 +17,8 @@ type Link interface {
 	IsSlow() bool
 	IsLAN() bool
 	LastReceived(class transport.Class) time.Time
+	LastBacklogProgress() time.Time
+	IsThrottled() bool
 	QueuedBytes(class transport.Class) int
 	WaitForCapacity(ctx context.Context, class transport.Class) error
 	Send(class transport.Class, message []byte)

@@ -196,6 +196,8 @@ const (
 	offerReleased
 	// offerExternal means that the listed parts have already left the source's LAN.
 	offerExternal
+	// offerIncomplete answers a repeated watch, and withdraws any offerComplete.
+	offerIncomplete
 )
 
 type offer struct {
@@ -212,7 +214,7 @@ func (o offer) encode(watchID uint64) []byte {
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerExternal)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerIncomplete)))}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}

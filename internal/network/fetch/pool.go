@@ -33,7 +33,7 @@ func (p *pool) hasRoom(priority priority) bool {
 	case priority <= priorityReader:
 		return p.tracked.countUpTo(priority) < 2*p.maxTrackedCount
 	case priority == priorityOldVersion:
-		return p.tracked.countAll() < p.maxSlotCount/2
+		return p.tracked[priorityOldVersion] < p.maxSlotCount/2
 	}
 	return p.tracked.countAll() < p.maxTrackedCount || p.tracked.countUpTo(priority) < p.maxTrackedCount/reserveDivisor
 }
@@ -48,18 +48,31 @@ func (p *pool) hasSlot(priority priority) bool {
 	return p.slots.countAll() < p.maxSlotCount || p.slots.countUpTo(priority) < p.maxSlotCount/reserveDivisor
 }
 
+// mayDisplace reports whether a stalled download is dropped to make room for one of priority p.
+func (p priority) mayDisplace(stalled *download) bool {
+	switch {
+	case stalled.hasReader():
+		return false
+	case p <= priorityReader:
+		return stalled.priority <= priorityReader
+	}
+	return p != priorityOldVersion || stalled.priority == priorityOldVersion
+}
+
 // makeRoomLocked reports whether pool has room for a download, after dropping those that have been
-// stalled the longest if necessary.
+// stalled the longest if necessary. An old version also waits while many downloads are not stalled.
 func (f *Fetcher) makeRoomLocked(pool *pool, priority priority) bool {
+	if priority == priorityOldVersion && pool.tracked.countAll()-pool.stalled.Len() >= pool.maxSlotCount/2 {
+		return false
+	}
 	for element := pool.stalled.Front(); element != nil && !pool.hasRoom(priority); {
 		oldest := element.Value.(*download)
 		if time.Since(oldest.stallTime) < minStallDuration || oldest.hasUnsentWatch() {
 			break
 		}
 		element = element.Next()
-		if oldest.readerCount == 0 {
-			f.getProjectLocked(oldest.key.project).hasUntrackedTrees = true
-			f.finishDownloadLocked(oldest, errStalled)
+		if priority.mayDisplace(oldest) {
+			f.dropDownloadLocked(oldest)
 		}
 	}
 	return pool.hasRoom(priority)

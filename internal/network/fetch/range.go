@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -58,9 +59,15 @@ func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
 	return nil
 }
 
+// rangeSubtree is a subtree with the file offset of its end.
+type rangeSubtree struct {
+	root      tree.Root
+	endOffset int64
+}
+
 // selectSubtrees returns incomplete subtrees that cover the range's intersection with subtree, which
 // starts at the file offset start. It fetches the nodes that it has to descend into.
-func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subtree tree.Root, start int64) ([]tree.Root, error) {
+func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subtree tree.Root, start int64) ([]rangeSubtree, error) {
 	overlap := min(start+subtree.Size, request.Offset+request.Length) - max(start, request.Offset)
 	if overlap <= 0 || f.isComplete(treeKey{request.Project, subtree}) {
 		return nil, nil
@@ -71,13 +78,13 @@ func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subt
 		maxExcess = min(maxExcess, overlap/4)
 	}
 	if subtree.Depth == 0 || subtree.Size-overlap <= maxExcess {
-		return []tree.Root{subtree}, nil
+		return []rangeSubtree{{subtree, start + subtree.Size}}, nil
 	}
 	children, err := f.fetchChildren(ctx, request, subtree)
 	if err != nil {
 		return nil, err
 	}
-	var selected []tree.Root
+	var selected []rangeSubtree
 	for _, child := range children {
 		descendants, err := f.selectSubtrees(ctx, request, child, start)
 		if err != nil {
@@ -90,7 +97,12 @@ func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subt
 
 // fetchChildren decodes node, after fetching its blob if that is absent.
 func (f *Fetcher) fetchChildren(ctx context.Context, request RangeRequest, node tree.Root) ([]tree.Root, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, request.IdleTimeout, request.newIdleError())
+	ctx, cancel := f.withIdleTimeout(ctx, request, func() []*download {
+		if running := f.nodeDownloads[treeKey{request.Project, node}]; running != nil {
+			return []*download{running}
+		}
+		return nil
+	})
 	defer cancel()
 	for {
 		data, err := f.options.Store.Read(node.Ref)
@@ -157,13 +169,16 @@ func (f *Fetcher) transferNode(ctx context.Context, download *download) error {
 	}
 }
 
-func (f *Fetcher) acquireDownloads(request RangeRequest, subtrees []tree.Root) []*download {
+// acquireDownloads orders subtrees by their offsets, so that a read-ahead does not overtake the bytes before it.
+func (f *Fetcher) acquireDownloads(request RangeRequest, subtrees []rangeSubtree) []*download {
 	downloads := make([]*download, len(subtrees))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, subtree := range subtrees {
-		downloads[index] = f.trackJobLocked(request.newJob(subtree, priorityReader))
-		downloads[index].readerCount++
+		downloads[index] = f.trackJobLocked(request.newJob(subtree.root, priorityReader))
+		if downloads[index].readerCount++; subtree.root != request.Root {
+			downloads[index].tieBreaker = uint64(subtree.endOffset)
+		}
 	}
 	return downloads
 }
@@ -181,33 +196,34 @@ func (f *Fetcher) releaseDownloads(downloads []*download) {
 }
 
 func (f *Fetcher) waitForDownloads(ctx context.Context, request RangeRequest, downloads []*download) error {
-	const checksPerTimeout = 8
-	receivedBytes, progressTime := f.sumReceivedBytes(downloads), time.Now()
-	for pending := downloads; len(pending) > 0; {
+	ctx, cancel := f.withIdleTimeout(ctx, request, func() []*download { return downloads })
+	defer cancel()
+	for _, pending := range downloads {
 		select {
-		case <-pending[0].done:
-			if pending[0].err != nil {
-				return pending[0].err
-			}
-			pending, progressTime = pending[1:], time.Now()
-		case <-time.After(request.IdleTimeout / checksPerTimeout):
-			if currentBytes := f.sumReceivedBytes(downloads); currentBytes != receivedBytes {
-				receivedBytes, progressTime = currentBytes, time.Now()
-			} else if time.Since(progressTime) >= request.IdleTimeout {
-				return request.newIdleError()
+		case <-pending.done:
+			if pending.err != nil {
+				return pending.err
 			}
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 	return nil
 }
 
-func (f *Fetcher) sumReceivedBytes(downloads []*download) (receivedBytes int64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, download := range downloads {
-		receivedBytes += download.receivedBytes
-	}
-	return receivedBytes
+// withIdleTimeout returns a context that ends once none of the listed downloads has had activity for request.IdleTimeout.
+func (f *Fetcher) withIdleTimeout(ctx context.Context, request RangeRequest, listDownloadsLocked func() []*download) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for remaining := request.IdleTimeout; remaining > 0 && timing.Sleep(ctx, remaining) == nil; {
+			remaining = 0
+			f.mutex.Lock()
+			for _, listed := range listDownloadsLocked() {
+				remaining = max(remaining, request.IdleTimeout-time.Since(listed.activityTime))
+			}
+			f.mutex.Unlock()
+		}
+		cancel(request.newIdleError())
+	}()
+	return ctx, func() { cancel(nil) }
 }

@@ -103,8 +103,8 @@ const (
 	SearchNewContent
 )
 
-// IsSeekingHolders reports whether a download of project has found no source for about 7 s. A shorter stall is
-// usually a busy or restarting neighbor.
+// IsSeekingHolders reports whether a download of project has found no source for about 7 s, or a dropped one is
+// still missing. A shorter stall is usually a busy or restarting neighbor.
 func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -115,7 +115,7 @@ func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 			}
 		}
 	}
-	return false
+	return f.getProjectLocked(project).rescan.isSeekingHolders
 }
 
 // holderSearch is the argument list of one Topology.FindHolders call.
@@ -133,6 +133,9 @@ func (f *Fetcher) retryStalledDownloads() {
 	now, dormantCount := time.Now(), 0
 	f.mutex.Lock()
 	f.retry.deadline = time.Time{}
+	// A read is tracked whether its pool has room or not, and its download outlasts it.
+	f.makeRoomLocked(&f.smallPool, priorityReader)
+	f.makeRoomLocked(&f.largePool, priorityReader)
 	for key, download := range f.downloads {
 		if download.state != stateStalled {
 			continue

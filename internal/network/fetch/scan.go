@@ -75,11 +75,28 @@ func (s scanner) takeRequest() bool {
 
 // runPass admits the missing trees of the scanner's pool, or only those of current versions.
 func (s scanner) runPass(isCurrentOnly bool) (hasSkipped bool, err error) {
+	isAborted := false
+	err = s.fetcher.scanMissingPages(s.project, func(missing completeness.MissingTree) bool {
+		if isSmall(missing.Root) != s.isSmallPool {
+			return true
+		}
+		if job := s.fetcher.newBackgroundJob(s.project, missing); isCurrentOnly && job.priority == priorityOldVersion {
+			hasSkipped = true
+		} else {
+			isAborted = !s.waitForAdmission(job)
+		}
+		return !isAborted
+	})
+	return hasSkipped && !isAborted, err
+}
+
+// scanMissingPages visits the missing trees of project until visit returns false. No iterator is open during a visit.
+func (f *Fetcher) scanMissingPages(project claim.ProjectID, visit func(completeness.MissingTree) bool) error {
 	var from blob.Ref
 	for hasMore := true; hasMore; {
 		var page []completeness.MissingTree
 		hasMore = false
-		err := s.fetcher.options.Content.ScanMissing(s.project, from, func(missing completeness.MissingTree) bool {
+		err := f.options.Content.ScanMissing(project, from, func(missing completeness.MissingTree) bool {
 			if hasMore = len(page) >= scanPageSize && missing.Root.Ref != from; !hasMore {
 				page = append(page, missing)
 			}
@@ -87,20 +104,15 @@ func (s scanner) runPass(isCurrentOnly bool) (hasSkipped bool, err error) {
 			return !hasMore
 		})
 		if err != nil {
-			return false, err
+			return err
 		}
 		for _, missing := range page {
-			if isSmall(missing.Root) != s.isSmallPool {
-				continue
-			}
-			if job := s.fetcher.newBackgroundJob(s.project, missing); isCurrentOnly && job.priority == priorityOldVersion {
-				hasSkipped = true
-			} else if !s.waitForAdmission(job) {
-				return false, nil
+			if !visit(missing) {
+				return nil
 			}
 		}
 	}
-	return hasSkipped, nil
+	return nil
 }
 
 // waitForAdmission tracks job once its pool has room. It returns false if the pass should end.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"time"
@@ -26,6 +27,8 @@ const (
 	silenceTimeout = 20 * time.Second
 	// maxOpenCallCount bounds the open requests, and the watches, in each direction of a link.
 	maxOpenCallCount = 1 << 15
+	// maxOwnCallCount is the bound that this peer keeps. The remote's queues may also hold canceled requests.
+	maxOwnCallCount = maxOpenCallCount / 2
 )
 
 // Source is the content protocol on one link, in both directions.
@@ -55,6 +58,8 @@ type Source struct {
 	deliveredBytes, deliverySeconds float64
 	lastReplyTime                   time.Time
 	lastReplySize                   int
+	// lastContentTime is when the last reply with content, or stripe, arrived in either class.
+	lastContentTime time.Time
 	// remoteCalls holds the ids of the remote's unanswered requests, and remoteWatches its watches.
 	remoteCalls   map[uint64]struct{}
 	remoteWatches map[uint64]treeKey
@@ -63,6 +68,9 @@ type Source struct {
 	// unsentWatches wait until a timer resets recentWatchCount.
 	unsentWatches    []*holder
 	recentWatchCount int
+	// excessWatches lists the *holder that wait while sentWatchCount is maxOwnCallCount.
+	excessWatches  list.List
+	sentWatchCount int
 	// stripeOffers holds what the remote has offered of the latest striped replies.
 	stripeOffers []stripeMessage
 }
@@ -143,17 +151,19 @@ func (s *Source) HandleMessage(message []byte) error {
 	return decoder.Finish()
 }
 
-// call sends a request and returns its reply, which is empty if the link closes or ctx ends first.
+// call sends a request and returns its reply, which is empty if the link closes or ctx ends first, or if
+// maxOwnCallCount requests are open.
 func (s *Source) call(ctx context.Context, encode func(id uint64) []byte) reply {
 	pending := &call{sendTime: time.Now(), replies: make(chan reply, 1)}
 	s.fetcher.mutex.Lock()
+	if len(s.calls) >= maxOwnCallCount {
+		s.fetcher.mutex.Unlock()
+		return reply{}
+	}
 	s.lastID++
-	id, callCount := s.lastID, len(s.calls)
+	id := s.lastID
 	s.calls[id] = pending
 	s.fetcher.mutex.Unlock()
-	if callCount >= maxOpenCallCount {
-		s.link.Close(fmt.Errorf("%d content requests are unanswered", callCount))
-	}
 	s.link.Send(transport.ClassControl, encode(id))
 	for {
 		select {
@@ -167,11 +177,19 @@ func (s *Source) call(ctx context.Context, encode func(id uint64) []byte) reply 
 				return reply{}
 			}
 		case <-time.After(silenceTimeout):
-			if time.Since(s.link.LastReceived(transport.ClassBulk)) >= silenceTimeout {
+			s.fetcher.mutex.Lock()
+			isSilent := s.measureSilenceLocked() >= silenceTimeout
+			if s.fetcher.mutex.Unlock(); isSilent {
 				s.link.Close(fmt.Errorf("no content arrived for %v while a request was open", silenceTimeout))
 			}
 		}
 	}
+}
+
+// measureSilenceLocked returns the time since content last arrived in either class, or since the link advanced
+// through a backlog that may hold a request or its reply.
+func (s *Source) measureSilenceLocked() time.Duration {
+	return min(time.Since(s.link.LastReceived(transport.ClassBulk)), time.Since(s.link.LastBacklogProgress()), time.Since(s.lastContentTime))
 }
 
 func (s *Source) handleReply(id uint64, message, body []byte) error {
@@ -190,7 +208,9 @@ func (s *Source) handleReply(id uint64, message, body []byte) error {
 	if pending == nil {
 		return fmt.Errorf("reply to request %d, which is not open", id)
 	}
-	delete(s.calls, id)
+	if delete(s.calls, id); len(body) > 0 {
+		s.lastContentTime = time.Now()
+	}
 	// The window counts plain bytes, so the speed must too.
 	s.recordDeliveryLocked(int(min(sumPlainSizes(blobs), blob.MaxSize)), pending.sendTime)
 	pending.replies <- received

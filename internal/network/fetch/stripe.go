@@ -20,6 +20,8 @@ const (
 	maxSeededCount = 12
 	// minStripeRate, in bytes per second, extends the timeouts of a long striped reply.
 	minStripeRate = 1 << 20
+	// backlogHoldDuration is how long a link counts as busy after Link.LastBacklogProgress, which is sampled each second.
+	backlogHoldDuration = 2 * time.Second
 )
 
 // stripedReply is the body of an urgent reply that crosses slow links in stripes. Its first holder then uploads it
@@ -67,8 +69,15 @@ func (f *Fetcher) addStripedReplyLocked(id uint64, project claim.ProjectID) *str
 }
 
 // scheduleExpiry removes a complete reply after stripeRetention, and sends it whole to the calls that are still open.
+// It waits while the link of such a call is busy.
 func (f *Fetcher) scheduleExpiry(r *stripedReply) {
 	f.runLockedAfter(stripeRetention, func() {
+		if slices.ContainsFunc(r.calls, func(pending waitingCall) bool {
+			return pending.isOpenLocked() && time.Since(pending.source.link.LastBacklogProgress()) < stripeRetention
+		}) {
+			f.scheduleExpiry(r)
+			return
+		}
 		if f.stripedReplies[r.id] == r {
 			delete(f.stripedReplies, r.id)
 		}
@@ -174,6 +183,7 @@ func (s *Source) handleStripeMessage(messageType byte, id uint64, decoder *codec
 		r.requestedBy[s] |= message.stripes
 		r.sendRequestedLocked(s)
 	case r.held&message.stripes == 0:
+		s.lastContentTime = time.Now()
 		r.addStripeLocked(message)
 	}
 	return nil
@@ -221,9 +231,11 @@ func (r *stripedReply) addStripeLocked(message stripeMessage) {
 	}
 }
 
-// getStallDuration returns for how long nothing has arrived, beyond the time that a slow uplink needs for the body.
-func (r *stripedReply) getStallDuration() time.Duration {
-	return time.Since(r.progressTime) - time.Duration(len(r.body))*time.Second/minStripeRate
+// getStallDuration returns for how long nothing has arrived and the link to source has not been busy, beyond the time
+// that a slow uplink needs for the body.
+func (r *stripedReply) getStallDuration(source *Source) time.Duration {
+	idleDuration := min(time.Since(r.progressTime), max(time.Since(source.link.LastBacklogProgress())-backlogHoldDuration, 0))
+	return idleDuration - time.Duration(len(r.body))*time.Second/minStripeRate
 }
 
 // selectSeedLocked returns the source to ask for a live tree. That is the author, if the sender of the claim is no closer,
@@ -284,7 +296,7 @@ func (a *attempt) joinStripedReply(ctx context.Context, cancel context.CancelFun
 func (a *attempt) requestRestOnStallLocked(ctx context.Context, r *stripedReply) {
 	timeout := liveHedgeDelay/2 + 2*a.source.link.MinRoundTrip()
 	if r.body != nil {
-		timeout -= r.getStallDuration()
+		timeout -= r.getStallDuration(a.source)
 	}
 	switch {
 	case ctx.Err() != nil:

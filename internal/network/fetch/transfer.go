@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -82,6 +81,7 @@ func (f *Fetcher) transferUnits(ctx context.Context, download *download, units [
 			}
 		case <-download.changed:
 		case <-ticker.C:
+			t.updateActivityTime()
 			for _, unit := range t.units {
 				unit.isDeferred = false
 			}
@@ -95,13 +95,35 @@ func (f *Fetcher) transferUnits(ctx context.Context, download *download, units [
 	return nil
 }
 
+// updateActivityTime records the last arrival of bytes that the transfer waits for, or that precede its own.
+func (t *transfer) updateActivityTime() {
+	t.fetcher.mutex.Lock()
+	defer t.fetcher.mutex.Unlock()
+	recordSource := func(source *Source) { t.download.recordActivityLocked(time.Now().Add(-source.measureSilenceLocked())) }
+	for _, other := range t.download.holders {
+		if _, isWaiting := other.source.waiters[other]; isWaiting {
+			recordSource(other.source)
+		}
+	}
+	for _, unit := range t.units {
+		for _, pending := range unit.attempts {
+			recordSource(pending.source)
+		}
+		for index := 0; unit.isDeferred && index < len(unit.blobs); index++ {
+			if owner := t.fetcher.reservations[unit.blobs[index].Ref]; owner != nil {
+				t.download.recordActivityLocked(owner.activityTime)
+			}
+		}
+	}
+}
+
 // updateSlot frees the download's slot while it only waits for sources that are silent, so that trees which
 // nobody sends hold up no others.
 func (t *transfer) updateSlot() {
 	t.fetcher.mutex.Lock()
 	defer t.fetcher.mutex.Unlock()
 	isActive := func(source *Source) bool {
-		return time.Since(source.link.LastReceived(transport.ClassBulk)) < bulkHedgeDelay+4*source.link.RoundTrip()
+		return source.measureSilenceLocked() < bulkHedgeDelay+4*source.link.RoundTrip()
 	}
 	if t.fetcher.downloads[t.download.key] == t.download {
 		t.fetcher.setSlotLocked(t.download, time.Since(t.progressTime) < idleTimeout ||

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"container/list"
 	"fmt"
 	"slices"
 	"time"
@@ -27,7 +28,9 @@ type holder struct {
 	// isQueued is set while the watch is in Source.unsentWatches. sendTime is zero until it was sent.
 	isQueued bool
 	sendTime time.Time
-	lan      lanState
+	// excessElement is set while the watch is in Source.excessWatches.
+	excessElement *list.Element
+	lan           lanState
 }
 
 // watcher is a watch of a remote peer.
@@ -50,6 +53,12 @@ func (s *Source) startWatchLocked(download *download) {
 // sendWatchLocked can be repeated, which makes the source read its store again.
 func (h *holder) sendWatchLocked() {
 	s := h.source
+	if h.excessElement != nil {
+		return
+	} else if h.sendTime.IsZero() && s.sentWatchCount >= maxOwnCallCount {
+		h.excessElement = s.excessWatches.PushBack(h)
+		return
+	}
 	if s.link.IsSlow() && h.download.priority > priorityReader {
 		if s.recentWatchCount == maxWatchBurst {
 			if !h.isQueued {
@@ -60,6 +69,9 @@ func (h *holder) sendWatchLocked() {
 		if s.recentWatchCount++; s.recentWatchCount == 1 {
 			s.fetcher.runLockedAfter(min(s.link.MinRoundTrip(), liveHedgeDelay), s.sendQueuedWatchesLocked)
 		}
+	}
+	if h.sendTime.IsZero() {
+		s.sentWatchCount++
 	}
 	h.sendTime = time.Now()
 	s.link.Send(transport.ClassControl, appendTreeKey(startMessage(typeWatch, h.watchID, maxTreeKeySize), h.download.key))
@@ -75,25 +87,39 @@ func (s *Source) sendQueuedWatchesLocked() {
 	}
 }
 
+// hasUnsentWatch reports whether the first watch for a source is about to be sent.
 func (d *download) hasUnsentWatch() bool {
-	return slices.ContainsFunc(d.holders, func(watch *holder) bool { return watch.sendTime.IsZero() })
+	return slices.ContainsFunc(d.holders, func(watch *holder) bool { return watch.isQueued && watch.sendTime.IsZero() })
 }
 
-// repeatWatchesLocked finds a tree that a source has stored without a claim or a download, and so without an offer.
+// repeatWatchesLocked finds a tree that a source has stored without a claim or a download, and so without an offer,
+// or has lost since its offer. A watch without an offer yields to those that exceed the limit of its link.
 func (d *download) repeatWatchesLocked() {
-	for _, watch := range d.holders {
-		if !watch.isComplete {
+	for _, watch := range slices.Clone(d.holders) {
+		if watch.source.excessWatches.Len() > 0 && !watch.sendTime.IsZero() && !watch.hasRoot {
+			watch.removeLocked()
+			watch.source.startWatchLocked(d)
+		} else {
 			watch.sendWatchLocked()
 		}
 	}
 }
 
 func (h *holder) removeLocked() {
-	delete(h.source.holders, h.watchID)
+	s := h.source
+	delete(s.holders, h.watchID)
 	h.stopWaitingLocked()
 	h.download.holders = slices.DeleteFunc(h.download.holders, func(other *holder) bool { return other == h })
-	if !h.sendTime.IsZero() {
-		h.source.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
+	if h.excessElement != nil {
+		s.excessWatches.Remove(h.excessElement)
+	} else if !h.sendTime.IsZero() {
+		s.sentWatchCount--
+		s.link.Send(transport.ClassControl, startMessage(typeUnwatch, h.watchID, 0))
+	}
+	for s.excessWatches.Len() > 0 && s.sentWatchCount < maxOwnCallCount && !s.isClosed {
+		next := s.excessWatches.Remove(s.excessWatches.Front()).(*holder)
+		next.excessElement = nil
+		next.sendWatchLocked()
 	}
 }
 
@@ -111,6 +137,8 @@ func (s *Source) handleOffer(watchID uint64, decoder *codec.Decoder) error {
 	watch.recordLANOfferLocked(received)
 	switch received.kind {
 	case offerReserved:
+	case offerIncomplete:
+		watch.isComplete = false
 	case offerReleased:
 		s.fetcher.wakeDownloadLocked(watch.download)
 	case offerUploaded, offerExternal:
@@ -134,6 +162,7 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 	}
 	f := s.fetcher
 	f.mutex.Lock()
+	_, isRepeated := s.remoteWatches[watchID]
 	s.removeRemoteWatchLocked(watchID)
 	// One watch of a tree for each source keeps the lists of watchers short.
 	if index := slices.IndexFunc(f.watchers[key], func(other watcher) bool { return other.source == s }); index >= 0 {
@@ -147,10 +176,17 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 	watchCount, isKnownProject := len(s.remoteWatches), f.projects[key.project] != nil
 	f.mutex.Unlock()
 	queuedCount := s.watchQueue.Submit(0, func() {
-		if !isKnownProject {
-			return // An offer would create state for the project.
+		f.mutex.Lock()
+		_, isWatched := s.remoteWatches[watchID]
+		// An offer would create state for an unknown project.
+		if f.mutex.Unlock(); !isWatched || !isKnownProject {
+			return
 		}
-		if current, isHeld := f.computeOffer(key); isHeld {
+		current, isHeld := f.computeOffer(key)
+		if isRepeated && current.kind != offerComplete {
+			s.link.Send(transport.ClassControl, offer{kind: offerIncomplete}.encode(watchID))
+		}
+		if isHeld {
 			s.link.Send(transport.ClassControl, current.encode(watchID))
 		}
 	})

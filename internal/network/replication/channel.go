@@ -83,6 +83,7 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	} else {
 		s.engine.fetcher.AddSource(id, s.source)
 	}
+	opened.reportStoreFailureLocked()
 	if isLocalChange {
 		opened.requestExchangeLocked(0)
 	} else {

@@ -27,6 +27,7 @@ func (e *Engine) scheduleDigests() {
 			}
 			for _, channel := range session.channels {
 				channel.findContentHoldersLocked()
+				channel.reportStoreFailureLocked()
 			}
 		}
 	})

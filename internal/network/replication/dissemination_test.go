@@ -8,7 +8,6 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
-	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -122,7 +121,7 @@ func TestEditsMadeApartConvergeAfterALongPartition(t *testing.T) {
 func TestAuthorOfAnImportSendsFewCopiesOfItsClaimOnSlowLinks(t *testing.T) {
 	simtest.Run(t, 7, func(t *testing.T, mesh *simtest.Mesh) {
 		author, project := mesh.Nodes[0], mesh.CreateProject("film")
-		root := author.PutFile(project, "empty", nil).Content.Root
+		author.PutFile(project, "empty", nil)
 		var copyCount atomic.Int64
 		for _, source := range mesh.Nodes {
 			for _, destination := range mesh.Nodes {
@@ -134,12 +133,7 @@ func TestAuthorOfAnImportSendsFewCopiesOfItsClaimOnSlowLinks(t *testing.T) {
 				}})
 			}
 		}
-		body := wiretest.BuildFileBody(project, "first", root)
-		for index := range 500 {
-			added := wiretest.BuildFileBody(project, fmt.Sprint(index), root)
-			body.Permanodes, body.Operations = append(body.Permanodes, added.Permanodes...), append(body.Operations, added.Operations...)
-		}
-		author.CommitClaims(body)
+		author.CommitClaims(buildImportBody(project, 500))
 		for _, node := range mesh.Nodes {
 			node.WaitForFile(2*time.Second, project, "first", nil)
 		}

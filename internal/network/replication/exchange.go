@@ -292,7 +292,7 @@ func (x *exchange) checkProgress() {
 	if !x.isOpenLocked() {
 		return
 	}
-	if remaining := exchangeTimeout - time.Since(x.session.progressTime); remaining > 0 {
+	if remaining := exchangeTimeout - x.session.measureSilenceLocked(); remaining > 0 {
 		x.timer.Reset(remaining)
 	} else {
 		x.session.link.Close(fmt.Errorf("reconciliation of project %s made no progress for %v", x.project.id, exchangeTimeout))

@@ -14,6 +14,8 @@ import (
 const (
 	// declineDuration is how long a subscriber is not selected for a project that it has declined.
 	declineDuration = 10 * time.Minute
+	// bypassDuration is how long a report of a store failure lasts. A neighbor repeats it with each digest.
+	bypassDuration = 10 * time.Minute
 	// While the catalog changes quickly, two rebuilds of a project's rings are projectDelayPerDevice apart for each of its
 	// subscribers, which bounds the churn of links. They also are batchDelayPerDevice apart for each subscriber of all
 	// projects that were rebuilt together, which bounds the CPU time, but at most the age of the project's rings.
@@ -90,6 +92,17 @@ func (t *topology) setDeclined(project claim.ProjectID, device claim.DeviceID, i
 	}
 }
 
+// bypassNeighbor adds rings without device, so that it does not cut them. It remains a neighbor, because it still serves.
+func (t *topology) bypassNeighbor(project claim.ProjectID, device claim.DeviceID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	neighbor := overlay.Neighbor{Project: project, Device: device}
+	if t.bypassed[neighbor].IsZero() {
+		t.invalidateProjectLocked(project)
+	}
+	t.bypassed[neighbor] = time.Now().Add(bypassDuration)
+}
+
 // refreshGroups rebuilds the rings of the projects that are due, and returns when to call it again.
 func (t *topology) refreshGroups() time.Time {
 	e, now := t.engine, time.Now()
@@ -161,7 +174,9 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 	defer e.mutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.declined, func(_ overlay.Neighbor, expiry time.Time) bool { return !now.Before(expiry) })
+	for _, expiries := range []map[overlay.Neighbor]time.Time{t.declined, t.bypassed} {
+		maps.DeleteFunc(expiries, func(_ overlay.Neighbor, expiry time.Time) bool { return !now.Before(expiry) })
+	}
 	for id := range t.groupStates {
 		if subscribed := e.projects[id]; subscribed == nil || subscribed.isSuspended {
 			delete(t.groupStates, id)
@@ -191,7 +206,7 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 
 func (t *topology) buildGroups(rebuild *groupRebuild) {
 	e, id := t.engine, rebuild.project
-	subscribers, hostGroups := e.separateHosts(id, t.excludeDeclined(rebuild, e.listOtherSubscribers(id)))
+	subscribers, hostGroups := e.separateHosts(id, t.excludeNeighbors(rebuild, e.listOtherSubscribers(id), t.declined))
 	rebuild.groups, rebuild.subscriberCount = slices.Concat(hostGroups, []overlay.Group{{Project: id, Devices: subscribers}}), len(subscribers)
 	keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 		return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow
@@ -199,17 +214,23 @@ func (t *topology) buildGroups(rebuild *groupRebuild) {
 	if rebuild.needsKeepers && len(keepers) < len(subscribers) {
 		rebuild.groups = append(rebuild.groups, overlay.Group{Project: id, Devices: keepers})
 	}
+	for _, group := range rebuild.groups {
+		if storing := t.excludeNeighbors(rebuild, slices.Clone(group.Devices), t.bypassed); len(storing) < len(group.Devices) {
+			group.Devices = storing
+			rebuild.groups = append(rebuild.groups, group)
+		}
+	}
 	rebuild.groups = append(rebuild.groups, t.listLANGroups(rebuild, subscribers, keepers)...)
 }
 
-// excludeDeclined removes the devices that have declined the project, and lowers rebuild.expiry accordingly.
-func (t *topology) excludeDeclined(rebuild *groupRebuild, devices []claim.DeviceID) []claim.DeviceID {
+// excludeNeighbors removes the devices that expiries lists for the project, and lowers rebuild.expiry accordingly.
+func (t *topology) excludeNeighbors(rebuild *groupRebuild, devices []claim.DeviceID, expiries map[overlay.Neighbor]time.Time) []claim.DeviceID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.DeleteFunc(devices, func(device claim.DeviceID) bool {
-		expiry, isDeclined := t.declined[overlay.Neighbor{Project: rebuild.project, Device: device}]
+		expiry, isListed := expiries[overlay.Neighbor{Project: rebuild.project, Device: device}]
 		rebuild.expiry = timing.SelectEarliest(rebuild.expiry, expiry)
-		return isDeclined
+		return isListed
 	})
 }
 

@@ -20,6 +20,7 @@ const (
 	typeContentRefs    byte = 0x08
 	typeDigest         byte = 0x09
 	typeDecline        byte = 0x0b
+	typeStoreFailure   byte = 0x0c
 	// The types from minFeatureType on belong to optional features. A device ignores those that it does not know.
 	minFeatureType byte = 0x20
 )

@@ -101,6 +101,9 @@ func (e *Engine) applySubscriptions() error {
 	}
 	for _, id := range changed {
 		e.fetcher.SetKept(id, e.options.Retention.FetchesAll(id, modes[id]))
+		if modes[id] == catalog.ModeNone {
+			e.fetcher.AbortProject(id)
+		}
 	}
 	e.readinessChanged.Notify()
 	return e.forgetUnsubscribed()

@@ -74,7 +74,8 @@ func (e *Engine) recordCleanExchangeLocked(x *exchange) {
 }
 
 func (c *channel) isProgressingLocked() bool {
-	return len(c.exchanges) > 0 && min(time.Since(c.exchanges[0].startTime), time.Since(c.session.progressTime)) < progressTimeout
+	return len(c.exchanges) > 0 && (min(time.Since(c.exchanges[0].startTime), time.Since(c.session.progressTime)) < progressTimeout ||
+		time.Since(c.session.link.LastBacklogProgress()) < claimTimeout)
 }
 
 // updateReadiness makes the projects ready that qualify, and returns when to check again.

@@ -64,19 +64,22 @@ func (e *Engine) sweepInbound(subscribed *project) {
 		remote := request.channel.session
 		silence := min(now.Sub(request.sendTime), now.Sub(remote.progressTime))
 		isActive := silence <= claimRetryDelay+4*remote.link.RoundTrip() && !request.isWithheld(now)
-		if !remote.isClosed && (remote.isBlocked || isActive) {
+		// The answer of another holder would share the download limit.
+		isThrottled := remote.link.IsThrottled() && time.Since(remote.link.LastBacklogProgress()) < claimTimeout
+		if !remote.isClosed && (remote.isBlocked || isThrottled || isActive) {
 			// Replies are nearly in order, so this costs little however long the request is.
 			for len(request.entries) > 0 && !request.isAwaited(request.entries[0]) {
 				request.entries[0], request.entries = nil, request.entries[1:]
 			}
 			return len(request.entries) == 0
 		}
+		linkSilence := min(silence, remote.measureSilenceLocked())
 		request.entries = slices.DeleteFunc(request.entries, func(entry *inboundClaim) bool {
 			if !request.isAwaited(entry) {
 				return true
 			}
 			next := entry.findNextHolder()
-			isExpired := next == nil && (remote.isClosed || silence > claimTimeout)
+			isExpired := next == nil && (remote.isClosed || linkSilence > claimTimeout)
 			if isExpired {
 				expired = append(expired, entry)
 			} else if next != nil {

@@ -131,9 +131,17 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return s.handleDigest(decoder)
 	case typeDecline:
 		return s.handleDecline(decoder)
+	case typeStoreFailure:
+		return s.handleStoreFailure(decoder)
 	default:
 		return fmt.Errorf("unknown message type %#x", messageType)
 	}
+}
+
+// measureSilenceLocked returns the time since progressTime, or since the link advanced through a backlog that may hold
+// a request or its answer.
+func (s *session) measureSilenceLocked() time.Duration {
+	return min(time.Since(s.progressTime), time.Since(s.link.LastBacklogProgress()))
 }
 
 func (s *session) sendMessage(message []byte) { s.link.Send(transport.ClassControl, message) }

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -49,6 +50,9 @@ func (e *Engine) recordStoreFailureLocked(subscribed *project, claims []*claim.C
 			subscribed.storeFailure = &storeFailure{err: err, appliedRefs: map[blob.Ref]bool{}}
 		}
 		e.scheduleStoreRetry(subscribed, subscribed.storeFailure, minStoreRetryDelay)
+		for _, channel := range subscribed.channels {
+			channel.reportStoreFailureLocked()
+		}
 	}
 	for _, refused := range claims {
 		if failure := subscribed.storeFailure; !failure.discardsClaims() && !failure.hasApplied(refused.Ref) {
@@ -79,4 +83,21 @@ func (e *Engine) scheduleStoreRetry(subscribed *project, failure *storeFailure, 
 			}
 		})
 	})
+}
+
+// reportStoreFailureLocked tells the neighbor if this device cannot store, and so cannot pass on, the project's claims.
+func (c *channel) reportStoreFailureLocked() {
+	if c.project.storeFailure != nil {
+		c.session.sendMessage(append([]byte{typeStoreFailure}, c.project.id[:]...))
+	}
+}
+
+func (s *session) handleStoreFailure(decoder *codec.Decoder) error {
+	id := claim.ProjectID(decoder.ReadRef())
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	if s.channels[id] != nil {
+		s.engine.topology.bypassNeighbor(id, s.link.Remote())
+	}
+	return decoder.Finish()
 }

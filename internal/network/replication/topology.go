@@ -48,6 +48,8 @@ type topology struct {
 	selector *overlay.Selector
 	// declined holds until when each subscriber that has suspended a project is left out of its rings.
 	declined map[overlay.Neighbor]time.Time
+	// bypassed holds until when each subscriber that cannot store a project's claims is bypassed by further rings.
+	bypassed map[overlay.Neighbor]time.Time
 	// groupStates has an entry for each project whose rings were built or are being built.
 	groupStates map[claim.ProjectID]*groupState
 	// scanDeadline is when a project is next due for a rebuild of its rings. Zero means never.
@@ -57,7 +59,7 @@ type topology struct {
 }
 
 func newTopology(e *Engine) *topology {
-	t := &topology{engine: e, changed: workqueue.NewSignal(), selector: overlay.NewSelector(e.options.Self)}
+	t := &topology{engine: e, changed: workqueue.NewSignal(), selector: overlay.NewSelector(e.options.Self), bypassed: map[overlay.Neighbor]time.Time{}}
 	t.declined, t.holders = map[overlay.Neighbor]time.Time{}, holderSearches{engine: e, searches: map[claim.ProjectID]*holderSearch{}}
 	t.groupStates, t.scanDeadline = map[claim.ProjectID]*groupState{}, time.Now()
 	t.selector.RestoreRecent(t.recentFile.load(e))

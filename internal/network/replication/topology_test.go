@@ -2,6 +2,9 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 )
 
 func TestRestartedDevicesFindEachOtherInASilentMesh(t *testing.T) {
@@ -114,5 +118,45 @@ func TestSimultaneousSubscribersWaitForTheirRingsBeforeSearching(t *testing.T) {
 		}
 		creator.Start()
 		mesh.WaitUntilSynced(project, mesh.Nodes...)
+	})
+}
+
+func TestClaimsBypassNeighborsWithFullDisks(t *testing.T) {
+	simtest.Run(t, 9, func(_ *testing.T, mesh *simtest.Mesh) {
+		laptop, project := mesh.Nodes[0], mesh.CreateProject("film")
+		isSuccessor := func(node, successor *simtest.Node) bool {
+			var others []claim.DeviceID
+			for _, other := range mesh.Nodes {
+				if other != node {
+					others = append(others, other.ID)
+				}
+			}
+			return slices.Contains(overlay.SelectSuccessors(node.ID, others), successor.ID)
+		}
+		mesh.Advance(time.Minute)
+		var server *simtest.Node
+		for _, node := range mesh.Nodes[1:] {
+			if isSuccessor(laptop, node) || isSuccessor(node, laptop) {
+				node.Disk.SetInjector(func(operation faultfs.Operation) error {
+					if operation.Kind == faultfs.OperationWrite && strings.HasSuffix(operation.Path, ".pack") {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+			} else {
+				server = node
+			}
+		}
+		laptop.PutFile(project, "forwarded", newText) // Its neighbors pass it on before they fail to store it.
+		mesh.Advance(time.Second)
+		for _, conditions := range []simtest.Conditions{dropMessages(typeClaims), {Delay: simtest.DefaultDelay}} {
+			for _, node := range mesh.Nodes {
+				mesh.SetConditions(laptop, node, conditions)
+			}
+			if conditions.Filter != nil {
+				laptop.PutFile(project, "not pushed", newText)
+			}
+		}
+		server.WaitForFile(45*time.Second, project, "not pushed", newText)
 	})
 }

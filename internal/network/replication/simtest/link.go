@@ -27,6 +27,8 @@ type Conditions struct {
 	Delay time.Duration
 	// BytesPerSecond limits each class of messages. 0 means no limit.
 	BytesPerSecond int
+	// IsThrottled makes the destination see its own download limit as the cause of BytesPerSecond.
+	IsThrottled bool
 	// IsLAN makes the destination see the path as one within its LAN.
 	IsLAN bool
 	// Relay is the device that the destination sees as the relay of the path.
@@ -62,14 +64,18 @@ type sendQueue struct {
 	byteCount int
 	// idleTime is when the path has transmitted all queued messages.
 	idleTime time.Time
-	added    workqueue.Signal
+	// backlogEndTime is the last idleTime that was a second or more ahead when it was set.
+	backlogEndTime time.Time
+	// firstByteTime is when the message in transit starts to arrive, or zero.
+	firstByteTime time.Time
+	added         workqueue.Signal
 	// drained is closed and replaced whenever byteCount decreases.
 	drained chan struct{}
 }
 
 type queuedMessage struct {
-	data        []byte
-	arrivalTime time.Time
+	data                       []byte
+	firstByteTime, arrivalTime time.Time
 }
 
 func openConnection(first, second *Node) *connection {
@@ -120,13 +126,16 @@ func (l *link) deliverMessages(class transport.Class, receiver *link) {
 		queue.messages = nil
 		l.mutex.Unlock()
 		for _, message := range pending {
+			l.mutex.Lock()
+			queue.firstByteTime = message.firstByteTime
+			l.mutex.Unlock()
 			if timing.SleepUntil(l.ctx, message.arrivalTime) != nil {
 				return
 			}
 			l.mutex.Lock()
 			queue.byteCount -= len(message.data)
 			close(queue.drained)
-			queue.drained, receiver.lastReceived[class] = make(chan struct{}), time.Now()
+			queue.drained, queue.firstByteTime, receiver.lastReceived[class] = make(chan struct{}), time.Time{}, time.Now()
 			l.mutex.Unlock()
 			receiver.local.receivedBytes.Add(int64(len(message.data)))
 			if err := receiver.session.HandleMessages(class, [][]byte{message.data}); err != nil {
@@ -154,10 +163,14 @@ func (l *link) Send(class transport.Class, message []byte) {
 	if now := time.Now(); queue.idleTime.Before(now) {
 		queue.idleTime = now
 	}
+	firstByteTime := queue.idleTime.Add(conditions.Delay)
 	if conditions.BytesPerSecond > 0 {
 		queue.idleTime = queue.idleTime.Add(time.Duration(len(message)) * time.Second / time.Duration(conditions.BytesPerSecond))
 	}
-	queue.messages = append(queue.messages, queuedMessage{message, queue.idleTime.Add(conditions.Delay)})
+	if time.Until(queue.idleTime) >= time.Second {
+		queue.backlogEndTime = queue.idleTime
+	}
+	queue.messages = append(queue.messages, queuedMessage{message, firstByteTime, queue.idleTime.Add(conditions.Delay)})
 	queue.byteCount += len(message)
 	queue.added.Notify()
 }
@@ -201,7 +214,23 @@ func (l *link) QueuedBytes(class transport.Class) int {
 func (l *link) LastReceived(class transport.Class) time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	sender := l.ends[1-slices.Index(l.ends[:], l)]
+	if firstByteTime := sender.queues[class].firstByteTime; !firstByteTime.IsZero() && time.Now().After(firstByteTime) {
+		return time.Now()
+	}
 	return l.lastReceived[class]
+}
+
+func (l *link) LastBacklogProgress() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	age := min(time.Since(l.ends[0].queues[transport.ClassControl].backlogEndTime), time.Since(l.ends[1].queues[transport.ClassControl].backlogEndTime))
+	return time.Now().Add(-max(age, 0))
+}
+
+func (l *link) IsThrottled() bool {
+	return l.local.mesh.getConditions(l.remote, l.local).IsThrottled &&
+		min(time.Since(l.LastReceived(transport.ClassControl)), time.Since(l.LastReceived(transport.ClassBulk))) == 0
 }
 
 func (l *link) SetNeeded(isNeeded bool) {

@@ -1,0 +1,39 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// buildImportBody returns one claim that creates the empty file "first" and fileCount others.
+func buildImportBody(project claim.ProjectID, fileCount int) claim.Body {
+	body := wiretest.BuildFileBody(project, "first", tree.GetEmptyRoot())
+	for index := range fileCount {
+		added := wiretest.BuildFileBody(project, fmt.Sprint(index), tree.GetEmptyRoot())
+		body.Permanodes, body.Operations = append(body.Permanodes, added.Permanodes...), append(body.Operations, added.Operations...)
+	}
+	return body
+}
+
+func TestLargeClaimCrossesASlowLinkOnce(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		const transferSeconds = 150
+		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
+		author.SetOffline(true)
+		claimSize := len(author.CommitClaims(buildImportBody(project, 2000))[0].Data)
+		mesh.SetConditions(author, receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: claimSize / transferSeconds})
+		linkCount, initialBytes := receiver.LinkCount(), receiver.ReceivedBytes()
+		author.SetOffline(false)
+		receiver.WaitForFile((transferSeconds+15)*time.Second, project, "first", nil)
+		mesh.Advance(2 * transferSeconds * time.Second)
+		testutil.RequireEqual(t, linkCount+1, receiver.LinkCount())
+		testutil.RequireEqual(t, 1, int(receiver.ReceivedBytes()-initialBytes)/claimSize)
+	})
+}
