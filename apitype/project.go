@@ -41,6 +41,8 @@ type Project struct {
 	// MissingClaimCount counts claims that this peer is known to have had and lacks. Unless State is
 	// StateCatchingUp, a positive count is a gap: the peer answers, but possibly with older files than before.
 	MissingClaimCount int `json:"missing_claim_count,omitempty"`
+	// Reopening is set after the acceptance of a lost claim. The API is then unavailable until the peer has rebuilt its index.
+	Reopening bool `json:"reopening,omitempty"`
 	// UnsupportedFeature names a feature that the project needs and this release lacks, if there is one.
 	UnsupportedFeature string `json:"unsupported_feature,omitempty"`
 	// KeeperCount and FollowerCount count the subscribers in this peer's catalog, including itself.

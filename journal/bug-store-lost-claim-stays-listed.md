@@ -10,4 +10,4 @@
 
 **Tests.** `TestAcceptedLossRebuildsTheOwnersTables`, `TestAcceptedLossOfAClaimEndsItsEffects`.
 
-**Cost.** The API is down during that rebuild.
+**Cost.** The API is down during that rebuild. At first the command returned before it ended, so the next command failed; it now waits.

@@ -30,6 +30,7 @@ func (s *Server) describeProject(project catalog.Project) (apitype.Project, erro
 	claims, claimsErr := s.peer.Sets().GetClaimSet(project.ID).Summarize()
 	described.IncompleteCount = s.peer.Content().CountMissing(project.ID)
 	contents, contentsErr := s.peer.Sets().GetContentSet(project.ID).Summarize()
+	described.Reopening = s.peer.Store().Err() != nil
 	described.State, described.MissingClaimCount = s.getState(project), s.peer.Replication().CountMissingClaims(project.ID)
 	if features := s.peer.Replication().ListUnsupportedFeatures(project.ID); len(features) > 0 {
 		described.UnsupportedFeature = features[0]

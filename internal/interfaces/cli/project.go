@@ -65,6 +65,9 @@ It deletes nothing, and the changes still arrive if such a device returns.`,
 		ValidArgsFunction: completeArguments(app.completeProject),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, names []string) error {
 			project, err := api.AcceptProject(ctx, names[0])
+			if err == nil && project.Reopening {
+				project, err = app.waitForReopening(ctx, names[0])
+			}
 			if err != nil {
 				return err
 			}

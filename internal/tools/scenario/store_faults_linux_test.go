@@ -45,13 +45,7 @@ func TestAcceptedLossOfAClaimEndsItsEffects(t *testing.T) {
 	}
 	cluster.RestartPeer(0)
 	cluster.RunCommand(0, "project", "accept", "film")
-	cluster.WaitUntil(func() error {
-		listing, err := cluster.Peer(0).RunCommand(t.Context(), "ls", "film")
-		if strings.Contains(listing, "unsent-name") {
-			return fmt.Errorf("the file of the lost claim is listed: %s", listing)
-		}
-		return err
-	})
+	testutil.RequireEqual(t, false, strings.Contains(cluster.RunCommand(0, "ls", "film"), "unsent-name"))
 }
 
 func TestReadOnlyBackupWithoutLockFileIsServedAndAwaited(t *testing.T) {
