@@ -3,9 +3,10 @@ package uncached
 import (
 	"fmt"
 	"os"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 // evictDeviceCache empties the page cache of the block device below a FUSE file system. A driver such as exfat-fuse or
@@ -19,7 +20,7 @@ func evictDeviceCache(file *os.File) error {
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil || unix.Major(status.Dev) == 0 { // Major number 0 is no device.
 		return err
 	}
-	path, err := findDevicePath(fmt.Sprintf("%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	path, err := platform.FindMountSource(status.Dev)
 	if err != nil {
 		return err
 	}
@@ -36,19 +37,4 @@ func evictDeviceCache(file *os.File) error {
 		return fmt.Errorf("evict cached pages of %s: %w", path, err)
 	}
 	return nil
-}
-
-// findDevicePath returns the source of the mount whose device is number, in the form MAJOR:MINOR.
-func findDevicePath(number string) (string, error) {
-	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	if err != nil {
-		return "", err
-	}
-	for line := range strings.Lines(string(mounts)) {
-		mount, fileSystem, _ := strings.Cut(line, " - ")
-		if mountFields, fileSystemFields := strings.Fields(mount), strings.Fields(fileSystem); len(mountFields) > 2 && len(fileSystemFields) > 1 && mountFields[2] == number {
-			return fileSystemFields[1], nil
-		}
-	}
-	return "", fmt.Errorf("no mount has the block device %s", number)
 }

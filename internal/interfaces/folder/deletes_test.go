@@ -37,6 +37,8 @@ func TestPausedFolderDoesNotFollowAnotherDirectoryAtItsPath(t *testing.T) {
 	a.startSync()
 	a.waitForStatus(apitype.FolderPaused, "was deleted")
 	a.requireNoError(a.Compare(snapshot{"cut": "v1"}))
+	_, err = a.manager.AddFolder(t.Context(), projectName, "edit", a.Root)
+	testutil.RequireErrorText(t, "restore it or remove the folder", err)
 }
 
 func TestMoveThatAnUnwatchedScanMissesIsNoDelete(t *testing.T) {

@@ -90,3 +90,16 @@ func TestOtherReadOnlyCardWithEqualNamesAndSizesIsNotTheRecordedOne(t *testing.T
 	a.waitForStatus(apitype.FolderBlocked, "mounted here is missing")
 	b.requireNoError(b.Compare(snapshot{"drives/a/1.dpx": "v1", "drives/a/2.dpx": "v2"}))
 }
+
+func TestMountOfTheStoreInsideAFolderIsSkipped(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"view": foldertest.Directory})
+	a.stopSync()
+	testutil.RequirePrerequisite(t, syscall.Mount("pmesh", a.GetPath("view"), "tmpfs", 0, ""))
+	t.Cleanup(func() { _ = syscall.Unmount(a.GetPath("view"), syscall.MNT_DETACH) })
+	a.WriteFile("view/film/clip", "v1")
+	a.startSync()
+	a.waitForStatus(apitype.FolderSynced, "pmesh mount")
+	a.requireNoError(syscall.Unmount(a.GetPath("view"), syscall.MNT_DETACH))
+	a.WriteFile("view/notes", "v2")
+	expectFiles(snapshot{"view/notes": "v2"}, a, b)
+}

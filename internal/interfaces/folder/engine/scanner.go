@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
@@ -287,7 +288,7 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	// Before the listing, so that each change is either listed or causes an event.
 	e.options.Watcher.Add(opened.localPath, formatLabel(node, ""), opened.info)
 	names, err := opened.ListNames()
-	switch obstacle := e.checkListing(names, err); {
+	switch obstacle := e.checkListing(opened, names, err); {
 	case obstacle == nil:
 	case !node.IsRoot():
 		e.setObstacle(node, obstacle)
@@ -328,9 +329,15 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 }
 
 // checkListing returns the reason why the children of a directory are not observed, or nil.
-func (e *Engine) checkListing(names []string, err error) *plan.Wait {
+func (e *Engine) checkListing(opened *directory, names []string, err error) *plan.Wait {
 	if err != nil {
 		return e.classifyError(err, 0)
+	}
+	if !opened.isRoot && opened.node.Local.IsMountPoint {
+		// Each scan would publish the project into itself once more.
+		if source, _ := platform.FindMountSource(opened.info.Device); source == "pmesh" {
+			return &plan.Wait{Cause: plan.CauseNotice, Reason: `not synced: it is the mount point of "pmesh mount"`}
+		}
 	}
 	if isPeerDirectory(names) {
 		return &plan.Wait{Cause: plan.CauseNotice, Reason: "not synced: it is the directory of a pmesh peer, which holds secret keys"}
