@@ -121,7 +121,7 @@ func (b *planBuilder) isOverdue(member *candidate) bool {
 func (b *planBuilder) addDial(member *candidate, rank int) {
 	const retryPenalty = 1 << 20
 	switch {
-	case member.isHinted || (member.isRecent && member.hasFailed() && member.attempts.isExpedited):
+	case member.isHinted || (member.isRecent && member.hasFailed()):
 		rank = min(rank, nearRank)
 	case rank >= nearRank && member.hasFailed():
 		rank += retryPenalty

@@ -35,6 +35,9 @@ func (s *Selector) countAbsent() int {
 
 // computeRetryTime returns when a device whose last dial failed is due again, for a ring in which it has rank.
 func (c *candidate) computeRetryTime(rank, absentCount int) time.Time {
+	if c.isRecent { // Its rank may count only devices that are off.
+		rank = min(rank, nearRank)
+	}
 	lastFailure := c.attempts.lastFailure
 	delay := min(max(lastFailure.Sub(c.attempts.firstStart)/20, minRetryDelay), maxRetryDelay) * time.Duration(1+rank)
 	if c.isAbsent() {

@@ -136,3 +136,18 @@ func TestSetGroupsChangesOnlyTheNamedProjects(t *testing.T) {
 		t.Errorf("expected dials %v, actual %v", expected, actual)
 	}
 }
+
+func TestLastNeighborIsRedialedInTimeWhileAllOthersAreOff(t *testing.T) {
+	for _, outage := range []time.Duration{8 * time.Second, 5 * time.Minute} {
+		s, running := newDialSimulation(600, 0), newDevice(417)
+		s.isReachable[running] = true
+		s.runFor(5 * time.Minute)
+		s.isReachable[running] = false
+		s.MarkDisconnected(running, true, s.now)
+		s.runFor(outage)
+		clear(s.dialTimes)
+		if s.runFor(80 * time.Second); len(s.dialTimes[running]) == 0 {
+			t.Errorf("expected a dial within 80 s of an outage of %v, actual none", outage)
+		}
+	}
+}

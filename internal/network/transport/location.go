@@ -2,8 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -84,38 +82,12 @@ func (t *Transport) GetLocation() addressbook.Location { return t.location.getPu
 
 func (t *Transport) isLoopback() bool { return t.host.ListenAddress().Addr().IsLoopback() }
 
-// listInterfacePrefixes leaves out interfaces without a carrier, loopback addresses, and IPv6
-// link-local addresses, which need a zone.
-func (t *Transport) listInterfacePrefixes() (prefixes []netip.Prefix, err error) {
-	if t.isLoopback() {
-		return nil, nil
-	}
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return nil, fmt.Errorf("list network interfaces: %w", err)
-	}
-	for _, networkInterface := range interfaces {
-		if networkInterface.Flags&(net.FlagRunning|net.FlagLoopback) != net.FlagRunning {
-			continue
-		}
-		addresses, _ := networkInterface.Addrs() // It fails if the interface was removed meanwhile.
-		for _, address := range addresses {
-			prefix, err := netip.ParsePrefix(address.String())
-			if ip := prefix.Addr(); err == nil && (ip.IsGlobalUnicast() || (ip.Is4() && ip.IsLinkLocalUnicast())) {
-				prefixes = append(prefixes, prefix)
-			}
-		}
-	}
-	slices.SortFunc(prefixes, func(a, b netip.Prefix) int { return a.Addr().Compare(b.Addr()) })
-	return prefixes, nil
-}
-
 // classifyPath returns the path of a connection to ip, which is invalid for a relay circuit.
 func (o *ownLocation) classifyPath(ip netip.Addr) apitype.Path {
 	switch {
 	case !ip.IsValid():
 		return apitype.PathRelayed
-	case ip.IsLoopback() || slices.ContainsFunc(o.getState().prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(ip) }):
+	case ip.IsLoopback() || needsZone(ip) || slices.ContainsFunc(o.getState().prefixes, func(prefix netip.Prefix) bool { return getSubnet(prefix).Contains(ip) }):
 		return apitype.PathLAN
 	default:
 		return apitype.PathDirect
@@ -163,16 +135,13 @@ func (o *ownLocation) hasPublishedIP(ip netip.Addr) bool {
 }
 
 func (o *ownLocation) hasPublicIPv4() bool {
-	return slices.ContainsFunc(o.listBoundAddresses(), func(address netip.AddrPort) bool {
-		return address.Addr().Is4() && isPublicAddress(address)
-	})
+	return slices.ContainsFunc(o.listBoundAddresses(), isPublicIPv4)
 }
 
-// isBehindNAT reports whether the device has IPv4, but no known way to accept connections on it.
-func (o *ownLocation) isBehindNAT() bool {
+// acceptsIPv4 reports whether the device has a known way to accept connections over IPv4 from the internet.
+func (o *ownLocation) acceptsIPv4() bool {
 	location := o.getPublished()
-	addresses := slices.DeleteFunc(slices.Clone(location.Addresses), func(address netip.AddrPort) bool { return !address.Addr().Is4() })
-	return len(addresses) > 0 && !slices.ContainsFunc(addresses, isPublicAddress) && !location.HostName.IsValid()
+	return location.HostName.IsValid() || slices.ContainsFunc(location.Addresses, isPublicIPv4)
 }
 
 // publishRecord signs a new record unless the book has the current location. The book's record
@@ -201,3 +170,7 @@ func (o *ownLocation) publishRecord() {
 }
 
 func isPublicAddress(address netip.AddrPort) bool { return p2phost.IsPublic(address.Addr()) }
+
+func isPublicIPv4(address netip.AddrPort) bool {
+	return address.Addr().Is4() && isPublicAddress(address)
+}

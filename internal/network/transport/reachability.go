@@ -116,12 +116,43 @@ func (r *reachability) addRelay() bool {
 		}
 	}
 	link, err := raceAttempts(t.ctx, attempts...)
+	if err != nil && len(r.relayLinks) == 0 {
+		link, err = raceAttempts(t.ctx, r.listFallbackAttempts()...)
+	}
 	if err != nil {
 		return false
 	}
 	link.setFlag(flagRelay, true)
 	r.relayLinks = append(r.relayLinks, link)
 	return true
+}
+
+// listFallbackAttempts dials members that have a public address and still name relays. A device stops naming them
+// only after a dial-back, which the last device that accepts connections can never get.
+func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
+	var candidates []claim.DeviceID
+	// Most public IPv6 addresses are behind a firewall, so IPv4 has a sample of its own.
+	for _, isPublic := range []func(netip.AddrPort) bool{isPublicIPv4, isPublicAddress} {
+		candidates = append(candidates, r.sampleDevices(func(location addressbook.Location) bool {
+			return len(location.Relays) > 0 && hasPublicAddress(location, isPublic)
+		})...)
+	}
+	slices.SortFunc(candidates, claim.DeviceID.Compare)
+	for _, device := range slices.Compact(candidates) {
+		attempts = append(attempts, func(ctx context.Context) (*Link, error) {
+			// An existing link may have been opened by the device, or by a hole punch, so it proves nothing.
+			conn, err := r.transport.dialDirect(ctx, device)
+			if err != nil {
+				return nil, err
+			}
+			link, err := r.transport.openLinkOn(ctx, conn)
+			if err == nil && link.path != apitype.PathDirect {
+				return nil, errSkipped
+			}
+			return link, err
+		})
+	}
+	return attempts
 }
 
 func (r *reachability) isEligible(device claim.DeviceID) bool {
@@ -143,8 +174,13 @@ func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
 	if len(candidates) > 0 {
 		return shuffleDevices(candidates)[:1]
 	}
-	for _, device := range shuffleDevices(t.ListKnownDevices()) {
-		if !r.isEligible(device) || !t.book.MatchLocation(device, isPublicLocation) {
+	return r.sampleDevices(isPublicLocation)
+}
+
+// sampleDevices returns up to relayCandidateCount random eligible devices whose location isMatch accepts.
+func (r *reachability) sampleDevices(isMatch func(addressbook.Location) bool) (candidates []claim.DeviceID) {
+	for _, device := range shuffleDevices(r.transport.ListKnownDevices()) {
+		if !r.isEligible(device) || !r.transport.book.MatchLocation(device, isMatch) {
 			continue
 		}
 		if candidates = append(candidates, device); len(candidates) == relayCandidateCount {
@@ -155,7 +191,11 @@ func (r *reachability) chooseCandidates() (candidates []claim.DeviceID) {
 }
 
 func isPublicLocation(location addressbook.Location) bool {
-	return len(location.Relays) == 0 && (slices.ContainsFunc(location.Addresses, isPublicAddress) || hasPublicEndpoint(location))
+	return len(location.Relays) == 0 && hasPublicAddress(location, isPublicAddress)
+}
+
+func hasPublicAddress(location addressbook.Location, isPublic func(netip.AddrPort) bool) bool {
+	return slices.ContainsFunc(location.Addresses, isPublic) || hasPublicEndpoint(location)
 }
 
 // hasPublicEndpoint assumes that a host name resolves to a public address.
@@ -198,7 +238,7 @@ func (r *reachability) testReachability() {
 	if !address.IsValid() && t.location.hasPublishedIP(testLink.observedAddress.Addr()) {
 		r.testLifetime = inconclusiveTestLifetime
 	}
-	if address.Addr().Is6() && t.location.isBehindNAT() {
+	if address.Addr().Is6() && !t.location.acceptsIPv4() {
 		address = netip.AddrPort{} // Devices without IPv6 still need the relays.
 	}
 	r.setReachable(address.IsValid())

@@ -30,3 +30,10 @@ func IsPublic(ip netip.Addr) bool {
 	address, err := manet.FromIP(ip.AsSlice())
 	return err == nil && manet.IsPublicAddr(address)
 }
+
+func removeZone(address multiaddr.Multiaddr) multiaddr.Multiaddr {
+	if address[0].Code() == multiaddr.P_IP6ZONE {
+		return address[1:]
+	}
+	return address
+}

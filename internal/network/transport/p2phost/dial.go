@@ -102,7 +102,8 @@ func (h *Host) dialAddress(ctx context.Context, id peer.ID, address multiaddr.Mu
 		return
 	}
 	conn, err := libp2ptransport.CapableConn(nil), net.ErrClosed
-	if transport := h.swarm.TransportForDialing(address); transport != nil {
+	// The TCP transport dials an address with a zone, but claims only one without.
+	if transport := h.swarm.TransportForDialing(removeZone(address)); transport != nil {
 		conn, err = transport.Dial(ctx, address, id)
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok {

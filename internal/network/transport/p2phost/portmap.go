@@ -68,11 +68,7 @@ type natPMPMapping struct {
 }
 
 func mapByNATPMP(port int) (*natPMPMapping, error) {
-	routes, err := netroute.New()
-	if err != nil {
-		return nil, err
-	}
-	_, gateway, _, err := routes.Route(net.IPv4(192, 0, 2, 1)) // Any remote address finds the default route.
+	_, gateway, err := FindDefaultRoute()
 	if err != nil || gateway == nil {
 		return nil, errors.Join(errors.New("there is no default gateway"), err)
 	}
@@ -97,4 +93,14 @@ func (m *natPMPMapping) RenewAddress() (netip.AddrPort, error) {
 func (m *natPMPMapping) Close() error {
 	_, err := m.client.AddPortMapping("tcp", m.port, 0, 0)
 	return err
+}
+
+// FindDefaultRoute returns the interface and the gateway of the IPv4 default route.
+func FindDefaultRoute() (*net.Interface, net.IP, error) {
+	routes, err := netroute.New()
+	if err != nil {
+		return nil, nil, err
+	}
+	uplink, gateway, _, err := routes.Route(net.IPv4(192, 0, 2, 1)) // Any remote address finds the default route.
+	return uplink, gateway, err
 }

@@ -85,3 +85,32 @@ func TestLaptopWithOnlyIPv6JoinsAndSyncs(t *testing.T) {
 		s.waitForPath(ipv6Laptop, ipv4Laptop, apitype.PathRelayed)
 	})
 }
+
+func TestServerWithOnlyIPv6KeepsARelayForDevicesWithOnlyIPv4(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		gateway, server := s.addHost(nil), s.addHost(nil)
+		s.requireNoError(s.hosts[gateway].AddIPv6())
+		s.requireNoError(s.hosts[server].AddIPv6())
+		s.requireNoError(s.hosts[server].RemoveIPv4())
+		s.startPeers(gateway, server)
+		s.requireSync(gateway, server)
+		s.waitForPeerList(server, "a relay", func(list apitype.PeerList) bool { return len(list.Relays) == 1 })
+	})
+}
+
+func TestSuccessorOfTheOnlyServerBecomesARelay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		office := s.addRouter(netlab.RandomNAT)
+		oldServer, newServer, laptop := s.addHost(nil), s.addHost(office), s.addHost(s.addRouter(netlab.RandomNAT))
+		s.startPeers(oldServer)
+		s.waitForPeerList(newServer, "a relay", func(list apitype.PeerList) bool { return len(list.Relays) == 1 })
+		s.Peer(oldServer).Kill()
+		s.requireNoError(s.Peer(newServer).Stop())
+		address := fmt.Sprint(office.PublicIP, ":", forwardedPort)
+		s.requireNoError(office.AddPortForward(forwardedPort, s.Peer(newServer).Endpoint.Listen.Port()))
+		s.requireNoError(config.Update(s.Peer(newServer).Directory, func(settings *config.Config) { settings.PublicAddress = address }))
+		s.RestartPeer(newServer)
+		s.RunCommand(laptop, "connect", address)
+		s.waitForPeerList(laptop, "the new server as a relay", func(list apitype.PeerList) bool { return slices.Contains(list.Relays, s.Peer(newServer).Name) })
+	})
+}
