@@ -1,0 +1,9 @@
+# An undelete cut a file's ancestry
+
+- **Found by** a model tester of merges.
+- **Symptom:** Concurrent edits no longer merged, and the undone delete was reported as lost.
+- **Cause:** The restored version named no claim.
+- **Fix:** It repeats the deleted version with a new rank, and supersedes the tombstones.
+- **On the way:** A reverted version is still restored without ancestry, because the next revert would remove its repeat.
+- **Test:** `TestMergesFollowTrueAncestry`, `TestUndoneDeleteIsNoConflictAndIsLoggedAsARestore`.
+- **Cost:** `conflicts` examines each restored file.
