@@ -195,7 +195,7 @@ func (p *plan) keepSeenCopy(change Change) *Entry {
 	if kept[0].Content() == change.Content {
 		value = kept[0].Value // It may be marked as merged.
 	}
-	members, both := append(copies, p.listSeenMembers(origin, origin.MirroredVersion)...), version{head: kept[0]}
+	members, both := slices.Concat(copies, p.listSeenMembers(origin, origin.MirroredVersion)), version{head: kept[0]}
 	for _, member := range members {
 		both.addMember(p.view.GetChild(member.permanode))
 		p.exceedHeads(member.listed...)
