@@ -44,10 +44,13 @@ func openGatedPage(t *testing.T, server *apitest.Server, labels ...string) (*tab
 	return page, g
 }
 
-// holdRequests delays the requests for which isHeld is true, until releaseRequests.
+// holdRequests delays the requests for which isHeld is true, until releaseRequests or its next call.
 func (g *gate) holdRequests(isHeld func(*http.Request) bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.isHeld != nil {
+		close(g.released)
+	}
 	g.isHeld, g.released = isHeld, make(chan struct{})
 }
 

@@ -1,6 +1,11 @@
 // Calls the peer's HTTP API. The session is in localStorage which, unlike a cookie, is private to one port.
 
+import { createLimiter } from './limiter.js';
+
 const sessionKey = 'pmesh-session';
+
+/** Runs the requests that can take long. Browsers open six connections to one host, and the status poll needs one. */
+export const limitSlowRequests = createLimiter(5);
 
 /** code is an error code of the API, or, without a response, "unreachable" for a read and "indeterminate" for a change. */
 export class ApiError extends Error {
@@ -38,6 +43,9 @@ export async function sendRequest(url, { token = getSession(), headers, ...optio
 export async function getJson(url, signal) {
   return (await sendRequest(url, { signal })).json();
 }
+
+/** Is getJson for a route that waits for other devices. */
+export const getMeshJson = (url, signal) => limitSlowRequests(() => getJson(url, signal));
 
 export async function sendJson(method, url, body, signal) {
   try {
@@ -78,6 +86,7 @@ export function endSession() {
 /** Uploads a Blob and resolves to the response. It uses XMLHttpRequest because fetch reports no upload progress. */
 export function putBody({ url, body }, signal, reportProgress) {
   return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
     const request = new XMLHttpRequest();
     const abortRequest = () => request.abort();
     request.open('PUT', url);

@@ -4,6 +4,10 @@ const blockSize = 512;
 // A larger size does not fit a ustar header. The PAX record, which every file has, overrides it.
 const maxHeaderSize = 8 ** 11 - 1;
 const encoder = new TextEncoder();
+// Chromium reports an mtime of 0 as its internal epoch.
+const chromiumEpochMs = Date.UTC(1601, 0);
+
+export const getModTime = (file) => new Date(file.lastModified === chromiumEpochMs ? 0 : file.lastModified);
 
 const createPadding = (size) => new Uint8Array((blockSize - (size % blockSize)) % blockSize);
 
@@ -33,7 +37,7 @@ function formatRecord(key, value) {
 /** Returns a tar archive as a Blob. Each of members is { path, file }. */
 export function buildArchive(members) {
   const parts = members.flatMap(({ path, file }) => {
-    const records = encoder.encode(formatRecord('path', path) + formatRecord('size', file.size) + formatRecord('mtime', (file.lastModified / 1000).toFixed(3)));
+    const records = encoder.encode(formatRecord('path', path) + formatRecord('size', file.size) + formatRecord('mtime', (getModTime(file) / 1000).toFixed(3)));
     return [encodeHeader('x', records.length), records, createPadding(records.length), encodeHeader('0', file.size), file, createPadding(file.size)];
   });
   return new Blob([...parts, new Uint8Array(2 * blockSize)]);

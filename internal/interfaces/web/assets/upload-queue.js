@@ -1,7 +1,7 @@
 // An item is { upload, path, file }: a file and its declared path in the upload with the id upload.id. A batch is the
 // items of one request: several small files of one upload, which then share the peer's fsyncs, or any one item.
 
-import { ApiError, buildUrl, putBody } from './api.js';
+import { ApiError, buildUrl, limitSlowRequests, putBody } from './api.js';
 import { buildArchive } from './tar.js';
 
 // Browsers open six connections to one host. The rest stay free for browsing.
@@ -110,7 +110,7 @@ class UploadQueue extends EventTarget {
     const { signal } = request.controller;
     this.running.set(batch, request);
     try {
-      this.#recordResult(batch, await this.#sendBatch(batch, request));
+      this.#recordResult(batch, await limitSlowRequests(() => this.#sendBatch(batch, request)));
     } catch (error) {
       // One unreadable file fails its whole batch. Sent singly, the others succeed and the error names the right file.
       if (batch.length > 1 && !signal.aborted) this.#queuedBatches.push(...batch.map((item) => [item]));

@@ -1,6 +1,6 @@
 // Lists the devices that hold a file or directory, and says what would add a copy.
 
-import { buildUrl, getJson } from '../api.js';
+import { buildUrl, getMeshJson } from '../api.js';
 import { renderBadge, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCopies, formatCount, formatFiles } from '../format.js';
@@ -67,7 +67,7 @@ export function renderCopies(path) {
   return createRegion({
     intervalMs: 3000,
     unknownText: 'The copies cannot be counted while pmesh is not answering.',
-    load: (signal) => getJson(buildUrl('copies', path), signal),
+    load: (signal) => getMeshJson(buildUrl('copies', path), signal),
     hasTimedOut: hasUnreachableDevice,
     render: renderReport,
   });

@@ -9,11 +9,17 @@ import { describeError } from '../messages.js';
 import { splitSecretItems } from '../peer-directory.js';
 import { parseRoute } from '../router.js';
 import { announceMutation } from '../state.js';
+import { getModTime } from '../tar.js';
 import { uploadQueue } from '../upload-queue.js';
 
 const maxListedPaths = 5;
+const maxFallbackListingLength = 1000;
 
 const getTopName = (item) => item.path.split('/')[0];
+const listTopNames = (items) => [...new Set(items.map(getTopName))];
+const describeFiles = (items) => items.filter((item) => item.file).map(({ path, file, replaces }) => ({ path, size: file.size, mtime: getModTime(file), replaces }));
+// If this fails, the record only keeps the verdict of the directory unsafe.
+const deleteRecord = (id) => sendJson('DELETE', buildUrl('uploads', id)).catch(() => {});
 
 export function renderPathList(items) {
   const remainingCount = items.length - maxListedPaths;
@@ -21,14 +27,18 @@ export function renderPathList(items) {
 }
 
 function describeSource(items) {
-  const names = [...new Set(items.map(getTopName))];
+  const names = listTopNames(items);
   return names.length === 1 ? names[0] : `${names[0].slice(0, 200)} and ${names.length - 1} more`;
 }
 
-/** Keeps the verdict of the colliding names unsafe, because it describes another original. Returns the record's id. */
-async function declarePlaceholder(directory, items, collisions) {
-  const names = [...new Set(collisions.map(getTopName))];
-  const { id } = await sendJson('POST', '/v1/uploads', { path: names.length === 1 ? `${directory}/${names[0]}` : directory, source: describeSource(items), placeholder: true });
+/** Keeps the verdict of names unsafe while items are not declared, because it describes another original. Returns the record's id. */
+async function declarePlaceholder(directory, items, names = listTopNames(items)) {
+  const sendPlaceholder = (path, listing) => sendJson('POST', '/v1/uploads', { path, source: describeSource(items), placeholder: true, listing });
+  const { id } = await sendPlaceholder(names.length === 1 ? `${directory}/${names[0]}` : directory, describeFiles(items)).catch((error) => {
+    if (error.code !== 'invalid' && error.code !== 'too_large') throw error;
+    // The peer refuses the name, an mtime or the length of the listing.
+    return sendPlaceholder(directory, items.slice(0, maxFallbackListingLength).map(({ path, file }) => ({ path, size: file?.size })));
+  });
   await announceMutation();
   return id;
 }
@@ -38,7 +48,7 @@ function declareUpload(directory, items, isDryRun) {
   return sendJson('POST', '/v1/uploads', {
     path: directory,
     source: describeSource(items),
-    files: items.filter((item) => item.file).map(({ path, file, replaces }) => ({ path, size: file.size, mtime: new Date(file.lastModified), replaces })),
+    files: describeFiles(items),
     directories: items.filter((item) => !item.file).map((item) => item.path),
     dry_run: isDryRun,
   });
@@ -51,31 +61,53 @@ async function startUpload(directory, items, { placeholderId, repeatedId } = {})
   uploadQueue.removeUpload(repeatedId);
   if (files.length === 0) showToast(`Created ${formatCount(items.length, 'empty folder')}. There were no files to upload.`, 'info');
   else uploadQueue.addUpload({ id, fileCount: files.length, byteCount: files.reduce((sum, { file }) => sum + file.size, 0) }, files);
-  // If this fails, the old record only keeps the verdict of the directory unsafe.
-  for (const oldId of [repeatedId, placeholderId].filter(Boolean)) await sendJson('DELETE', buildUrl('uploads', oldId)).catch(() => {});
+  for (const oldId of [repeatedId, placeholderId].filter(Boolean)) await deleteRecord(oldId);
   await announceMutation();
 }
 
-/** Gives each top-level name that has a collision the same unused suffix, such as " (2)", so that sidecar files still match. */
-async function renameItems(directory, items, collisions) {
-  const collidingNames = new Set(collisions.map(getTopName));
-  const topNames = new Set(items.map(getTopName));
+/** Returns the result of a dry run. A top-level directory that exists is a collision too, even if none of its files is. */
+async function findCollisions(directory, items) {
+  const { collisions, unfinished_id: unfinishedId } = await declareUpload(directory, items, true);
+  const collidingNames = new Set(listTopNames(collisions));
+  for (const name of listTopNames(items.filter((item) => item.path.includes('/')))) {
+    if (!collidingNames.has(name) && (await isPathInUse(`${directory}/${name}`))) collisions.push({ path: name, type: 'directory' });
+  }
+  return { collisions, unfinishedId };
+}
+
+/** Gives each top-level name in the set names the same suffix, such as " (2)", so that sidecar files still match. */
+function renameItems(items, names, number) {
+  return items.map((item) => {
+    const name = getTopName(item);
+    const stemLength = name === item.path && item.file ? getStemLength(name) : name.length;
+    return names.has(name) ? { ...item, path: `${name.slice(0, stemLength)} (${number})${item.path.slice(stemLength)}`, originalName: name } : item;
+  });
+}
+
+/**
+ * Returns as renamed the items with the first unused suffix on their colliding names. If an upload of the same files with
+ * a lower suffix has not finished, unfinished is its { id, items }.
+ */
+async function searchSuffixes(directory, items, collisions) {
+  const topNames = new Set(listTopNames(items));
+  let unfinished;
   for (let number = 2; ; number++) {
-    const renameItem = (item) => {
-      const name = getTopName(item);
-      const stemLength = name === item.path && item.file ? getStemLength(name) : name.length;
-      return collidingNames.has(name) ? { ...item, path: `${name.slice(0, stemLength)} (${number})${item.path.slice(stemLength)}`, isRenamed: true } : item;
-    };
-    const renamed = items.map(renameItem);
-    const changed = renamed.filter((item) => item.isRenamed);
-    if (changed.some((item) => topNames.has(getTopName(item))) || (await declareUpload(directory, changed, true)).collisions.length > 0) continue;
-    const newDirectories = [...new Set(changed.filter((item) => item.path.includes('/')).map(getTopName))];
-    if (!(await Promise.all(newDirectories.map((name) => isPathInUse(`${directory}/${name}`)))).includes(true)) return renamed;
+    const renamed = renameItems(items, new Set(listTopNames(collisions)), number);
+    const changed = renamed.filter((item) => item.originalName);
+    if (changed.some((item) => topNames.has(getTopName(item)))) continue;
+    const usedNames = new Set(listTopNames((await findCollisions(directory, changed)).collisions));
+    if (usedNames.size === 0) return { renamed, unfinished };
+    // That upload has renamed only the names that collided at its start.
+    const candidates = renameItems(items, new Set(changed.filter((item) => usedNames.has(getTopName(item))).map((item) => item.originalName)), number);
+    const { unfinished_id: id } = await declareUpload(directory, candidates, true);
+    if (id) unfinished ??= { id, items: candidates };
   }
 }
 
-async function showCollisionDialog(directory, items, { collisions, unfinished_id: unfinishedId }) {
-  const placeholderId = await declarePlaceholder(directory, items, collisions);
+async function showCollisionDialog(directory, items, { collisions, unfinishedId }, placeholderId) {
+  // A name may be too long for a suffix, which only "Keep both" needs to report.
+  const ignoreInvalidName = (error) => (error.code === 'invalid' ? {} : Promise.reject(error));
+  const unfinished = unfinishedId ? { id: unfinishedId, items } : (await searchSuffixes(directory, items, collisions).catch(ignoreInvalidName)).unfinished;
   const refs = new Map(collisions.map(({ path, ref }) => [path, ref]));
   const hasContent = collisions.some((collision) => collision.ref);
   const replaceFiles = () => startUpload(directory, items.map((item) => ({ ...item, replaces: refs.get(item.path) })), { placeholderId });
@@ -84,50 +116,66 @@ async function showCollisionDialog(directory, items, { collisions, unfinished_id
     content: [
       renderPathList(collisions),
       collisions.some((collision) => !collision.type) && html.p('An upload that has not finished is going to use some of these names.'),
-      unfinishedId && html.p('If this is the same card again, continue that upload. Files that differ are then not replaced.'),
-      renderHint('If this is a different card, keep both: it gets a new name.', hasContent && !unfinishedId && ' Replaced files keep their earlier versions in the history.'),
+      unfinished && html.p(`If this is the same card again, continue the upload to “${describeSource(unfinished.items)}”. Files that differ are then not replaced.`),
+      renderHint('If this is a different card, keep both: it gets a new name.', hasContent && !unfinished && ' Replaced files keep their earlier versions in the history.'),
     ],
     alternatives: [
-      unfinishedId ? { label: 'Continue upload', submit: () => startUpload(directory, items, { placeholderId, repeatedId: unfinishedId }) } : { label: hasContent ? 'Replace' : 'Upload anyway', submit: replaceFiles },
+      unfinished
+        ? { label: 'Continue upload', submit: () => startUpload(directory, unfinished.items, { placeholderId, repeatedId: unfinished.id }) }
+        : { label: hasContent ? 'Replace' : 'Upload anyway', submit: replaceFiles },
     ],
     submitLabel: 'Keep both',
-    submit: async () => startUpload(directory, await renameItems(directory, items, collisions), { placeholderId }),
+    submit: async () => startUpload(directory, (await searchSuffixes(directory, items, collisions)).renamed, { placeholderId }),
   });
 }
 
-function showPeerDirectoryDialog(directory, secretItems, otherItems) {
+function showPeerDirectoryDialog(secretItems, uploadOtherItems) {
   showDialog({
     title: `${formatCount(secretItems.length, 'item is', 'items are')} left out`,
     content: [renderPathList(secretItems), renderHint('The folders and files with the secret keys of a pmesh peer are never uploaded. "Safe to erase" will not cover them.')],
     submitLabel: 'Upload the rest',
-    submit: () => uploadItems(directory, otherItems),
+    submit: uploadOtherItems,
   });
 }
 
 /** Uploads items, whose paths are relative to directory, after asking if a name is in use. */
-async function uploadItems(directory, chosenItems) {
+async function uploadItems(directory, items, chosenItems, placeholderId) {
+  const result = await findCollisions(directory, items);
+  if (result.collisions.length === 0) return startUpload(directory, items, { placeholderId });
+  // After Cancel, the verdicts of the directory's other names still describe their own originals.
+  const narrowedId = await declarePlaceholder(directory, chosenItems, listTopNames(result.collisions));
+  await deleteRecord(placeholderId);
+  await showCollisionDialog(directory, items, result, narrowedId);
+}
+
+/** Declares a placeholder before any check of chosenItems, so that a refusal or Cancel leaves the verdict unsafe. */
+async function uploadSelection(directory, chosenItems) {
   // The verdict of the previous upload must not appear to describe this selection.
   uploadQueue.clearFinishedUploads();
   if (chosenItems.length === 0) throw new Error('the selection has no files');
-  const { secretItems, otherItems } = await splitSecretItems(chosenItems);
-  if (otherItems.length === 0) throw new Error('the selection holds secret keys of a pmesh peer');
-  if (secretItems.length > 0) return showPeerDirectoryDialog(directory, secretItems, otherItems);
   const destination = await findEntry(directory).catch((error) => error.code === 'catching_up' || Promise.reject(error));
   if (!destination) throw new Error('this folder no longer exists');
   if (destination.bundle || destination.bundle_path) throw new Error('this folder is part of a bundle, which is only valid as a whole; change it in a synced folder');
   const items = chosenItems.map((item) => ({ ...item, path: item.path.normalize() }));
-  const result = await declareUpload(directory, items, true);
-  if (result.collisions.length === 0) await startUpload(directory, items);
-  else await showCollisionDialog(directory, items, result);
+  const placeholderId = await declarePlaceholder(directory, items);
+  const unreadable = items.find((item) => item.isUnreadable);
+  if (unreadable) throw new Error(`the browser cannot read all of “${unreadable.path}”, where a name may not be valid Unicode; check it, or use “pmesh offload”`);
+  const { secretItems, otherItems } = await splitSecretItems(items);
+  if (otherItems.length === 0) throw new Error('the selection holds secret keys of a pmesh peer');
+  const uploadOtherItems = () => uploadItems(directory, otherItems, items, placeholderId);
+  return secretItems.length > 0 ? showPeerDirectoryDialog(secretItems, uploadOtherItems) : uploadOtherItems();
 }
+
+/** Chromium replaces each backslash of webkitRelativePath by a slash, but keeps those of the name. */
+const getChosenPath = ({ webkitRelativePath, name }) => webkitRelativePath.slice(0, -name.length) + name;
 
 const reportFailure = (error) => showToast(`Nothing was uploaded. ${describeError(error)}`, 'danger');
 
 export function createUploadButtons(directory) {
   const handleSelection = ({ target }) => {
-    const items = [...target.files].map((file) => ({ path: file.webkitRelativePath || file.name, file }));
+    const items = [...target.files].map((file) => ({ path: getChosenPath(file), file }));
     target.value = '';
-    uploadItems(directory, items).catch(reportFailure);
+    uploadSelection(directory, items).catch(reportFailure);
   };
   const filePicker = html.input({ type: 'file', multiple: true, hidden: true, onchange: handleSelection });
   const directoryPicker = html.input({ type: 'file', webkitdirectory: true, hidden: true, onchange: handleSelection });
@@ -139,8 +187,10 @@ export function createUploadButtons(directory) {
   ];
 }
 
-/** Appends the items at and below a FileSystemEntry. Only an empty directory needs an item of its own. */
-async function collectItems(entry, path, items) {
+/** Appends the items at and below a FileSystemEntry. Only an empty or unreadable directory needs an item of its own. */
+const collectItems = (entry, path, items) => readEntry(entry, path, items).catch(() => items.push({ path, isUnreadable: true }));
+
+async function readEntry(entry, path, items) {
   if (entry.isFile) {
     items.push({ path, file: await new Promise((resolve, reject) => entry.file(resolve, reject)) });
     return;
@@ -151,7 +201,11 @@ async function collectItems(entry, path, items) {
   if (children.length === 0) items.push({ path });
   // Chromium returns at most 100 children for each call.
   for (; children.length > 0; children = await readChildren()) {
-    for (const child of children) await collectItems(child, `${path}/${child.name}`, items);
+    for (const child of children) {
+      // Chromium lists a name that is not valid UTF-8 as an empty one, which resolves to the directory itself.
+      if (!child.name || child.fullPath === entry.fullPath) items.push({ path, isUnreadable: true });
+      else await collectItems(child, `${path}/${child.name}`, items);
+    }
   }
 }
 
@@ -170,7 +224,7 @@ async function uploadDrop(dataTransfer) {
     if (entry instanceof File) items.push({ path: entry.name, file: entry });
     else await collectItems(entry, entry.name, items);
   }
-  await uploadItems(directory, items);
+  await uploadSelection(directory, items);
 }
 
 export function installDropHandler() {

@@ -1,10 +1,11 @@
 // Shows the peer's answer to "is it safe to erase this card?". Nothing here decides it.
 
 import { commitChange, createButton, explainErrors, showDialog, showToast } from '../actions.js';
-import { buildUrl, getJson, sendJson } from '../api.js';
+import { buildUrl, getMeshJson, sendJson } from '../api.js';
 import { renderActions, renderBadge, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCopies, formatCount, formatFiles, formatTime } from '../format.js';
+import { createLimiter } from '../limiter.js';
 import { formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
 import { announceMutation } from '../state.js';
@@ -20,6 +21,8 @@ const stateBadges = {
   changed: ['danger', 'Changed'],
   verification_failed: ['danger', 'Failed'],
   placeholder: ['warning', 'Not finished'],
+  expired: ['warning', 'Expired'],
+  empty: ['neutral', 'No files'],
   unknown: ['neutral', 'Unknown'],
   too_few_copies: ['warning', 'Too few copies'],
   verifying: ['info', 'Verifying'],
@@ -33,7 +36,11 @@ const regionOptions = {
   expires: (list) => list.safe_to_erase,
   hasTimedOut: (list) => list.uploads.some((verdict) => hasUnreachableDevice(verdict.copies)),
 };
+// The panel has a region and a button for each upload, which must not delay the requests of other views.
+const limitUploadVerdicts = createLimiter(2);
+const limitVerifications = createLimiter(1);
 
+const requestVerification = (url) => limitVerifications(() => getMeshJson(url)).finally(announceMutation);
 const rankUrgency = (verdict) => Object.keys(stateBadges).indexOf(verdict.state);
 const sumField = (verdicts, field) => verdicts.reduce((sum, verdict) => sum + verdict[field], 0);
 
@@ -42,13 +49,15 @@ function adviseOnVerdict(verdict) {
   const examples = `${paths.slice(0, maxListedFiles).join(', ')}${paths.length > maxListedFiles ? ' and others' : ''}`;
   if (state === 'unsaved') return `Missing: ${examples}. If the upload has stopped, upload the same folder again.`;
   if (state === 'placeholder') return 'If it has stopped, start it again or dismiss it.';
+  if (verdict.placeholder_ids) return 'Finish that upload, or dismiss it under “Check copies”.';
+  if (state === 'expired') return 'Upload the original again if you still have it, and dismiss this upload.';
   if (state === 'changed') return `See the history of ${examples}, or upload the original again.`;
   if (state === 'too_few_copies') return adviseOnCopies(verdict.copies, verdict.required_copy_count);
   if (state === 'verification_failed') return 'Damaged copies are repaired from intact ones. Verify again later.';
   return state === 'unverified' ? 'Verify the copies before you erase the original.' : '';
 }
 
-function renderSummary({ safe_to_erase: isSafe, uploads }) {
+function renderSummary({ safe_to_erase: isSafe, reason, uploads }) {
   if (isSafe) {
     const [oldest] = uploads.toSorted((left, right) => new Date(left.verified_at) - new Date(right.verified_at));
     const sources = uploads.length === 1 ? `“${oldest.source}”` : `the ${uploads.length} uploads below`;
@@ -57,11 +66,12 @@ function renderSummary({ safe_to_erase: isSafe, uploads }) {
     return renderNotice(
       'success',
       html.strong('Safe to erase the original'),
-      html.p(`${formatCount(deviceCount, 'device')} checked every byte of ${sources}, ${contents}, on ${formatTime(oldest.verified_at)}. This covers only what was chosen for upload.`),
+      html.p(`${formatCount(deviceCount, 'device')} checked every byte of ${sources}, ${contents}, on ${formatTime(oldest.verified_at)}.`),
+      html.p(`This covers only ${contents}. Check that the original has no more: a browser omits names that are not valid Unicode, without notice.`),
     );
   }
   const [verdict] = uploads.toSorted((left, right) => rankUrgency(left) - rankUrgency(right));
-  if (verdict.safe_to_erase) return renderNotice('warning', html.strong(unsafeTitle), html.p('Another upload has just started here.'));
+  if (verdict.safe_to_erase) return renderNotice('warning', html.strong(unsafeTitle), html.p(formatSentence(reason)));
   return renderNotice(stateBadges[verdict.state][0], html.strong(unsafeTitle), html.p({ 'data-state': verdict.state }, `“${verdict.source}”: ${verdict.reason}. ${adviseOnVerdict(verdict)}`));
 }
 
@@ -76,10 +86,10 @@ function showDismissDialog(verdict) {
 }
 
 function renderUpload(verdict) {
-  const isDismissible = ['placeholder', 'unsaved', 'changed'].includes(verdict.state);
+  const isDismissible = ['placeholder', 'expired', 'empty', 'unsaved', 'changed'].includes(verdict.state);
   return renderListItem(
     verdict.source,
-    [verdict.state !== 'placeholder' && `${formatFiles(verdict.file_count, verdict.byte_count)} · `, html.span({ class: 'nowrap' }, formatTime(verdict.declared_at))],
+    [verdict.file_count > 0 && `${formatFiles(verdict.file_count, verdict.byte_count)} · `, html.span({ class: 'nowrap' }, formatTime(verdict.declared_at))],
     renderBadge(...stateBadges[verdict.state]),
     isDismissible && createButton('Dismiss', () => showDismissDialog(verdict), { class: 'quiet', 'data-key': verdict.id, 'aria-label': `Dismiss ${verdict.source}` }),
   );
@@ -94,14 +104,14 @@ function createUploadsButton(uploads) {
   const verifiable = uploads.filter((verdict) => verifiableStates.includes(verdict.state));
   const unverified = verifiable.filter((verdict) => !verdict.safe_to_erase);
   const verifyUploads = async () => {
-    for (const { id } of unverified.length > 0 ? unverified : verifiable) await getJson(buildUrl('uploads', id, { verify: true })).finally(announceMutation);
+    for (const { id } of unverified.length > 0 ? unverified : verifiable) await requestVerification(buildUrl('uploads', id, { verify: true }));
   };
   return verifiable.length > 0 && renderActions(createVerifyButton(verifyUploads));
 }
 
 /** Verifies the files at or below path, of which this device has no upload. */
 async function verifyPath(path) {
-  const report = await getJson(buildUrl('copies', path, { verify: true, minimum: recommendedCopyCount })).finally(announceMutation);
+  const report = await requestVerification(buildUrl('copies', path, { verify: true, minimum: recommendedCopyCount }));
   const contents = formatFiles(report.file_count, report.byte_count);
   if (report.file_count === 0) showToast('There are no files here to verify.', 'info');
   else if (report.below_minimum_count === 0) showToast(`${formatCopies(report.copy_count)} of ${contents} are intact.`);
@@ -121,13 +131,13 @@ export function renderPathVerdict(path) {
       createUploadsButton(uploads),
     ];
   };
-  const load = async (signal) => simplifyVerdicts(await getJson(buildUrl('verdicts', path), signal));
+  const load = async (signal) => simplifyVerdicts(await getMeshJson(buildUrl('verdicts', path), signal));
   return html.div({ class: 'stack verdict', 'aria-live': 'polite' }, createRegion({ ...regionOptions, load, render: renderList }));
 }
 
 export function renderUploadVerdict(id) {
   const load = async (signal) => {
-    const verdict = await getJson(buildUrl('uploads', id), signal).catch(explainErrors({ not_found: 'This upload was dismissed or repeated, so it has no verdict.' }));
+    const verdict = await limitUploadVerdicts(() => getMeshJson(buildUrl('uploads', id), signal)).catch(explainErrors({ not_found: 'This upload was dismissed or repeated, so it has no verdict.' }));
     return simplifyVerdicts({ safe_to_erase: verdict.safe_to_erase, uploads: [verdict] });
   };
   return createRegion({ ...regionOptions, load, render: (list) => [renderSummary(list), createUploadsButton(list.uploads)] });
