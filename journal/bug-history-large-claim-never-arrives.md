@@ -8,6 +8,6 @@
 
 **Fix.** They also count the link's progress through a control backlog. A request still moves to another holder after a second, unless the download limit is the cause.
 
-**Tests.** `TestLargeClaimCrossesASlowLinkOnce`, `TestUnfinishedControlMessageIsProgressAtBothEnds`.
+**Tests.** `TestLargeClaimCrossesASlowLinkOnce`, `TestCatchUpWaitsForAClaimThatIsArriving`, `TestUnfinishedControlMessageIsProgressAtBothEnds`.
 
 **Cost.** A catch-up waits while a neighbor's link is busy, also with another project.

@@ -8,6 +8,6 @@
 
 **Fix.** Old versions have a bound of their own and displace only each other. The search also runs while a dropped tree is missing.
 
-**Tests.** `TestOldVersionsDoNotDisplaceAStalledCurrentFile`.
+**Tests.** `TestOldVersionsDoNotDisplaceAStalledCurrentFile`, `TestHoldersOfDroppedTreesAreSought`.
 
 **Cost.** A keeper with dropped trees keeps dialing the subscribers that it has not reached.

@@ -23,6 +23,14 @@ func putVersions(author *simtest.Node, project claim.ProjectID, prefix []byte, s
 	}
 }
 
+// uploadVersions lets editor send a backlog of old versions to keeper for over a minute.
+func uploadVersions(mesh *simtest.Mesh, project claim.ProjectID, editor, keeper *simtest.Node) {
+	editor.SetOffline(true)
+	putVersions(editor, project, nil, 70_000)
+	mesh.SetConditions(editor, keeper, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 100_000})
+	editor.SetOffline(false)
+}
+
 func TestOldVersionsDoNotDisplaceAStalledCurrentFile(t *testing.T) {
 	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
 		keeper, editor, laptop, project := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], createFollowedProject(mesh)
@@ -32,10 +40,7 @@ func TestOldVersionsDoNotDisplaceAStalledCurrentFile(t *testing.T) {
 		laptop.Stop()
 		keeper.Start()
 		mesh.Advance(time.Minute)
-		editor.SetOffline(true)
-		putVersions(editor, project, nil, 70_000)
-		mesh.SetConditions(editor, keeper, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 100_000})
-		editor.SetOffline(false)
+		uploadVersions(mesh, project, editor, keeper)
 		mesh.Advance(2 * time.Minute)
 		testutil.RequireEqual(t, 1, keeper.Content.CountMissing(project))
 		testutil.RequireEqual(t, []fetch.Transfer{{Project: project, Root: clip}}, keeper.Engine.ListTransfers())
@@ -102,4 +107,24 @@ func TestWaitingReadEndsOnlyWithTheSubscription(t *testing.T) {
 			testutil.RequireErrorIs(t, expected, <-result)
 		})
 	}
+}
+
+func TestHoldersOfDroppedTreesAreSought(t *testing.T) {
+	simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+		keeper, project := mesh.Nodes[0], createFollowedProject(mesh)
+		laptop := mesh.Nodes[slices.IndexFunc(mesh.Nodes[1:], func(node *simtest.Node) bool { return !mesh.AreRingNeighbors(keeper, node) })+1]
+		editor := mesh.Nodes[slices.IndexFunc(mesh.Nodes, func(node *simtest.Node) bool { return mesh.AreRingNeighbors(keeper, node) })]
+		keeper.Stop()
+		laptop.PutFile(project, "clip", testutil.GenerateBytes(200, 1<<20))
+		laptop.PutFile(project, "clip", nil)
+		mesh.WaitUntilSynced(project, mesh.Nodes[1:]...)
+		laptop.SetOffline(true)
+		keeper.Start()
+		mesh.Advance(time.Minute)
+		uploadVersions(mesh, project, editor, keeper)
+		mesh.Advance(6 * time.Minute) // The laptop no longer links to keepers.
+		testutil.RequireEqual(t, 0, len(keeper.Engine.ListTransfers()))
+		laptop.SetOffline(false)
+		mesh.WaitUntil(90*time.Second, "no version is missing", func() bool { return keeper.Content.CountMissing(project) == 0 })
+	})
 }

@@ -73,9 +73,11 @@ func (e *Engine) recordCleanExchangeLocked(x *exchange) {
 	}
 }
 
+// isProgressingLocked counts a backlog only during a catch-up, which refuses requests. After an ordinary start they
+// would wait for it.
 func (c *channel) isProgressingLocked() bool {
 	return len(c.exchanges) > 0 && (min(time.Since(c.exchanges[0].startTime), time.Since(c.session.progressTime)) < progressTimeout ||
-		time.Since(c.session.link.LastBacklogProgress()) < claimTimeout)
+		(c.project.isCatchingUp && time.Since(c.session.link.LastBacklogProgress()) < claimTimeout))
 }
 
 // updateReadiness makes the projects ready that qualify, and returns when to check again.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/peer/wiretest"
@@ -35,5 +37,18 @@ func TestLargeClaimCrossesASlowLinkOnce(t *testing.T) {
 		mesh.Advance(2 * transferSeconds * time.Second)
 		testutil.RequireEqual(t, linkCount+1, receiver.LinkCount())
 		testutil.RequireEqual(t, 1, int(receiver.ReceivedBytes()-initialBytes)/claimSize)
+	})
+}
+
+func TestCatchUpWaitsForAClaimThatIsArriving(t *testing.T) {
+	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+		author, subscriber, project := mesh.Nodes[0], mesh.Nodes[2], mesh.CreateProject("film", mesh.Nodes[:2]...)
+		for _, node := range mesh.Nodes[1:] {
+			mesh.SetConditions(author, node, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 1000})
+		}
+		author.CommitClaims(buildImportBody(project, 2000))
+		subscriber.Subscribe("film", catalog.ModeKeep)
+		mesh.Advance(100 * time.Second)
+		testutil.RequireEqual(t, apitype.StateCatchingUp, subscriber.Engine.GetState(project))
 	})
 }

@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -124,19 +123,10 @@ func TestSimultaneousSubscribersWaitForTheirRingsBeforeSearching(t *testing.T) {
 func TestClaimsBypassNeighborsWithFullDisks(t *testing.T) {
 	simtest.Run(t, 9, func(_ *testing.T, mesh *simtest.Mesh) {
 		laptop, project := mesh.Nodes[0], mesh.CreateProject("film")
-		isSuccessor := func(node, successor *simtest.Node) bool {
-			var others []claim.DeviceID
-			for _, other := range mesh.Nodes {
-				if other != node {
-					others = append(others, other.ID)
-				}
-			}
-			return slices.Contains(overlay.SelectSuccessors(node.ID, others), successor.ID)
-		}
 		mesh.Advance(time.Minute)
 		var server *simtest.Node
 		for _, node := range mesh.Nodes[1:] {
-			if isSuccessor(laptop, node) || isSuccessor(node, laptop) {
+			if mesh.AreRingNeighbors(laptop, node) {
 				node.Disk.SetInjector(func(operation faultfs.Operation) error {
 					if operation.Kind == faultfs.OperationWrite && strings.HasSuffix(operation.Path, ".pack") {
 						return syscall.ENOSPC

@@ -21,6 +21,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -72,6 +73,14 @@ func (m *Mesh) CreateProject(name string, keepers ...*Node) (project claim.Proje
 	}
 	m.WaitUntilSynced(project, keepers...)
 	return project
+}
+
+// AreRingNeighbors reports whether either node is a first successor of the other on the rings of all nodes.
+func (m *Mesh) AreRingNeighbors(first, second *Node) bool {
+	isSuccessor := func(node, successor *Node) bool {
+		return slices.Contains(overlay.SelectSuccessors(node.ID, network{node}.ListKnownDevices()), successor.ID)
+	}
+	return isSuccessor(first, second) || isSuccessor(second, first)
 }
 
 // WaitUntilSynced waits until nodes report a project and the catalog as synced, with equal claims.
