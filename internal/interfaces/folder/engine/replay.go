@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -44,7 +46,8 @@ func (e *Engine) isLaterClaim(author claim.DeviceID, ref blob.Ref) bool {
 		return isLater
 	}
 	written, err := e.options.Project.ReadClaim(ref)
-	if !e.store.checkResult(err == nil, err) {
+	// The fold can name a claim that the store has lost.
+	if errors.Is(err, errcode.NotFound) || !e.store.checkResult(err == nil, err) {
 		return false
 	}
 	if encoded, isOwn := bytes.CutPrefix(namespace.GetFolderMark(written), e.getMarkPrefix()); isOwn && len(encoded) == 8 {

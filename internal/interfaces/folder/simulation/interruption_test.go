@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -71,4 +72,40 @@ func TestChangeAfterACrashAtAnyMomentAppliesToTheVersionOnTheDisk(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestDeleteAfterACrashDuringAnInstallIsPublishedOnExFAT(t *testing.T) {
+	const maxAccessCount = 120
+	var violation error
+	for accessCount := 1; accessCount <= maxAccessCount && violation == nil; accessCount++ {
+		runScriptOn(t, exFAT, nil, func(first, second *device) {
+			first.savePath("file")
+			second.interruption, second.accessCountdown = func() { panic(errCrash) }, accessCount
+			first.sendChanges(second)
+			if second.killEngine(); second.findEntry("file").node == nil {
+				return
+			}
+			second.runCommands("rm file")
+			if first.converge(); first.findEntry("file").node != nil {
+				violation = errors.New("the deleted file has returned")
+			}
+		})
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestRestoreThatOnlyRemovesAFileIsHeldOnExFAT(t *testing.T) {
+	runScriptOn(t, exFAT, []string{"a"}, func(first, second *device) {
+		backupTime := second.findEntry("a").node.modTime
+		first.savePath("a/later")
+		first.converge()
+		second.stopEngine()
+		second.runCommands("rm a/later")
+		second.findEntry("a").node.modTime = backupTime
+		var violation error
+		if second.sendChanges(first); !second.engine.GetProgress().IsRollbackHeld {
+			violation = errors.New("the absence was published as a delete")
+		}
+		testutil.ExpectFailure(t, violation)
+	})
 }
