@@ -157,3 +157,16 @@ func TestRevertLeavesAFileWhoseEarlierVersionIsPruned(t *testing.T) {
 		devices[0].cancelPurge(id)
 	}
 }
+
+func TestUsageCountsEqualConcurrentFilesOfOneNameOnce(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	devices[1].Stop()
+	devices[0].WriteFile("film/a", generateClip(1))
+	devices[0].Stop()
+	devices[1].restart()
+	devices[1].WriteFile("film/a", generateClip(1))
+	devices[0].restart()
+	syncAll(devices...)
+	usage := devices[0].getUsage("film")
+	testutil.RequireEqual(t, [2]int64{1, 80_000}, [2]int64{usage.FileCount, usage.CurrentBytes})
+}

@@ -28,6 +28,9 @@ type usageCounter struct {
 	// entry is the one that is being counted. Its StoredBytes lacks pendingRoots.
 	entry        apitype.SpaceUsage
 	pendingRoots []tree.Root
+	// isCounted has the current trees at filePath. Files with one path and equal bytes are one listed entry.
+	filePath  string
+	isCounted map[tree.Root]bool
 }
 
 // MeasurePath returns the sizes at or below path, and those of each of its listed or deleted entries.
@@ -81,10 +84,15 @@ func (c *usageCounter) addFile(ctx context.Context, project claim.ProjectID, ent
 			return err
 		}
 	}
+	if c.filePath != file.Path || c.isCounted == nil {
+		c.filePath, c.isCounted = file.Path, map[tree.Root]bool{}
+	}
 	// Equal heads are one listed version, and a listed move stands for the version that it repeats.
 	isUncounted := map[tree.Root]bool{}
 	for _, head := range file.View.ListVersions(file.Permanode) {
-		isUncounted[head.Content().Root] = true
+		if root := head.Content().Root; !c.isCounted[root] {
+			isUncounted[root], c.isCounted[root] = true, true
+		}
 	}
 	for _, key := range []claim.Key{claim.KeyContent, claim.KeyMerge} {
 		for head := range file.View.ScanHistory(file.Permanode, key) {
@@ -123,7 +131,7 @@ func (c *usageCounter) measurePending(ctx context.Context) error {
 func (c *usageCounter) startEntry(ctx context.Context, path string) error {
 	err := c.measurePending(ctx)
 	finished, total := c.entry, &c.result
-	if c.entry = (apitype.SpaceUsage{Path: path}); finished.Path == "" {
+	if c.entry, c.isCounted = (apitype.SpaceUsage{Path: path}), nil; finished.Path == "" {
 		return err
 	}
 	total.FileCount += finished.FileCount
