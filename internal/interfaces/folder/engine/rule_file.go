@@ -76,15 +76,22 @@ func (e *Engine) loadRules() error {
 		e.scheduler.wakeCondition(plan.ConditionRulesChanged)
 	}
 	text := ignore.JoinTexts(texts)
-	if e.GetRules() != nil && text == header.Rules && f.isUnshared == previous.isUnshared && (header.RulesDigest != "" || f.err != nil) {
-		return nil
+	// The digest stays empty until the folder has first known its rules.
+	isFirstKnown := header.RulesDigest == "" && f.err == nil
+	if e.GetRules() == nil || text != header.Rules || f.isUnshared != previous.isUnshared || isFirstKnown {
+		e.applyRules(text, header.RulesDigest != "" || isFirstKnown)
 	}
+	return nil
+}
+
+func (e *Engine) applyRules(text string, savesDigest bool) {
+	header := &e.state.Header
 	// A file that was ignored has no record, and may be an old copy.
 	digest := blob.ComputeRef([]byte(text)).String()
 	if header.RulesDigest != "" && header.RulesDigest != digest && header.RulesDigest != blob.ComputeRef(nil).String() {
 		header.EndRules()
 	}
-	if header.Rules = text; header.RulesDigest != "" || f.err == nil {
+	if header.Rules = text; savesDigest {
 		header.RulesDigest = digest
 	}
 	e.rules.Store(ignore.Parse(text))
@@ -92,7 +99,6 @@ func (e *Engine) loadRules() error {
 		node.IsListed = false
 	}
 	e.RequestScan()
-	return nil
 }
 
 func hasEqualText(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) }

@@ -74,6 +74,8 @@ func (p *Planner) findPrecedingVersion(node *Node, operation Operation) *Node {
 		return nil
 	case operation.Kind >= KindPublishContent:
 		return p.findChangedCopy(node)
+	case node.Synced.IsConflict && node.HasLocalChange():
+		return nil // The others wait for it.
 	}
 	return FindNode(p.Trees.ListOtherVersions(node), func(other *Node) bool {
 		return (!IsAtRecordedLocation(other) || mayBeSavedWithBytesOf(other, node)) && p.canProceedWithout(other, node)

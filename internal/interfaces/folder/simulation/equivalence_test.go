@@ -43,7 +43,7 @@ func (d *device) describeOutcome() (outcome []string) {
 
 // runConcurrentCommands lets the first device publish its commands before it gets the claims of the second or, if isStopped, afterwards.
 func runConcurrentCommands(t *testing.T, commands [2]string, hasConflict, isStopped bool) (outcome []string) {
-	runScript(t, []string{"d"}, func(first, second *device) {
+	runScript(t, []string{"d"}, func(first, _ *device) {
 		first.runCommands("save d/f, save g")
 		if first.converge(); hasConflict {
 			for _, d := range first.devices {
@@ -84,7 +84,7 @@ func TestChangesHaveOneOutcomeWhetherThePeerWasOfflineOrStopped(t *testing.T) {
 }
 
 func TestRenameTakesAlongAConflictThatTheDiskNeverHad(t *testing.T) {
-	runScript(t, nil, func(first, second *device) {
+	runScript(t, nil, func(first, _ *device) {
 		first.savePath("draft")
 		first.converge()
 		for _, d := range first.devices {
@@ -106,4 +106,11 @@ func TestResolutionInAStoppedFolderKeepsExactlyWhatItsDiskKept(t *testing.T) {
 	for _, pair := range [][2]string{{"rm d/f, mv COPY d/f", "save COPY"}, {"save COPY, rm d/f", "rm d/f, rm COPY"}} {
 		testutil.RequireEqual(t, runConcurrentCommands(t, pair, true, false), runConcurrentCommands(t, pair, true, true))
 	}
+}
+
+// In this history, a moved file is in the slot of an unread conflict copy that has a substitute name.
+func TestSidesOfAConflictDoNotWaitForEachOther(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(12599)).violation)
 }
