@@ -5,11 +5,13 @@ package mount_test
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -227,4 +229,17 @@ func TestBundleIsADirectoryWhoseMembersAreFetchedWhenOpened(t *testing.T) {
 	follower.SyncProjects()
 	requireContent(t, "2", openFile(t, film+"/Cut.fcpbundle/settings"))
 	requireContent(t, "1", opened)
+}
+
+func TestUnmountDoesNotWaitForAnotherMountNamespace(t *testing.T) {
+	_, unmount := startMount(t, apitest.StartMesh(t, 1)[0], mount.Options{Timeout: longTimeout})
+	ctx, cancel := context.WithTimeout(t.Context(), longTimeout)
+	defer cancel()
+	container := exec.CommandContext(ctx, "sleep", "infinity")
+	container.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	testutil.RequirePrerequisite(t, container.Start())
+	unmount()
+	testutil.RequireNoError(t, ctx.Err())
+	cancel()
+	testutil.RequireErrorText(t, "killed", container.Wait())
 }

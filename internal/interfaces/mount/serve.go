@@ -77,9 +77,10 @@ func (s *fileSystem) waitForUnmount(ctx context.Context, server *fuse.Server, mo
 	}()
 	<-mountContext.Done()
 	s.tasks.Close()
-	if ctx.Err() == nil || server.Unmount() == nil {
+	if ctx.Err() == nil {
 		return nil
 	}
+	// Server.Unmount would wait until each mount namespace that has copied the mount has ended.
 	if err := detachMount(mountPoint); err != nil {
 		return fmt.Errorf("unmount %s: %w", mountPoint, err)
 	}

@@ -8,5 +8,5 @@ const (
 	isStaleOpenRetried = false
 )
 
-// detachMount removes a mount that is in use.
+// detachMount removes a mount, even one that is in use.
 func detachMount(mountPoint string) error { return unix.Unmount(mountPoint, unix.MNT_FORCE) }

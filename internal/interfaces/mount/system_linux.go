@@ -15,7 +15,7 @@ const (
 	isStaleOpenRetried = true
 )
 
-// detachMount removes a mount that is in use.
+// detachMount removes a mount, even one that is in use.
 func detachMount(mountPoint string) error {
 	if unix.Unmount(mountPoint, unix.MNT_DETACH) == nil {
 		return nil
