@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func addOffloadRows(rows table, options offload.Options, result offload.Result) 
 	rows.addRow()
 	rows.addRow(fmt.Sprintf("The card's MHL manifests cover %d of %d files, with %s.",
 		result.CheckedCount, result.FileCount, english.Plural(len(result.Mismatches), "mismatch", "")))
-	rows.addRow("Manifest: " + result.Manifest)
+	rows.addRow("Manifest: " + cmp.Or(result.Manifest, "none, because manifests ignore all of these files"))
 	rows.addRow(fmt.Sprintf("%s is safe to erase: %s of each file verified.", options.CardDirectory, formatCopies(result.Copies.CopyCount)))
 }
 

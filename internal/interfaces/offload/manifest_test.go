@@ -170,3 +170,7 @@ func TestAbsentDirectoryOfAStandaloneManifestIsAMismatch(t *testing.T) {
 	testutil.RequireNoError(t, os.Mkdir(filepath.Join(options.CardDirectory, "A/EMPTY"), 0o755))
 	requireSafe(t, server, options)
 }
+
+func TestCardOfOnlyIgnoredFilesNamesNoManifest(t *testing.T) {
+	testutil.RequireEqual(t, "", requireSafe(t, startPeer(t), createCard(t, fileMap{"C001.TMP": "part"})).Manifest)
+}

@@ -61,7 +61,7 @@ type Result struct {
 	CheckedCount int `json:"checked_count"`
 	// Mismatches are the accepted differences between the card and its manifests.
 	Mismatches []string `json:"mismatches,omitempty"`
-	// Manifest is the remote path of the latest manifest.
+	// Manifest is the remote path of the latest manifest. It is empty if manifests ignore all of the card.
 	Manifest string         `json:"manifest"`
 	Copies   apitype.Copies `json:"copies"`
 }

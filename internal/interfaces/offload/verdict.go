@@ -105,8 +105,9 @@ func (j *job) waitForVerdict(ctx context.Context) error {
 	if err := j.forgetPlaceholder(ctx); err != nil {
 		return err
 	}
-	// The directory may have been renamed during the wait.
-	j.result.Manifest = verdict.Path + strings.TrimPrefix(j.result.Manifest, j.options.RemotePath)
+	if j.result.Manifest != "" { // The directory may have been renamed during the wait.
+		j.result.Manifest = verdict.Path + strings.TrimPrefix(j.result.Manifest, j.options.RemotePath)
+	}
 	j.result.SafeToErase, j.result.Copies = verified.Copies.Verified, verified.Copies
 	return nil
 }
