@@ -5,5 +5,5 @@
 - **Cause:** The restored version named no claim.
 - **Fix:** It repeats the deleted version with a new rank, and supersedes the tombstones.
 - **On the way:** A reverted version is still restored without ancestry, because the next revert would remove its repeat.
-- **Test:** `TestMergesFollowTrueAncestry`, `TestUndoneDeleteIsNoConflictAndIsLoggedAsARestore`.
+- **Test:** `TestMergesFollowTrueAncestry`, `TestUndoneDeleteIsNoConflictAndIsLoggedAsARestore`, `TestRevertOfAnUndoneDeleteAddsNoConflictCopy`.
 - **Cost:** `conflicts` examines each restored file.

@@ -178,7 +178,6 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 	if head, isApplied := s.view.GetOperation(operation.Permanode, operation.Key, source.Ref); !isApplied || s.isDuplicateMerge(operation.Permanode, head) {
 		return false
 	}
-	record.Path, _ = s.findListedPath(operation.Permanode)
 	switch record.Kind {
 	case apitype.ChangeEdit:
 		if save, isStale := source.FindStaleSave(operation.Permanode); isStale {

@@ -81,6 +81,16 @@ func TestUndoneDeleteIsNoConflictAndIsLoggedAsARestore(t *testing.T) {
 	testutil.RequireEqual(t, conflictMap{getConflictName("cut.mov", "v0"): apitype.ConflictCopy}, a.collectConflicts())
 }
 
+func TestRevertOfAnUndoneDeleteAddsNoConflictCopy(t *testing.T) {
+	a, b := newFilePair(t)
+	b.deleteTree("cut.mov")
+	mergePeers(a, b)
+	a.restorePath("cut.mov", RestoreOptions{})
+	a.putText("cut.mov", "va")
+	a.revertDevice(b)
+	expectMerged(a, b, fileMap{"cut.mov": "va"})
+}
+
 func TestRestoreToATimeSelectsAVersionThatWasDeletedLater(t *testing.T) {
 	a, b := newFilePair(t)
 	a.putText("cut.mov", "offline")
