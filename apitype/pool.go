@@ -48,8 +48,10 @@ type PoolHost struct {
 	State    HostState `json:"state"`
 	Leaving  bool      `json:"leaving"`
 	// Projects is empty for all projects.
-	Projects      []string `json:"projects"`
-	CapacityBytes int64    `json:"capacity_bytes"`
+	Projects []string `json:"projects"`
+	// PreviousProjects is, for a leaving host, its Projects before it began to leave.
+	PreviousProjects []string `json:"previous_projects,omitempty"`
+	CapacityBytes    int64    `json:"capacity_bytes"`
 	// UsedBytes and VersionCount cover its complete copies, and ReservedBytes those that it is fetching.
 	UsedBytes     int64 `json:"used_bytes"`
 	ReservedBytes int64 `json:"reserved_bytes"`

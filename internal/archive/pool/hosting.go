@@ -209,6 +209,9 @@ func (s *Service) GetStatus(ctx context.Context) apitype.PoolStatus {
 			Leaving: listed.Accepted.IsEmpty(), Projects: append([]string{}, listed.Accepted.Names...), CapacityBytes: listed.CapacityBytes,
 			UsedBytes: report.UsedBytes, ReservedBytes: report.ReservedBytes, VersionCount: report.TreeCount,
 		}
+		if described.Leaving {
+			described.PreviousProjects = s.options.Catalog.GetLastAccepted(listed.ID).Names
+		}
 		if described.Self && described.Leaving {
 			status.Notices = append(status.Notices, "this device is leaving the pool: "+s.describeLeaving())
 		}

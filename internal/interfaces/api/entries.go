@@ -96,16 +96,31 @@ func (s *Server) createDirectory(call *call) (apitype.Mutation, error) {
 	return describeMutation(s.bundles.CreateDirectory(call.ctx, target.project.ID, target.path, call.buildCondition(false)))
 }
 
+func (s *Server) getSubtree(call *call) (apitype.Subtree, error) {
+	target, err := s.resolvePath(call.ctx, call.operand)
+	if err != nil {
+		return apitype.Subtree{}, err
+	}
+	summary, err := s.peer.Namespace().SummarizeSubtree(call.ctx, target.project.ID, target.path)
+	return summary, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+}
+
 func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	query := call.parseQuery()
 	options := namespace.DeleteOptions{
 		Base:        namespace.Base{Claim: parseOption(query, "base", blob.ParseRef)},
+		Fingerprint: parseOption(query, "fingerprint", blob.ParseRef),
 		IsRecursive: parseOption(query, "recursive", units.ParseBool),
 		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef), Condition: call.buildCondition(true)},
 	}
 	target, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.Mutation{}, err
+	}
+	if !options.Fingerprint.IsZero() { // A member of a bundle has no fingerprint.
+		if _, err := s.peer.Namespace().GetEntry(call.ctx, target.project.ID, target.path); err != nil {
+			return apitype.Mutation{}, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+		}
 	}
 	claimRef, err := s.bundles.Delete(call.ctx, target.project.ID, target.path, options)
 	return s.describeOutcome(call.ctx, target, claimRef, err)

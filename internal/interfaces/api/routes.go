@@ -22,10 +22,11 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/files/", respond(s.getFile).withQuery("wait", "previous", "version", "media_type")},
 		{http.MethodPut, "/v1/files/", respondJSON(s.putFile).withQuery("base", "mtime", "executable", "symlink").withBody().withPreconditions()},
-		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry).withQuery("base", "recursive", "permanode").withPreconditions()},
+		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry).withQuery("base", "recursive", "fingerprint", "permanode").withPreconditions()},
 		{http.MethodGet, "/v1/content/", respond(s.getContent).withQuery("claim", "ref", "depth", "size", "offset", "length", "idle_timeout", "stream")},
 		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry).withQuery("limit", "cursor", "prefix", "deleted", "wait")},
 		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing).withQuery("sort", "descending", "limit", "offset", "around", "deleted")},
+		{http.MethodGet, "/v1/subtrees/", respondJSON(s.getSubtree)},
 		{http.MethodPatch, "/v1/entries/", exchangeJSON(s.updateMetadata).withPreconditions()},
 		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory).withPreconditions()},
 		{http.MethodPost, "/v1/move", exchangeJSON(s.moveEntry)},

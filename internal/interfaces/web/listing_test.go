@@ -169,3 +169,30 @@ func TestTimeInTheFileTableHasTheExactTimeAsItsTooltip(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, getEntry(t, server, "film/clip.bin").ModTime.UnixNano(), actual.UnixNano())
 }
+
+func TestSearchFindsATagWithAWildcardCharacter(t *testing.T) {
+	server := startPeers(t, 1)[0]
+	server.ImportFiles("film", "5.mov", "five", "pier.mov", "pier")
+	_, err := server.UpdateMetadata(t.Context(), "film/pier.mov", apitype.MetadataUpdate{AddTags: []string{"usable?", "5*"}})
+	testutil.RequireNoError(t, err)
+	page := openPage(t, server)
+	page.submitText("#header input", "usable?")
+	page.waitForEntries("pier.mov")
+	page.submitText("#header input", "5*")
+	page.waitForEntries("5.mov", "pier.mov")
+}
+
+func TestBundleAndItsDirectoryAreDeleted(t *testing.T) {
+	server := startPeers(t, 1)[0]
+	server.ImportBundle("film/cut.fcpbundle", "events/first.txt", "first", "index", "index")
+	page := openPage(t, server, "film", "cut.fcpbundle", "Details of events", "Delete")
+	page.waitForText("dialog", "with everything inside")
+	server.WriteFile("film/cut.fcpbundle/events/first.txt", "newer")
+	page.activateControls("Delete")
+	page.waitForText("#toasts", "“events” is still there")
+	testutil.RequireEqual(t, "newer", server.ReadFile("film/cut.fcpbundle/events/first.txt"))
+	page.activateControls("Delete", "Delete")
+	page.waitForEntries("index")
+	page.activateControls("film", "Details of cut.fcpbundle", "Delete", "Delete")
+	page.waitForText("#view", "This folder is empty")
+}

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -92,4 +93,41 @@ func TestDeviceBecomesAHostRepairsAndLeavesThePool(t *testing.T) {
 	founder.Stop()
 	page.waitForText("#view", "The fill is unknown", "The copies of 1 project are unknown")
 	page.checkView("pool-unknown")
+}
+
+func TestHostThatStaysKeepsItsProjects(t *testing.T) {
+	_, founder, host := startMembers(t)
+	_, err := founder.CreateProjects(t.Context(), "empty", "other")
+	testutil.RequireNoError(t, err)
+	founder.WriteFile("film/clip", apitest.GenerateContent(1, 1_000_000))
+	page := openPage(t, host)
+	page.waitForText("#view", "empty", "film", "other")
+	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000, Projects: []string{"empty", "film"}})
+	testutil.RequireNoError(t, err)
+	page.activateControls("Pool")
+	page.waitForText("#view", "1 MB of 4 MB")
+	page.activateControls("Leave the pool", "Start leaving")
+	page.waitForText("#toasts", "goes on leaving")
+
+	page = openPage(t, host.Restart(), "Pool", "Stay in the pool", "Lend space")
+	page.waitForText("#view", "<i>editor · empty, film")
+}
+
+func TestProjectWithoutAnAcceptingHostLeavesThePool(t *testing.T) {
+	_, founder, host := startMembers(t)
+	_, err := host.CreateProjects(t.Context(), "other")
+	testutil.RequireNoError(t, err)
+	founder.WriteFile("film/clip", apitest.GenerateContent(1, 1_000_000))
+	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000})
+	testutil.RequireNoError(t, err)
+	openPage(t, host, "Pool").waitForText("#view", "1 MB of 4 MB")
+	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000, Projects: []string{"other"}})
+	testutil.RequireNoError(t, err)
+	health, err := host.GetHealth(t.Context(), apitype.HealthRequest{Projects: []string{apitest.Project}})
+	testutil.RequireNoError(t, err)
+	var violation error
+	if project := health.Projects[0]; project.Pooled {
+		violation = fmt.Errorf("expected a project outside the pool, actual a pooled one in the state %q", project.State)
+	}
+	testutil.ExpectFailure(t, violation)
 }

@@ -29,3 +29,36 @@ func TestSpaceShowsOldVersionsAndAPendingPurgeThatCanBeCanceled(t *testing.T) {
 	page.waitForText("body", "1 device holds all of the versions")
 	testutil.RequireEqual(t, apitest.GenerateContent(1, 2000), founder.ReadFile("film/takes/"+markup))
 }
+
+func TestDeviceWithoutASubscriptionShowsAndCancelsAPendingPurge(t *testing.T) {
+	_, founder, observer := startMembers(t)
+	founder.WriteFile("film/clip", "clip")
+	page := openPage(t, observer)
+	_, err := founder.Purge(t.Context(), apitype.PurgeRequest{Path: "film/clip", Confirm: true})
+	testutil.RequireNoError(t, err)
+	page.waitForText("#header", "has purged 1 version", "1 other device has not confirmed")
+	page.activateControls("Review", "Keep the versions", "Keep on all devices")
+	page.waitForText("#toasts", "Canceled")
+	page.waitForResult("false", `() => document.body.innerText.includes('has purged')`)
+	openPage(t, founder, "film").waitForEntries("clip")
+}
+
+func TestCancelNamesAnotherPurgeThatCoversThePath(t *testing.T) {
+	server := startPeers(t, 2)[0]
+	server.WriteFile("film/takes/clip", "first")
+	server.WriteFile("film/takes/clip", "second")
+	page := openPage(t, server, "Health")
+	page.waitForText("#view", "2 of 2 copies")
+	request := apitype.PurgeRequest{Path: "film/takes", Confirm: true}
+	_, err := server.Prune(t.Context(), apitype.PruneRequest{PurgeRequest: request, KeepLast: 1})
+	testutil.RequireNoError(t, err)
+	_, err = server.Purge(t.Context(), request)
+	testutil.RequireNoError(t, err)
+	page.activateControls("Space")
+	page.waitForText("#view", "has pruned", "has purged")
+	page.evaluateScript(`() => [...document.querySelectorAll('#view li')].find((item) => item.innerText.includes('has pruned')).querySelector('button').click()`)
+	const warning = "The purge of “film/takes” is still in force"
+	page.waitForText("dialog", warning)
+	page.activateControls("Keep on all devices")
+	page.waitForText("#toasts", "Canceled", warning)
+}

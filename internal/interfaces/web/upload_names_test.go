@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,16 +60,25 @@ func TestPickerKeepsABackslashAndAnMtimeOfZero(t *testing.T) {
 func TestSlowVerdictsLeaveAConnectionForOtherRequests(t *testing.T) {
 	server := startPeers(t, 1)[0]
 	page, gate := openGatedPage(t, server, "film")
-	isUploadRequest := func(request *http.Request) bool { return strings.HasPrefix(request.URL.Path, "/v1/uploads/") }
 	gate.holdRequests(func(request *http.Request) bool { return request.Method == http.MethodPut })
 	for index := range 7 {
 		count := strconv.Itoa(index + 1)
 		page.chooseDirectory(filepath.Dir(writeLocalFile(t, t.TempDir(), count+"/clip.mov", count)))
 		page.waitForText("#uploads", "Uploading "+count+" file")
 	}
-	gate.holdRequests(func(request *http.Request) bool { return request.Method == http.MethodGet && isUploadRequest(request) })
+	var openRequests []*http.Request
+	var hasUsedAllConnections atomic.Bool
+	gate.holdRequests(func(request *http.Request) bool {
+		if request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/uploads/") {
+			return false
+		}
+		openRequests = append(slices.DeleteFunc(openRequests, func(open *http.Request) bool { return open.Context().Err() != nil }), request)
+		hasUsedAllConnections.CompareAndSwap(false, len(openRequests) >= 6)
+		return true
+	})
 	page.waitForText("#uploads", "7 files saved")
 	server.WriteFile("film/later.txt", "later")
 	page.waitForText("#view", "later.txt")
 	page.waitForText("#header", "No device connected")
+	testutil.RequireEqual(t, false, hasUsedAllConnections.Load())
 }

@@ -88,6 +88,9 @@ type hostingRegister struct {
 	Hosting
 	timestamp int64
 	value     []byte
+	// lastAccepted is the latest Accepted that was not empty, which was written at lastAcceptedTimestamp.
+	lastAccepted          ProjectSet
+	lastAcceptedTimestamp int64
 }
 
 // copySetting is one claim that sets a project's number of copies.
@@ -117,6 +120,9 @@ func (c *Catalog) applyHosting(signed *claim.Claim) {
 	hosting := Hosting{CapacityBytes: decoder.ReadBounded(MaxCapacityBytes), Accepted: readProjectSet(decoder), Served: readProjectSet(decoder)}
 	hosting.Served = hosting.Served.Union(hosting.Accepted)
 	author := c.ensureDevice(signed.Author)
+	if decoder.Finish() == nil && !hosting.Accepted.IsEmpty() && signed.Timestamp > author.hosting.lastAcceptedTimestamp {
+		author.hosting.lastAccepted, author.hosting.lastAcceptedTimestamp = hosting.Accepted, signed.Timestamp
+	}
 	previous := author.hosting
 	if decoder.Finish() != nil || (previous.value != nil && cmp.Or(cmp.Compare(signed.Timestamp, previous.timestamp), bytes.Compare(value, previous.value)) <= 0) {
 		return
@@ -124,7 +130,7 @@ func (c *Catalog) applyHosting(signed *claim.Claim) {
 	if previous.value == nil {
 		c.hostDevices = append(c.hostDevices, author)
 	}
-	author.hosting = hostingRegister{Hosting: hosting, timestamp: signed.Timestamp, value: slices.Clone(value)}
+	author.hosting.Hosting, author.hosting.timestamp, author.hosting.value = hosting, signed.Timestamp, slices.Clone(value)
 	if author == c.self {
 		c.ownHostingClaim, c.latestOwnTimestamp = slices.Clone(signed.Data), max(c.latestOwnTimestamp, signed.Timestamp)
 		c.credentialsVersion++
@@ -140,6 +146,16 @@ func (c *Catalog) GetHosting(id claim.DeviceID) Hosting {
 		return entry.hosting.Hosting
 	}
 	return Hosting{}
+}
+
+// GetLastAccepted returns the projects that a device accepts or, if it accepts none, those that it accepted last.
+func (c *Catalog) GetLastAccepted(id claim.DeviceID) ProjectSet {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if entry := c.devices[id]; entry != nil {
+		return entry.hosting.lastAccepted
+	}
+	return ProjectSet{}
 }
 
 // ListHosts returns the hosts, ordered by id.

@@ -17,7 +17,12 @@ func (n *Namespace) Delete(ctx context.Context, project claim.ProjectID, path st
 	if err != nil {
 		return blob.Ref{}, err
 	}
-	summary, err := n.runCommand(ctx, project, []string{path}, func(p *plan) error { return p.deletePath(path, options) })
+	summary, err := n.runCommand(ctx, project, []string{path}, func(p *plan) error {
+		if err := p.checkSubtree(ctx, path, options.Fingerprint); err != nil {
+			return err
+		}
+		return p.deletePath(path, options)
+	})
 	return summary.Claim, err
 }
 

@@ -206,17 +206,40 @@ func hasValue(head *fold.Head) bool { return head.Value != nil }
 func isTombstone(head *fold.Head) bool { return head.Value == nil }
 
 // listDeletedItems returns at most two items for deleted children with one name: the directory, and
-// the last version of the files.
+// the last version of the files. Each has the permanode of the entry that was deleted last.
 func (r *resolver) listDeletedItems(parentPath string, group []fold.Child) (items []*item) {
 	parent := item{path: parentPath}
 	directories, files := partitionChildren(group)
+	if len(directories) > 1 {
+		if deletions := r.listDeletions(directories, isTombstone); len(deletions) > 0 {
+			index := slices.Index(listPermanodes(directories), deletions[0].owner.Permanode)
+			directories = slices.Concat(directories[index:], directories[:index])
+		}
+	}
 	if len(directories) > 0 {
 		items = append(items, parent.newChild(group[0].Name, version{members: directories}))
 	}
-	if last := r.findNewest(files, hasValue); last != nil {
+	if last := r.findNewest(r.selectLastDeleted(files), hasValue); last != nil {
 		items = append(items, parent.newChild(group[0].Name, last.toVersion()))
 	}
 	return items
+}
+
+// selectLastDeleted returns those of files that the last delete command removed, or all of them if there is none.
+func (r *resolver) selectLastDeleted(files []fold.Child) (selected []fold.Child) {
+	if len(files) < 2 {
+		return files
+	}
+	deletions := r.listDeletions(files, isTombstone)
+	if len(deletions) == 0 {
+		return files
+	}
+	for _, deleted := range deletions {
+		if isSameCommand(&deleted.tombstone, &deletions[0].tombstone) {
+			selected = append(selected, deleted.owner)
+		}
+	}
+	return selected
 }
 
 // listDeleted returns a page of the deleted children of the listed and deleted directories at path.

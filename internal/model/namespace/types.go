@@ -82,6 +82,8 @@ type DeleteOptions struct {
 	// IsRecursive allows deleting a directory that has children.
 	IsRecursive bool
 	Expected    Precondition
+	// Fingerprint, unless it is zero, must equal that of SummarizeSubtree for the path.
+	Fingerprint blob.Ref
 }
 
 // MoveOptions modifies Move.

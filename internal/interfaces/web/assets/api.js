@@ -103,6 +103,13 @@ export function putBody({ url, body }, signal, reportProgress) {
   });
 }
 
+/** Returns the entry of a directory that is to get a new child, because the peer would create it again. It is {} while catching up. */
+export async function requireDirectory(remotePath) {
+  const entry = await findEntry(remotePath).catch((error) => (error.code === 'catching_up' ? {} : Promise.reject(error)));
+  if (!entry) throw new Error(`the folder “${remotePath}” no longer exists`);
+  return entry;
+}
+
 /** Reports whether remotePath is known to exist. A device that is catching up cannot tell, but accepts new entries. */
 export async function isPathInUse(remotePath) {
   try {

@@ -6,15 +6,19 @@ import { state, updates } from './state.js';
 const idleFactor = 4;
 // The peer waits this long for a silent device. The wait is no work, so it does not delay the next load.
 const deviceTimeoutMs = 5000;
-// Data that expires is removed once a load that should confirm it has taken this long.
-const confirmationTimeoutMs = 2000;
+const defaultConfirmationTimeoutMs = 2000;
+
+const renderCheckingNotice = () => renderNotice('neutral', 'Checking again…');
 
 class LiveRegion extends HTMLElement {
   #connection;
   #request;
   #nextLoadTime = 0;
   #renderedJson;
-  #isExpiring = false;
+  /** Renders what replaces the data on expiry. It is unset if the data does not expire. */
+  #renderExpired;
+  /** Is set if the running load may have waited for a frozen peer, which is no work. */
+  #hasStalled = false;
 
   connectedCallback() {
     this.#connection = new AbortController();
@@ -23,7 +27,7 @@ class LiveRegion extends HTMLElement {
     updates.addEventListener('mutation', () => this.reloadData(), { signal });
     if (this.options.followsRoute) addEventListener('hashchange', () => this.reloadData(), { signal });
     // A hidden tab does not poll, so its data is old when it is shown again.
-    document.addEventListener('visibilitychange', () => this.#expireData(), { signal });
+    document.addEventListener('visibilitychange', () => this.#handleVisibilityChange(), { signal });
     this.reloadData();
   }
 
@@ -37,7 +41,13 @@ class LiveRegion extends HTMLElement {
     return this.#connection.signal;
   }
 
+  #handleVisibilityChange() {
+    this.#hasStalled = true;
+    this.#expireData();
+  }
+
   #handlePoll() {
+    this.#hasStalled ||= Boolean(state.error);
     if (state.error && this.options.unknownText) {
       this.#request.abort();
       this.#nextLoadTime = 0;
@@ -45,10 +55,10 @@ class LiveRegion extends HTMLElement {
     } else if (performance.now() >= this.#nextLoadTime) this.reloadData();
   }
 
-  #showContent(json, renderContent, isExpiring = false) {
+  #showContent(json, renderContent, renderExpired) {
     if (json !== this.#renderedJson) replaceContent(this, renderContent());
     this.#renderedJson = json;
-    this.#isExpiring = isExpiring;
+    this.#renderExpired = renderExpired;
   }
 
   #showUnknownState() {
@@ -56,8 +66,8 @@ class LiveRegion extends HTMLElement {
   }
 
   #expireData() {
-    if (!this.#isExpiring) return;
-    this.#showContent('expired', () => renderNotice('neutral', 'Checking again…'));
+    if (!this.#renderExpired) return;
+    this.#showContent('expired', this.#renderExpired);
     if (this.#nextLoadTime < Infinity) this.#nextLoadTime = 0;
   }
 
@@ -67,6 +77,8 @@ class LiveRegion extends HTMLElement {
     this.#nextLoadTime = Infinity;
     const { signal } = this.#request;
     const { load, render, intervalMs = 0, unknownText, expires, hasTimedOut, onRender } = this.options;
+    const { maxIdleMs = Infinity, confirmationTimeoutMs = defaultConfirmationTimeoutMs, renderExpired = renderCheckingNotice } = this.options;
+    this.#hasStalled = Boolean(state.error);
     const startTime = performance.now();
     const timer = setTimeout(() => this.#expireData(), confirmationTimeoutMs);
     let data, failure;
@@ -78,12 +90,12 @@ class LiveRegion extends HTMLElement {
     clearTimeout(timer);
     if (signal.aborted) return;
     const busyMs = performance.now() - startTime - (data && hasTimedOut?.(data) ? deviceTimeoutMs : 0);
-    this.#nextLoadTime = performance.now() + Math.max(intervalMs, idleFactor * busyMs);
+    this.#nextLoadTime = performance.now() + Math.max(intervalMs, this.#hasStalled ? 0 : Math.min(maxIdleMs, idleFactor * busyMs));
     if (failure?.code === 'unreachable' && unknownText) return this.#showUnknownState();
     // The header reports a stopped peer, so other data stays.
     if (failure?.code === 'unreachable' && this.#renderedJson) return;
     if (failure) return this.#showContent(JSON.stringify([null, failure.message]), () => renderError(failure));
-    this.#showContent(JSON.stringify([data]), () => render(data), expires?.(data));
+    this.#showContent(JSON.stringify([data]), () => render(data), expires?.(data) && (() => renderExpired(data)));
     onRender?.(data);
   }
 }
@@ -96,7 +108,8 @@ customElements.define('live-region', LiveRegion);
  * loadingText, or nothing if isQuiet is set.
  *
  * While the peer does not answer, it shows unknownText instead of its last data, if that is set. Data for which
- * expires(data) is true is shown only while loads keep confirming it. hasTimedOut(data) says that a device did not answer.
+ * expires(data) is true is shown only while loads keep confirming it: once a load has taken confirmationTimeoutMs,
+ * renderExpired(data) replaces it. hasTimedOut(data) says that a device did not answer. maxIdleMs bounds the pause after a slow load.
  */
 export function createRegion(options) {
   const region = Object.assign(new LiveRegion(), { options });

@@ -11,8 +11,8 @@ export const sampleWindowMs = 120_000;
 /** Dispatches "poll" after each poll, and "mutation" after this page has changed something. */
 export const updates = new EventTarget();
 
-/** error is the failure of the last poll. samples has one item for each poll of the last sampleWindowMs. */
-export const state = { status: null, projects: [], error: null, samples: [], mutationCount: 0 };
+/** error is the failure of the last poll. samples has one item for each poll of the last sampleWindowMs. The sidebar loads copiesSummary. */
+export const state = { status: null, projects: [], error: null, samples: [], mutationCount: 0, copiesSummary: null };
 
 export const findProject = (remotePath) => state.projects.find((project) => project.name === getProjectName(remotePath));
 

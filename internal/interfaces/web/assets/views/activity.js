@@ -10,7 +10,7 @@ import { renderBars, renderPlot } from '../plot.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
-import { assessRisk, isPooled, loadCopiesSummary } from './risk.js';
+import { assessRisk, countExpiry, isPooled, loadCopiesSummary } from './risk.js';
 import { renderTransfers } from './transfers.js';
 
 const maxPlottedProjects = 6;
@@ -96,7 +96,7 @@ export function renderActivity() {
       renderListCard('Incoming transfers', renderTransfers()),
       html.div(
         { class: 'stack' },
-        renderListCard('Copies', createRegion({ load: loadRisks, render: renderCopiesSummary, intervalMs: 5000, unknownText })),
+        renderListCard('Copies', createRegion({ ...countExpiry, load: loadRisks, render: renderCopiesSummary, intervalMs: 5000, unknownText, expires: ({ risks }) => risks.length === 0 })),
         renderListCard('Connections', createRouteRegion('/v1/peers', renderPeers, { unknownText })),
       ),
       renderCard('Network traffic', createPlotRegion(trafficSeries, formatRate)),

@@ -11,7 +11,7 @@ import { formatRoute } from '../router.js';
 import { findProject } from '../state.js';
 import { renderCopies } from './copies.js';
 import { downloadEntries, pinEntries, showDeleteDialog, showMoveDialog, showRenameDialog, updateTag } from './edit.js';
-import { renderRouteLink, renderTagLink } from './entries.js';
+import { renderMissingFiles, renderRouteLink, renderTagLink } from './entries.js';
 import { renderHistory } from './history.js';
 import { renderPreview } from './preview.js';
 import { renderPathVerdict } from './verdict.js';
@@ -59,7 +59,7 @@ function renderPinning(entry) {
     isQuiet: true,
     intervalMs: 3000,
     load: async (signal) => findProject(entry.path)?.mode === 'follow' && (await getJson('/v1/pins', signal)).pins.filter((pin) => containsPath(pin.path, entry.path)),
-    render: (pins) => pins && renderSection('Offline use', renderPinControl(entry, pins)),
+    render: (pins) => pins && renderSection('Offline use', [renderPinControl(entry, pins), pins.length > 0 && html.div(renderMissingFiles(entry))]),
   });
 }
 

@@ -74,6 +74,7 @@ export function renderDevices() {
     renderHeading('Devices', 'Every computer that has joined this mesh.', createButton('Invite a device', showInviteDialog, { icon: 'plus', class: 'primary' })),
     createRegion({
       intervalMs: 3000,
+      unknownText: 'The devices are unknown while pmesh is not answering.',
       load: async (signal) => (await getJson('/v1/devices', signal)).devices.map((device) => ({ ...device, last_seen: formatAge(device.last_seen) })),
       render: (devices) => html.div({ class: 'card flush' }, renderTable('Devices', columns, devices)),
     }),

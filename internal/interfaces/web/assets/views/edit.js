@@ -1,7 +1,7 @@
 // The commands on entries. Each names the version that the page has shown, and reports what the peer did.
 
 import { commitChange, downloadUrl, explainStaleEntry, showDialog, showToast } from '../actions.js';
-import { buildUrl, getPreconditions, isPathInUse, sendJson } from '../api.js';
+import { buildUrl, getJson, getPreconditions, isPathInUse, requireDirectory, sendJson } from '../api.js';
 import { renderField, renderHint } from '../components.js';
 import { html } from '../dom.js';
 import { containsPath, formatCount, formatEntries, formatSize, getBaseName, getParentPath, getProjectName, getStemLength } from '../format.js';
@@ -64,6 +64,7 @@ async function changeEntries(entries, changeEntry, verb, getComplement = () => '
 
 export function showCreateDirectoryDialog(directory) {
   const createDirectory = async (path) => {
+    await requireDirectory(directory);
     if (await isPathInUse(path)) throw createNameInUseError(path);
     return sendJson('PUT', buildUrl('directories', path));
   };
@@ -101,8 +102,10 @@ export function showMoveDialog(selectedEntries) {
   const moveEntries = ({ subdirectory }) => {
     if (!picker.getPath()) throw new Error('choose a project first');
     const directory = subdirectory.trim() ? `${picker.getPath()}/${parseName(subdirectory)}` : picker.getPath();
-    const moveIntoDirectory = (entry) => {
+    const parentPath = picker.getPath();
+    const moveIntoDirectory = async (entry) => {
       if (getParentPath(entry.path) === directory) throw new Error(`“${entry.name}” is already in this folder`);
+      await requireDirectory(parentPath);
       return moveEntry(entry, `${directory}/${entry.name}`);
     };
     return changeEntries(entries, moveIntoDirectory, 'Moved', () => ` to “${directory}”`);
@@ -115,22 +118,33 @@ export function showMoveDialog(selectedEntries) {
   });
 }
 
-async function deleteEntry(entry) {
-  const url = buildUrl('files', entry.path, { recursive: entry.type === 'directory', ...getPreconditions(entry) });
+/** A directory has no version, so the fingerprint of its descendants, or the version of its bundle, is its precondition. */
+async function loadDeletePreconditions(entry) {
+  if (entry.claim) return getPreconditions(entry);
+  if (entry.bundle_path) return { base: (await requireDirectory(`${getProjectName(entry.path)}/${entry.bundle_path}`)).claim };
+  const { fingerprint } = await getJson(buildUrl('subtrees', entry.path)).catch(explainStaleEntry(entry));
+  return { ...getPreconditions(entry), fingerprint };
+}
+
+async function deleteEntry(entry, preconditions) {
+  const url = buildUrl('files', entry.path, { recursive: entry.type === 'directory', ...preconditions });
   const { entry: remaining } = await sendJson('DELETE', url).catch(explainStaleEntry(entry));
-  if (remaining) return `“${entry.name}” is still there, because it has another version than the one that you deleted.`;
+  // The response has no entry for a member of a bundle.
+  if (remaining || (entry.bundle_path && (await isPathInUse(entry.path)))) return `“${entry.name}” is still there, because it has another version than the one that you deleted.`;
   replaceRoutePath(entry.path, undefined);
 }
 
-export function showDeleteDialog(selectedEntries) {
+export async function showDeleteDialog(selectedEntries) {
   const entries = selectTopEntries(selectedEntries);
+  const preconditions = new Map();
+  for (const entry of entries) preconditions.set(entry, await loadDeletePreconditions(entry));
   const contents = entries.some((entry) => entry.type === 'directory') ? ', with everything inside,' : '';
   showDialog({
     title: `Delete ${formatEntries(entries)}?`,
     content: html.p(`This deletes ${entries.length === 1 ? 'it' : 'them'}${contents} for every member. “Deleted files” can restore ${entries.length === 1 ? 'it' : 'them'}.`),
     submitLabel: 'Delete',
     isDestructive: true,
-    submit: () => changeEntries(entries, deleteEntry, 'Deleted'),
+    submit: () => changeEntries(entries, (entry) => deleteEntry(entry, preconditions.get(entry)), 'Deleted'),
   });
 }
 

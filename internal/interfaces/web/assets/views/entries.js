@@ -1,14 +1,18 @@
 // The table of entries that the files and search views share.
 
+import { buildUrl, getJson } from '../api.js';
 import { renderBadge, renderTable } from '../components.js';
 import { html } from '../dom.js';
-import { formatExactTime, formatSize, formatTime, getParentPath } from '../format.js';
+import { formatCount, formatExactTime, formatSize, formatTime, getParentPath } from '../format.js';
 import { renderIcon } from '../icons.js';
+import { createLimiter } from '../limiter.js';
 import { getEntryKind } from '../media.js';
 import { describeAvailability } from '../messages.js';
+import { createRegion } from '../region.js';
 import { formatChangedRoute, formatDetailsRoute, formatRoute, parseRoute } from '../router.js';
 
 const maxListedTags = 4;
+const limitSubtreeRequests = createLimiter(1);
 
 export const renderTagLink = (tag) => html.a({ class: 'tag truncate', href: formatRoute('search', { tag }) }, tag);
 
@@ -29,6 +33,13 @@ export function renderDetailsLink(entry) {
   return html.a({ class: 'button icon-button', href: formatDetailsRoute(entry.path), 'aria-label': label, title: label }, renderIcon('info'));
 }
 
+/** Counts the files of a pinned entry that are not on this device. A directory's own entry is always complete. */
+export function renderMissingFiles(entry) {
+  const countFiles = async (signal) => (await getJson(buildUrl('subtrees', entry.path), signal)).incomplete_count;
+  const renderCount = (count) => count !== 0 && renderBadge('warning', count ? `${formatCount(count, 'file')} not here` : 'Content not checked');
+  return !entry.claim && !entry.bundle_path && createRegion({ isQuiet: true, intervalMs: 5000, load: (signal) => limitSubtreeRequests(() => countFiles(signal)).catch(() => null), render: renderCount });
+}
+
 function renderName(entry, showsLocation) {
   const href = entry.type === 'directory' ? formatRoute('files', { path: entry.path, deleted: entry.deleted }) : formatDetailsRoute(entry.path);
   const parentPath = getParentPath(entry.path);
@@ -40,7 +51,7 @@ function renderName(entry, showsLocation) {
       html.a({ class: 'entry-name', href }, entry.name),
       entry.bundle && renderBadge('neutral', 'Bundle'),
       entry.conflict && renderBadge('warning', 'Conflict'),
-      entry.pinned && renderBadge('info', 'Pinned'),
+      entry.pinned && [renderBadge('info', 'Pinned'), renderMissingFiles(entry)],
       availability && renderBadge(availability.tone, availability.label),
       entry.tags.slice(0, maxListedTags).map(renderTagLink),
       entry.tags.length > maxListedTags && html.small({ class: 'muted' }, `+${entry.tags.length - maxListedTags}`),

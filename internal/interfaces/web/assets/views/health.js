@@ -1,6 +1,6 @@
 // Shows the copies of every project of the mesh, worst first.
 
-import { getJson } from '../api.js';
+import { getMeshJson } from '../api.js';
 import { renderBadge, renderEmptyState, renderHeading, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCopies, formatCount, formatSize, formatTime } from '../format.js';
@@ -8,7 +8,7 @@ import { formatSentence } from '../messages.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { findProject } from '../state.js';
-import { describeHealth } from './risk.js';
+import { countExpiry, describeHealth } from './risk.js';
 
 const maxListedFiles = 5;
 
@@ -61,14 +61,26 @@ function renderReport({ health, countTime }) {
   return [renderSummary(health), html.ul({ class: 'stack', 'aria-label': 'Projects, worst first' }, health.projects.map(renderProject)), renderHint(`Counted ${countTime}.`)];
 }
 
+/** Omits the healthy projects. A shortage stays, because it is still worth acting on. */
+function renderExpiredReport({ health, countTime }) {
+  const projects = health.projects.filter((project) => project.state !== 'healthy');
+  return [
+    renderNotice('neutral', 'Counting the copies again…', projects.length > 0 && ` These projects were short or unknown on ${countTime}.`),
+    html.ul({ class: 'stack' }, projects.map(renderProject)),
+  ];
+}
+
 export function renderHealth() {
   return [
     renderHeading('Health', 'The copies of every project in the mesh, worst first.'),
     createRegion({
+      ...countExpiry,
       intervalMs: 2000,
+      expires: () => true,
+      renderExpired: renderExpiredReport,
       loadingText: 'Counting the copies…',
       unknownText: 'The copies cannot be counted while pmesh is not answering.',
-      load: async (signal) => ({ health: await getJson('/v1/health', signal), countTime: formatTime(Date.now()) }),
+      load: async (signal) => ({ health: await getMeshJson('/v1/health', signal), countTime: formatTime(Date.now()) }),
       render: renderReport,
     }),
   ];

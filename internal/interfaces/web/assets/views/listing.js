@@ -68,7 +68,13 @@ export function createListing(path, deleted) {
     const around = !page && getParentPath(item) === path && getBaseName(item);
     const url = buildUrl('listing', path, { ...order, deleted, limit: pageSize, offset: Math.max(0, (Number.parseInt(page, 10) || 1) - 1) * pageSize, around });
     const key = JSON.stringify([url, findProject(path), state.mutationCount]);
-    if (key !== cached.key || performance.now() - cached.time > maxPageAgeMs) cached = { key, time: performance.now(), listing: await getJson(url, signal) };
+    if (key !== cached.key || performance.now() - cached.time > maxPageAgeMs) {
+      const time = performance.now();
+      const listing = await getJson(url, signal);
+      const position = JSON.stringify([listing.offset, order]);
+      await selection?.checkHiddenEntries(listing.entries, position === cached.position && listing.directory_count + listing.file_count > pageSize, signal);
+      cached = { key, time, position, listing };
+    }
     signal.throwIfAborted();
     // The route names the page that was found, so that it stays when the details close.
     const actualPage = String(cached.listing.offset / pageSize + 1);

@@ -76,7 +76,7 @@ export function renderPool() {
   };
   const loadHosting = () => {
     const self = pool?.hosts.find((host) => host.self);
-    return pool && { self: self && { capacity_bytes: self.capacity_bytes, projects: self.projects, leaving: self.leaving } };
+    return pool && { self: self && { capacity_bytes: self.capacity_bytes, projects: self.previous_projects ?? self.projects, leaving: self.leaving } };
   };
   const buttons = createRegion({ isQuiet: true, load: loadHosting, render: (hosting) => hosting && renderHostingButtons(hosting.self) });
   const plots = createRegion({

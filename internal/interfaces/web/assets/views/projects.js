@@ -9,7 +9,7 @@ import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
 import { state } from '../state.js';
-import { assessRisk, isPooled, loadCopiesSummary } from './risk.js';
+import { assessRisk, countExpiry, isPooled, loadHealth, loadPooledHealth } from './risk.js';
 
 const modeExplanations = {
   keep: 'This device stores every file, and counts as a copy.',
@@ -68,11 +68,16 @@ function renderProject({ risk, ...project }) {
 
 export function renderProjects() {
   // The count asks other devices, so the list does not wait for it.
-  let summary;
-  const loadSummary = async (signal) => {
-    summary = await loadCopiesSummary(signal).catch(() => summary);
-    list.reloadData();
+  const reports = { pooled: [], unsubscribed: [] };
+  const createLoader = (kind, loadReport, options) => {
+    const load = async (signal) => {
+      reports[kind] = await loadReport(signal).catch(() => reports[kind]);
+      list.reloadData();
+    };
+    return createRegion({ ...options, isQuiet: true, load, render: () => null });
   };
+  // With fewer keepers a project is at risk whatever the count.
+  const needsRemoteCount = (project) => project.mode === 'none' && !isPooled(project) && project.keeper_count > 1;
   const describeProject = (project) => ({
     name: project.name,
     mode: project.mode,
@@ -80,7 +85,7 @@ export function renderProjects() {
     keeperCount: project.keeper_count,
     hostCount: isPooled(project) ? project.host_count : 0,
     isHosted: project.hosted,
-    risk: assessRisk(project, summary),
+    risk: assessRisk(project, { ...state.copiesSummary, health: needsRemoteCount(project) ? reports.unsubscribed : reports.pooled }),
   });
   const list = createRegion({
     load: () => state.projects.map(describeProject),
@@ -96,6 +101,7 @@ export function renderProjects() {
       createButton('New project', showCreateDialog, { icon: 'plus', class: 'primary' }),
     ),
     list,
-    createRegion({ isQuiet: true, intervalMs: 5000, load: loadSummary, render: () => null }),
+    createLoader('pooled', loadPooledHealth, { ...countExpiry, intervalMs: 5000 }),
+    createLoader('unsubscribed', (signal) => loadHealth(needsRemoteCount, signal), { intervalMs: 15_000 }),
   ];
 }

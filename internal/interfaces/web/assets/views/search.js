@@ -40,8 +40,11 @@ function sortEntries(entries, { sort, descending }) {
 function createResults(path, { name = '', ...filters }) {
   const selection = new Selection();
   const loadResults = async (signal) => {
-    const query = { ...filters, after: formatStartOfDay(filters.after), [/[*?]/.test(name) ? 'name' : 'text']: name, limit: maxResults + 1 };
-    const { entries } = await getJson(buildUrl('find', path, query), signal);
+    const findEntries = (field) => getJson(buildUrl('find', path, { ...filters, after: formatStartOfDay(filters.after), [field]: name, limit: maxResults + 1 }), signal);
+    // A wildcard may also be a character of a tag.
+    const results = await Promise.all((/[*?]/.test(name) ? ['text', 'name'] : ['text']).map(findEntries));
+    const entries = [...new Map(results.flatMap((result) => result.entries).map((entry) => [entry.path, entry])).values()];
+    await selection.checkHiddenEntries(entries.slice(0, maxResults), entries.length > maxResults, signal);
     return { entries: sortEntries(entries.slice(0, maxResults), parseOrder()), hasMore: entries.length > maxResults, order: parseOrder() };
   };
   const renderResults = ({ entries, hasMore, order }) => {

@@ -1,7 +1,7 @@
 // The sidebar and the header, which every view shares.
 
 import { createButton } from '../actions.js';
-import { endSession } from '../api.js';
+import { endSession, getMeshJson } from '../api.js';
 import { renderBadge, renderNotice } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, getProjectName } from '../format.js';
@@ -12,7 +12,7 @@ import { formatRoute, parseRoute } from '../router.js';
 import { state } from '../state.js';
 import { loadConflicts } from './conflicts.js';
 import { assessRisk } from './risk.js';
-import { renderPurgeNotice } from './space.js';
+import { renderPurgeNotice } from './purges.js';
 
 const sections = [
   { view: 'projects', label: 'Projects', icon: 'projects' },
@@ -27,7 +27,7 @@ const sections = [
 ];
 
 function describeProject(project) {
-  const { tone, label } = state.error ? describeProjectState('unknown') : (assessRisk(project) ?? describeProjectState(project.state));
+  const { tone, label } = state.error ? describeProjectState('unknown') : (assessRisk(project, state.copiesSummary) ?? describeProjectState(project.state));
   return { name: project.name, tone, label };
 }
 
@@ -73,7 +73,11 @@ export function renderSidebar() {
         html.div({ class: 'project-links' }, html.h2('On this device'), projects.map((project) => renderProjectLink(project, project.name === currentProject))),
     ],
   });
-  return [html.div({ class: 'brand' }, html.img({ src: '/assets/logo.svg', alt: '' }), 'pmesh'), navigation];
+  const loadCopies = async (signal) => {
+    state.copiesSummary = await getMeshJson('/v1/copies', signal).catch(() => state.copiesSummary);
+  };
+  const copiesLoader = createRegion({ isQuiet: true, intervalMs: 5000, load: loadCopies, render: () => null });
+  return [html.div({ class: 'brand' }, html.img({ src: '/assets/logo.svg', alt: '' }), 'pmesh'), navigation, html.div({ hidden: true }, copiesLoader)];
 }
 
 function listWarnings() {

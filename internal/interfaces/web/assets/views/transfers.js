@@ -11,6 +11,8 @@ import { state } from '../state.js';
 const totalsKey = 'pmesh-transfer-totals';
 // After this long without a sample, a project's missing files may belong to another transfer.
 const maxTotalAgeMs = 3_600_000;
+// After this long, the same is true unless a listed file of the last sample is still missing.
+const maxSampleGapMs = 10_000;
 const rateSampleCount = 15;
 
 const formatDevices = (devices) => devices.map((device) => device.name + (device.connected ? '' : ' (not connected)')).join(', ');
@@ -22,9 +24,11 @@ const formatDevices = (devices) => devices.map((device) => device.name + (device
 function addTotals(projects) {
   const stored = new Map(JSON.parse(localStorage.getItem(totalsKey)));
   const time = Date.now();
-  const samples = projects.map(({ project, missing_bytes: missingBytes = 0 }) => {
-    const previous = time - stored.get(project)?.time < maxTotalAgeMs ? stored.get(project) : { totalBytes: 0, missingBytes: 0 };
-    return [project, { time, missingBytes, totalBytes: previous.totalBytes + Math.max(0, missingBytes - previous.missingBytes) }];
+  const samples = projects.map(({ project, files = [], missing_bytes: missingBytes = 0 }) => {
+    const [paths, last] = [files.map((file) => file.path), stored.get(project)];
+    const maxAgeMs = last?.paths?.some((path) => paths.includes(path)) ? maxTotalAgeMs : maxSampleGapMs;
+    const previous = time - last?.time < maxAgeMs ? last : { totalBytes: 0, missingBytes: 0 };
+    return [project, { time, paths, missingBytes, totalBytes: previous.totalBytes + Math.max(0, missingBytes - previous.missingBytes) }];
   });
   localStorage.setItem(totalsKey, JSON.stringify(samples));
   return projects.map((project, index) => ({ ...project, totalBytes: samples[index][1].totalBytes }));

@@ -1,7 +1,7 @@
 // Takes files from drops and file pickers, asks what to do about names that are in use, and declares the upload.
 
 import { createButton, showDialog, showToast } from '../actions.js';
-import { buildUrl, findEntry, isPathInUse, sendJson } from '../api.js';
+import { buildUrl, isPathInUse, requireDirectory, sendJson } from '../api.js';
 import { renderHint, renderListItem } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, getStemLength } from '../format.js';
@@ -153,8 +153,7 @@ async function uploadSelection(directory, chosenItems) {
   // The verdict of the previous upload must not appear to describe this selection.
   uploadQueue.clearFinishedUploads();
   if (chosenItems.length === 0) throw new Error('the selection has no files');
-  const destination = await findEntry(directory).catch((error) => error.code === 'catching_up' || Promise.reject(error));
-  if (!destination) throw new Error('this folder no longer exists');
+  const destination = await requireDirectory(directory);
   if (destination.bundle || destination.bundle_path) throw new Error('this folder is part of a bundle, which is only valid as a whole; change it in a synced folder');
   const items = chosenItems.map((item) => ({ ...item, path: item.path.normalize() }));
   const placeholderId = await declarePlaceholder(directory, items);
