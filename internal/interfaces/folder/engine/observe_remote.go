@@ -50,13 +50,14 @@ func (e *Engine) resolveBinding() error {
 		binding.Path = path
 	}
 	members := mirror.FindDirectory(binding.Path)
-	if err := mirror.Err(); err != nil {
+	switch err := mirror.Err(); {
+	case err != nil:
 		return err
-	} else if members == nil && e.isBindingInBundle(binding.Path) {
+	case members == nil && e.isBindingInBundle(binding.Path):
 		return fmt.Errorf("the remote directory %.200q has become a bundle or a part of one, which syncs only as a whole; remove the folder and add a directory that contains the bundle", binding.Path)
-	} else if members == nil && e.isBindingUnknown(binding) {
+	case members == nil && e.isBindingUnknown(binding):
 		return fmt.Errorf("%w %.200q; it is created again once a connected device confirms that", ErrUnknownBinding, binding.Path)
-	} else if members == nil || e.isUnrelatedDirectory(binding, members) {
+	case members == nil || e.isUnrelatedDirectory(binding, members):
 		return fmt.Errorf("the remote directory %.200q %w", binding.Path, ErrDeletedBinding)
 	}
 	if !slices.Contains(members, binding.Permanode) {
