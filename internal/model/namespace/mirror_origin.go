@@ -87,18 +87,41 @@ type seenMember struct {
 	listed []fold.Head
 }
 
-// listSeenMembers returns nothing if the store lacks the claim of mirrored.
-func (r *resolver) listSeenMembers(origin *Origin, mirrored MirroredVersion) (members []seenMember) {
+// listSeenPermanodes returns the members that the entry of mirrored had. Another file with its bytes is none, even if the disk has published it.
+func (r *resolver) listSeenPermanodes(origin *Origin, mirrored MirroredVersion) []blob.Ref {
 	permanodes := []blob.Ref{mirrored.Permanode}
-	if origin.Path != "" {
-		for _, path := range slices.Compact([]string{origin.Path, trimConflictMarkers(origin.Path)}) {
-			permanodes = append(permanodes, listPermanodes(r.findAllChildren(path))...)
+	if origin.Path == "" {
+		return permanodes
+	}
+	for _, path := range slices.Compact([]string{origin.Path, trimConflictMarkers(origin.Path)}) {
+		for _, permanode := range listPermanodes(r.findAllChildren(path)) {
+			// The resolution of a conflict joins permanodes before Seen has them.
+			shared, _ := r.view.GetOperation(permanode, claim.KeyContent, mirrored.Claim)
+			if permanode != mirrored.Permanode && ((shared.IsRepeat && path == origin.Path) || r.hasSeenOperation(permanode, mirrored.Seen)) {
+				permanodes = append(permanodes, permanode)
+			}
 		}
 	}
 	slices.SortFunc(permanodes, blob.Ref.Compare)
+	return permanodes
+}
+
+func (r *resolver) hasSeenOperation(permanode blob.Ref, seen Seen) bool {
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyMovedContent, claim.KeyMerge} {
+		for head := range r.view.ScanHistory(permanode, key) {
+			if seen.containsHash(hashHead(permanode, head.Claim)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listSeenMembers returns nothing if the store lacks the claim of mirrored.
+func (r *resolver) listSeenMembers(origin *Origin, mirrored MirroredVersion) (members []seenMember) {
 	id := getContentID(&fold.Head{Value: mirrored.Content.Encode()})
 	hasOtherBytes := func(head fold.Head) bool { return getContentID(&head) != id }
-	for _, permanode := range slices.Compact(permanodes) {
+	for _, permanode := range r.listSeenPermanodes(origin, mirrored) {
 		isUnrecorded := func(head fold.Head) bool {
 			return (head.Claim != mirrored.Claim || permanode != mirrored.Permanode) && !mirrored.Seen.containsHash(hashHead(permanode, head.Claim))
 		}

@@ -114,3 +114,15 @@ func TestSidesOfAConflictDoNotWaitForEachOther(t *testing.T) {
 	defer r.closeIndexes()
 	testutil.RequireNoError(t, r.runHistory(generateHistory(12599)).violation)
 }
+
+func TestDeleteOfAFileWithAConflictNameSparesEqualBytesAtTheRealName(t *testing.T) {
+	const name = "cut.conflict-0123456789ab"
+	runScript(t, nil, func(first, second *device) {
+		first.runCommands("save cut, save " + name)
+		first.converge()
+		first.runCommands("rm cut, mv " + name + " cut")
+		expected := first.describeFiles()
+		first.converge()
+		testutil.RequireEqual(t, expected, second.describeFiles())
+	})
+}
