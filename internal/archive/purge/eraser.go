@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -90,7 +91,10 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		}
 		return !isDue
 	})
-	if s.logFailure("examine the purges", err); len(due) > 0 && err == nil {
+	if !errors.Is(err, errcode.NotFound) { // A drop may have just removed a list.
+		s.logFailure("examine the purges", err)
+	}
+	if len(due) > 0 && err == nil {
 		s.erasePurges(ctx, project, due)
 	}
 	return cmp.Or(retryInterval, min(s.delays.tickInterval, maxRetryInterval))

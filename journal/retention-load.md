@@ -1,0 +1,19 @@
+# Random load on freeing, after the fixes
+
+A model tester's driver runs seven peers with evictions, drops, pins, pool changes, purges with a delay of 3 s, cancels, kills and index rebuilds.
+Of the seeds 7101 to 7130, 26 had no report. No acknowledged version that no purge named was lost.
+
+| Seed | Report | Finding |
+| --- | --- | --- |
+| 7101 | A listed file has no holder | The cancel came 2.3 s after all seven peers had deleted it. That is documented. |
+| 7101 | A restore got status 500, "context canceled" | Presumably an aborted download passed its cancellation to the reader. It now ends as incomplete. |
+| 7115 | Two listed files have no holder | The cancel came 7.7 s after all seven peers had deleted them. |
+| 7119, 7130 | The error "examine the purges: blob is not stored" in a log | A list was absent: after a `pool leave`, and at a new subscription after a drop. The attempt is repeated, so this is no longer logged. |
+
+The seeds were not run again after those two changes.
+
+Not fixed: a move that an offline follower made can list a version after every holder has pruned it. No device has the bytes, and none could know of
+the move. Waiting for every subscriber would let one lost laptop block all prunes, so the file is listed as unavailable.
+
+Two leads were only read. `VerifyTree` marks blobs during an erasure, but only writers call it, and their end repeats the erasure. A drop between
+a cancel and its effect skips the confirmation of erased versions, whose delay has already ended on that device.
