@@ -3,5 +3,5 @@
 - **Found by** a model that read the code and the journal.
 - **Symptom:** A repair of the node no longer completed the file.
 - **Cause:** The marking cannot pass an unreadable node.
-- **Fix:** The sweep spares the blobs whose parent rows name such a node of a held version. An index rebuild loses those rows, and the chunks are then fetched again.
+- **Fix:** See [bug-review-reclaim-frees-chunks-below-absent-node.md](bug-review-reclaim-frees-chunks-below-absent-node.md).
 - **Test:** `TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion`.

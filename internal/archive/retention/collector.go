@@ -3,12 +3,14 @@ package retention
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -22,7 +24,10 @@ import (
 // maxBatchTrees bounds the trees that are looked up or examined together.
 const maxBatchTrees = 1024
 
-var errMarksStale = errors.New("a blob was damaged during the marking")
+var (
+	errMarksStale      = errors.New("a blob was damaged during the marking")
+	errUnmarkedContent = errors.New("they may belong to an incomplete version that no other device confirmed, of")
+)
 
 // collector is the garbage collector. It removes a candidate blob unless a complete version refers to it, which
 // the referrer rows of the tracker tell, or the live set has it. The live set covers the open writers, the
@@ -34,6 +39,8 @@ type collector struct {
 	tracker *completeness.Tracker
 	store   *store.Store
 	policy  *Policy
+	// newCountFunction returns a function that counts the required copies in the indexes of other devices.
+	newCountFunction func(claim.ProjectID) countFunction
 	// mutex serializes collections, because the tracker has one observer.
 	mutex sync.Mutex
 	// afterMarking, if not nil, runs between the marking and the removals. Tests set it.
@@ -46,8 +53,6 @@ type collection struct {
 	live *liveSet
 	// unreadableCount counts the tree nodes that the marking could not read.
 	unreadableCount atomic.Int64
-	// lostNodes has the parent prefixes of the unreadable nodes of required and pinned versions.
-	lostNodes map[blob.Ref]bool
 	// check, if not nil, is Erasure.Check.
 	check func() error
 }
@@ -64,7 +69,7 @@ func (c *collector) runCollection(ctx context.Context, markProject func(*collect
 	for _, project := range projects {
 		elementCount += 2 * c.tracker.CountMissing(project) // its root and that root's absence key
 	}
-	run := &collection{collector: c, live: newLiveSet(elementCount), lostNodes: map[blob.Ref]bool{}}
+	run := &collection{collector: c, live: newLiveSet(elementCount)}
 	c.tracker.InstallObserver(run.live)
 	defer c.tracker.InstallObserver(nil)
 	if err := run.markTrees(ctx, c.tracker.ListWriterTrees()...); err != nil {
@@ -155,10 +160,22 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 	}
 }
 
-// markClaims marks every unerased version of a project, whatever its class.
+// markClaims marks every unerased version of a project, whatever its class. The chunks below an absent node stay
+// unmarked, so it returns errUnmarkedContent unless another device has each held version with such a node.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	holdings, err := c.policy.newClassifier(project)
 	if err != nil {
+		return err
+	}
+	var unmarked []completeness.Version
+	countCopies := c.newCountFunction(project)
+	confirmUnmarked := func() error {
+		counts, err := countCopies(ctx, convertVersions(unmarked), cacheConfirmations)
+		if index := slices.Index(counts, 0); index >= 0 && err == nil {
+			path, _, _ := c.policy.options.Fold.GetPath(project, unmarked[index].Permanode) // It only labels the error.
+			return fmt.Errorf("%w %q; fetch, prune or purge it first", errUnmarkedContent, path)
+		}
+		unmarked = unmarked[:0]
 		return err
 	}
 	lostCount, err := c.tracker.ScanClaims(ctx, project, func(source *claim.Claim) (err error) {
@@ -168,7 +185,13 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 				return err
 			}
 			isMarked[item.Root] = true
-			return c.markVersion(ctx, holdings, item)
+			if lacksNode, err := c.markVersion(ctx, holdings, item); !lacksNode || err != nil {
+				return err
+			}
+			if unmarked = append(unmarked, item.Version); len(unmarked) < copies.MaxQueryVersions {
+				return nil
+			}
+			return confirmUnmarked()
 		})
 		if err != nil || c.unreadableCount.Load() == unreadableCount {
 			return err
@@ -178,21 +201,21 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 	if lostCount > 0 {
 		return errcode.CatchingUp.Errorf("%d damaged claims of project %s have to be fetched again", lostCount, project)
 	}
-	return err
-}
-
-// markVersion marks the tree of a version, and records its unreadable nodes if the device holds it.
-func (c *collection) markVersion(ctx context.Context, holdings *classifier, item fileVersion) error {
-	var unreadable []blob.Ref
-	if err := c.walkTrees(ctx, func(node blob.Ref) { unreadable = append(unreadable, node) }, item.Root); len(unreadable) == 0 || err != nil {
+	if err != nil {
 		return err
 	}
-	result, classifyErr := holdings.classifyVersion(item.Version, item.isMove)
-	isPooled, err := c.policy.IsPooled(holdings.state.id, item.Root)
-	for ; len(unreadable) > 0 && (isPooled || result.reasons != 0); unreadable = unreadable[1:] {
-		c.lostNodes[completeness.TruncateToParentPrefix(unreadable[0])] = true
+	return confirmUnmarked()
+}
+
+// markVersion marks the tree of a version, and reports whether the device holds it and cannot read one of its nodes.
+func (c *collection) markVersion(ctx context.Context, holdings *classifier, item fileVersion) (lacksNode bool, err error) {
+	unreadableCount := c.unreadableCount.Load()
+	if err := c.markTrees(ctx, item.Root); c.unreadableCount.Load() == unreadableCount || item.isMove || err != nil {
+		return false, err
 	}
-	return errors.Join(err, classifyErr)
+	result, classifyErr := holdings.classifyVersion(item.Version, false)
+	isPooled, err := c.policy.IsPooled(holdings.state.id, item.Root)
+	return isPooled || result.reasons != 0, errors.Join(err, classifyErr)
 }
 
 // markMembers marks the manifest of each marked bundle in source and the members that it lists. They are fetched
@@ -302,11 +325,6 @@ func (c *collection) markStoredTrees(ctx context.Context, nodes []tree.Root) err
 }
 
 func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
-	return c.walkTrees(ctx, func(blob.Ref) {}, roots...)
-}
-
-// walkTrees marks roots, and passes their unreadable nodes to visitUnreadable.
-func (c *collection) walkTrees(ctx context.Context, visitUnreadable func(blob.Ref), roots ...tree.Root) error {
 	walk := content.TreeWalk{
 		VisitBlob: func(subtree tree.Root) error {
 			c.live.AddBlob(subtree.Ref)
@@ -314,7 +332,6 @@ func (c *collection) walkTrees(ctx context.Context, visitUnreadable func(blob.Re
 		},
 		VisitUnreadable: func(node tree.Root, _ error) error {
 			c.unreadableCount.Add(1)
-			visitUnreadable(node.Ref)
 			c.live.AddBlob(deriveAbsenceKey(node.Ref))
 			// The node may have arrived, and been checked, just before that.
 			children, _ := c.tracker.ReadChildren(node)
@@ -336,25 +353,14 @@ func (c *collection) sweepStore(ctx context.Context) error {
 			candidates = append(candidates, tree.Root{Ref: ref})
 		}
 		if len(candidates) == maxBatchTrees {
-			candidates, err = nil, c.removeUnclaimed(ctx, candidates)
+			candidates, err = nil, c.removeTrees(ctx, candidates)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.removeUnclaimed(ctx, candidates)
-}
-
-// removeUnclaimed spares the children of lostNodes, which the marking could not reach.
-func (c *collection) removeUnclaimed(ctx context.Context, candidates []tree.Root) error {
-	isSpared := map[blob.Ref]bool{}
-	if len(c.lostNodes) > 0 {
-		if err := c.tracker.VisitParents(candidates, func(child, parentPrefix blob.Ref) { isSpared[child] = isSpared[child] || c.lostNodes[parentPrefix] }); err != nil {
-			return err
-		}
-	}
-	return c.removeTrees(ctx, slices.DeleteFunc(candidates, func(root tree.Root) bool { return isSpared[root.Ref] }))
+	return c.removeTrees(ctx, candidates)
 }
 
 func (c *collection) removeTrees(ctx context.Context, roots []tree.Root) error {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
@@ -35,7 +36,11 @@ func newFixture(t testing.TB, chunkSize int) *fixture {
 }
 
 func (f *fixture) newCollector(afterMarking func()) *collector {
-	return &collector{tracker: f.Tracker, store: f.Store, policy: f.policy, afterMarking: afterMarking}
+	return &collector{tracker: f.Tracker, store: f.Store, policy: f.policy, afterMarking: afterMarking, newCountFunction: func(claim.ProjectID) countFunction {
+		return func(_ context.Context, versions []copies.Version, target int) ([]int, error) {
+			return slices.Repeat([]int{target}, len(versions)), nil
+		}
+	}}
 }
 
 // listVersions returns all versions of a project that have one of roots.

@@ -1,17 +1,24 @@
 package retention_test
 
 import (
+	"errors"
+	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -186,4 +193,24 @@ func TestFetchHoldsAFileOfAFormerKeeper(t *testing.T) {
 	former.requireHeld("film/unpinned")
 	former.Node.Retention().MakeRoom(t.Context(), 1<<60)
 	former.expectAvailability(map[string]apitype.Availability{"film/fetched": "", "film/unpinned": apitype.AvailabilityElsewhere})
+}
+
+func TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion(t *testing.T) {
+	d := startMesh(t, 1, 0, 1, nil)[0]
+	root := d.Node.PutFile(d.getProjectID(), "clip", []byte(generateClip(1))).Content.Root
+	d.WriteFile("film/later", generateClip(2))
+	node, err := d.Node.Store().Read(root.Ref)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, d.Node.Store().DropBlobs(store.KindContent, func(*pebble.Batch) ([]blob.Ref, error) { return []blob.Ref{root.Ref}, nil }))
+	_, err = d.Node.Store().CompactAll(t.Context())
+	d.Stop()
+	testutil.RequireNoError(t, errors.Join(err, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index"))))
+	d.restart()
+	testutil.WaitUntil(t, func() error { return d.Node.Replication().WaitUntilReady(t.Context(), d.getProjectID()) })
+	testutil.WaitUntil(t, func() error { return d.Node.Replication().CheckNoLostClaims(t.Context()) })
+	notices := d.reclaim().Notices
+	records := []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: node}}
+	testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: records}))
+	testutil.RequireNoError(t, d.Node.Content().VerifyTree(t.Context(), root))
+	testutil.RequireContains(t, fmt.Sprint(notices), `"clip"`)
 }

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +24,9 @@ func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Co
 	c.mutex.Unlock()
 	for runCount := 0; runCount < 2 && hasOrphans && err == nil; runCount++ {
 		err = c.freeUnclaimed(ctx, checkClaims)
+	}
+	if errors.Is(err, errUnmarkedContent) {
+		return nil // One lost version must not stop all purges. orphanKey stays for the next sweep.
 	}
 	return err
 }

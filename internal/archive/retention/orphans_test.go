@@ -45,14 +45,3 @@ func TestChunksOfAnInterruptedRemovalAreFreedAsOrphans(t *testing.T) {
 	f.ExpectFile(f.Project, kept, keptData)
 	testutil.RequireNoError(t, f.newCollector(func() { t.Error("expected no further sweep") }).freeOrphans(t.Context(), func(context.Context) error { return nil }))
 }
-
-func TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion(t *testing.T) {
-	f, data := newFixture(t, 128), testutil.GenerateBytes(1, 100<<10)
-	root := f.PutFile(f.Project, data)
-	node, err := f.Store.Read(root.Ref)
-	testutil.RequireNoError(t, err)
-	f.DamageBlob(node)
-	f.reclaimSpace()
-	f.WriteRecords(store.Record{Kind: store.KindContent, Ref: root.Ref, Data: node})
-	f.ExpectFile(f.Project, root, data)
-}

@@ -64,7 +64,9 @@ func Start(options Options) *Service {
 		FetchPlanner: planner, options: options, store: planner.options.Store, tracker: planner.tracker,
 		versionSets: newVersionSetFactory(planner.index), evictionLock: semaphore.NewWeighted(1), tasks: workqueue.NewGroup(),
 	}
-	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy}
+	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy, newCountFunction: func(project claim.ProjectID) countFunction {
+		return options.Copies.NewConfirmer(project).CountStored
+	}}
 	s.cache = newCacheCleaner(s)
 	planner.startsWatches.Store(true)
 	planner.SetSources(options.Namespace, options.Downloads)

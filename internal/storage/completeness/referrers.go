@@ -161,30 +161,3 @@ func (t *Tracker) checkReferrer(project *projectState, source referrer) (isLive 
 	})
 	return isLive, err
 }
-
-// TruncateToParentPrefix returns ref with zeros after the part that a parent row has.
-func TruncateToParentPrefix(ref blob.Ref) (prefix blob.Ref) {
-	copy(prefix[:], ref[:parentPrefixSize])
-	return prefix
-}
-
-// VisitParents visits the parent rows that blobs, which ascend, have in any project. A row outlasts the loss of its
-// parent. parentPrefix is as from TruncateToParentPrefix.
-func (t *Tracker) VisitParents(blobs []tree.Root, visit func(child, parentPrefix blob.Ref)) error {
-	keys := make([][]byte, len(blobs))
-	for index := range blobs {
-		keys[index] = blobs[index].Ref[:]
-	}
-	projects, err := t.ListProjects()
-	for ; len(projects) > 0 && err == nil; projects = projects[1:] {
-		err = t.sets.GetContentSet(projects[0]).VisitRows(keys, func(index int, row []byte) bool {
-			if source := decodeReferrer(row); source.kind == referrerParent {
-				var prefix blob.Ref
-				copy(prefix[:], source.parentPrefix[:])
-				visit(blobs[index].Ref, prefix)
-			}
-			return true
-		})
-	}
-	return err
-}
