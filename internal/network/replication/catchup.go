@@ -276,9 +276,9 @@ func (e *Engine) AcceptProject(id claim.ProjectID) error {
 			e.options.Logger.Warn("recording an accepted project failed; it catches up again after a restart", "error", err)
 		}
 	}
-	e.acceptLostClaims(id)
+	err = e.acceptLostClaims(id)
 	e.markReady(projects)
-	return nil
+	return err
 }
 
 // IsCatchingUp reports whether a subscribed project may lack claims and does not answer for that reason.
@@ -296,7 +296,7 @@ func (e *Engine) CountMissingClaims(id claim.ProjectID) int {
 // MayHaveLostClaims reports whether a subscribed project has missing claims, or has not caught up since a loss.
 func (e *Engine) MayHaveLostClaims(id claim.ProjectID) bool {
 	_, err := e.getProject(id)
-	return err == nil && e.options.CatchUp.GetStatus(id).MayHaveLostClaims
+	return err == nil && (e.options.CatchUp.GetStatus(id).MayHaveLostClaims || e.countLostClaims(id) > 0)
 }
 
 // CheckNoLostClaims returns errcode.CatchingUp while the store may hold content whose claims it has lost: a

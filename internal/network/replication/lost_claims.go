@@ -16,12 +16,10 @@ func (e *Engine) countLostClaims(id claim.ProjectID) int {
 }
 
 // acceptLostClaims needs subscriptionMutex.
-func (e *Engine) acceptLostClaims(id claim.ProjectID) {
+func (e *Engine) acceptLostClaims(id claim.ProjectID) error {
 	var allScopes []store.ClaimScope
 	for subscribed := range e.projects {
 		allScopes = append(allScopes, store.ClaimScope(subscribed))
 	}
-	if err := e.options.Store.AcceptLostClaims([]store.ClaimScope{store.ClaimScope(e.catalog.id), store.ClaimScope(id)}, allScopes); err != nil {
-		e.options.Logger.Warn("recording an accepted loss failed; the gap opens again after a restart", "error", err)
-	}
+	return e.options.Store.AcceptLostClaims([]store.ClaimScope{store.ClaimScope(e.catalog.id), store.ClaimScope(id)}, allScopes)
 }

@@ -76,18 +76,21 @@ func (s *Store) hasDiverged(row packRow) bool {
 	}
 	header, err := s.readHeader(row.name, last.offset)
 	if !errors.Is(err, errDamaged) {
-		return err == nil && identifyRecord(header.ref, last.offset) != last
+		return err == nil && !header.isJoined() && identifyRecord(header.ref, last.offset) != last
 	}
 	// Damage to the header leaves a gap at its offset, and the index can still locate the payload.
 	isDiverged := false
 	err = s.openWindow(row.name, s.recovery.sizes[row.name]).scanSpans(packHeaderSize, func(current *span) error {
 		if current.overlaps(byteRange{last.offset, last.offset + 1}) {
-			isDiverged = !current.isGap || current.isPadding
+			isDiverged = !current.isGap && !current.header.isJoined() || current.isPadding
 		}
 		return nil
 	})
 	return err == nil && isDiverged
 }
+
+// isJoined reports whether joinRuns wrote the header. A flushed index may still name the records that it covers.
+func (h recordHeader) isJoined() bool { return h.ref.IsZero() }
 
 // readHeader returns errDamaged if no record starts at offset.
 func (s *Store) readHeader(pack packName, offset int64) (recordHeader, error) {

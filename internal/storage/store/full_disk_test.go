@@ -139,3 +139,19 @@ func TestCompactFreesADiskWithoutFreeInode(t *testing.T) {
 	f.dropRecords(t, records[0])
 	f.requireCompaction(t, records[1])
 }
+
+func TestJoinedRecordsAreNoDivergenceFromAnEarlierIndex(t *testing.T) {
+	disk := testutil.MountDisk(t, 64<<20, "rw")
+	options := Options{Directory: disk.Directory, KeepsBallast: true, packSize: 1 << 30}
+	f, indexPath, backupPath := openFixture(t, options), filepath.Join(disk.Directory, "index"), t.TempDir()
+	records := append(makeRecords(KindClaim, 0, 1, 100), makeRecords(KindContent, 0, 2000, 3500)...)
+	testutil.RequireNoError(t, errors.Join(f.writeLocal(PackClassSmall, records[0]), f.writeLocal(PackClassSmall, records[1:]...)))
+	testutil.RequireNoError(t, errors.Join(f.Close(), os.CopyFS(backupPath, os.DirFS(indexPath))))
+	f = openFixture(t, options)
+	f.dropRecords(t, records[1100:]...)
+	_, err := f.PunchUnused(t.Context())
+	testutil.RequireNoError(t, errors.Join(err, f.Close(), os.RemoveAll(indexPath), os.CopyFS(indexPath, os.DirFS(backupPath))))
+	f = openFixture(t, options)
+	f.requireClaimLoss(t, false)
+	f.requireStored(t, records[:1100]...)
+}

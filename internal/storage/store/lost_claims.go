@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -154,25 +155,45 @@ func (s *Store) CountLostClaims(scope ClaimScope) (assignedCount, unassignedCoun
 
 // AcceptLostClaims gives up the lost claims of scopes. The losses of an unknown scope are given up once each of
 // allScopes has accepted them. If the owners' tables may still have rows of a claim that is given up, the store fails
-// with ErrRebuildRequested, and the next Open rebuilds them.
+// with ErrRebuildRequested, and the next Open rebuilds them. If the disk cannot record that, the claims stay lost.
 func (s *Store) AcceptLostClaims(scopes, allScopes []ClaimScope) error {
 	if err := s.operations.begin(); err != nil {
 		return err
 	}
 	defer s.operations.end()
-	needsRebuild := s.lost.accept(scopes, allScopes)
-	if err := s.lost.save(); err != nil {
-		return classifyError(err)
+	needsRebuild, undo := s.lost.accept(scopes, allScopes)
+	err := s.lost.save()
+	if platform.IsDiskFull(err) {
+		s.space.ballast.release(metadataBytes)
+		s.space.ballast.releaseForFiles()
+		err = s.lost.save()
 	}
-	if needsRebuild && !s.IsReadOnly() {
+	switch {
+	case needsRebuild && (err != nil || s.IsReadOnly()):
+		undo()
+		return classifyError(err)
+	case needsRebuild:
 		s.requestReopening(ErrRebuildRequested)
+	case err != nil:
+		s.logger.Warn("recording an accepted loss failed; the gap opens again after a restart", "error", err)
 	}
 	return nil
 }
 
-func (l *lostClaims) accept(scopes, allScopes []ClaimScope) (needsRebuild bool) {
+func (l *lostClaims) accept(scopes, allScopes []ClaimScope) (needsRebuild bool, undo func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	previousScopes, previousRanges, previousRebuildScopes := maps.Clone(l.scopes), maps.Clone(l.ranges), l.rebuildScopes
+	undo = func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for ref, scope := range previousScopes {
+			l.removeClaimLocked(ref)
+			l.setScopeLocked(ref, scope)
+		}
+		maps.Copy(previousRanges, l.ranges)
+		l.ranges, l.accepted, l.rebuildScopes = previousRanges, nil, previousRebuildScopes
+	}
 	ended := slices.Clone(scopes)
 	if l.counts[ClaimScope{}]+len(l.ranges) > 0 {
 		l.accepted, l.isDirty = append(l.accepted, scopes...), true
@@ -181,14 +202,13 @@ func (l *lostClaims) accept(scopes, allScopes []ClaimScope) (needsRebuild bool) 
 			l.accepted, ended = nil, append(ended, ClaimScope{})
 		}
 	}
-	previousCount := len(l.scopes)
 	for ref, scope := range l.scopes {
 		if slices.Contains(ended, scope) {
 			l.removeClaimLocked(ref)
 		}
 	}
-	if l.hasIndexedEffects && len(l.scopes) < previousCount {
+	if l.hasIndexedEffects && len(l.scopes) < len(previousScopes) {
 		l.rebuildScopes = append(l.rebuildScopes, scopes...)
 	}
-	return len(l.rebuildScopes) > 0
+	return len(l.rebuildScopes) > 0, undo
 }

@@ -96,3 +96,37 @@ func TestEvictionWhoseDecisionsExceedTheBallastFreesAFullDisk(t *testing.T) {
 	disk.Fill(t)
 	testutil.RequireContains(t, cluster.RunCommand(0, "evict", "film/stills"), "MiB")
 }
+
+func TestLossThatIsAcceptedOnAFullDiskEndsItsEffects(t *testing.T) {
+	t.Parallel()
+	cluster, devices, disk := startOnDisk(t)
+	testutil.RequireNoError(t, cluster.Peer(1).Stop())
+	devices[0].putText("film/unsent-name", "text")
+	testutil.RequireNoError(t, cluster.Peer(0).Stop())
+	damageStoredBytes(t, cluster.Peer(0).Directory, "unsent-name")
+	cluster.RestartPeer(0)
+	_, err := cluster.Peer(0).RunCommand(t.Context(), "verify", "--wait", "1ms")
+	testutil.RequireErrorText(t, "damaged claims", err)
+	disk.Fill(t)
+	cluster.RunCommand(0, "project", "accept", "film")
+	testutil.RequireEqual(t, false, strings.Contains(cluster.RunCommand(0, "ls", "film"), "unsent-name"))
+}
+
+// Only the store records the loss once the catch-up state is gone.
+func TestProjectWithALostClaimIsNotDropped(t *testing.T) {
+	t.Parallel()
+	cluster, devices := startDevices(t, 2, launcher.Options{})
+	testutil.RequireNoError(t, cluster.Peer(1).Stop())
+	devices[0].putText("film/unsent-name", "")
+	testutil.RequireNoError(t, cluster.Peer(0).Stop())
+	damageStoredBytes(t, cluster.Peer(0).Directory, "unsent-name")
+	cluster.RestartPeer(0)
+	_, err := cluster.Peer(0).RunCommand(t.Context(), "verify", "--wait", "1ms")
+	testutil.RequireErrorText(t, "damaged claims", err)
+	testutil.RequireNoError(t, errors.Join(cluster.Peer(0).Stop(), os.RemoveAll(filepath.Join(cluster.Peer(0).Directory, "catch-up"))))
+	cluster.RestartPeer(1)
+	cluster.RestartPeer(0)
+	cluster.WaitForProject("film")
+	_, err = cluster.Peer(0).RunCommand(t.Context(), "project", "drop", "film")
+	testutil.RequireErrorText(t, "project accept", err)
+}
