@@ -142,3 +142,39 @@ func TestDirectoryWithTheNameOfASystemFileKeepsItsDeletedParent(t *testing.T) {
 	b.RemovePath("day1")
 	a.waitForStatus(apitype.FolderSynced, `ignored entry ".directory"`)
 }
+
+func TestMovedIgnoredEntryStaysLocalAfterASaveAndTheLossOfTheState(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{ignore.FileName: "/day1/crew/private\n", "day1/crew/list": "v1"})
+	a.WriteFile("day1/crew/private", "v2")
+	b.RenamePath("day1", "monday")
+	syncDevices(b, a)
+	a.RenamePath("monday/crew/private", "monday/crew/private~")
+	a.scanFolder()
+	a.WriteFile("monday/crew/private", "v3")
+	a.scanFolder()
+	a.requireNeverPublished("monday/crew/private")
+	a.requireNoError(a.manager.RemoveFolder(a.getFolder()))
+	a.stopSync()
+	a.addFolder("")
+	a.scanFolder()
+	a.requireNeverPublished("monday/crew/private")
+	a.waitForStatus(apitype.FolderSynced, "monday/crew/private")
+}
+
+func TestEvictedConflictCopyOfTheRulesIsReadFromTheDisk(t *testing.T) {
+	a, b, devices := startEvictingTrio(t)
+	changeConcurrently(a, b, func() {
+		a.WriteFile(ignore.FileName, "*.b\n")
+		b.WriteFile(ignore.FileName, "*.c\n")
+	})
+	syncDevices(devices...)
+	a.stopSync()
+	a.evictPath("")
+	a.setConnected(false)
+	a.WriteFiles(snapshot{"notes": "v1", "x.b": "v2", "x.c": "v3"})
+	a.startSync()
+	a.scanFolder()
+	a.node.WaitForFile(a.project, "notes", []byte("v1"))
+	a.requireNeverPublished("x.b")
+	a.requireNeverPublished("x.c")
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // An incoming move of a directory takes its ignored entries along, to paths that the rules may not exclude. Their
@@ -62,9 +63,7 @@ func (r *round) recordIgnoredChild(opened localfs.Directory, localName string, m
 	}
 	child := movedDirectory{sourcePath: slashpath.Join(moved.sourcePath, name), destinationPath: slashpath.Join(moved.destinationPath, name), excludedPath: moved.excludedPath}
 	if child.excludedPath == "" && r.isIgnored(moved.sourcePath, name, isDirectory) {
-		if child.excludedPath = child.sourcePath; isDirectory {
-			child.excludedPath += "/"
-		}
+		child.excludedPath = formatFormerPath(child.sourcePath, isDirectory)
 	}
 	if child.excludedPath == "" && !isDirectory {
 		return nil
@@ -86,30 +85,80 @@ func (r *round) recordIgnoredChild(opened localfs.Directory, localName string, m
 	case moved.node == nil:
 		return fmt.Errorf("not renamed: the ignore rules exclude %q, but not %q; add a rule for that path, or remove the rule", child.sourcePath, child.destinationPath)
 	}
-	node := r.trees.NewNode(false)
-	r.setSynced(node, &state.Record{
-		ID: node.ID, Parent: moved.node.ID, Name: name, LocalName: localName, StatSignature: localfs.StatSignature{Kind: localfs.KindSpecial, Size: info.Size, ModTime: info.ModTime},
-		IsIgnored: true, Doubt: state.DoubtPresence, FormerPath: child.excludedPath,
-	})
+	r.addMovedIgnored(&plan.Local{Location: plan.Location{Parent: moved.node, Name: name}, LocalName: localName, Info: info}, child.excludedPath)
 	return nil
 }
 
-func (e *Engine) isMovedIgnored(parent *plan.Node, localName string) bool {
-	return nil != e.trees.FindInGroup(plan.Location{Parent: parent, Name: localName}, func(node *plan.Node) bool {
-		return node.SyncedParent == parent && node.Synced.FormerPath != "" && node.Synced.LocalName == localName
+func (e *Engine) addMovedIgnored(local *plan.Local, formerPath string) {
+	node := e.trees.NewNode(false)
+	e.setSynced(node, &state.Record{
+		ID: node.ID, Parent: local.Parent.ID, Name: local.Name, LocalName: local.LocalName, IsIgnored: true, Doubt: state.DoubtPresence, FormerPath: formerPath,
+		StatSignature: localfs.StatSignature{Kind: localfs.KindSpecial, Size: local.Size, ModTime: local.ModTime},
 	})
 }
 
-// reviewMovedIgnored forgets the record of node once its entry is gone, or the rules agree on both of its paths. names is sorted.
+// isMovedIgnored also renews the notice of the entry, which the disk has.
+func (e *Engine) isMovedIgnored(parent *plan.Node, localName string) bool {
+	node := e.trees.FindInGroup(plan.Location{Parent: parent, Name: localName}, func(node *plan.Node) bool {
+		return node.SyncedParent == parent && node.Synced.FormerPath != "" && node.Synced.LocalName == localName
+	})
+	if node != nil {
+		e.scheduler.enqueueNode(node)
+	}
+	return node != nil
+}
+
+// reviewMovedIgnored forgets the record of node once the rules agree on both of its paths. An absent entry loses only
+// its notice, because a program may be saving it. names is sorted.
 func (e *Engine) reviewMovedIgnored(parent *directory, node *plan.Node, names []string) {
 	record := node.Synced
 	formerPath, isDirectory := strings.CutSuffix(record.FormerPath, "/")
 	formerParent, formerName := slashpath.Split(formerPath)
-	if _, isPresent := slices.BinarySearch(names, record.LocalName); isPresent && e.isIgnored(formerParent, formerName, isDirectory) && !e.isIgnored(parent.path, record.Name, isDirectory) {
-		e.scheduler.enqueueNode(node)
-	} else {
+	if !e.isIgnored(formerParent, formerName, isDirectory) || e.isIgnored(parent.path, record.Name, isDirectory) {
 		e.setSynced(node, nil)
+	} else if _, isPresent := slices.BinarySearch(names, record.LocalName); !isPresent {
+		e.scheduler.markIdle(node)
 	}
+}
+
+// restoreMovedIgnored gives the unrecorded node the ignored record that a lost state may have had, if the rules exclude it at a former path of its directory.
+func (e *Engine) restoreMovedIgnored(node *plan.Node, isDirectory bool) (isRestored bool) {
+	local, header := *node.Local, e.state.Header
+	if node.GetRecovery(header) == state.RecoveryNone || header.FormerRules != "" || node.IsLive || node.Remote != nil || !e.GetRules().HasPathRules() {
+		return false
+	}
+	local.Name = norm.NFC.String(local.LocalName)
+	for _, projectPath := range e.listFormerPaths(local.Parent.Remote.Permanode, map[blob.Ref][]string{e.options.Binding.Permanode: {e.options.Binding.Path}}) {
+		if parentPath, isInside := e.getFolderPath(projectPath); isInside && e.isIgnored(parentPath, local.Name, isDirectory) {
+			e.addMovedIgnored(&local, formatFormerPath(slashpath.Join(parentPath, local.Name), isDirectory))
+			e.scanner.markNode(node)
+			return true
+		}
+	}
+	return false
+}
+
+// listFormerPaths combines the locations that a directory and its ancestors have had. paths caches the results, and ends cycles.
+func (e *Engine) listFormerPaths(permanode blob.Ref, paths map[blob.Ref][]string) (result []string) {
+	const maxPathCount = 256
+	if cached, isVisited := paths[permanode]; isVisited {
+		return cached
+	}
+	paths[permanode] = nil
+	for _, location := range e.remote.mirror.ListLocations(permanode) {
+		for _, parentPath := range e.listFormerPaths(location.Parent, paths) {
+			result = append(result, slashpath.Join(parentPath, location.Name))
+		}
+	}
+	paths[permanode] = result[:min(len(result), maxPathCount)]
+	return paths[permanode]
+}
+
+func formatFormerPath(path string, isDirectory bool) string {
+	if isDirectory {
+		return path + "/"
+	}
+	return path
 }
 
 // findMovedIgnoredWait reports an entry that the rules exclude on only one side of an incoming move. It returns nil for any other.
@@ -122,8 +171,9 @@ func (r *round) findMovedIgnoredWait(node *plan.Node, isSent bool) *plan.Wait {
 		return nil
 	}
 	local := node.Local
-	if parentPath, isListed := local.Parent.GetRemotePath(); isListed && r.isIgnored(parentPath, local.Name, node.IsDirectory || local.Kind == localfs.KindUnit) {
-		return &plan.Wait{Cause: plan.CauseIncomplete, Reason: "not sent: it is ignored at the path that it has in the project", Deadline: r.now.Add(faultRetryDelay)}
+	isDirectory := node.IsDirectory || local.Kind == localfs.KindUnit
+	if parentPath, isListed := local.Parent.GetRemotePath(); isListed && (r.isIgnored(parentPath, local.Name, isDirectory) || r.restoreMovedIgnored(node, isDirectory)) {
+		return &plan.Wait{Cause: plan.CauseIncomplete, Reason: "not sent: it is ignored at another path of its directory", Deadline: r.now.Add(faultRetryDelay)}
 	}
 	return nil
 }
