@@ -160,21 +160,3 @@ func TestMovedIgnoredEntryStaysLocalAfterASaveAndTheLossOfTheState(t *testing.T)
 	a.requireNeverPublished("monday/crew/private")
 	a.waitForStatus(apitype.FolderSynced, "monday/crew/private")
 }
-
-func TestEvictedConflictCopyOfTheRulesIsReadFromTheDisk(t *testing.T) {
-	a, b, devices := startEvictingTrio(t)
-	changeConcurrently(a, b, func() {
-		a.WriteFile(ignore.FileName, "*.b\n")
-		b.WriteFile(ignore.FileName, "*.c\n")
-	})
-	syncDevices(devices...)
-	a.stopSync()
-	a.evictPath("")
-	a.setConnected(false)
-	a.WriteFiles(snapshot{"notes": "v1", "x.b": "v2", "x.c": "v3"})
-	a.startSync()
-	a.scanFolder()
-	a.node.WaitForFile(a.project, "notes", []byte("v1"))
-	a.requireNeverPublished("x.b")
-	a.requireNeverPublished("x.c")
-}

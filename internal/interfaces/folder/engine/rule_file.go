@@ -122,7 +122,7 @@ func (e *Engine) loadLocalRules(record *state.Record) {
 		f.local.err = err
 	default:
 		var hasWriter bool
-		if f.local, hasWriter = e.readLocalRules(ignore.FileName, info); !hasWriter {
+		if f.local, hasWriter = e.readLocalRules(info); !hasWriter {
 			f.stableText = ignore.JoinTexts([]string{f.stableText, f.local.text})
 		}
 		f.isStable = f.local.err == nil && !hasWriter && (info.StatSignature == record.StatSignature || plan.GetDebounceInterval(now, info.StatSignature) == 0)
@@ -142,11 +142,11 @@ func (f *ruleFile) isChanging() bool {
 	return f.local.err == nil && f.stableText != f.local.text
 }
 
-func (e *Engine) readLocalRules(localName string, info localfs.Info) (version ruleVersion, hasWriter bool) {
+func (e *Engine) readLocalRules(info localfs.Info) (version ruleVersion, hasWriter bool) {
 	if err := ignore.CheckFile(info.Kind == localfs.KindFile, info.Size); err != nil {
 		return ruleVersion{err: err}, false
 	}
-	file, err := e.root.OpenFile(localName)
+	file, err := e.root.OpenFile(ignore.FileName)
 	if err != nil {
 		return ruleVersion{err: err}, false
 	}
@@ -193,9 +193,6 @@ func (e *Engine) readRemoteRules(entry *namespace.Entry, requestsContent bool) r
 		return ruleVersion{err: err}
 	}
 	if !e.store.IsComplete(root) {
-		if version, isOnDisk := e.readRecordedRules(entry.Content); isOnDisk {
-			return version
-		}
 		if requestsContent {
 			_ = e.options.Project.RequestContent(e.convertVersion(entry)) // The entry's own fetch reports the error.
 		}
@@ -207,22 +204,6 @@ func (e *Engine) readRemoteRules(entry *namespace.Entry, requestsContent bool) r
 	}
 	defer reader.Close()
 	return readRuleVersion(reader)
-}
-
-// readRecordedRules reads a version that the store lacks from an unchanged file that has it.
-func (e *Engine) readRecordedRules(value claim.Content) (version ruleVersion, isOnDisk bool) {
-	node := e.trees.FindInGroup(plan.Location{Parent: e.trees.Root, Name: ignore.FileName}, func(node *plan.Node) bool {
-		return node.SyncedParent == e.trees.Root && plan.HasEqualBytes(node.Synced.Content, value)
-	})
-	if node == nil {
-		return version, false
-	}
-	info, err := e.root.Stat(node.Synced.LocalName)
-	if err != nil || info.StatSignature != node.Synced.StatSignature {
-		return version, false
-	}
-	version, hasWriter := e.readLocalRules(node.Synced.LocalName, info)
-	return version, version.err == nil && !hasWriter
 }
 
 // guardRules returns operation, unless that needs rules which are not known, or writes a rule file that cannot be used.
