@@ -163,8 +163,7 @@ func (m *mixedMember) evictFile(ctx context.Context, name string) {
 			return err
 		}
 		action.Devices = m.listPossibleHolders(ctx, func(ctx context.Context, peer *client.Client) error {
-			_, err := peer.GetBlob(ctx, before.Ref)
-			return err
+			return launcher.ProbeTree(ctx, peer, before.Ref)
 		})
 		after, afterErr := m.peer.Client().GetEntry(ctx, m.getRemotePath(name), client.ListOptions{})
 		action.IsFreed = afterErr == nil && after.Claim == before.Claim && before.Complete && !after.Complete
@@ -177,10 +176,8 @@ func (m *mixedMember) auditProject(ctx context.Context, action *history.Action) 
 		return err
 	}
 	for _, key := range slices.Collect(maps.Keys(action.Files)) {
-		if ref, isRef := strings.CutPrefix(key, history.AuditedRef); isRef {
-			if _, err := m.peer.Client().GetBlob(ctx, ref); err == nil {
-				action.Files[history.AuditedRoot+ref] = ""
-			}
+		if ref, isRef := strings.CutPrefix(key, history.AuditedRef); isRef && launcher.ProbeTree(ctx, m.peer.Client(), ref) == nil {
+			action.Files[history.AuditedRoot+ref] = ""
 		}
 	}
 	err := m.walkFiles(ctx, "", func(name string, entry apitype.Entry) error {

@@ -12,6 +12,6 @@ const (
 	AuditedContent = "content/"
 	// AuditedLocal is followed by the path of a file or bundle in the peer's synced folder, and maps to the SHA-256 of its bytes.
 	AuditedLocal = "local/"
-	// AuditedRoot is followed by a ref of AuditedRef whose root blob the peer stores.
+	// AuditedRoot is followed by a ref of AuditedRef whose whole tree the peer stores. For a bundle, that is the tree of its manifest.
 	AuditedRoot = "root/"
 )

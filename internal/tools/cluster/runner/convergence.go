@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
@@ -134,7 +133,7 @@ func (r *runner) findLagging(subscriptions []*subscription, faults *schedule.Fau
 	return slices.DeleteFunc(slices.Clone(subscriptions), func(s *subscription) bool { return !isLagging[s.driver.Index] })
 }
 
-// awaitsFollowerContent reports whether a follower holds the root of a tree that the keepers, which have
+// awaitsFollowerContent reports whether a follower holds all of a tree that the keepers, which have
 // equal content, are waiting for. The polled states do not tell that from content that is lost.
 func awaitsFollowerContent(ctx context.Context, subscriptions []*subscription, isRecorded bool) bool {
 	var keeper *subscription
@@ -157,17 +156,10 @@ func awaitsFollowerContent(ctx context.Context, subscriptions []*subscription, i
 	previous := keeper.latest
 	keeper.pollState(ctx, isRecorded)
 	return err != nil || keeper.latest != previous || index >= 0 && slices.ContainsFunc(projects[index].Files, func(file apitype.PendingFile) bool {
-		return slices.ContainsFunc(followers, func(follower *subscription) bool { return follower.mayHoldFile(ctx, file) })
+		return slices.ContainsFunc(followers, func(follower *subscription) bool {
+			return launcher.ProbeTree(ctx, follower.driver.Client(), file.Ref) == nil
+		})
 	})
-}
-
-// mayHoldFile is false if the peer lacks the root of file, or lists that version as incomplete.
-func (s *subscription) mayHoldFile(ctx context.Context, file apitype.PendingFile) bool {
-	if _, err := s.driver.Client().GetBlob(ctx, file.Ref); err != nil {
-		return false
-	}
-	entry, err := s.driver.Client().GetEntry(ctx, file.Path, client.ListOptions{Limit: 1})
-	return err != nil || entry.Ref != file.Ref || entry.Complete
 }
 
 func describeLag(pending []*subscription) string {
