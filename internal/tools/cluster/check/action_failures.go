@@ -1,6 +1,7 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	isNewFile := action.Kind == history.ActionPut
 	switch {
 	case action.Feature == schedule.FeatureFolders, action.IsLocal, action.Kind == history.ActionCreateLocal, action.Kind == history.ActionRemoveLocal:
-		return true // A file operation races with the peer's own.
+		return g.isLocalFailureExplained(action)
 	case action.Kind == history.ActionDamage, action.Kind == history.ActionTheftStep: // A step retries until its timeout.
 		return action.Kind == history.ActionDamage
 	case isConfirmedSave(action):
@@ -41,9 +42,30 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
 		// The listing came from one disk and a read that follows it from another, or a leaving host freed the file between them.
 		return g.hasLostDisk(action.Peer, action.Start, action.End) || g.mayBeLeaving(action.Peer, action.End)
+	case isUnconditional(action): // Without its catalog, a peer does not know the project.
+		return action.Code == apitype.CodeNotFound && g.hasLostDisk(action.Peer, 0, action.End)
 	}
 	return !isNewFile && action.Kind != history.ActionList &&
 		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)
+}
+
+// isUnconditional reports a request that names no version, needs no content and competes with no write for its path.
+func isUnconditional(action *history.Action) bool {
+	return action.Kind == history.ActionEdit && (action.Feature == schedule.FeaturePurges || action.Feature == schedule.FeatureMixed) ||
+		action.Kind == history.ActionPrune || action.Kind == history.ActionSetAttribute
+}
+
+// localRacePattern matches the errors of a file operation whose path the peer has changed, or that moves a directory into itself.
+var localRacePattern = regexp.MustCompile(`(no such file or directory|file exists|directory not empty|was replaced while it was open|^rename .*: invalid argument)$`)
+
+func (g *actionGroup) isLocalFailureExplained(action *history.Action) bool {
+	switch {
+	case action.Kind == history.ActionConfirmLocal && action.Outcome == history.OutcomeIndeterminate: // It has a short timeout, and needs a synced folder.
+		return true
+	case action.Outcome == history.OutcomeUnsent:
+		return g.faults.wasDown(action.Peer, action.Start, action.End)
+	}
+	return action.Outcome == history.OutcomeIndeterminate && localRacePattern.MatchString(action.Message)
 }
 
 // mayBeCatchingUp reports whether the peer of action can have lost claims since it last listed the project.

@@ -192,16 +192,45 @@ func TestRevocation(t *testing.T) {
 
 func TestFolders(t *testing.T) {
 	remove := func(r *actionRecorder) { r.addAction(history.ActionRemoveLocal, 0, "a") }
+	removeAfterFault := func(fault schedule.Operation) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.addFaults(0, schedule.Partition, fault, schedule.Restart)
+			remove(r)
+		}
+	}
+	renameAndRemove := func(renamingPeer int) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.addAction(history.ActionRenameLocal, renamingPeer, "a").Files["a"] = "a"
+			remove(r)
+		}
+	}
+	failRemoval := func(message string) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			removal := r.addAction(history.ActionRemoveLocal, 0, "a")
+			removal.Outcome, removal.Message = history.OutcomeIndeterminate, message
+		}
+	}
 	present, absent := map[int]string{0: "a", 1: "a"}, map[int]string{0: "", 1: ""}
 	runActionScenarios(t, schedule.FeatureFolders, []int{0, 1}, history.ActionCreateLocal, history.ActionScanLocal, []actionScenario{
 		{"file is synced", "", recordNothing, present},
 		{"removal is synced", "", remove, absent},
 		{"file is lost", Folders, recordNothing, absent},
 		{"removed file is back", Folders, remove, present},
-		{"file is back after a kill that may have preceded its record", "", func(r *actionRecorder) {
-			r.addFaults(0, schedule.Kill, schedule.Restart)
+		{"file is back after a kill", Folders, removeAfterFault(schedule.Kill), present},
+		{"file is back after a restore that may have lost its record", "", removeAfterFault(schedule.RestoreDisk), present},
+		{"file is back after another peer's rename", "", renameAndRemove(1), present},
+		{"file is back after the removing peer's rename", Folders, renameAndRemove(0), present},
+		{"replaced file is back beside its replacement", Folders, func(r *actionRecorder) {
+			remove(r)
+			r.addAction(history.ActionCreateLocal, 0, "a").SHA256 = "b"
+		}, map[int]string{0: "ab", 1: "ab"}},
+		{"file is back after another peer resolved its conflict", "", func(r *actionRecorder) {
+			r.addAction(history.ActionCreateLocal, 0, "a").SHA256 = "b"
+			r.addAction(history.ActionRemoveLocal, 1, "a.conflict-b").SHA256 = "b"
 			remove(r)
 		}, present},
+		{"operation races with the peer", "", failRemoval("rename a b: no such file or directory"), present},
+		{"peer has made a directory read-only", Availability, failRemoval("rename a b: permission denied"), present},
 		{"recorded file is back after another peer's restore", Folders, func(r *actionRecorder) {
 			r.addAction(history.ActionConfirmLocal, 0, "").Files["a"] = "a"
 			r.addFaults(0, schedule.Kill, schedule.Restart)

@@ -119,27 +119,44 @@ func (d *document) checkResult(result *history.Action) bool {
 	fileCount := max(1, len(d.listAudited(result, "file")))
 	hasLoss := d.hasLostEdit(d.listAudited(result, "saved"), versions)
 	switch {
-	case len(versions) < len(refs) && hasLoss:
+	case len(versions) < len(refs) && d.mayBePurged(d.path, 0): // A late cancel lists erased versions again.
 		return true
+	case len(versions) < len(refs) && hasLoss:
+		versions = append(versions, d.listPossibleInputs()...)
 	case len(versions) < len(refs):
 		d.rejectAction(Convergence, result, "cannot read a version of "+d.path+", although no saved version was lost")
 		return false
-	case d.path == history.DisjointDocument && fileCount > 1+d.countRestoredFolders():
+	case d.path == history.DisjointDocument && fileCount > 1+d.countRestoredEdits():
 		d.rejectAction(Convergence, result, fmt.Sprintf("has %d unrelated files named %s, which was created once", fileCount, d.path))
 		return false
-	case d.path == history.DisjointDocument && len(versions) > fileCount && !hasLoss && !d.mayLackMergeBase():
+	case d.path == history.DisjointDocument && len(versions) > fileCount && !hasLoss && !d.mayLackMergeBase(result, versions):
 		d.rejectAction(Convergence, result, fmt.Sprintf("has %d versions of %s, whose edits do not overlap", len(versions), d.path))
 		return false
 	}
 	for _, value := range slices.Sorted(maps.Keys(d.edits)) {
 		edit := d.edits[value]
-		if edit.Outcome == history.OutcomeOK && d.survivesFrom(edit.Peer, edit.Start) &&
+		if edit.Outcome == history.OutcomeOK && d.hasSurvivingHolder(edit) && !d.mayBePurged(d.path, edit.Start) &&
 			!slices.ContainsFunc(slices.Concat(versions, d.discards), func(version *history.Action) bool { return value == "" || d.hasChange(version, value) }) {
 			d.rejectAction(ConcurrentChange, edit, "changed a row that no version has at the end, although nobody replaced or discarded it")
 			return false
 		}
 	}
 	return true
+}
+
+// hasSurvivingHolder reports whether the author of edit, or a keeper that read its bytes and evicted no version of the document, ends with that disk.
+func (d *document) hasSurvivingHolder(edit *history.Action) bool {
+	return d.survivesFrom(edit.Peer, edit.Start) || slices.ContainsFunc(d.reads, func(read *history.Action) bool {
+		return read.SHA256 == edit.SHA256 && d.survivesFrom(read.Peer, edit.Start) && !slices.Contains(d.followers, read.Peer) &&
+			!slices.ContainsFunc(d.actions, func(eviction *history.Action) bool {
+				return eviction.Kind == history.ActionEvict && eviction.Peer == read.Peer && eviction.Path == d.path
+			})
+	})
+}
+
+// listPossibleInputs returns the edits that an unreadable version can include: those that a disk can have had before its loss.
+func (d *document) listPossibleInputs() []*history.Action {
+	return slices.DeleteFunc(slices.Collect(maps.Values(d.edits)), func(edit *history.Action) bool { return d.countLostDisks(edit.Start) == 0 })
 }
 
 // hasLostEdit reports whether the history, whose SHA-256 values are hashes, lacks an edit that only a lost disk may have
@@ -152,7 +169,7 @@ func (d *document) hasLostEdit(hashes []string, versions []*history.Action) bool
 		}
 	}
 	for value, edit := range d.edits {
-		if !slices.Contains(hashes, edit.SHA256) && !d.survivesFrom(edit.Peer, edit.Start) &&
+		if !slices.Contains(hashes, edit.SHA256) && !d.hasSurvivingHolder(edit) &&
 			(slices.Contains(hashes, "") || slices.ContainsFunc(survivors, func(version *history.Action) bool { return d.hasChange(version, value) })) {
 			return true
 		}

@@ -71,3 +71,38 @@ func TestDocuments(t *testing.T) {
 		})
 	}
 }
+
+// Peer 1 saves "a-" and is wiped. Peer 0 ends with one version, which is unreadable if it is "?".
+func TestWipeExcusesOnlyEditsThatNoOtherPeerHad(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected                    Promise
+		listed                      string
+		isReadBefore, isEditedAfter bool
+	}{
+		"an unsent edit is absent":                     {"", "--", false, false},
+		"an edit that a keeper has read is absent":     {ConcurrentChange, "--", true, false},
+		"an unsent edit is unreadable":                 {"", "?", false, false},
+		"an edit that a keeper has read is unreadable": {Convergence, "?", true, false},
+		"a later edit is absent beside a lost one":     {ConcurrentChange, "?", false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &actionRecorder{feature: schedule.FeatureDocuments}
+			r.Peers = make([]schedule.Peer, 2)
+			if r.addDocumentAction(history.ActionEditDocument, 1, "a-", "a"); test.isReadBefore {
+				r.addDocumentAction(history.ActionReadDocument, 0, "a-", "a-")
+			}
+			if r.addFaults(1, schedule.WipeDisk, schedule.Restart); test.isEditedAfter {
+				r.addDocumentAction(history.ActionEditDocument, 0, "-b", "b")
+			}
+			r.startPhase(history.PhaseAudit)
+			if r.addVersionAudit(0, "script.txt/saved/1 script.txt/listed/1="+test.listed); test.listed != "?" {
+				r.addDocumentAction(history.ActionReadDocument, 0, test.listed, test.listed).IsMerged = true
+			}
+			var actual Promise
+			for _, violation := range FindActionViolations(&r.History) {
+				actual += violation.Promise
+			}
+			testutil.RequireEqual(t, test.expected, actual)
+		})
+	}
+}

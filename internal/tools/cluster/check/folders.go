@@ -9,6 +9,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 // orphanReason is part of the problem that a folder reports for a file whose claim is lost.
@@ -44,26 +45,20 @@ func (g *actionGroup) checkFolders() {
 			g.rejectAction(Folders, creation, "saved bytes that are in no folder at the end, although nobody removed them")
 		}
 		for _, removal := range removals[hash] {
-			if finalHashes[hash] && !g.isContended(creation) && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) {
+			if finalHashes[hash] && !g.isContended(creation, removal) && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) {
 				g.rejectAction(Folders, removal, "removed a file that is back at the end")
 			}
 		}
 	}
 }
 
-// mustPublish is false if the peer of removal may have no record of the file, because it lost its disk or
-// was killed before it had saved one. It then cannot tell a removed file from one that it has yet to write.
+// mustPublish is false if the peer of removal may have no record of the file, because its disk was restored, or if it is down at the end.
+// Without a record it cannot tell a removed file from one that it has yet to write.
 func (g *actionGroup) mustPublish(creation, removal *history.Action) bool {
-	processEnd := g.faults.findProcessEnd(removal.Peer, creation.Start)
-	return processEnd == history.Never || g.hasRecorded(removal.Peer, creation, removal.Start) ||
-		g.survivesFrom(removal.Peer, creation.Start) && g.hasSyncedRemoval(removal, processEnd)
-}
-
-// hasSyncedRemoval reports whether the peer of removal called its folder synced after it and by deadline.
-func (g *actionGroup) hasSyncedRemoval(removal *history.Action, deadline history.Time) bool {
-	return slices.ContainsFunc(g.listSuccessful(history.ActionConfirmLocal), func(proof *history.Action) bool {
-		return proof.Peer == removal.Peer && proof.Start >= removal.End && proof.End <= deadline
-	})
+	return g.hasRecorded(removal.Peer, creation, removal.Start) || !g.faults.finalState.IsDown(removal.Peer) &&
+		!slices.ContainsFunc(g.faults.peerFaults[removal.Peer], func(fault *history.Fault) bool {
+			return fault.Operation == schedule.RestoreDisk && fault.End >= creation.Start
+		})
 }
 
 // hasRecorded reports whether peer had synced a file by deadline, on the disk that it ends with.
@@ -74,7 +69,7 @@ func (g *actionGroup) hasRecorded(peer int, creation *history.Action, deadline h
 }
 
 // isReportedOrphan reports a file whose claim may have been lost with the disks of this peer and of
-// another keeper. The peer may neither delete nor publish such a file, and must report it.
+// another keeper, and that no remaining disk had synced. The peer may neither delete nor publish such a file, and must report it.
 func (g *actionGroup) isReportedOrphan(result *history.Action, filePath string) bool {
 	creationIndex := slices.IndexFunc(g.actions, func(action *history.Action) bool {
 		return action.Kind == history.ActionCreateLocal && action.SHA256 == result.Files[filePath]
@@ -83,6 +78,7 @@ func (g *actionGroup) isReportedOrphan(result *history.Action, filePath string) 
 		return creationIndex >= 0 && g.hasLostDisk(peer, g.actions[creationIndex].Start, result.End)
 	}
 	return hasLostDisk(result.Peer) && slices.ContainsFunc(g.keepers, func(other int) bool { return other != result.Peer && hasLostDisk(other) }) &&
+		!slices.ContainsFunc(g.keepers, func(other int) bool { return g.hasRecorded(other, g.actions[creationIndex], result.End) }) &&
 		slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
 			return problem.Path == filePath && strings.Contains(problem.Reason, orphanReason)
 		})
@@ -170,14 +166,24 @@ func (g *actionGroup) isAwaitedEverywhere(filePath string) bool {
 	return true
 }
 
-// isContended reports whether a concurrent change can undo the removal of a created file: somebody renamed it, or
-// another file was created at one of its paths, so that resolving their conflict repeats it.
-func (g *actionGroup) isContended(creation *history.Action) bool {
+// isContended reports whether a concurrent change can undo removal: a rename of the file, or the resolution of its conflict with
+// another file at one of its paths. A change by the peer of removal is concurrent only if that peer lost its disk.
+func (g *actionGroup) isContended(creation, removal *history.Action) bool {
 	isRelated := g.findRelatedPaths(creation.Path)
-	return slices.ContainsFunc(g.listSuccessful(history.ActionRenameLocal), func(rename *history.Action) bool {
-		return containsHash(rename, creation.SHA256)
-	}) || slices.ContainsFunc(g.listSuccessful(history.ActionCreateLocal), func(other *history.Action) bool {
-		return other != creation && isRelated[other.Path]
+	return slices.ContainsFunc(g.actions, func(change *history.Action) bool {
+		isRename := change.Kind == history.ActionRenameLocal && (containsHash(change, creation.SHA256) || isRelated[change.Path])
+		isResolution := change.Kind == history.ActionRemoveLocal && change.SHA256 != creation.SHA256 && isRelated[change.Path]
+		if change.Outcome != history.OutcomeOK || !isRename && !isResolution {
+			return false
+		}
+		return !g.survivesFrom(change.Peer, min(change.Start, creation.Start)) || change.Peer != removal.Peer && !g.hasSyncedChange(change, creation.Start)
+	})
+}
+
+// hasSyncedChange reports whether the peer of change called its folder synced after it and by deadline.
+func (g *actionGroup) hasSyncedChange(change *history.Action, deadline history.Time) bool {
+	return slices.ContainsFunc(g.listSuccessful(history.ActionConfirmLocal), func(proof *history.Action) bool {
+		return proof.Peer == change.Peer && proof.Start >= change.End && proof.End <= deadline
 	})
 }
 

@@ -21,7 +21,7 @@ func TestFoldersMayDifferOnlyForLostContent(t *testing.T) {
 		"content of a renamed file is lost": {schedule.RestoreDisk, 0, 2, 0, "b", "b"},
 		"content of another file is lost":   {schedule.RestoreDisk, 0, 2, 1, "b", "a"},
 		"concurrent file is not replicated": {schedule.RestoreDisk, 0, 2, 1, "a", ""},
-		"author keeps its disk":             {schedule.Kill, 0, 2, 1, "a", "a"},
+		"author keeps its disk":             {schedule.Kill, 0, 2, 2, "a", "a"},
 		"another peer had the file":         {schedule.RestoreDisk, 1, 2, 1, "a", "a"},
 		"one folder reports no wait":        {schedule.RestoreDisk, 0, 1, 1, "a", "a"},
 	} {
@@ -75,11 +75,12 @@ func TestOrphanMayTakeThePathOfLostContent(t *testing.T) {
 func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
 	for _, test := range []struct {
 		name, reason, hash string
-		isValid            bool
+		isSynced, isValid  bool
 	}{
-		{"the substitute has the project's file", orphanReason, "a", true},
-		{"the substitute has another file", orphanReason, "orphan", false},
-		{"no orphan has the name", "permission denied", "a", false},
+		{"the substitute has the project's file", orphanReason, "a", false, true},
+		{"a remaining disk had the claim of the orphan", orphanReason, "a", true, false},
+		{"the substitute has another file", orphanReason, "orphan", false, false},
+		{"no orphan has the name", "permission denied", "a", false, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			r := &actionRecorder{feature: schedule.FeatureFolders}
@@ -90,6 +91,9 @@ func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
 			r.startPhase(history.PhaseLoad)
 			for _, hash := range []string{"a", "orphan"} {
 				r.addAction(history.ActionCreateLocal, 2, "a").SHA256 = hash
+			}
+			if test.isSynced {
+				r.addAction(history.ActionConfirmLocal, 1, "").Files["a"] = "orphan"
 			}
 			r.addFaults(0, schedule.WipeDisk, schedule.Restart)
 			r.addFaults(2, schedule.WipeDisk, schedule.Restart)

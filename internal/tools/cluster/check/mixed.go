@@ -30,10 +30,10 @@ func (g *actionGroup) checkMixed() {
 		return
 	}
 	for _, result := range g.results {
-		g.checkSavedContents(result)
+		g.checkSavedContents(result, documents)
 		g.checkFolderEqualsProject(result)
 		for _, d := range documents {
-			if !g.mayBePurged(d.path) && len(d.listAudited(result, "listed")) > 0 {
+			if len(d.listAudited(result, "listed")) > 0 {
 				d.checkResult(result)
 			}
 		}
@@ -76,18 +76,29 @@ func (g *actionGroup) checkEqualEntries() bool {
 	return entries.checkEqualResults()
 }
 
-// mayBePurged reports a purge of filePath or of its directory.
-func (g *actionGroup) mayBePurged(filePath string) bool {
+// mayBePurged reports a purge of filePath or of its directory that can have selected a version saved at saveTime, and erased it.
+func (g *actionGroup) mayBePurged(filePath string, saveTime history.Time) bool {
 	return slices.ContainsFunc(g.actions, func(order *history.Action) bool {
-		return order.Kind == history.ActionPurge && mayHaveRun(order) && (order.Path == filePath || order.Path == path.Dir(filePath))
+		return order.Kind == history.ActionPurge && g.mayErase(order, saveTime) && (order.Path == filePath || order.Path == path.Dir(filePath))
 	})
 }
 
+// mayBeErased is mayBePurged for a version that can have been moved or replaced, which any purge or prune can select.
+func (g *actionGroup) mayBeErased(saveTime history.Time) bool {
+	return slices.ContainsFunc(g.actions, func(order *history.Action) bool { return isPurgeOrder(order) && g.mayErase(order, saveTime) })
+}
+
+func (g *actionGroup) mayErase(order *history.Action, saveTime history.Time) bool {
+	return mayHaveRun(order) && order.End > saveTime && !g.isCanceledInTime(order)
+}
+
 // checkSavedContents requires bytes that a client saved, or those of a document, which checkReads judges.
-func (g *actionGroup) checkSavedContents(result *history.Action) {
+func (g *actionGroup) checkSavedContents(result *history.Action, documents map[string]*document) {
 	isKnown := map[string]bool{}
 	for _, action := range g.actions {
-		isKnown[action.SHA256] = isKnown[action.SHA256] || action.Kind != history.ActionRemoveLocal
+		if action.Kind != history.ActionRemoveLocal && (action.Kind != history.ActionReadDocument || documents[action.Path] != nil) {
+			isKnown[action.SHA256] = true
+		}
 	}
 	for _, prefix := range []string{history.AuditedContent, history.AuditedLocal} {
 		for filePath, hash := range selectAudited(result, prefix) {
@@ -102,21 +113,41 @@ func (g *actionGroup) hasFolder(peer int) bool {
 	return slices.ContainsFunc(g.actions, func(action *history.Action) bool { return action.Peer == peer && action.IsLocal })
 }
 
-// countRestoredFolders counts the restores of peers with a folder. Each publishes an edit that no peer has as a new
-// file, which has no common version with the document and so does not merge.
-func (g *actionGroup) countRestoredFolders() (restoreCount int) {
-	for _, fault := range g.history.Faults {
-		if fault.Operation == schedule.RestoreDisk && g.hasFolder(fault.Peer) {
+// countRestoredEdits counts the restores of peers whose folder can have had an edit of the document that no other peer had. The base of
+// that edit is lost with the folder's state, so it is published as a new file, which does not merge.
+func (d *document) countRestoredEdits() (restoreCount int) {
+	for _, fault := range d.history.Faults {
+		if fault.Operation == schedule.RestoreDisk && slices.ContainsFunc(slices.Collect(maps.Values(d.edits)), func(edit *history.Action) bool {
+			return edit.IsLocal && edit.Peer == fault.Peer && !slices.ContainsFunc(d.reads, func(read *history.Action) bool {
+				return read.End <= fault.Start && d.survivesFrom(read.Peer, edit.Start) && read.SHA256 == edit.SHA256 &&
+					!d.faults.wasUnreachable(fault.Peer, read.Peer, fault.End, fault.End)
+			})
+		}) {
 			restoreCount++
 		}
 	}
 	return restoreCount
 }
 
-// mayLackMergeBase reports a prune of the document. It cannot spare the base of an edit that its device does not have yet.
-func (d *document) mayLackMergeBase() bool {
+// mayLackMergeBase reports a prune of the document, unless the history in result has the common base of two of versions.
+// A prune cannot spare the base of an edit that its device does not have yet.
+func (d *document) mayLackMergeBase(result *history.Action, versions []*history.Action) bool {
+	for index, first := range versions {
+		if slices.ContainsFunc(versions[:index], func(second *history.Action) bool { return d.hasCommonBase(result, first, second) }) {
+			return false
+		}
+	}
 	return slices.ContainsFunc(d.actions, func(prune *history.Action) bool {
 		return prune.Kind == history.ActionPrune && (prune.Outcome == history.OutcomeIndeterminate || hasKey(prune.Files, prune.Project+"/"+d.path))
+	})
+}
+
+// hasCommonBase reports whether result has a readable version with exactly the rows that first and second share.
+func (d *document) hasCommonBase(result, first, second *history.Action) bool {
+	rows := maps.Clone(first.Files)
+	maps.DeleteFunc(rows, func(row, value string) bool { return second.Files[row] != value })
+	return slices.ContainsFunc(slices.AppendSeq(slices.Clone(d.reads), maps.Values(d.edits)), func(base *history.Action) bool {
+		return maps.Equal(base.Files, rows) && containsHash(result, base.SHA256)
 	})
 }
 
@@ -138,18 +169,31 @@ func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
 	for filePath := range paths {
 		switch {
 		case actual[filePath] == expected[filePath]:
-		case expected[filePath] == "" && hasKey(result.Files, history.AuditedEntry+filePath) && hasProblem(result, filePath, missingContentReason):
-		case g.hasLostDisk(result.Peer, 0, result.End) && (hasProblem(result, filePath, purgedCopyReason) || g.countLostDisks(0) > 1 && hasProblem(result, filePath, orphanReason)):
+		case expected[filePath] == "" && hasKey(result.Files, history.AuditedEntry+filePath) && hasProblem(result, filePath, missingContentReason) &&
+			(g.countLostDisks(0) > 0 || isInPurgedDirectory(filePath) && slices.ContainsFunc(g.actions, isPurgeOrder)):
+		case g.isReportedLeftover(result, filePath, actual[filePath]):
 		default:
 			g.rejectAction(Convergence, result, fmt.Sprintf("has %q with SHA-256 %.12q in its folder, and the project has %.12q", filePath, actual[filePath], expected[filePath]))
 		}
 	}
 }
 
+// isReportedLeftover reports whether the folder says why the project lacks its file with hash, and the faults and purges since the file's save confirm that.
+func (g *actionGroup) isReportedLeftover(result *history.Action, filePath, hash string) bool {
+	saveTime := history.Time(0) // No action saves a merge.
+	if index := slices.IndexFunc(g.actions, func(action *history.Action) bool {
+		return action.SHA256 == hash && action.Kind != history.ActionReadDocument
+	}); index >= 0 {
+		saveTime = g.actions[index].Start
+	}
+	return hash != "" && g.hasLostDisk(result.Peer, saveTime, result.End) &&
+		(hasProblem(result, filePath, purgedCopyReason) && g.mayBeErased(saveTime) || hasProblem(result, filePath, orphanReason) && g.countLostDisks(saveTime) > 1)
+}
+
 // checkLocalEdits requires each row that was saved in a folder in some final version, whichever disks were lost.
 func (d *document) checkLocalEdits() {
 	for value, edit := range d.edits {
-		if edit.IsLocal && edit.Outcome == history.OutcomeOK && !d.mayBePurged(d.path) && !slices.ContainsFunc(d.reads, func(read *history.Action) bool {
+		if edit.IsLocal && edit.Outcome == history.OutcomeOK && !d.mayBePurged(d.path, edit.Start) && !slices.ContainsFunc(d.reads, func(read *history.Action) bool {
 			return d.results[read.Peer] != nil && read.Start >= d.results[read.Peer].Start && d.hasChange(read, value)
 		}) {
 			d.rejectAction(Folders, edit, "changed a row that no version and no folder has at the end")
@@ -157,12 +201,15 @@ func (d *document) checkLocalEdits() {
 	}
 }
 
-// checkLocalFiles uses that nobody removes a file outside history.PurgedDirectory.
+// checkLocalFiles uses that nobody removes a file outside history.PurgedDirectory. A file that a request replaces or deletes there stays in a history.
 func (g *actionGroup) checkLocalFiles() {
-	localFiles := g.mergeAudited(history.AuditedLocal)
+	localFiles, removals := g.mergeAudited(history.AuditedLocal), g.listSuccessful(history.ActionRemoveLocal)
 	for _, creation := range g.listSuccessful(history.ActionCreateLocal) {
-		if !strings.HasPrefix(creation.Path, history.PurgedDirectory+"/") && localFiles[creation.Path] != creation.SHA256 {
+		if !isInPurgedDirectory(creation.Path) && localFiles[creation.Path] != creation.SHA256 {
 			g.rejectAction(Folders, creation, "saved bytes that are in no folder at the end, although nobody removed them")
+		} else if !g.hasFinalValue(creation.SHA256) && !g.mayBeErased(creation.Start) && g.survivesFrom(creation.Peer, creation.Start) &&
+			!slices.ContainsFunc(removals, func(removal *history.Action) bool { return removal.SHA256 == creation.SHA256 }) {
+			g.rejectAction(Folders, creation, "saved bytes that are in no folder and no history at the end, although nobody removed or purged them")
 		}
 	}
 }
@@ -180,7 +227,7 @@ func (g *actionGroup) checkFreedCopies() {
 }
 
 // checkHostedVersions requires the pool's copies of each listed file that is complete on some peer, and
-// the root blob of each version in a history that some peer can read (P9).
+// the tree of each version in a history that some peer can read (P9).
 func (g *actionGroup) checkHostedVersions() {
 	var keys []string
 	for filePath := range g.mergeAudited(history.AuditedContent) {

@@ -49,6 +49,42 @@ func newMixedHistory() *mixedHistory {
 	return h
 }
 
+func (h *mixedHistory) addUnrelatedEdit() {
+	h.addDocumentAction(history.ActionEditDocument, 0, "a", "a").IsLocal = true
+	h.results[0].Files["script.txt/file/1"], h.results[0].Files["script.txt/file/2"], h.results[0].Files["script.txt/listed/1"] = "", "", "a"
+	h.addDocumentAction(history.ActionReadDocument, 0, "a", "a")
+}
+
+func (h *mixedHistory) addRecoveredBundle(hash string) {
+	const name = "recovered-1.fcpbundle"
+	for _, result := range h.results {
+		result.Files[history.AuditedContent+name], result.Files[history.AuditedLocal+name] = hash, hash
+	}
+	h.addAction(history.ActionReadDocument, 0, name).SHA256 = hash
+}
+
+func (h *mixedHistory) purgeSecondSide() *history.Action {
+	*h.reads[1] = *h.reads[0]
+	return h.addAction(history.ActionPurge, 0, history.BundleDocument)
+}
+
+func (h *mixedHistory) addPrunedConflict() {
+	h.addDocumentAction(history.ActionEditDocument, 0, "a--", "a")
+	h.addAction(history.ActionPrune, 0, "").Files["film/script.txt"] = ""
+	for value, text := range map[string]string{"b": "ab-", "c": "a-c"} {
+		h.addDocumentAction(history.ActionEditDocument, 0, text, value)
+		h.addDocumentAction(history.ActionReadDocument, 0, text, text)
+		h.results[0].Files["script.txt/listed/"+value] = text
+	}
+}
+
+func (h *mixedHistory) addRestoredPurgedFile() {
+	h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+	result := h.results[1]
+	result.Files["local/purged"], result.End = "clip", h.advanceClock()
+	result.Problems = []apitype.FolderProblem{{Path: "purged", Reason: purgedCopyReason}}
+}
+
 func TestMixed(t *testing.T) {
 	for name, test := range map[string]struct {
 		change          func(*mixedHistory)
@@ -74,11 +110,43 @@ func TestMixed(t *testing.T) {
 			h.results[1].Files["local/purged"] = "clip"
 			h.results[1].Problems = []apitype.FolderProblem{{Path: "purged", Reason: purgedCopyReason}}
 		}, "in its folder"},
-		"an edit that became a new file": {func(h *mixedHistory) {
-			h.addDocumentAction(history.ActionEditDocument, 0, "a", "a")
-			h.results[0].Files["script.txt/file/1"], h.results[0].Files["script.txt/file/2"], h.results[0].Files["script.txt/listed/1"] = "", "", "a"
-			h.addDocumentAction(history.ActionReadDocument, 0, "a", "a")
+		"an edit that became a new file": {(*mixedHistory).addUnrelatedEdit, "unrelated files"},
+		"a restored folder's edit that became a new file": {func(h *mixedHistory) {
+			h.addFaults(0, schedule.RestoreDisk, schedule.Restart)
+			h.addUnrelatedEdit()
+		}, ""},
+		"a new file after the restore of a folder without edits": {func(h *mixedHistory) {
+			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+			h.addUnrelatedEdit()
 		}, "unrelated files"},
+		"a recovered bundle that a member saved": {func(h *mixedHistory) { h.addRecoveredBundle("a-") }, ""},
+		"a recovered bundle that nobody saved":   {func(h *mixedHistory) { h.addRecoveredBundle("ab") }, "nobody had saved"},
+		"a purged side of a bundle":              {func(h *mixedHistory) { h.purgeSecondSide() }, ""},
+		"a lost side that was saved after a purge": {func(h *mixedHistory) {
+			purge := h.purgeSecondSide()
+			purge.Start, purge.End = h.Actions[0].End, h.Actions[0].End
+		}, "no version and no folder has"},
+		"a lost side whose purge was canceled in time": {func(h *mixedHistory) {
+			h.purgeSecondSide()
+			h.addAction(history.ActionCancelPurge, 0, "", 0)
+		}, "no version and no folder has"},
+		"a lost file in the purged directory": {func(h *mixedHistory) { h.addAction(history.ActionCreateLocal, 0, "shared/0/0") }, "no folder and no history"},
+		"no merge without the pruned base":    {(*mixedHistory).addPrunedConflict, ""},
+		"no merge although the prune spared the base": {func(h *mixedHistory) {
+			h.addPrunedConflict()
+			h.results[0].Files["script.txt/saved/0"] = "a--"
+		}, "do not overlap"},
+		"a wait for content without a lost disk": {func(h *mixedHistory) {
+			for _, result := range h.results {
+				result.Files["entry/other"], result.Files["local/other"] = "other", "clip"
+				result.Problems = []apitype.FolderProblem{{Path: "other", Reason: missingContentReason}}
+			}
+		}, "in its folder"},
+		"a reported purged file without a purge": {(*mixedHistory).addRestoredPurgedFile, "in its folder"},
+		"a reported purged file after a restore": {func(h *mixedHistory) {
+			h.addAction(history.ActionPurge, 0, "purged")
+			h.addRestoredPurgedFile()
+		}, ""},
 		"a file that all peers have lost": {func(h *mixedHistory) {
 			for _, result := range h.results {
 				clear(result.Files)

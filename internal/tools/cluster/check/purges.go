@@ -22,6 +22,10 @@ func isPurgeOrder(action *history.Action) bool {
 	return action.Kind == history.ActionPurge || action.Kind == history.ActionPrune
 }
 
+func isInPurgedDirectory(filePath string) bool {
+	return strings.HasPrefix(filePath, history.PurgedDirectory+"/")
+}
+
 // getSavedVersion returns the claim and the content ref of an acknowledged edit.
 func getSavedVersion(edit *history.Action) (claim, ref string) {
 	for claim, ref = range edit.Files {
@@ -58,32 +62,49 @@ func (g *actionGroup) checkPurges() {
 	}
 }
 
-// checkSelection allows any version in history.PurgedDirectory. Elsewhere only a prune may select a version, and only one that was saved over.
 func (g *actionGroup) checkSelection(order *history.Action) {
 	for _, edit := range g.listSuccessful(history.ActionEdit) {
-		if claim, _ := getSavedVersion(edit); !hasKey(order.Files, claim) || strings.HasPrefix(edit.Path, history.PurgedDirectory+"/") {
-			continue
-		}
-		if order.Kind == history.ActionPurge || !slices.ContainsFunc(g.actions, func(later *history.Action) bool {
-			return later.Kind == history.ActionEdit && later.Path == edit.Path && mayHaveRun(later) && later.Start > edit.Start && later.Start < order.End
-		}) {
+		if claim, _ := getSavedVersion(edit); hasKey(order.Files, claim) && !g.maySelect(order, edit) {
 			g.rejectAction(Durability, order, "selects the version of "+g.describeAction(edit))
 		}
 	}
+}
+
+// maySelect allows any version in history.PurgedDirectory. Elsewhere only a prune may select a version, and only one that was saved over.
+func (g *actionGroup) maySelect(order, edit *history.Action) bool {
+	return isInPurgedDirectory(edit.Path) || order.Kind == history.ActionPrune && slices.ContainsFunc(g.actions, func(later *history.Action) bool {
+		return later.Kind == history.ActionEdit && later.Path == edit.Path && mayHaveRun(later) && later.Start > edit.Start && later.Start < order.End
+	})
 }
 
 func (c purgeCheck) getState(id string) apitype.PurgeState {
 	return apitype.PurgeState(c.result.Files[history.AuditedPurge+id])
 }
 
-func (c purgeCheck) hasCancel(order *history.Action, accept func(cancel *history.Action) bool) bool {
-	return slices.ContainsFunc(c.actions, func(cancel *history.Action) bool {
+func (g *actionGroup) hasCancel(order *history.Action, accept func(cancel *history.Action) bool) bool {
+	return slices.ContainsFunc(g.actions, func(cancel *history.Action) bool {
 		return cancel.Kind == history.ActionCancelPurge && cancel.Ref == order.Ref && accept(cancel)
 	})
 }
 
+// isCanceledInTime reports whether a keeper that has kept its disk reported a cancel of order and all of its versions.
+func (g *actionGroup) isCanceledInTime(order *history.Action) bool {
+	return g.hasCancel(order, func(cancel *history.Action) bool {
+		return slices.ContainsFunc(cancel.Devices, func(peer int) bool { return !slices.Contains(g.followers, peer) && g.survivesFrom(peer, cancel.Start) })
+	})
+}
+
+// isDurable reports whether the claim of an edit, order or cancel is on a disk at the end: its author's, or that of a peer whose audit shows it.
 func (c purgeCheck) isDurable(action *history.Action) bool {
-	return action.Outcome == history.OutcomeOK && c.survivesFrom(action.Peer, action.Start)
+	claim, _ := getSavedVersion(action)
+	return action.Outcome == history.OutcomeOK && (c.survivesFrom(action.Peer, action.Start) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(c.results)), func(result *history.Action) bool {
+			if action.Kind == history.ActionEdit {
+				return result.Files[history.AuditedVersion+claim] != ""
+			}
+			state := apitype.PurgeState(result.Files[history.AuditedPurge+action.Ref])
+			return action.Kind == history.ActionCancelPurge && state == apitype.PurgeCanceled || isPurgeOrder(action) && state == apitype.PurgeDeleted
+		}))
 }
 
 func (c purgeCheck) checkState(order *history.Action) {
@@ -93,8 +114,8 @@ func (c purgeCheck) checkState(order *history.Action) {
 	case apitype.PurgeCanceled:
 		isValid = c.hasCancel(order, mayHaveRun)
 	case apitype.PurgeDeleted:
-	case apitype.PurgeWaiting: // A peer that has lost claims for good has a gap.
-		isValid = isValid && c.hasLostDisk(c.result.Peer, 0, history.Never)
+	case apitype.PurgeWaiting: // The lost claims of any project can refer to the purged chunks.
+		isValid = isValid && c.hasLostDisk(c.result.Peer, 0, history.Never) && hasKey(c.result.Files, history.AuditedGap)
 	default: // The purge or its list can be lost with its author's disk.
 		isValid = !c.isDurable(order)
 	}
@@ -111,7 +132,7 @@ func (c purgeCheck) mayHaveUnknownOrder(edit *history.Action) bool {
 	})
 	return slices.ContainsFunc(c.actions, func(order *history.Action) bool {
 		isUnlisted := order.VersionCount > apitype.MaxListedPurgeItems || (hasUnknownID && order.Outcome == history.OutcomeIndeterminate)
-		return isPurgeOrder(order) && isUnlisted && order.End > edit.Start && (order.Kind == history.ActionPrune || strings.HasPrefix(edit.Path, history.PurgedDirectory+"/"))
+		return isPurgeOrder(order) && isUnlisted && order.End > edit.Start && c.maySelect(order, edit)
 	})
 }
 
@@ -123,17 +144,14 @@ func (c purgeCheck) checkRetained(edit *history.Action) {
 	if actual != "" && actual != edit.SHA256 {
 		c.rejectAction(Integrity, c.result, "has other bytes than "+c.describeAction(edit))
 	}
-	isKeeper := func(peer int) bool { return !slices.Contains(c.followers, peer) }
-	needsBytes := isKeeper(c.result.Peer)
+	needsBytes := !slices.Contains(c.followers, c.result.Peer)
 	for id, order := range c.orders {
 		switch state := c.getState(id); {
 		case !hasKey(order.Files, claim) || state == "":
 		case state != apitype.PurgeCanceled:
 			return
 		default:
-			needsBytes = needsBytes && c.hasCancel(order, func(cancel *history.Action) bool {
-				return slices.ContainsFunc(cancel.Devices, func(peer int) bool { return isKeeper(peer) && c.survivesFrom(peer, cancel.Start) })
-			})
+			needsBytes = needsBytes && c.isCanceledInTime(order)
 		}
 	}
 	if (!isListed || (needsBytes && actual == "")) && c.isDurable(edit) && !c.mayHaveUnknownOrder(edit) {

@@ -4,34 +4,63 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
+// addVersionAudit adds a result with the KEY=VALUE pairs in fields.
+func (r *actionRecorder) addVersionAudit(peer int, fields string) {
+	result := r.addAction(history.ActionListVersions, peer, "")
+	for field := range strings.FieldsSeq(fields) {
+		key, value, _ := strings.Cut(field, "=")
+		result.Files[key] = value
+	}
+}
+
 // Peer 0 saves the versions a, b and own, and purges a. The bytes, the claim and the ref of a version have its name.
 func TestPurges(t *testing.T) {
 	const others = " version/b=b version/own=own"
+	addUnansweredPrune := func(r *actionRecorder) {
+		prune := r.addAction(history.ActionPrune, 0, "")
+		r.addFaults(0, schedule.Kill, schedule.Restart)
+		prune.Outcome, prune.End = history.OutcomeIndeterminate, r.advanceClock()
+	}
+	wipeAuthor := func(r *actionRecorder) { r.addFaults(0, schedule.WipeDisk, schedule.Restart) }
 	for name, test := range map[string]struct {
 		expected        []Promise
 		final, selected string
 		cancelHolders   []int
 		isWiped         bool
+		// authorFinal is the audit of peer 0, and final that of peer 1.
+		authorFinal string
+		change      func(*actionRecorder)
 	}{
-		"a finished purge":                        {final: "purge/1=deleted" + others},
-		"bytes in a pack":                         {expected: []Promise{Convergence}, final: "purge/1=deleted bytes/a=" + others},
-		"bytes that another version has":          {final: "purge/1=deleted bytes/a= ref/a=" + others},
-		"a purged version in the history":         {expected: []Promise{Convergence}, final: "purge/1=deleted version/a= ref/a=" + others},
-		"another version hidden":                  {expected: []Promise{Convergence}, final: "purge/1=deleted version/own=own"},
-		"another version freed":                   {expected: []Promise{Convergence}, final: "purge/1=deleted version/b= version/own=own"},
-		"another version changed":                 {expected: []Promise{Integrity}, final: "purge/1=deleted version/b=x version/own=own"},
-		"a selection outside the path":            {expected: []Promise{Durability}, final: "purge/1=deleted version/b=b", selected: "own"},
-		"no deletion":                             {expected: []Promise{Convergence}, final: "purge/1=waiting bytes/a=" + others},
-		"no deletion after a wipe":                {final: "purge/1=waiting bytes/a=" + others, isWiped: true},
-		"a cancel that nobody sent":               {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
-		"a cancel without effect":                 {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
-		"a late cancel":                           {final: "purge/1=canceled version/a=" + others, cancelHolders: []int{}},
-		"a loss although a holder had the cancel": {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=" + others, cancelHolders: []int{0}},
+		"a finished purge":                         {final: "purge/1=deleted" + others},
+		"bytes in a pack":                          {expected: []Promise{Convergence}, final: "purge/1=deleted bytes/a=" + others},
+		"bytes that another version has":           {final: "purge/1=deleted bytes/a= ref/a=" + others},
+		"a purged version in the history":          {expected: []Promise{Convergence}, final: "purge/1=deleted version/a= ref/a=" + others},
+		"another version hidden":                   {expected: []Promise{Convergence}, final: "purge/1=deleted version/own=own"},
+		"another version freed":                    {expected: []Promise{Convergence}, final: "purge/1=deleted version/b= version/own=own"},
+		"another version changed":                  {expected: []Promise{Integrity}, final: "purge/1=deleted version/b=x version/own=own"},
+		"a selection outside the path":             {expected: []Promise{Durability}, final: "purge/1=deleted version/b=b", selected: "own"},
+		"no deletion":                              {expected: []Promise{Convergence}, final: "purge/1=waiting bytes/a=" + others},
+		"no deletion during a gap":                 {final: "purge/1=waiting gap bytes/a=" + others, isWiped: true},
+		"no deletion after a wipe without a gap":   {expected: []Promise{Convergence}, final: "purge/1=waiting bytes/a=" + others, isWiped: true},
+		"an unanswered prune of an old version":    {final: "purge/1=deleted purge/2=deleted version/own=own", change: addUnansweredPrune},
+		"an unanswered prune of a current version": {expected: []Promise{Convergence}, final: "purge/1=deleted purge/2=deleted version/b=b", change: addUnansweredPrune},
+		"a refused prune": {expected: []Promise{Availability}, final: "purge/1=deleted" + others, change: func(r *actionRecorder) {
+			prune := r.addAction(history.ActionPrune, 0, "")
+			prune.Outcome, prune.Code = history.OutcomeRefused, apitype.CodeConflict
+		}},
+		"writes that only the wiped author had":          {change: wipeAuthor},
+		"a wiped author's purge that another peer has":   {expected: []Promise{Convergence}, authorFinal: "purge/1=deleted", change: wipeAuthor},
+		"a wiped author's version that another peer has": {expected: []Promise{Convergence}, authorFinal: "version/b=b", change: wipeAuthor},
+		"a cancel that nobody sent":                      {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
+		"a cancel without effect":                        {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
+		"a late cancel":                                  {final: "purge/1=canceled version/a=" + others, cancelHolders: []int{}},
+		"a loss although a holder had the cancel":        {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=" + others, cancelHolders: []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &actionRecorder{feature: schedule.FeaturePurges}
@@ -52,11 +81,12 @@ func TestPurges(t *testing.T) {
 			if test.isWiped {
 				r.addFaults(1, schedule.Kill, schedule.WipeDisk, schedule.Restart)
 			}
+			if test.change != nil {
+				test.change(r)
+			}
 			r.startPhase(history.PhaseAudit)
-			result := r.addAction(history.ActionListVersions, 1, "")
-			for field := range strings.FieldsSeq(test.final) {
-				key, value, _ := strings.Cut(field, "=")
-				result.Files[key] = value
+			if r.addVersionAudit(1, test.final); test.authorFinal != "" {
+				r.addVersionAudit(0, test.authorFinal)
 			}
 			var actual []Promise
 			for _, violation := range FindActionViolations(&r.History) {

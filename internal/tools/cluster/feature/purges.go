@@ -174,6 +174,13 @@ func (p *purger) auditVersions(ctx context.Context, action *history.Action) erro
 			action.Files[history.AuditedPurge+purge.ID] = string(purge.State)
 		}
 	}
+	status, statusErr := p.peer.Client().GetStatus(ctx)
+	projects, projectsErr := p.peer.Client().ListProjects(ctx)
+	if err = cmp.Or(err, statusErr, projectsErr); slices.ContainsFunc(append(projects, status.Catalog), func(project apitype.Project) bool {
+		return project.MissingClaimCount > 0 || project.State == apitype.StateCatchingUp
+	}) {
+		action.Files[history.AuditedGap] = ""
+	}
 	for index := 0; index < purgedNameCount*purgedNameCount && err == nil; index++ {
 		err = p.auditHistory(ctx, action, formatPurgedPath(index))
 	}

@@ -22,4 +22,6 @@ const (
 	AuditedRef = "ref/"
 	// AuditedBytes is followed by the SHA-256 of a content of which a pack file has some bytes.
 	AuditedBytes = "bytes/"
+	// AuditedGap is a whole key. It is present if the peer reports that any of its projects has a gap or is catching up.
+	AuditedGap = "gap"
 )
