@@ -12,11 +12,15 @@ import (
 
 // wipeAndReconnect makes d lose the claims that it has written while other was disconnected.
 func (d *device) wipeAndReconnect(other *device) {
+	d.wipeStoreAndRecord()
+	other.setConnected(true)
+	d.startSync()
+}
+
+func (d *device) wipeStoreAndRecord() {
 	d.stopPeer()
 	d.node.WipeStore()
 	d.requireNoError(os.RemoveAll(d.getPeerPath("catch-up/last-claims"))) // It would await the claims for a minute.
-	other.setConnected(true)
-	d.startSync()
 }
 
 func TestRemoteDirectoryWhoseClaimWasWipedIsCreatedAgain(t *testing.T) {
@@ -103,6 +107,25 @@ func TestWipedDeletesAndMovesArePublishedAgain(t *testing.T) {
 	b.wipeAndReconnect(a)
 	expectFiles(snapshot{"day1/cut": "v2", "day1/notes": "v3", "contended": "v7"}, a, b)
 	testutil.RequireEqual(t, expectedPermanode, a.getEntry("day1/notes").Permanode)
+}
+
+func TestWipedChangesArePublishedAgainIfTheLinkEndsAfterCatchingUp(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"outtake": "v1", "notes": "v2"})
+	a.setConnected(false)
+	b.RemovePath("outtake")
+	b.RenamePath("notes", "draft")
+	b.scanFolder()
+	b.wipeStoreAndRecord()
+	a.setConnected(true)
+	b.node.Start()
+	b.node.WaitForFile(b.project, "notes", []byte("v2"))
+	b.node.Stop()
+	a.setConnected(false)
+	b.startSync()
+	b.scanFolder()
+	a.setConnected(true)
+	syncDevices(a, b)
+	testutil.RequireEqual(t, snapshot{"draft": "v2"}, a.readFiles())
 }
 
 // The folder cannot know whether the author will return with that claim and later ones.

@@ -83,6 +83,11 @@ func (p *peerProject) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
 
 func (p *peerProject) IsReconciled() bool { return p.peer.Replication().HasReadyNeighbor(p.id) }
 
+func (p *peerProject) HasCaughtUp() bool {
+	status := p.peer.CatchUp().GetStatus(p.id)
+	return (!status.IsCatchingUp && !status.IsAccepted) || p.IsReconciled()
+}
+
 func (p *peerProject) RequestReconciliation() {
 	if p.isReconciling.Swap(true) {
 		return

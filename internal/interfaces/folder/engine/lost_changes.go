@@ -27,7 +27,7 @@ func (e *Engine) revertLostChanges() error {
 	}
 	// Without a neighbor's claims, a change that was sent cannot be told from a lost one.
 	var changes []state.Intent
-	if header.Recovery != state.RecoveryRestored && e.options.Project.IsReconciled() {
+	if header.Recovery != state.RecoveryRestored && e.options.Project.HasCaughtUp() {
 		changes = e.state.ListPublished()
 	}
 	for _, change := range slices.Backward(changes) {

@@ -36,6 +36,8 @@ type Claims interface {
 	IsReconciled() bool
 	// RequestReconciliation starts such a comparison, unless one is running.
 	RequestReconciliation()
+	// HasCaughtUp is IsReconciled for any time since the store last lost claims, so it stays true when the neighbor leaves.
+	HasCaughtUp() bool
 }
 
 // Content is the part of a Project that holds bytes. NewWriter and OpenTree are safe for concurrent use.

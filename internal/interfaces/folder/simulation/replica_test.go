@@ -187,6 +187,7 @@ func (r *replica) IsReconciled() bool {
 	})
 }
 
+func (r *replica) HasCaughtUp() bool           { return r.IsReconciled() }
 func (r *replica) NewWriter() engine.Writer    { return r }
 func (r *replica) Flush(context.Context) error { return nil }
 func (r *replica) PinTree(tree.Root)           {}
