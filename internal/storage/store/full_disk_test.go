@@ -148,6 +148,7 @@ func TestJoinedRecordsAreNoDivergenceFromAnEarlierIndex(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(f.writeLocal(PackClassSmall, records[0]), f.writeLocal(PackClassSmall, records[1:]...)))
 	testutil.RequireNoError(t, errors.Join(f.Close(), os.CopyFS(backupPath, os.DirFS(indexPath))))
 	f = openFixture(t, options)
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, makeRecord(KindClaim, 1, 100)))
 	f.dropRecords(t, records[1100:]...)
 	_, err := f.PunchUnused(t.Context())
 	testutil.RequireNoError(t, errors.Join(err, f.Close(), os.RemoveAll(indexPath), os.CopyFS(indexPath, os.DirFS(backupPath))))
