@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,14 +107,23 @@ func TestSilentLANNeighborIsBypassed(t *testing.T) {
 }
 
 func TestAuthorWithManyWatchersSendsEachPartOnce(t *testing.T) {
-	simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+	testutil.RequireNoError(t, checkUploadToManyWatchers(t, 4))
+}
+
+func TestKeepersAwaitPartsThatASlowAuthorIsStillSending(t *testing.T) {
+	testutil.ExpectFailure(t, checkUploadToManyWatchers(t, 40))
+}
+
+// checkUploadToManyWatchers returns an error if an author whose links need transferSeconds for a file sends over two copies.
+func checkUploadToManyWatchers(t *testing.T, transferSeconds int) (violation error) {
+	simtest.Run(t, 20, func(_ *testing.T, mesh *simtest.Mesh) {
 		const fileSize = 1 << 20
 		createLAN(mesh, 0)
 		author, project := mesh.Nodes[0], mesh.CreateProject("film")
 		var sentBytes atomic.Int64
 		for _, keeper := range mesh.Nodes[1:] {
 			// With this delay, all keepers have linked to the author before the first one requests a part.
-			mesh.SetConditions(author, keeper, simtest.Conditions{Delay: 900 * time.Millisecond, BytesPerSecond: fileSize / 4, Filter: func(message []byte) []byte {
+			mesh.SetConditions(author, keeper, simtest.Conditions{Delay: 900 * time.Millisecond, BytesPerSecond: fileSize / transferSeconds, Filter: func(message []byte) []byte {
 				sentBytes.Add(int64(len(message)))
 				return message
 			}})
@@ -121,7 +131,8 @@ func TestAuthorWithManyWatchersSendsEachPartOnce(t *testing.T) {
 		author.PutFile(project, "clip", testutil.GenerateBytes(1, fileSize))
 		mesh.WaitUntilSynced(project, mesh.Nodes...)
 		if actual := sentBytes.Load(); actual > 2*fileSize {
-			t.Errorf("expected the author to send at most %d bytes, actual %d", 2*fileSize, actual)
+			violation = fmt.Errorf("expected the author to send at most %d bytes, actual %d", 2*fileSize, actual)
 		}
 	})
+	return violation
 }
