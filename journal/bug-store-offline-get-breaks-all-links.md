@@ -8,6 +8,8 @@
 
 **Fix.** A peer keeps at most 16,384 watches and requests open on a link. Further watches wait, and take turns with those that got no offer. Stalled downloads without a reader are dropped down to the pool's bound.
 
+**What failed.** The first fix also made a source skip the offers for watches that had ended. A range then waited in vain for a node whose watch a download of the same subtree had replaced, which `TestSequentialRangesReadAhead` showed under load. The skip is gone, a node's watches are repeated, and `TestRangeFinishesBesideADownloadOfItsTree` covers it.
+
 **Tests.** `TestAbandonedReadsCloseNoLinkAndAreDropped`.
 
 **Cost.** Beyond 8,192 small or 2,048 large files, a follower's failed reads do not resume by themselves.

@@ -160,6 +160,7 @@ func (f *Fetcher) transferNode(ctx context.Context, download *download) error {
 			f.mutex.Lock()
 			search := holderSearch{}.addDownload(download)
 			download.retryCount++
+			download.repeatWatchesLocked() // The watch of a download of the node's whole tree may have replaced them.
 			f.mutex.Unlock()
 			f.options.Topology.FindHolders(download.key.project, search.authors, search.scope)
 			delay = min(2*delay, maxRetryDelay)

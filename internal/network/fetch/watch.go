@@ -176,11 +176,8 @@ func (s *Source) handleWatch(watchID uint64, decoder *codec.Decoder) error {
 	watchCount, isKnownProject := len(s.remoteWatches), f.projects[key.project] != nil
 	f.mutex.Unlock()
 	queuedCount := s.watchQueue.Submit(0, func() {
-		f.mutex.Lock()
-		_, isWatched := s.remoteWatches[watchID]
-		// An offer would create state for an unknown project.
-		if f.mutex.Unlock(); !isWatched || !isKnownProject {
-			return
+		if !isKnownProject {
+			return // An offer would create state for the project.
 		}
 		current, isHeld := f.computeOffer(key)
 		if isRepeated && current.kind != offerComplete {
