@@ -13,18 +13,25 @@ import (
 // backUpStore reads the files of store/ whose names contain namePart. The result writes them over the directory.
 func backUpStore(t *testing.T, fs *faultfs.FS, namePart string) (restore func()) {
 	t.Helper()
-	names, err := fs.List(testDirectory + "/store")
-	testutil.RequireNoError(t, err)
+	return backUpFiles(t, fs, namePart, "store")
+}
+
+func backUpFiles(t *testing.T, fs *faultfs.FS, namePart string, directoryNames ...string) (restore func()) {
+	t.Helper()
 	files := map[string][]byte{}
-	for _, name := range names {
-		if path := testDirectory + "/store/" + name; strings.Contains(name, namePart) && name != "lock" {
-			files[path], err = fs.ReadFile(path)
-			testutil.RequireNoError(t, err)
+	for _, directoryName := range directoryNames {
+		names, err := fs.List(fs.PathJoin(testDirectory, directoryName))
+		testutil.RequireNoError(t, err)
+		for _, name := range names {
+			if path := fs.PathJoin(testDirectory, directoryName, name); strings.Contains(name, namePart) && !strings.EqualFold(name, "lock") {
+				files[path], err = fs.ReadFile(path)
+				testutil.RequireNoError(t, err)
+			}
 		}
 	}
 	return func() {
 		for path, data := range files {
-			testutil.RequireNoError(t, replaceFile(fs, path, data))
+			testutil.RequireNoError(t, errors.Join(fs.MkdirAll(fs.PathDir(path), 0o700), replaceFile(fs, path, data)))
 		}
 	}
 }
@@ -114,4 +121,25 @@ func TestStoreOfAnotherContinuationIsIndexedAgain(t *testing.T) {
 			openTestStore(t, fs).requireDurablyStored(t, fs, records...)
 		}
 	})
+}
+
+func TestReturnedPackPassesOnTheClaimsThatWereStoredAgain(t *testing.T) {
+	for name, applyFault := range map[string]func(*faultfs.FS, string, int64) error{
+		"missing":   func(fs *faultfs.FS, path string, _ int64) error { return fs.Remove(path) },
+		"truncated": func(fs *faultfs.FS, path string, offset int64) error { return truncateFile(fs, path, offset) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs, claims, decision := faultfs.New(), makeRecords(KindClaim, 0, 3, 100), makeRecord(KindDecision, 0, 100)
+			f := openTestStore(t, fs)
+			f.writeEach(t, PackClassSmall, claims[0], claims[1], decision)
+			path, offset := f.locateRecord(t, claims[1])
+			restore := backUpStore(t, fs, fs.PathBase(path))
+			testutil.RequireNoError(t, errors.Join(f.Close(), applyFault(fs, path, offset)))
+			f = openTestStore(t, fs)
+			f.writeEach(t, PackClassSmall, claims...)
+			testutil.RequireNoError(t, f.Close())
+			restore()
+			openTestStore(t, fs).requireIndexed(t, claims[0], claims[1], decision, claims[2])
+		})
+	}
 }

@@ -21,6 +21,8 @@ type entry struct {
 	needsReadBack bool
 	bypassesCache bool
 	isDependent   bool // see recordHeader
+	// isNewToOwners marks a claim that is indexed, but that the running rebuild of the owners has not reached.
+	isNewToOwners bool
 }
 
 func (e *entry) isOpaque() bool {
@@ -31,7 +33,7 @@ func (e *entry) isOpaque() bool {
 func (e *entry) isBlob() bool { return e.Kind != KindDecision && !e.isOpaque() }
 
 func (e *entry) isForIndexer() bool {
-	return !e.isOpaque() && (e.Kind == KindDecision || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
+	return !e.isOpaque() && (e.Kind == KindDecision || e.isNewToOwners || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
 }
 
 // groupBlob is the state of one distinct ref of a group.

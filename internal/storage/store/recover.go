@@ -402,9 +402,28 @@ func (b *replayBatch) commit() error {
 	if err := findPreviousLocations(b.store.locations, b.entries); err != nil {
 		return err
 	}
+	b.handleClaimsOfLaterPacks()
 	// Only a Read by the Indexer can change a location during recovery.
 	err := b.store.indexEntries(b.entries, b.cursor, func() bool { return b.byteCount > 0 })
 	b.entries, b.byteCount = b.entries[:0], 0
 	clear(b.refs)
 	return err
+}
+
+// handleClaimsOfLaterPacks handles the claims that were stored again while the replayed pack lacked them. ownerRebuild
+// skips a claim whose location has moved, so the replay passes it to the owners. If some owners have it already, it
+// keeps the later location instead.
+func (b *replayBatch) handleClaimsOfLaterPacks() {
+	isInLaterPack := func(e entry) bool {
+		return e.Kind == KindClaim && e.isBlob() && e.previous.satisfies(KindClaim) && e.previous.pack.compare(b.cursor.pack) > 0
+	}
+	switch len(b.store.recovery.staleOwners) {
+	case 0:
+	case len(b.store.owners):
+		for i := range b.entries {
+			b.entries[i].isNewToOwners = isInLaterPack(b.entries[i])
+		}
+	default:
+		b.entries = slices.DeleteFunc(b.entries, isInLaterPack)
+	}
 }
