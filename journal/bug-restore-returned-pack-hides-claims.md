@@ -8,6 +8,6 @@
   because the location was elsewhere. Reconciliation could not repair this, because the store deduplicated the claim. A missing pack that returned
   after a catch-up had the same effect.
 - **Fix:** while the owners are rebuilt, the replay passes on each claim that it takes over from a later pack.
-- **Wrong guess:** an `index/` mixed from two moments. The bug needs no restored index.
+- **Wrong guess:** an `index/` mixed from two moments. The bug needs no restored index, but the guess led to [another](bug-restore-mixes-two-indexes.md).
 - **Test:** `TestReturnedPackPassesOnTheClaimsThatWereStoredAgain`.
 - **Cost:** none.

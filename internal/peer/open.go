@@ -150,8 +150,8 @@ func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	p.store, err = store.Open(store.Options{
 		FS: fileSystem, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
 		Logger: p.logger, OnClaimLoss: p.catchUp.RecordLoss, OnClaimDropped: p.restartCatchUp, Owners: replica.ListIndexOwners(),
-		ListClaimChunks: listClaimChunks,
-		ReserveBytes:    max(1, p.config.ReserveBytes), // The store reads 0 as its default.
+		ListClaimChunks: listClaimChunks, IsClaim: isClaim,
+		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {
 		return err

@@ -52,3 +52,9 @@ func listClaimChunks(data []byte) (chunks []blob.Ref) {
 	}
 	return chunks
 }
+
+// isClaim implements store.Options.IsClaim.
+func isClaim(data []byte) bool {
+	_, _, err := claim.PeekRank(data) // It also accepts later format versions.
+	return err == nil
+}

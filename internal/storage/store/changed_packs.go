@@ -163,6 +163,9 @@ func (s *Store) moveRenamedEntries(packs []packName, isListed map[packName]bool)
 			continue
 		}
 		for former, entry := range s.manifest.entries {
+			if newName, isRenamed := s.recovery.newNames[former]; isRenamed && newName != pack {
+				continue
+			}
 			if former.salt == pack.salt && former.id.sequence == pack.id.sequence && !isListed[former] {
 				s.manifest.removeEntry(former)
 				s.manifest.setEntry(pack, entry)

@@ -41,13 +41,13 @@ func (s *Store) selectPacks(packs []packName) (selected []packName) {
 		for count < len(packs) && packs[count].id.sequence == packs[0].id.sequence {
 			count++
 		}
-		kept := packs[:count]
+		kept, existing := packs[:count], packs[:count]
 		if packs = packs[count:]; count > 1 {
 			kept = s.omitSuperseded(kept, replaced)
 		}
 		for i := 1; i < len(kept); i++ {
 			if previous := kept[i-1].id.generation; kept[i].id.generation < previous+generationSpacing/2 {
-				kept[i] = s.changeGeneration(kept[i], previous+generationSpacing)
+				kept[i] = s.changeGeneration(kept[i], previous+generationSpacing, existing)
 			}
 		}
 		selected = append(selected, kept...)
@@ -107,10 +107,15 @@ func (s *Store) isRedundant(pack packName, others []packName) bool {
 	return err == nil && len(s.getSalvageReader(pack).badSectors) == 0
 }
 
-// changeGeneration renames pack. The record checksums do not depend on the generation.
-func (s *Store) changeGeneration(pack packName, generation uint32) packName {
+// changeGeneration renames pack. The record checksums do not depend on the generation. It avoids the names in existing,
+// which may include another copy of pack that an earlier start has renamed.
+func (s *Store) changeGeneration(pack packName, generation uint32, existing []packName) packName {
 	renamed := pack
 	renamed.id.generation = generation
+	for slices.Contains(existing, renamed) {
+		renamed.id.generation++
+	}
+	s.recovery.newNames[pack] = renamed
 	s.logger.Warn("keeping several packs of one sequence", "pack", pack, "new_name", renamed)
 	s.closeHandles(pack)
 	s.directory.renamePack(pack, renamed)

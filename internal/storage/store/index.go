@@ -71,10 +71,13 @@ func openIndex(space spacePolicy, path string, logger *slog.Logger) (*index, err
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
+	markers, err := listManifestMarkers(fs, path)
+	if err != nil {
+		return nil, err
+	}
 	x := &index{path: path, logger: logger}
 	x.failure, x.setFailure = context.WithCancelCause(context.Background())
-	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure, markCorrupt: x.markCorrupt, space: space}
-	var err error
+	x.fs = &indexFS{FS: fs, failure: x.failure, setFailure: x.setFailure, markCorrupt: x.markCorrupt, space: space, isMixed: len(markers) > 1}
 	options := x.buildOptions()
 	options.Cache = newBlockCache()
 	defer options.Cache.Unref()

@@ -32,12 +32,18 @@ type indexFS struct {
 	// isFlushAwaited is set during index.flush. Other flushes and compactions must not take the released ballast.
 	isFlushAwaited atomic.Bool
 	space          spacePolicy
+	// isMixed keeps the evidence for errMixedIndex, which Pebble would remove.
+	isMixed bool
 }
 
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if baseName := f.PathBase(name); strings.HasPrefix(baseName, "MANIFEST") || strings.HasPrefix(baseName, "marker") {
 		f.runUnlessFailed(func() error {
-			file, err = f.FS.Create(name, category)
+			var isMoved bool
+			isMoved, err = f.moveManifestMarker(name)
+			if !isMoved && err == nil {
+				file, err = f.FS.Create(name, category)
+			}
 			return err
 		})
 		if file == nil || err != nil {
@@ -98,7 +104,7 @@ func (t tableFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 }
 
 func (f *indexFS) Remove(name string) error {
-	if err := context.Cause(f.failure); err != nil {
+	if err := context.Cause(f.failure); err != nil || f.isMixed {
 		return err
 	}
 	return f.FS.Remove(name)

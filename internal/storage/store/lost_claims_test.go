@@ -79,3 +79,16 @@ func TestDamagedRecordOfLossesIsALoss(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(openTestStore(t, fs).Close(), replaceFile(fs, testDirectory+"/store/"+lostClaimsFileName, []byte("damaged"))))
 	openTestStore(t, fs).reopen(t, fs).requireLossIn(t, ClaimScope{1}, true)
 }
+
+func TestAcceptanceDoesNotCoverALossThatItsRebuildFinds(t *testing.T) {
+	fs, claims, scopes := faultfs.New(), makeRecords(KindClaim, 0, 3, 100), []ClaimScope{{1}}
+	f := openTestStore(t, fs)
+	f.writeEach(t, PackClassSmall, claims...)
+	f.flipRecordBit(t, fs, claims[0], recordHeaderSize)
+	f.requireScrubDamage(t, claims[0])
+	f.flipRecordBit(t, fs, claims[1], recordHeaderSize)
+	testutil.RequireNoError(t, f.AcceptLostClaims(scopes, scopes))
+	f = f.reopen(t, fs)
+	f.requireLossIn(t, scopes[0], true)
+	requireEqual(t, "AcceptedScopes", nil, f.report.AcceptedScopes)
+}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"syscall"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // maxCheckedBulkPacks bounds the indexed bulk packs whose size Open reads, newest first, so that the
@@ -25,12 +27,16 @@ type recoveryPlan struct {
 	recordedOwners []IndexOwner       // as the index had them
 	staleOwners    []IndexOwner       // whose tables are cleared
 	readers        map[packName]*salvageReader
+	newNames       map[packName]packName // of the packs that Open has renamed
 	// isIncomplete is set if a pack of the small pack class was unreadable, so that no owner has all claims and decisions.
 	isIncomplete bool
 	// hasChangedPack is set if another program has removed or replaced a pack, as a restore does.
 	hasChangedPack bool
 	// clearsLostEffects is set if the owners' tables had rows of lost claims, and are rebuilt.
 	clearsLostEffects bool
+	// earlierLostClaims and earlierLostRanges are the losses that were recorded before Open.
+	earlierLostClaims map[blob.Ref]ClaimScope
+	earlierLostRanges map[uint64]byteRange
 }
 
 // planRecovery opens the index and compares it and the manifest with the packs.
@@ -46,7 +52,8 @@ func (s *Store) planRecovery(indexPath string) error {
 	for _, pack := range packs {
 		s.directory.lastSequence.Store(max(s.directory.lastSequence.Load(), pack.id.sequence))
 	}
-	s.recovery.readers = map[packName]*salvageReader{}
+	s.recovery.readers, s.recovery.newNames = map[packName]*salvageReader{}, map[packName]packName{}
+	s.recovery.earlierLostClaims, s.recovery.earlierLostRanges = maps.Clone(s.lost.scopes), maps.Clone(s.lost.ranges)
 	resetCause := retryAfterMediumError(func() error { return s.loadIndex(indexPath) })
 	if isEnvironmentError(resetCause) {
 		return resetCause
@@ -157,7 +164,7 @@ func (s *Store) isShorterThan(pack packName, length int64) bool {
 	return isKnown && size < length
 }
 
-// loadIndex leaves s.locations without packs if it cannot read their rows. Those of another version
+// loadIndex leaves s.locations without packs if it cannot read their rows. Those of another version, or of a mixed index,
 // still show which packs are missing.
 func (s *Store) loadIndex(path string) (err error) {
 	s.locations, s.recovery.recordedOwners = &locationTable{}, nil
@@ -169,7 +176,9 @@ func (s *Store) loadIndex(path string) (err error) {
 	if err = errors.Join(err, s.index.getFailure()); err != nil {
 		return err
 	}
-	s.locations = table
+	if s.locations = table; s.index.fs.isMixed {
+		return errMixedIndex
+	}
 	if err := s.index.checkVersion(); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ type RecoveryReport struct {
 	// RebuiltOwners names the owners that received the indexed claims and decisions again.
 	RebuiltOwners []string
 	// AcceptedScopes lists the scopes whose AcceptLostClaims requested this start. It reports their loss once more.
+	// The list is empty if this start has found a further loss.
 	AcceptedScopes []ClaimScope
 }
 
@@ -125,7 +126,26 @@ func (s *Store) updateLostClaims() error {
 		}
 		s.lost.hasIndexedEffects, s.lost.rebuildScopes, s.lost.isDirty = false, nil, true
 	}
-	return s.lost.removeIndexed(s.locations)
+	err := s.lost.removeIndexed(s.locations)
+	if s.hasNewLoss() {
+		s.recovery.report.AcceptedScopes = nil
+	}
+	return err
+}
+
+// hasNewLoss reports whether Open or Recover has recorded a loss that still stands.
+func (s *Store) hasNewLoss() bool {
+	for ref := range s.lost.scopes {
+		if _, wasLost := s.recovery.earlierLostClaims[ref]; !wasLost {
+			return true
+		}
+	}
+	for salt, lost := range s.lost.ranges {
+		if lost != s.recovery.earlierLostRanges[salt] {
+			return true
+		}
+	}
+	return false
 }
 
 // replaySmallPack passes the claims and decisions of a pack, up to end, to the owners that lack them.
@@ -300,7 +320,7 @@ func (s *Store) recordTail(row packRow, tail *tailAnalysis, size int64) error {
 			return err
 		}
 	}
-	if tail.firstGapOffset >= tail.durableLength {
+	if len(tail.gaps) == 0 || tail.gaps[0].start >= tail.durableLength {
 		s.lost.removeRange(row.name, byteRange{max(row.cursor, packHeaderSize), tail.end})
 	}
 	if skipped := tail.listSkippedRanges(s.getSalvageReader(row.name)); len(skipped) > 0 {
@@ -335,8 +355,18 @@ func (s *Store) recordSkippedClaims(pack packName, tail *tailAnalysis) error {
 			s.lost.addClaim(skipped.Ref, false)
 		}
 	}
-	if tail.firstGapOffset < tail.durableLength {
-		s.lost.addRange(pack, byteRange{tail.firstGapOffset, max(tail.end, tail.firstGapOffset+1)})
+	for _, gap := range tail.gaps {
+		if gap.start >= tail.durableLength {
+			break
+		}
+		record, isIdentified := s.identifyGap(pack, byteRange{gap.start, min(gap.end, tail.durableLength)})
+		if !isIdentified {
+			s.lost.addRange(pack, byteRange{gap.start, max(tail.end, gap.start+1)})
+			break
+		}
+		if record.Kind == KindClaim {
+			s.lost.addClaim(record.Ref, false)
+		}
 	}
 	return s.lost.save()
 }

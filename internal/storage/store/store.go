@@ -105,6 +105,8 @@ type Options struct {
 	// ListClaimChunks, which may be nil, returns the content of a claim if each of its files is one chunk. With it, a
 	// replay keeps a dependent claim that follows bad bytes if its own content is intact.
 	ListClaimChunks func(claim []byte) []blob.Ref
+	// IsClaim, which may be nil, reports whether data is a claim. With it, a replay identifies a record whose header is damaged.
+	IsClaim func(data []byte) bool
 
 	packSize int64 // overrides spacePolicy.packSize in tests
 }
@@ -124,6 +126,7 @@ type Store struct {
 	onClaimLoss     func() error
 	onClaimDropped  func()
 	listClaimChunks func([]byte) []blob.Ref
+	isClaim         func([]byte) bool
 	damageHandler   atomic.Pointer[func(blob.Ref, Kind)]
 	restoreHandler  atomic.Pointer[func()]
 
@@ -172,7 +175,7 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
-	s.holeMarkers, s.saltOffset, s.listClaimChunks = map[packName]bool{}, generateSalt(), options.ListClaimChunks
+	s.holeMarkers, s.saltOffset, s.listClaimChunks, s.isClaim = map[packName]bool{}, generateSalt(), options.ListClaimChunks, options.IsClaim
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}

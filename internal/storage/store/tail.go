@@ -22,7 +22,7 @@ type tailAnalysis struct {
 	// The offsets of the first bad span and of the first that may have been a claim, or math.MaxInt64.
 	firstBadOffset, firstBadClaimOffset int64
 	badRecords                          []badRecord
-	firstGapOffset                      int64       // or math.MaxInt64
+	gaps                                []byteRange
 	badClaims                           []badRecord // not bounded, unlike badRecords
 	badRanges                           []byteRange
 }
@@ -33,7 +33,7 @@ type badRecord struct {
 }
 
 func newTailAnalysis(start, durableLength int64) *tailAnalysis {
-	return &tailAnalysis{durableLength: durableLength, end: start, firstBadOffset: math.MaxInt64, firstBadClaimOffset: math.MaxInt64, firstGapOffset: math.MaxInt64}
+	return &tailAnalysis{durableLength: durableLength, end: start, firstBadOffset: math.MaxInt64, firstBadClaimOffset: math.MaxInt64}
 }
 
 // addSpan takes the spans in order and reports whether current is an intact record.
@@ -49,7 +49,7 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 	a.firstBadOffset = min(a.firstBadOffset, current.start)
 	a.addBadRange(byteRange{current.start, current.end})
 	if current.isGap {
-		a.firstGapOffset = min(a.firstGapOffset, current.start)
+		a.gaps = append(a.gaps, byteRange{current.start, current.end})
 	} else if current.header.kind == KindClaim {
 		a.badClaims = append(a.badClaims, badRecord{Damage{current.header.ref, KindClaim}, current.start})
 	}
