@@ -39,6 +39,9 @@ func (s *Service) checkClaims(ctx context.Context, q healthQuery) error {
 	if refusal := s.options.Engine.GetStoreError(q.project); refusal != nil {
 		return errcode.CatchingUp.Errorf("this device cannot store the claims that it receives: %v", refusal)
 	}
+	if s.options.Engine.CountMissingClaims(q.project) > 0 {
+		return errcode.CatchingUp.Errorf(`this device lacks claims that it had; see its "pmesh status"`)
+	}
 	return err
 }
 

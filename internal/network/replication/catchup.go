@@ -185,6 +185,7 @@ func (e *Engine) CreateProjects(ids []claim.ProjectID, subscribe func() error) e
 			subscribed = append(subscribed, e.projects[id])
 		}
 	}
+	err = errors.Join(err, e.acceptLostClaims(subscribed)) // An earlier loss has no claim of a new project.
 	e.markReady(subscribed)
 	return errors.Join(err, e.forgetUnsubscribed())
 }
@@ -276,7 +277,7 @@ func (e *Engine) AcceptProject(id claim.ProjectID) error {
 			e.options.Logger.Warn("recording an accepted project failed; it catches up again after a restart", "error", err)
 		}
 	}
-	err = e.acceptLostClaims(id)
+	err = e.acceptLostClaims(projects)
 	e.markReady(projects)
 	return err
 }

@@ -16,10 +16,13 @@ func (e *Engine) countLostClaims(id claim.ProjectID) int {
 }
 
 // acceptLostClaims needs subscriptionMutex.
-func (e *Engine) acceptLostClaims(id claim.ProjectID) error {
-	var allScopes []store.ClaimScope
+func (e *Engine) acceptLostClaims(projects []*project) error {
+	var scopes, allScopes []store.ClaimScope
+	for _, accepted := range projects {
+		scopes = append(scopes, store.ClaimScope(accepted.id))
+	}
 	for subscribed := range e.projects {
 		allScopes = append(allScopes, store.ClaimScope(subscribed))
 	}
-	return e.options.Store.AcceptLostClaims([]store.ClaimScope{store.ClaimScope(e.catalog.id), store.ClaimScope(id)}, allScopes)
+	return e.options.Store.AcceptLostClaims(scopes, allScopes)
 }
