@@ -126,7 +126,7 @@ func TestStoreOfAnotherContinuationIsIndexedAgain(t *testing.T) {
 func TestReturnedPackPassesOnTheClaimsThatWereStoredAgain(t *testing.T) {
 	for name, applyFault := range map[string]func(*faultfs.FS, string, int64) error{
 		"missing":   func(fs *faultfs.FS, path string, _ int64) error { return fs.Remove(path) },
-		"truncated": func(fs *faultfs.FS, path string, offset int64) error { return truncateFile(fs, path, offset) },
+		"truncated": truncateFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs, claims, decision := faultfs.New(), makeRecords(KindClaim, 0, 3, 100), makeRecord(KindDecision, 0, 100)
