@@ -16,7 +16,7 @@ import (
 
 // coveredVersions is the versions that one list covers and whose claims are here.
 type coveredVersions struct {
-	// listed has those that must stay, because a listing shows them or merges them.
+	// listed has those that must stay, because a listing shows them or merges them, or an upload that the purge does not cover saved them again.
 	unlisted, listed []retention.ErasedVersion
 	// hidden has the versions of a prune that a cancel could list. The purge that hides them erases them, after its own delay.
 	hidden []retention.ErasedVersion
@@ -44,11 +44,11 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 		var page coveredVersions
 		isAdded := map[completeness.Version]bool{}
 		err := s.readListedFiles(purge, ref, func(view *fold.View, file claim.PurgedFile) {
-			firstIndex := len(page.unlisted)
+			firstIndex, isConfirmed := len(page.unlisted), s.findConfirmedTrees(view, purge, file.Permanode)
 			for _, version := range listCovered(view, file, purge.IsPrune) {
 				switch {
 				case isAdded[version.Version]:
-				case view.IsListedVersion(version.Permanode, version.Claim, version.Root):
+				case view.IsListedVersion(version.Permanode, version.Claim, version.Root), isConfirmed[version.Root]:
 					page.listed = append(page.listed, version)
 				case purge.IsPrune && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
 					page.hidden = append(page.hidden, version)
@@ -69,6 +69,21 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 		}
 	}
 	return nil
+}
+
+// findConfirmedTrees returns the trees of permanode that uploads which purge does not cover have saved again. The
+// confirmation of an upload shares the bytes of the version that it repeats, until the delay of its own purge ends.
+func (s *Service) findConfirmedTrees(view *fold.View, purge catalog.Purge, permanode blob.Ref) map[tree.Root]bool {
+	if purge.IsPrune {
+		return nil
+	}
+	isConfirmed := map[tree.Root]bool{}
+	for _, confirmation := range view.ListUploadConfirmations(permanode) {
+		if !slices.ContainsFunc(view.ListHidingPurges(permanode, confirmation.Claim), func(id blob.Ref) bool { return id == purge.ID || s.delays.getRemaining(id) <= 0 }) {
+			isConfirmed[confirmation.Content().Root] = true
+		}
+	}
+	return isConfirmed
 }
 
 // examineSpared returns the versions that a prune names and must not erase. Nobody can notice that a listed version

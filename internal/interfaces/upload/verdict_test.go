@@ -143,8 +143,12 @@ func TestSecondCardWithEqualNamesReplacesOnlyWhatItsDeclarationNames(t *testing.
 
 func TestStoredFilesAreAdoptedByRef(t *testing.T) {
 	t.Parallel()
-	server := apitest.StartMesh(t, 1)[0]
-	written, found := server.WriteFile("film/a", "written"), server.WriteFile("film/b", "found")
+	servers := apitest.StartMesh(t, 2)
+	server := servers[0]
+	written, found := server.WriteFile("film/a", "written"), servers[1].WriteFile("film/b", "found")
+	servers[1].WriteFile("film/c", "not declared")
+	server.SyncProjects()
+	testutil.RequireEqual(t, "found", server.ReadFile("film/b"))
 	declaration := apitype.UploadDeclaration{Path: "film", Source: "card", CopyCount: 1, Files: []apitype.DeclaredFile{
 		{Path: "a", Size: 7, Ref: written.Ref, Claim: written.Claim}, {Path: "b", Size: 5, Ref: found.Ref},
 	}}
@@ -159,6 +163,12 @@ func TestStoredFilesAreAdoptedByRef(t *testing.T) {
 	listing, err := server.GetEntry(t.Context(), "film", client.ListOptions{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, []bool{true, true}, []bool{listing.Entries[0].Claim == written.Claim, listing.Entries[1].Claim == found.Claim})
+	// The adopted file is a save of this device, so it outlasts the changes of its first writer.
+	_, err = server.RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1h"})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "found", server.ReadFile("film/b"))
+	_, err = server.GetEntry(t.Context(), "film/c", client.ListOptions{})
+	testutil.RequireErrorIs(t, errcode.NotFound, err)
 	server.WriteFile("film/b", "other")
 	_, err = server.DeclareUpload(t.Context(), declaration)
 	testutil.RequireErrorIs(t, errcode.Conflict, err)

@@ -20,8 +20,9 @@ var ErrLaterVersion = errors.New("written by a later release of pmesh")
 // The protobuf fields that follow the fixed fields of a content value. A reader skips an unknown field
 // with an even number, and cannot interpret a value that has an unknown field with an odd number.
 const (
-	fieldBundle protowire.Number = 1
-	fieldMerged protowire.Number = 2
+	fieldBundle       protowire.Number = 1
+	fieldMerged       protowire.Number = 2
+	fieldMergeBarrier protowire.Number = 4
 )
 
 // MarkMerged appends to an encoded Content the field that labels it as the result of a merge. The field is no
@@ -36,6 +37,32 @@ func IsMarkedMerged(value []byte) bool {
 	readFixedFields(decoder)
 	return bytes.HasPrefix(decoder.ReadFixed(decoder.Len()), MarkMerged(nil))
 }
+
+// SetMergeBarrier returns an encoded Content with or without the field that restricts the merges of an edit to the
+// versions that descend from it. Like that of MarkMerged, the field is no part of Content. An unsupported value is returned unchanged.
+func SetMergeBarrier(value []byte, isBarrier bool) []byte {
+	if _, err := DecodeContent(value); err != nil {
+		return value
+	}
+	decoder := codec.NewDecoder(value)
+	readFixedFields(decoder)
+	offset := len(value) - decoder.Len()
+	result := bytes.Clone(value[:offset])
+	for offset < len(value) {
+		number, _, length := protowire.ConsumeField(value[offset:])
+		if number != fieldMergeBarrier {
+			result = append(result, value[offset:offset+length]...)
+		}
+		offset += length
+	}
+	if isBarrier {
+		return protowire.AppendVarint(protowire.AppendTag(result, fieldMergeBarrier, protowire.VarintType), 1)
+	}
+	return result
+}
+
+// HasMergeBarrier reports whether value has the field of SetMergeBarrier.
+func HasMergeBarrier(value []byte) bool { return len(SetMergeBarrier(value, false)) < len(value) }
 
 // Content is the value of a KeyContent, KeyMovedContent or KeyMerge register.
 type Content struct {

@@ -43,6 +43,9 @@ func (h *Head) IsMergeResult() bool {
 	return h.IsMerge() || (h.IsRepeat && claim.IsMarkedMerged(h.Value))
 }
 
+// IsRerankedRepeat reports whether the operation repeats a value with the rank of its own claim.
+func (h *Head) IsRerankedRepeat() bool { return h.Value != nil && h.IsRepeat && h.Rank.Ref == h.Claim }
+
 // Content returns the value of a content register, or the zero value for a tombstone.
 func (h *Head) Content() claim.Content {
 	if h.Value == nil {

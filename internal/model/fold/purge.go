@@ -281,6 +281,16 @@ func (v *View) MayHavePurged(claimRef blob.Ref) bool {
 	return false
 }
 
+// ListHidingPurges returns the ids of the purges, without the prunes, that name the operation of a claim on permanode.
+func (v *View) ListHidingPurges(permanode, claimRef blob.Ref) (ids []blob.Ref) {
+	for purge, value := range v.scanRows(v.buildPurgeKey(purgeNamed, claimRef, permanode), nil) {
+		if isPrune := value[0] == 1; !isPrune {
+			ids = append(ids, blob.Ref(purge))
+		}
+	}
+	return ids
+}
+
 // ListAppliedPurges returns the lists that SetPurged has applied.
 func (v *View) ListAppliedPurges() map[PurgeList]bool {
 	lists := map[PurgeList]bool{}

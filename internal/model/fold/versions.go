@@ -204,3 +204,9 @@ func (v *View) WouldApplyMerge(permanode blob.Ref, inputs []Head) bool {
 	versions := ApplyMerges(v.ListHeads(permanode, claim.KeyContent), append(slices.Clip(v.ListHeads(permanode, claim.KeyMerge)), record))
 	return slices.ContainsFunc(versions, func(version Head) bool { return version.Claim == record.Claim })
 }
+
+// ListUploadConfirmations returns the present and past operations by which uploads saved an unchanged version of permanode
+// again. They are the repeats in moved_content that have the rank of their own claim.
+func (v *View) ListUploadConfirmations(permanode blob.Ref) []Operation {
+	return slices.DeleteFunc(v.ListOperations(permanode, claim.KeyMovedContent), func(move Operation) bool { return !move.IsRerankedRepeat() })
+}

@@ -20,6 +20,8 @@ type Graph struct {
 	records []fold.Head
 	// repeated has the claims that each command repeats. A revert writes one claim for each, all with one write time.
 	repeated map[commandID][]blob.Ref
+	// barriers has the restores that merge only with versions that descend from them. It includes purged ones.
+	barriers []blob.Ref
 }
 
 type commandID struct {
@@ -67,7 +69,13 @@ func Load(view *fold.View, permanode blob.Ref) *Graph {
 	records := slices.DeleteFunc(slices.Clone(view.ListHeads(permanode, claim.KeyMerge)), func(record fold.Head) bool {
 		return view.IsPurged(permanode, claim.KeyMerge, &record)
 	})
-	return newGraph(append(moves, listOperations(view, permanode, claim.KeyContent)...), records)
+	g := newGraph(append(moves, listOperations(view, permanode, claim.KeyContent)...), records)
+	for head := range view.ScanHistory(permanode, claim.KeyContent) {
+		if !head.IsRepeat && claim.HasMergeBarrier(head.Value) {
+			g.barriers = append(g.barriers, head.Claim)
+		}
+	}
+	return g
 }
 
 // listOperations removes the values of purged versions, which remain ancestors but cannot be read.

@@ -153,7 +153,10 @@ func (c *computation) addVersion(result *Result, merged side, version fold.Head)
 	if err != nil {
 		return err
 	}
-	if len(intersectSets(merged.discarded, next.ancestors))+len(intersectSets(next.discarded, merged.ancestors)) > 0 {
+	crossesBarrier := len(result.Inputs) > 0 && slices.ContainsFunc(c.barriers, func(barrier blob.Ref) bool {
+		return merged.ancestors.Contains(barrier) != next.ancestors.Contains(barrier)
+	})
+	if crossesBarrier || len(intersectSets(merged.discarded, next.ancestors))+len(intersectSets(next.discarded, merged.ancestors)) > 0 {
 		return ErrDiscarded
 	}
 	var base []byte

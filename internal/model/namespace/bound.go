@@ -67,7 +67,8 @@ func (b *BoundBatch) AdoptContent(ctx context.Context, root tree.Root) error {
 func (b *BoundBatch) Close() { b.writer.Close() }
 
 // Commit saves files, whose content the batch has stored, and returns a result for each. It confirms an unchanged
-// file without a new version, so each put survives a concurrent delete and displaces no concurrent edit.
+// file without a new version, so each put survives a concurrent delete or purge and the revert of another device, and
+// displaces no concurrent edit.
 func (b *BoundBatch) Commit(ctx context.Context, files []BoundFile) ([]ItemResult, error) {
 	if err := b.writer.Flush(ctx); err != nil {
 		return nil, err
@@ -154,7 +155,7 @@ func (p *plan) putBoundFile(path string, file BoundFile) (outcome, error) {
 		}
 		// While catching up, a claim that has not arrived yet may have superseded the listed version.
 		if listed == file.Content && !p.isCatchingUp {
-			return outcome{entry: p.confirmItem(current), isUnchanged: true}, nil
+			return outcome{entry: p.confirmUpload(current), isUnchanged: true}, nil
 		}
 	}
 	entry, err := p.putFile(path, current, file.Content.Encode(), getBase(current), Entry{})

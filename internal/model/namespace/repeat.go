@@ -122,9 +122,13 @@ func (p *plan) keepCopy(conflictCopy, primary *item) *Entry {
 }
 
 // recordSeenVersion returns the operation that lists the version again if a concurrent delete removes
-// every content head of permanode. It does not conflict with a concurrent edit.
+// every content head of permanode. It does not conflict with a concurrent edit. An upload's confirmation of the
+// version outranks it and stays a head, because a purge of the version covers this operation.
 func (r *resolver) recordSeenVersion(permanode blob.Ref, seen []fold.Head) claim.Operation {
-	return repeatHeads(permanode, claim.KeyMovedContent, seen, r.view.ListHeads(permanode, claim.KeyMovedContent))
+	superseded := excludeHeads(r.view.ListHeads(permanode, claim.KeyMovedContent), func(move fold.Head) bool {
+		return move.Rank.Compare(seen[0].Rank) > 0 && getContentID(&move) == getContentID(&seen[0])
+	})
+	return repeatHeads(permanode, claim.KeyMovedContent, seen, superseded)
 }
 
 // isListedByMove reports whether recordSeenVersion on member replaces the listed head of source.
@@ -134,6 +138,22 @@ func (r *resolver) isListedByMove(source *item, member fold.Child) bool {
 
 // confirmItem makes a listed entry survive every delete that has not seen this claim. It adds no version.
 func (p *plan) confirmItem(current *item) *Entry {
+	return p.addConfirmations(current, func(permanode blob.Ref, seen []fold.Head) { p.addOperations(p.recordSeenVersion(permanode, seen)) })
+}
+
+// confirmUpload is confirmItem with the rank of its own claim, which makes it this device's save for purges and reverts.
+func (p *plan) confirmUpload(current *item) *Entry {
+	return p.addConfirmations(current, func(permanode blob.Ref, seen []fold.Head) {
+		moves := p.view.ListHeads(permanode, claim.KeyMovedContent)
+		confirmation := repeatHeads(permanode, claim.KeyMovedContent, seen, moves)
+		confirmation.Rank = nil
+		p.addOperations(confirmation)
+		p.exceedHeads(slices.Concat(seen, moves)...)
+	})
+}
+
+// addConfirmations calls confirmMember for each member of a file, with the heads that current lists.
+func (p *plan) addConfirmations(current *item, confirmMember func(permanode blob.Ref, seen []fold.Head)) *Entry {
 	entry := p.describeItem(current)
 	if current.isDirectory() {
 		if current.path != "" {
@@ -147,7 +167,7 @@ func (p *plan) confirmItem(current *item) *Entry {
 		if member.HasOtherVersions() {
 			seen, _ = partitionHeads(p.view.ListVersions(member.Permanode), &current.version)
 		}
-		if p.addOperations(p.recordSeenVersion(member.Permanode, seen)); p.isListedByMove(current, member) {
+		if confirmMember(member.Permanode, seen); p.isListedByMove(current, member) {
 			result = p.trackVersion(entry, current.head.Value)
 		}
 	}

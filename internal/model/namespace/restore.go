@@ -24,14 +24,6 @@ type restoration struct {
 	// passes[k] has the steps that write the conflict copy number k of each name, and passes[0] all others.
 	// Each pass has its own claims, so a claim names one content of a path.
 	passes [][]func()
-	// contested has the overwritten files that have other versions.
-	contested []replacedVersion
-}
-
-// replacedVersion is a version that a restore overwrites with the content restored.
-type replacedVersion struct {
-	version
-	restored contentID
 }
 
 // Restore writes new versions with a past state of the file or directory at path, which may be deleted.
@@ -69,25 +61,18 @@ func (n *Namespace) planRestore(p *plan, path string, options RestoreOptions) er
 			p.commitClaim()
 		}
 	}
-	for _, replaced := range r.contested {
-		p.preventMerge(replaced)
-	}
 	return nil
 }
 
-// preventMerge keeps the conflict copies of a restored file from merging with it, which would undo the restore. Each
-// is repeated, and discards replaced, from which the restored version descends.
-func (p *plan) preventMerge(replaced replacedVersion) {
-	for _, member := range replaced.members {
-		discarded, others := partitionHeads(p.view.ListContentVersions(member.Permanode), &replaced.version)
-		for index := range others {
-			if id := getContentID(&others[index]); id != replaced.restored && !id.isBundle && !id.isSymlink {
-				superseded := append(slices.Clip(discarded), others[index])
-				p.addOperations(repeatHeads(member.Permanode, claim.KeyContent, others[index:index+1], superseded))
-				p.exceedHeads(superseded...)
-			}
-		}
-	}
+// hasMergeableCopy reports whether a member of current has a version that could merge with restored, which would undo the restore.
+func (r *resolver) hasMergeableCopy(current *item, restored contentID) bool {
+	return slices.ContainsFunc(current.members, func(member fold.Child) bool {
+		_, others := partitionHeads(r.view.ListContentVersions(member.Permanode), &current.version)
+		return slices.ContainsFunc(others, func(other fold.Head) bool {
+			id := getContentID(&other)
+			return id != restored && !id.isBundle && !id.isSymlink
+		})
+	})
 }
 
 func (r *restoration) addStep(pass int, step func()) {
@@ -194,18 +179,16 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 
 // overwriteFile makes selected an edit of current. The edit of a conflict copy gets the real name.
 func (r *restoration) overwriteFile(current *item, selected *revision) {
-	if bytes.Equal(current.head.Value, selected.Value) {
+	if bytes.Equal(claim.SetMergeBarrier(current.head.Value, false), claim.SetMergeBarrier(selected.Value, false)) {
 		r.summary.UnchangedCount++
 		return
 	}
 	r.check.addVersion(current.path, &selected.Head)
-	if slices.ContainsFunc(current.members, func(member fold.Child) bool { return member.HasOtherVersions() }) {
-		r.contested = append(r.contested, replacedVersion{version: current.version, restored: getContentID(&selected.Head)})
-	}
+	value := claim.SetMergeBarrier(selected.Value, r.hasMergeableCopy(current, getContentID(&selected.Head)))
 	target := *current
 	target.path, target.isConflict = current.getRealPath(), false
 	r.addStep(0, func() {
-		r.overwriteItem(&target, selected.Value)
+		r.overwriteItem(&target, value)
 		r.summary.ChangedCount++
 	})
 }
@@ -236,24 +219,29 @@ func (r *restoration) undeleteVersions(revisions []revision) {
 }
 
 // newUndelete returns a repeat of selected with a new rank, which supersedes the deletes of its file. A reverted
-// version becomes a new one instead, because its repeat would be reverted too.
+// version becomes a new one instead, which descends from no reverted operation.
 func (r *resolver) newUndelete(selected *revision) claim.Operation {
 	permanode := selected.owner.Permanode
 	operations, repeated := r.view.ListOperations(permanode, claim.KeyContent), fold.ListClaims(selected.Head)
 	reverts := reversion{resolver: r, windows: listWindows(r.listRevertRecords())}
-	isReverted := reverts.findRevertedClaims(slices.Concat(operations, r.view.ListOperations(permanode, claim.KeyMovedContent)))
+	isReverted := reverts.findRevertedClaims(registerID{permanode: permanode, key: claim.KeyContent}, slices.Concat(operations, r.view.ListOperations(permanode, claim.KeyMovedContent)))
 	undelete := newOperation(permanode, claim.KeyContent, selected.Value, nil)
 	if slices.ContainsFunc(repeated, func(claimRef blob.Ref) bool { return isReverted[claimRef] }) {
 		return undelete
 	}
-	undelete.Repeats, undelete.Supersedes = repeated, slices.Clone(repeated)
+	undelete.Repeats, undelete.Supersedes = repeated, slices.Concat(repeated, listLastTombstones(operations))
+	return undelete
+}
+
+// listLastTombstones returns the claims of the tombstones that none of operations supersedes.
+func listLastTombstones(operations []fold.Operation) (claims []blob.Ref) {
 	superseded := fold.CollectSuperseded(operations)
 	for _, operation := range operations {
 		if operation.Value == nil && !superseded.Contains(operation.Claim) {
-			undelete.Supersedes = append(undelete.Supersedes, operation.Claim)
+			claims = append(claims, operation.Claim)
 		}
 	}
-	return undelete
+	return claims
 }
 
 // undeleteDescendant is undeleteVersions for a name in the restored directory at parentPath.

@@ -14,7 +14,8 @@ import (
 
 // reversion gives registers the heads that they would have without the reverted operations. An operation
 // is reverted if a window covers it, if it only repeats reverted operations, or if it repeats a merge with a
-// reverted input. The windows include those of earlier reverts, so the order in which devices
+// reverted input. Another device's undelete, and a version that its upload confirmed, are that device's own saves.
+// The windows include those of earlier reverts, so the order in which devices
 // are reverted does not matter.
 type reversion struct {
 	*resolver
@@ -86,8 +87,9 @@ func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, wi
 		var changes []registerChange
 		for _, operation := range reverted.Operations {
 			keys := []claim.Key{operation.Key}
-			// Another device's move may repeat the version. A canceled purge may have hidden versions from an earlier revert.
-			if operation.Key == claim.KeyContent || operation.Key == claim.KeyPurge {
+			// Another device's move may repeat the version, and a confirmation may have kept it.
+			// A canceled purge may have hidden versions from an earlier revert.
+			if operation.Key == claim.KeyContent || operation.Key == claim.KeyMovedContent || operation.Key == claim.KeyPurge {
 				keys = []claim.Key{claim.KeyContent, claim.KeyMovedContent}
 			}
 			for _, key := range keys {
@@ -126,7 +128,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	if id.key == claim.KeyMovedContent && len(operations) > 0 {
 		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
 	}
-	isReverted := r.findRevertedClaims(sources)
+	isReverted := r.findRevertedClaims(id, sources)
 	r.markObsoleteRepeats(operations, isReverted)
 	for index := range operations {
 		// A repeat does not descend from what it discards, so it does not replace what that superseded.
@@ -194,7 +196,36 @@ func (r *reversion) isCovered(head *fold.Head) bool {
 	return coversHead(r.windows, head)
 }
 
-func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref]bool {
+// findConfirmedClaims returns the versions in the register id that an upload outside the windows has saved again.
+func (r *reversion) findConfirmedClaims(id registerID) map[blob.Ref]bool {
+	if !id.key.HasContentValue() {
+		return nil
+	}
+	isConfirmed := map[blob.Ref]bool{}
+	for _, confirmation := range r.view.ListUploadConfirmations(id.permanode) {
+		for _, source := range confirmation.Repeats {
+			isConfirmed[source] = isConfirmed[source] || !r.isCovered(&confirmation.Head)
+		}
+	}
+	return isConfirmed
+}
+
+// findUndeletes returns the claims of the results of newUndelete among operations.
+func findUndeletes(operations []fold.Operation) map[blob.Ref]bool {
+	isDelete, isUndelete := map[blob.Ref]bool{}, map[blob.Ref]bool{}
+	for _, operation := range operations {
+		isDelete[operation.Claim] = operation.Value == nil
+	}
+	for _, operation := range operations {
+		if operation.IsRerankedRepeat() && slices.ContainsFunc(operation.Supersedes, func(ref blob.Ref) bool { return isDelete[ref] }) {
+			isUndelete[operation.Claim] = true
+		}
+	}
+	return isUndelete
+}
+
+func (r *reversion) findRevertedClaims(id registerID, operations []fold.Operation) map[blob.Ref]bool {
+	isConfirmed, isUndelete := r.findConfirmedClaims(id), findUndeletes(operations)
 	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
 	var pending []blob.Ref
 	for _, operation := range operations {
@@ -210,10 +241,10 @@ func (r *reversion) findRevertedClaims(operations []fold.Operation) map[blob.Ref
 		unrevertedCounts[repeater] = 1
 	}
 	for index := 0; index < len(pending); index++ {
-		if source := pending[index]; !isReverted[source] {
+		if source := pending[index]; !isReverted[source] && !isConfirmed[source] {
 			isReverted[source] = true
 			for _, repeater := range repeaters[source] {
-				if unrevertedCounts[repeater]--; unrevertedCounts[repeater] == 0 {
+				if unrevertedCounts[repeater]--; unrevertedCounts[repeater] == 0 && !isUndelete[repeater] {
 					pending = append(pending, repeater)
 				}
 			}

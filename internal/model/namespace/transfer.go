@@ -137,7 +137,10 @@ func (p *plan) recordTransfer(permanode blob.Ref, transfer fold.Transfer) {
 	for key, primary := range p.view.ScanMetadata(permanode) {
 		transfer.MetadataHashes = append(transfer.MetadataHashes, fold.HashMetadata(key, primary.Value))
 	}
-	p.addOperations(p.replaceHeads(permanode, fold.KeyMovedTo, transfer.Encode()))
+	record := p.replaceHeads(permanode, fold.KeyMovedTo, transfer.Encode())
+	// A revert of such a tombstone would otherwise bring an earlier transfer back as a concurrent one.
+	record.Supersedes = append(record.Supersedes, listLastTombstones(p.view.ListOperations(permanode, fold.KeyMovedTo))...)
+	p.addOperations(record)
 }
 
 // detachTransfer records that permanode belongs in this project after all.

@@ -186,3 +186,70 @@ func TestRevertCoversVersionsThatACanceledPurgeHid(t *testing.T) {
 	server.expectFiles(fileMap{"cut.mov": "v0"})
 	testutil.RequireEqual(t, conflictMap{}, server.collectConflicts())
 }
+
+func TestRestoreUndoesNoConcurrentChangeOfAConflictCopy(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		a, b := newFilePair(t)
+		original, expected := a.requireEntry("cut.mov"), fileMap{"cut.mov": "v0", getConflictName("cut.mov", "vb"): "vb"}
+		a.putText("cut.mov", "va")
+		b.putText("cut.mov", "vb")
+		mergePeers(a, b)
+		// Either command repeats the primary version, which therefore stays as a conflict copy.
+		if isRenamed {
+			b.movePath(getConflictName("cut.mov", "va"), "other.mov")
+			expected["other.mov"] = "va"
+		} else {
+			b.deleteTree(getConflictName("cut.mov", "va"))
+		}
+		a.restorePath("cut.mov", RestoreOptions{Version: original.Claim})
+		expectMerged(a, b, expected)
+	}
+}
+
+func TestRevertKeepsTheUndeleteOfAnotherDevice(t *testing.T) {
+	a, b := newPair(t, fileMap{"edit/cut": "v0"})
+	restorer, expected := newPeer(t, 'c', 30), fileMap{"edit/cut": "vb", "edit/added": "new"}
+	b.putFiles(expected)
+	mergePeers(a, b, restorer)
+	restorer.deleteTree("edit")
+	restorer.restorePath("edit", RestoreOptions{})
+	mergePeers(a, b, restorer)
+	a.clock = 60
+	a.revertDevice(b)
+	a.expectFiles(expected)
+	a.revertDevice(restorer)
+	a.expectFiles(fileMap{"edit/cut": "v0"})
+}
+
+func TestRevertKeepsAVersionThatAnotherDeviceUploadedAgain(t *testing.T) {
+	a, b := newFilePair(t)
+	uploader, expected := newPeer(t, 'c', 30), fileMap{"cut.mov": "vb", "added": "new"}
+	b.putFiles(expected)
+	mergePeers(a, b, uploader)
+	batch, err := uploader.NewBoundBatch(uploader.ctx, uploader.project)
+	testutil.RequireNoError(t, err)
+	defer batch.Close()
+	for name := range expected {
+		results, err := batch.Commit(uploader.ctx, []BoundFile{{Name: name, Content: uploader.requireEntry(name).Content}})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, true, results[0].IsUnchanged)
+	}
+	mergePeers(a, b, uploader)
+	a.clock = 60
+	a.revertDevice(b)
+	a.expectFiles(expected)
+	a.revertDevice(uploader)
+	a.expectFiles(fileMap{"cut.mov": "v0"})
+}
+
+func TestRevertOfARestoreBetweenTwoTransfersLeavesNoConflict(t *testing.T) {
+	a, b := newDirectoryPair(t)
+	testutil.RequireNoError(t, a.tryTransfer("audio", claim.ProjectID{2}, "first"))
+	mergePeers(a, b)
+	b.restorePath("audio/a.wav", RestoreOptions{})
+	mergePeers(a, b)
+	testutil.RequireNoError(t, a.tryTransfer("audio", claim.ProjectID{2}, "second"))
+	testutil.RequireEqual(t, conflictMap{}, a.collectConflicts())
+	a.revertDevice(b)
+	testutil.RequireEqual(t, conflictMap{}, a.collectConflicts())
+}
