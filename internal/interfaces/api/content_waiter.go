@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -16,8 +17,9 @@ import (
 // samplesPerTimeout is the number of samples without progress after which a contentWaiter is idle.
 const samplesPerTimeout = 60
 
-// contentWaiter is the idle timeout that all waits of one request share. Only content of the request's own trees
-// resets it. It counts samples, which are taken during waits, so the time between two waits does not count.
+// contentWaiter is the idle timeout that all waits of one request share. Only content of the request's own trees,
+// or content that is queued ahead of them, resets it.
+// It counts samples, which are taken during waits, so the time between two waits does not count.
 type contentWaiter struct {
 	peer           *peer.Peer
 	project        claim.ProjectID
@@ -26,8 +28,8 @@ type contentWaiter struct {
 	fallbackDeadline time.Time
 
 	mutex sync.Mutex
-	// receivedBytes has the last sample of each unfinished download.
-	receivedBytes   map[tree.Root]int64
+	// lastSamples has the last sample of each unfinished download.
+	lastSamples     map[tree.Root]fetch.Progress
 	sampleTime      time.Time
 	idleSampleCount int
 	// visitEntries, if set, visits all incomplete entries of the request. They are requested halfway through the timeout,
@@ -38,7 +40,7 @@ type contentWaiter struct {
 func (s *Server) newContentWaiter(project claim.ProjectID) *contentWaiter {
 	return &contentWaiter{
 		peer: s.peer, project: project, sampleInterval: s.idleTimeout / samplesPerTimeout, fallbackDeadline: time.Now().Add(s.idleTimeout),
-		receivedBytes: map[tree.Root]int64{},
+		lastSamples: map[tree.Root]fetch.Progress{},
 	}
 }
 
@@ -74,8 +76,8 @@ func (w *contentWaiter) fetchEntry(ctx context.Context, entry namespace.Entry, t
 }
 
 func (w *contentWaiter) addTreeLocked(root tree.Root) {
-	if _, isSampled := w.receivedBytes[root]; !isSampled {
-		w.receivedBytes[root] = 0
+	if _, isSampled := w.lastSamples[root]; !isSampled {
+		w.lastSamples[root] = fetch.Progress{}
 	}
 }
 
@@ -87,14 +89,14 @@ func (w *contentWaiter) countIdleSamples(ctx context.Context) int {
 		return w.idleSampleCount
 	}
 	w.idleSampleCount++
-	for root, previous := range w.receivedBytes {
-		if byteCount, isUnfinished := w.peer.Replication().GetReceivedBytes(w.project, root); !isUnfinished {
-			delete(w.receivedBytes, root)
+	for root, previous := range w.lastSamples {
+		if progress, isUnfinished := w.peer.Replication().GetProgress(w.project, root); !isUnfinished {
+			delete(w.lastSamples, root)
 			if isComplete, _ := w.peer.Content().IsComplete(w.project, root); isComplete { // The read reports the error.
 				w.idleSampleCount = 0
 			}
-		} else if byteCount != previous {
-			w.receivedBytes[root], w.idleSampleCount = byteCount, 0
+		} else if w.lastSamples[root] = progress; progress.Exceeds(previous) {
+			w.idleSampleCount = 0
 		}
 	}
 	if w.idleSampleCount >= samplesPerTimeout/2 && w.visitEntries != nil {

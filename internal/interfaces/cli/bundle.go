@@ -121,7 +121,7 @@ func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) e
 		return err
 	}
 	if entry.Size > 0 {
-		file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Version: entry.Claim, Length: int64(sqlitefile.HeaderSize), Wait: headerFetchTimeout})
+		file, err := api.OpenFile(ctx, remotePath, client.ReadOptions{Version: entry.Version, Length: int64(sqlitefile.HeaderSize), Wait: headerFetchTimeout})
 		if err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) e
 			return err
 		}
 	}
-	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Claim})
+	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Version})
 	return err
 }
 
@@ -140,5 +140,5 @@ func supersedesListedVersion(ctx context.Context, api *client.Client, remotePath
 		return true
 	}
 	entry, err := statEntry(ctx, api, remotePath)
-	return err == nil && strings.HasPrefix(entry.Claim, base)
+	return err == nil && (strings.HasPrefix(entry.Claim, base) || strings.HasPrefix(entry.Version, base))
 }

@@ -45,6 +45,16 @@ func TestGetDoesNotWriteTheStoredLogOfAnotherVersion(t *testing.T) {
 	testutil.RequireEqual(t, "0", sqlitetest.Run(t, filepath.Join(destination, "takes.db"), "SELECT label FROM takes;"))
 }
 
+func TestPutOnAVersionIDDeletesTheLogOfThatVersion(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	base := runner.server.WriteFile("film/takes.db", database)
+	runner.server.WriteFile("film/takes.db-wal", log)
+	source := createLocalTree(t, t.TempDir(), map[string]string{"takes.db": database, "takes.db-wal": log})
+	runner.requireSuccess("put", filepath.Join(source, "takes.db"), "film/takes.db", "--base", base.Version)
+	runner.requireOutput("takes.db\n", "ls", "film")
+}
+
 func TestPutAppliesTheRulesOfABundleIfOnlyTheDestinationIsOne(t *testing.T) {
 	runner, parent := startRunners(t, 1)[0], t.TempDir()
 	testutil.RequireNoError(t, os.Rename(createLibrary(t, map[string]string{"event": "1", ".lock": ""}), filepath.Join(parent, "copy")))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/config"
-	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -28,8 +27,8 @@ func walkBundle(directory, bundleName string, visit func(path, name string, entr
 }
 
 // computeFingerprint hashes the names, sizes and times in a bundle, except those that a reader of a database changes.
-// For a file that was recent at startTime, it hashes the bytes instead of the ctime.
-func computeFingerprint(directory, bundleName string, startTime time.Time) (string, error) {
+// For a file that was recent at startTime, it hashes the bytes. It passes each other file to visitChangeTime.
+func computeFingerprint(directory, bundleName string, startTime time.Time, visitChangeTime func(path string, info fs.FileInfo) error) (string, error) {
 	digest := sha256.New()
 	err := walkBundle(directory, bundleName, func(path, name string, entry fs.DirEntry) error {
 		if entry.IsDir() && config.IsPeerDirectoryPath(path) {
@@ -46,11 +45,13 @@ func computeFingerprint(directory, bundleName string, startTime time.Time) (stri
 		if err != nil || (info.Size() == 0 && strings.HasSuffix(name, sqlitefile.SuffixWAL)) {
 			return err
 		}
-		state := uint64(platform.GetChangeTime(info).UnixNano())
+		var checksum uint64
 		if info.Mode().IsRegular() && isRecentlyChanged(info, startTime) {
-			state, err = computeFileChecksum(path, info.Size())
+			checksum, err = computeFileChecksum(path, info.Size())
+		} else {
+			err = visitChangeTime(path, info)
 		}
-		fmt.Fprintf(digest, "%q %d %d %d\n", name, info.Size(), info.ModTime().UnixNano(), state)
+		fmt.Fprintf(digest, "%q %d %d %d\n", name, info.Size(), info.ModTime().UnixNano(), checksum)
 		return err
 	})
 	return string(digest.Sum(nil)), err
@@ -59,20 +60,23 @@ func computeFingerprint(directory, bundleName string, startTime time.Time) (stri
 // submitBundle submits the members of the bundle at directory, whose name in the stream is name. Any error
 // must be in the stream, because the peer otherwise saves the members that it has received as the whole bundle.
 func (a archiver) submitBundle(directory, name, bundleName string) error {
-	startTime := time.Now()
-	fingerprint, err := computeFingerprint(directory, bundleName, startTime)
+	startTime, members := time.Now(), newMemberTracker()
+	fingerprint, err := computeFingerprint(directory, bundleName, startTime, members.recordChangeTime)
 	if err != nil {
 		return a.submitFailure(name, err)
 	}
 	err = walkBundle(directory, bundleName, func(memberPath, memberName string, entry fs.DirEntry) error {
-		return a.submitEntry(memberPath, path.Join(name, memberName), entry)
+		tracking := archiver{options: a.options, submit: func(name string, open tarstream.Opener) error {
+			return a.submit(name, members.trackChecksum(memberPath, open))
+		}}
+		return tracking.submitEntry(memberPath, path.Join(name, memberName), entry)
 	})
 	if err != nil {
 		return a.submitFailure(name, err)
 	}
 	// The stream repeats the directory, whose opener is last called after all members have been read.
 	return a.submit(name, func() (tarstream.Member, error) {
-		if current, err := computeFingerprint(directory, bundleName, startTime); current != fingerprint {
+		if current, err := computeFingerprint(directory, bundleName, startTime, members.checkChangeTime); err != nil || current != fingerprint {
 			return tarstream.Member{}, cmp.Or(err, fmt.Errorf("bundle %q changed while it was read; save it again when its program has finished", directory))
 		}
 		return tarstream.Member{Name: cmp.Or(name, "."), IsDirectory: true}, nil

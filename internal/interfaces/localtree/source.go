@@ -50,10 +50,12 @@ type sourceFile struct {
 	file      *os.File
 	info      fs.FileInfo
 	remaining int64
-	// hasher has the bytes that were read. It is nil if some have bypassed Read.
+	// hasher has the bytes that were read or sent.
 	hasher *xxhash.Digest
 	// isRecent means that equal times do not rule out a write.
 	isRecent bool
+	// reportChecksum, if set, receives the result of hasher after the last byte of an unchanged file.
+	reportChecksum func(uint64)
 }
 
 func (s *sourceFile) Read(buffer []byte) (int, error) {
@@ -61,15 +63,16 @@ func (s *sourceFile) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := s.file.Read(buffer[:min(int64(len(buffer)), s.remaining)])
-	if s.hasher != nil {
-		_, _ = s.hasher.Write(buffer[:count]) // A hash accepts every write.
-	}
+	_, _ = s.hasher.Write(buffer[:count]) // A hash accepts every write.
 	if err == io.EOF {
 		return 0, s.newChangeError()
 	}
 	if int64(count) == s.remaining {
 		if err := s.checkUnchanged(); err != nil {
 			return 0, err
+		}
+		if s.reportChecksum != nil {
+			s.reportChecksum(s.hasher.Sum64())
 		}
 	}
 	s.remaining -= int64(count)
@@ -86,8 +89,6 @@ func (s *sourceFile) checkUnchanged() error {
 		return s.newChangeError()
 	case !s.isRecent && platform.GetChangeTime(current).Equal(platform.GetChangeTime(s.info)):
 		return nil
-	case s.hasher == nil:
-		return s.newChangeError()
 	}
 	checksum, err := computeChecksum(s.file, s.info.Size())
 	if err == nil && checksum != s.hasher.Sum64() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -70,4 +71,49 @@ func TestWriteThroughAMappingToASentMemberFailsTheBundle(t *testing.T) {
 	mapping := mapNewFile(t, filepath.Join(directory, "member"), 2)
 	err := WriteArchive(t.Context(), io.Discard, directory, ArchiveOptions{IsBundle: true, AddProgress: func(int64) { mapping[0]++ }})
 	testutil.RequireErrorText(t, "changed while it was read", err)
+}
+
+// writeFirstByte gives the file at path an old mtime and a new ctime.
+func writeFirstByte(t *testing.T, path string, value byte) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	getChangeTime := func() time.Time {
+		info, err := file.Stat()
+		testutil.RequireNoError(t, err)
+		return platform.GetChangeTime(info)
+	}
+	for previous := getChangeTime(); getChangeTime().Equal(previous); time.Sleep(time.Millisecond) {
+		_, err := file.WriteAt([]byte{value}, 0)
+		testutil.RequireNoError(t, errors.Join(err, os.Chtimes(path, time.Time{}, time.Unix(1e9, 0))))
+	}
+}
+
+func TestNewCtimeFailsALargeUploadOrABundleOnlyIfSentBytesDiffer(t *testing.T) {
+	for name, send := range map[string]func(path string, addProgress func(int64)) error{
+		"file": func(path string, addProgress func(int64)) error {
+			member, err := OpenFile(path, "file")
+			if err != nil {
+				return err
+			}
+			_, err = Upload{Content: member.Content, AddProgress: addProgress}.WriteTo(io.Discard)
+			return errors.Join(err, member.Content.Close())
+		},
+		"bundle": func(path string, addProgress func(int64)) error {
+			return WriteArchive(t.Context(), io.Discard, filepath.Dir(path), ArchiveOptions{IsBundle: true, AddProgress: addProgress})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "file")
+			writeFirstByte(t, path, 1)
+			testutil.RequireNoError(t, os.Truncate(path, copiedTailSize+progressStepSize+1))
+			sendDuringWrite := func(value byte) error {
+				writeFirstByte(t, path, 1)
+				writeOnce := sync.OnceFunc(func() { writeFirstByte(t, path, value) })
+				return send(path, func(int64) { writeOnce() })
+			}
+			testutil.RequireNoError(t, sendDuringWrite(1))
+			testutil.RequireErrorText(t, "changed while it was read", sendDuringWrite(2))
+		})
+	}
 }

@@ -38,9 +38,15 @@ func (u Upload) Len() int {
 // the kernel sends all but the file's end without copying it, unless the file has changed recently.
 func (u Upload) WriteTo(output io.Writer) (totalCount int64, err error) {
 	file, isFile := u.Content.(*sourceFile)
+	buffer := make([]byte, uploadWriteSize)
 	for isFile && !file.isRecent && file.remaining > copiedTailSize {
-		file.hasher = nil
-		count, err := io.Copy(output, io.LimitReader(file.file, min(progressStepSize, file.remaining-copiedTailSize)))
+		// The hash precedes the send, so the second read of checkUnchanged differs from it after any write between them.
+		step := io.NewSectionReader(file.file, file.info.Size()-file.remaining, min(progressStepSize, file.remaining-copiedTailSize))
+		hashedCount, err := io.CopyBuffer(file.hasher, step, buffer)
+		if err != nil {
+			return totalCount, err
+		}
+		count, err := io.Copy(output, io.LimitReader(file.file, hashedCount))
 		file.remaining, totalCount = file.remaining-count, totalCount+count
 		u.AddProgress(count)
 		if err != nil {
@@ -51,6 +57,6 @@ func (u Upload) WriteTo(output io.Writer) (totalCount int64, err error) {
 		}
 	}
 	// The wrappers hide the methods with which io.CopyBuffer would bypass the buffer.
-	count, err := io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{u}, make([]byte, uploadWriteSize))
+	count, err := io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{u}, buffer)
 	return totalCount + count, err
 }
