@@ -74,13 +74,14 @@ func (a archiver) submitBundle(directory, name, bundleName string) error {
 	if err != nil {
 		return a.submitFailure(name, err)
 	}
-	// The stream repeats the directory, whose opener is last called after all members have been read.
-	return a.submit(name, func() (tarstream.Member, error) {
+	// The stream repeats the directory, whose opener is called after all members have been read.
+	openDirectory := func() (tarstream.Member, error) {
 		if current, err := computeFingerprint(directory, bundleName, startTime, members.checkChangeTime); err != nil || current != fingerprint {
 			return tarstream.Member{}, cmp.Or(err, fmt.Errorf("bundle %q changed while it was read; save it again when its program has finished", directory))
 		}
 		return tarstream.Member{Name: cmp.Or(name, "."), IsDirectory: true}, nil
-	})
+	}
+	return a.submit(name, func() (tarstream.Member, error) { return tarstream.Member{OpenInOrder: openDirectory}, nil })
 }
 
 // getBundleName returns the name of the bundle that directory, whose name in the stream is name, is saved as, or "".
