@@ -63,3 +63,21 @@ func TestEndOfARuleDeletesNoMemberOfABundleThatWasCopied(t *testing.T) {
 	a.startSync()
 	expectLibraries([]snapshot{{"Event/timeline": "cut 1", "Event/clip.mov": "footage"}}, a, b)
 }
+
+func TestRulesThatExcludeTheFilesOfARepositoryIgnoreIt(t *testing.T) {
+	for name, rules := range map[string]string{"allowlist": "*\n!*/\n!*.mov\n", "descendants": "**/.git/**\n"} {
+		t.Run(name, func(t *testing.T) {
+			expected := snapshot{".pmeshignore": rules, library + "/clip.mov": "footage"}
+			a, b := startPair(t, linux, expected)
+			a.WriteFiles(snapshot{".git/config": "private", library + "/.git/config": "private"})
+			syncDevices(a, b)
+			b.requireNoError(b.Compare(expected))
+		})
+	}
+}
+
+func TestAllowlistThatNamesARepositoryIncludesItWhole(t *testing.T) {
+	expected := snapshot{".pmeshignore": "*\n!*/\n!.git\n", ".git/HEAD": "main"}
+	_, b := startPair(t, linux, expected)
+	b.requireNoError(b.Compare(expected))
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 )
 
 const (
@@ -76,7 +77,27 @@ func splitLines(text string) []string {
 
 // IsIgnored reports whether the entry at entryPath, whose ancestors are not ignored, is.
 func (r *Rules) IsIgnored(entryPath string, isDirectory bool) bool {
-	return slices.ContainsFunc(r.files, func(rules []rule) bool { return isExcluded(rules, entryPath, isDirectory) })
+	isRepository := isDirectory && hasRepositoryName(entryPath)
+	return slices.ContainsFunc(r.files, func(rules []rule) bool {
+		return isExcluded(rules, entryPath, isDirectory) || (isRepository && excludesRepositoryFiles(rules, entryPath))
+	})
+}
+
+func hasRepositoryName(path string) bool {
+	_, name := slashpath.Split(path)
+	return name == bundle.GitDirectoryName
+}
+
+// excludesRepositoryFiles lets HEAD decide for all files of the Git repository at path, which is synced whole or not
+// at all. The rules before the last one that names the repository do not count.
+func excludesRepositoryFiles(rules []rule, path string) bool {
+	for index, next := range slices.Backward(rules) {
+		if next.namesRepository && (!next.isForPaths || next.matchText(path)) {
+			rules = rules[index+1:]
+			break
+		}
+	}
+	return isExcluded(rules, path+"/HEAD", false)
 }
 
 // HasPathRules reports whether the move of a directory can change which of its descendants are ignored.
@@ -98,6 +119,8 @@ type rule struct {
 	isNegated, isForDirectories bool
 	// isForPaths is set if glob applies to the whole path, and not only to the last name.
 	isForPaths bool
+	// namesRepository is set if the last name in glob is literally that of a Git repository.
+	namesRepository bool
 }
 
 func parseRules(lines []string) (rules []rule) {
@@ -108,7 +131,7 @@ func parseRules(lines []string) (rules []rule) {
 		var parsed rule
 		line, parsed.isNegated = strings.CutPrefix(trimTrailingSpaces(line), "!")
 		line, parsed.isForDirectories = strings.CutSuffix(line, "/")
-		parsed.isForPaths = strings.Contains(line, "/")
+		parsed.isForPaths, parsed.namesRepository = strings.Contains(line, "/"), hasRepositoryName(line)
 		var isValid bool
 		if parsed.glob, isValid = compileGlob(strings.TrimPrefix(line, "/"), parsed.isForPaths); isValid && line != "" {
 			rules = append(rules, parsed)
