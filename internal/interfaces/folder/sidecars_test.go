@@ -159,3 +159,12 @@ func TestDatabaseThatIsRenamedOverAnotherDoesNotGetItsLog(t *testing.T) {
 	syncDevices(a, b)
 	testutil.RequireEqual(t, [][]string{{"ok other"}, {"ok other"}}, [][]string{a.readDatabases("*.db"), b.readDatabases("*.db")})
 }
+
+func TestShrinkingCommitOfAnExclusiveConnectionIsPublished(t *testing.T) {
+	a, b := startPair(t, linux, nil)
+	a.stopSync()
+	sqlitetest.OpenShrunkenDatabase(t, a.GetPath("takes.db"))
+	a.startSync()
+	syncDevices(a, b)
+	testutil.RequireEqual(t, []string{"ok kept"}, b.readDatabases("takes.db"))
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
@@ -67,7 +68,7 @@ func openDatabase(path string, member tarstream.Member) (tarstream.Member, error
 	if err != nil {
 		return member, err
 	}
-	image, err := sqlitefile.OpenImage(sqlitefile.RootDirectory{Root: root}, filepath.Base(path))
+	image, err := sqlitefile.OpenImage(sqlitefile.RootDirectory{Root: root, HasWriter: localfs.HasWriter}, filepath.Base(path))
 	if err != nil {
 		return member, errors.Join(err, root.Close())
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"io"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -59,4 +60,18 @@ func TestDatabaseThatIsOpenedDuringTheDownloadIsNotReplaced(t *testing.T) {
 	})
 	member := tarstream.Member{Content: io.NopCloser(strings.NewReader(database)), Size: int64(len(database))}
 	testutil.RequireErrorIs(t, sqlitefile.ErrInUse, ReplaceFile(filepath.Join(directory, "takes.db"), member, WriteOptions{AddProgress: func(int64) { openDatabase() }}))
+}
+
+func TestShrinkingCommitOfAnExclusiveConnectionIsRead(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("an open journal does not identify the writing connection on Windows")
+	}
+	path := filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.OpenShrunkenDatabase(t, path)
+	member, _, err := OpenUnit(path, "takes.db")
+	testutil.RequireNoError(t, err)
+	defer member.Content.Close()
+	image, err := io.ReadAll(member.Content)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, []string{"kept"}, sqlitetest.ReadLabels(t, image))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"runtime"
 	"time"
 )
 
@@ -94,7 +95,8 @@ func (i *Image) loadOverlay(suffix string, scan func(File, int64) (*overlay, err
 // the journal modes MEMORY and OFF. Nothing tells then whether a transaction is partly written.
 //
 // A connection with locking_mode=EXCLUSIVE keeps the lock between transactions. Each of its commits ends by
-// clearing the journal, so a journal that is older than the database file is from an earlier connection.
+// clearing the journal, and may then truncate the database file. A journal that is older than that file is therefore
+// from an earlier connection, unless it is still open.
 func (i *Image) checkJournaled() error {
 	const writeVersionOffset, walWriteVersion = 18, 2
 	if len(i.overlays) > 0 || !isLockedExclusively(i.database) {
@@ -109,10 +111,17 @@ func (i *Image) checkJournaled() error {
 		return cmp.Or(ignoreAbsence(err), ErrChanged)
 	}
 	defer journal.Close()
-	if state, err := journal.GetState(); err != nil || state.ModTime < i.state.ModTime {
+	if state, err := journal.GetState(); err != nil || (state.ModTime < i.state.ModTime && !isOpenInLockHolder(journal)) {
 		return cmp.Or(err, ErrChanged)
 	}
 	return nil
+}
+
+// isOpenInLockHolder reports whether the connection that has locked the database is known to have journal open.
+// SQLite closes the journal when it releases the lock, except on Windows.
+func isOpenInLockHolder(journal File) bool {
+	detector, detectsWriters := journal.(interface{ HasWriter() bool })
+	return runtime.GOOS != "windows" && detectsWriters && detector.HasWriter()
 }
 
 // Size returns the length of the image in bytes.

@@ -23,7 +23,7 @@ func createDirectory(t *testing.T) (directory RootDirectory, databasePath string
 	root, err := os.OpenRoot(t.TempDir())
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { root.Close() })
-	return RootDirectory{root}, filepath.Join(root.Name(), databaseName)
+	return RootDirectory{Root: root}, filepath.Join(root.Name(), databaseName)
 }
 
 func readImage(directory Directory) ([]byte, error) {

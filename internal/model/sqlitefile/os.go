@@ -9,9 +9,18 @@ import (
 )
 
 // RootDirectory is the Directory of the operating system that Root names.
-type RootDirectory struct{ *os.Root }
+type RootDirectory struct {
+	*os.Root
+	// HasWriter, unless nil, reports whether a program has the file open for writing.
+	HasWriter func(*os.File) bool
+}
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	hasWriter func(*os.File) bool
+}
+
+func (f osFile) HasWriter() bool { return f.hasWriter != nil && f.hasWriter(f.File) }
 
 func (f osFile) GetState() (State, error) {
 	info, err := f.Stat()
@@ -32,7 +41,7 @@ func (d RootDirectory) openRegularFile(name string, flags int) (WritableFile, er
 		return nil, &fs.PathError{Op: "open", Path: name, Err: ErrNotRegular}
 	}
 	file, err := d.Root.OpenFile(name, flags, 0)
-	return osFile{file}, err
+	return osFile{file, d.HasWriter}, err
 }
 
 // OpenFile implements Directory.

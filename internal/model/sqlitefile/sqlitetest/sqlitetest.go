@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -129,4 +130,12 @@ func GenerateEncryptedDatabase(t testing.TB) (database, log string) {
 	t.Helper()
 	database, log = GenerateLoggedDatabase(t)
 	return string(testutil.GenerateBytes(1, len(database))), log
+}
+
+// OpenShrunkenDatabase leaves an idle connection with an exclusive lock, whose last commit has truncated the database
+// to the row "kept" after clearing the journal.
+func OpenShrunkenDatabase(t *testing.T, path string) {
+	Open(t, path).Execute("PRAGMA auto_vacuum=FULL; PRAGMA locking_mode=EXCLUSIVE;" + Schema + Insert("kept") + Insert("deleted") + "DELETE FROM takes WHERE id=2;")
+	// Both writes can fall in one clock tick.
+	testutil.RequireNoError(t, os.Chtimes(path+"-journal", time.Time{}, time.Now().Add(-time.Minute)))
 }
