@@ -175,3 +175,14 @@ func checkFetchFromWipedFollower(t *testing.T, expected []byte) {
 	follower.startSync()
 	keeper.node.WaitForFile(keeper.project, "clip", expected)
 }
+
+func TestChmodOfThePeerDirectoryKeepsUnpublishedChanges(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"deleted": "v1", "edited": "v2"})
+	a.stopPeer()
+	a.RemovePath("deleted")
+	a.WriteFile("edited", "later edit")
+	a.waitForClockTick()
+	runShell(t, a.getPeerPath(""), "chmod -R go-rwx .")
+	a.startSync()
+	expectFiles(snapshot{"edited": "later edit"}, a, b)
+}

@@ -43,8 +43,10 @@ func readFormat1State(peerDirectory string) (state, error) {
 			migrated.Projects[claim.ProjectID(id)], migrated.CopyID = projectState{Reconciled: migrated.Incarnation}, ""
 		}
 	}
-	if isFormat1Copy(peerDirectory) {
-		migrated.Incarnation, migrated.CopyID = newIncarnation(), rand.Text()
+	if mayBeCopy, hasOriginalFiles := inspectFormat1Files(peerDirectory); mayBeCopy {
+		if migrated.Incarnation = newIncarnation(); !hasOriginalFiles {
+			migrated.CopyID = rand.Text()
+		}
 	}
 	if json.Unmarshal(readFile(subscriptionsFileName), &migrated.Subscriptions) != nil || migrated.Subscriptions.validate() != nil {
 		migrated.Subscriptions = Subscriptions{}
@@ -52,19 +54,23 @@ func readFormat1State(peerDirectory string) (state, error) {
 	return migrated, errors.Join(errs...)
 }
 
-// isFormat1Copy reports whether a program has copied the directory with its mtimes, which leaves later change times.
+// inspectFormat1Files reports whether a program may have copied the directory with its mtimes, which leaves later change times.
 // Format 1 has no witness. A slow disk can delay the rename of one file, so each of several must show it.
-func isFormat1Copy(peerDirectory string) bool {
+// hasOriginalFiles means that none was created after its last write, so that a chmod or a chown explains the times.
+func inspectFormat1Files(peerDirectory string) (mayBeCopy, hasOriginalFiles bool) {
 	const maxRenameDelay = 2 * time.Second
+	hasOriginalFiles = !copiesKeepBirthTime
 	for _, name := range []string{caughtUpFileName, "credentials", "device.key"} {
 		path := filepath.Join(peerDirectory, name)
 		info, err := os.Stat(path)
 		changeTime, changeErr := readChangeTime(path)
 		if err != nil || changeErr != nil || time.Unix(0, changeTime).Sub(info.ModTime()) <= maxRenameDelay {
-			return false
+			return false, false
 		}
+		_, birthTime := readIdentity(path)
+		hasOriginalFiles = hasOriginalFiles && birthTime != 0 && birthTime <= info.ModTime().UnixNano()
 	}
-	return true
+	return true, hasOriginalFiles
 }
 
 // removeFormat1Files durably removes those of the named files that exist.

@@ -102,7 +102,10 @@ func (t *Tracker) loadState(peerDirectory string) error {
 	isOriginal, err := t.state.Witness.isOriginal(t.directory)
 	if err == nil && !isOriginal {
 		t.logger.Warn("the peer directory was copied or restored, so all projects catch up again")
-		t.state.Incarnation, t.state.CopyID = newIncarnation(), rand.Text()
+		// A needless catch-up only costs time, but a needless CopyID undoes the unpublished changes of folders.
+		if t.state.Incarnation = newIncarnation(); !t.state.Witness.isSameFile(t.directory) {
+			t.state.CopyID = rand.Text()
+		}
 	}
 	return err
 }

@@ -16,7 +16,7 @@ import (
 const witnessPrefix = "witness-"
 
 // witness names an empty file and its change time, which no program can set. So a copy of the state file
-// never matches the copy of its witness. The inode number is not compared, because FAT and some network
+// never matches the copy of its witness. isOriginal does not compare the inode number, because FAT and some network
 // file systems assign new ones at each mount.
 //
 // Each start and stop replaces the witness. Otherwise a restore that skips unchanged files, as rsync
@@ -24,6 +24,16 @@ const witnessPrefix = "witness-"
 type witness struct {
 	Name       string `json:"name"`
 	ChangeTime int64  `json:"change_time"`
+	// Inode is zero if it is unknown, as in format 2.
+	Inode uint64 `json:"inode,omitempty"`
+}
+
+// isSameFile reports whether the witness is still the file that was created at ChangeTime. A chmod, a chown or a
+// hard link changes its ctime, but copies nothing.
+func (w witness) isSameFile(directory string) bool {
+	inode, birthTime := readIdentity(filepath.Join(directory, filepath.Base(w.Name)))
+	creationDelay := time.Duration(w.ChangeTime - birthTime)
+	return birthTime != 0 && creationDelay >= 0 && creationDelay < time.Second && (inode == w.Inode || (w.Inode == 0 && !copiesKeepBirthTime))
 }
 
 func (w witness) isOriginal(directory string) (bool, error) {
@@ -61,6 +71,7 @@ func createWitness(directory string) (created witness, err error) {
 	if err := errors.Join(platform.SyncFile(file), file.Close(), atomicfile.SyncDirectory(directory)); err != nil {
 		return witness{}, err
 	}
+	created.Inode, _ = readIdentity(path)
 	created.ChangeTime, err = readChangeTime(path)
 	return created, err
 }
