@@ -89,6 +89,12 @@ func TestSwappedNamesKeepTheirTags(t *testing.T) {
 }
 
 func TestFileThatIsRenamedOverItsConflictCopySurvivesAnEditOfTheCopy(t *testing.T) {
+	for name, isStopped := range map[string]bool{"stopped": true, "offline": false} {
+		t.Run(name, func(t *testing.T) { checkRenameOverEditedConflictCopy(t, isStopped) })
+	}
+}
+
+func checkRenameOverEditedConflictCopy(t *testing.T, isStopped bool) {
 	a, b := startPair(t, linux, snapshot{"x": "v1"})
 	b.setConnected(false)
 	b.WriteFile("x", "older")
@@ -98,11 +104,19 @@ func TestFileThatIsRenamedOverItsConflictCopySurvivesAnEditOfTheCopy(t *testing.
 	b.setConnected(true)
 	copyName := formatConflictName("x", "older")
 	expectFiles(snapshot{"x": "newer", copyName: "older"}, a, b)
-	a.stopSync()
-	a.RenamePath("x", copyName)
-	b.WriteFile(copyName, "edit")
-	a.node.WaitForFile(a.project, copyName, []byte("edit"))
-	a.startSync()
+	changeFiles := func() {
+		b.WriteFile(copyName, "edit")
+		b.scanFolder()
+		a.RenamePath("x", copyName)
+	}
+	if isStopped {
+		a.stopSync()
+		changeFiles()
+		a.node.WaitForFile(a.project, copyName, []byte("edit"))
+		a.startSync()
+	} else {
+		changeConcurrently(a, b, changeFiles)
+	}
 	// The edit has resolved the conflict and kept x, so x survives its concurrent removal.
 	expectFiles(snapshot{"x": "newer", copyName: "newer", formatConflictName(copyName, "edit"): "edit"}, a, b)
 }
@@ -152,9 +166,12 @@ func TestIncomingVersionKeepsExtendedAttributesAndGroup(t *testing.T) {
 func TestRenameAndNewModeOfALargeFileAreReadOnlyWhereTheyWereMade(t *testing.T) {
 	clip := apitest.GenerateContent(1, largeSize)
 	a, b := startPair(t, linux, snapshot{"clip": clip})
-	var accessCount atomic.Int64
+	var accessCount, readCount atomic.Int64
 	for _, d := range []*device{a, b} {
 		d.disk.SetHook(func(operation, _ string) error {
+			if operation == "SyncFile" && d == a {
+				readCount.Add(1) // Each read of a file flushes it once.
+			}
 			if (operation == "ReadFile" && d == b) || operation == "WriteFile" {
 				accessCount.Add(1)
 			}
@@ -169,6 +186,9 @@ func TestRenameAndNewModeOfALargeFileAreReadOnlyWhereTheyWereMade(t *testing.T) 
 	a.requireNoError(os.Mkdir(a.GetPath("later"), 0o700))
 	expectFiles(snapshot{"take": foldertest.ExecutablePrefix + clip, "later": foldertest.Directory}, b, a)
 	testutil.RequireEqual(t, 0, accessCount.Load())
+	if actual := readCount.Load(); actual == 0 || actual > 3 {
+		t.Errorf("expected 1 to 3 reads for three changes, actual %d", actual)
+	}
 }
 
 func TestVeryLongPathIsWritten(t *testing.T) {
