@@ -45,7 +45,11 @@ func TestEachKindOfRestoreInPlaceIsHeld(t *testing.T) {
 		"unrelated old time": {change: editFile, restore: restoreCommand + " && touch -d 2020-01-01 edited"},
 		"new permissions":    {change: editFile, restore: restoreCommand, whileHeld: "chmod -R g+w ."},
 		"replaced directory": {change: func(d *device) { d.WriteFile("day1/added", "v4") }, restore: "mv day1 ../trash && cp -a ../backup/day1 ."},
-		"renamed directory":  {change: func(d *device) { d.RenamePath("day1", "monday") }, restore: restoreCommand},
+		"only former names": {change: func(d *device) {
+			d.RemovePath("day1/deleted")
+			d.RenamePath("day1/kept", "day1/renamed")
+		}, restore: "rm -r day1 && cp -r ../backup/day1 . && touch -r ../backup/day1 day1"},
+		"renamed directory": {change: func(d *device) { d.RenamePath("day1", "monday") }, restore: restoreCommand},
 		"reused name": {change: func(d *device) {
 			d.RenamePath("edited", "draft")
 			d.scanFolder()
@@ -182,4 +186,50 @@ func TestConfirmationOfRemovedMembersLeavesAMissingDriveAlone(t *testing.T) {
 	b.waitForFiles(snapshot{library + "/settings": "0", "media/cut": "later edit"})
 	a.waitForScan()
 	a.waitForStatus(apitype.FolderBlocked, "mounted here is missing")
+}
+
+func TestDirectoryThatIsReplacedByAnUnrelatedOlderOneIsPublished(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"export/draft": "v1"})
+	a.stopSync()
+	runShell(t, a.Root, "mkdir ../new && printf v2 > ../new/final && touch -d 2020-01-01 ../new && rm -r export && mv ../new export")
+	a.startSync()
+	expectFiles(snapshot{"export/final": "v2"}, a, b)
+}
+
+func TestOlderMemberWhoseRuleEndsIsNoRestoredBackup(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{".pmeshignore": ".pmeshignore\n*.wav\n"})
+	expected := snapshot{library + "/take.wav": "sound", library + "/timeline": "cut"}
+	a.WriteFiles(expected)
+	runShell(t, a.Root, "touch -d 2020-01-01 "+library+" "+library+"/*")
+	syncDevices(a, b)
+	a.stopSync()
+	runShell(t, a.Root, "echo .pmeshignore > .pmeshignore && touch -d 2020-01-01 .pmeshignore")
+	a.waitForClockTick()
+	time.Sleep(time.Second) // The previous rules also apply during the debounce interval, which would hide the member from the first scan.
+	a.startSync()
+	syncDevices(a, b)
+	b.waitForFiles(expected)
+}
+
+func TestOfflineCopyOfAnOlderFileIntoABundleIsPublished(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/music": "v1"})
+	runShell(t, a.Root, "touch -d 2020-01-01 "+library)
+	syncDevices(a, b)
+	a.stopSync()
+	a.waitForClockTick()
+	runShell(t, a.GetPath(library), "printf other > music && touch -d 2020-01-01 music")
+	a.startSync()
+	a.waitForScan()
+	var violation error
+	testutil.WaitUntil(t, func() error {
+		status := a.getFolder().GetStatus()
+		if violation = nil; status.State != apitype.FolderSynced {
+			violation = fmt.Errorf("expected a synced folder, actual %+v", status)
+		}
+		if status.State == apitype.FolderBlocked {
+			return nil
+		}
+		return violation
+	})
+	testutil.ExpectFailure(t, violation)
 }

@@ -85,12 +85,15 @@ func (e *Engine) loadMoves() namespace.MoveIndex {
 }
 
 // listOccupants returns the permanodes that the folder may have written at the local path of node. moves may be nil.
-func (e *Engine) listOccupants(node *plan.Node, moves namespace.MoveIndex) (occupants []blob.Ref) {
-	mirror := e.remote.mirror
+func (e *Engine) listOccupants(node *plan.Node, moves namespace.MoveIndex) []blob.Ref {
 	if node.IsRoot() {
-		return mirror.ListOccupants(e.options.Binding.Path, moves)
+		return e.remote.mirror.ListOccupants(e.options.Binding.Path, moves)
 	}
-	local := node.Local
+	return e.listLocalOccupants(node.Local, moves)
+}
+
+func (e *Engine) listLocalOccupants(local *plan.Local, moves namespace.MoveIndex) (occupants []blob.Ref) {
+	mirror := e.remote.mirror
 	parents, names := e.listOccupants(local.Parent, moves), []string{local.Name, norm.NFC.String(local.LocalName)}
 	if record := local.Parent.Synced; record != nil {
 		path, _ := mirror.Locate(record.Permanode)

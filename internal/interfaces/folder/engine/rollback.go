@@ -60,11 +60,28 @@ func (e *Engine) inspectFirstListing(opened *directory, names []string) {
 	if err != nil {
 		info = opened.info
 	}
-	for _, child := range absent {
-		if info.ModTime < info.ChangeTime && info.ModTime < child.Synced.StatSignature.ChangeTime {
-			e.rollback.removed = append(e.rollback.removed, child)
-		}
+	absent = slices.DeleteFunc(absent, func(child *plan.Node) bool {
+		return info.ModTime >= min(info.ChangeTime, child.Synced.StatSignature.ChangeTime)
+	})
+	if len(absent) > 0 && !e.hasOnlyNewNames(opened, names) {
+		e.rollback.removed = append(e.rollback.removed, absent...)
 	}
+}
+
+// hasOnlyNewNames reports whether opened has entries that are not ignored, and the project has never had any of
+// its names there, so that it is no backup. The root of a folder or of a volume is exempt.
+func (e *Engine) hasOnlyNewNames(opened *directory, names []string) bool {
+	node := opened.node
+	if node.IsRoot() || node.Synced == nil || node.Synced.IsMountPoint {
+		return false
+	}
+	isSynced := func(name string) bool {
+		return !e.isIgnored(opened.path, name, false) && !e.isIgnored(opened.path, name, true)
+	}
+	return slices.ContainsFunc(names, isSynced) && !slices.ContainsFunc(names, func(name string) bool {
+		local := &plan.Local{Location: plan.Location{Parent: node, Name: name}, LocalName: name}
+		return e.findOccupant(node, name) != nil || len(e.listLocalOccupants(local, e.loadMoves())) > 0
+	})
 }
 
 // detectRollback follows the first scan. It starts a hold, or selects the leaves whose bytes have to decide.
@@ -105,6 +122,11 @@ func (e *Engine) isOfflineChange(node *plan.Node) bool {
 func (e *Engine) isUnitRolledBack(node *plan.Node) bool {
 	synced, local := node.Synced, node.Local
 	if e.options.Units == nil || synced == nil || max(local.ModTime, local.WriteTime) >= synced.StatSignature.ChangeTime {
+		return false
+	}
+	// A restore gives some entry a new ctime. Otherwise only the ignore rules have changed which entries are members.
+	if local.Kind == localfs.KindUnit && local.Inode != 0 && local.Inode == synced.StatSignature.Inode && local.DirectoryChangeTime != 0 &&
+		max(local.ChangeTime, local.DirectoryChangeTime) < e.scanner.lastSessionTime {
 		return false
 	}
 	hasChanged := local.Size != synced.StatSignature.Size || !plan.HasModTime(local.StatSignature, synced.StatSignature.ModTime)

@@ -56,6 +56,8 @@ type Info struct {
 	IsMountRoot bool
 	// WriteTime is the newest mtime of a leaf that consists of several entries, directories included. It is zero for others.
 	WriteTime int64
+	// DirectoryChangeTime is the newest ctime of the directories of such a leaf, or zero if it has none.
+	DirectoryChangeTime int64
 	// IsOutdated marks a leaf that has to be written again, because it lacks a part of its value that was ignored.
 	IsOutdated bool
 	// HasOnlyIgnoredFiles marks a leaf that contains ignored files, and no file that is synced.

@@ -271,6 +271,7 @@ func findTwins(signatures iter.Seq[localfs.StatSignature]) func(localfs.StatSign
 func (s *scan) getInfo() localfs.Info {
 	info, digest := s.root, xxhash.New()
 	info.StatSignature, info.WriteTime, info.IsOutdated = localfs.StatSignature{Kind: localfs.KindUnit, Inode: s.root.Inode}, s.root.ModTime, len(s.outdated) > 0
+	info.DirectoryChangeTime = s.root.ChangeTime
 	isTwin := findTwins(func(yield func(localfs.StatSignature) bool) {
 		for _, next := range s.entries {
 			if next.role == roleMember && !yield(next.signature) {
@@ -288,6 +289,8 @@ func (s *scan) getInfo() localfs.Info {
 		if signature := next.signature; !signature.IsDirectory() {
 			data = appendNumbers(data, signature.Size, signature.ModTime, signature.ChangeTime, int64(signature.Inode), int64(signature.Signature))
 			info.Size, info.ModTime, info.ChangeTime = info.Size+signature.Size, max(info.ModTime, signature.ModTime), max(info.ChangeTime, signature.ChangeTime)
+		} else {
+			info.DirectoryChangeTime = max(info.DirectoryChangeTime, signature.ChangeTime)
 		}
 		if isTwin(next.signature) {
 			// A file id shows a rename only until the disk is mounted again, which ends the session.
