@@ -136,6 +136,9 @@ func (e *Engine) identifyRoot() (err error) {
 	case !e.hasRecordedFiles(state.RootID, e.root.Directory, false) || !e.isCopyOfFolder():
 		return cmp.Or(e.state.Err(), ErrUnmarkedRoot)
 	}
+	if isMigrated := header.Device == "" && header.RulesDigest != ""; isMigrated {
+		header.PatternsExcludeRuleFile = true
+	}
 	header.CopyID, header.Device, header.RootInode, header.RootBirthTime = e.options.CopyID, device, info.Inode, info.BirthTime
 	if e.markerID = e.getMarkerID(e.marker); !isOwnMarker {
 		e.markerID = e.options.ID + "." + rand.Text()

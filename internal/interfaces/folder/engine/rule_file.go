@@ -19,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // An entry is ignored if any current version of the rule file excludes it: the one on the disk, or one that the project
@@ -127,14 +128,31 @@ func (e *Engine) loadLocalRules(record *state.Record) {
 		}
 		f.isStable = f.local.err == nil && !hasWriter && (info.StatSignature == record.StatSignature || plan.GetDebounceInterval(now, info.StatSignature) == 0)
 	}
-	isSynced := !record.IsIgnored && record.StatSignature.EqualsAfterRename(info.StatSignature)
-	f.isUnshared = (ignore.ExcludesRuleFile(f.local.text) && !isSynced) || (f.isUnshared && !f.isStable)
+	f.isUnshared = e.hasUnsharedRules(record) || (f.isUnshared && !f.isStable)
 	switch {
 	case f.isStable:
-		f.stableText = f.local.text
+		if f.stableText = f.local.text; !f.isUnshared {
+			e.state.Header.PatternsExcludeRuleFile = false
+		}
 	case f.local.err == nil:
 		e.scanner.nextRootCheckTime = timing.SelectEarliest(e.scanner.nextRootCheckTime, now.Add(inUseRetryDelay))
 	}
+}
+
+// hasUnsharedRules reports whether the rule file on the disk excludes itself, and is not the synced version in record.
+func (e *Engine) hasUnsharedRules(record *state.Record) bool {
+	text := e.ruleFile.local.text
+	if ignore.ExcludesRuleFile(text) {
+		return record.IsIgnored || !e.hasRecordedRules(record)
+	}
+	return e.state.Header.PatternsExcludeRuleFile && ignore.Parse(text).IsIgnored(ignore.FileName, false) && !e.hasRecordedRules(record)
+}
+
+// hasRecordedRules reports whether the rule file on the disk has the bytes of record. A text of one chunk needs no stored content for that.
+func (e *Engine) hasRecordedRules(record *state.Record) bool {
+	text, root := e.ruleFile.local.text, record.Content.Root
+	return record.StatSignature.EqualsAfterRename(e.ruleFile.signature) || root == tree.ComputeChunkRoot([]byte(text)) ||
+		(root.Size == int64(len(text)) && e.readRemoteRules(&namespace.Entry{Type: apitype.TypeFile, Content: record.Content}, false).text == text)
 }
 
 // isChanging reports that rules apply which will end once a program has finished saving the file.

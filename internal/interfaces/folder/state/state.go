@@ -79,6 +79,9 @@ type Header struct {
 	// Rules is their text. FormerRules has the NUL-separated texts of earlier rules, if only their end has caused the recovery.
 	Rules       string `json:"rules,omitempty"`
 	FormerRules string `json:"former_rules,omitempty"`
+	// PatternsExcludeRuleFile lets a pattern such as ".*" keep the rule file local, as in formats 1 and 2. It is set
+	// for a state of those formats, until the file is shared or removed.
+	PatternsExcludeRuleFile bool `json:"patterns_exclude_rule_file,omitempty"`
 	// HasSeenHeads is false until a scan has given the records of format 2 their Version.Seen.
 	HasSeenHeads bool `json:"seen_heads"`
 	// IsDeleteHeld and IsRollbackHeld report that a mass delete, or a return to older files, waits for confirmation.
