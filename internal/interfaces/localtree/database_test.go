@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"io"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -63,9 +62,6 @@ func TestDatabaseThatIsOpenedDuringTheDownloadIsNotReplaced(t *testing.T) {
 }
 
 func TestShrinkingCommitOfAnExclusiveConnectionIsRead(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("an open journal does not identify the writing connection on Windows")
-	}
 	path := filepath.Join(t.TempDir(), "takes.db")
 	sqlitetest.OpenShrunkenDatabase(t, path)
 	member, _, err := OpenUnit(path, "takes.db")

@@ -79,8 +79,8 @@ type Header struct {
 	// Rules is their text. FormerRules has the NUL-separated texts of earlier rules, if only their end has caused the recovery.
 	Rules       string `json:"rules,omitempty"`
 	FormerRules string `json:"former_rules,omitempty"`
-	// PatternsExcludeRuleFile lets a pattern such as ".*" keep the rule file local, as in formats 1 and 2. It is set
-	// for a state of those formats, until the file is shared or removed.
+	// PatternsExcludeRuleFile lets a pattern such as ".*" keep the rule file local, as in format 2. It is set
+	// for a state of that format, until the file is shared or removed.
 	PatternsExcludeRuleFile bool `json:"patterns_exclude_rule_file,omitempty"`
 	// HasSeenHeads is false until a scan has given the records of format 2 their Version.Seen.
 	HasSeenHeads bool `json:"seen_heads"`
