@@ -129,15 +129,14 @@ func (d *document) countRestoredEdits() (restoreCount int) {
 	return restoreCount
 }
 
-// mayLackMergeBase reports a prune of the document, unless the history in result has the common base of two of versions.
-// A prune cannot spare the base of an edit that its device does not have yet.
+// mayLackMergeBase reports a prune of the document, unless the history in result has the common base of each pair of versions.
+// A prune cannot spare the base of an edit that its device does not have yet, and only the newest version is merged with others.
 func (d *document) mayLackMergeBase(result *history.Action, versions []*history.Action) bool {
+	lacksBase := false
 	for index, first := range versions {
-		if slices.ContainsFunc(versions[:index], func(second *history.Action) bool { return d.hasCommonBase(result, first, second) }) {
-			return false
-		}
+		lacksBase = lacksBase || slices.ContainsFunc(versions[:index], func(second *history.Action) bool { return !d.hasCommonBase(result, first, second) })
 	}
-	return slices.ContainsFunc(d.actions, func(prune *history.Action) bool {
+	return lacksBase && slices.ContainsFunc(d.actions, func(prune *history.Action) bool {
 		return prune.Kind == history.ActionPrune && (prune.Outcome == history.OutcomeIndeterminate || hasKey(prune.Files, prune.Project+"/"+d.path))
 	})
 }
