@@ -66,3 +66,16 @@ the same build. [Directory moves](directory-moves.md) has a probable cause. `go 
 - The hanging puts looked like a race of the test's sleep. A version without the sleep hung at once, which exposed the locks.
 - The first regression test for the lost refusal passed without the fix, because yamux keeps a stream's data if its FIN precedes the
   reset. It now also requires an open connection.
+
+## Repeats after the correctness round
+
+All of these passed, with a load average of about 200 on 32 cores. That names no cause for the earlier failures, except in the first row.
+
+| Test | Runs |
+| --- | --- |
+| `TestFFmpegWritesALongClip`. Its failures preceded c5639eb, since which a new file is not read while a program writes it. | 10, and 3 with ffmpeg stopped twice for 8 s |
+| `TestRequestIsNotRepeatedThroughTheSameRelay`, `TestBundleIsNotReplacedWhileAProgramUsesOrChangesIt` | 200 each |
+| `TestEditWhoseClaimWasWipedIsPublishedAgain`, `TestClonedDeviceCountsOnce` | 100 each |
+| `TestFullPoolGivesEachFileOneCopyFirstAndRecoversWhenHostsJoin` | 50 |
+
+The two failures with `-race` were not repeated.

@@ -20,7 +20,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
-	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 // content is the bytes of one save, which no other save has.
@@ -47,10 +46,11 @@ type causes struct {
 	// putCounts is the number of versions that the folder may publish of each content: one for a save or a rename.
 	putCounts map[*content]int
 	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
-	isTouched              map[*content]bool
-	hasMoved, hasPublished bool
-	// movedInodes are those that the user has moved, and movedPermanodes those whose move the folder has published.
-	movedInodes     []*inode
+	isTouched            map[*content]bool
+	hasMoved, hasCrashed bool
+	// hasSuperseded reports that the folder has published an edit, move or delete of a stored version.
+	hasSuperseded bool
+	// movedPermanodes are those whose move the folder has published.
 	movedPermanodes []blob.Ref
 	// hasFault is set by what may undo a delete, because the folder cannot tell it from a write that never happened.
 	hasFault, wasRestored, hasUsedRules, hasLostEvents, hasLostClaims bool
@@ -103,20 +103,12 @@ func (d *device) noteMove(node *inode) {
 	for _, moved := range d.listContents(node) {
 		d.noteMovedContent(moved)
 	}
-	d.causes.hasMoved, d.causes.movedInodes = true, append(d.causes.movedInodes, node)
+	d.causes.hasMoved = true
 }
 
-// noteCrash allows for FAT, where a folder may not recognize a moved directory again. The files that it has since
-// written there then count as moved too.
+// noteCrash allows for FAT, where no inode number shows whether an interrupted install took place.
 func (d *device) noteCrash() {
-	d.causes.hasFault = true
-	for _, moved := range d.causes.movedInodes {
-		for _, written := range d.listContents(moved) {
-			if d.disk.isFAT && !d.causes.isTouched[written] {
-				d.noteMovedContent(written)
-			}
-		}
-	}
+	d.causes.hasCrashed, d.causes.hasFault = true, d.causes.hasFault || d.disk.isFAT
 }
 
 func (d *device) noteMovedContent(moved *content) {
@@ -136,18 +128,6 @@ func (d *device) noteStateLoss() {
 	}
 }
 
-// noteUnresolvedIntents allows a second put of what a crash left unrecorded, because a restored store cannot tell whether it was committed.
-func (d *device) noteUnresolvedIntents() {
-	records := d.openState()
-	for _, intent := range records.ListIntents() {
-		if put := d.contents[intent.Record.Content.Root]; put != nil && intent.Record.Claim.IsZero() {
-			d.causes.putCounts[put]++
-			put.isRepeated = true
-		}
-	}
-	testutil.RequireNoError(d.t, records.Close())
-}
-
 // noteClaimLoss lets each folder publish again the files whose recorded version is lost. Lost deletes are undone.
 func (w *world) noteClaimLoss() {
 	isStored, isOnDisk := map[*content]bool{}, map[*content]bool{}
@@ -157,8 +137,6 @@ func (w *world) noteClaimLoss() {
 		}
 	}
 	for _, d := range w.devices {
-		// After a crash, only its claim tells a rename by the folder from one by the user.
-		d.causes.hasMoved = d.causes.hasMoved || (d.causes.hasFault && slices.ContainsFunc(w.devices, func(other *device) bool { return len(other.causes.movedPermanodes) > 0 }))
 		d.causes.hasFault, d.causes.hasLostClaims = true, true
 		for _, present := range d.listContents(d.disk.root) {
 			if isOnDisk[present] = true; !isStored[present] || present.isRepeated {
@@ -195,7 +173,6 @@ func (d *device) reviveUnpublished(isUndetectable bool) {
 // checkClaim requires a user's operation on this device for each change that its folder publishes.
 func (d *device) checkClaim(signed *claim.Claim) {
 	changes := d.uncommitted
-	d.causes.hasPublished = true
 	if d.uncommitted = nil; len(changes) == 0 {
 		d.reportViolation("%s commits a claim without saving its intent", d.name)
 	}
@@ -209,8 +186,11 @@ func (d *device) checkClaim(signed *claim.Claim) {
 		if change.Kind == namespace.ChangeMove {
 			d.causes.movedPermanodes = append(d.causes.movedPermanodes, change.Base.Permanode)
 		}
+		// After a crash, only its claim tells a rename by the folder from one by the user.
+		mayRepeatLostMove := d.causes.hasCrashed && d.causes.hasLostClaims && d.wasMovedElsewhere(change.Base.Permanode)
+		d.causes.hasSuperseded = d.causes.hasSuperseded || base != nil
 		switch {
-		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved && !localname.IsSubstitute(path.Base(change.Source), path.Base(change.Path)):
+		case change.Kind == namespace.ChangeMove && !d.causes.hasMoved && !mayRepeatLostMove && !localname.IsSubstitute(path.Base(change.Source), path.Base(change.Path)):
 			d.reportViolation("%s publishes a move to %s, although its user has moved nothing", d.name, change.Path)
 		case change.Kind != namespace.ChangeMove && base != nil && !d.causes.isTouched[base]:
 			d.reportViolation("%s supersedes %q at %s, which its user has not changed", d.name, base.data, change.Path)
@@ -311,7 +291,7 @@ func (w *world) checkConvergence() {
 			w.reportViolation("%q is in no folder, although nobody has removed it", saved.data)
 		case saved.isGone && isPresent:
 			w.reportViolation("%q has returned", saved.data)
-		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !saved.mayBeLastVersion() && !w.isCopyInMovedDirectory(saved):
+		case isPresent && saved.remover != nil && !saved.remover.causes.hasFault && !saved.isRepeated && saved.copyCount <= 1 && !saved.mayBeLastVersion():
 			w.reportViolation("%q is present, although %s has removed it", saved.data, saved.remover.name)
 		}
 		*saved = content{data: saved.data, isLive: isPresent, isPublished: saved.isPublished, isGone: !isPresent, copyCount: copyCounts[saved], permanodes: saved.permanodes, wasMoved: saved.wasMoved}
@@ -337,27 +317,7 @@ func (w *world) checkConvergence() {
 
 // mayBeLastVersion allows for the rule that removing a conflict copy has no effect once another device has removed the other side.
 func (c *content) mayBeLastVersion() bool {
-	return c.isCopyRemoved && c.remover.hasConcurrentUser()
-}
-
-// hasConcurrentUser reports whether another folder has published a change since the folders last converged.
-func (d *device) hasConcurrentUser() bool {
-	return slices.ContainsFunc(d.devices, func(other *device) bool { return other != d && other.causes.hasPublished })
-}
-
-// isCopyInMovedDirectory reports whether removed bytes are a conflict copy below a directory that another device has
-// moved. The removal yields to that move if the directory has merged with another.
-func (w *world) isCopyInMovedDirectory(saved *content) bool {
-	entries := w.devices[0].replica.listEntries()
-	for path, listed := range entries {
-		for listed.IsConflict && w.contents[listed.Content.Root] == saved && path != "" {
-			path = slashpath.GetParent(path)
-			if slices.ContainsFunc(entries[path].Members, saved.remover.wasMovedElsewhere) && len(entries[path].Members) > 1 {
-				return true
-			}
-		}
-	}
-	return false
+	return c.isCopyRemoved && slices.ContainsFunc(c.remover.devices, func(other *device) bool { return other != c.remover && other.causes.hasSuperseded })
 }
 
 // mayBeInHistoryOnly reports whether a user has moved a published file while its folder had no record to

@@ -223,7 +223,6 @@ func (d *device) restoreBackup(parts int) string {
 		// loseClaims covers the loss of what only this store had.
 		d.devices[(slices.Index(d.devices, d)+1)%len(d.devices)].receiveAll(d)
 		d.replica.restoreClaims(d.backup.claims)
-		d.noteUnresolvedIntents()
 	}
 	if parts&partFiles != 0 {
 		d.discardUnpublished()

@@ -70,6 +70,7 @@ func (d *device) cutPower(random *rand.Rand) {
 			writtenData[node] = node.data
 		}
 	}
+	d.causes.hasFault = true // The disk can undo a removal by the user.
 	d.disk.undoWrites(random)
 	for _, file := range listAllEntries(d.disk.root, "") {
 		if file.isDirectory() || (file.node.data != "" && (!file.node.hasUnsyncedData || random.IntN(2) == 0)) {

@@ -1,0 +1,30 @@
+# Narrowing the exemptions of the checker and the simulation
+
+**Problem.** A model's review found 23 exemptions too wide, or hiding a bug. Most ignored the time, the peer or the version concerned.
+
+**Changes.** The new cases of `TestFolders`, `TestMixed`, `TestPurges` and `TestWipeExcusesOnlyEditsThatNoOtherPeerHad` that expect a violation passed the former checker.
+The simulation lost its exemptions for copies in moved directories, for files written to a moved directory on FAT, and for unresolved intents. A crash now excuses a returned
+file only on FAT or with a power cut. It ran seeds 1 to 16,000; the removed exemptions came from sweeps of 100,000, so their cases may still occur.
+
+**Results.** On a machine with a load average of about 200, while the rules were being narrowed:
+
+| Workload | Passed | Failures |
+| --- | --- | --- |
+| `mixed`, 20 peers, 15 s, seeds from 340001 and 341001 | 118 of 122 | 340008, 341011 and 341039 came from the wrong rules below. In 341044, a file also had a reported substitute name beside a blocked copy of a purged version, which the checker rejects. |
+| `folder-faults`, 9 peers, 15 s, seeds from 342001 | 45 of 46 | [Undone deletes](bug-checker-wiped-deletes-undone-without-neighbor.md), now fixed |
+| `features` seed 1, 8 peers, 10 s | 46 of 46 | |
+| Simulation | All but 2 | [2937](bug-checker-file-behind-directory-returns.md) and [8251](bug-checker-crash-between-conflict-deletes.md), both open |
+
+Simulation seed 31855 also fails, and passes on 2ad0fa0. On a disk that ignores case, a directory with a substitute name loses its permanode to one that was
+moved to its real name and concurrently elsewhere. No file is lost. A shorter script did not reproduce it, and it is not diagnosed.
+
+**Wrong rules.** A purge may wait for a gap in *any* project of the device, and not only in its own. Two of three versions with a readable base
+need not merge, because only the newest is merged with the others. The manual states both.
+
+**What stays.**
+
+- Without the exemption for a restored folder's edit, 4 of 6 runs failed. The edit's base is lost with the folder's state, and a guessed one could
+  drop a change silently, so the folder keeps both versions. The exemption now needs an edit that may have been unsent.
+- `mayBeAddedAgain` covers a [restore that meets only lagging peers](bug-known-restore-meets-only-lagging-peers.md). No generated workload triggers `hasDerivedTarget`.
+- There was no time for `listLostContents`, `min_copies` in `checkFreedCopies`, judging each purge in `checkErased`, the path of an unanswered purge,
+  most refusals in `isActionFailureExplained`, and the simulation's `mayBeInHistoryOnly`.
