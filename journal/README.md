@@ -130,3 +130,9 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Two peers with 70 million chunks](seventy-million-chunks.md)
 - [Why format 2 had more links, and the uneven workloads](format-2-regressions.md)
 - [Which speed tricks stay](speed-tricks.md)
+
+## Bugs
+
+Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix and its test.
+
+- [Random load on freeing, after the fixes](retention-load.md)
