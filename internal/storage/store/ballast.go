@@ -47,6 +47,16 @@ func (b *ballast) releaseForFiles() {
 	b.releaseWhile(func() bool { return platform.IsDiskFull(b.createProbes(metadataFileCount)) })
 }
 
+// retryAfterRelease repeats the save of a small file that finds the disk full. An index flush can take what an earlier release freed.
+func (b *ballast) retryAfterRelease(save func() error) error {
+	if err := save(); !b.isEnabled || !platform.IsDiskFull(err) {
+		return err
+	}
+	b.release(metadataBytes)
+	b.releaseForFiles()
+	return save()
+}
+
 // createProbes creates fileCount files of one byte, and removes them.
 func (b *ballast) createProbes(fileCount int) error {
 	path := b.directory.joinPath(fmt.Sprintf("probe-%d.tmp", fileCount))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -155,4 +156,23 @@ func TestJoinedRecordsAreNoDivergenceFromAnEarlierIndex(t *testing.T) {
 	f = openFixture(t, options)
 	f.requireClaimLoss(t, false)
 	f.requireStored(t, records[:1100]...)
+}
+
+func TestCompactionSavesItsManifestAfterTheReleasedBallastWasTaken(t *testing.T) {
+	fs, records := faultfs.New(), makeRecords(KindContent, 0, 2, 1000)
+	options := buildTestOptions(fs)
+	options.KeepsBallast = true
+	f := openFixture(t, options)
+	f.writeEach(t, PackClassSmall, records...)
+	f.dropRecords(t, records[0])
+	var hasFlushed atomic.Bool // Each flush takes all free space, also the one of the repeated attempt.
+	fs.SetInjector(func(operation faultfs.Operation) error {
+		if operation.Kind == faultfs.OperationCreate && strings.Contains(operation.Path, testIndexPath) {
+			hasFlushed.Store(true)
+		} else if operation.Kind == faultfs.OperationWrite && strings.HasSuffix(operation.Path, "manifest.tmp") && f.replacement != nil && hasFlushed.Swap(false) {
+			fs.SetCapacity(fs.CountUsedBytes())
+		}
+		return nil
+	})
+	f.requireCompaction(t, records[1])
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -162,12 +161,7 @@ func (s *Store) AcceptLostClaims(scopes, allScopes []ClaimScope) error {
 	}
 	defer s.operations.end()
 	needsRebuild, undo := s.lost.accept(scopes, allScopes)
-	err := s.lost.save()
-	if platform.IsDiskFull(err) {
-		s.space.ballast.release(metadataBytes)
-		s.space.ballast.releaseForFiles()
-		err = s.lost.save()
-	}
+	err := s.space.ballast.retryAfterRelease(s.lost.save)
 	switch {
 	case needsRebuild && (err != nil || s.IsReadOnly()):
 		undo()

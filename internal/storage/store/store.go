@@ -271,10 +271,10 @@ func (s *Store) Close() error {
 
 // saveMetadata saves the lost claims first, because the manifest on the disk is the other evidence of a missing pack.
 func (s *Store) saveMetadata() error {
-	if err := s.lost.save(); err != nil {
+	if err := s.space.ballast.retryAfterRelease(s.lost.save); err != nil {
 		return err
 	}
-	return s.manifest.save()
+	return s.space.ballast.retryAfterRelease(s.manifest.save)
 }
 
 func (s *Store) closeFiles() (err error) {
