@@ -1,0 +1,45 @@
+//go:build linux
+
+package folder_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestSaveOfAStaleBufferKeepsTheIncomingVersion(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"timeline": "base"})
+	staleBuffer := a.readFiles()["timeline"]
+	b.WriteFile("timeline", "incoming")
+	expectFiles(snapshot{"timeline": "incoming"}, a, b)
+	a.WriteFile("timeline", staleBuffer+" edited")
+	syncDevices(a, b)
+	files := b.readFiles()
+	testutil.RequireEqual(t, "base edited", files["timeline"])
+	var violation error
+	if !slices.Contains(slices.Collect(maps.Values(files)), "incoming") {
+		violation = fmt.Errorf("expected a file with the content %q, actual %v", "incoming", files)
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestStalledRewriteInPlaceIsNotPublished(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"clip": "old old"})
+	file := a.openForWriting("clip")
+	_, err := file.WriteString("new")
+	a.requireNoError(err)
+	syncDevices(a, b)
+	_, err = file.WriteString(" new")
+	a.requireNoError(errors.Join(err, file.Close()))
+	expectFiles(snapshot{"clip": "new new"}, a, b)
+	var violation error
+	if history := a.listHistory("clip"); slices.Contains(history, "new old") {
+		violation = fmt.Errorf("the history %q has a half-written version", history)
+	}
+	testutil.ExpectFailure(t, violation)
+}
