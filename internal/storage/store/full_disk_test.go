@@ -165,12 +165,11 @@ func TestCompactionSavesItsManifestAfterTheReleasedBallastWasTaken(t *testing.T)
 	f := openFixture(t, options)
 	f.writeEach(t, PackClassSmall, records...)
 	f.dropRecords(t, records[0])
-	var hasFlushed atomic.Bool // Each flush takes all free space, also the one of the repeated attempt.
+	var writeCount atomic.Int64 // The space is taken twice, because Compact itself repeats a failed pack once.
 	fs.SetInjector(func(operation faultfs.Operation) error {
-		if operation.Kind == faultfs.OperationCreate && strings.Contains(operation.Path, testIndexPath) {
-			hasFlushed.Store(true)
-		} else if operation.Kind == faultfs.OperationWrite && strings.HasSuffix(operation.Path, "manifest.tmp") && f.replacement != nil && hasFlushed.Swap(false) {
+		if operation.Kind == faultfs.OperationWrite && strings.HasSuffix(operation.Path, "manifest.tmp") && f.replacement != nil && writeCount.Add(1) <= 2 {
 			fs.SetCapacity(fs.CountUsedBytes())
+			return syscall.ENOSPC
 		}
 		return nil
 	})

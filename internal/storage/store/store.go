@@ -262,7 +262,7 @@ func (s *Store) Close() error {
 		err = s.saveMetadata()
 	}
 	if s.Err() == nil {
-		if err = errors.Join(err, s.index.flush()); err == nil && s.isRecovered.Load() {
+		if err = errors.Join(err, s.space.ballast.retryAfterRelease(s.index.flush)); err == nil && s.isRecovered.Load() {
 			s.removeHoleMarkers()
 		}
 	}

@@ -188,7 +188,7 @@ func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
 	}
 	s.locations.registerPack(pack)
 	s.manifest.setEntry(pack, manifestEntry{intactLength: writer.durableLength})
-	if err := s.manifest.save(); err != nil {
+	if err := s.space.ballast.retryAfterRelease(s.manifest.save); err != nil {
 		// The pack stays, because the manifest on disk may list it.
 		return nil, errors.Join(err, writer.file.Close())
 	}
