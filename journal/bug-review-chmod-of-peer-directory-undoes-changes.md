@@ -6,5 +6,5 @@
 - **Fix:** The copy id stays if the witness has its inode and was born at its recorded ctime. The catch-up still runs. Format 1 compares birth times with mtimes.
 - **Test:** `TestChmodOfThePeerDirectoryKeepsUnpublishedChanges`, `TestChmodOfAFormat1DirectoryKeepsItsCopyID`.
 - **Cost:** A backup of a running peer that is written into the existing inodes, with no stop or start in between, looks like a chmod. Only the checks for replays and
-  rollbacks cover its folders. Disks without birth times still recover after a chmod.
+  rollbacks cover its folders; in one such run with `cp -a`, nothing was reverted. Disks without birth times still recover after a chmod.
 - **Rejected:** Recovering only after a later claim of the folder arrives would miss a partial backup of an idle device.
