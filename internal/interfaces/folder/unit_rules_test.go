@@ -65,7 +65,7 @@ func TestEndOfARuleDeletesNoMemberOfABundleThatWasCopied(t *testing.T) {
 }
 
 func TestRulesThatExcludeTheFilesOfARepositoryIgnoreIt(t *testing.T) {
-	for name, rules := range map[string]string{"allowlist": "*\n!*/\n!*.mov\n", "descendants": "**/.git/**\n"} {
+	for name, rules := range map[string]string{"allowlist": "*\n!*/\n!*.mov\n", "descendants": "**/.git/**\n", "allowlist with an exclusion": "*\n.git/\n!*/\n!*.mov\n"} {
 		t.Run(name, func(t *testing.T) {
 			expected := snapshot{".pmeshignore": rules, library + "/clip.mov": "footage"}
 			a, b := startPair(t, linux, expected)

@@ -89,11 +89,13 @@ func hasRepositoryName(path string) bool {
 }
 
 // excludesRepositoryFiles lets HEAD decide for all files of the Git repository at path, which is synced whole or not
-// at all. The rules before the last one that names the repository do not count.
+// at all. If the last rule that names the repository includes it, the earlier rules do not count.
 func excludesRepositoryFiles(rules []rule, path string) bool {
 	for index, next := range slices.Backward(rules) {
 		if next.namesRepository && (!next.isForPaths || next.matchText(path)) {
-			rules = rules[index+1:]
+			if next.isNegated {
+				rules = rules[index+1:]
+			}
 			break
 		}
 	}
