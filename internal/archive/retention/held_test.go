@@ -1,7 +1,6 @@
 package retention_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -40,6 +39,21 @@ func (d *device) requireHeld(paths ...string) {
 	for _, path := range paths {
 		d.expectAvailability(map[string]apitype.Availability{path: ""})
 	}
+}
+
+func (d *device) restartWithoutIndex() {
+	d.t.Helper()
+	d.Stop()
+	testutil.RequireNoError(d.t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
+	d.restart()
+}
+
+func (d *device) removeBlobAndIndex(ref blob.Ref) {
+	d.t.Helper()
+	testutil.RequireNoError(d.t, d.Node.Store().DropBlobs(store.KindContent, func(*pebble.Batch) ([]blob.Ref, error) { return []blob.Ref{ref}, nil }))
+	_, err := d.Node.Store().CompactAll(d.t.Context())
+	testutil.RequireNoError(d.t, err)
+	d.restartWithoutIndex()
 }
 
 func generateClip(seed byte) string { return apitest.GenerateContent(seed, 100_000) }
@@ -102,6 +116,23 @@ func TestPinThatReturnsToItsPathHoldsAndFollowsTheNewEntry(t *testing.T) {
 	follower.requireHeld("film/dailies/tuesday")
 	keeper.move("film/dailies", "film/final")
 	follower.requireHeld("film/final/tuesday")
+}
+
+func TestPinReturnsToItsRestoredDirectory(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	keeper.WriteFile("film/selects/clip", generateClip(1))
+	syncAll(devices)
+	follower.pin("film/selects")
+	keeper.deletePath("film/selects")
+	keeper.WriteFile("film/selects/note", generateClip(2))
+	follower.requireHeld("film/selects/note")
+	keeper.move("film/selects", "film/notes")
+	follower.restartWithoutIndex()
+	follower.requireHeld("film/notes/note")
+	_, err := keeper.Restore(t.Context(), apitype.RestoreRequest{Path: "film/selects"})
+	testutil.RequireNoError(t, err)
+	follower.requireHeld("film/selects/clip")
 }
 
 func TestPinInsideAConvertedDirectoryHoldsTheBundle(t *testing.T) {
@@ -201,11 +232,7 @@ func TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion(t *testing.T) {
 	d.WriteFile("film/later", generateClip(2))
 	node, err := d.Node.Store().Read(root.Ref)
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, d.Node.Store().DropBlobs(store.KindContent, func(*pebble.Batch) ([]blob.Ref, error) { return []blob.Ref{root.Ref}, nil }))
-	_, err = d.Node.Store().CompactAll(t.Context())
-	d.Stop()
-	testutil.RequireNoError(t, errors.Join(err, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index"))))
-	d.restart()
+	d.removeBlobAndIndex(root.Ref)
 	testutil.WaitUntil(t, func() error { return d.Node.Replication().WaitUntilReady(t.Context(), d.getProjectID()) })
 	testutil.WaitUntil(t, func() error { return d.Node.Replication().CheckNoLostClaims(t.Context()) })
 	notices := d.reclaim().Notices
@@ -213,4 +240,23 @@ func TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion(t *testing.T) {
 	testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: records}))
 	testutil.RequireNoError(t, d.Node.Content().VerifyTree(t.Context(), root))
 	testutil.RequireContains(t, fmt.Sprint(notices), `"clip"`)
+}
+
+func TestFollowerReportsAWrittenFileAfterLosingItsRootAndIndex(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	follower := devices[1]
+	root := follower.Node.PutFile(follower.getProjectID(), "clip", []byte(generateClip(1))).Content.Root
+	follower.WriteFile("film/later", generateClip(2))
+	syncAll(devices)
+	devices[0].Stop()
+	follower.removeBlobAndIndex(root.Ref)
+	devices[0].restart()
+	syncAll(devices)
+	report, err := follower.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	var violation error
+	if err := follower.Node.Content().VerifyTree(t.Context(), root); err != nil && len(report.Files) == 0 {
+		violation = fmt.Errorf("film/clip is neither fetched nor reported: %w", err)
+	}
+	testutil.ExpectFailure(t, violation)
 }

@@ -28,6 +28,8 @@ type pin struct {
 	// path is where the entry was when it was pinned.
 	path      string
 	permanode blob.Ref
+	// substitute, unless it is zero, is the entry that the pin follows while permanode is deleted.
+	substitute blob.Ref
 }
 
 func (p pin) encodeKey(project claim.ProjectID) []byte {
@@ -35,11 +37,21 @@ func (p pin) encodeKey(project claim.ProjectID) []byte {
 }
 
 func (p pin) appendTo(buffer []byte) []byte {
-	return append(codec.AppendBytes(codec.AppendBytes(buffer, p.owner), p.path), p.permanode[:]...)
+	buffer = append(codec.AppendBytes(codec.AppendBytes(buffer, p.owner), p.path), p.permanode[:]...)
+	if p.substitute.IsZero() {
+		return buffer
+	}
+	return append(buffer, p.substitute[:]...)
 }
 
 func readPin(decoder *codec.Decoder) pin {
-	return pin{owner: string(decoder.ReadBytes()), path: string(decoder.ReadBytes()), permanode: decoder.ReadRef()}
+	decoded := pin{owner: string(decoder.ReadBytes()), path: string(decoder.ReadBytes()), permanode: decoder.ReadRef()}
+	if decoder.Len() > 0 {
+		if decoded.substitute = decoder.ReadRef(); decoded.substitute.IsZero() {
+			decoder.Fail("the substitute of a pin is zero")
+		}
+	}
+	return decoded
 }
 
 // PinnedPaths holds the paths that the pins of a project have now.
@@ -62,7 +74,8 @@ func (p *Policy) resolvePins(project claim.ProjectID, pins []pin) (paths PinnedP
 	}
 	err = p.options.Fold.Read(project, func(view *fold.View) error {
 		for _, pinned := range pins {
-			paths = append(paths, pinned.resolveEntry(view).path)
+			path, _ := pinned.resolveEntry(view)
+			paths = append(paths, path)
 		}
 		return nil
 	})
@@ -159,7 +172,9 @@ func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path s
 	pinnedPath := path
 	if entry, err := s.options.Namespace.GetEntry(ctx, project, path); err == nil {
 		// The pin of a conflict copy is at the real name of its file.
-		if index := slices.IndexFunc(pins, func(pinned pin) bool { return pinned.owner == "" && pinned.permanode == entry.Permanode }); index >= 0 {
+		if index := slices.IndexFunc(pins, func(pinned pin) bool {
+			return pinned.owner == "" && cmp.Or(pinned.substitute, pinned.permanode) == entry.Permanode
+		}); index >= 0 {
 			pinnedPath = paths[index]
 		}
 	}

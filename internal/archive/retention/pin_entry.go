@@ -41,32 +41,37 @@ func partitionPermanodes(group []fold.Child) (directories, files []blob.Ref) {
 	return directories, files
 }
 
-// resolveEntry returns the pin with the path and the permanode that it holds now. While its own entry is deleted, a pin of
-// the user holds the bundle that this was converted into, or else what is at the path that was pinned.
-func (p pin) resolveEntry(view *fold.View) pin {
+// resolveEntry returns the path that the pin holds now, and its substitute. While its own entry is deleted, a pin of the user holds
+// its listed substitute, or else the bundle that its last entry was converted into, or else what is at the path that was pinned.
+func (p pin) resolveEntry(view *fold.View) (path string, substitute blob.Ref) {
 	lastPath, isListed := view.GetPath(p.permanode)
 	switch {
 	case p.permanode.IsZero(), !isListed && p.owner != "":
-		return p
+		return p.path, blob.Ref{}
 	case isListed:
-		return pin{owner: p.owner, path: lastPath, permanode: p.permanode}
+		return lastPath, blob.Ref{}
+	case !p.substitute.IsZero():
+		if lastPath, isListed = view.GetPath(p.substitute); isListed {
+			return lastPath, p.substitute
+		}
 	}
 	group, path := findListedGroup(view, lastPath)
 	if !slices.ContainsFunc(group, isBundle) {
 		group, path = findListedGroup(view, p.path)
 	}
 	if len(group) == 0 {
-		return p
+		return p.path, p.substitute
 	}
-	return pin{path: path, permanode: group[max(0, slices.IndexFunc(group, isBundle))].Permanode}
+	return path, group[max(0, slices.IndexFunc(group, isBundle))].Permanode
 }
 
-// rebindPins records the new entry of each pin whose own is deleted, so that the pin follows its renames.
+// rebindPins records the substitute of each pin whose own entry is deleted, so that the pin follows its renames.
 func (f *FetchPlanner) rebindPins(ctx context.Context, project claim.ProjectID) error {
 	replacements := map[pin]pin{}
 	err := f.options.Fold.Read(project, func(view *fold.View) error {
 		for _, pinned := range f.getSettings(project).pins {
-			if resolved := pinned.resolveEntry(view); resolved.permanode != pinned.permanode {
+			resolved := pinned
+			if _, resolved.substitute = pinned.resolveEntry(view); resolved != pinned {
 				replacements[pinned] = resolved
 			}
 		}
@@ -79,7 +84,7 @@ func (f *FetchPlanner) rebindPins(ctx context.Context, project claim.ProjectID) 
 	defer f.decisionMutex.Unlock()
 	for previous, replacement := range replacements {
 		if slices.Contains(f.getSettings(project).pins, previous) {
-			err = errors.Join(err, f.replacePinLocked(ctx, project, previous, replacement))
+			err = errors.Join(err, f.writeRecord(ctx, record{action: actionAddPin, project: project, pin: replacement}))
 		}
 	}
 	return err
