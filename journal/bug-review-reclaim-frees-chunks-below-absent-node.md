@@ -6,4 +6,4 @@
 - **Fix:** A sweep runs only if another device has each held version that lacks a node. Otherwise `reclaim` names the file and keeps the blobs.
 - **On the way:** Sparing the blobs whose parent rows name an absent node failed for two absent levels, and after an index rebuild.
 - **Test:** `TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion`.
-- **Cost:** While such a version has no reachable copy, aborted writes are not freed. A purge then finishes without its sweep, so chunks that no stored node leads to can stay.
+- **Cost:** While such a version has no reachable copy, aborted writes are not freed. For purges, see [bug-review-purge-skips-sweep-for-unrelated-file.md](bug-review-purge-skips-sweep-for-unrelated-file.md).

@@ -202,10 +202,7 @@ func (d *device) waitForRecordedMode() {
 func TestPurgeErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := mesh.addDevice(apitype.ModeFollow, false)
-	writer := d.Node.Content().NewWriter(mesh.project)
-	_, err := writer.WriteFile(t.Context(), strings.NewReader(generateClip(1)[:60_000]))
-	testutil.RequireNoError(t, errors.Join(err, writer.Flush(t.Context())))
-	writer.Close()
+	d.abortWrite(generateClip(1)[:60_000])
 	devices[0].WriteFile("film/a.mov", generateClip(1))
 	finishPurge(devices[0].purgePath("film/a.mov").ID, d)
 	requireErased(generateClip(1), d)

@@ -61,6 +61,14 @@ func (m *testMesh) addDevice(mode apitype.Mode, isAdministrator bool) *device {
 
 // syncAll waits until the devices have equal claims, and the content that they fetch.
 func syncAll(devices ...*device) {
+	devices[0].t.Helper()
+	waitForEqualClaims(devices...)
+	for _, d := range devices {
+		d.SyncProjects()
+	}
+}
+
+func waitForEqualClaims(devices ...*device) {
 	t := devices[0].t
 	t.Helper()
 	testutil.WaitUntil(t, func() error {
@@ -76,9 +84,6 @@ func syncAll(devices ...*device) {
 		}
 		return nil
 	})
-	for _, d := range devices {
-		d.SyncProjects()
-	}
 }
 
 func (d *device) getProjectID() claim.ProjectID {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -25,8 +27,9 @@ import (
 const maxBatchTrees = 1024
 
 var (
-	errMarksStale      = errors.New("a blob was damaged during the marking")
-	errUnmarkedContent = errors.New("they may belong to an incomplete version that no other device confirmed, of")
+	errMarksStale = errors.New("a blob was damaged during the marking")
+	// ErrUnmarkedContent is the reason why a sweep kept the blobs that no claim leads to.
+	ErrUnmarkedContent = errors.New("they may belong to an incomplete version that no other device confirmed, of")
 )
 
 // collector is the garbage collector. It removes a candidate blob unless a complete version refers to it, which
@@ -45,6 +48,9 @@ type collector struct {
 	mutex sync.Mutex
 	// afterMarking, if not nil, runs between the marking and the removals. Tests set it.
 	afterMarking func()
+	// freeOrphans, whose calls are serialized, returns blockedErr until retryTime.
+	blockedErr error
+	retryTime  time.Time
 }
 
 // collection is one run of the collector. It implements completeness.Guard.
@@ -142,6 +148,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 		if err := c.tracker.ReindexProjects(ctx); err != nil {
 			return err
 		}
+		lossCount := c.policy.lossCount.Load()
 		err := c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
 			if err := checkClaims(ctx); err != nil {
 				return err
@@ -152,7 +159,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if err := run.sweepStore(ctx); err != nil {
 				return err
 			}
-			return c.store.Index().Delete(orphanKey, pebble.NoSync)
+			return errors.Join(c.recordSweep(lossCount), c.store.Index().Delete(orphanKey, pebble.NoSync))
 		})
 		if !errors.Is(err, errMarksStale) {
 			return err
@@ -161,7 +168,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 }
 
 // markClaims marks every unerased version of a project, whatever its class. The chunks below an absent node stay
-// unmarked, so it returns errUnmarkedContent unless another device has each held version with such a node.
+// unmarked, so it returns ErrUnmarkedContent unless another device has each held version that may have lost a node.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	holdings, err := c.policy.newClassifier(project)
 	if err != nil {
@@ -173,7 +180,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 		counts, err := countCopies(ctx, convertVersions(unmarked), cacheConfirmations)
 		if index := slices.Index(counts, 0); index >= 0 && err == nil {
 			path, _, _ := c.policy.options.Fold.GetPath(project, unmarked[index].Permanode) // It only labels the error.
-			return fmt.Errorf("%w %q; fetch, prune or purge it first", errUnmarkedContent, path)
+			return fmt.Errorf("%w %q; fetch, prune or purge it first", ErrUnmarkedContent, path)
 		}
 		unmarked = unmarked[:0]
 		return err
@@ -207,7 +214,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 	return confirmUnmarked()
 }
 
-// markVersion marks the tree of a version, and reports whether the device holds it and cannot read one of its nodes.
+// markVersion marks the tree of a version, and reports whether the device holds it and may have lost one of its nodes.
 func (c *collection) markVersion(ctx context.Context, holdings *classifier, item fileVersion) (lacksNode bool, err error) {
 	unreadableCount := c.unreadableCount.Load()
 	if err := c.markTrees(ctx, item.Root); c.unreadableCount.Load() == unreadableCount || item.isMove || err != nil {
@@ -215,7 +222,9 @@ func (c *collection) markVersion(ctx context.Context, holdings *classifier, item
 	}
 	result, classifyErr := holdings.classifyVersion(item.Version, false)
 	isPooled, err := c.policy.IsPooled(holdings.state.id, item.Root)
-	return isPooled || result.reasons != 0, errors.Join(err, classifyErr)
+	// A pooled version may be evicted, and then its loss is not recorded.
+	_, isIntact, readErr := indexrow.Read(c.store.Index(), intactKey)
+	return isPooled || (result.reasons != 0 && !isIntact), errors.Join(err, classifyErr, readErr)
 }
 
 // markMembers marks the manifest of each marked bundle in source and the members that it lists. They are fetched

@@ -182,8 +182,11 @@ func (p *Policy) IndexMissing(update completeness.Update, project claim.ProjectI
 			watch.requestFullWalk()
 		}
 	})
-	if isLost && version.Author == p.options.Self && state.settings.Load().isCaching {
-		return state.updateHold(update.Batch(), newVersionKey(version), ClassRequired, 0)
+	if !isLost {
+		return nil
 	}
-	return nil
+	if version.Author == p.options.Self && state.settings.Load().isCaching {
+		err = state.updateHold(update.Batch(), newVersionKey(version), ClassRequired, 0)
+	}
+	return errors.Join(err, p.recordLoss(update))
 }

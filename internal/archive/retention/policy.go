@@ -50,6 +50,9 @@ type PolicyOptions struct {
 // Policy holds the recorded decisions, and classifies versions by them. It exists before the store is
 // recovered, because it indexes the records. It is safe for concurrent use.
 type Policy struct {
+	// lossCount counts the calls of recordLoss.
+	lossCount atomic.Uint64
+
 	options PolicyOptions
 	index   *pebble.DB
 	intents intentTable

@@ -37,6 +37,8 @@ type Options struct {
 	CheckClaims func(context.Context) error
 	// MayHaveLostClaims reports whether the store may hold content of a project without its claims.
 	MayHaveLostClaims func(claim.ProjectID) bool
+	// Recovery is what the store found at this start.
+	Recovery store.RecoveryReport
 }
 
 // Service implements the commands that change what a device holds, and frees the cache. It is safe for concurrent use.
@@ -67,6 +69,9 @@ func Start(options Options) *Service {
 	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy, newCountFunction: func(project claim.ProjectID) countFunction {
 		return options.Copies.NewConfirmer(project).CountStored
 	}}
+	if err := s.recordRecovery(options.Recovery); err != nil {
+		planner.options.Logger.Warn("cannot record whether the store has lost content", "error", err)
+	}
 	s.cache = newCacheCleaner(s)
 	planner.startsWatches.Store(true)
 	planner.SetSources(options.Namespace, options.Downloads)

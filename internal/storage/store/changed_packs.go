@@ -145,6 +145,7 @@ func (s *Store) checkManifest(packs []packName, isListed map[packName]bool) (isR
 			continue
 		}
 		s.logger.Warn("pack is missing or truncated", "pack", pack)
+		s.recovery.report.HasLostPack = true
 		if pack.packClass != PackClassSmall {
 			continue
 		}

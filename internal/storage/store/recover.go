@@ -29,6 +29,8 @@ type RecoveryReport struct {
 	// MayLackClaims is true if durable data of the small pack class is missing or damaged. A write that a
 	// crash interrupted never sets it.
 	MayLackClaims bool
+	// HasLostPack is true if a pack of the manifest was missing or truncated.
+	HasLostPack bool
 	// IsRebuilt is true if the index covered no pack, so that all were replayed.
 	IsRebuilt bool
 	// Damaged lists the durable records that were skipped because their payload is damaged.

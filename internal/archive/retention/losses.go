@@ -1,0 +1,39 @@
+package retention
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
+)
+
+// intactKey is present if the store has lost no content since it was empty or was last swept. A missing version then
+// has at most the chunks of an unfinished download, which no device counts as a copy. An index rebuild removes the key.
+var intactKey = encodeErasureKey(claim.ProjectID{}, erasureIntact, nil)
+
+// recordRecovery updates intactKey after a start.
+func (p *Policy) recordRecovery(report store.RecoveryReport) error {
+	switch {
+	case report.HasLostPack || len(report.Damaged) > 0:
+		return p.index.Delete(intactKey, pebble.NoSync)
+	case report.IsEmpty:
+		return p.index.Set(intactKey, nil, pebble.NoSync)
+	}
+	return nil
+}
+
+func (p *Policy) recordLoss(update completeness.Update) error {
+	p.lossCount.Add(1)
+	return update.Batch().Delete(intactKey, nil)
+}
+
+// recordSweep sets intactKey, unless a loss was recorded since Policy.lossCount was lossCount.
+func (c *collector) recordSweep(lossCount uint64) error {
+	return c.tracker.UpdatePolicy(func(update completeness.Update) error {
+		if c.policy.lossCount.Load() != lossCount {
+			return nil
+		}
+		return update.Batch().Set(intactKey, nil, nil)
+	})
+}
