@@ -1,5 +1,16 @@
 package purge
 
+import (
+	"context"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// StoreInBallast exposes storeInBallast.
+func (s *Service) StoreInBallast(ctx context.Context, refused *claim.Claim) error {
+	return s.storeInBallast(ctx, refused)
+}
+
 // EndDelay ends the delay of one purge.
 func (s *Service) EndDelay(id string) error {
 	purge, err := s.findPurge(id)

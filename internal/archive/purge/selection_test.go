@@ -62,7 +62,8 @@ func TestPurgeCoversTheVersionsOfAnEarlierPurge(t *testing.T) {
 	testutil.RequireEqual(t, "", d.purgePath("film/x").ID)
 }
 
-func TestDeviceWithAFullDiskHidesAndErasesPurgedFiles(t *testing.T) {
+// startWithFullDisk returns two keepers of film/a. The disk of d has no free byte.
+func startWithFullDisk(t *testing.T) (author, d *device) {
 	_, devices := startMesh(t, 3)
 	d, disk := devices[1], faultfs.New()
 	disk.SetCapacity(1 << 30)
@@ -73,8 +74,13 @@ func TestDeviceWithAFullDiskHidesAndErasesPurgedFiles(t *testing.T) {
 	devices[0].WriteFile("film/a", apitest.GenerateContent(1, 6<<20))
 	syncAll(devices...)
 	disk.SetCapacity(disk.CountUsedBytes())
-	defer disk.SetCapacity(1 << 30)
-	devices[0].WriteFile("film/refused", "")
-	d.waitForState(devices[0].purgePath("film/a").ID, apitype.PurgeDeleted, "")
+	t.Cleanup(func() { disk.SetCapacity(1 << 30) })
+	return devices[0], d
+}
+
+func TestDeviceWithAFullDiskHidesAndErasesPurgedFiles(t *testing.T) {
+	author, d := startWithFullDisk(t)
+	author.WriteFile("film/refused", "")
+	d.waitForState(author.purgePath("film/a").ID, apitype.PurgeDeleted, "")
 	d.requireUnlisted("film/a")
 }

@@ -1,0 +1,53 @@
+package purge_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestOfflineMoveOfAPrunedVersionListsNoUnavailableFile(t *testing.T) {
+	mesh, keepers := startMesh(t, 3)
+	d, follower := keepers[0], mesh.addDevice(apitype.ModeFollow, false)
+	root := d.Node.PutFile(mesh.project, "a", []byte(generateClip(1))).Content.Root
+	syncAll(append(keepers, follower)...)
+	for _, keeper := range keepers {
+		keeper.Stop()
+	}
+	follower.movePath("film/a", "film/moved")
+	follower.Stop()
+	for _, keeper := range keepers {
+		keeper.restart()
+	}
+	syncAll(keepers...)
+	d.deletePath("film/a")
+	finishPurge(d.pruneAll().ID, keepers...)
+	follower.restart()
+	waitForEqualClaims(d, follower)
+
+	_, err := d.Node.Namespace().GetEntry(t.Context(), mesh.project, "moved")
+	var violation error
+	if err == nil && !slices.ContainsFunc(keepers, func(keeper *device) bool { return keeper.Node.Content().VerifyTree(t.Context(), root) == nil }) {
+		violation = errors.New("film/moved is listed, and no keeper has its content")
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestVerificationNamesADamagedVersionOfAPendingPurge(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/a", generateClip(1))
+	d.waitForState(d.purgePath("film/a").ID, apitype.PurgePending, "")
+	d.Node.FlipStoredBit([]byte(generateClip(1)[:64]), 0)
+	report, err := d.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	var violation error
+	if len(report.Files) == 0 {
+		violation = errors.New("the report omits film/a, which a cancel would list as a damaged file")
+	}
+	testutil.ExpectFailure(t, violation)
+}
