@@ -170,9 +170,10 @@ func (g *actionGroup) isAwaitedEverywhere(filePath string) bool {
 // another file at one of its paths. A change by the peer of removal is concurrent only if that peer lost its disk.
 func (g *actionGroup) isContended(creation, removal *history.Action) bool {
 	isRelated := g.findRelatedPaths(creation.Path)
+	hasOtherFile := slices.ContainsFunc(g.listSuccessful(history.ActionCreateLocal), func(other *history.Action) bool { return other != creation && isRelated[other.Path] })
 	return slices.ContainsFunc(g.actions, func(change *history.Action) bool {
-		isRename := change.Kind == history.ActionRenameLocal && (containsHash(change, creation.SHA256) || isRelated[change.Path])
-		isResolution := change.Kind == history.ActionRemoveLocal && change.SHA256 != creation.SHA256 && isRelated[change.Path]
+		isRename := change.Kind == history.ActionRenameLocal && (containsHash(change, creation.SHA256) || hasOtherFile && isRelated[change.Path])
+		isResolution := change.Kind == history.ActionRemoveLocal && change.SHA256 != creation.SHA256 && hasOtherFile && isRelated[change.Path]
 		if change.Outcome != history.OutcomeOK || !isRename && !isResolution {
 			return false
 		}
