@@ -133,20 +133,7 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 	if len(erased) == 0 {
 		return
 	}
-	err := s.options.Retention.FreeOrphans(ctx)
-	if errors.Is(err, retention.ErrUnmarkedContent) {
-		// The removed blobs still leave the packs, and the prunes finish, because they need no sweep.
-		erased, err = slices.DeleteFunc(erased, func(id blob.Ref) bool {
-			purge, _ := s.catalog.GetPurge(id)
-			if !purge.IsPrune {
-				s.recordObstacle(id, err)
-			}
-			return !purge.IsPrune
-		}), nil
-	}
-	if err == nil {
-		err = s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
-	}
+	err := s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
 	for _, id := range erased {
 		if s.recordObstacle(id, err); err == nil {
 			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)

@@ -40,11 +40,11 @@ func TestPurgeErasesOrphansWhileAFileThatWasNeverStoredIsUnavailable(t *testing.
 	requireErased(generateClip(1), d)
 }
 
-func TestPurgeWaitsWhileOrphansMayBelongToADamagedFile(t *testing.T) {
+func TestPurgeErasesOrphansAndSparesThoseOfADamagedFile(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/secret", generateClip(1))
-	d.WriteFile("film/damaged", generateClip(2))
+	damagedRoot := d.Node.PutFile(mesh.project, "damaged", []byte(generateClip(2))).Content.Root
 	var nodes []store.Record
 	for _, path := range []string{"secret", "damaged"} {
 		entry, err := d.Node.Namespace().GetEntry(t.Context(), mesh.project, path)
@@ -57,12 +57,19 @@ func TestPurgeWaitsWhileOrphansMayBelongToADamagedFile(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	id := d.purgePath("film/secret").ID
 	d.endDelay()
-	d.waitForState(id, apitype.PurgeWaiting, `"damaged"`)
+	d.waitForState(id, apitype.PurgeDeleted, "")
+	violation := d.checkErased(generateClip(1))
 
 	testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: nodes[1:]}))
-	d.waitForState(id, apitype.PurgeDeleted, "")
-	requireErased(generateClip(1), d)
-	d.waitForFile("film/damaged", generateClip(2))
+	testutil.RequireNoError(t, d.Node.Content().VerifyTree(t.Context(), damagedRoot))
+	testutil.ExpectFailure(t, violation)
+}
+
+func (d *device) checkErased(content string) error {
+	if foundCount, _ := countSamples(d.t, d.Node.Options.Directory, content); foundCount > 0 {
+		return fmt.Errorf("the store has %d samples of the erased content", foundCount)
+	}
+	return nil
 }
 
 func TestPruneErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {
@@ -72,9 +79,5 @@ func TestPruneErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {
 	devices[0].WriteFile("film/a.mov", generateClip(1))
 	devices[0].deletePath("film/a.mov")
 	finishPurge(devices[0].pruneAll().ID, d)
-	var violation error
-	if foundCount, _ := countSamples(t, d.Node.Options.Directory, generateClip(1)); foundCount > 0 {
-		violation = fmt.Errorf("the store has %d samples of the pruned content", foundCount)
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.ExpectFailure(t, d.checkErased(generateClip(1)))
 }

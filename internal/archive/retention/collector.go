@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -27,9 +26,8 @@ import (
 const maxBatchTrees = 1024
 
 var (
-	errMarksStale = errors.New("a blob was damaged during the marking")
-	// ErrUnmarkedContent is the reason why a sweep kept the blobs that no claim leads to.
-	ErrUnmarkedContent = errors.New("they may belong to an incomplete version that no other device confirmed, of")
+	errMarksStale      = errors.New("a blob was damaged during the marking")
+	errUnmarkedContent = errors.New("they may belong to an incomplete version that no other device confirmed, of")
 )
 
 // collector is the garbage collector. It removes a candidate blob unless a complete version refers to it, which
@@ -48,9 +46,6 @@ type collector struct {
 	mutex sync.Mutex
 	// afterMarking, if not nil, runs between the marking and the removals. Tests set it.
 	afterMarking func()
-	// freeOrphans, whose calls are serialized, returns blockedErr until retryTime.
-	blockedErr error
-	retryTime  time.Time
 }
 
 // collection is one run of the collector. It implements completeness.Guard.
@@ -168,7 +163,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 }
 
 // markClaims marks every unerased version of a project, whatever its class. The chunks below an absent node stay
-// unmarked, so it returns ErrUnmarkedContent unless another device has each held version that may have lost a node.
+// unmarked, so it returns errUnmarkedContent unless another device has each held version that may have lost a node.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	holdings, err := c.policy.newClassifier(project)
 	if err != nil {
@@ -180,7 +175,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 		counts, err := countCopies(ctx, convertVersions(unmarked), cacheConfirmations)
 		if index := slices.Index(counts, 0); index >= 0 && err == nil {
 			path, _, _ := c.policy.options.Fold.GetPath(project, unmarked[index].Permanode) // It only labels the error.
-			return fmt.Errorf("%w %q; fetch, prune or purge it first", ErrUnmarkedContent, path)
+			return fmt.Errorf("%w %q; fetch, prune or purge it first", errUnmarkedContent, path)
 		}
 		unmarked = unmarked[:0]
 		return err

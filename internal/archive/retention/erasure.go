@@ -140,7 +140,7 @@ func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, er
 
 // EraseVersions ends all reasons to hold the versions of a purge, and removes those of their blobs that no other version
 // needs from the index. FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes
-// this method, FreeOrphans, FinishErasures and CancelErasure.
+// this method, FinishErasures and CancelErasure.
 func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error) {
 	visited, err := s.versionSets.newSet()
 	if err := errors.Join(err, s.beginErasure(erasure)); err != nil {
@@ -291,8 +291,11 @@ func (s *Service) releaseErasedTrees(ctx context.Context, project claim.ProjectI
 	return aborted, ended.flushVersions(ctx)
 }
 
-// FinishErasures follows FreeOrphans. It rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
+// FinishErasures frees any orphans, rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
 func (s *Service) FinishErasures(ctx context.Context, project claim.ProjectID, purges []blob.Ref, revision []byte, announce func() error) error {
+	if err := s.collector.freeOrphans(ctx, s.options.CheckClaims); err != nil {
+		return err
+	}
 	report, err := s.store.CompactAll(ctx)
 	if report.FreedBytes > 0 {
 		s.options.Downloads.RetryAfterFreeing()

@@ -93,7 +93,7 @@ func (s *Service) ReclaimSpace(ctx context.Context, freesCache bool) (result api
 	if outcome.unconfirmedCount > 0 {
 		result.Notices = append(result.Notices, fmt.Sprintf("kept %s that no other device confirmed", english.Plural(outcome.unconfirmedCount, "cached file version", "")))
 	}
-	if err := s.collector.freeUnclaimed(ctx, s.options.CheckClaims); errors.Is(err, errcode.CatchingUp) || errors.Is(err, ErrUnmarkedContent) {
+	if err := s.collector.freeUnclaimed(ctx, s.options.CheckClaims); errors.Is(err, errcode.CatchingUp) || errors.Is(err, errUnmarkedContent) {
 		result.Notices = append(result.Notices, "kept the blobs that no claim references, because "+err.Error())
 	} else if err != nil {
 		return result, err

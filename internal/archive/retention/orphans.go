@@ -3,9 +3,7 @@ package retention
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,30 +17,16 @@ import (
 // erasure cannot reach the chunks that they leave, for example after an interruption.
 var orphanKey = encodeErasureKey(claim.ProjectID{}, erasureOrphans, nil)
 
-// blockedRetryFactor is the pause after a blocked sweep as a multiple of its duration, because each one reads all claims.
-const blockedRetryFactor = 4
-
-// FreeOrphans removes the chunks that EraseVersions could not reach. After ErrUnmarkedContent they are still stored.
-func (s *Service) FreeOrphans(ctx context.Context) error {
-	return s.collector.freeOrphans(ctx, s.options.CheckClaims)
-}
-
 // freeOrphans is freeUnclaimed if orphanKey is present. It runs twice, because a live set has false positives.
 func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Context) error) error {
-	startTime := time.Now()
-	if startTime.Before(c.retryTime) {
-		return c.blockedErr
-	}
 	c.mutex.Lock()
 	_, hasOrphans, err := indexrow.Read(c.store.Index(), orphanKey)
 	c.mutex.Unlock()
 	for runCount := 0; runCount < 2 && hasOrphans && err == nil; runCount++ {
 		err = c.freeUnclaimed(ctx, checkClaims)
 	}
-	if errors.Is(err, ErrUnmarkedContent) {
-		c.blockedErr = fmt.Errorf("it keeps the blobs that no claim references, because %w", err)
-		c.retryTime = time.Now().Add(blockedRetryFactor * time.Since(startTime))
-		return c.blockedErr
+	if errors.Is(err, errUnmarkedContent) {
+		return nil // One lost version must not stop all purges. orphanKey stays for the next sweep.
 	}
 	return err
 }
