@@ -25,6 +25,7 @@ func TestOfflineMoveOfAPrunedVersionListsNoUnavailableFile(t *testing.T) {
 	}
 	syncAll(keepers...)
 	d.deletePath("film/a")
+	syncAll(keepers...) // A prune spares the version until other keepers have its delete.
 	finishPurge(d.pruneAll().ID, keepers...)
 	follower.restart()
 	waitForEqualClaims(d, follower)
