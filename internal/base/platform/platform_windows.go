@@ -49,16 +49,20 @@ func ReopenFile(file File, access, shareMode uint32) (handle windows.Handle, err
 
 // SyncDirectory makes the entries of directory durable, unless its file system has no such call. That
 // needs the right to add entries, without which this process cannot have changed them.
-func SyncDirectory(directory File) error {
-	handle, err := ReopenFile(directory, windows.FILE_APPEND_DATA, windows.FILE_SHARE_READ|windows.FILE_SHARE_WRITE|windows.FILE_SHARE_DELETE)
+func SyncDirectory(directory File) error { return SyncReopened(directory) }
+
+// SyncReopened flushes file, which is open only for reading, through a second handle that may append. It does nothing
+// if permissions, the medium or another program's sharing mode refuse that handle.
+func SyncReopened(file File) error {
+	handle, err := ReopenFile(file, windows.FILE_APPEND_DATA, windows.FILE_SHARE_READ|windows.FILE_SHARE_WRITE|windows.FILE_SHARE_DELETE)
 	if err == nil {
 		defer windows.CloseHandle(handle) //nolint:errcheck // Nothing was written through it.
 		err = windows.FlushFileBuffers(handle)
 	}
-	if isInUse(err) || hasCode(err, windows.ERROR_INVALID_FUNCTION, windows.ERROR_INVALID_PARAMETER, windows.ERROR_NOT_SUPPORTED) {
+	if isInUse(err) || hasCode(err, windows.ERROR_INVALID_FUNCTION, windows.ERROR_INVALID_PARAMETER, windows.ERROR_NOT_SUPPORTED, windows.ERROR_WRITE_PROTECT) {
 		return nil
 	}
-	return os.NewSyscallError("flush directory", err)
+	return os.NewSyscallError("FlushFileBuffers", err)
 }
 
 // stopListening does nothing, because child processes inherit no sockets.

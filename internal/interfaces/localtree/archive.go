@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -125,7 +126,7 @@ func MeasureDirectory(ctx context.Context, directory string) (byteCount int64, e
 		if entry.IsDir() && config.IsPeerDirectoryPath(path) {
 			return fs.SkipDir
 		}
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+		if info, err := entry.Info(); err == nil && platform.GetFileType(info).IsRegular() {
 			byteCount += info.Size()
 		}
 		return ctx.Err()
@@ -154,6 +155,7 @@ func walkEntries(directory, prefix string, visit func(path, name string, entry f
 		originalNames[normalized] = append(originalNames[normalized], entry.Name())
 	}
 	for _, entry := range entries {
+		entry = typedEntry{entry}
 		path, name, normalized := filepath.Join(directory, entry.Name()), prefix+entry.Name(), norm.NFC.String(entry.Name())
 		if names := originalNames[normalized]; len(names) > 1 {
 			err = onFailure(name, fmt.Errorf("names %+q and %+q in %q are equal in Unicode form NFC; rename one", names[0], names[1], directory))
@@ -165,6 +167,18 @@ func walkEntries(directory, prefix string, visit func(path, name string, entry f
 		}
 	}
 	return nil
+}
+
+// typedEntry is an entry with the type that platform.GetFileType gives it.
+type typedEntry struct{ fs.DirEntry }
+
+func (e typedEntry) Type() fs.FileMode {
+	if e.DirEntry.Type()&fs.ModeIrregular != 0 {
+		if info, err := e.Info(); err == nil {
+			return platform.GetFileType(info)
+		}
+	}
+	return e.DirEntry.Type()
 }
 
 // OpenSymlink returns the symlink at path as a member called name.

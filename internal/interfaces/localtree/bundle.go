@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -46,7 +47,7 @@ func computeFingerprint(directory, bundleName string, startTime time.Time, visit
 			return err
 		}
 		var checksum uint64
-		if info.Mode().IsRegular() && isRecentlyChanged(info, startTime) {
+		if platform.GetFileType(info).IsRegular() && isRecentlyChanged(info, startTime) {
 			checksum, err = computeFileChecksum(path, info.Size())
 		} else {
 			err = visitChangeTime(path, info)

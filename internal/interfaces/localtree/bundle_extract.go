@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
@@ -55,7 +56,7 @@ func (s *stagedBundle) linkPrevious(root *os.Root, member tarstream.Member) {
 		}
 	}
 	info, err := root.Lstat(previousPath)
-	if err == nil && info.Mode().IsRegular() && info.Size() == member.Size && info.ModTime().Equal(member.ModTime) &&
+	if err == nil && platform.GetFileType(info).IsRegular() && info.Size() == member.Size && info.ModTime().Equal(member.ModTime) &&
 		!sqlitefile.IsDatabase(sqlitefile.RootDirectory{Root: root}, previousPath) && root.Link(previousPath, path.Join(s.temporaryPath, name)) == nil {
 		s.linkedNames = append(s.linkedNames, name)
 	}
@@ -98,7 +99,9 @@ func replaceWithCopy(root *os.Root, name string, info fs.FileInfo, options Write
 // finish gives the bundle its name if isWhole is set, and otherwise removes it.
 func (s *stagedBundle) finish(root *os.Root, isWhole bool, options WriteOptions) (err error) {
 	if isWhole {
-		err = s.replaceDirectory(root, options)
+		if err = checkShortAlias(root, s.path); err == nil {
+			err = s.replaceDirectory(root, options)
+		}
 	}
 	if !isWhole || err != nil {
 		_ = removeTree(root, s.temporaryPath) // The first error is the cause.
@@ -112,7 +115,7 @@ func (s *stagedBundle) inheritAccess(root *os.Root, previous fs.FileInfo) {
 	// An entry that cannot be read has no mode to inherit.
 	_ = walkEntries(filepath.Join(root.Name(), s.path), s.temporaryPath+"/", func(_, name string, entry fs.DirEntry) error {
 		staged, err := root.Lstat(name)
-		if err != nil || staged.Mode().Type() != entry.Type() || entry.Type() == fs.ModeSymlink {
+		if err != nil || staged.Mode().Type() != (typedEntry{entry}).Type() || entry.Type() == fs.ModeSymlink {
 			return fs.SkipDir
 		}
 		if info, err := entry.Info(); err == nil {
@@ -192,7 +195,7 @@ func (s *stagedBundle) exchangeDirectories(root *os.Root, previousPath string) e
 func listOpenableDatabases(directory string) (names []string) {
 	// No lock can be queried in a directory that cannot be listed. hasExtraFiles keeps it.
 	_ = walkEntries(directory, "", func(_, name string, entry fs.DirEntry) error {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && (info.Size() == 0 || sqlitefile.IsDatabaseSize(info.Size())) {
+		if info, err := entry.Info(); err == nil && platform.GetFileType(info).IsRegular() && (info.Size() == 0 || sqlitefile.IsDatabaseSize(info.Size())) {
 			names = append(names, name)
 		}
 		return nil

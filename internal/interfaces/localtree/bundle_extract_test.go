@@ -28,13 +28,6 @@ func createLibrary(t *testing.T, members ...string) string {
 	return library
 }
 
-func requireContent(t *testing.T, expected, path string) {
-	t.Helper()
-	if actual, err := os.ReadFile(path); err != nil || string(actual) != expected {
-		t.Fatalf("%s: expected %.40q, actual %.40q, %v", path, expected, actual, err)
-	}
-}
-
 func TestPreviousBundleIsKeptForAFileThatNoMemberReplaces(t *testing.T) {
 	for _, members := range [][]string{{"Original>Proxy", "Proxy/", "Proxy/clip=proxy"}, {"Original/", "Original/clip/"}} {
 		keptPath, err := extractLibrary(t, createLibrary(t, "Original/", "Original/clip=only copy"), members...)

@@ -167,6 +167,11 @@ func (e *extractor) extractMember(member tarstream.Member) error {
 	if member.IsPrevious && !isSkipped && e.options.ReportPrevious != nil {
 		e.options.ReportPrevious(member.Name)
 	}
+	if platform.HasShortNameForm(name) {
+		// No sibling may get this name as its alias between checkShortAlias and the write.
+		e.submitBatch()
+		e.pendingBatches.Wait()
+	}
 	var err error
 	switch {
 	case member.IsDirectory:
@@ -194,7 +199,7 @@ func (e *extractor) extractFile(name string, member tarstream.Member) error {
 		}
 	}
 	parent := e.getParent()
-	if member.Size > tarstream.SmallFileSize {
+	if member.Size > tarstream.SmallFileSize || platform.HasShortNameForm(name) {
 		if parent.bundle != nil {
 			parent.bundle.linkPrevious(e.root, member)
 		}
@@ -241,6 +246,7 @@ func openChildDirectory(parent *os.Root, name string, options WriteOptions) (*os
 		if info, err = parent.Lstat(name); err == nil && !info.IsDir() {
 			err = errors.New("the destination has a file or symlink of that name")
 		}
+		err = cmp.Or(checkShortAlias(parent, name), err)
 	}
 	if err == nil {
 		err = options.syncDirectory(parent.Name())

@@ -15,39 +15,11 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func ignoreProgress(int64) {}
-
 func requireChildCount(t *testing.T, expected int, directory string) {
 	t.Helper()
 	if actual, err := os.ReadDir(directory); err != nil || len(actual) != expected {
 		t.Fatalf("expected %d children in %s, actual %v, %v", expected, directory, actual, err)
 	}
-}
-
-// buildStream takes members of the forms "directory/", "symlink>target" and "file=content".
-func buildStream(t testing.TB, members ...string) *bytes.Buffer {
-	var stream bytes.Buffer
-	testutil.RequireNoError(t, tarstream.Write(t.Context(), &stream, ignoreProgress, func(submit func(tarstream.Opener) error) (err error) {
-		for _, text := range members {
-			name, content, hasContent := strings.Cut(text, "=")
-			isSymlink := strings.Contains(name, ">")
-			if isSymlink {
-				name, content, hasContent = strings.Cut(text, ">")
-			}
-			err = errors.Join(err, submit(func() (tarstream.Member, error) {
-				return tarstream.Member{
-					Name: strings.TrimSuffix(name, "/"), IsDirectory: !hasContent, IsSymlink: isSymlink,
-					Content: io.NopCloser(strings.NewReader(content)), Size: int64(len(content)),
-				}, nil
-			}))
-		}
-		return err
-	}))
-	return &stream
-}
-
-func extractTo(t *testing.T, destination string, stream io.Reader) error {
-	return ExtractArchive(t.Context(), stream, destination, WriteOptions{AddProgress: ignoreProgress})
 }
 
 func TestExtractionFollowsNoSymlinkAndStaysInside(t *testing.T) {

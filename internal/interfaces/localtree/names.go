@@ -1,14 +1,19 @@
 package localtree
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"runtime"
 	"strings"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 // ValidateName refuses a name that this operating system reads as a path, a device or another name.
@@ -60,14 +65,34 @@ func (e *extractor) reserveName(name string) error {
 	return nil
 }
 
-// listNames returns the names in directory, as far as it can be read.
-func listNames(directory *os.Root) []string {
-	listing, err := directory.Open(".")
-	if err != nil {
+// checkShortAlias refuses entryPath if the file system reads its last name as the 8.3 alias of another entry.
+func checkShortAlias(root *os.Root, entryPath string) error {
+	name := path.Base(entryPath)
+	if !platform.HasShortNameForm(name) {
 		return nil
 	}
+	if _, err := root.Lstat(entryPath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	isAlias, err := platform.IsShortAlias(name, func() ([]string, error) { return readNames(root, path.Dir(entryPath)) })
+	if isAlias {
+		return errors.New("the destination has that name as the short (8.3) name of another entry")
+	}
+	return err
+}
+
+func readNames(root *os.Root, directoryPath string) ([]string, error) {
+	listing, err := root.Open(directoryPath)
+	if err != nil {
+		return nil, err
+	}
 	defer listing.Close()
-	names, _ := listing.Readdirnames(-1)
+	return listing.Readdirnames(-1)
+}
+
+// listNames returns the names in directory, as far as it can be read.
+func listNames(directory *os.Root) []string {
+	names, _ := readNames(directory, ".")
 	return names
 }
 

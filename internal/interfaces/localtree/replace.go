@@ -59,11 +59,14 @@ func replaceChild(directory *os.Root, name string, member tarstream.Member, opti
 			err = fmt.Errorf("write %q: %w", filepath.Join(directory.Name(), name), err)
 		}
 	}()
+	if err := checkShortAlias(directory, name); err != nil {
+		return err
+	}
 	previous, err := directory.Lstat(name)
 	if err == nil && previous.IsDir() {
 		return errors.New("the destination has a directory of that name")
 	}
-	if err != nil || !previous.Mode().IsRegular() {
+	if err != nil || !platform.GetFileType(previous).IsRegular() {
 		previous = nil
 	}
 	if existing := openCandidate(directory, name, previous, member, options); existing != nil {

@@ -26,7 +26,7 @@ func OpenFile(path, name string) (tarstream.Member, error) {
 		return tarstream.Member{}, err
 	}
 	info, err := file.Stat()
-	if err == nil && !info.Mode().IsRegular() {
+	if err == nil && !platform.GetFileType(info).IsRegular() {
 		err = fmt.Errorf("%q is not a regular file", path)
 	}
 	if err != nil {

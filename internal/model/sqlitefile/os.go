@@ -37,7 +37,7 @@ func (d RootDirectory) openRegularFile(name string, flags int) (WritableFile, er
 	if err != nil {
 		return nil, err
 	}
-	if !info.Mode().IsRegular() {
+	if !platform.GetFileType(info).IsRegular() {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: ErrNotRegular}
 	}
 	file, err := d.Root.OpenFile(name, flags, 0)

@@ -114,7 +114,7 @@ func (d *osDirectory) CreateFile(name string, isExecutable bool) (File, error) {
 func (d *osDirectory) CopyMetadata(name, source string) error {
 	current, currentErr := d.root.Lstat(name)
 	template, err := d.root.Lstat(source)
-	if err = cmp.Or(currentErr, err); err != nil || !current.Mode().IsRegular() || !template.Mode().IsRegular() {
+	if err = cmp.Or(currentErr, err); err != nil || !platform.GetFileType(current).IsRegular() || !platform.GetFileType(template).IsRegular() {
 		return err
 	}
 	// The attributes come first, because setting them needs write permission.
@@ -124,7 +124,7 @@ func (d *osDirectory) CopyMetadata(name, source string) error {
 
 func (d *osDirectory) SetExecutable(name string, isExecutable bool) error {
 	current, err := d.root.Lstat(name)
-	if err != nil || !current.Mode().IsRegular() {
+	if err != nil || !platform.GetFileType(current).IsRegular() {
 		return cmp.Or(err, ErrChanged)
 	}
 	return d.root.Chmod(name, selectMode(current.Mode(), isExecutable))

@@ -18,6 +18,9 @@ import (
 
 const errNoSymlinks = windows.ERROR_PRIVILEGE_NOT_HELD
 
+// errJunction blocks the entry. As a special file, a junction that has replaced a synced directory would delete that.
+var errJunction = errors.New("it is a junction or the mount point of a volume, which is not followed; move or ignore it")
+
 // fileBasicInfo is FILE_BASIC_INFO.
 type fileBasicInfo struct {
 	_, _, _    windows.Filetime
@@ -34,7 +37,9 @@ func (d *osDirectory) Stat(name string) (Info, error) {
 	case info.Mode()&fs.ModeSymlink != 0:
 		modTime := units.ConvertToUnixNano(info.ModTime())
 		return Info{StatSignature: StatSignature{Kind: KindSymlink, ModTime: modTime, ChangeTime: modTime}}, nil
-	case info.Mode().Type()&^fs.ModeDir != 0:
+	case platform.GetFileType(info) == fs.ModeIrregular:
+		return Info{}, wrapError("stat", name, errJunction)
+	case platform.GetFileType(info)&^fs.ModeDir != 0:
 		return Info{StatSignature: StatSignature{Kind: KindSpecial}}, nil
 	}
 	file, err := d.root.Open(name)
@@ -83,7 +88,7 @@ func hasStableInodes(directory *os.File) bool {
 func (*osDirectory) copyGroupAndAttributes(string, string) error { return nil }
 
 func (d *osDirectory) openForReading(name string) (*os.File, error) {
-	if info, err := d.root.Lstat(name); err != nil || !info.Mode().IsRegular() {
+	if info, err := d.root.Lstat(name); err != nil || !platform.GetFileType(info).IsRegular() {
 		return nil, cmp.Or(err, ErrChanged)
 	}
 	return d.root.Open(name)
@@ -136,12 +141,12 @@ func (f osFile) HasWriter() bool {
 
 func (osFile) HasHoles() bool { return false }
 
-// Sync ignores the refusal to flush a file that is open only for reading.
+// Sync also flushes a file that is open only for reading, which Windows refuses through that handle.
 func (f osFile) Sync() error {
 	if err := f.File.Sync(); !errors.Is(err, windows.ERROR_ACCESS_DENIED) {
 		return err
 	}
-	return nil
+	return platform.SyncReopened(f.File)
 }
 
 // GetDescriptorLimit returns the number of handles that a process may have open.

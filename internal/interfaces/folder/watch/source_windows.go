@@ -5,13 +5,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
 
 	"github.com/fsnotify/fsnotify"
 	"golang.org/x/sys/windows"
+
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
 
 const (
@@ -22,9 +25,6 @@ const (
 	changeFilter = windows.FILE_NOTIFY_CHANGE_FILE_NAME | windows.FILE_NOTIFY_CHANGE_DIR_NAME |
 		windows.FILE_NOTIFY_CHANGE_SIZE | windows.FILE_NOTIFY_CHANGE_LAST_WRITE
 )
-
-// shortName matches a path with an 8.3 alias, which Windows may report instead of the real name.
-var shortName = regexp.MustCompile(`(^|\\)[^a-z\\.]{1,6}~[0-9]+(\.[^a-z\\.]{1,3})?($|\\)`)
 
 // source replaces fsnotify.Watcher, which keeps a handle of each directory. Windows cannot rename a
 // directory with an open descendant, so source has one recursive watch, on the first path added.
@@ -167,12 +167,17 @@ func (s *source) sendEvents() {
 		case windows.FILE_ACTION_REMOVED:
 			event.Op = fsnotify.Remove
 		}
-		if shortName.MatchString(relativePath) {
+		// Windows may report an 8.3 alias, which the folder would take for a new name of the entry.
+		if slices.ContainsFunc(strings.Split(relativePath, `\`), platform.HasShortNameForm) {
 			s.Errors <- fsnotify.ErrEventOverflow
+		} else {
+			s.Events <- event
 		}
-		s.Events <- event
 		if offset += change.NextEntryOffset; change.NextEntryOffset == 0 {
 			return
 		}
 	}
 }
+
+// isUnreadable is false, because source opens no entry.
+func isUnreadable(string) bool { return false }

@@ -58,7 +58,9 @@ type Watcher struct {
 	// source is nil if the operating system refused to create it.
 	source *source
 	reader sync.WaitGroup
-	mounts *mountTable
+	// sourceClosed ends the reading goroutine, also if that of fsnotify is blocked and never closes its channels.
+	sourceClosed chan struct{}
+	mounts       *mountTable
 	// paths finds the previous path of a renamed directory, under which fsnotify would report its events.
 	paths      map[identity]string
 	watchCount int
@@ -93,6 +95,7 @@ func (w *Watcher) openSource() {
 	defer w.mutex.Unlock()
 	w.paths, w.directories, w.watchCount, w.uncountedWatches = map[identity]string{}, map[string]watchedDirectory{}, 0, 0
 	if w.source, w.err = newSource(); w.err == nil {
+		w.sourceClosed = make(chan struct{})
 		w.reader.Go(w.readEvents)
 	}
 }
@@ -106,8 +109,10 @@ func (w *Watcher) Close() {
 func (w *Watcher) closeSource() {
 	if w.source != nil {
 		_ = w.source.Close() // Nothing was written.
+		close(w.sourceClosed)
 	}
 	w.reader.Wait()
+	w.source = nil
 }
 
 // Err returns the reason why some directory is not watched, or nil.
@@ -132,10 +137,6 @@ func (w *Watcher) Add(path, label string, info localfs.Info) {
 		w.removeWatch(previousPath)
 		w.removeWatch(path)
 	}
-	if w.limits.countsEntries {
-		entries, _ := os.ReadDir(path) // The caller's own listing reports the error.
-		added.watchCount += len(entries)
-	}
 	if err := w.addWatch(path, added); err != nil {
 		w.removeWatch(path)
 		// The caller retries a directory that is absent or unreadable.
@@ -148,6 +149,12 @@ func (w *Watcher) Add(path, label string, info localfs.Info) {
 }
 
 func (w *Watcher) addWatch(path string, added watchedDirectory) error {
+	if w.limits.countsEntries {
+		entryCount, err := checkEntries(path)
+		if added.watchCount += entryCount; err != nil {
+			return err
+		}
+	}
 	w.mutex.Lock()
 	w.watchCount += added.watchCount - w.directories[path].watchCount
 	w.directories[path], w.paths[added.identity] = added, path
@@ -223,11 +230,15 @@ func (w *Watcher) bufferMountEvents() {
 func (w *Watcher) readEvents() {
 	for {
 		select {
+		case <-w.sourceClosed:
+			return
 		case event, isOpen := <-w.source.Events:
 			if !isOpen {
 				return
 			}
-			if strings.HasPrefix(filepath.Base(event.Name), localfs.ReservedPrefix) {
+			if w.limits.countsEntries && event.Has(fsnotify.Create) && checkNewEntry(event.Name) != nil {
+				w.requestRestart()
+			} else if strings.HasPrefix(filepath.Base(event.Name), localfs.ReservedPrefix) {
 				continue
 			}
 			w.bufferEvent(event)
@@ -238,6 +249,13 @@ func (w *Watcher) readEvents() {
 		}
 		w.notify()
 	}
+}
+
+// requestRestart makes TakeEvents replace the source, whose goroutine may be blocked.
+func (w *Watcher) requestRestart() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.uncountedWatches += w.limits.MaxWatches
 }
 
 func (w *Watcher) bufferEvent(event fsnotify.Event) {

@@ -97,3 +97,16 @@ func TestDescriptorsOfNewAndMovedEntriesAreReleased(t *testing.T) {
 		t.Fatal("expected an error for a directory over the limit, actual none")
 	}
 }
+
+func TestKqueueWatchesNoDirectoryWithASymlink(t *testing.T) {
+	f := startFixture(t, Limits{countsEntries: true})
+	incomingPath := f.getPath("a/" + localfs.NewTemporaryName())
+	testutil.RequirePrerequisite(t, os.Symlink("pipe", incomingPath))
+	testutil.RequireNoError(t, os.Rename(incomingPath, f.getPath("a/link")))
+	f.requireRestart()
+	f.addDirectories("", "a/b")
+	f.Add(f.getPath("a"), "a", localfs.Info{})
+	testutil.RequireErrorText(t, "symlink", f.Err())
+	testutil.RequireEqual(t, false, f.IsWatched(f.getPath("a")))
+	f.requireReportedWrite("a/b", "after")
+}
