@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
@@ -131,6 +132,11 @@ func (r *round) chooseLocalName(planned *task) (string, error) {
 			return name, nil
 		} else if err != nil {
 			return "", err
+		}
+		if isAlias, err := platform.IsShortAlias(name, parent.ListNames); err != nil {
+			return "", err
+		} else if isAlias {
+			continue
 		}
 		if r.trees.FindInGroup(plan.Location{Parent: parent.node, Name: name}, func(other *plan.Node) bool {
 			return other.Local != nil && other.Local.Parent == parent.node && isConfusable(other.Local.LocalName, name)

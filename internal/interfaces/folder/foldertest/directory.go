@@ -39,7 +39,16 @@ func (d *directory) resolveName(name string) string {
 	if index := slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(other, name) }); index >= 0 {
 		return names[index]
 	}
+	if index := slices.IndexFunc(names, func(other string) bool { return d.disk.IsWindows && isShortNameOf(name, other) }); index >= 0 {
+		return names[index]
+	}
 	return name
+}
+
+// isShortNameOf reports whether name is the first 8.3 alias that NTFS tries for longName.
+func isShortNameOf(name, longName string) bool {
+	extension := path.Ext(longName)
+	return len(longName)-len(extension) > 8 && strings.EqualFold(name, longName[:6]+"~1"+extension)
 }
 
 // runOperation applies the hook and the naming rules, and then calls operate with the real name.

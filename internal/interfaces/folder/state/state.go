@@ -12,7 +12,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"syscall"
-	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -146,9 +145,7 @@ func Open(path string, options Options) (*Store, error) {
 func openFile(path string, options Options) (*Store, error) {
 	s := &Store{changes: map[ID]*Record{}}
 	err := catchDamage(func() (err error) {
-		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{
-			Timeout: time.Second, FreelistType: bbolt.FreelistMapType, NoSync: options.SkipsSync, NoGrowSync: options.SkipsSync,
-		})
+		s.database, err = openDatabase(path, options)
 		return err
 	})
 	if err != nil {
