@@ -59,15 +59,31 @@ func TestOpenFileDoesNotKeepANewFolderFromKeepingItsProject(t *testing.T) {
 	})
 }
 
-func TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop(t *testing.T) {
-	clip := apitest.GenerateContent(1, largeSize)
-	a, b := startPair(t, foldertest.Rules{HasCoarseTimes: true}, snapshot{"clip": clip})
+// editWhileStopped returns two devices, of which b is stopped and has an edit on FAT that has kept the size and the mtime.
+func editWhileStopped(t *testing.T, path string) (a, b *device, edited snapshot) {
+	a, b = startPair(t, foldertest.Rules{HasCoarseTimes: true, LacksStableInodes: true}, snapshot{path: apitest.GenerateContent(1, largeSize)})
 	b.stopSync()
-	info, err := os.Stat(b.GetPath("clip"))
+	info, err := os.Stat(b.GetPath(path))
 	b.requireNoError(err)
-	edited := snapshot{"clip": apitest.GenerateContent(2, largeSize)}
+	edited = snapshot{path: apitest.GenerateContent(2, largeSize)}
 	b.WriteFiles(edited)
-	b.requireNoError(os.Chtimes(b.GetPath("clip"), time.Time{}, info.ModTime()))
+	b.requireNoError(os.Chtimes(b.GetPath(path), time.Time{}, info.ModTime()))
+	return a, b, edited
+}
+
+func TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop(t *testing.T) {
+	for _, path := range []string{"clip", "day/" + library + "/media/clip"} {
+		t.Run(path, func(t *testing.T) {
+			a, b, edited := editWhileStopped(t, path)
+			b.startSync()
+			expectFiles(edited, a, b)
+		})
+	}
+}
+
+func TestFolderOnFATIsSyncedOnlyAfterItsFilesAreVerified(t *testing.T) {
+	a, b, edited := editWhileStopped(t, "clip")
+	b.failOperation("OpenFile", "clip", unix.EIO)
 	b.startSync()
 	syncDevices(b, a)
 	testutil.ExpectFailure(t, a.Compare(edited))

@@ -79,12 +79,17 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	defer s.watcher.Close()
 	jobs := newJobPool(workerCount, f.wake.Notify)
 	units := s.newUnitHandler()
+	verifier, stopVerifier, err := s.startVerifier(ctx, units)
+	if err != nil {
+		return err
+	}
+	defer stopVerifier()
 	s.engine, err = engine.New(ctx, engine.Options{
 		ID: f.ID, Incarnation: hex.EncodeToString(f.peer.CatchUp().GetWriteToken(f.Project)),
 		CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
-		ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
+		VerifyLeaf: verifier.AddLeaf, ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package folder
 import (
 	"context"
 	"errors"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/watch"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -31,6 +34,28 @@ func (s *session) newUnitHandler() *unit.Handler {
 		GetPatterns: func() bundle.Patterns { return *s.patterns.Load() },
 		GetRules:    func() *ignore.Rules { return s.engine.GetRules() }, GetRemovalAge: s.manager.options.GetRemovalAge,
 	})
+}
+
+// startVerifier returns a running verifier that reports each change as an event of the watcher.
+func (s *session) startVerifier(ctx context.Context, units *unit.Handler) (verifier *unit.Verifier, stop func(), err error) {
+	chunker, err := tree.NewChunker(s.peer.Catalog().Mesh().ChunkSize)
+	if err != nil {
+		return nil, nil, err
+	}
+	verifier = units.NewVerifier(unit.VerifierOptions{
+		OpenRoot: func() (localfs.Directory, error) { return s.manager.options.OpenRoot(s.LocalPath) },
+		Chunker:  chunker,
+		ReportChange: func(changed unit.UnreadLeaf) {
+			s.watcher.AddEvent(watch.Event{Directory: changed.WatchLabel, Name: path.Base(changed.LocalPath), IsWrite: true})
+		},
+	})
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { verifier.Run(ctx) })
+	return verifier, func() {
+		cancel()
+		running.Wait()
+	}, nil
 }
 
 func (p *peerProject) getAvailability(version state.Version) (unit.Availability, error) {

@@ -29,6 +29,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -60,6 +61,8 @@ type Options struct {
 	FindMetadata func(localfs.Info) namespace.Entry
 	// IsMergePending, if set, reports whether the versions of permanode may be about to merge. An event for permanode follows when that ends.
 	IsMergePending func(mirror *namespace.Mirror, permanode blob.Ref) bool
+	// VerifyLeaf, if set, receives each leaf on a disk without a ctime that the first scan does not read. A write event follows if its bytes differ.
+	VerifyLeaf func(unit.UnreadLeaf)
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.

@@ -298,6 +298,7 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 		}
 	} else {
 		local.Content = o.findKnownContent(node, last, local, hint)
+		o.requestVerification(local)
 		isChanged = isChanged || previous.StatSignature != local.StatSignature || previous.Content != local.Content || local.IsOutdated || previous.HasOnlyIgnoredFiles != local.HasOnlyIgnoredFiles
 	}
 	if o.trees.SetLocal(node, local); node.Obstacle != nil {

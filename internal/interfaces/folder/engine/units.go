@@ -79,3 +79,14 @@ func (e *Engine) findCopiedBundle(node *plan.Node, versions []namespace.Version)
 		return e.options.Units.IsBundleCopy(ctx, node.GetPath(), *node.Local.Content, version)
 	})
 }
+
+// requestVerification passes local to Options.VerifyLeaf if it may have an edit that no event and no stat signature has shown.
+func (o *localObserver) requestVerification(local *plan.Local) {
+	if o.options.VerifyLeaf == nil || local.Content == nil || local.Inode != 0 || !o.verifiesTwins || !o.scanner.isStarting {
+		return
+	}
+	o.options.VerifyLeaf(unit.UnreadLeaf{
+		Path: o.parent.getLocation(local.LocalName, local.Name, nil).Path, LocalPath: slashpath.Join(o.parent.localPath, local.LocalName),
+		WatchLabel: formatLabel(o.parent.node, ""), StatSignature: local.StatSignature, Root: local.Content.Root,
+	})
+}

@@ -22,6 +22,8 @@ type Rules struct {
 	IsWindows bool
 	// HasCoarseTimes keeps only an mtime, in steps of two seconds, like FAT.
 	HasCoarseTimes bool
+	// LacksStableInodes reports no inode numbers, as localfs does on FAT.
+	LacksStableInodes bool
 }
 
 // Hook runs before an operation, which fails with its error. operation is the name of a method of
@@ -82,6 +84,9 @@ func (d *Disk) DropUnsynced(tree Tree) {
 func (d *Disk) adjustInfo(path string, info localfs.Info) localfs.Info {
 	if mountPoint := d.MountPoint.Load(); mountPoint != nil && slashpath.Contains(*mountPoint, path) {
 		info.Device++
+	}
+	if d.LacksStableInodes {
+		info.Inode = 0
 	}
 	if d.HasCoarseTimes {
 		info.ModTime -= info.ModTime % int64(2*time.Second)

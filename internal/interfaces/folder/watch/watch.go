@@ -251,6 +251,14 @@ func (w *Watcher) readEvents() {
 	}
 }
 
+// AddEvent buffers a change that the caller has found. It is safe for concurrent use.
+func (w *Watcher) AddEvent(event Event) {
+	w.mutex.Lock()
+	w.events[event] = struct{}{}
+	w.mutex.Unlock()
+	w.notify()
+}
+
 // requestRestart makes TakeEvents replace the source, whose goroutine may be blocked.
 func (w *Watcher) requestRestart() {
 	w.mutex.Lock()
