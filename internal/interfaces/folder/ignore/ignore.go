@@ -88,8 +88,8 @@ func hasRepositoryName(path string) bool {
 	return name == bundle.GitDirectoryName
 }
 
-// excludesRepositoryFiles lets HEAD decide for all files of the Git repository at path, which is synced whole or not
-// at all. If the last rule that names the repository includes it, the earlier rules do not count.
+// excludesRepositoryFiles reports whether rules exclude HEAD, or every file that they do not name, of the Git repository at path,
+// which is synced whole or not at all. If the last rule that names the repository includes it, the earlier rules do not count.
 func excludesRepositoryFiles(rules []rule, path string) bool {
 	for index, next := range slices.Backward(rules) {
 		if next.namesRepository && (!next.isForPaths || next.matchText(path)) {
@@ -99,7 +99,7 @@ func excludesRepositoryFiles(rules []rule, path string) bool {
 			break
 		}
 	}
-	return isExcluded(rules, path+"/HEAD", false)
+	return isExcluded(rules, path+"/HEAD", false) || isExcluded(rules, path+"/unlistedmember", false)
 }
 
 // HasPathRules reports whether the move of a directory can change which of its descendants are ignored.
