@@ -4,11 +4,14 @@ package localtree
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -70,4 +73,33 @@ func TestShrinkingCommitOfAnExclusiveConnectionIsRead(t *testing.T) {
 	image, err := io.ReadAll(member.Content)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, []string{"kept"}, sqlitetest.ReadLabels(t, image))
+}
+
+func TestNewCtimeOfADatabaseFailsItsBundleOnlyIfTheImageDiffers(t *testing.T) {
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	modTime := time.Now().Add(-time.Hour)
+	for _, isEdited := range []bool{false, true} {
+		library := t.TempDir()
+		writeFiles := func(log string) (err error) {
+			for name, data := range map[string]string{"event.db": database, "event.db-wal": log} {
+				path := filepath.Join(library, name)
+				err = errors.Join(err, os.WriteFile(path, []byte(data), 0o644), os.Chtimes(path, modTime, modTime))
+			}
+			return err
+		}
+		testutil.RequireNoError(t, writeFiles(log))
+		time.Sleep(20 * time.Millisecond) // The kernel's clock for the ctime ticks at least every 10 ms.
+		newLog := log
+		if isEdited {
+			newLog = log[:len(log)-4] + "edit"
+		}
+		rewriteFiles := sync.OnceValue(func() error { return writeFiles(newLog) })
+		err := WriteArchive(t.Context(), io.Discard, library, ArchiveOptions{IsBundle: true, AddProgress: func(int64) { _ = rewriteFiles() }})
+		testutil.RequireNoError(t, rewriteFiles())
+		if isEdited {
+			testutil.RequireErrorText(t, "changed while it was read", err)
+		} else {
+			testutil.RequireNoError(t, err)
+		}
+	}
 }
