@@ -185,6 +185,8 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 	case listed.Content.IsBundle():
 		started.listed = listed
 		return started, nil
+	case isRoot && started.isWhole && errors.Is(err, errcode.NotFound):
+		return started, nil
 	case isAboveRoot || !i.patterns.MatchName(name) || slices.Contains(i.TaggedDirectories, path):
 		return nil, nil
 	case listed.Path == "":

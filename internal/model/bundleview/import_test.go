@@ -30,3 +30,17 @@ func TestImportKeepsAMemberThatChangedSinceItsStart(t *testing.T) {
 		testutil.RequireEqual(t, test.expected, f.listSizes())
 	}
 }
+
+func TestWholeBundleIsReplacedUnderANameThatMatchesNoPattern(t *testing.T) {
+	f, _ := createFixture(t, "x")
+	for _, name := range []string{"first", "second"} {
+		started, err := f.StartImport(t.Context(), f.project, bundleview.ImportOptions{Root: "backup", IsWhole: true})
+		testutil.RequireNoError(t, err)
+		t.Cleanup(started.Close)
+		_, err = started.AddFile(t.Context(), "backup/"+name, strings.NewReader(name), namespace.PutOptions{})
+		testutil.RequireNoError(t, err)
+		var saved namespace.Entry
+		testutil.RequireNoError(t, started.Commit(t.Context(), func(entry namespace.Entry) { saved = entry }))
+		testutil.RequireEqual(t, int64(len(name)), saved.Content.Bundle.Size)
+	}
+}
