@@ -6,8 +6,10 @@
 
 **Cause.** FAT has no ctime.
 
-**Fix.** None; the bug is open. Only a read of the whole drive at each start could find it.
+**Fix.** On a disk without stable inode numbers, `unit.Verifier` hashes each file and bundle member that the first scan did not read, and reports a difference as a write event.
 
-**Alternatives and limits.** The test is expected to fail.
+**Alternatives and limits.** The folder can be `synced` before that has reached the edit. Without a ctime, the edited disk and an unchanged one differ only in the bytes, so the only alternative is to stay `syncing` for a read of the whole drive at each start: 7 hours for 4 TB at 150 MB/s, by calculation. That was not built. No call replaces a file only if its bytes are unchanged, so the window after the last read stays too.
 
-**Tests.** `TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop`.
+**Tests.** `TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop`, whose disk now lacks inode numbers, like FAT. `TestFolderOnFATIsSyncedOnlyAfterItsFilesAreVerified` is expected to fail.
+
+**Cost.** Each start reads the whole folder on FAT, exFAT, FUSE and SMB, for a fifth of the time. An ejection during one of those reads fails.

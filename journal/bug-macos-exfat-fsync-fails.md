@@ -6,6 +6,6 @@
 
 **Cause.** The bbolt file of a folder and `appendSaved` of an upload bypass the `ENOTTY` fallback of `platform.SyncFile`.
 
-**Fix.** None was attempted; the bug is open. Both need that fallback.
+**Fix.** `appendSaved` uses the fallback. bbolt has no hook for its sync, so after `ENOTTY` the file is opened with `O_SYNC` and bbolt's syncs are off. One fsync after each commit was rejected, because the meta page could then precede its data. `writeOverlays` already had the fallback.
 
-**Tests.** None. The error comes from `F_FULLFSYNC`, which Linux lacks.
+**Tests.** `TestStateIsSavedOnADiskWithoutFullSync`, in which a seccomp filter gives `ENOTTY`. Nothing ran on macOS.

@@ -6,6 +6,8 @@
 
 **Cause.** `Stat` in `localfs/os_windows.go` returns `KindSpecial` for every irregular file.
 
-**Fix.** None was attempted; the bug is open. Reparse points that are not name surrogates should be ordinary entries.
+**Fix.** `platform.GetFileType` makes a reparse point an ordinary entry, for folders, bundles, databases and trees of `put` and `get`. `Stat` of a junction fails, which blocks that entry and deletes nothing.
 
-**Tests.** None. That code runs only on Windows.
+**Tests.** `TestOnlyALinkToADirectoryIsAnIrregularReparsePoint` passes under Wine 8, with the modes that Go's `os/types_windows.go` gives. It covers only the new function: no real reparse point was tried.
+
+**Cost.** A junction makes a folder `blocked`, where it was skipped.

@@ -6,6 +6,6 @@
 
 **Cause.** `reserveName` does not detect 8.3 aliases.
 
-**Fix.** None was attempted; the bug is open. A name that is an alias of another entry should be refused.
+**Fix.** A name of 8.3 form that the disk finds but does not list is an alias. `get` refuses it, after it has written the earlier siblings. A folder gives it a substitute, where it retried forever. An event with such a name only starts a scan.
 
-**Tests.** None. It needs a file system with 8.3 aliases.
+**Tests.** `TestShortNameOfAnotherEntryIsRefused`, under Wine 8, and `TestNameThatIsAShortAliasGetsASubstitute`, on a simulated disk. See [Tests under Wine](tests-under-wine.md).
