@@ -42,13 +42,16 @@ func TestVerificationNamesADamagedVersionOfAPendingPurge(t *testing.T) {
 	_, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/a", generateClip(1))
-	d.waitForState(d.purgePath("film/a").ID, apitype.PurgePending, "")
+	id := d.purgePath("film/a").ID
+	d.waitForState(id, apitype.PurgePending, "")
 	d.Node.FlipStoredBit([]byte(generateClip(1)[:64]), 0)
 	report, err := d.Node.Scrubber().Verify(t.Context(), time.Millisecond)
 	testutil.RequireNoError(t, err)
-	var violation error
-	if len(report.Files) == 0 {
-		violation = errors.New("the report omits film/a, which a cancel would list as a damaged file")
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, 1, len(report.Files))
+	testutil.RequireEqual(t, "film/a", report.Files[0].Path)
+
+	finishPurge(id, d)
+	report, err = d.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 0, len(report.Files))
 }

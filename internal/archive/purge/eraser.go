@@ -276,7 +276,7 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 
 func (s *Service) newErasure(purge catalog.Purge, isSpared map[completeness.Version]bool, check func() error) retention.Erasure {
 	return retention.Erasure{
-		Project: purge.Project, Purge: purge.ID, Check: check, NeedsSweep: !purge.IsPrune,
+		Project: purge.Project, Purge: purge.ID, Check: check,
 		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
 			return s.scanCovered(purge, func(page coveredVersions) error {
 				return visit(slices.DeleteFunc(page.unlisted, func(version retention.ErasedVersion) bool { return isSpared[version.Version] }))

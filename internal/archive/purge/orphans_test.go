@@ -3,12 +3,15 @@ package purge_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -40,28 +43,68 @@ func TestPurgeErasesOrphansWhileAFileThatWasNeverStoredIsUnavailable(t *testing.
 	requireErased(generateClip(1), d)
 }
 
+// damageRoots damages the root nodes of the files at paths, and returns intact records of them.
+func (d *device) damageRoots(paths ...string) (nodes []store.Record) {
+	d.t.Helper()
+	for _, path := range paths {
+		entry, err := d.Node.Namespace().GetEntry(d.t.Context(), d.getProjectID(), path)
+		node, readErr := d.Node.Store().Read(entry.Content.Root.Ref)
+		testutil.RequireNoError(d.t, errors.Join(err, readErr))
+		nodes = append(nodes, store.Record{Kind: store.KindContent, Ref: entry.Content.Root.Ref, Data: node})
+		d.Node.FlipStoredBit(node, 0)
+	}
+	_, err := d.Node.Scrubber().Verify(d.t.Context(), time.Millisecond)
+	testutil.RequireNoError(d.t, err)
+	return nodes
+}
+
+func (d *device) requireRepairedBy(node store.Record, root tree.Root) {
+	d.t.Helper()
+	testutil.RequireNoError(d.t, d.Node.Store().Write(d.t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: []store.Record{node}}))
+	testutil.RequireNoError(d.t, d.Node.Content().VerifyTree(d.t.Context(), root))
+}
+
 func TestPurgeErasesOrphansAndSparesThoseOfADamagedFile(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/secret", generateClip(1))
 	damagedRoot := d.Node.PutFile(mesh.project, "damaged", []byte(generateClip(2))).Content.Root
-	var nodes []store.Record
-	for _, path := range []string{"secret", "damaged"} {
-		entry, err := d.Node.Namespace().GetEntry(t.Context(), mesh.project, path)
-		node, readErr := d.Node.Store().Read(entry.Content.Root.Ref)
-		testutil.RequireNoError(t, errors.Join(err, readErr))
-		nodes = append(nodes, store.Record{Kind: store.KindContent, Ref: entry.Content.Root.Ref, Data: node})
-		d.Node.FlipStoredBit(node, 0)
-	}
-	_, err := d.Node.Scrubber().Verify(t.Context(), time.Millisecond)
-	testutil.RequireNoError(t, err)
+	nodes := d.damageRoots("secret", "damaged")
+	finishPurge(d.purgePath("film/secret").ID, d)
+	requireErased(generateClip(1), d)
+	d.requireRepairedBy(nodes[1], damagedRoot)
+}
+
+func TestPurgeSparesTheChunksThatADamagedFileShares(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/secret", generateClip(1)+generateClip(2))
+	damagedRoot := d.Node.PutFile(mesh.project, "damaged", []byte(generateClip(1)+generateClip(3))).Content.Root
+	nodes := d.damageRoots("damaged")
+	finishPurge(d.purgePath("film/secret").ID, d)
+	requireErased(generateClip(2), d)
+	d.requireRepairedBy(nodes[0], damagedRoot)
+}
+
+// Without the nodes and the index, nothing tells the chunks of the two files apart.
+func TestPurgeErasesOrphansBesideADamagedFileAfterAnIndexRebuild(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	d.WriteFile("film/secret", generateClip(1))
+	damagedRoot := d.Node.PutFile(mesh.project, "damaged", []byte(generateClip(2))).Content.Root
+	nodes := d.damageRoots("secret", "damaged")
 	id := d.purgePath("film/secret").ID
+	d.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
 	d.endDelay()
-	d.waitForState(id, apitype.PurgeDeleted, "")
+	d.waitForState(id, apitype.PurgeDeleted, `"damaged"`)
 	violation := d.checkErased(generateClip(1))
 
-	testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: nodes[1:]}))
-	testutil.RequireNoError(t, d.Node.Content().VerifyTree(t.Context(), damagedRoot))
+	d.requireRepairedBy(nodes[1], damagedRoot)
+	_, err := d.Node.Retention().ReclaimSpace(t.Context(), false)
+	testutil.RequireNoError(t, err)
+	requireErased(generateClip(1), d)
+	testutil.RequireEqual(t, "", d.Node.Purges().ListPurges(mesh.project)[0].Reason)
 	testutil.ExpectFailure(t, violation)
 }
 
@@ -79,5 +122,5 @@ func TestPruneErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {
 	devices[0].WriteFile("film/a.mov", generateClip(1))
 	devices[0].deletePath("film/a.mov")
 	finishPurge(devices[0].pruneAll().ID, d)
-	testutil.ExpectFailure(t, d.checkErased(generateClip(1)))
+	requireErased(generateClip(1), d)
 }

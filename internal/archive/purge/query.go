@@ -69,8 +69,8 @@ func (s *Service) answerQuery(ctx context.Context, request queryRequest) []devic
 		} else if answers[index].PurgeProgress = progress.getProgress(purge); request.IsCancel {
 			answers[index].HeldCount = s.countHeld(purge)
 		}
-		if answer := &answers[index]; answer.State == apitype.PurgeDeleted && answer.Reason == "" {
-			answer.Reason = s.describeIgnoredCopies(purge)
+		if answer := &answers[index]; answer.State == apitype.PurgeDeleted {
+			answer.Reason = joinReasons(answer.Reason, s.describeIgnoredCopies(purge))
 		}
 	}
 	return answers

@@ -88,7 +88,9 @@ type projectProgress struct {
 	erasures map[blob.Ref][]byte
 	// isRepeated is set if erased bytes may have been stored again.
 	isRepeated bool
-	err        error
+	// sweepNotice is the result of DescribeBlockedSweep.
+	sweepNotice string
+	err         error
 }
 
 func (r *progressReader) loadProject(project claim.ProjectID) projectProgress {
@@ -97,7 +99,8 @@ func (r *progressReader) loadProject(project claim.ProjectID) projectProgress {
 		_, isRepeated := r.repeatedProjects.Load(project)
 		folded, foldErr := r.readFolded(project)
 		erasures, err := r.options.Retention.ListErasures(project)
-		if loaded = (projectProgress{foldedPurges: folded, erasures: erasures, isRepeated: isRepeated, err: errors.Join(foldErr, err)}); r.projects == nil {
+		sweepNotice, sweepErr := r.options.Retention.DescribeBlockedSweep()
+		if loaded = (projectProgress{foldedPurges: folded, erasures: erasures, isRepeated: isRepeated, sweepNotice: sweepNotice, err: errors.Join(foldErr, sweepErr, err)}); r.projects == nil {
 			r.projects = map[claim.ProjectID]projectProgress{}
 		}
 		r.projects[project] = loaded
@@ -124,9 +127,9 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 	case !project.hasAllLists(purge):
 		progress.Reason = "the list of its versions has not arrived"
 	case bytes.Equal(project.erasures[purge.ID], project.revision[:]) && !project.isRepeated:
-		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted}
+		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted, Reason: project.sweepNotice}
 		if folders := r.folders.Load(); folders != nil && !purge.IsPrune && (*folders).HasStalledFolder(purge.Project) {
-			progress.Reason = `a blocked or paused folder may still have the files; see "pmesh folder list" there`
+			progress.Reason = joinReasons(progress.Reason, `a blocked or paused folder may still have the files; see "pmesh folder list" there`)
 		}
 	case progress.State == apitype.PurgeWaiting:
 		r.mutex.Lock()
@@ -134,6 +137,13 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 		progress.Reason = cmp.Or(r.obstacles[purge.ID], "the deletion is under way")
 	}
 	return progress
+}
+
+func joinReasons(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "; " + second
 }
 
 // listSurvivors returns the listed and deleted files that have an unpurged version, among those that the purge names and

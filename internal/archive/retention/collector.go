@@ -17,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
-	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -54,6 +53,9 @@ type collection struct {
 	live *liveSet
 	// unreadableCount counts the tree nodes that the marking could not read.
 	unreadableCount atomic.Int64
+	// absentNodes, unless it is nil, collects the nodes of marked trees that are not stored. absentMutex guards it during the marking.
+	absentNodes completeness.NodeSet
+	absentMutex sync.Mutex
 	// check, if not nil, is Erasure.Check.
 	check func() error
 }
@@ -154,7 +156,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if err := run.sweepStore(ctx); err != nil {
 				return err
 			}
-			return errors.Join(c.recordSweep(lossCount), c.store.Index().Delete(orphanKey, pebble.NoSync))
+			return errors.Join(c.recordSweep(lossCount), c.store.Index().Delete(orphanKey, pebble.NoSync), c.store.Index().Delete(blockedSweepKey, pebble.NoSync))
 		})
 		if !errors.Is(err, errMarksStale) {
 			return err
@@ -218,8 +220,7 @@ func (c *collection) markVersion(ctx context.Context, holdings *classifier, item
 	result, classifyErr := holdings.classifyVersion(item.Version, false)
 	isPooled, err := c.policy.IsPooled(holdings.state.id, item.Root)
 	// A pooled version may be evicted, and then its loss is not recorded.
-	_, isIntact, readErr := indexrow.Read(c.store.Index(), intactKey)
-	return isPooled || (result.reasons != 0 && !isIntact), errors.Join(err, classifyErr, readErr)
+	return isPooled || (result.reasons != 0 && c.mayLackNodes()), errors.Join(err, classifyErr)
 }
 
 // markMembers marks the manifest of each marked bundle in source and the members that it lists. They are fetched
@@ -321,7 +322,9 @@ func (c *collection) markStoredTrees(ctx context.Context, nodes []tree.Root) err
 	nodes = slices.Compact(nodes)
 	located, err := c.store.LocateBlobs(tree.ListRefs(nodes))
 	for index, result := range located {
-		if result.IsPresent() && err == nil {
+		if !result.IsPresent() {
+			c.addAbsentNode(nodes[index])
+		} else if err == nil {
 			err = c.markTrees(ctx, nodes[index])
 		}
 	}
@@ -336,6 +339,7 @@ func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
 		},
 		VisitUnreadable: func(node tree.Root, _ error) error {
 			c.unreadableCount.Add(1)
+			c.addAbsentNode(node)
 			c.live.AddBlob(deriveAbsenceKey(node.Ref))
 			// The node may have arrived, and been checked, just before that.
 			children, _ := c.tracker.ReadChildren(node)
@@ -350,7 +354,18 @@ func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
 	return nil
 }
 
+// sweepStore repeats its pass until that removes nothing, because a blob stays while its parent does.
 func (c *collection) sweepStore(ctx context.Context) error {
+	for range tree.MaxDepth + 1 {
+		epoch := c.store.RemovalEpoch()
+		if err := c.removeUnmarked(ctx); c.store.RemovalEpoch() == epoch || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) removeUnmarked(ctx context.Context) error {
 	var candidates []tree.Root
 	err := c.store.ScanContent(ctx, func(ref blob.Ref, _ int) (err error) {
 		if !c.live.mayContain(ref) {

@@ -35,6 +35,7 @@ const (
 	erasureCandidate        // purge id, then a versionSet of the blobs that may have to be removed
 	erasureOrphans          // see orphanKey
 	erasureIntact           // see intactKey
+	erasureBlocked          // see blockedSweepKey
 )
 
 const (
@@ -60,8 +61,6 @@ type Erasure struct {
 	ScanVersions func(visit func([]ErasedVersion) error) error
 	// Check returns an error once nothing more may be deleted. It also runs under the store's commit lock, before each removal.
 	Check func() error
-	// NeedsSweep makes the erasure examine the whole store if a node of its trees is absent, because no other way leads to the chunks below it.
-	NeedsSweep bool
 }
 
 func encodeErasureKey(project claim.ProjectID, kind byte, suffix []byte) []byte {
@@ -159,10 +158,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		}
 		return s.walkNewBlobs(ctx, visited, roots, func(blobs []completeness.Version) error {
 			_, err := candidates.addVersions(blobs...)
-			if erasure.NeedsSweep && err == nil {
-				err = s.requestSweepIfAbsent(listRoots(blobs))
-			}
-			return err
+			return errors.Join(err, s.requestSweepIfAbsent(listRoots(blobs)))
 		})
 	})
 	if s.reportErasure(erasure.Project); err != nil {
@@ -349,21 +345,45 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 	err := c.tracker.ReindexProjects(ctx)
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
 		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error {
+			if run.absentNodes == nil && c.mayLackNodes() {
+				run.absentNodes = completeness.NodeSet{}
+			}
 			return run.markUnresolved(ctx, project, exemption{})
 		}, func(run *collection) error {
 			run.check = check
-			return candidates.visitPages(func(page []completeness.Version) error { return run.removeStored(ctx, listRoots(page)) })
+			return run.removeCandidates(ctx, candidates)
 		})
 	}
 	return err
 }
 
-func (c *collection) removeStored(ctx context.Context, roots []tree.Root) error {
+// removeCandidates also removes the blobs that the index records below the absent nodes among candidates.
+func (c *collection) removeCandidates(ctx context.Context, candidates *versionSet) error {
+	if err := c.markBelowAbsentNodes(ctx); err != nil {
+		return err
+	}
+	parents := completeness.NodeSet{}
+	err := candidates.visitPages(func(page []completeness.Version) error { return c.removeStored(ctx, listRoots(page), parents.AddNode) })
+	for c.mayLackNodes() && len(parents) > 0 && err == nil {
+		parents, err = c.tracker.ScanRecordedChildren(ctx, parents, func(refs []blob.Ref) error {
+			children := make([]tree.Root, len(refs))
+			for index, ref := range refs {
+				children[index].Ref = ref
+			}
+			return c.removeStored(ctx, children, func(tree.Root) {})
+		})
+	}
+	return err
+}
+
+func (c *collection) removeStored(ctx context.Context, roots []tree.Root, visitAbsent func(tree.Root)) error {
 	located, err := c.store.LocateBlobs(tree.ListRefs(roots))
 	var stored []tree.Root
 	for index, result := range located {
 		if result.IsPresent() {
 			stored = append(stored, roots[index])
+		} else {
+			visitAbsent(roots[index])
 		}
 	}
 	for batch := range slices.Chunk(stored, erasureBatchSize) {

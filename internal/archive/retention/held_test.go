@@ -227,12 +227,34 @@ func TestFetchHoldsAFileOfAFormerKeeper(t *testing.T) {
 }
 
 func TestReclaimKeepsTheChunksBelowADamagedNodeOfAHeldVersion(t *testing.T) {
+	damageNode := func(d *device, node []byte) {
+		d.Node.FlipStoredBit(node, 0)
+		_, err := d.Node.Scrubber().Verify(d.t.Context(), time.Millisecond)
+		testutil.RequireNoError(d.t, err)
+	}
+	for name, loseNode := range map[string]func(*device, []byte){
+		"Damaged": damageNode,
+		"DamagedWithoutIndex": func(d *device, node []byte) {
+			damageNode(d, node)
+			d.restartWithoutIndex()
+		},
+		"DamagedAndUnread": func(d *device, node []byte) {
+			d.restart()
+			d.Node.FlipStoredBit(node, 0)
+		},
+		"AbsentWithoutIndex": func(d *device, node []byte) { d.removeBlobAndIndex(blob.ComputeRef(node)) },
+	} {
+		t.Run(name, func(t *testing.T) { testReclaimAfterNodeLoss(t, loseNode) })
+	}
+}
+
+func testReclaimAfterNodeLoss(t *testing.T, loseNode func(d *device, node []byte)) {
 	d := startMesh(t, 1, 0, 1, nil)[0]
 	root := d.Node.PutFile(d.getProjectID(), "clip", []byte(generateClip(1))).Content.Root
 	d.WriteFile("film/later", generateClip(2))
 	node, err := d.Node.Store().Read(root.Ref)
 	testutil.RequireNoError(t, err)
-	d.removeBlobAndIndex(root.Ref)
+	loseNode(d, node)
 	testutil.WaitUntil(t, func() error { return d.Node.Replication().WaitUntilReady(t.Context(), d.getProjectID()) })
 	testutil.WaitUntil(t, func() error { return d.Node.Replication().CheckNoLostClaims(t.Context()) })
 	notices := d.reclaim().Notices

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -60,6 +61,9 @@ func deleteRows(batch *pebble.Batch, project claim.ProjectID, tables ...byte) (e
 
 // IndexDecision implements completeness.Policy. Applying a record twice in a row equals applying it once.
 func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) error {
+	if bytes.Equal(mark.Data, separatorRecord) {
+		return nil
+	}
 	decision, err := decodeRecord(mark.Data)
 	if err != nil {
 		p.options.Logger.Warn("ignoring an unknown mark record", "ref", mark.Ref, "error", err)

@@ -1,11 +1,16 @@
 package retention
 
 import (
+	"context"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // intactKey is present if the store has lost no content since it was empty or was last swept. A missing version then
@@ -36,4 +41,29 @@ func (c *collector) recordSweep(lossCount uint64) error {
 		}
 		return update.Batch().Set(intactKey, nil, nil)
 	})
+}
+
+// mayLackNodes reports whether intactKey is absent or unreadable.
+func (c *collector) mayLackNodes() bool {
+	_, isIntact, err := indexrow.Read(c.store.Index(), intactKey)
+	return !isIntact || err != nil
+}
+
+func (c *collection) addAbsentNode(node tree.Root) {
+	c.absentMutex.Lock()
+	defer c.absentMutex.Unlock()
+	if c.absentNodes != nil {
+		c.absentNodes.AddNode(node)
+	}
+}
+
+// markBelowAbsentNodes marks the former children of absentNodes. Their parent rows keep the deeper descendants.
+func (c *collection) markBelowAbsentNodes(ctx context.Context) error {
+	_, err := c.tracker.ScanRecordedChildren(ctx, c.absentNodes, func(children []blob.Ref) error {
+		for _, ref := range children {
+			c.live.AddBlob(ref)
+		}
+		return nil
+	})
+	return err
 }

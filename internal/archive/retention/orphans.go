@@ -17,6 +17,18 @@ import (
 // erasure cannot reach the chunks that they leave, for example after an interruption.
 var orphanKey = encodeErasureKey(claim.ProjectID{}, erasureOrphans, nil)
 
+// blockedSweepKey holds the reason why an erasure has finished without its sweep, until the next sweep.
+var blockedSweepKey = encodeErasureKey(claim.ProjectID{}, erasureBlocked, nil)
+
+// DescribeBlockedSweep returns "" unless an erasure has kept the blobs that no claim references.
+func (s *Service) DescribeBlockedSweep() (string, error) {
+	reason, isBlocked, err := indexrow.Read(s.index, blockedSweepKey)
+	if !isBlocked {
+		return "", err
+	}
+	return "any chunks that no claim references stay until `pmesh reclaim`, because " + string(reason), nil
+}
+
 // freeOrphans is freeUnclaimed if orphanKey is present. It runs twice, because a live set has false positives.
 func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Context) error) error {
 	c.mutex.Lock()
@@ -26,7 +38,8 @@ func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Co
 		err = c.freeUnclaimed(ctx, checkClaims)
 	}
 	if errors.Is(err, errUnmarkedContent) {
-		return nil // One lost version must not stop all purges. orphanKey stays for the next sweep.
+		// One lost version must not stop all purges. orphanKey stays for the next sweep.
+		return c.store.Index().Set(blockedSweepKey, []byte(err.Error()), pebble.NoSync)
 	}
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -44,4 +46,20 @@ func TestChunksOfAnInterruptedRemovalAreFreedAsOrphans(t *testing.T) {
 	testutil.RequireEqual(t, 0, countStored())
 	f.ExpectFile(f.Project, kept, keptData)
 	testutil.RequireNoError(t, f.newCollector(func() { t.Error("expected no further sweep") }).freeOrphans(t.Context(), func(context.Context) error { return nil }))
+}
+
+func TestSweepRemovesAllLevelsBelowAnAbsentRoot(t *testing.T) {
+	f, data := newFixture(t, 64), testutil.GenerateBytes(1, 600_000)
+	root := f.PutFile(f.Project, data)
+	testutil.RequireEqual(t, 3, root.Depth)
+	f.evictTrees(f.Project, root)
+	testutil.RequireNoError(t, f.Store.DropBlobs(store.KindContent, func(*pebble.Batch) ([]blob.Ref, error) { return []blob.Ref{root.Ref}, nil }))
+	testutil.RequireNoError(t, f.Store.Index().Set(orphanKey, nil, pebble.NoSync))
+	testutil.RequireNoError(t, f.newCollector(nil).freeOrphans(t.Context(), func(context.Context) error { return nil }))
+	storedCount := 0
+	testutil.RequireNoError(t, f.Store.ScanContent(t.Context(), func(blob.Ref, int) error {
+		storedCount++
+		return nil
+	}))
+	testutil.RequireEqual(t, 0, storedCount)
 }

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -64,6 +65,9 @@ const (
 	recordMagic       = "PME\x02"
 	maxRecordVersions = 4096
 )
+
+// separatorRecord is a decision without an effect. It keeps the two copies of a record in different sectors, also after a compaction.
+var separatorRecord = bytes.Repeat([]byte("PME\x00"), 1024)
 
 // versionKey identifies a version among those of one project. A collision needs equal trees and 64 equal bits.
 type versionKey struct {
@@ -153,7 +157,7 @@ func (p *Policy) writeRecord(ctx context.Context, decision record) error {
 	data := decision.encode()
 	records := []store.Record{{Kind: store.KindDecision, Ref: blob.ComputeRef(data), Data: data}}
 	if decision.action.protectsData() {
-		records = append(records, records[0])
+		records = append(records, store.Record{Kind: store.KindDecision, Ref: blob.ComputeRef(separatorRecord), Data: separatorRecord}, records[0])
 	}
 	return p.options.Store.Write(context.WithoutCancel(ctx), store.WriteRequest{PackClass: store.PackClassSmall, Records: records, IsLocal: true})
 }

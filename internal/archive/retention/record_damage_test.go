@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -28,6 +27,9 @@ func TestProtectiveDecisionSurvivesOneBadSector(t *testing.T) {
 	writePadding(1)
 	f.recordVersions(actionRetain, f.Project, versions)
 	writePadding(2)
+	f.evictAndRemove(f.Project, f.PutFile(f.Project, []byte("freed")))
+	_, err := f.Store.CompactAll(t.Context())
+	testutil.RequireNoError(t, err)
 	f.RebuildIndex()
 	testutil.RequireEqual(t, 1, f.CountMissing(f.Project))
 
@@ -35,9 +37,5 @@ func TestProtectiveDecisionSurvivesOneBadSector(t *testing.T) {
 	f.ZeroSector(record{action: actionRetain, project: f.Project, versions: []versionKey{newVersionKey(versions[0])}}.encode())
 	f.RebuildIndex()
 	testutil.RequireEqual(t, 1, len(f.listVersions(f.Project, root)))
-	var violation error
-	if missingCount := f.CountMissing(f.Project); missingCount != 1 {
-		violation = fmt.Errorf("the retained version is evicted again: expected 1 missing version, actual %d", missingCount)
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, 1, f.CountMissing(f.Project))
 }

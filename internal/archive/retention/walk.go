@@ -175,7 +175,7 @@ func (s *Service) MayLackHeldContent(project claim.ProjectID) bool {
 	return s.tracker.CountMissing(project) > 0 && s.getMode(project) != catalog.ModeNone
 }
 
-// ScanVersions visits the versions of a project that are not empty, evicted or purged, or with isFetchedOnly those that
+// ScanVersions visits the versions of a project that are not empty, evicted or erased, or with isFetchedOnly those that
 // the device fetches by itself. The versions that it holds for the pool count as neither evicted nor unfetched.
 func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isFetchedOnly bool, visit func(*claim.Claim, claim.Reference) error) error {
 	c, err := s.newClassifier(project)
@@ -186,11 +186,8 @@ func (s *Service) ScanVersions(ctx context.Context, project claim.ProjectID, isF
 		for _, reference := range source.ListReferences() {
 			result, err := c.classifyVersion(completeness.NewVersion(source, reference), reference.IsMove)
 			isPooled, pooledErr := s.IsPooled(project, reference.Root)
-			if err = errors.Join(err, pooledErr); err == nil && !reference.Root.IsEmpty() && (isPooled || (!result.isEvicted && (!isFetchedOnly || c.isFetched(reference.Root, result)))) {
-				var isPurged bool
-				if isPurged, err = s.Policy.options.Fold.IsPurged(project, reference.Permanode, source.Ref); !isPurged && err == nil {
-					err = visit(source, reference)
-				}
+			if err = errors.Join(err, pooledErr); err == nil && !reference.Root.IsEmpty() && !result.isErased && (isPooled || (!result.isEvicted && (!isFetchedOnly || c.isFetched(reference.Root, result)))) {
+				err = visit(source, reference)
 			}
 			if err != nil {
 				return err
