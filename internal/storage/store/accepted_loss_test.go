@@ -1,7 +1,7 @@
 package store
 
 import (
-	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
@@ -9,19 +9,47 @@ import (
 )
 
 func TestAcceptedLossStaysAcceptedAfterAnIndexRebuild(t *testing.T) {
+	for name, offset := range map[string]int64{"payload": recordHeaderSize, "header": 0} {
+		t.Run(name, func(t *testing.T) {
+			fs, claims, scopes := faultfs.New(), makeRecords(KindClaim, 0, 5, 100), []ClaimScope{{1}}
+			f := openTestStore(t, fs)
+			f.writeEach(t, PackClassSmall, claims...)
+			f.flipRecordBit(t, fs, claims[1], offset)
+			f.flipRecordBit(t, fs, claims[1], recordHeaderSize+1)
+			f.requireScrubDamage(t, claims[1])
+			f.requireLossIn(t, scopes[0], true)
+			testutil.RequireNoError(t, f.AcceptLostClaims(scopes, scopes))
+			f = f.reopen(t, fs).reopenWithoutIndex(t, fs)
+			f.requireLossIn(t, scopes[0], false)
+			f.requireClaimLoss(t, false)
+
+			f.flipRecordBit(t, fs, claims[2], offset)
+			f.reopenWithoutIndex(t, fs).requireLossIn(t, scopes[0], true)
+		})
+	}
+}
+
+func TestIndexRebuildReportsDamageThatWasUnknownAtTheAcceptance(t *testing.T) {
 	fs, claims, scopes := faultfs.New(), makeRecords(KindClaim, 0, 3, 100), []ClaimScope{{1}}
+	f := openTestStore(t, fs)
+	f.writeEach(t, PackClassSmall, claims...)
+	f.flipRecordBit(t, fs, claims[0], recordHeaderSize)
+	f.requireScrubDamage(t, claims[0])
+	f.flipRecordBit(t, fs, claims[1], recordHeaderSize)
+	testutil.RequireNoError(t, f.AcceptLostClaims(scopes, scopes))
+	f.reopenWithoutIndex(t, fs).requireLossIn(t, scopes[0], true)
+}
+
+func TestFailedAcceptanceKeepsEarlierAcceptances(t *testing.T) {
+	fs, claims, scopes := faultfs.New(), makeRecords(KindClaim, 0, 3, 100), []ClaimScope{{1}, {2}}
 	f := openTestStore(t, fs)
 	f.writeEach(t, PackClassSmall, claims...)
 	f.flipRecordBit(t, fs, claims[1], recordHeaderSize)
 	f.requireScrubDamage(t, claims[1])
-	f.requireLossIn(t, scopes[0], true)
-	testutil.RequireNoError(t, f.AcceptLostClaims(scopes, scopes))
-	f = f.reopen(t, fs)
+	testutil.RequireNoError(t, f.AcceptLostClaims(scopes[:1], scopes))
+	fs.SetInjector(faultfs.FailAlways(faultfs.OperationRename, lostClaimsFileName, syscall.EIO))
+	testutil.RequireErrorIs(t, syscall.EIO, f.AcceptLostClaims(scopes[1:], scopes))
+	fs.SetInjector(nil)
 	f.requireLossIn(t, scopes[0], false)
-	assignedCount, unassignedCount := f.reopenWithoutIndex(t, fs).CountLostClaims(scopes[0])
-	var violation error
-	if lossCount := assignedCount + unassignedCount; lossCount > 0 {
-		violation = fmt.Errorf("expected 0 lost claims after the rebuild, actual %d", lossCount)
-	}
-	testutil.ExpectFailure(t, violation)
+	f.requireLossIn(t, scopes[1], true)
 }

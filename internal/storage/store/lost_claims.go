@@ -32,6 +32,8 @@ type lostClaims struct {
 	ranges map[uint64]byteRange
 	// accepted lists the scopes that have accepted ranges and the claims of an unknown scope.
 	accepted []ClaimScope
+	// additionCount counts the new losses, each of which ends those acceptances.
+	additionCount int
 	// hasIndexedEffects is set while the owners' tables may have rows that were derived from a lost claim.
 	hasIndexedEffects bool
 	// rebuildScopes lists the scopes whose acceptance makes the next Open rebuild those tables.
@@ -45,9 +47,16 @@ func (l *lostClaims) addClaim(ref blob.Ref, wasIndexed bool) (count int) {
 	if _, isListed := l.scopes[ref]; !isListed {
 		l.setScopeLocked(ref, ClaimScope{})
 		l.accepted = nil
+		l.additionCount++
 	}
 	l.hasIndexedEffects = l.hasIndexedEffects || wasIndexed
 	return len(l.scopes)
+}
+
+func (l *lostClaims) hasLosses() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.scopes)+len(l.ranges) > 0
 }
 
 func (l *lostClaims) setScopeLocked(ref blob.Ref, scope ClaimScope) {
@@ -95,6 +104,7 @@ func (l *lostClaims) addRange(pack packName, lost byteRange) {
 	}
 	if !isListed || lost != previous {
 		l.ranges[pack.salt], l.accepted, l.isDirty = lost, nil, true
+		l.additionCount++
 	}
 }
 
@@ -160,8 +170,14 @@ func (s *Store) AcceptLostClaims(scopes, allScopes []ClaimScope) error {
 		return err
 	}
 	defer s.operations.end()
+	hadLosses := s.lost.hasLosses()
 	needsRebuild, undo := s.lost.accept(scopes, allScopes)
 	err := s.space.ballast.retryAfterRelease(s.lost.save)
+	if hadLosses && err == nil && !s.IsReadOnly() {
+		if err := s.saveAcceptedDamage(); err != nil {
+			s.logger.Warn("recording the accepted damage failed; the gap opens again after an index rebuild", "error", err)
+		}
+	}
 	switch {
 	case needsRebuild && (err != nil || s.IsReadOnly()):
 		undo()
@@ -178,6 +194,7 @@ func (l *lostClaims) accept(scopes, allScopes []ClaimScope) (needsRebuild bool, 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousScopes, previousRanges, previousRebuildScopes := maps.Clone(l.scopes), maps.Clone(l.ranges), l.rebuildScopes
+	previousAccepted, previousAdditionCount := l.accepted, l.additionCount
 	undo = func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -187,6 +204,9 @@ func (l *lostClaims) accept(scopes, allScopes []ClaimScope) (needsRebuild bool, 
 		}
 		maps.Copy(previousRanges, l.ranges)
 		l.ranges, l.accepted, l.rebuildScopes = previousRanges, nil, previousRebuildScopes
+		if l.additionCount == previousAdditionCount {
+			l.accepted = previousAccepted
+		}
 	}
 	ended := slices.Clone(scopes)
 	if l.counts[ClaimScope{}]+len(l.ranges) > 0 {

@@ -77,10 +77,10 @@ func (s *Store) replayPacks() error {
 		return err
 	}
 	rows := s.locations.listPacks()
-	ends := make([]int64, len(rows))
+	ends, accepted := make([]int64, len(rows)), readAcceptedDamage(s.directory)
 	for i, row := range rows {
 		var err error
-		if ends[i], err = s.replayContent(row); isUnreadable(err) {
+		if ends[i], err = s.replayContent(row, accepted[row.name.salt]); isUnreadable(err) {
 			ends[i], err = 0, s.skipUnreadablePack(row.name, err)
 		}
 		if err != nil {
@@ -231,7 +231,7 @@ func (s *Store) openForAppending(pack packName) (file vfs.File, err error) {
 // replayContent verifies and fsyncs the records beyond the cursor of a pack, indexes the content among
 // them, and returns the cursor for the end of the replay. Any loss is reported, and any torn write recorded
 // in the manifest, before a cursor moves past it.
-func (s *Store) replayContent(row packRow) (end int64, err error) {
+func (s *Store) replayContent(row packRow, acceptedRanges []byteRange) (end int64, err error) {
 	if _, isKnown := s.recovery.sizes[row.name]; !isKnown {
 		return row.cursor, s.recovery.statErrors[row.name]
 	}
@@ -243,6 +243,7 @@ func (s *Store) replayContent(row packRow) (end int64, err error) {
 		}
 	}
 	tail := newTailAnalysis(start, listed.intactLength)
+	tail.acceptedRanges = acceptedRanges
 	batch := replayBatch{store: s, cursor: position{row.name.id, row.cursor}, maxCount: maxReplayContentCount}
 	err = s.openReplayWindow(row.name, size).scanSpans(start, func(current *span) error {
 		if !tail.addSpan(current) || !isReplayedAsContent(current.header, row.name.packClass) {

@@ -25,6 +25,8 @@ type tailAnalysis struct {
 	gaps                                []byteRange
 	badClaims                           []badRecord // not bounded, unlike badRecords
 	badRanges                           []byteRange
+	// acceptedRanges is the pack's acceptedDamage, which counts as no loss.
+	acceptedRanges []byteRange
 }
 
 type badRecord struct {
@@ -48,6 +50,9 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 	}
 	a.firstBadOffset = min(a.firstBadOffset, current.start)
 	a.addBadRange(byteRange{current.start, current.end})
+	if slices.ContainsFunc(a.acceptedRanges, func(accepted byteRange) bool { return accepted.start <= current.start && current.end <= accepted.end }) {
+		return false
+	}
 	if current.isGap {
 		a.gaps = append(a.gaps, byteRange{current.start, current.end})
 	} else if current.header.kind == KindClaim {
