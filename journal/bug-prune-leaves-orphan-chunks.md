@@ -1,8 +1,8 @@
-# A prune leaves chunks that no stored node leads to
+# A prune left chunks that no stored node leads to
 
 - **Found by** a model developer.
-- **Symptom:** The chunks of an aborted write of a pruned version stay until `reclaim`.
-- **Cause:** Only a purge requests a sweep of the store.
-- **Fix:** None; the bug is open.
-- **Attempt:** None for prunes, each of which would have to examine the whole store.
-- **Test:** `TestPruneErasesChunksThatNoStoredNodeLeadsTo`, an expected failure.
+- **Symptom:** The chunks of an aborted write of a pruned version stayed until `reclaim`.
+- **Cause:** Only a purge requested a sweep of the store.
+- **Fix:** A prune requests it too.
+- **Test:** `TestPruneErasesChunksThatNoStoredNodeLeadsTo`.
+- **Cost:** A device that lacks a node of a pruned version, as most followers do, examines its whole store at the end of the delay.

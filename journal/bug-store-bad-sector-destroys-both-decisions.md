@@ -1,11 +1,8 @@
-# Bug: store-bad-sector-destroys-both-decisions
+# One bad sector destroyed both copies of a decision
 
-**Found by.** A model that read the code of the store.
-
-**Symptom.** One bad sector destroys both copies of a decision that protects data, such as a pin or the end of an eviction. An index rebuild then forgets the decision.
-
-**Cause.** `Policy.writeRecord` appends the two copies in one request, so they are adjacent in one pack.
-
-**Fix.** None was attempted; the bug is open. Compaction would join separated copies again, so a fix has to change it too.
-
-**Tests.** `TestProtectiveDecisionSurvivesOneBadSector`, which is expected to fail.
+- **Found by** a model that read the code.
+- **Symptom:** An index rebuild then forgot a pin or the end of an eviction.
+- **Cause:** `writeRecord` appended the two copies next to each other.
+- **Fix:** A decision of 4,096 bytes without an effect lies between them. Compaction copies all decisions in order, so it keeps them apart.
+- **Test:** `TestProtectiveDecisionSurvivesOneBadSector`.
+- **Cost:** 4 KiB for each record that protects data, which is never freed. One record has up to 4,096 versions. Earlier records stay adjacent.

@@ -1,8 +1,8 @@
-# `verify` names no damaged version of a pending purge
+# `verify` named no damaged version of a pending purge
 
 - **Found by** a model that read the code.
-- **Symptom:** The report omits a file that a cancel would list again.
-- **Cause:** `ScanVersions` skips all purged versions, erased or not.
-- **Fix:** None; the bug is open.
-- **Attempt:** None.
-- **Test:** `TestVerificationNamesADamagedVersionOfAPendingPurge`, an expected failure.
+- **Symptom:** The report omitted a file that a cancel would list again.
+- **Cause:** `ScanVersions` skipped all purged versions, erased or not.
+- **Fix:** It skips only the erased ones.
+- **Test:** `TestVerificationNamesADamagedVersionOfAPendingPurge`.
+- **Cost:** Purging a lost file ends its report only after the delay.

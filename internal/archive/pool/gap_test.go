@@ -35,7 +35,7 @@ func TestDeviceWithAGapDoesNotCountCopies(t *testing.T) {
 	testutil.RequireEqual(t, keeper.Node.DeviceName(), f.waitForHealth(f.writer, apitype.HealthHealthy).AnsweredBy)
 	f.addDevice("outsider")
 	keeper.Stop()
-	f.waitForHealth(f.writer, apitype.HealthUnknown, apitype.HealthNoAnswer)
+	testutil.RequireContains(t, f.waitForHealth(f.writer, apitype.HealthUnknown, apitype.HealthNoAnswer).Reasons[0], "this device lacks claims")
 	_, err := f.writer.RemoveMember(t.Context(), apitype.MemberRemovalRequest{Member: "keeper"})
 	testutil.RequireErrorIs(t, errcode.Conflict, err)
 	testutil.RequireNoError(t, f.writer.Node.Replication().AcceptProject(f.project))

@@ -148,9 +148,12 @@ func (s *Service) getProjectHealth(ctx context.Context, project catalog.Project,
 	}
 	if others := s.orderByLink(slices.Clone(devices)); err != nil && (len(others) > 0 || len(devices) == 0) {
 		var response []byte
+		localErr := err
 		if response, err = s.askAny(ctx, others, q.encode()); err == nil {
 			health = apitype.ProjectHealth{}
 			err = json.Unmarshal(response, &health)
+		} else if slices.Contains(devices, s.self) {
+			err = fmt.Errorf("%w; %w", localErr, err)
 		}
 	}
 	if err != nil {

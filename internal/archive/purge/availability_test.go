@@ -55,3 +55,31 @@ func TestVerificationNamesADamagedVersionOfAPendingPurge(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, 0, len(report.Files))
 }
+
+func TestPruneSparesTheFilesOfAnOpenDeletedConflict(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	d, mover := devices[0], devices[1]
+	d.WriteFile("film/x/clip", generateClip(1))
+	syncAll(devices...)
+	d.Stop()
+	mover.movePath("film/x", "film/moved")
+	mover.Stop()
+	d.restart()
+	d.deletePath("film/x")
+	mover.restart()
+	syncAll(devices...)
+	var paths []string
+	for conflict, err := range d.ListConflicts(t.Context(), "film") {
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, apitype.ConflictDeleted, conflict.Kind)
+		paths = append(paths, conflict.Path)
+	}
+	testutil.RequireEqual(t, []string{"film/moved", "film/moved/clip"}, paths)
+	plan := d.pruneAll()
+	testutil.RequireEqual(t, [2]int64{0, 1}, [2]int64{plan.VersionCount, plan.SparedCount})
+
+	_, err := d.ResolveConflict(t.Context(), apitype.ResolveRequest{Path: paths[0], Resolution: apitype.ResolutionDiscard})
+	testutil.RequireNoError(t, err)
+	syncAll(devices...)
+	testutil.RequireEqual(t, 1, d.pruneAll().VersionCount)
+}

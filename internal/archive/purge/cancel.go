@@ -79,7 +79,9 @@ func (s *Service) commitCancels(ctx context.Context, purges []catalog.Purge) (ca
 func (s *Service) ListTrustedPurges(device claim.DeviceID, since time.Time) map[blob.Ref]bool {
 	isTrusted, cutoff := map[blob.Ref]bool{}, timing.SelectEarliest(since, s.options.Now().Add(-s.options.Delay))
 	for _, purge := range s.listCatalogPurges(claim.ProjectID{}) {
-		if purge.Author == device && s.delays.hasArrivedBefore(purge.ID, cutoff) {
+		// A later date in the purge shows that the local clock may have been behind at its arrival.
+		isOld := purge.Time.Before(cutoff) || (purge.Time.Before(timing.SelectEarliest(since, s.options.Now())) && s.delays.getRemaining(purge.ID) == 0)
+		if purge.Author == device && isOld && s.delays.hasArrivedBefore(purge.ID, cutoff) {
 			isTrusted[purge.ID] = true
 		}
 	}

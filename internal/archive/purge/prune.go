@@ -48,6 +48,16 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 	if err != nil {
 		return apitype.PurgePlan{}, err
 	}
+	isContested := map[string]bool{}
+	err = s.options.Namespace.ListConflicts(ctx, project.ID, func(conflict namespace.Conflict) error {
+		if conflict.Kind == apitype.ConflictDeleted {
+			isContested[conflict.Entry.Path] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return apitype.PurgePlan{}, err
+	}
 	var files []*prunedFile
 	now := s.options.Now()
 	err = s.options.Namespace.WalkFileHistories(ctx, project.ID, path, func(source namespace.FileHistory) error {
@@ -56,6 +66,9 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 		}
 		file := readPrunedFile(source)
 		selected.plan.SparedCount += file.selectVersions(source.View, policy, now)
+		if isContested[file.path] {
+			selected.plan.SparedCount += file.spareDeletedVersions()
+		}
 		if slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected }) {
 			files = append(files, file)
 		}
@@ -166,6 +179,21 @@ func (f *prunedFile) selectVersions(view *fold.View, policy Policy, now time.Tim
 			sparedCount++
 		} else {
 			versions[index].isSelected = !isKept
+		}
+	}
+	return sparedCount
+}
+
+// spareDeletedVersions deselects and counts the versions that undoing the last delete of the file would list.
+func (f *prunedFile) spareDeletedVersions() (sparedCount int64) {
+	isLastDelete := func(ending *fold.Head) bool {
+		entry := f.entriesByClaim[ending.Claim]
+		return ending.Value == nil && (entry == nil || entry.successorCount == 0)
+	}
+	for _, entry := range f.entries {
+		if entry.isSelected && slices.ContainsFunc(entry.endings, isLastDelete) {
+			entry.isSelected = false
+			sparedCount++
 		}
 	}
 	return sparedCount

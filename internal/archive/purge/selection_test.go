@@ -84,3 +84,18 @@ func TestDeviceWithAFullDiskHidesAndErasesPurgedFiles(t *testing.T) {
 	d.waitForState(author.purgePath("film/a").ID, apitype.PurgeDeleted, "")
 	d.requireUnlisted("film/a")
 }
+
+func TestPurgeOfAConflictCopyIsNotDivertedByADeletedFileWithItsName(t *testing.T) {
+	_, devices := startMesh(t, 1)
+	d := devices[0]
+	base := d.WriteFile("film/a.mov", generateClip(1))
+	copyPath := "film/a.conflict-" + d.WriteFile("film/a.mov", generateClip(2)).Ref[:12] + ".mov"
+	d.WriteFile(copyPath, generateClip(3))
+	d.deletePath(copyPath)
+	_, err := d.PutFile(t.Context(), "film/a.mov", strings.NewReader(generateClip(4)), client.PutOptions{Base: base.Claim})
+	testutil.RequireNoError(t, err)
+	d.waitForFile(copyPath, generateClip(2))
+	finishPurge(d.purgePath(copyPath).ID, d)
+	requireErased(generateClip(2)+generateClip(3), d)
+	d.waitForFile("film/a.mov", generateClip(4))
+}

@@ -1,6 +1,9 @@
 package purge_test
 
 import (
+	"archive/tar"
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -49,4 +52,46 @@ func TestConcurrentUploadOfStoredFilesSurvivesUntilItIsPurgedToo(t *testing.T) {
 	requireStored(clips["kept"], devices...)
 	finishPurge(id, devices...)
 	requireErased(clips["kept"]+clips["moved"]+clips["deleted"], devices...)
+}
+
+// saveTreeAgainDuringPurge returns a purge of film/x, and keepers of which the last has concurrently repeated the put of film/x/clip.
+func saveTreeAgainDuringPurge(t *testing.T) (id string, devices []*device) {
+	_, devices = startMesh(t, 3)
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	testutil.RequireNoError(t, writer.WriteHeader(&tar.Header{Name: "clip", Mode: 0o644, Size: int64(len(generateClip(1))), ModTime: time.Unix(1e9, 0)}))
+	_, err := writer.Write([]byte(generateClip(1)))
+	testutil.RequireNoError(t, errors.Join(err, writer.Close()))
+	_, err = devices[0].PutTree(t.Context(), "film/x", bytes.NewReader(archive.Bytes()))
+	testutil.RequireNoError(t, err)
+	syncAll(devices...)
+	devices[0].Stop()
+	devices[1].Stop()
+	_, err = devices[2].PutTree(t.Context(), "film/x", &archive)
+	testutil.RequireNoError(t, err)
+	devices[2].Stop()
+	devices[0].restart()
+	devices[1].restart()
+	id = devices[0].purgePath("film/x").ID
+	finishPurge(id, devices...)
+	syncAll(devices...)
+	return id, devices
+}
+
+func TestUnchangedFileOfATreeSurvivesAConcurrentPurge(t *testing.T) {
+	_, devices := saveTreeAgainDuringPurge(t)
+	testutil.RequireEqual(t, []string{"film/x/clip"}, devices[0].getLastPurge().Survivors)
+	for _, d := range devices {
+		d.waitForFile("film/x/clip", generateClip(1))
+	}
+}
+
+func TestPruneErasesAReplacedVersionThatSurvivedAPurge(t *testing.T) {
+	_, devices := saveTreeAgainDuringPurge(t)
+	devices[0].WriteFile("film/x/clip", generateClip(2))
+	syncAll(devices...)
+	if plan := devices[0].pruneAll(); plan.ID != "" {
+		finishPurge(plan.ID, devices...)
+	}
+	testutil.ExpectFailure(t, devices[0].checkErased(generateClip(1)))
 }

@@ -81,7 +81,7 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 		}
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		e := &eviction{service: s, project: project, isDrop: isDrop, target: s.getEvictionTarget(project)}
+		e := &eviction{service: s, project: project, isDrop: isDrop}
 		e.partial = newPartialVersions(e)
 		result, err := e.runSteps(ctx, decide, finish)
 		if !errors.Is(err, errcode.Conflict) || e.confirmer == nil || !e.confirmer.HasSeenIntent() || attemptCount == maxAttemptCount {
@@ -176,6 +176,7 @@ func (e *eviction) addCandidate(ctx context.Context, item candidate) error {
 
 // confirmCandidates is step 2. The index lookups come first, so a refusal rarely waits for a verification.
 func (e *eviction) confirmCandidates(ctx context.Context) error {
+	e.target = max(e.target, e.service.getEvictionTarget(e.project)) // The catalog may have caught up since the command began.
 	versionsByTarget, err := e.selectVersions()
 	if e.candidates = e.candidates[:0]; err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
@@ -226,4 +227,24 @@ func TestEvictionJustAfterANewSubscriptionOutlastsTheEndOfTheDrop(t *testing.T) 
 	hasEvictions, err := service.HasEvictions(project)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, true, hasEvictions)
+}
+
+func TestEvictionNeedsTheCopiesThatTheCatalogHasAfterItsWait(t *testing.T) {
+	devices := startMesh(t, 2, 0, 1, nil)
+	d := devices[0]
+	d.WriteFile("film/clip", generateClip(1))
+	syncAll(devices)
+	err := d.Node.Retention().EvictPathAfter(t.Context(), d.getProjectID(), "clip", func() {
+		_, err := d.SetProjectCopies(t.Context(), "film", 3)
+		testutil.RequireNoError(t, err)
+		_, err = devices[1].JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000})
+		testutil.RequireNoError(t, err)
+		testutil.WaitUntil(t, func() error {
+			if copyCount := d.Node.Catalog().GetPooledCopyCount(d.getProjectID()); copyCount != 3 {
+				return fmt.Errorf("expected 3 pooled copies, actual %d", copyCount)
+			}
+			return nil
+		})
+	})
+	testutil.RequireErrorIs(t, errcode.Conflict, err)
 }

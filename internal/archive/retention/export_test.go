@@ -17,3 +17,12 @@ func (s *Service) SetAfterMarking(afterMarking func()) {
 	defer s.collector.mutex.Unlock()
 	s.collector.afterMarking = afterMarking
 }
+
+// EvictPathAfter is EvictPath that calls wait where that waits for the project to be ready.
+func (s *Service) EvictPathAfter(ctx context.Context, project claim.ProjectID, path string, wait func()) error {
+	_, err := s.runEviction(ctx, project, false, func(e *eviction) error {
+		wait()
+		return e.evictPath(ctx, path)
+	}, func(*eviction) error { return nil })
+	return err
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -144,6 +145,20 @@ func TestPinInsideAConvertedDirectoryHoldsTheBundle(t *testing.T) {
 	follower.SyncProjects()
 	keeper.ImportBundle("film/cut.fcpbundle", "media/clip", generateClip(1), "timeline", generateClip(2))
 	follower.requireHeld("film/cut.fcpbundle/media/clip", "film/cut.fcpbundle/timeline")
+}
+
+func TestPinInsideAConvertedDirectoryIsRemovedByItsOriginalPath(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	keeper, follower := devices[0], devices[1]
+	keeper.Node.PutFile(keeper.getProjectID(), "cut.fcpbundle/media/clip", []byte(generateClip(1)))
+	syncAll(devices)
+	follower.pin("film/cut.fcpbundle/media")
+	keeper.ImportBundle("film/cut.fcpbundle", "media/clip", generateClip(1), "timeline", generateClip(2))
+	follower.requireHeld("film/cut.fcpbundle/timeline")
+	testutil.RequireErrorIs(t, errcode.Conflict, follower.unpin("film/cut.fcpbundle/timeline"))
+	list, err := follower.UnpinPath(t.Context(), "film/cut.fcpbundle/media")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 0, len(list.Pins))
 }
 
 func TestMoveIntoAPinnedDirectoryEndsAnEviction(t *testing.T) {

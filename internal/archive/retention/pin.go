@@ -178,9 +178,16 @@ func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path s
 			pinnedPath = paths[index]
 		}
 	}
-	hasPin := slices.ContainsFunc(paths, func(pinned string) bool { return slashpath.Contains(pinnedPath, pinned) })
+	isRemoved := func(pinned pin, heldPath string) bool {
+		// A pin inside a directory that became a bundle holds the whole bundle.
+		isWidened := !pinned.substitute.IsZero() && slashpath.Contains(heldPath, path) && slashpath.Contains(path, pinned.path)
+		return pinned.owner == "" && (isWidened || slashpath.Contains(pinnedPath, heldPath))
+	}
+	for index, pinned := range pins {
+		hasChanged = hasChanged || isRemoved(pinned, paths[index])
+	}
+	hasPin := hasChanged || slices.ContainsFunc(paths, func(pinned string) bool { return slashpath.Contains(pinnedPath, pinned) })
 	for index, pinned := range paths {
-		hasChanged = hasChanged || (pins[index].owner == "" && slashpath.Contains(pinnedPath, pinned))
 		if !hasPin && pins[index].owner == "" && slashpath.Contains(pinned, path) {
 			return false, errcode.Conflict.Errorf("%q is pinned as part of %q; unpin that instead", path, slashpath.Join(s.getProjectName(project), pinned))
 		}
@@ -189,7 +196,7 @@ func (s *Service) UnpinPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil && (!hasPin || !errors.Is(err, errcode.NotFound)) {
 		return false, err
 	}
-	return hasReleased || hasChanged, s.removeUserPinsLocked(ctx, project, pinnedPath)
+	return hasReleased || hasChanged, s.removePinsLocked(ctx, project, isRemoved)
 }
 
 func (s *Service) releaseFetchedLocked(ctx context.Context, project claim.ProjectID, path string) (hasReleased bool, err error) {

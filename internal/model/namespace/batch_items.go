@@ -101,7 +101,7 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 			value.ModTime = listed.ModTime
 		}
 		if value == listed && p.confirmsUnchanged {
-			entry := p.confirmItem(current)
+			entry := p.confirmUpload(current)
 			return outcome{entry: entry, isUnchanged: true, confirmation: p.trackVersion(*entry, current.head.Value)}, nil
 		}
 		if value == listed {

@@ -76,19 +76,20 @@ func (n *Namespace) WalkFileHistories(ctx context.Context, project claim.Project
 				return newNotFoundError(path)
 			}
 		}
-		children, side := r.findAllChildren(path), (*tree.Root)(nil)
-		if len(children) == 0 {
-			found, err := r.requireItem(path)
-			if err != nil {
-				return err
-			}
-			if children = found.members; found.isConflict && !found.isDirectory() {
-				side = new(found.head.Content().Root)
-			}
+		children := r.findAllChildren(path)
+		if err := walkHistories(r.view, path, children, func(file FileHistory) error { return cmp.Or(ctx.Err(), visit(file)) }); err != nil {
+			return err
 		}
-		return walkHistories(r.view, path, children, func(file FileHistory) error {
-			if side != nil {
-				file.Side = listSideClaims(file.View, file.Permanode, *side)
+		// A conflict copy can have the name of a deleted file.
+		found, err := r.requireItem(path)
+		if len(children) > 0 && (found == nil || slices.ContainsFunc(children, func(child fold.Child) bool { return child.Permanode == found.members[0].Permanode })) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return walkHistories(r.view, path, found.members, func(file FileHistory) error {
+			if found.isConflict && !found.isDirectory() {
+				file.Side = listSideClaims(file.View, file.Permanode, found.head.Content().Root)
 			}
 			return cmp.Or(ctx.Err(), visit(file))
 		})

@@ -142,3 +142,14 @@ func TestRepeatedSubtreesAreVisitedOnce(t *testing.T) {
 	testutil.RequireEqual(t, root.Size, storedBytes)
 	testutil.RequireEqual(t, 5, f.CountContent(f.Project))
 }
+
+func TestTreesAreResolvedAfterAStopThatFollowsAnIndexRebuild(t *testing.T) {
+	f := completenesstest.New(t, 256, nil)
+	f.PutFile(f.Project, testutil.GenerateBytes(1, 5000))
+	f.ReplayWithoutIndex()
+	testutil.RequireEqual(t, 1, f.CountMissing(f.Project))
+	f.StopBackgroundWork()
+	f.Start()
+	testutil.RequireNoError(t, f.ResolveQueuedTrees(t.Context()))
+	testutil.RequireEqual(t, 0, f.CountMissing(f.Project))
+}

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -20,7 +23,7 @@ type resolveQueue struct {
 	roots map[claim.ProjectID][]tree.Root
 }
 
-func (q *resolveQueue) addTree(project claim.ProjectID, root tree.Root) {
+func (q *resolveQueue) addTree(project claim.ProjectID, root tree.Root) (hasRoom bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.roots == nil {
@@ -29,6 +32,7 @@ func (q *resolveQueue) addTree(project claim.ProjectID, root tree.Root) {
 	if roots := q.roots[project]; len(roots) < maxQueuedTrees && (len(roots) == 0 || roots[len(roots)-1] != root) {
 		q.roots[project] = append(q.roots[project], root)
 	}
+	return len(q.roots[project]) < maxQueuedTrees
 }
 
 func (q *resolveQueue) takeTrees() (roots map[claim.ProjectID][]tree.Root) {
@@ -36,6 +40,28 @@ func (q *resolveQueue) takeTrees() (roots map[claim.ProjectID][]tree.Root) {
 	defer q.mutex.Unlock()
 	roots, q.roots = q.roots, nil
 	return roots
+}
+
+// tableResolvedReplay has one row once the trees that the rebuild of the tables queued are resolved. A stop loses the queue.
+const tableResolvedReplay = 0x19
+
+// queueReplayedTrees queues all incomplete trees, unless tableResolvedReplay has its row.
+func (t *Tracker) queueReplayedTrees() error {
+	if _, isResolved, err := indexrow.Read(t.index, []byte{tableResolvedReplay}); isResolved || err != nil {
+		return err
+	}
+	t.resolveMutex.Lock()
+	defer t.resolveMutex.Unlock()
+	projects, err := t.ListProjects()
+	for _, project := range projects {
+		addVersion := func(version Version, isMove bool) bool {
+			return isMove || version.Root.Depth == 0 || t.resolveQueue.addTree(project, version.Root)
+		}
+		err = errors.Join(err, t.ScanMissingVersions(project, blob.Ref{}, addVersion), t.ScanDeferredVersions(project, addVersion))
+	}
+	t.isReplayQueued.Store(err == nil)
+	t.resolver.RequestRun()
+	return err
 }
 
 // RequestResolve resolves root in the background.
@@ -67,6 +93,9 @@ func (t *Tracker) ResolveQueuedTrees(ctx context.Context) (lastErr error) {
 				lastErr = err
 			}
 		}
+	}
+	if lastErr == nil && ctx.Err() == nil && t.isReplayQueued.Swap(false) {
+		return t.index.Set([]byte{tableResolvedReplay}, nil, pebble.NoSync)
 	}
 	return lastErr
 }

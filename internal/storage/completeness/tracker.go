@@ -62,6 +62,8 @@ type Tracker struct {
 	resolveQueue resolveQueue
 	// resolveMutex serializes the calls of ResolveQueuedTrees.
 	resolveMutex sync.Mutex
+	// isReplayQueued is set from queueReplayedTrees until those trees are resolved.
+	isReplayQueued atomic.Bool
 
 	resolver, refresher, reindexer *workqueue.Worker
 	reindexMutex                   sync.Mutex
@@ -117,6 +119,9 @@ func (t *Tracker) reportMissing(project claim.ProjectID) {
 // Start enables background work, beginning with the reindex of any loss that recovery found or that
 // a crash left unprocessed.
 func (t *Tracker) Start() {
+	if err := t.queueReplayedTrees(); err != nil {
+		t.logger.Error("cannot queue the trees of an index rebuild", "error", err)
+	}
 	t.reindexer.RequestRun()
 	t.resolver.Start()
 	t.reindexer.Start()

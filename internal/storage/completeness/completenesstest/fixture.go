@@ -70,10 +70,15 @@ func (f *Fixture) StopBackgroundWork() {
 
 // RebuildIndex opens the store again without its index, and resolves the stored trees.
 func (f *Fixture) RebuildIndex() {
+	f.ReplayWithoutIndex()
+	testutil.RequireNoError(f.T, f.ResolveQueuedTrees(f.T.Context()))
+}
+
+// ReplayWithoutIndex opens the store again without its index.
+func (f *Fixture) ReplayWithoutIndex() {
 	f.CloseStore()
 	testutil.RequireNoError(f.T, os.RemoveAll(filepath.Join(f.directory, "index")))
 	f.OpenStore()
-	testutil.RequireNoError(f.T, f.ResolveQueuedTrees(f.T.Context()))
 }
 
 // CloseStore closes the tracker and the store.
