@@ -70,7 +70,7 @@ type computation struct {
 //
 // The result has all inputs of a listed record or none, so recording it removes no edit from a listed merge.
 func (g *Graph) Merge(claims []blob.Ref, contents Contents) Result {
-	c := &computation{Graph: g, contents: contents, bases: map[string][]byte{}, unreadable: fold.ClaimSet{}}
+	c := g.newComputation(contents)
 	result := c.mergeVersions(claims)
 	if result.Err == nil {
 		return result
@@ -84,6 +84,20 @@ func (g *Graph) Merge(claims []blob.Ref, contents Contents) Result {
 		result.Err = cmp.Or(err, result.Err)
 	}
 	return result
+}
+
+// SelectMergingVersions returns the versions of claims that Merge would combine with first, if first had the greatest rank.
+func (g *Graph) SelectMergingVersions(first fold.Head, claims []blob.Ref, contents Contents) []fold.Head {
+	versions, _ := g.getVersions(claims) // A version that has not arrived merges with nothing.
+	result := g.newComputation(contents).mergeSides(append([]fold.Head{first}, versions...), nil)
+	if slices.ContainsFunc(fold.ListClaims(first), result.lacksInput) {
+		return nil
+	}
+	return slices.DeleteFunc(versions, func(version fold.Head) bool { return result.lacksInput(version.Claim) })
+}
+
+func (g *Graph) newComputation(contents Contents) *computation {
+	return &computation{Graph: g, contents: contents, bases: map[string][]byte{}, unreadable: fold.ClaimSet{}}
 }
 
 func (r Result) lacksInput(claimRef blob.Ref) bool {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
@@ -202,4 +203,52 @@ func TestVersionsWithTooManyLinesStayAConflict(t *testing.T) {
 		edits = append(edits, edit)
 	}
 	testutil.RequireEqual(t, []string{"samples.txt"}, f.waitForConflicts(f.nodes[0], edits))
+}
+
+// putEdits saves baseText on the first node, and then each of texts as an edit of that version.
+func (f *fixture) putEdits(path string, texts ...string) (edits []namespace.Entry) {
+	base := namespace.Base{Claim: f.nodes[0].PutFile(f.project, path, []byte(baseText)).Claim}
+	for _, text := range texts {
+		edit, err := f.nodes[0].Namespace().PutFile(f.t.Context(), f.project, path, strings.NewReader(text), namespace.PutOptions{Base: base})
+		testutil.RequireNoError(f.t, err)
+		edits = append(edits, edit)
+	}
+	return edits
+}
+
+func TestMoveRecordsAPendingMergeFirst(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 1)
+	f, archive := &fixture{t: t, nodes: mesh.Nodes, project: mesh.CreateProject("film", mesh.Nodes...)}, mesh.CreateProject("archive", mesh.Nodes...)
+	for _, test := range []struct {
+		source, destination, expectedPath string
+		project                           claim.ProjectID
+	}{
+		{"day1/script.txt", "moved.txt", "moved.txt", f.project},
+		{"day1/script.txt", "moved.txt", "moved.txt", archive},
+		{"day1", "day1", "day1/script.txt", archive},
+	} {
+		f.putEdits("day1/script.txt", firstText, secondText)
+		_, err := f.nodes[0].Namespace().Move(t.Context(), f.project, test.source, test.project, test.destination, namespace.MoveOptions{})
+		testutil.RequireNoError(t, err)
+		_, err = f.nodes[0].Namespace().GetEntry(t.Context(), f.project, "day1/script.txt")
+		testutil.RequireErrorIs(t, errcode.NotFound, err)
+		f.nodes[0].WaitForFile(test.project, test.expectedPath, []byte(mergedText))
+	}
+}
+
+func TestKeepRetainsAThirdEditOnlyIfTheNameMerges(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	for _, test := range []struct{ path, isMergeable, expected string }{{"first.txt", "true", mergedText}, {"second.txt", "false", firstText}} {
+		edits := f.putEdits(test.path, firstText, "1\ntwo\nthree\n", secondText)
+		testutil.RequireEqual(t, []string{test.path}, f.waitForConflicts(f.nodes[0], edits))
+		f.setAttribute(f.nodes[0], "merge:*.txt", test.isMergeable)
+		copyName := fold.FormatConflictName(test.path, edits[0].Content.Root.Ref)
+		_, err := f.nodes[0].Namespace().ResolveConflict(t.Context(), f.project, copyName, namespace.ResolveOptions{Resolution: apitype.ResolutionKeep})
+		testutil.RequireNoError(t, err)
+		entry, err := f.nodes[0].Namespace().GetEntry(t.Context(), f.project, test.path)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, tree.ComputeChunkRoot([]byte(test.expected)), entry.Content.Root)
+		testutil.RequireEqual(t, 0, len(f.waitForConflicts(f.nodes[0], nil)))
+	}
 }

@@ -77,6 +77,7 @@ type fileID struct {
 // Start returns a running service. The caller closes it.
 func Start(options Options) *Service {
 	s := &Service{options: options, group: workqueue.NewGroup(), files: map[fileID]*fileState{}, awaitsResult: map[fileID]bool{}, recomputations: map[recordID]bool{}}
+	options.Namespace.SetMerger(s)
 	events := options.Bus.Subscribe(event.Filter{Types: []event.Type{event.Applied, event.TreeComplete}}, maxLookupCount)
 	s.group.Go(func() {
 		defer events.Close()

@@ -81,6 +81,7 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 		testutil.RequireErrorIs(t, nil, packs.Close())
 	})
 	p.Namespace = New(options)
+	p.SetMerger(p)
 	return p
 }
 

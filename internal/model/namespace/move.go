@@ -13,7 +13,7 @@ import (
 
 // Move renames a file or directory and creates the missing parents of destination. A file replaces a
 // file, which keeps its history and tags. Across projects, Move copies and then deletes, and needs all
-// of the content on this peer. It returns the last claim.
+// of the content on this peer. A pending merge of a moved file is recorded first. It returns the last claim.
 func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string, options MoveOptions) (blob.Ref, error) {
 	source, err := n.admitRequest(ctx, sourceProject, source)
 	if err != nil {
@@ -24,8 +24,13 @@ func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, sou
 	}
 	var summary Summary
 	if sourceProject == destinationProject {
-		summary, err = n.runCommand(ctx, sourceProject, []string{source, destination}, func(p *plan) error {
-			_, err := p.movePath(source, destination, options)
+		err = n.runAfterMerges(ctx, sourceProject, func(check *mergeCheck) (err error) {
+			summary, err = n.runCommand(ctx, sourceProject, []string{source, destination}, func(p *plan) (err error) {
+				if !check.findPendingMerges(p.resolver, source, false) {
+					_, err = p.movePath(source, destination, options)
+				}
+				return err
+			})
 			return err
 		})
 	} else {
@@ -34,9 +39,13 @@ func (n *Namespace) Move(ctx context.Context, sourceProject claim.ProjectID, sou
 			return blob.Ref{}, err
 		}
 		defer n.transferLocks.releaseLock(sourceProject, lock)
-		err = n.readSnapshot(sourceProject, func(r *resolver) error {
-			summary, err = n.transferEntry(ctx, r, source, destinationProject, destination, options)
-			return err
+		err = n.runAfterMerges(ctx, sourceProject, func(check *mergeCheck) error {
+			return n.readSnapshot(sourceProject, func(r *resolver) (err error) {
+				if !check.findPendingMerges(r, source, true) {
+					summary, err = n.transferEntry(ctx, r, source, destinationProject, destination, options)
+				}
+				return err
+			})
 		})
 	}
 	return summary.Claim, err

@@ -74,6 +74,7 @@ type Options struct {
 // Namespace has the file commands and queries of all projects. It is safe for concurrent use.
 type Namespace struct {
 	options Options
+	merger  Merger
 	locks   lockTable
 	// transferLocks orders the transfers whose sources overlap. A holder may wait for locks, but not the reverse.
 	transferLocks lockTable

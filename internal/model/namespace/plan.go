@@ -42,6 +42,8 @@ type plan struct {
 	unsignedEntries []*Entry
 	// newDirectories maps the paths of the directories that the plan creates to their permanodes.
 	newDirectories map[string]blob.Ref
+	// unmergedPermanodes are the files to which the plan gives versions that merge.
+	unmergedPermanodes []blob.Ref
 
 	// greatestTimestamp is that of the claims committed so far.
 	greatestTimestamp int64

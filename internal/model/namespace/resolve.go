@@ -36,7 +36,15 @@ func (n *Namespace) ResolveConflict(ctx context.Context, project claim.ProjectID
 	if options.Kind == apitype.ConflictLocation {
 		scope = ""
 	}
-	summary, err = n.runFetchingCommand(ctx, project, []string{scope}, options.Wait, func(p *plan) error { return n.planResolution(ctx, p, path, options) })
+	var unmerged []blob.Ref
+	summary, err = n.runFetchingCommand(ctx, project, []string{scope}, options.Wait, func(p *plan) error {
+		err := n.planResolution(ctx, p, path, options)
+		unmerged = p.unmergedPermanodes
+		return err
+	})
+	for _, permanode := range unmerged {
+		_ = n.merger.MergeFile(ctx, project, permanode) // The resolution is saved, and a failed merge is repeated in the background.
+	}
 	return summary.Claim, err
 }
 
@@ -91,7 +99,7 @@ func (n *Namespace) planResolution(ctx context.Context, p *plan, path string, op
 	case err != nil:
 		return err
 	case options.Kind == apitype.ConflictCopy && current.isConflict:
-		return p.resolveCopy(current, options.ExpectedPrimary, isKept)
+		return p.resolveCopy(ctx, current, options.ExpectedPrimary, isKept)
 	case options.Kind == apitype.ConflictAttribute:
 		return p.resolveAttributes(current, options.Attribute, isKept)
 	case options.Kind == apitype.ConflictLostDelete:
@@ -106,7 +114,7 @@ func (n *Namespace) planResolution(ctx context.Context, p *plan, path string, op
 	return newNoConflictError(path)
 }
 
-func (p *plan) resolveCopy(conflictCopy *item, expectedPrimary Precondition, isKept bool) error {
+func (p *plan) resolveCopy(ctx context.Context, conflictCopy *item, expectedPrimary Precondition, isKept bool) error {
 	realPath := conflictCopy.getRealPath()
 	if _, err := p.requireExpected(realPath, expectedPrimary); err != nil {
 		return err
@@ -120,7 +128,10 @@ func (p *plan) resolveCopy(conflictCopy *item, expectedPrimary Precondition, isK
 	primary, err := p.findPutTarget(realPath)
 	check := contentCheck{resolver: p.resolver}
 	check.addVersion(conflictCopy.path, &conflictCopy.head)
-	if err = cmp.Or(err, check.getError()); err == nil {
+	if err = cmp.Or(err, check.getError()); err != nil {
+		return err
+	}
+	if p.unmergedPermanodes, err = p.repeatMergingInputs(ctx, conflictCopy, primary); err == nil {
 		p.keepCopy(conflictCopy, primary)
 	}
 	return err

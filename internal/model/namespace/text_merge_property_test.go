@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -79,16 +81,28 @@ func (s *documentSimulation) runStep(hasOwnLines bool) {
 		values[line], s.released = s.lastValue, s.released+replaced
 		s.removed[p.putText(documentPath, formatDocument(string(values))).Claim] = s.getRemoved(p, entries[0]) + replaced
 	case len(entries) > 1:
-		kept := s.random.IntN(2)
+		kept, earlierClaims := s.random.IntN(2), maps.Clone(p.claims)
 		written, err := p.ResolveConflict(p.ctx, p.project, entries[1].Path, ResolveOptions{Resolution: []apitype.Resolution{apitype.ResolutionDiscard, apitype.ResolutionKeep}[kept]})
 		testutil.RequireNoError(p.t, err)
-		discarded := subtractValues(documents[1-kept], documents[kept])
+		discarded := subtractValues(documents[1-kept], documents[kept]+s.recordRetainedInputs(p, earlierClaims, written))
 		s.removed[written], s.released = s.getRemoved(p, entries[kept])+discarded, s.released+discarded
 	case s.random.IntN(4) == 0:
 		p.deleteTree(documentPath)
 		s.released += documents[0]
 	}
 	s.checkNothingIsUndone(p)
+}
+
+// recordRetainedInputs returns the texts of the inputs of a merge that resolution has retained. They still remove what they removed.
+func (s *documentSimulation) recordRetainedInputs(p *testPeer, earlierClaims map[blob.Ref]*claim.Claim, resolution blob.Ref) (texts string) {
+	for ref, written := range p.claims {
+		if operation := written.Operations[0]; earlierClaims[ref] == nil && ref != resolution && operation.Key == claim.KeyContent {
+			text, err := p.ReadVersion(fold.Head{Value: operation.Value})
+			testutil.RequireNoError(p.t, err)
+			s.removed[ref], texts = s.removed[operation.Repeats[0]], texts+string(text)
+		}
+	}
+	return texts
 }
 
 // checkNothingIsUndone requires that no listed merge has a superseded input, or a value that an input had removed.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/mergegraph"
 	"github.com/permanode-mesh/pmesh/internal/model/textmerge"
@@ -52,6 +54,19 @@ func (p *testPeer) ReadVersion(version fold.Head) ([]byte, error) {
 
 func (p *testPeer) MergeTexts(base, first, second []byte) ([]byte, error) {
 	return textmerge.Merge(textmerge.FormatLines, base, first, second)
+}
+
+func (p *testPeer) MergeFile(_ context.Context, project claim.ProjectID, permanode blob.Ref) error {
+	return p.options.Fold.Read(project, func(view *fold.View) error {
+		if view.GetChild(permanode).Name == documentPath {
+			p.mergeDocuments()
+		}
+		return nil
+	})
+}
+
+func (p *testPeer) SelectMergingVersions(_ context.Context, _ claim.ProjectID, view *fold.View, permanode blob.Ref, first fold.Head, claims []blob.Ref) (merging, unreadable []fold.Head) {
+	return mergegraph.Load(view, permanode).SelectMergingVersions(first, claims, p), nil
 }
 
 // mergeDocuments does what package merger does in this device's turn.
