@@ -44,6 +44,8 @@ type register struct {
 	hasRemovals bool
 	// hasSeveralRemovals is set once it has held for two.
 	hasSeveralRemovals bool
+	// supersedesInitialState is set once an operation has superseded the zero ref. See ListLostRemovals.
+	supersedesInitialState bool
 }
 
 const (
@@ -51,6 +53,7 @@ const (
 	registerLacksRecords
 	registerHasRemovals
 	registerHasSeveralRemovals
+	registerSupersedesInitialState
 )
 
 func (r *register) hasHeads() bool { return len(r.inline) > 0 }
@@ -76,7 +79,7 @@ func (r *register) findInline(claimRef blob.Ref) int {
 
 func appendRegister(buffer []byte, r *register) []byte {
 	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords)|selectFlag(registerHasRemovals, r.hasRemovals)|
-		selectFlag(registerHasSeveralRemovals, r.hasSeveralRemovals))
+		selectFlag(registerHasSeveralRemovals, r.hasSeveralRemovals)|selectFlag(registerSupersedesInitialState, r.supersedesInitialState))
 	buffer = binary.AppendUvarint(buffer, uint64(r.overflowCount))
 	buffer = append(buffer, byte(len(r.inline)))
 	for index := range r.inline {
@@ -89,7 +92,7 @@ func appendRegister(buffer []byte, r *register) []byte {
 func readRegisterHeader(decoder *codec.Decoder) (register, int) {
 	flags := decoder.ReadUint8()
 	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, hasRemovals: flags&registerHasRemovals != 0}
-	r.hasSeveralRemovals = flags&registerHasSeveralRemovals != 0
+	r.hasSeveralRemovals, r.supersedesInitialState = flags&registerHasSeveralRemovals != 0, flags&registerSupersedesInitialState != 0
 	r.overflowCount = int(decoder.ReadBounded(math.MaxInt32))
 	return r, decoder.ReadCount(minHeadSize)
 }
@@ -152,6 +155,7 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	}
 	if isRemoval(c, operation) {
 		r.hasRemovals, r.hasSeveralRemovals = true, r.hasRemovals
+		r.supersedesInitialState = r.supersedesInitialState || slices.Contains(operation.Supersedes, blob.Ref{})
 	}
 	isCurrent := record == nil && head.Value != nil && !t.isSupersededWithoutRecord(id, r, head.Claim)
 	if t.writeAncestry(id, r, head, operation); !isCurrent {

@@ -22,9 +22,9 @@ func isRemoval(c *claim.Claim, operation *claim.Operation) bool {
 	return operation.Value == nil && len(operation.Repeats) == 0 && !c.IsVersion1
 }
 
-// mayHaveLostRemoval is false if the only head names no claim.
+// mayHaveLostRemoval is false if the only head names no claim, and no removal supersedes the initial state.
 func (r *register) mayHaveLostRemoval() bool {
-	return r.hasRemovals && (r.countHeads() > 1 || (r.hasHeads() && r.inline[0].ancestry != nil))
+	return r.hasRemovals && (r.countHeads() > 1 || (r.hasHeads() && (r.inline[0].ancestry != nil || r.supersedesInitialState)))
 }
 
 func (n *node) mayHaveLostDelete() bool {
@@ -99,6 +99,8 @@ type LostRemoval struct {
 // ListLostRemovals returns the tombstones on a content or tag register that a concurrent change has overridden,
 // and that no resolution has superseded. A listed value descends from such a change, which the tombstone's author
 // had not seen, and which replaced, moved or, for a content, repeated a value that the author had seen.
+//
+// The zero ref stands for the initial state of the register, which a value that names no claim has replaced.
 func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones []LostRemoval) {
 	r, isContent := v.loadRegister(registerID{permanode: permanode, key: key}), key == claim.KeyContent
 	if !r.mayHaveLostRemoval() && (!isContent || !v.loadNode(permanode).mayHaveLostDelete()) {
@@ -118,7 +120,11 @@ func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones [
 	}
 	successors := map[blob.Ref][]blob.Ref{}
 	for ancestor := range ComputeClosure(ListClaims(listed...), func(ref blob.Ref) []blob.Ref { return new(operations[ref]).ListParents() }) {
-		for _, replaced := range new(operations[ancestor]).ListParents() {
+		parents := new(operations[ancestor]).ListParents()
+		if len(parents) == 0 && operations[ancestor].Value != nil {
+			parents = []blob.Ref{{}}
+		}
+		for _, replaced := range parents {
 			if len(operations[ancestor].Repeats) == 0 || isContent {
 				successors[replaced] = append(successors[replaced], ancestor)
 			}
@@ -129,6 +135,12 @@ func (v *View) ListLostRemovals(permanode blob.Ref, key claim.Key) (tombstones [
 			continue
 		}
 		seen := ComputeClosure(operation.Supersedes, func(ref blob.Ref) []blob.Ref { return operations[ref].Supersedes })
+		for claimRef := range seen {
+			// A claim that has not arrived may supersede the values that name no claim.
+			if _, hasArrived := operations[claimRef]; !hasArrived && !claimRef.IsZero() {
+				delete(seen, blob.Ref{})
+			}
+		}
 		overriding := map[blob.Ref]Head{}
 		for claimRef := range seen {
 			for _, successor := range successors[claimRef] {

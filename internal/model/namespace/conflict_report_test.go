@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -130,17 +129,52 @@ func TestUnsetThatLosesIsReported(t *testing.T) {
 }
 
 func TestUntagBesideAnIndependentTagIsReported(t *testing.T) {
+	for kind, updates := range map[apitype.ConflictKind]struct{ addition, removal MetadataUpdate }{
+		apitype.ConflictLostUntag: {MetadataUpdate{AddTags: []string{"final"}}, MetadataUpdate{RemoveTags: []string{"final"}}},
+		apitype.ConflictLostUnset: {MetadataUpdate{Attributes: map[string]*string{"owner": new("ana")}}, MetadataUpdate{Attributes: map[string]*string{"owner": nil}}},
+	} {
+		for resolution, expectedCount := range map[apitype.Resolution]int{apitype.ResolutionKeep: 0, apitype.ResolutionDiscard: 1} {
+			a, b := newFilePair(t)
+			a.changeMetadata("cut.mov", updates.addition)
+			a.changeMetadata("cut.mov", updates.removal)
+			b.changeMetadata("cut.mov", updates.addition)
+			mergePeers(a, b)
+			a.resolveOnlyConflict("cut.mov", kind, resolution)
+			entry := a.requireEntry("cut.mov")
+			testutil.RequireEqual(t, expectedCount, len(entry.Tags)+len(entry.Attributes))
+			// Changes that have seen each other are no conflict.
+			for _, update := range []MetadataUpdate{updates.removal, updates.addition, updates.addition, updates.removal, updates.removal, updates.addition} {
+				mergePeers(a, b)
+				a, b = b, a
+				a.changeMetadata("cut.mov", update)
+				testutil.RequireEqual(t, 0, len(a.collectConflicts()))
+			}
+		}
+	}
+}
+
+func TestUntagOfAnAbsentTagIsNoConflict(t *testing.T) {
 	a, b := newFilePair(t)
-	a.addTags("cut.mov", "final")
 	a.changeMetadata("cut.mov", MetadataUpdate{RemoveTags: []string{"final"}})
 	b.addTags("cut.mov", "final")
 	mergePeers(a, b)
-	testutil.RequireEqual(t, []string{"final"}, a.requireEntry("cut.mov").Tags)
-	var violation error
-	if len(a.collectConflicts()) == 0 {
-		violation = errors.New("the untag is not reported")
+	testutil.RequireEqual(t, 0, len(a.collectConflicts()))
+}
+
+// The untag and the later tag can be on different permanodes of the directory.
+func TestUntagOfAMergedDirectoryIsReported(t *testing.T) {
+	a, b := newPair(t, nil)
+	for tag, p := range map[string]*testPeer{"first": a, "second": b} {
+		p.putText("day/"+tag, "clip")
+		p.addTags("day", tag)
 	}
-	testutil.ExpectFailure(t, violation)
+	for _, tag := range []string{"first", "second"} {
+		mergePeers(a, b)
+		a.changeMetadata("day", MetadataUpdate{RemoveTags: []string{tag}})
+		b.addTags("day", tag)
+		mergePeers(a, b)
+		a.resolveOnlyConflict("day", apitype.ConflictLostUntag, apitype.ResolutionDiscard)
+	}
 }
 
 func TestDeleteThatAConversionOverridesIsReported(t *testing.T) {

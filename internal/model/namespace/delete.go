@@ -31,18 +31,19 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 	if err := p.checkExpected(path, current, options.Expected); err != nil {
 		return err
 	}
+	absentErr := newNotFoundError(path)
 	if current != nil && current.isDirectory() {
 		if options.Base.Claim.IsZero() {
 			return p.deleteDirectory(current, options.IsRecursive)
 		}
-		current = nil
+		current, absentErr = nil, errcode.Conflict.Errorf("path %.200q is a directory, and base %s is no version of a file at that path", path, options.Base.Claim)
 	}
 	if current != nil && options.Base == (Base{Claim: current.head.Claim}) {
 		options.Base.Permanode = options.Expected.Permanode
 	}
 	removed, err := p.resolveBase(path, current, options.Base)
 	if removed == nil && (err == nil || current == nil) {
-		return newNotFoundError(path)
+		return absentErr
 	}
 	if err != nil {
 		return err
@@ -53,7 +54,7 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 		owners := listPermanodes(append(p.findFileOwners(path), p.findFileOwners(trimConflictMarkers(path))...))
 		removed.members = slices.DeleteFunc(removed.members, func(member fold.Child) bool { return !slices.Contains(owners, member.Permanode) })
 		if len(removed.members) == 0 {
-			return newNotFoundError(path)
+			return absentErr
 		}
 	}
 	p.removeVersions(removed)

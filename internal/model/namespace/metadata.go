@@ -55,7 +55,7 @@ func (p *plan) assignMetadata(target *item, key claim.Key, value []byte) {
 	for index, member := range target.members {
 		switch {
 		case index == 0 || (value != nil && !target.isDirectory()):
-			p.addOperations(p.replaceHeads(member.Permanode, key, value))
+			p.addOperations(p.newMetadataOperation(target, member.Permanode, key, value))
 		case member.HasMetadata() && (value == nil || !isTag):
 			p.clearRegisters(member.Permanode, key)
 		default:
@@ -65,6 +65,28 @@ func (p *plan) assignMetadata(target *item, key claim.Key, value []byte) {
 			p.exceedHeads(p.view.ListGreatestHeads(member.Permanode, key, 1)...)
 		}
 	}
+}
+
+// newMetadataOperation is replaceHeads with the ancestry that fold.View.ListLostRemovals needs. The removal of a value
+// of target supersedes the initial state, and the next value supersedes the removals that it has seen.
+func (r *resolver) newMetadataOperation(target *item, permanode blob.Ref, key claim.Key, value []byte) claim.Operation {
+	operation := r.replaceHeads(permanode, key, value)
+	hasValue := func(member fold.Child) bool {
+		return member.HasMetadata() && len(r.view.ListGreatestHeads(member.Permanode, key, 1)) > 0
+	}
+	switch {
+	case value == nil && (len(operation.Supersedes) > 0 || slices.ContainsFunc(target.members, hasValue)):
+		operation.Supersedes = append(operation.Supersedes, blob.Ref{})
+	case value != nil && len(operation.Supersedes) == 0:
+		history := r.view.ListOperations(permanode, key)
+		superseded := fold.CollectSuperseded(history)
+		for _, removal := range history {
+			if !superseded.Contains(removal.Claim) && slices.Contains(removal.Supersedes, blob.Ref{}) {
+				operation.Supersedes = append(operation.Supersedes, removal.Claim)
+			}
+		}
+	}
+	return operation
 }
 
 // addValue adds the assignment of a register. A nil value is a removal.

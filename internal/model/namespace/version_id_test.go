@@ -81,3 +81,11 @@ func TestStaleDeleteSparesALaterResolution(t *testing.T) {
 	testutil.RequireNoError(t, getError(p.Delete(p.ctx, p.project, "cut.mov", DeleteOptions{Base: base})))
 	p.expectFiles(fileMap{"cut.mov": "vb"})
 }
+
+func TestDeleteOfADirectoryWithABaseIsAConflict(t *testing.T) {
+	p := newPeer(t, 'a', 0)
+	base := Base{Claim: p.putText("day/clip.mov", "clip").Claim}
+	_, err := p.Delete(p.ctx, p.project, "day", DeleteOptions{IsRecursive: true, Base: base})
+	testutil.RequireErrorIs(t, errcode.Conflict, err)
+	p.expectFiles(fileMap{"day/clip.mov": "clip"})
+}
