@@ -30,13 +30,15 @@ type Client struct {
 	token   string
 	// directory is the argument of Open, or "".
 	directory string
-	transport *http.Transport
+	// requiresDirectConnection refuses the proof of another connection than the client's own.
+	requiresDirectConnection bool
+	transport                *http.Transport
 }
 
 // New returns a client of the API at address, which is HOST:PORT. token is the contents of api.token.
-// Unlike Open it trusts whatever answers at address, which may be a tunnel.
+// Like Open, it sends the token only after a proof. Unlike Open, it accepts a proof that a tunnel or a proxy has forwarded.
 func New(address, token string) *Client {
-	return &Client{
+	c := &Client{
 		address: address,
 		token:   strings.TrimSpace(token),
 		transport: &http.Transport{
@@ -46,6 +48,10 @@ func New(address, token string) *Client {
 			DisableCompression:  true,
 		},
 	}
+	if c.token != "" {
+		c.transport.DialContext = c.dialVerifiedConn
+	}
+	return c
 }
 
 // Address returns the HOST:PORT of the API.

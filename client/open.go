@@ -14,6 +14,6 @@ func Open(directory string) (*Client, error) {
 		return nil, err
 	}
 	opened := New(address, token)
-	opened.directory, opened.transport.DialContext = directory, opened.dialVerifiedConn
+	opened.directory, opened.requiresDirectConnection = directory, true
 	return opened, nil
 }

@@ -57,11 +57,14 @@ func (c *Client) verifyPeer(conn net.Conn) error {
 	}
 	defer response.Body.Close()
 	actual, err := decodeJSON[apitype.PeerProof](response.Body)
-	expected := config.ComputePeerProof(c.token, challenge, conn.LocalAddr().String(), conn.RemoteAddr().String())
+	if c.requiresDirectConnection || actual.ClientAddress == "" { // Earlier releases report no addresses.
+		actual.ClientAddress, actual.ServerAddress = conn.LocalAddr().String(), conn.RemoteAddr().String()
+	}
+	expected := config.ComputePeerProof(c.token, challenge, actual.ClientAddress, actual.ServerAddress)
 	if err != nil || !hmac.Equal([]byte(expected), []byte(actual.Proof)) {
 		return ErrUnverifiedPeer
 	}
-	if config.IsCopyOfPeerDirectory(c.directory, actual.Directory, c.token) {
+	if c.requiresDirectConnection && config.IsCopyOfPeerDirectory(c.directory, actual.Directory, c.token) {
 		return &net.OpError{Op: "dial", Net: "tcp", Addr: conn.RemoteAddr(), Err: fmt.Errorf("its copy in %s answers at this address", actual.Directory)}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,10 +10,9 @@ import (
 )
 
 func TestNewWithholdsTheTokenFromAnotherProgram(t *testing.T) {
-	var verdict error
 	other := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Authorization") != "" {
-			verdict = errors.New("expected no Authorization header")
+			t.Error("expected no Authorization header")
 		}
 		http.NotFound(writer, request)
 	}))
@@ -22,6 +20,5 @@ func TestNewWithholdsTheTokenFromAnotherProgram(t *testing.T) {
 	defer api.Close()
 	_, err := api.GetStatus(t.Context())
 	other.Close()
-	testutil.RequireIdentical(t, "the request failed", true, err != nil)
-	testutil.ExpectFailure(t, verdict)
+	testutil.RequireErrorIs(t, client.ErrUnverifiedPeer, err)
 }

@@ -20,8 +20,9 @@ func (s *Server) getPeerProof(call *call) (apitype.PeerProof, error) {
 		return apitype.PeerProof{}, errcode.Invalid.Errorf("parameter challenge, a random string, is required")
 	}
 	serverAddress := call.request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	proof := apitype.PeerProof{Proof: config.ComputePeerProof(s.token, challenge, call.request.RemoteAddr, serverAddress.String())}
-	expected := config.ComputeClientProof(s.token, challenge, call.request.RemoteAddr, serverAddress.String())
+	proof := apitype.PeerProof{ClientAddress: call.request.RemoteAddr, ServerAddress: serverAddress.String()}
+	proof.Proof = config.ComputePeerProof(s.token, challenge, proof.ClientAddress, proof.ServerAddress)
+	expected := config.ComputeClientProof(s.token, challenge, proof.ClientAddress, proof.ServerAddress)
 	var err error
 	if hmac.Equal([]byte(expected), []byte(call.request.Header.Get(apitype.HeaderClientProof))) {
 		proof.Directory, err = filepath.Abs(s.peer.GetOriginalDirectory())

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"errors"
 	"net/url"
 	"strings"
 	"testing"
@@ -50,4 +51,13 @@ func FuzzOnlyTheIssuedSessionIsAccepted(f *testing.F) {
 	f.Fuzz(func(t *testing.T, candidate string) {
 		testutil.RequireEqual(t, candidate == session, authority.VerifySession(candidate))
 	})
+}
+
+// A program that has the port of a stopped peer can read the session of a browser that visits it.
+func TestSessionThatLeaksWhileThePeerIsStoppedIsInvalid(t *testing.T) {
+	var violation error
+	if session := web.NewAuthority("secret", time.Now).IssueSession(); web.NewAuthority("secret", time.Now).VerifySession(session) {
+		violation = errors.New("the session is valid after the restart")
+	}
+	testutil.ExpectFailure(t, violation)
 }
