@@ -117,10 +117,14 @@ func TestDropWithANonUTF8NameIsRefusedAndUnsafe(t *testing.T) {
 	}
 }
 
-func TestVerdictStatesWhatThePickerListed(t *testing.T) {
+func TestPickerThatCanOmitNamesIsUnsafeUntilDismissed(t *testing.T) {
 	skipWithoutArbitraryNames(t)
 	page := openPage(t, startPeers(t, 3)[0], "film", "Check copies")
-	page.chooseDirectory(writeNamedCard(t, "ok.mov", "caf\xe9.mov"))
-	page.verifyUploads()
-	page.waitForText("#uploads", "This covers only 1 file (6 B)", "not valid Unicode")
+	page.chooseDirectoryOnPlatform(writeNamedCard(t, "ok.mov", "caf\xe9.mov"), "Linux x86_64")
+	page.waitForText("#uploads", "1 file saved", "Verify the copies")
+	page.activateControls("Verify copies")
+	page.waitForText("#uploads", unsafeTitle, "not valid Unicode")
+	page.waitForUnsafeVerdict(unsafeTitle, "not valid Unicode")
+	page.activateControls("Dismiss Names that the folder picker may have omitted from card", "Dismiss upload")
+	page.waitForText("#uploads", safeTitle, "This covers only 1 file (6 B)")
 }

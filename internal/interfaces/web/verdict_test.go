@@ -32,8 +32,15 @@ func writeCard(t *testing.T, seed byte, clipCount int) (path string, files map[s
 	return path, files
 }
 
+// chooseDirectory uses the picker of a system whose file names are all valid Unicode.
 func (p *tab) chooseDirectory(path string) {
 	p.t.Helper()
+	p.chooseDirectoryOnPlatform(path, "MacIntel")
+}
+
+func (p *tab) chooseDirectoryOnPlatform(path, platform string) {
+	p.t.Helper()
+	p.evaluateScript(`(value) => Object.defineProperty(navigator, 'platform', { value, configurable: true })`, platform)
 	p.runActions(chromedp.SetUploadFiles(chromedp.CSS("input[webkitdirectory]"), []string{path}))
 }
 

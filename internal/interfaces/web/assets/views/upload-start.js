@@ -11,6 +11,7 @@ import { parseRoute } from '../router.js';
 import { announceMutation } from '../state.js';
 import { getModTime } from '../tar.js';
 import { uploadQueue } from '../upload-queue.js';
+import { omissionPrefix } from './verdict.js';
 
 const maxListedPaths = 5;
 const maxFallbackListingLength = 1000;
@@ -32,8 +33,8 @@ function describeSource(items) {
 }
 
 /** Keeps the verdict of names unsafe while items are not declared, because it describes another original. Returns the record's id. */
-async function declarePlaceholder(directory, items, names = listTopNames(items)) {
-  const sendPlaceholder = (path, listing) => sendJson('POST', '/v1/uploads', { path, source: describeSource(items), placeholder: true, listing });
+async function declarePlaceholder(directory, items, names = listTopNames(items), source = describeSource(items)) {
+  const sendPlaceholder = (path, listing) => sendJson('POST', '/v1/uploads', { path, source, placeholder: true, listing });
   const { id } = await sendPlaceholder(names.length === 1 ? `${directory}/${names[0]}` : directory, describeFiles(items)).catch((error) => {
     if (error.code !== 'invalid' && error.code !== 'too_large') throw error;
     // The peer refuses the name, an mtime or the length of the listing.
@@ -56,6 +57,8 @@ function declareUpload(directory, items, isDryRun) {
 
 /** repeatedId is an unfinished upload of the same files. Its record and the placeholder are deleted only once the new record exists. */
 async function startUpload(directory, items, { placeholderId, repeatedId } = {}) {
+  // The verdict stays unsafe until the member dismisses this placeholder.
+  if (items.some((item) => item.mayHaveOmissions)) await declarePlaceholder(directory, items, listTopNames(items), `${omissionPrefix} ${describeSource(items).slice(0, 200)}`);
   const { id } = await declareUpload(directory, items, false);
   const files = items.filter((item) => item.file).map(({ path, file }) => ({ path, file }));
   uploadQueue.removeUpload(repeatedId);
@@ -168,11 +171,14 @@ async function uploadSelection(directory, chosenItems) {
 /** Chromium replaces each backslash of webkitRelativePath by a slash, but keeps those of the name. */
 const getChosenPath = ({ webkitRelativePath, name }) => webkitRelativePath.slice(0, -name.length) + name;
 
+/** Other systems allow names that are not valid UTF-8, which Chromium's directory picker omits without any sign. */
+const hasUnicodeFileNames = () => /^(Mac|iP|Win)/.test(navigator.platform);
+
 const reportFailure = (error) => showToast(`Nothing was uploaded. ${describeError(error)}`, 'danger');
 
 export function createUploadButtons(directory) {
   const handleSelection = ({ target }) => {
-    const items = [...target.files].map((file) => ({ path: getChosenPath(file), file }));
+    const items = [...target.files].map((file) => ({ path: getChosenPath(file), file, mayHaveOmissions: target.webkitdirectory && !hasUnicodeFileNames() }));
     target.value = '';
     uploadSelection(directory, items).catch(reportFailure);
   };

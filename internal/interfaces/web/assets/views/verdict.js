@@ -11,6 +11,9 @@ import { createRegion } from '../region.js';
 import { announceMutation } from '../state.js';
 import { adviseOnCopies, hasUnreachableDevice, recommendedCopyCount } from './copies.js';
 
+/** Starts the source of the placeholder for the names that a directory picker may have omitted. */
+export const omissionPrefix = 'Names that the folder picker may have omitted from';
+const omissionAdvice = 'On this system the folder picker omits names that are not valid Unicode. If the original has no more files than the upload, dismiss this under “Check copies”. A folder that you drop on the page needs no such check.';
 const maxListedUploads = 8;
 const maxListedFiles = 3;
 const unsafeTitle = 'Do not erase the original yet';
@@ -67,11 +70,12 @@ function renderSummary({ safe_to_erase: isSafe, reason, uploads }) {
       'success',
       html.strong('Safe to erase the original'),
       html.p(`${formatCount(deviceCount, 'device')} checked every byte of ${sources}, ${contents}, on ${formatTime(oldest.verified_at)}.`),
-      html.p(`This covers only ${contents}. Check that the original has no more: a browser omits names that are not valid Unicode, without notice.`),
+      html.p(`This covers only ${contents}. Check that the original has no more.`),
     );
   }
   const [verdict] = uploads.toSorted((left, right) => rankUrgency(left) - rankUrgency(right));
   if (verdict.safe_to_erase) return renderNotice('warning', html.strong(unsafeTitle), html.p(formatSentence(reason)));
+  if ([verdict.source, verdict.reason].some((text) => text?.includes(omissionPrefix))) return renderNotice('warning', html.strong(unsafeTitle), html.p(omissionAdvice));
   return renderNotice(stateBadges[verdict.state][0], html.strong(unsafeTitle), html.p({ 'data-state': verdict.state }, `“${verdict.source}”: ${verdict.reason}. ${adviseOnVerdict(verdict)}`));
 }
 
