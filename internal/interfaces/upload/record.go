@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -135,7 +136,7 @@ func (r *record) appendSaved(files []savedFile) error {
 	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err == nil {
 		_, err = file.Write(line)
-		err = errors.Join(err, file.Sync(), file.Close())
+		err = errors.Join(err, platform.SyncFile(file), file.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("update the record of upload %s: %w", r.ID, err)
