@@ -6,3 +6,4 @@
 - **Fix:** It also ignores sidecar files, their databases, and the transient members of bundles.
 - **Test:** `TestManifestOmitsWhatSyncedFoldersOmitOrRewrite`.
 - **Cost:** Those files are saved and verified, but have no hash in the manifest.
+- **Replaced check:** The tester's card had only files that manifests now ignore, so it got no manifest. The replacement adds `clip.mov`, and requires it in the manifest.

@@ -6,3 +6,4 @@
 - **Fix:** The fold writes a row for each superseded location, whenever that arrives. The file's other changes stay in the log of its new directory.
 - **Test:** `TestLogOfADirectoryHasTheMovesOutOfIt`.
 - **Cost:** One index row for each move.
+- **Replaced check:** The testers' comparison of views expected a directory's log to be the changes whose `path` is at or below it. Its replacement also requires those whose `from` is below it.

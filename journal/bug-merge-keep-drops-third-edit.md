@@ -6,6 +6,10 @@
 
 **Cause.** Keeping a copy supersedes the whole merged version, with all its inputs.
 
-**Fix.** None was attempted; the bug is open. A fix has to merge the kept copy with the inputs that do not overlap with it.
+**Fix.** The keep first repeats each input that merges with the copy. All its claims have one write time, so, as in a revert, none discards what another repeats.
+It then records their merge. After a crash between the claims, the old merge is computed again.
 
-**Tests.** `TestKeepBesideAPartialMergeRetainsTheThirdEdit`, which is expected to fail.
+**Tests.** `TestKeepBesideAPartialMergeRetainsTheThirdEdit`, `TestKeepRetainsAThirdEditOnlyIfTheNameMerges`. The oracle of
+`TestRandomEditsAndMergesLoseAndUndoNothing` counted the third edit as discarded; it now requires that the retained inputs survive.
+
+**Cost.** The keep needs the bytes of the inputs and their bases, and changes nothing without them.

@@ -6,6 +6,9 @@
 
 **Cause.** The move treats the listed version as one side of a conflict, which becomes a new file.
 
-**Fix.** None was attempted; the bug is open. A fix has to distinguish a pending merge from a conflict.
+**Fix.** The move first runs the merge, without waiting for the device's turn. A move to another project does so for each file below a directory.
+Asking only whether a merge is pending was rejected: a real conflict is pending too for some seconds, so the result would depend on timing.
 
-**Tests.** `TestMoveDuringAPendingMergeMovesBothVersions`, which is expected to fail.
+**Tests.** `TestMoveDuringAPendingMergeMovesBothVersions`, `TestMoveRecordsAPendingMergeFirst`.
+
+**Cost.** The move waits 10 s for a version that is unavailable, and then moves one side as before. A `--base` that names an input is refused, because the merge is listed.
