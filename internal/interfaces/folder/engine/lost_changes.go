@@ -31,7 +31,7 @@ func (e *Engine) revertLostChanges() error {
 		changes = e.state.ListPublished()
 	}
 	for _, change := range slices.Backward(changes) {
-		_, isStored := mirror.FindWrite(change.Permanode, e.options.Project.DeviceID(), func(writeTime int64) bool { return writeTime == change.WriteTime })
+		_, isStored := e.findIntendedWrite(change, func(blob.Ref) bool { return true })
 		_, isListed := mirror.Locate(change.Record.Permanode)
 		switch parent := e.trees.GetNode(change.Record.Parent); {
 		case isStored || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:

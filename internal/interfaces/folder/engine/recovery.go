@@ -157,7 +157,7 @@ func (e *Engine) hasWaitingNode(isMatch func(*plan.Node) bool) bool {
 // resolveIntents records the claims that were committed just before a crash.
 func (e *Engine) resolveIntents() error {
 	for _, intent := range e.state.ListIntents() {
-		written, isCommitted := e.remote.mirror.FindWrite(intent.Permanode, e.options.Project.DeviceID(), func(writeTime int64) bool { return writeTime == intent.WriteTime })
+		written, isCommitted := e.findIntendedWrite(intent, e.mayBeLastPublication)
 		switch record := &intent.Record; {
 		case !isCommitted:
 		case intent.IsDelete:
@@ -173,6 +173,23 @@ func (e *Engine) resolveIntents() error {
 		return err
 	}
 	return e.commitRecords()
+}
+
+// findIntendedWrite returns the operation that has carried out intent, in a claim that acceptsClaim accepts. The deletes of
+// one review share a write time, and that of one side of a conflict repeats the other side, which is not its delete.
+func (e *Engine) findIntendedWrite(intent state.Intent, acceptsClaim func(blob.Ref) bool) (fold.Head, bool) {
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyLocation, claim.KeyDirectory} {
+		for head := range e.remote.mirror.View().ScanHistory(intent.Permanode, key) {
+			if head.Author != e.options.Project.DeviceID() || head.WriteTime != intent.WriteTime {
+				continue
+			}
+			isRepeat := intent.IsDelete && key == claim.KeyContent && head.Value != nil && plan.HasEqualBytes(head.Content(), intent.Record.Content)
+			if !isRepeat && acceptsClaim(head.Claim) {
+				return head, true
+			}
+		}
+	}
+	return fold.Head{}, false
 }
 
 // HadLocation also accepts the substitutes and derived names of a location.

@@ -36,7 +36,21 @@ func (e *Engine) createFolderMark() []byte {
 	if !e.isReplayChecked || header.Recovery == state.RecoveryReplayed {
 		e.isOwnSequence[header.Sequence] = true
 	}
-	return binary.BigEndian.AppendUint64(e.getMarkPrefix(), uint64(header.Sequence))
+	return e.getLastMark()
+}
+
+func (e *Engine) getLastMark() []byte {
+	return binary.BigEndian.AppendUint64(e.getMarkPrefix(), uint64(e.state.Header.Sequence))
+}
+
+// mayBeLastPublication is false if the claim ref has another mark than the one that the saved intents were for. Format 2 wrote no marks.
+func (e *Engine) mayBeLastPublication(ref blob.Ref) bool {
+	written, err := e.options.Project.ReadClaim(ref)
+	if err != nil {
+		return true
+	}
+	mark := namespace.GetFolderMark(written)
+	return mark == nil || bytes.Equal(mark, e.getLastMark())
 }
 
 // isLaterClaim reports whether this folder has published the claim ref after the state that the recovery began with.

@@ -54,6 +54,18 @@ func (p *Planner) keepsOtherVersion(node *Node) bool {
 	return slices.ContainsFunc(p.Trees.ListOtherVersions(node), HasRecordedVersion)
 }
 
+// isPromoted reports whether the project has given the version of a recorded conflict copy its real name, which no recorded file has.
+func (p *Planner) isPromoted(conflictCopy *Node) bool {
+	return nil != p.Trees.FindInGroup(conflictCopy.GetSyncedLocation(), func(other *Node) bool { return isPromotionOf(other, conflictCopy) })
+}
+
+// isPromotionOf reports whether the unrecorded node incoming is the version of the recorded conflictCopy under its real name.
+func isPromotionOf(incoming, conflictCopy *Node) bool {
+	remote, record := incoming.Remote, conflictCopy.Synced
+	return record.IsConflict && incoming.Synced == nil && incoming.Local == nil && remote != nil && !remote.IsConflict &&
+		remote.Claim == record.Claim && remote.HasMember(record.Permanode)
+}
+
 // isKeptUnderRealName reports whether the real name of a recorded conflict copy has its version too, which a delete of the copy would remove.
 func (p *Planner) isKeptUnderRealName(node *Node) bool {
 	location := Location{Parent: node.SyncedParent, Name: getRealName(node.Synced)}

@@ -212,7 +212,10 @@ func (p *Planner) takeLocalName(node *Node, kind Kind) Operation {
 	location := node.Remote.Location
 	occupant := p.Trees.FindInGroup(location, func(other *Node) bool { return other != node && other.Local != nil && other.Local.Location == location })
 	// After a crash, the entry would be taken for a save of the one that a user has removed from there.
-	if missing := p.Trees.FindInGroup(location, func(other *Node) bool { return other.IsMissing() && other.GetSyncedLocation() == location }); missing != nil {
+	// Nor is a version written again whose conflict copy a user has removed.
+	if missing := p.Trees.FindInGroup(location, func(other *Node) bool {
+		return other.IsMissing() && (other.GetSyncedLocation() == location || isPromotionOf(node, other))
+	}); missing != nil {
 		return waitForNode(missing)
 	}
 	switch deadline := node.ChangeTime.Add(localNameTimeout); {

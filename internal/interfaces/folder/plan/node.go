@@ -62,8 +62,7 @@ type Absence uint8
 const (
 	// AbsenceRemoved means that it was deleted or replaced, or moved to where the folder does not show it.
 	AbsenceRemoved Absence = iota
-	// AbsenceRenamed means that its file has become a conflict copy. The reverse counts as removed, so that the
-	// delete of a conflict copy never removes the last version.
+	// AbsenceRenamed means that its file has become a conflict copy. The reverse counts as removed.
 	AbsenceRenamed
 	// AbsenceOrphaned means that it was moved to a directory whose location has not arrived, outside the folder.
 	AbsenceOrphaned

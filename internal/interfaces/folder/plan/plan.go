@@ -10,6 +10,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
@@ -124,13 +125,19 @@ func (p *Planner) IsSynced(node *Node) bool {
 	if synced == nil || local == nil || remote == nil || synced.Doubt != state.DoubtNone || node.HasLocalChange() {
 		return false
 	}
-	if remote.Location != local.Location || remote.Version != synced.Version || local.LocalName != synced.LocalName || !hasPlainName(local) {
+	if remote.Location != local.Location || !hasRemoteVersion(node) || local.LocalName != synced.LocalName || !hasPlainName(local) {
 		return false
 	}
 	if node.IsDirectory {
 		return !isReplacedDirectory(node)
 	}
 	return HasEqualBytes(*local.Content, synced.Content) && !node.IsOutdated() && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
+}
+
+// hasRemoteVersion reports whether the record of node describes its remote entry. A directory keeps its own
+// permanode while that is merged with others, so that it follows that permanode if they separate.
+func hasRemoteVersion(node *Node) bool {
+	return node.Remote.Version == node.Synced.Version || (node.IsDirectory && slices.Contains(node.Remote.Members, node.Synced.Permanode))
 }
 
 func hasPlainName(local *Local) bool {
@@ -263,7 +270,7 @@ func (p *Planner) planMissing(node *Node) Operation {
 		if primary := p.findSavedPrimary(node); primary != nil {
 			return p.waitForVersion(primary)
 		}
-		isDeleted = isDeleted || (hasParent && node.Remote == nil && (node.Absence == AbsenceRenamed || p.keepsOtherVersion(node)))
+		isDeleted = isDeleted || (hasParent && node.Remote == nil && (node.Absence == AbsenceRenamed || p.keepsOtherVersion(node) || p.isPromoted(node)))
 	}
 	if node.IsDirectory {
 		for _, child := range p.Trees.ListChildren(node) {

@@ -64,7 +64,7 @@ func MergeSeen(node *Node) string {
 
 func (p *Planner) planDirectory(node *Node) Operation {
 	switch remote := node.Remote; {
-	case remote != nil && remote.Version != node.Synced.Version:
+	case remote != nil && !hasRemoteVersion(node):
 		return newRecord(node.BuildRecord(remote.Version))
 	case remote != nil:
 		return Operation{}

@@ -203,3 +203,19 @@ func TestCycleOfLocalAndRemoteMovesEndsAfterARestoreOfTheState(t *testing.T) {
 		second.receiveAll(first)
 	})
 }
+
+// The two orders make each of the merged directories the one with the lesser permanode.
+func TestDirectoryFollowsItsPermanodeOutOfAMerge(t *testing.T) {
+	for _, pair := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		runScript(t, []string{"a", "b"}, func(first, second *device) {
+			expected := first.findEntry(pair[0]).node
+			first.movePath(pair[0], "merged")
+			first.runFor(convergenceDuration)
+			second.movePath(pair[1], "merged")
+			second.sendChanges(first)
+			second.movePath(pair[0], "final")
+			second.sendChanges(first)
+			testutil.RequireEqual(t, true, first.findEntry("final").node == expected)
+		})
+	}
+}
