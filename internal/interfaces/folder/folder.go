@@ -70,7 +70,7 @@ func (f *Folder) Rescan() {
 func (f *Folder) Confirm(decision Decision) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isAwaited := decision == DecisionRestore && (errors.Is(f.fault, engine.ErrUnmarkedRoot) || errors.Is(f.fault, engine.ErrRemovedFolder))
+	isAwaited := decision == DecisionRestore && (errors.Is(f.fault, engine.ErrUnmarkedRoot) || errors.Is(f.fault, engine.ErrRemovedFolder) || errors.Is(f.fault, engine.ErrTakenOver))
 	if f.session != nil {
 		status := f.session.engine.GetStatus()
 		if isAwaited = status.AwaitsDecision(); decision == DecisionRestore && status.AwaitsOnlyPublication() {

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -147,4 +149,25 @@ func TestOtherDriveWithEqualNamesAndSizesIsNotAdopted(t *testing.T) {
 	a.WriteFiles(snapshot{"A001/0.dng": "v3", "A001/1.dng": "v4", "private": "v5"})
 	a.startSync()
 	a.waitForStatus(apitype.FolderPaused, "drive is missing")
+}
+
+func TestSecondPeerTakesOverADirectory(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	project := mesh.CreateProject(projectName)
+	first, second := newDevice(t, mesh.Nodes[0], project, linux), newDevice(t, mesh.Nodes[1], project, linux)
+	first.WriteFile("cut", "v1")
+	first.addFolder("")
+	first.scanFolder()
+	second.Root = first.Root
+	second.addFolder("")
+	second.scanFolder()
+	first.getFolder().Rescan()
+	first.waitForStatus(apitype.FolderPaused, "added again")
+	second.scanFolder()
+
+	first.requireNoError(first.getFolder().Confirm(folder.DecisionRestore))
+	first.scanFolder()
+	second.getFolder().Rescan()
+	second.waitForStatus(apitype.FolderPaused, "added again")
 }

@@ -99,19 +99,6 @@ func (m *Mirror) ListUnappliedPredecessors(permanode blob.Ref) []blob.Ref {
 	return m.resolver.view.ListUnappliedPredecessors(permanode, claim.KeyContent)
 }
 
-// FindWrite returns the claim of an operation on the content, location or existence of permanode that
-// author wrote at a time that isMatch accepts. The result has no content.
-func (m *Mirror) FindWrite(permanode blob.Ref, author claim.DeviceID, isMatch func(writeTime int64) bool) (Version, bool) {
-	for _, key := range []claim.Key{claim.KeyContent, claim.KeyLocation, claim.KeyDirectory} {
-		for head := range m.resolver.view.ScanHistory(permanode, key) {
-			if head.Author == author && isMatch(head.WriteTime) {
-				return Version{Claim: head.Claim, Permanode: permanode, Author: author, Timestamp: head.Timestamp, WriteTime: head.WriteTime}, true
-			}
-		}
-	}
-	return Version{}, false
-}
-
 // ListVersions returns the present and past contents of the files among permanodes, newest first.
 func (m *Mirror) ListVersions(permanodes []blob.Ref) (versions []Version) {
 	var owners []fold.Child

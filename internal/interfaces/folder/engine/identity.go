@@ -38,6 +38,9 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 		return occupant
 	}
 	if moved := o.findMovedNode(local, hasOccupant); moved != nil {
+		if hasOccupant && o.isCopiedTwin(occupant, local) {
+			return occupant
+		}
 		if moved.Synced.LocalName == local.LocalName {
 			local.Name = moved.Synced.Name
 		}
@@ -60,6 +63,14 @@ func (o *localObserver) identifyEntry(occupant *plan.Node, local *plan.Local) *p
 		return incoming
 	}
 	return o.trees.NewNode(local.IsDirectory())
+}
+
+// isCopiedTwin reports whether an entry with the inode, size and mtime of another record is the file of occupant.
+// A copy of the folder can reuse inode numbers, which only a birth time would reveal.
+func (o *localObserver) isCopiedTwin(occupant *plan.Node, local *plan.Local) bool {
+	record := occupant.Synced
+	return local.BirthTime == 0 && local.Kind == localfs.KindFile && record != nil && getFingerprint(record.StatSignature) == getFingerprint(local.StatSignature) &&
+		o.readProbedFile(o.parent.Directory, local.LocalName).Root == record.Content.Root
 }
 
 // disownAncestor reports whether the entry is the recorded directory whose name one of its ancestors has

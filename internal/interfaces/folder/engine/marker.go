@@ -12,12 +12,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // The marker of a root directory is "ID TOKEN TIME". The id tells the folder from an empty mount point. The
 // token changes with each commit of the state, and so tells whether the files and the state are from the
 // same moment. The time tells which of the two is older. A marker of format 1 has no time. The id gets a new
 // suffix whenever another directory becomes the root, because the previous one may be the mount point below it.
+// A folder that takes a directory from another ends the id with a digest, by which that one knows not to take it back.
 
 // removedMarkerPrefix precedes the id in the marker of a folder that was removed.
 const removedMarkerPrefix = "removed "
@@ -31,7 +33,29 @@ var (
 	errMarkerChanged = errors.New("the drive is missing or the directory was replaced")
 	// ErrRemovedFolder means that the state is from a backup that precedes the removal of the folder.
 	ErrRemovedFolder = errors.New(`the folder was removed after the backup of the peer directory; run "pmesh folder remove" again, or "pmesh folder confirm --restore" to sync it`)
+	// ErrTakenOver means that another folder, possibly of another peer, has since been given the root directory.
+	ErrTakenOver = errors.New(`the directory was added again, by another peer or after a backup of this one; run "pmesh folder remove", or "pmesh folder confirm --restore" to take it back`)
 )
+
+// formatTakeoverSuffix returns the end of the id in a marker that has replaced one of the folder with folderID on root.
+// It covers the inode, because a program can copy that marker to another directory.
+func formatTakeoverSuffix(folderID string, root localfs.Info) string {
+	const digestSize = 8
+	digest := blob.ComputeRef(fmt.Append(nil, folderID, root.Inode))
+	return fmt.Sprintf(".%x", digest[:digestSize])
+}
+
+// getTakeoverSuffix is formatTakeoverSuffix for the folder of marker. It returns "" if there is no marker.
+func getTakeoverSuffix(marker string, root localfs.Info) string {
+	if end := strings.IndexAny(marker, ". "); end > 0 {
+		return formatTakeoverSuffix(marker[:end], root)
+	}
+	return ""
+}
+
+func (e *Engine) isTakenOver(root *directory, marker string) bool {
+	return !strings.HasPrefix(marker, e.options.ID) && strings.Contains(marker, formatTakeoverSuffix(e.options.ID, root.info))
+}
 
 func newMarker(folderID string, time int64) string {
 	return fmt.Sprint(folderID, " ", rand.Text(), " ", time)
@@ -47,7 +71,12 @@ func parseMarkerTime(marker string) (time int64) {
 
 // InitializeFolder marks root as the folder with folderID, and records in an empty state that it may have files already.
 func InitializeFolder(folderID string, root localfs.Directory, records *state.Store) error {
-	marker := newMarker(folderID, 0)
+	info, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	previous, _ := localfs.ReadMarker(root, localfs.FolderMarker) // An unreadable marker is replaced too.
+	marker := newMarker(folderID+getTakeoverSuffix(previous, info), 0)
 	if err := errors.Join(localfs.WriteMarker(root, localfs.FolderMarker, marker), root.Sync()); err != nil {
 		return err
 	}
@@ -95,7 +124,7 @@ func (e *Engine) openMarkedRoot() (*directory, error) {
 // restoreMarker writes expected to a root directory whose own marker a program has removed or overwritten, as "rsync -X" does.
 // Another marker of this folder is left alone, because it comes with the files of a backup.
 func (e *Engine) restoreMarker(root *directory, actual, expected string) (isRestored bool) {
-	if strings.Contains(actual, e.options.ID) || !e.hasRecordedNames(root) || localfs.WriteMarker(root.Directory, localfs.FolderMarker, expected) != nil {
+	if strings.Contains(actual, e.options.ID) || e.isTakenOver(root, actual) || !e.hasRecordedNames(root) || localfs.WriteMarker(root.Directory, localfs.FolderMarker, expected) != nil {
 		return false
 	}
 	e.marker, e.isMarkerDurable = expected, false
@@ -133,6 +162,8 @@ func (e *Engine) identifyRoot() (err error) {
 	case isOwnMarker || e.options.AcceptsUnmarkedRoot:
 	case e.marker == removedMarkerPrefix+e.options.ID:
 		return ErrRemovedFolder
+	case e.isTakenOver(e.root, e.marker):
+		return ErrTakenOver
 	case !e.hasRecordedFiles(state.RootID, e.root.Directory, false) || !e.isCopyOfFolder():
 		return cmp.Or(e.state.Err(), ErrUnmarkedRoot)
 	}
@@ -141,7 +172,11 @@ func (e *Engine) identifyRoot() (err error) {
 	}
 	header.CopyID, header.Device, header.RootInode, header.RootBirthTime = e.options.CopyID, device, info.Inode, info.BirthTime
 	if e.markerID = e.getMarkerID(e.marker); !isOwnMarker {
-		e.markerID = e.options.ID + "." + rand.Text()
+		e.markerID = e.options.ID + "." + rand.Text() + getTakeoverSuffix(e.marker, info)
+	}
+	recordAge := header.RecordAge
+	if header.Recovery < state.RecoveryRestored && !header.IsRollbackHeld {
+		recordAge = state.RecordAgeCurrent
 	}
 	// A copy of the files may have new mtimes, so those mean something only if the state is not the newer one.
 	switch {
@@ -149,9 +184,10 @@ func (e *Engine) identifyRoot() (err error) {
 		return nil
 	case isInStep:
 		header.BeginRecovery(state.RecoveryRestored, e.findSyncedUntil())
+		header.RecordAge = recordAge
 	case isStateOlder:
 		header.BeginRecovery(state.RecoveryRestored, 0)
-		header.SyncedUntil = markerTime
+		header.SyncedUntil, header.RecordAge = markerTime, min(recordAge, state.RecordAgeOlder)
 	default:
 		header.BeginRecovery(state.RecoveryRestored, 0)
 	}

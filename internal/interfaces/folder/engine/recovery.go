@@ -120,7 +120,7 @@ func (e *Engine) endRecovery() {
 		return
 	}
 	if header.RecoveryPaths = joinRecoveryPaths(paths); len(paths) == 0 {
-		header.Recovery, header.SyncedUntil = state.RecoveryNone, 0
+		header.Recovery, header.RecordAge, header.SyncedUntil = state.RecoveryNone, state.RecordAgeUnknown, 0
 		clear(e.laterClaims)
 		clear(e.formerRules)
 	}
@@ -210,17 +210,16 @@ func (v *storeView) HadLocation(node *plan.Node) bool {
 	})
 }
 
-// FindRepeatedVersion finds the version behind this device's resolution of a conflict, or another device's result of the same merge.
+// FindRepeatedVersion finds the version behind the resolution of a conflict, or another device's result of this one's merge.
 func (v *storeView) FindRepeatedVersion(node *plan.Node) *state.Version {
 	e, synced := v.engine, node.Synced
-	if !synced.IsOwn {
-		return nil
-	}
 	for _, stored := range e.remote.mirror.ListVersions([]blob.Ref{synced.Permanode}) {
 		version := e.convertStoredVersion(stored)
 		// A save of earlier bytes has a new mtime, or supersedes the version that had them.
 		isRepeated := version.Content == synced.Content
-		if !synced.Ancestry.Base.IsZero() {
+		if !synced.IsOwn {
+			isRepeated = e.remote.mirror.IsCurrent(stored) // The bytes then stay on the disk under some name.
+		} else if !synced.Ancestry.Base.IsZero() {
 			isRepeated = (isRepeated || version.Timestamp > synced.Ancestry.Timestamp) && !synced.DescendsFrom(version)
 		}
 		if isRepeated && plan.HasEqualBytes(version.Content, synced.Content) {

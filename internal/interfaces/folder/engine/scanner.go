@@ -263,6 +263,7 @@ func (e *Engine) finishScan() {
 		s.isStarting = false
 		e.detectReplay()
 		e.detectRollback()
+		e.doubtReplacedFiles()
 		e.absences.scheduleIfHeld(e.state.Header, e.now)
 	}
 	if s.hasStaleWatches {

@@ -41,6 +41,8 @@ type Store interface {
 	IsHidden(version state.Version) bool
 	// HadLocation reports whether a claim has put the recorded permanode of node where its local entry is.
 	HadLocation(node *Node) bool
+	// IsEditOfRecord reports whether the doubted file of node is no copy of a version, and can only have been made from the recorded one.
+	IsEditOfRecord(node *Node) bool
 	// FindRepeatedVersion returns a stored version whose bytes the lost, recorded version of node has only repeated, or nil.
 	FindRepeatedVersion(node *Node) *state.Version
 }
@@ -311,6 +313,9 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	case synced.Intended != nil && HasEqualBytes(*local.Content, synced.Intended.Content):
 		record.SetVersion(*synced.Intended)
 		record.StatSignature = local.StatSignature
+	case p.mayBeEditOfRecord(node) && !p.IsReconciled:
+		return waitForReconciliation(restoredReason)
+	case p.mayBeEditOfRecord(node) && p.Store.IsEditOfRecord(node):
 	default:
 		// The file may be unrelated to the recorded version, so it must not supersede it.
 		return Operation{Kind: KindForget}
@@ -328,6 +333,14 @@ func (p *Planner) planDoubted(node *Node) Operation {
 		}
 	}
 	return newRecord(&record)
+}
+
+// mayBeEditOfRecord reports whether a doubted file was saved after its record was made, and has been moved on neither side.
+func (p *Planner) mayBeEditOfRecord(node *Node) bool {
+	synced, local := node.Synced, node.Local
+	isSavedLater := synced.Intended == nil && synced.StatSignature.ChangeTime != 0 && local.ModTime > synced.StatSignature.ChangeTime
+	return p.Header.RecordAge != state.RecordAgeUnknown && isSavedLater && local.Kind == localfs.KindFile && !synced.IsConflict &&
+		IsAtRecordedLocation(node) && node.Remote != nil && node.Remote.Location == local.Location
 }
 
 // AdoptMode makes record, whose file was found with the bytes of its version, state the executable bit that the

@@ -324,7 +324,7 @@ func (c *content) mayBeLastVersion() bool {
 // follow it by. A move to an ignored name is a delete, and a move to a former name looks like an old copy.
 func (w *world) mayBeInHistoryOnly(moved *content) bool {
 	return moved.isPublished && slices.ContainsFunc(w.devices, func(d *device) bool {
-		return d.causes.isTouched[moved] && (d.causes.hasUsedRules || d.causes.wasRestored)
+		return d.causes.isTouched[moved] && d.causes.hasUsedRules
 	})
 }
 

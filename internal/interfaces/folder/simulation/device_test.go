@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	folderID = "FOLDER"
 	// maxInlineSize lets a job transfer the larger of the two file sizes.
 	maxInlineSize = 12
 )
@@ -35,6 +34,8 @@ type device struct {
 	disk      *disk
 	replica   *replica
 	statePath string
+	folderID  string
+	copyID    string
 	backup    *backup
 
 	// engine and records are nil while the peer is stopped.
@@ -78,7 +79,7 @@ func (d *device) addFolder() {
 	}
 	testutil.RequireNoError(d.t, os.RemoveAll(d.statePath))
 	records := d.openState()
-	testutil.RequireNoError(d.t, errors.Join(engine.InitializeFolder(folderID, d.disk.openInode(d.disk.root), records), records.Close()))
+	testutil.RequireNoError(d.t, errors.Join(engine.InitializeFolder(d.folderID, d.disk.openInode(d.disk.root), records), records.Close()))
 }
 
 // runGuarded calls run, and stops the peer if that crashes or fails.
@@ -105,7 +106,7 @@ func (d *device) startEngine() {
 	d.cancel = cancel
 	d.runGuarded(func() (err error) {
 		d.engine, err = engine.New(ctx, engine.Options{
-			ID: folderID, Incarnation: fmt.Sprint(d.replica.incarnation),
+			ID: d.folderID, Incarnation: fmt.Sprint(d.replica.incarnation), CopyID: d.copyID,
 			State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
 			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
 		})

@@ -23,8 +23,9 @@ type fileSystem struct {
 	// isWindows refuses some characters, and has neither an atomic exchange nor extended attributes.
 	isWindows bool
 	// isFAT has no ctime, mtimes in steps of two seconds, and file ids that change with a mount or a rename.
-	isFAT         bool
-	reusesFileIDs bool
+	isFAT           bool
+	reusesFileIDs   bool
+	lacksBirthTimes bool
 }
 
 var fileSystems = []fileSystem{
@@ -139,6 +140,9 @@ func (d *disk) describe(node *inode) localfs.Info {
 	}
 	if node.children != nil {
 		info.Kind = localfs.KindDirectory
+	}
+	if d.lacksBirthTimes {
+		info.BirthTime = 0
 	}
 	if d.isFAT {
 		info.ModTime -= info.ModTime % int64(2*time.Second)

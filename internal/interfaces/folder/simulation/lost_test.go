@@ -72,3 +72,21 @@ func TestLostEditConflictsWithAConcurrentOne(t *testing.T) {
 		testutil.RequireEqual(t, 2, len(listEntries(second.disk.root, "")))
 	})
 }
+
+func TestFolderFollowsTheProjectAfterAnotherDevicesResolutionIsLost(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		for _, d := range first.devices {
+			d.savePath("file")
+			d.runFor(convergenceDuration)
+		}
+		first.converge()
+		expected := second.describeFiles()
+		first.runCommands("rm file")
+		first.sendChanges(second)
+		first.loseClaims(nil)
+		second.runFor(2 * convergenceDuration)
+		testutil.RequireEqual(t, expected, second.describeFiles())
+	})
+}

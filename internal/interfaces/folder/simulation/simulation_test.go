@@ -71,7 +71,7 @@ func (w *world) reportViolation(format string, arguments ...any) {
 func (r *runner) runHistory(played history) *world {
 	w := &world{t: r.t, seed: played.seed, clock: time.Unix(1_800_000_000, 1), contents: map[tree.Root]*content{}, isMoved: map[blob.Ref]bool{}}
 	for number, rules := range played.fileSystems {
-		d := &device{world: w, name: fmt.Sprintf("%c(%s)", 'A'+number, rules.name), disk: newDisk(rules, &w.clock), causes: newCauses()}
+		d := &device{world: w, folderID: "FOLDER", name: fmt.Sprintf("%c(%s)", 'A'+number, rules.name), disk: newDisk(rules, &w.clock), causes: newCauses()}
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize))
 		d.replica, d.statePath = &replica{device: d, index: &r.indexes[number], key: key, id: claim.GetDeviceID(key)}, filepath.Join(r.stateDirectory, d.name[:1])
 		d.replica.reset()

@@ -44,6 +44,18 @@ const (
 	RecoveryRestored
 )
 
+// RecordAge is how the records that a recovery doubts relate to the disk. Each value says more than the lesser ones.
+type RecordAge uint8
+
+const (
+	// RecordAgeUnknown means that the files may be older than the records.
+	RecordAgeUnknown RecordAge = iota
+	// RecordAgeOlder means that the folder may have written later versions than the recorded ones.
+	RecordAgeOlder
+	// RecordAgeCurrent means that the root has the marker of the records.
+	RecordAgeCurrent
+)
+
 // Header is the state of the folder as a whole.
 type Header struct {
 	// Marker is the expected marker of the root directory. PreviousMarker is also valid, because the
@@ -54,7 +66,8 @@ type Header struct {
 	LastID   ID       `json:"last_id"`
 	Recovery Recovery `json:"recovery"`
 	// RecoveryPaths limits Recovery to the entries at and below its NUL-separated paths, unless it is empty.
-	RecoveryPaths string `json:"recovery_paths,omitempty"`
+	RecoveryPaths string    `json:"recovery_paths,omitempty"`
+	RecordAge     RecordAge `json:"record_age,omitempty"`
 	// SyncedUntil is, during a recovery, the time up to which the files on the disk were synced. It is zero if that is unknown.
 	SyncedUntil int64 `json:"synced_until"`
 	// LastWriteTime is that of the last claim that the folder has published, or was about to.
@@ -93,6 +106,9 @@ type Header struct {
 func (h *Header) BeginRecovery(recovery Recovery, syncedUntil int64) {
 	if h.Recovery != RecoveryNone && h.RecoveryPaths == "" {
 		syncedUntil = min(syncedUntil, h.SyncedUntil)
+	}
+	if recovery != RecoveryReplayed {
+		h.RecordAge = RecordAgeUnknown
 	}
 	h.Recovery, h.RecoveryPaths, h.FormerRules, h.SyncedUntil = max(h.Recovery, recovery), "", "", syncedUntil
 }
