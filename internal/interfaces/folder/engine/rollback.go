@@ -40,8 +40,7 @@ func (e *Engine) inspectFirstListing(opened *directory, names []string) {
 		delete(e.rollback.unlisted, opened.node)
 		e.scanner.isStarting = true
 	}
-	// FAT has no ctime, and not every system updates the mtimes of its directories.
-	if !e.scanner.isStarting || opened.info.Inode == 0 {
+	if !e.scanner.isStarting {
 		return
 	}
 	absent := slices.DeleteFunc(e.trees.ListLoadedChildren(opened.node), func(child *plan.Node) bool {
@@ -60,12 +59,36 @@ func (e *Engine) inspectFirstListing(opened *directory, names []string) {
 	if err != nil {
 		info = opened.info
 	}
-	absent = slices.DeleteFunc(absent, func(child *plan.Node) bool {
-		return info.ModTime >= min(info.ChangeTime, child.Synced.StatSignature.ChangeTime)
-	})
+	if info.Inode != 0 {
+		absent = slices.DeleteFunc(absent, func(child *plan.Node) bool {
+			return info.ModTime >= min(info.ChangeTime, child.Synced.StatSignature.ChangeTime)
+		})
+	} else if !e.hasEarlierDirectoryTime(opened.node, info.StatSignature) {
+		return
+	}
 	if len(absent) > 0 && !e.hasOnlyNewNames(opened, names) {
 		e.rollback.removed = append(e.rollback.removed, absent...)
 	}
+}
+
+// recordDirectoryTime saves the durable modTime of a directory whose entries have changed, unless it is zero.
+func (e *Engine) recordDirectoryTime(directory *plan.Node, modTime int64) {
+	if directory.Synced != nil && modTime != 0 && modTime != directory.Synced.StatSignature.ModTime {
+		record := *directory.Synced
+		record.StatSignature.ModTime = modTime
+		e.trees.SetSynced(directory, &record)
+	}
+}
+
+// hasEarlierDirectoryTime is for disks without a ctime. Not every system updates the mtime of a directory there, but no delete sets it back.
+// Another time zone can, and so can the move of another directory to its name.
+func (e *Engine) hasEarlierDirectoryTime(directory *plan.Node, actual localfs.StatSignature) bool {
+	record := directory.Synced
+	if record == nil || record.IsMountPoint || actual.ModTime >= min(record.StatSignature.ModTime, e.scanner.lastSessionTime) ||
+		plan.HasModTimeInAnyZone(actual, record.StatSignature.ModTime) {
+		return false
+	}
+	return !slices.ContainsFunc(e.state.ListDirectories(), func(other *state.Record) bool { return other.StatSignature.ModTime == actual.ModTime })
 }
 
 // hasOnlyNewNames reports whether opened has entries that are not ignored, and the project has never had any of

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -408,6 +409,7 @@ func (r *round) syncDirectories() error {
 				opened[index], _ = r.openDirectory(node)
 			}
 		}
+		infos := make([]localfs.Info, len(batch))
 		err := r.runInParallel(len(batch), func(index int) error {
 			if opened[index] == nil {
 				return nil
@@ -415,10 +417,16 @@ func (r *round) syncDirectories() error {
 			if r.directories[batch[index]] == nil {
 				defer opened[index].Close()
 			}
+			if opened[index].info.Inode == 0 && !batch[index].IsRoot() {
+				infos[index], _ = opened[index].Stat(".") // After an error the record keeps its mtime.
+			}
 			return opened[index].Sync()
 		})
 		if err != nil {
 			return err
+		}
+		for index, node := range batch {
+			r.recordDirectoryTime(node, infos[index].ModTime)
 		}
 	}
 	clear(r.unsynced)

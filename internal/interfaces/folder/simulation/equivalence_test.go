@@ -126,3 +126,13 @@ func TestDeleteOfAFileWithAConflictNameSparesEqualBytesAtTheRealName(t *testing.
 		testutil.RequireEqual(t, expected, second.describeFiles())
 	})
 }
+
+// The resolution repeats the version that it keeps, and the fold lists that repeat beside a concurrent edit of the version.
+func TestEditBesideAResolutionHasOneOutcomeWhetherThePeerWasOfflineOrStopped(t *testing.T) {
+	var violation error
+	pair := [2]string{"save d/f", "rm COPY"}
+	if expected, actual := runConcurrentCommands(t, pair, true, true), runConcurrentCommands(t, pair, true, false); !slices.Equal(expected, actual) {
+		violation = fmt.Errorf("expected %q, actual %q", expected, actual)
+	}
+	testutil.ExpectFailure(t, violation)
+}

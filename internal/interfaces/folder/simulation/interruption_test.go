@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -95,17 +96,18 @@ func TestDeleteAfterACrashDuringAnInstallIsPublishedOnExFAT(t *testing.T) {
 }
 
 func TestRestoreThatOnlyRemovesAFileIsHeldOnExFAT(t *testing.T) {
-	runScriptOn(t, exFAT, []string{"a"}, func(first, second *device) {
-		backupTime := second.findEntry("a").node.modTime
-		first.savePath("a/later")
-		first.converge()
-		second.stopEngine()
-		second.runCommands("rm a/later")
-		second.findEntry("a").node.modTime = backupTime
-		var violation error
-		if second.sendChanges(first); !second.engine.GetProgress().IsRollbackHeld {
-			violation = errors.New("the absence was published as a delete")
-		}
-		testutil.ExpectFailure(t, violation)
-	})
+	const backupAge = time.Minute
+	for shift, isHeld := range map[time.Duration]bool{-backupAge: true, 0: false, -time.Hour: false, time.Minute: false} {
+		runScriptOn(t, exFAT, []string{"a"}, func(first, second *device) {
+			first.runFor(backupAge)
+			first.savePath("a/later")
+			first.converge()
+			second.stopEngine()
+			modTime := second.findEntry("a").node.modTime
+			second.runCommands("rm a/later")
+			second.findEntry("a").node.modTime = modTime + int64(shift)
+			second.sendChanges(first)
+			testutil.RequireEqual(t, isHeld, second.engine.GetProgress().IsRollbackHeld)
+		})
+	}
 }
