@@ -6,6 +6,7 @@
 
 **Cause.** `allowsWriter` permits that read, so that a file which a program never closes is synced.
 
-**Fix.** None was attempted; the bug is open. `TestStalledCopyIsNotPublishedWhileItIsOpen` requires the publication of a finished update in place, which looks the same on the disk.
+**Fix.** None keeps both promises. A program overwrites some bytes and then idles with the file open. In one history it has finished, and the peers must
+converge within 90 s. In the other it continues after 100 s, and nothing may be published. Until then the system calls are equal. A longer delay only moves the boundary. `TestStalledCopyIsNotPublishedWhileItIsOpen` requires the publication of a finished update in place, which looks the same on the disk.
 
 **Tests.** `TestStalledRewriteInPlaceIsNotPublished`, which is expected to fail.

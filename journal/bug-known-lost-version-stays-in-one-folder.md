@@ -7,3 +7,7 @@
 - Why there is no fix: the folder cannot tell a lost claim from one whose holders are switched off. If they return with later changes, a version
   that it had published again would revert those. Lost bytes cannot be computed.
 - Test: `TestFoldersBecomeEqualAfterEveryStoreHasLostAVersion`, expected to fail.
+- Fixed in part (`folder-faults` 201003): if the file still has a listed version with those bytes, as after a lost resolution, the record is rebound to it,
+  whoever wrote the lost claim. `TestFolderFollowsTheProjectAfterAnotherDevicesResolutionIsLost` shows it.
+- The argument above covers only a new claim while some subscriber is out of reach: that one may hold a later purge. Two fixes escape it, and neither was tried.
+  The folder's state could keep the signed claims and add those again, or the folder could publish once every subscriber has confirmed that it lacks the claim.

@@ -7,3 +7,5 @@
 - **Test:** `TestDirectoryThatIsReplacedByAnUnrelatedOlderOneIsPublished`, `TestOlderMemberWhoseRuleEndsIsNoRestoredBackup`.
 - **Open:** `cp -p` over a member is still held (`TestOfflineCopyOfAnOlderFileIntoABundleIsPublished`, an expected failure). It leaves the same disk as the restore of a
   state that was never published, and publishing that would revert the bundle everywhere. `cp -a NEW OLD` after a rename equals a restore likewise.
+  In full: a backup holds a bundle whose member had unpublished bytes B with mtime T. `rsync -a --inplace` of it, and `cp -p` of a file with B and T, make the same
+  system calls. The first must not be published and the second must, so only a question is right for both.
