@@ -3,6 +3,7 @@
 package folder_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -79,5 +80,14 @@ func TestRulesThatExcludeTheFilesOfARepositoryIgnoreIt(t *testing.T) {
 func TestAllowlistThatNamesARepositoryIncludesItWhole(t *testing.T) {
 	expected := snapshot{".pmeshignore": "*\n!*/\n!.git\n", ".git/HEAD": "main"}
 	_, b := startPair(t, linux, expected)
+	b.requireNoError(b.Compare(expected))
+}
+
+func TestClearedJournalOfAnAbsentIgnoredDatabaseStaysLocal(t *testing.T) {
+	expected := snapshot{".pmeshignore": "*.sqlite\n", library + "/timeline": "0"}
+	a, b := startPair(t, linux, expected)
+	journal := strings.Repeat("\x00", 512) + "former pages"
+	a.WriteFiles(snapshot{"pay.sqlite-journal": journal, library + "/pay.sqlite-journal": journal})
+	syncDevices(a, b)
 	b.requireNoError(b.Compare(expected))
 }

@@ -103,3 +103,10 @@ func TestNewCtimeOfADatabaseFailsItsBundleOnlyIfTheImageDiffers(t *testing.T) {
 		}
 	}
 }
+
+func TestFileThatStartsWithZerosIsSavedBesideAnEmptyFile(t *testing.T) {
+	directory, content := t.TempDir(), strings.Repeat("\x00", 8)+"samples of a recording, not a journal"
+	testutil.RequireNoError(t, extractTo(t, directory, buildStream(t, "take=", "take-journal="+content)))
+	files, _ := archiveFiles(t, directory)
+	testutil.RequireEqual(t, content, files["take-journal"])
+}

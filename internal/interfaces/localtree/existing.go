@@ -24,6 +24,10 @@ func openCandidate(directory *os.Root, name string, info fs.FileInfo, member tar
 	if info == nil || member.IsSymlink || info.Size() != member.Size || hasUnmergedSidecars(directory, name, info) {
 		return nil
 	}
+	// New metadata would reach the file's other names too.
+	if hasHardLinks(info) && (!info.ModTime().Equal(member.ModTime) || selectMode(info, member.IsExecutable) != info.Mode().Perm()) {
+		return nil
+	}
 	flag := os.O_RDONLY
 	if options.Sync {
 		flag = os.O_RDWR // Windows flushes only through a writable handle.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -89,4 +90,15 @@ func FuzzExtractArchive(f *testing.F) {
 		_ = extractTo(t, filepath.Join(parent, "destination"), bytes.NewReader(data)) // Most inputs are invalid.
 		requireChildCount(t, 1, parent)
 	})
+}
+
+func TestNewModTimeDoesNotReachAHardLink(t *testing.T) {
+	directory, expected := t.TempDir(), time.Unix(1_000_000, 0)
+	path, linkPath := filepath.Join(directory, "clip"), filepath.Join(directory, "link")
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, []byte("equal"), 0o644), os.Chtimes(path, expected, expected), os.Link(path, linkPath)))
+	member := tarstream.Member{Content: io.NopCloser(strings.NewReader("equal")), Size: 5, ModTime: expected.Add(time.Hour)}
+	testutil.RequireNoError(t, ReplaceFile(path, member, WriteOptions{AddProgress: ignoreProgress}))
+	info, err := os.Stat(linkPath)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, expected.Unix(), info.ModTime().Unix())
 }

@@ -18,3 +18,8 @@ func copyOwner(directory *os.Root, name string, previous fs.FileInfo) error {
 }
 
 func isProcessRunning(processID int) bool { return syscall.Kill(processID, 0) != syscall.ESRCH }
+
+func hasHardLinks(info fs.FileInfo) bool {
+	status, isUnix := info.Sys().(*syscall.Stat_t)
+	return isUnix && status.Nlink > 1
+}

@@ -16,3 +16,6 @@ func isProcessRunning(processID int) bool {
 	}
 	return err == nil || errors.Is(err, fs.ErrPermission)
 }
+
+// hasHardLinks assumes that a file has them, because a FileInfo has no link count on Windows.
+func hasHardLinks(fs.FileInfo) bool { return true }

@@ -102,3 +102,13 @@ func TestGitIndexIsEquivalentAfterARefreshButNotAfterStaging(t *testing.T) {
 		}
 	}
 }
+
+func TestAnnexedFileIsNoLockFile(t *testing.T) {
+	for path, expected := range map[string]bool{
+		"annex/objects/Xk/9p/KEY.lock": false, "modules/a/annex/objects/Xk/9p/KEY.lock/KEY.lock": false, "annex/index.lock": true, "refs/heads/annex/objects/a.lock": true,
+	} {
+		if actual := IsTransient(GitDirectoryName, path); actual != expected {
+			t.Errorf("%q: expected %t, actual %t", path, expected, actual)
+		}
+	}
+}

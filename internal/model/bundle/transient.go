@@ -36,7 +36,13 @@ func IsInGitDirectory(bundleName, path string) bool {
 
 // IsLockFile reports whether the member at path exists only while a program changes the bundle called bundleName.
 func IsLockFile(bundleName, path string) bool {
-	return strings.HasSuffix(path, ".lock") && IsInGitDirectory(bundleName, path)
+	return strings.HasSuffix(path, ".lock") && IsInGitDirectory(bundleName, path) && !isAnnexObject(path)
+}
+
+// isAnnexObject reports whether path is content of git-annex, whose name keeps the extension of the annexed file.
+func isAnnexObject(path string) bool {
+	parent, _, isInObjects := strings.Cut("/"+path, "/annex/objects/")
+	return isInObjects && !strings.Contains(parent+"/", "/refs/")
 }
 
 // IsTransient reports whether the member at path is a lock or a temporary file of the program that

@@ -51,6 +51,12 @@ func IsStoredSidecar(trees TreeOpener, value, sibling claim.Content) bool {
 	return !sibling.IsSymlink && !sibling.IsBundle() && (len(siblingHeader) == 0 || sqlitefile.MayBeDatabase(siblingHeader))
 }
 
+// MayBeStoredSidecar is sqlitefile.MayBeWrittenBySQLite for the stored file value, whose name has the suffix of a sidecar file.
+func MayBeStoredSidecar(trees TreeOpener, value claim.Content) bool {
+	header, isKnown := readStoredHeader(trees, value)
+	return isKnown && sqlitefile.MayBeSidecar(header)
+}
+
 // Pairing tells whether a stored sidecar file belongs to the listed version of its database. SQLite records
 // nothing that does, and the sidecar file of another version corrupts the database.
 type Pairing uint8

@@ -1,6 +1,8 @@
 package sqlitefile
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,7 +61,7 @@ func IsSidecar(directory Directory, name string) (bool, error) {
 	if kind == siblingDatabase {
 		return true, nil
 	}
-	return kind == siblingEmpty || (kind == siblingAbsent && HasSidecarHeader(header)), errors.Join(siblingErr, ignoreAbsence(err))
+	return (kind == siblingEmpty && !hasForeignHeader(directory, name)) || (kind == siblingAbsent && HasSidecarHeader(header)), errors.Join(siblingErr, ignoreAbsence(err))
 }
 
 // IsWrittenBySQLite reports whether the file called name has the suffix and the header of a sidecar file, whatever
@@ -70,6 +72,30 @@ func IsWrittenBySQLite(directory Directory, name string) bool {
 	}
 	header, _ := ReadHeader(directory, name) // SQLite cannot read it either.
 	return HasSidecarHeader(header)
+}
+
+// MayBeWrittenBySQLite is IsWrittenBySQLite, but also accepts a header that SQLite has not finished or has cleared.
+// With journal_mode=PERSIST, former pages follow such a header.
+func MayBeWrittenBySQLite(directory Directory, name string) bool {
+	if _, hasSuffix := CutSuffix(name); !hasSuffix {
+		return false
+	}
+	header, err := ReadHeader(directory, name)
+	return err == nil && MayBeSidecar(header)
+}
+
+// hasForeignHeader reports whether the file called name, which starts with zeros, continues unlike a journal. The header
+// of that is all zeros once it is cleared, and has its page size before it gets its magic number.
+func hasForeignHeader(directory Directory, name string) bool {
+	const pageSizeOffset, headerSize = 24, 28
+	file, err := directory.OpenFile(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	header, _ := readAtMost(file, 0, headerSize) // The caller's own read reports the error.
+	return !HasSidecarHeader(header) && len(bytes.TrimLeft(header, "\x00")) > 0 &&
+		(len(header) < headerSize || !isValidPageSize(int64(binary.BigEndian.Uint32(header[pageSizeOffset:]))))
 }
 
 // HasSidecars reports whether there is a file that a database called name would have as a sidecar file.

@@ -75,7 +75,7 @@ func (h *Handler) FindOwner(at leaf.Location) string {
 	}
 	databasePath, _ := sqlitefile.CutSuffix(at.Path)
 	// If a file cannot be read, reading it as a leaf reports that.
-	if isSidecar, _ := sqlitefile.IsSidecar(directory, at.Name); isSidecar || (h.options.GetRules().IsIgnored(databasePath, false) && sqlitefile.IsWrittenBySQLite(directory, at.Name) && at.Known == claim.Content{}) {
+	if isSidecar, _ := sqlitefile.IsSidecar(directory, at.Name); isSidecar || (h.options.GetRules().IsIgnored(databasePath, false) && sqlitefile.MayBeWrittenBySQLite(directory, at.Name) && at.Known == claim.Content{}) {
 		return databaseName
 	}
 	return at.Name

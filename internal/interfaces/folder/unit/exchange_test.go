@@ -196,3 +196,10 @@ func TestExchangeKeepsTheUnicodeFormOfLocalNames(t *testing.T) {
 	expected["sce\u0300ne/e\u0301dit"], expected["sce\u0300ne/added"] = "newer", "added"
 	testutil.RequireEqual(t, expected, readTree(t, first.path))
 }
+
+func TestFaultAtEachStepOfAnUnprivilegedExchangeLeavesOneWholeBundle(t *testing.T) {
+	testutil.RunUnprivileged(t, func() {
+		t.Run("error", TestErrorAtEachStepOfAnExchangeLeavesOneWholeBundle)
+		t.Run("kill", TestKillAtEachStepOfAnExchangeAndALaterEditLeaveOneWholeBundle)
+	})
+}

@@ -223,7 +223,7 @@ func (f filter) classifySidecar(directory localfs.Directory, name string, file e
 	}
 	isSidecar, err := sqlitefile.IsSidecar(databaseDirectory{directory}, name)
 	switch databaseRole := f.classifyPath(databasePath, false); {
-	case databaseRole != roleMember && (isSidecar || sqlitefile.IsWrittenBySQLite(databaseDirectory{directory}, name)):
+	case databaseRole != roleMember && (isSidecar || sqlitefile.MayBeWrittenBySQLite(databaseDirectory{directory}, name)):
 		return databaseRole, nil
 	case isSidecar:
 		return roleSidecar, err
@@ -238,7 +238,7 @@ func (f filter) classifyMember(manifest bundle.Manifest, member bundle.Member) r
 		if databaseRole == roleMember {
 			database, _ = manifest.FindMember(databasePath)
 		}
-		if bundleview.IsStoredSidecar(f.store, member.Content, database.Content) {
+		if bundleview.IsStoredSidecar(f.store, member.Content, database.Content) || (databaseRole != roleMember && bundleview.MayBeStoredSidecar(f.store, member.Content)) {
 			return databaseRole
 		}
 	}
