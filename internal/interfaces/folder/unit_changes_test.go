@@ -11,10 +11,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -40,6 +42,40 @@ func TestBundleThatIsRenamedAndSavedKeepsItsPermanode(t *testing.T) {
 	a.startSync()
 	expectFiles(snapshot{"Final.fcpbundle/timeline": "final"}, a, b)
 	testutil.RequireEqual(t, expected, b.getEntry("Final.fcpbundle").Permanode)
+}
+
+func TestQuickRenameAndSaveRevivesNoVersionOfABundle(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{library + "/timeline": "0"})
+	name := library
+	for index, delay := range []time.Duration{0, 10 * time.Millisecond, 60 * time.Millisecond, 250 * time.Millisecond} {
+		newName := fmt.Sprintf("Cut %d.fcpbundle", index)
+		a.WriteFile(name+"/timeline", "before "+newName)
+		time.Sleep(delay)
+		a.RenamePath(name, newName)
+		time.Sleep(delay)
+		name = newName
+		a.WriteFile(name+"/timeline", name)
+		expectFiles(snapshot{name + "/timeline": name}, a, b)
+	}
+}
+
+func TestConcurrentSavesOfALibraryWithATaggedMemberAreNotMixed(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"Cut/timeline": "0", "Cut/index": "0"})
+	a.RenamePath("Cut", library)
+	syncDevices(a, b)
+	_, err := a.node.Namespace().UpdateMetadata(t.Context(), a.project, library+"/index", namespace.MetadataUpdate{AddTags: []string{"final"}})
+	a.requireNoError(err)
+	syncDevices(a, b)
+	b.stopSync()
+	a.WriteFile(library+"/timeline", "first")
+	b.WriteFile(library+"/index", "second")
+	b.startSync()
+	syncDevices(a, b)
+	var violation error
+	if files := a.readFiles(); files[library+"/timeline"] == "first" && files[library+"/index"] == "second" {
+		violation = fmt.Errorf("nobody has saved %q", files)
+	}
+	testutil.ExpectFailure(t, violation)
 }
 
 func TestReusedMemberGetsNoNameThatWindowsReadsAsAPath(t *testing.T) {
@@ -70,7 +106,7 @@ func TestSaveOfAPlainLibraryDoesNotPublishItsHeldDeletes(t *testing.T) {
 	a.RenamePath("Cut", library)
 	syncDevices(a, b)
 	expected := foldertest.MergeSnapshots(a.readFiles(), snapshot{library + "/timeline": "autosave"})
-	a.RemovePath(library + "/media")
+	a.requireNoError(os.Rename(a.GetPath(library+"/media"), filepath.Join(t.TempDir(), "media")))
 	a.waitForStatus(apitype.FolderBlocked, "101")
 	a.WriteFile(library+"/timeline", "autosave")
 	// A later file that has been published shows that the save has been planned.
