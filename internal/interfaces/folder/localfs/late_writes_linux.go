@@ -8,12 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// lateWriteTimeout is how long a removed file whose writers the system does not show is checked for writes.
-	lateWriteTimeout = 10 * time.Minute
-	// maxLateWriteFileCount bounds those files, each of which takes three descriptors.
-	maxLateWriteFileCount = 64
-)
+// maxLateWriteFileCount bounds the files of watchLateWrites, each of which takes three descriptors.
+const maxLateWriteFileCount = 64
 
 // lateWriteFileCount is shared by all folders, like the descriptors that it bounds.
 var lateWriteFileCount atomic.Int64

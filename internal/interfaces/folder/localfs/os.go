@@ -25,6 +25,9 @@ type osDirectory struct {
 	createMutex sync.Mutex
 	// hasStableInodes is a property of the file system.
 	hasStableInodes bool
+	// topPath is that of the highest opened ancestor on the same volume, which isOnNetworkDrive describes.
+	topPath          string
+	isOnNetworkDrive bool
 	// lacksExclusiveRename is set once the file system has refused a rename that replaces nothing.
 	lacksExclusiveRename atomic.Bool
 }
@@ -47,15 +50,22 @@ func Open(path string) (Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wrapRoot(root)
+	return wrapRoot(root, nil)
 }
 
-func wrapRoot(root *os.Root) (Directory, error) {
+// wrapRoot takes a nil parent for the highest opened directory of a volume.
+func wrapRoot(root *os.Root, parent *osDirectory) (Directory, error) {
 	self, err := root.Open(".")
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &osDirectory{root: root, self: self, hasStableInodes: hasStableInodes(self)}, nil
+	d := &osDirectory{root: root, self: self, hasStableInodes: hasStableInodes(self)}
+	if parent == nil {
+		d.topPath, d.isOnNetworkDrive = root.Name(), isOnNetworkDrive(self)
+	} else {
+		d.topPath, d.isOnNetworkDrive = parent.topPath, parent.isOnNetworkDrive
+	}
+	return d, nil
 }
 
 func (d *osDirectory) Close() error { return errors.Join(d.self.Close(), d.root.Close()) }
@@ -78,7 +88,11 @@ func (d *osDirectory) OpenDirectory(name string) (Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	child, err := wrapRoot(root)
+	parent := d
+	if self, err := (osFile{File: d.self}).Stat(); err != nil || expected.IsMountRoot || expected.Device != self.Device {
+		parent = nil
+	}
+	child, err := wrapRoot(root, parent)
 	if err != nil {
 		return nil, err
 	}

@@ -151,3 +151,8 @@ func (f osFile) Sync() error {
 
 // GetDescriptorLimit returns the number of handles that a process may have open.
 func GetDescriptorLimit() int { return 1 << 24 }
+
+// isOnNetworkDrive is false, because an SMB server applies the sharing mode of HasWriter to all its clients.
+func isOnNetworkDrive(*os.File) bool { return false }
+
+func (*osDirectory) hidesLocalWriters(string) bool { return false }

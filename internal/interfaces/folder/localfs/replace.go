@@ -79,11 +79,11 @@ func Replace(directory Directory, temporaryName string, incoming StatSignature, 
 	}
 	var err error
 	if native, isNative := directory.(*osDirectory); isNative && native.lacksExclusiveRename.Load() && expected.Kind == KindFile {
-		err = native.overwriteFile(displacedName, name, expected)
+		err = native.overwriteAndRetain(displacedName, name, expected)
 	} else if err = SwapEntries(directory, displacedName, name); err == nil {
 		if err = checkUnchanged(directory, displacedName, expected.Kind, expected.EqualsAfterRename); err != nil {
 			err = errors.Join(err, SwapEntries(directory, displacedName, name))
-		} else if isNative {
+		} else if isNative && !native.retainFile(displacedName) {
 			native.watchLateWrites(displacedName, expected)
 		}
 	}
@@ -124,6 +124,9 @@ func RemoveUnchanged(directory Directory, name string, expected StatSignature) e
 		return errors.Join(err, directory.Rename(displacedName, directory, name))
 	}
 	if native, isNative := directory.(*osDirectory); isNative {
+		if native.retainFile(displacedName) {
+			return nil
+		}
 		native.watchLateWrites(displacedName, expected)
 	}
 	return directory.Remove(displacedName)
@@ -143,6 +146,8 @@ func CleanUp(directory Directory, name string) error {
 		return err
 	case isDisplaced && !strings.Contains(name, formatFingerprint(info.StatSignature)):
 		return directory.Rename(name, directory, recoveredPrefix+rand.Text())
+	case isDisplaced && isRetained(name):
+		return nil
 	}
 	return directory.Remove(name)
 }

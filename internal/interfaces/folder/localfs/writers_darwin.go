@@ -4,6 +4,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The calls and flavors of proc_info in <sys/proc_info.h>, which libproc wraps.
@@ -74,4 +76,15 @@ func readProcessInfo[Item any](call, target, flavor, argument int32, items []Ite
 		return 0
 	}
 	return int(size / itemSize)
+}
+
+func isOnNetworkDrive(file *os.File) bool {
+	var volume unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &volume) == nil && volume.Flags&unix.MNT_LOCAL == 0
+}
+
+// hidesLocalWriters reports whether name belongs to another user, whose programs listWrittenFiles does not see.
+func (d *osDirectory) hidesLocalWriters(name string) bool {
+	var stat unix.Stat_t
+	return unix.Fstatat(d.getDescriptor(), name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && int(stat.Uid) != os.Geteuid()
 }

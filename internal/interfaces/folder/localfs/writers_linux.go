@@ -49,3 +49,8 @@ func listWrittenFiles() map[fileKey]bool {
 	}
 	return isWritten
 }
+
+func isOnNetworkDrive(file *os.File) bool { return !osFile{File: file}.isOnLocalDisk() }
+
+// hidesLocalWriters is false, because watchLateWrites covers the files of other users.
+func (*osDirectory) hidesLocalWriters(string) bool { return false }
