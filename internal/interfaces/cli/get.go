@@ -16,6 +16,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 )
@@ -183,7 +184,7 @@ func prepareLocalFile(localPath, name string, isSymlink bool) (string, error) {
 		localPath = filepath.Join(localPath, localtree.FindLocalName(localPath, name))
 	}
 	// A rename would replace a path such as /dev/stdout.
-	if info, err := os.Lstat(localPath); err == nil && !info.Mode().IsRegular() && (!isSymlink || info.Mode().Type() != fs.ModeSymlink) {
+	if info, err := os.Lstat(localPath); err == nil && !platform.GetFileType(info).IsRegular() && (!isSymlink || info.Mode().Type() != fs.ModeSymlink) {
 		return "", fmt.Errorf("destination %q exists and is not a regular file; remove it, or use - for stdout", localPath)
 	}
 	return localPath, nil

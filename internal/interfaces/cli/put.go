@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 )
@@ -119,7 +120,7 @@ func openLocalFile(path string) (member tarstream.Member, isDatabase bool, err e
 			err = errcode.NotFound.Errorf("local path %q does not exist", path)
 		}
 		return member, false, err
-	case err == nil && info.Mode().IsRegular():
+	case err == nil && platform.GetFileType(info).IsRegular():
 		return localtree.OpenUnit(path, path)
 	}
 	file, err := os.Open(path)
