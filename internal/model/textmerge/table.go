@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -156,51 +155,6 @@ func hasPermutedColumns(changed, other *alignment) bool {
 	}
 	// Moving a mark to an empty cell is an ordinary edit, unless the only unchanged row may be a title.
 	return permutedCount > 0 && (unchangedCount < min(permutedCount, 2) || isExchange && permutedCount >= unchangedCount)
-}
-
-// hasReplacedColumn reports whether only changed has replaced the name of a column, and every row with a value below it.
-// A title can be as wide as the header, so each leading row without digits may be the header too.
-func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
-	// missingCounts has, for each name that may be replaced, how many more replaced values would show that.
-	missingCounts := map[int]map[string]int{}
-	for index, fields := range changed.base.listRows() {
-		id := changed.base.ids[index]
-		hasDigit := strings.ContainsAny(changed.base.getLine(index).text, "0123456789")
-		for column, value := range fields {
-			if value == "" {
-				continue
-			}
-			if changed.counts[id] > 0 {
-				delete(missingCounts, column)
-				continue
-			}
-			for name := range missingCounts[column] {
-				missingCounts[column][name]--
-			}
-			if other.counts[id] == 0 || index != headerIndex && (hasDigit || index > maxHeaderIndex) {
-				continue
-			}
-			if missingCounts[column] == nil {
-				missingCounts[column] = map[string]int{}
-			}
-			if missingCounts[column][value] = 2; index == headerIndex && !hasDigit {
-				missingCounts[column][value] = 0
-			}
-		}
-	}
-	for _, fields := range changed.side.listRows() {
-		for column, value := range fields {
-			delete(missingCounts[column], value)
-		}
-	}
-	for _, names := range missingCounts {
-		for _, missingCount := range names {
-			if missingCount <= 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // hasMovedColumn reports whether the two headers have one name at different indexes.
