@@ -22,10 +22,10 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol   protocol.ID = "/pmesh/link/3"
-	bulkProtocol   protocol.ID = "/pmesh/bulk/3"
-	callProtocol   protocol.ID = "/pmesh/call/3"
-	inviteProtocol protocol.ID = "/pmesh/invite/3"
+	linkProtocol   protocol.ID = "/pmesh/link/4"
+	bulkProtocol   protocol.ID = "/pmesh/bulk/4"
+	callProtocol   protocol.ID = "/pmesh/call/4"
+	inviteProtocol protocol.ID = "/pmesh/invite/4"
 )
 
 const (

@@ -22,18 +22,17 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
-const (
-	// applicationProtocol is the ALPN value of protocol 3, which implies yamux.
-	applicationProtocol = "pmesh/3"
-	// outdatedApplicationProtocol is that of protocol 2. A peer of protocol 1 selects yamux.ID.
-	outdatedApplicationProtocol = "pmesh/2"
-)
+// applicationProtocol is the ALPN value of protocol 4, which implies yamux.
+const applicationProtocol = "pmesh/4"
+
+// outdatedApplicationProtocols are those of protocols 3, 2 and 1.
+var outdatedApplicationProtocols = []string{"pmesh/3", "pmesh/2", yamux.ID}
 
 // anyPeer is the expected id of a dial that accepts every device. libp2p refuses to dial an empty id.
 const anyPeer peer.ID = "any"
 
 // ErrOutdatedPeer means that the remote device runs a release with an earlier protocol.
-var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses an earlier pmesh protocol and this one protocol 3: upgrade pmesh on that device")
+var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses an earlier pmesh protocol and this one protocol 4: upgrade pmesh on that device")
 
 // newIdentity returns a certificate that is valid at every time. A peer of protocol 1 checks that, and must
 // accept it to learn why it is refused.
@@ -86,7 +85,7 @@ func (s *security) runTLSHandshake(ctx context.Context, socket *Socket, expected
 		secured.remoteKey, secured.remote, err = verifyCertificates(state.PeerCertificates, expected)
 		return err
 	}
-	config.NextProtos = []string{applicationProtocol, outdatedApplicationProtocol, yamux.ID}
+	config.NextProtos = append([]string{applicationProtocol}, outdatedApplicationProtocols...)
 	conn := tls.Client(socket, config)
 	if isServer {
 		conn = tls.Server(socket, config)
