@@ -9,7 +9,7 @@ Each is `pmesh-cluster generate WORKLOAD --seed SEED --peers 20 --duration 15 | 
 | | 201038 | A renamed file whose claim was lost stays in one folder. |
 | | 201065, 201118 | Not diagnosed. |
 | `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. Not diagnosed: either may be wrong. |
-| | 203006 | Four peers lack a version that is not purged. Not diagnosed, and possibly a loss. |
+| | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Not diagnosed further. |
 
 ## Cost on the main job
 
