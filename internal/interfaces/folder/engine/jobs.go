@@ -153,7 +153,7 @@ func (e *Engine) finishRead(node *plan.Node, content claim.Content, pinned *pin)
 	w, local := e.scheduler.openWork(node), *node.Local
 	w.pin.release()
 	pinned.referenceCount++
-	w.pin, node.IsStored, local.Content = pinned, true, &content
+	w.pin, node.IsStored, node.StoredRoot, local.Content = pinned, true, content.Root, &content
 	e.trees.SetLocal(node, &local)
 	isReferenced := node.GetKnownContent().Root == content.Root || (node.Remote != nil && node.Remote.Content.Root == content.Root)
 	if !isReferenced {

@@ -21,6 +21,8 @@ type publication struct {
 	location plan.Location
 	// ancestry is that of the version which an edit creates.
 	ancestry state.Ancestry
+	// keepsRecordedLocation marks the image of a database, which is published before a local move of it.
+	keepsRecordedLocation bool
 }
 
 // publishChanges commits the deletes apart, because all of one review share a write time. Restore then sees them as one command.
@@ -125,6 +127,7 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 			p.change.Source, p.change.Base = r.getRemotePath(node.Remote.Location), namespace.Base{Claim: node.Remote.Claim, Permanode: node.Remote.Permanode}
 		}
 	case plan.KindPublishContent:
+		p.keepsRecordedLocation = hasStoredSidecar(node)
 		base := r.selectEditBase(node)
 		// A version that has left the folder is not superseded: the edit becomes a new file.
 		if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
@@ -226,6 +229,9 @@ func (r *round) buildPublishedRecord(p *publication, entry *namespace.Entry) (re
 	if p.Kind != plan.KindPublishMove {
 		record = node.BuildRecord(r.convertVersion(entry))
 		record.Ancestry = p.ancestry
+		if p.keepsRecordedLocation {
+			record.Parent, record.Name, record.LocalName = node.Synced.Parent, node.Synced.Name, node.Synced.LocalName
+		}
 	} else if record = node.BuildMovedRecord(node.Local.Location, node.Local.LocalName); entry.Content == record.Content {
 		record.Version = r.convertVersion(entry)
 	}
@@ -268,6 +274,10 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	if r.trees.SetRemote(node, remote); p.KeepsSubstitute || (p.UsesSubstitute && p.location.Name == node.Local.LocalName) {
 		local := *node.Local
 		local.Name = p.location.Name
+		r.trees.SetLocal(node, &local)
+	}
+	if local := *node.Local; p.change.Kind == namespace.ChangePut && node.IsStored && local.Content != nil && local.Content.Root != p.Content.Root {
+		local.Content = new(p.Content) // The image of a database has become a version.
 		r.trees.SetLocal(node, &local)
 	}
 	node.Absence, node.IsOverwritten, node.UnreachableLocation = plan.AbsenceRemoved, false, plan.Location{}

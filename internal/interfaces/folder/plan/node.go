@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // Location is the position of a node in one of the trees. Name is spelled as in the project.
@@ -107,6 +108,9 @@ type Facts struct {
 	IsSuspect bool
 	// IsStored reports that Local.Content was just read, and is pinned in the store.
 	IsStored bool
+	// StoredRoot is the root that was read, while IsStored holds. For the image of a database and its stored
+	// sidecar file it differs from that of Local.Content, which is the root of the database alone.
+	StoredRoot tree.Root
 	// IsAbsenceFinal reports that no move or save explains the absence of the local entry.
 	IsAbsenceFinal bool
 	// IsIdentified reports that the project's history has no version that the unrecorded entry is a copy of.

@@ -130,6 +130,9 @@ func getLocalContent(node *Node) claim.Content {
 	if synced != nil && synced.StatSignature.Kind == local.Kind && (synced.StatSignature.IsExecutable == local.IsExecutable || (local.Inode == 0 && local.ChangeTime == local.ModTime)) {
 		value.IsExecutable = synced.Content.IsExecutable
 	}
+	if node.IsStored && !value.IsBundle() {
+		value.Root = node.StoredRoot
+	}
 	return value
 }
 
@@ -172,6 +175,11 @@ func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 		return newRecord(node.BuildRecord(node.Remote.Version))
 	case !hasNewMode && !p.IsReconciled:
 		return waitForReconciliation("its new mtime waits for a connection, so that it cannot conflict with an edit")
+	case node.Remote.Sidecar.Content.Root.Size > 0:
+		// The new version replaces the stored sidecar file, so it needs the root of the image.
+		if operation := p.requireStableContent(node); operation.Kind != KindNone {
+			return operation
+		}
 	}
 	return p.CheckPublishable(node, Operation{Kind: KindPublishContent, Content: value})
 }
