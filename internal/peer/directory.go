@@ -21,6 +21,7 @@ const (
 	pendingKeyFileName  = "pending.key"
 	RecoveryKeyFileName = "recovery.key"
 	credentialsFileName = "credentials"
+	revocationsFileName = "revocations"
 	invitesFileName     = "invites.json"
 	lockFileName        = "peer.lock"
 )

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,6 +101,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.startPurges(listing)
 	p.startScrubber()
 	p.startMaintenance()
+	p.startSavingRevocations()
 	p.repeatAcceptances()
 	return p, false, nil
 }
@@ -135,6 +138,7 @@ func (p *Peer) loadState() (err error) {
 	if err := p.openCatchUp(); err != nil {
 		return err
 	}
+	p.logFailure("ignore the file of revocations", p.loadRevocations())
 	p.loadRefusal()
 	if p.invites, err = loadInviteTable(p.directory); err != nil {
 		return err
@@ -189,18 +193,18 @@ func (p *Peer) openReplica() (err error) {
 	return nil
 }
 
-// importCredentials stores the claims of the credentials, which a new or wiped store lacks and which
+// importCredentials stores the claims of the credentials and the saved revocations, which a new or wiped store lacks and which
 // may exist nowhere else.
 func (p *Peer) importCredentials() error {
 	var absent []*claim.Claim
-	for _, data := range p.catalog.GetCredentials().Claims {
+	for _, data := range slices.AppendSeq(p.catalog.GetCredentials().Claims, maps.Values(p.savedRevocations)) {
 		signed, err := claim.Decode(data)
 		if err != nil {
 			return err
 		}
 		if isStored, err := p.replica.HasClaim(signed.Project, signed.Rank()); err != nil {
 			return err
-		} else if !isStored {
+		} else if !isStored && !slices.ContainsFunc(absent, func(other *claim.Claim) bool { return other.Ref == signed.Ref }) {
 			absent = append(absent, signed)
 		}
 	}

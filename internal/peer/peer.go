@@ -29,6 +29,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
@@ -68,9 +69,11 @@ type Peer struct {
 
 	invites     *inviteTable
 	credentials snapshotFile
-	requests    subscriptionRequests
-	network     networkSettings
-	tasks       *workqueue.Group
+	// savedRevocations has the encoded claims of the file of revocations.
+	savedRevocations map[blob.Ref][]byte
+	requests         subscriptionRequests
+	network          networkSettings
+	tasks            *workqueue.Group
 	// refusalMutex serializes the changes of refusal and its file.
 	refusalMutex sync.Mutex
 	refusal      atomic.Pointer[refusal]

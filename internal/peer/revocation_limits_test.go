@@ -2,6 +2,8 @@ package peer_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -28,6 +30,54 @@ func TestWipedPeerRefusesARevokedDevice(t *testing.T) {
 	revokeDevice(t, server, catalog.RevocationOptions{Device: id})
 	server.WipeStore()
 	server.Start()
+	testutil.RequireNoError(t, checkRefused(t, server, laptop, proof))
+}
+
+func TestWipedPeerKeepsAReceivedRevocationWithTheAdmissionsOfItsAuthor(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	server, laptop := mesh.Nodes[0], mesh.Nodes[1]
+	issuer := mesh.AddNode(server, peer.InviteOptions{})
+	phone := mesh.AddNode(issuer, peer.InviteOptions{})
+	mesh.CreateProject("film")
+	id, proof := laptop.DeviceID(), laptop.Catalog().GetProof()
+	laptop.Stop()
+	revokeDevice(t, phone, catalog.RevocationOptions{Device: id})
+	testutil.WaitUntil(t, func() error { return checkRefused(t, server, laptop, proof) })
+	phone.Stop()
+	issuer.Stop()
+	for range 2 {
+		server.WipeStore()
+		server.Start()
+		testutil.RequireNoError(t, checkRefused(t, server, laptop, proof))
+	}
+}
+
+func TestDamagedRevocationFileIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	server, laptop := mesh.Nodes[0], mesh.Nodes[1]
+	id, proof := laptop.DeviceID(), laptop.Catalog().GetProof()
+	laptop.Stop()
+	revokeDevice(t, server, catalog.RevocationOptions{Device: id})
+	server.Stop()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(server.Options.Directory, "revocations"), []byte("damaged"), 0o600))
+	server.Start()
+	server.WipeStore()
+	server.Start()
+	testutil.RequireNoError(t, checkRefused(t, server, laptop, proof))
+}
+
+// The backup is also that of a mesh without the revocation, in which only laptop can end the catching up.
+func TestPeerThatIsRestoredToBeforeARevocationRefusesTheDevice(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	server, laptop := mesh.Nodes[0], mesh.Nodes[1]
+	id, proof := laptop.DeviceID(), laptop.Catalog().GetProof()
+	laptop.Stop()
+	restore := server.BackUpDirectory()
+	revokeDevice(t, server, catalog.RevocationOptions{Device: id})
+	restore()
 	testutil.ExpectFailure(t, checkRefused(t, server, laptop, proof))
 }
 

@@ -85,6 +85,26 @@ func (c *Catalog) previewRevocationsLocked(bodies ...claim.Body) Effect {
 	})
 }
 
+// ListRevocationClaims returns, in no order, the refs of the revocations that were written under an admission of their
+// authors, and of the chains of those admissions.
+func (c *Catalog) ListRevocationClaims() []blob.Ref {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	isListed := map[blob.Ref]bool{}
+	for _, revocations := range c.revocationsByTarget {
+		for _, r := range revocations {
+			authority := c.grants[r.authority]
+			if authority == nil || authority.Device != r.author {
+				continue
+			}
+			for isListed[r.ref] = true; authority.parent != nil; authority = authority.parent {
+				isListed[authority.ref] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(isListed))
+}
+
 func (c *Catalog) findOtherDevice(id claim.DeviceID) (*device, error) {
 	switch found := c.devices[id]; {
 	case found == nil || (len(found.grants) == 0 && !c.selectOwnGrant().IsAdministrator):
