@@ -42,6 +42,7 @@ func (p *Peer) startRetention() {
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
 		MayHaveLostClaims: p.replication.MayHaveLostClaims,
 		SetModeIf:         p.setModeIf,
+		FollowAfterDrop:   p.followAfterDrop,
 		Recovery:          p.recovery,
 	})
 	p.addCloser(p.retention.Close)

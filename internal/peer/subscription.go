@@ -67,6 +67,25 @@ func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.M
 	return ref, errors.Join(err, p.saveSubscriptionStateLocked())
 }
 
+// followAfterDrop follows a project that has no subscription. A drop that this process did not request may have come
+// back after a restore, ahead of the subscription that ended it.
+func (p *Peer) followAfterDrop(ctx context.Context, project catalog.Project) error {
+	p.commitMutex.Lock()
+	defer p.commitMutex.Unlock()
+	if p.catalog.GetMode(p.DeviceID(), project.ID) != catalog.ModeNone {
+		return nil
+	}
+	p.requests.mutex.Lock()
+	_, isRequested := p.getRequestedModeLocked(project)
+	p.requests.mutex.Unlock()
+	if body, isDropped := p.catalog.BuildFollowAfterDrop(project.ID); isDropped && !isRequested {
+		_, err := p.commitOwnClaims(ctx, body)
+		return err
+	}
+	_, err := p.commitSubscriptions(ctx, []string{project.Name}, catalog.ModeFollow)
+	return err
+}
+
 // commitOwnClaims makes bodies durable in the store and in the credentials. The ref is zero unless they
 // reached the store. A commit that has started is not canceled, so that its outcome is known.
 // A full disk does not refuse it, because a drop must end the subscription before it frees anything.
@@ -93,11 +112,7 @@ func (p *Peer) repeatOverriddenSubscriptions(ctx context.Context) error {
 func (p *Peer) repeatOverriddenSubscriptionsLocked(ctx context.Context) error {
 	overriddenNames := map[catalog.Mode][]string{}
 	for _, project := range p.catalog.ListProjects() {
-		mode, isRequested := p.requests.current.GetMode(project.Name)
-		if !isRequested && p.catalog.IsSubscriptionAfter(project.ID, p.Now()) {
-			mode, isRequested = p.requests.unsynced.GetMode(project.Name)
-		}
-		if isRequested && mode != project.OwnMode {
+		if mode, isRequested := p.getRequestedModeLocked(project); isRequested && mode != project.OwnMode {
 			overriddenNames[mode] = append(overriddenNames[mode], project.Name)
 		}
 	}
@@ -111,4 +126,12 @@ func (p *Peer) repeatOverriddenSubscriptionsLocked(ctx context.Context) error {
 	}
 	_, err := p.commitOwnClaims(ctx, bodies...)
 	return err
+}
+
+// getRequestedModeLocked returns the request that prevails over the catalog's subscription to project.
+func (p *Peer) getRequestedModeLocked(project catalog.Project) (mode catalog.Mode, isRequested bool) {
+	if mode, isRequested = p.requests.current.GetMode(project.Name); !isRequested && p.catalog.IsSubscriptionAfter(project.ID, p.Now()) {
+		return p.requests.unsynced.GetMode(project.Name)
+	}
+	return mode, isRequested
 }

@@ -211,7 +211,7 @@ func (s *Service) FollowUnconfirmedDrops(ctx context.Context) (err error) {
 		}
 		hasClaims, scanErr := s.hasClaims(project.ID)
 		if err = errors.Join(err, scanErr); hasClaims && !s.getSettings(project.ID).isDropped {
-			err = errors.Join(err, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err))
+			err = errors.Join(err, s.options.FollowAfterDrop(ctx, project))
 		}
 	}
 	return err

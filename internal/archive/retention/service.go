@@ -28,6 +28,8 @@ type Options struct {
 	Sets      *reconcile.Sets
 	Syncer    namespace.Syncer
 	Downloads Downloads
+	// FollowAfterDrop durably follows a project that has no subscription.
+	FollowAfterDrop func(ctx context.Context, project catalog.Project) error
 	// SetModeIf durably changes this device's subscription to the project with the given name, unless check fails.
 	// No local write commits between the two.
 	SetModeIf func(ctx context.Context, name string, mode catalog.Mode, check func() error) error

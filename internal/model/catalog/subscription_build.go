@@ -26,6 +26,23 @@ func (c *Catalog) packOperations(operations []claim.Operation, now time.Time) []
 	return bodies
 }
 
+// BuildFollowAfterDrop returns the claim body that makes its author follow a project that it has dropped. The claim has
+// the timestamp of the drop, so a later subscription that this device has forgotten still overrides it.
+func (c *Catalog) BuildFollowAfterDrop(id claim.ProjectID) (_ claim.Body, isDropped bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.projects[id]
+	if entry == nil {
+		return claim.Body{}, false
+	}
+	drop, isSet := entry.subscriptions[c.self]
+	operation := encodeSubscription(entry.name, ModeFollow)
+	if !entry.exists {
+		operation.Key = keySubscribeIfExists
+	}
+	return c.buildBody(drop.timestamp, operation), isSet && entry.getOwnMode(c.self) == ModeNone
+}
+
 // BuildKeepAll returns the claim body that makes its author keep every project, present or future,
 // until a later subscription to one project overrides it there.
 func (c *Catalog) BuildKeepAll(now time.Time) claim.Body {
