@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"html"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -38,9 +39,14 @@ func newLaunchdService(peer target) (*Service, error) {
 		DefinitionPath: definitionPath,
 		Log:            logPath,
 		definition:     fmt.Appendf(nil, launchdAgentFormat, label, escapeXML(peer.executable), escapeXML(peer.directory), escapeXML(logPath)),
+		parseDirectory: parseLaunchdDirectory,
 		loadSteps:      []step{newStep("launchctl", "enable", agent), newStep("launchctl", "bootstrap", domain, definitionPath)},
 		stopStep:       newStep("launchctl", "bootout", agent),
 		unloadSteps:    []step{{command: []string{"launchctl", "bootout", agent}, mayFail: true}},
 		probe:          []string{"launchctl", "print", agent},
 	}, nil
+}
+
+func parseLaunchdDirectory(agent []byte) string {
+	return html.UnescapeString(cutBetween(agent, "<string>--dir</string><string>", "<"))
 }

@@ -25,3 +25,23 @@ func TestRefusedReinstallKeepsTheService(t *testing.T) {
 		testutil.RequireNoError(t, registration.Install(t.Context()))
 	}
 }
+
+func TestServiceIsFoundThroughAnotherSpellingOfItsDirectory(t *testing.T) {
+	mockDirectory := t.TempDir()
+	testutil.RequireNoError(t, os.Symlink(testutil.FindProgram(t, "true"), filepath.Join(mockDirectory, "systemctl")))
+	t.Setenv("PATH", mockDirectory)
+	t.Setenv("XDG_CONFIG_HOME", mockDirectory)
+	directory, link := t.TempDir(), filepath.Join(t.TempDir(), `100% "$link"`)
+	testutil.RequireNoError(t, os.Symlink(directory, link))
+	newService := func(path string) *service.Service {
+		registration, err := service.New(path, "")
+		testutil.RequireNoError(t, err)
+		return registration
+	}
+	for installedPath, otherPath := range map[string]string{directory: link, link: directory} {
+		testutil.RequireNoError(t, newService(installedPath).Install(t.Context()))
+		testutil.RequireIdentical(t, "IsInstalled for an unrelated directory", false, newService(t.TempDir()).IsInstalled())
+		testutil.RequireNoError(t, newService(otherPath).Uninstall(t.Context()))
+		testutil.RequireIdentical(t, "IsInstalled", false, newService(installedPath).IsInstalled())
+	}
+}

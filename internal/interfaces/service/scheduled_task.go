@@ -59,11 +59,18 @@ func newScheduledTask(peer target) (*Service, error) {
 		DefinitionPath: definitionPath,
 		Log:            filepath.Join(peer.directory, LogFileName),
 		definition:     definition,
+		parseDirectory: parseTaskDirectory,
 		loadSteps:      []step{newStep("schtasks", "/Create", "/F", "/TN", name, "/XML", definitionPath)},
 		stopStep:       newStep("schtasks", "/End", "/TN", name),
 		unloadSteps:    []step{{command: []string{"schtasks", "/End", "/TN", name}, mayFail: true}, newStep("schtasks", "/Delete", "/F", "/TN", name)},
 		probe:          []string{"schtasks", "/Query", "/TN", name},
 	}, err
+}
+
+func parseTaskDirectory(task []byte) string {
+	text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewDecoder().Bytes(task)
+	directory, _ := hex.DecodeString(cutBetween(text, "<Arguments>service run ", "<"))
+	return string(directory)
 }
 
 // EnterScheduledTask prepares the process that a scheduled task started as "pmesh service run ARGUMENT".

@@ -36,6 +36,8 @@ type Service struct {
 	Log string
 
 	definition []byte
+	// parseDirectory returns the peer directory in a definition for the same manager, or "".
+	parseDirectory func(definition []byte) string
 	// loadSteps register the definition and start the peer. unloadSteps reverse that.
 	loadSteps, unloadSteps []step
 	// stopStep ends the peer until the next login. It may fail if that is not running.
@@ -57,8 +59,43 @@ func newStep(command ...string) step { return step{command: command} }
 type target struct{ name, executable, directory string }
 
 // New describes the service that runs this executable on directory. The service of defaultDirectory is
-// named "pmesh", and any other has a hash of its directory appended.
+// named "pmesh", and any other has a hash of its directory appended. A service that was installed through
+// another path to the same directory keeps its name.
 func New(directory, defaultDirectory string) (*Service, error) {
+	described, err := describeService(directory, defaultDirectory)
+	if err != nil || described.IsInstalled() {
+		return described, err
+	}
+	parent := filepath.Dir(described.DefinitionPath)
+	entries, _ := os.ReadDir(parent) // It is absent until a service is installed.
+	for _, entry := range entries {
+		if !strings.Contains(entry.Name(), "pmesh") || !entry.Type().IsRegular() {
+			continue
+		}
+		definition, _ := os.ReadFile(filepath.Join(parent, entry.Name()))
+		if other := described.parseDirectory(definition); isSameDirectory(directory, other) {
+			if installed, err := describeService(other, defaultDirectory); err == nil && installed.IsInstalled() {
+				return installed, nil
+			}
+		}
+	}
+	return described, nil
+}
+
+func isSameDirectory(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
+}
+
+// cutBetween returns the text after the first prefix, up to the next suffix.
+func cutBetween(text []byte, prefix, suffix string) string {
+	_, rest, _ := strings.Cut(string(text), prefix)
+	between, _, _ := strings.Cut(rest, suffix)
+	return between
+}
+
+func describeService(directory, defaultDirectory string) (*Service, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -71,6 +71,15 @@ func TestScheduledTaskKeepsPaths(t *testing.T) {
 	testutil.RequireEqual(t, errcode.Invalid, errcode.Classify(err))
 }
 
+func TestEachDefinitionNamesItsDirectory(t *testing.T) {
+	peer := target{name: "pmesh", executable: "/bin/pmesh", directory: "/" + specialName}
+	for _, newService := range []func(target) (*Service, error){newSystemdService, newLaunchdService, newScheduledTask} {
+		described, err := newService(peer)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, peer.directory, described.parseDirectory(described.definition))
+	}
+}
+
 func TestEachDirectoryHasOneName(t *testing.T) {
 	selectName := func(directory string) string {
 		peer, err := newTarget("/bin/pmesh", directory, "/default")

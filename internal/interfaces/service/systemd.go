@@ -34,6 +34,7 @@ func newSystemdService(peer target) (*Service, error) {
 		DefinitionPath: filepath.Join(configDirectory, "systemd", "user", unit),
 		Log:            "journalctl --user-unit " + unit,
 		definition:     FormatSystemdUnit(peer.executable, "serve", "--dir", peer.directory),
+		parseDirectory: parseSystemdDirectory,
 		loadSteps:      []step{newStep("systemctl", "--user", "daemon-reload"), newStep("systemctl", "--user", "enable", "--now", unit)},
 		stopStep:       newStep("systemctl", "--user", "stop", unit),
 		unloadSteps:    []step{newStep("systemctl", "--user", "disable", "--now", unit)},
@@ -52,4 +53,8 @@ func FormatSystemdUnit(command ...string) []byte {
 		words[index] = `"` + escaper.Replace(word) + `"`
 	}
 	return fmt.Appendf(nil, systemdUnitFormat, strings.Join(words, " "))
+}
+
+func parseSystemdDirectory(unit []byte) string {
+	return strings.NewReplacer(`\\`, `\`, `\"`, `"`, `%%`, `%`, `$$`, `$`).Replace(cutBetween(unit, `"--dir" "`, "\"\n"))
 }
