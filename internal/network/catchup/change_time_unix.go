@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const copiesKeepChangeTime = false
+
 // readChangeTime returns a file's ctime in nanoseconds.
 func readChangeTime(path string) (int64, error) {
 	var status unix.Stat_t

@@ -5,6 +5,9 @@ import (
 	"syscall"
 )
 
+// copiesKeepChangeTime is true, because backup programs such as Robocopy set the creation time.
+const copiesKeepChangeTime = true
+
 // readChangeTime returns a file's creation time in nanoseconds, which an ordinary copy does not preserve.
 func readChangeTime(path string) (int64, error) {
 	info, err := os.Stat(path)

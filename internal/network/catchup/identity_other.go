@@ -1,8 +1,8 @@
-//go:build !linux && !darwin
+//go:build !linux && !darwin && !windows
 
 package catchup
 
 const copiesKeepBirthTime = true
 
-// readIdentity returns zeros, which mean unknown. On Windows, new permissions do not change the result of readChangeTime.
+// readIdentity returns zeros, which mean unknown.
 func readIdentity(string) (inode uint64, birthTime int64) { return 0, 0 }

@@ -16,8 +16,8 @@ import (
 const witnessPrefix = "witness-"
 
 // witness names an empty file and its change time, which no program can set. So a copy of the state file
-// never matches the copy of its witness. isOriginal does not compare the inode number, because FAT and some network
-// file systems assign new ones at each mount.
+// never matches the copy of its witness. isOriginal compares the inode number only on Windows, where a program can set
+// that time, because FAT and some network file systems assign new ones at each mount.
 //
 // Each start and stop replaces the witness. Otherwise a restore that skips unchanged files, as rsync
 // does, would leave the original in place.
@@ -40,7 +40,11 @@ func (w witness) isOriginal(directory string) (bool, error) {
 	if !strings.HasPrefix(w.Name, witnessPrefix) {
 		return false, nil
 	}
-	changeTime, err := readChangeTime(filepath.Join(directory, filepath.Base(w.Name)))
+	path := filepath.Join(directory, filepath.Base(w.Name))
+	if inode, _ := readIdentity(path); copiesKeepChangeTime && inode != 0 && w.Inode != 0 && inode != w.Inode {
+		return false, nil
+	}
+	changeTime, err := readChangeTime(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
