@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/recent"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
@@ -83,7 +84,12 @@ type Fetcher struct {
 	uploadedParts map[treeKey][]int
 	// externalParts holds the parts of each watched tree that have left this LAN.
 	externalParts map[treeKey]partSet
-	exports       map[treeKey][]export
+	exports       map[treeKey][]*export
+	// overloadTimes holds when each overloaded tree became so. uplinkFullTime is when one last filled the uplink.
+	overloadTimes  map[treeKey]time.Time
+	uplinkFullTime atomic.Pointer[time.Time]
+	// receivedTrees has the latest trees of which a part came from outside the LAN, so that they have another holder.
+	receivedTrees recent.Map[treeKey, struct{}]
 	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.
 	urgentBudget, rewriteBudget urgentBudget
 	// stripedReplies holds those that are being received, and the complete ones until they expire.
@@ -121,7 +127,8 @@ func New(options Options) *Fetcher {
 		watchers:       map[treeKey][]watcher{},
 		awaitedSources: map[*Source]struct{}{},
 		uploadedParts:  map[treeKey][]int{},
-		exports:        map[treeKey][]export{},
+		exports:        map[treeKey][]*export{},
+		overloadTimes:  map[treeKey]time.Time{},
 		externalParts:  map[treeKey]partSet{},
 		urgentBudget:   urgentBudget{},
 		stripedReplies: map[uint64]*stripedReply{},

@@ -29,9 +29,6 @@ const (
 	// A source that delivers fastUplinkRate bytes per second is also asked for external parts, because other
 	// neighbors' home uplinks would be slower.
 	fastUplinkRate = 5 << 20
-	// A complete holder with more watchers than maxServedWatcherCount sends each part once even without LAN neighbors.
-	// All stalled keepers link to the author of a file, and would otherwise all request its last parts.
-	maxServedWatcherCount = 16
 	// exportForwardDelay is the age from which a part that was sent completely is assumed to have been passed on.
 	exportForwardDelay = 10 * time.Second
 )
@@ -47,11 +44,13 @@ type lanState struct {
 	timedOutParts partSet
 }
 
-// export is a part that became external by a request of recipient.
+// export is a part that was not external when recipient, which is outside the LAN, requested it.
 type export struct {
-	recipient   *Source
-	partIndex   int
-	requestTime time.Time
+	recipient     *Source
+	requestID     uint64
+	partIndex     int
+	requestTime   time.Time
+	isInSendQueue bool
 }
 
 func (h *holder) hasReserved(unit *unit) bool {
@@ -176,16 +175,25 @@ func (a *attempt) wasDeferredLocked() bool {
 }
 
 // admitUploadLocked reports whether a request for a part of a watched tree is served.
-func (s *Source) admitUploadLocked(key treeKey, request blobRequest) bool {
-	isOverloaded := len(s.fetcher.watchers[key]) > maxServedWatcherCount && s.fetcher.downloads[key] == nil
-	if !s.link.IsSlow() || (!isOverloaded && len(s.fetcher.listLANSourcesLocked(key)) == 0) {
+func (s *Source) admitUploadLocked(key treeKey, id uint64, request blobRequest) bool {
+	f := s.fetcher
+	if !s.link.IsSlow() {
 		return true
 	}
-	if s.fetcher.externalParts[key].contains(request.partIndex) {
+	if request.mayDefer && f.IsUplinkFull() && f.wasReceivedLocked(key) { // The tree's other holders can send the part.
+		f.setExternalLocked(key, request.partIndex, true)
+		return false
+	}
+	isSentOnce := f.updateOverloadLocked(key) || len(f.listLANSourcesLocked(key)) > 0
+	if isSentOnce && f.externalParts[key].contains(request.partIndex) {
 		return !request.mayDefer
 	}
-	s.fetcher.exports[key] = append(s.fetcher.exports[key], export{s, request.partIndex, time.Now()})
-	s.fetcher.announceExternalLocked(key, request.partIndex, true)
+	if isSentOnce || len(f.exports[key]) < maxEarlyExportCount {
+		f.exports[key] = append(f.exports[key], &export{recipient: s, requestID: id, partIndex: request.partIndex, requestTime: time.Now()})
+	}
+	if isSentOnce {
+		f.announceExternalLocked(key, request.partIndex, true)
+	}
 	return true
 }
 
@@ -228,7 +236,7 @@ func (f *Fetcher) announceExternalLocked(key treeKey, partIndex int, isExternal 
 func (s *Source) releaseExportsLocked() {
 	wasSending := len(s.remoteCalls) > 0 || s.link.QueuedBytes(transport.ClassBulk) > 0
 	for key, exports := range s.fetcher.exports {
-		s.fetcher.exports[key] = slices.DeleteFunc(exports, func(sent export) bool {
+		s.fetcher.exports[key] = slices.DeleteFunc(exports, func(sent *export) bool {
 			if sent.recipient == s && (wasSending || time.Since(sent.requestTime) < exportForwardDelay) {
 				s.fetcher.announceExternalLocked(key, sent.partIndex, false)
 			}

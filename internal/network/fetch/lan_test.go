@@ -111,7 +111,7 @@ func TestAuthorWithManyWatchersSendsEachPartOnce(t *testing.T) {
 }
 
 func TestKeepersAwaitPartsThatASlowAuthorIsStillSending(t *testing.T) {
-	testutil.ExpectFailure(t, checkUploadToManyWatchers(t, 40))
+	testutil.RequireNoError(t, checkUploadToManyWatchers(t, 40))
 }
 
 // checkUploadToManyWatchers returns an error if an author whose links need transferSeconds for a file sends over two copies.

@@ -210,7 +210,7 @@ func (s *Source) handleBlobRequest(id uint64, decoder *codec.Decoder) error {
 		return err
 	}
 	if key, isWatched := s.remoteWatches[request.watchID]; isWatched && request.partIndex != noPart {
-		if !s.admitUploadLocked(key, request) {
+		if !s.admitUploadLocked(key, id, request) {
 			s.sendReplyLocked(id, transport.ClassControl, startMessage(typeReply, id, 0))
 			return nil
 		}
@@ -235,7 +235,10 @@ func (s *Source) serveBlobs(id uint64, request blobRequest) {
 	builder := replyBuilder{fetcher: s.fetcher, message: startMessage(typeReply, id, capacity), remainingSize: request.maxSize}
 	builder.cursor.Hasher = &s.fetcher.hasher
 	builder.appendBlobs(request.refs)
-	s.sendReply(id, transport.ClassBulk, builder.message)
+	s.fetcher.mutex.Lock()
+	defer s.fetcher.mutex.Unlock()
+	s.sendReplyLocked(id, transport.ClassBulk, builder.message)
+	s.trackExportLocked(id, request.watchID)
 }
 
 // reserveUploadMemory reports false after maxUploadMemoryWait. The requester then asks another holder, or again later.

@@ -342,7 +342,9 @@ func (t *transfer) finishAttempt(finished *attempt) error {
 	}
 	switch {
 	case finished.err == nil:
-		t.completeUnitLocked(unit)
+		if t.completeUnitLocked(unit); unit.partIndex != noPart && finished.source.link.IsSlow() {
+			f.receivedTrees.Put(t.download.key, struct{}{}, maxReceivedTreeCount)
+		}
 	case errors.Is(finished.err, errRefused) && finished.wasDeferredLocked(): // The source may be asked again.
 	case errors.Is(finished.err, errRefused):
 		unit.refusingSources = append(unit.refusingSources, finished.source)

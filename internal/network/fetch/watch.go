@@ -209,6 +209,7 @@ func (s *Source) removeRemoteWatchLocked(watchID uint64) {
 		delete(s.fetcher.uploadedParts, key)
 		delete(s.fetcher.externalParts, key)
 		delete(s.fetcher.exports, key)
+		delete(s.fetcher.overloadTimes, key)
 	}
 }
 
