@@ -97,6 +97,9 @@ func (w *Wait) UpdateAwaited(devices []claim.DeviceID) (isOutdated bool) {
 // HasExchanged reports whether an exchange with device has counted.
 func (w *Wait) HasExchanged(device claim.DeviceID) bool { return w.reconciledDevices[device] }
 
+// HasAnyExchange reports whether an exchange has counted.
+func (w *Wait) HasAnyExchange() bool { return len(w.reconciledDevices) > 0 }
+
 // HasReadyExchange reports whether an exchange with a ready subscriber has counted.
 func (w *Wait) HasReadyExchange() bool { return !w.readyExchangeTime.IsZero() }
 

@@ -19,8 +19,11 @@ type channel struct {
 	exchanges []*exchange
 	// isExchangeNeeded is set from a request for an exchange until that exchange starts.
 	isExchangeNeeded bool
-	// cleanExchangeTime is the start of the last exchange after which no claim was missing.
-	cleanExchangeTime time.Time
+	// isOwnExchangeNeeded is set while an exchange that the remote starts does not satisfy that request.
+	isOwnExchangeNeeded bool
+	// cleanExchangeTime is the start of the last exchange after which no claim was missing. ownExchangeTime is the same
+	// among those that this side started. In the others, the remote read its claims before they began here.
+	cleanExchangeTime, ownExchangeTime time.Time
 	// wasRemoteReady is whether the remote was ready in that exchange.
 	wasRemoteReady bool
 }

@@ -72,6 +72,8 @@ type Engine struct {
 	recent   recentClaims
 	// catalogSyncTime is when the catalog last became ready through a neighbor.
 	catalogSyncTime time.Time
+	// hasUnreconciledDevices is set if the catalog's wait has not had an exchange with every other device.
+	hasUnreconciledDevices bool
 	// inboundBytes is the memory of the received claims that are not yet durable.
 	inboundBytes    int
 	inboundReleased *sync.Cond

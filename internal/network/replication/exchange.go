@@ -82,7 +82,8 @@ func (s *session) addExchangeLocked(id exchangeID, subscribed *project, channel 
 	x.timer = s.engine.group.RunAfter(exchangeTimeout, x.checkProgress)
 	s.exchanges[id] = x
 	if channel != nil {
-		channel.exchanges, channel.isExchangeNeeded = append(channel.exchanges, x), false
+		channel.isOwnExchangeNeeded = channel.isOwnExchangeNeeded && !id.isInitiator()
+		channel.exchanges, channel.isExchangeNeeded = append(channel.exchanges, x), channel.isOwnExchangeNeeded
 		var unstored []*inboundClaim
 		for _, entry := range subscribed.inbound {
 			if entry.isVerified {
@@ -274,6 +275,9 @@ func (x *exchange) endLocked(isClean bool) {
 		channel.exchanges = slices.DeleteFunc(channel.exchanges, func(other *exchange) bool { return other == x })
 		if isClean {
 			channel.cleanExchangeTime, channel.wasRemoteReady = x.startTime, x.wasRemoteReady
+			if x.id.isInitiator() {
+				channel.ownExchangeTime = x.startTime
+			}
 			x.session.engine.recordCleanExchangeLocked(x)
 			channel.findContentHoldersLocked()
 		}

@@ -136,6 +136,9 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	remaining = slices.DeleteFunc(remaining, subscribed.wait.HasExchanged)
+	if subscribed == e.catalog {
+		e.hasUnreconciledDevices = len(remaining) > 0
+	}
 	if !subscribed.isAuthoritative && subscribed.wait.UpdateAwaited(remaining) {
 		subscribed.wait = catchup.NewWait(now)
 		for _, channel := range subscribed.channels {
@@ -173,6 +176,9 @@ func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.
 		RemainingCount: remainingCount, IsDialing: e.topology.isAwaitingNeighbor(subscribed.id, subscribed.wait.HasExchanged),
 	}
 	observed.MayHaveUnlistedSubscribers = (subscribed != e.catalog && !e.knowsSubscribers()) || (subscribed.isCatchingUp && e.options.CatchUp.HasLostDevices())
+	if observed.HasMissingClaims && subscribed != e.catalog && !subscribed.wait.HasAnyExchange() && e.mayLackSubscriptionsLocked() {
+		observed.MayHaveUnlistedSubscribers = true
+	}
 	if !e.catalog.isReady {
 		observed.IsCatalogPending = e.catalog.wait.HasReadyExchange() || slices.ContainsFunc(e.catalog.channels, (*channel).isProgressingLocked)
 	}
@@ -183,6 +189,11 @@ func (e *Engine) observeLocked(subscribed *project, remainingCount int) catchup.
 		}
 	}
 	return observed
+}
+
+// mayLackSubscriptionsLocked reports whether the catalog has a gap that a device out of reach may close.
+func (e *Engine) mayLackSubscriptionsLocked() bool {
+	return e.hasUnreconciledDevices && e.options.CatchUp.GetStatus(e.catalog.id).MissingCount > 0
 }
 
 // markReady needs subscriptionMutex. The new exchanges tell the neighbors that wait for a ready peer.

@@ -21,7 +21,7 @@ func (e *Engine) SyncWithReadyDevices(ctx context.Context, id claim.ProjectID) (
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, channel := range subscribed.channels {
-		if channel.wasRemoteReady && !channel.cleanExchangeTime.Before(startTime) && subscribed.storeFailure == nil {
+		if channel.wasRemoteReady && !channel.ownExchangeTime.Before(startTime) && subscribed.storeFailure == nil {
 			devices = append(devices, channel.session.link.Remote())
 		}
 	}

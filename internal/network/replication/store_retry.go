@@ -5,6 +5,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -96,8 +97,11 @@ func (s *session) handleStoreFailure(decoder *codec.Decoder) error {
 	id := claim.ProjectID(decoder.ReadRef())
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	if s.channels[id] != nil {
+	if channel := s.channels[id]; channel != nil {
 		s.engine.topology.bypassNeighbor(id, s.link.Remote())
+		if !channel.wasRemoteReady { // The remote starts no exchange when it becomes ready.
+			channel.requestExchangeLocked(catchup.OfflineDelay)
+		}
 	}
 	return decoder.Finish()
 }

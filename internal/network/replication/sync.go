@@ -20,6 +20,7 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 	e.mutex.Lock()
 	channels := append([]*channel(nil), subscribed.channels...)
 	for _, channel := range channels {
+		channel.isOwnExchangeNeeded = true
 		channel.requestExchangeLocked(0)
 	}
 	e.mutex.Unlock()
@@ -40,7 +41,7 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 	return nil
 }
 
-// findExchangeUntil returns an unfinished exchange, or nil once one since startTime has been clean
+// findExchangeUntil returns an unfinished exchange, or nil once one that this side began since startTime has been clean
 // or the remote has refused. None can be clean while the store refuses claims.
 func (c *channel) findExchangeUntil(startTime time.Time) *exchange {
 	c.session.engine.mutex.Lock()
@@ -48,7 +49,7 @@ func (c *channel) findExchangeUntil(startTime time.Time) *exchange {
 	if c.project.storeFailure != nil {
 		return nil
 	}
-	if c.startNeededExchangeLocked(); len(c.exchanges) == 0 || !c.cleanExchangeTime.Before(startTime) {
+	if c.startNeededExchangeLocked(); len(c.exchanges) == 0 || !c.ownExchangeTime.Before(startTime) {
 		return nil
 	}
 	return c.exchanges[0]
