@@ -87,7 +87,7 @@ type Fetcher struct {
 	exports       map[treeKey][]*export
 	// overloadTimes holds when each overloaded tree became so. uplinkFullTime is when one last filled the uplink.
 	overloadTimes  map[treeKey]time.Time
-	uplinkFullTime atomic.Pointer[time.Time]
+	uplinkFullTime time.Time
 	// receivedTrees has the latest trees of which a part came from outside the LAN, so that they have another holder.
 	receivedTrees recent.Map[treeKey, struct{}]
 	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.

@@ -180,7 +180,7 @@ func (s *Source) admitUploadLocked(key treeKey, id uint64, request blobRequest) 
 	if !s.link.IsSlow() {
 		return true
 	}
-	if request.mayDefer && f.IsUplinkFull() && f.wasReceivedLocked(key) { // The tree's other holders can send the part.
+	if request.mayDefer && f.isUplinkFullLocked() && f.wasReceivedLocked(key) { // The tree's other holders can send the part.
 		f.setExternalLocked(key, request.partIndex, true)
 		return false
 	}

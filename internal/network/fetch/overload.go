@@ -43,8 +43,8 @@ func (f *Fetcher) scheduleOverloadCheck(key treeKey, overloadTime time.Time) {
 		if !f.overloadTimes[key].Equal(overloadTime) {
 			return
 		}
-		if now := time.Now(); f.fillsUplinkLocked(key) {
-			f.uplinkFullTime.Store(&now)
+		if f.fillsUplinkLocked(key) {
+			f.uplinkFullTime = time.Now()
 			f.sendPartOfferLocked(key, offerExternal, f.exports[key][0].partIndex, Link.IsSlow)
 		}
 		f.scheduleOverloadCheck(key, overloadTime)
@@ -65,10 +65,9 @@ func (f *Fetcher) fillsUplinkLocked(key treeKey) bool {
 	return len(waiting) > len(recipients)/2 && maxAge < time.Duration(len(waiting))*maxExternalTimeout
 }
 
-// IsUplinkFull reports whether the only copy of an overloaded tree is filling the uplink. It takes no lock.
-func (f *Fetcher) IsUplinkFull() bool {
-	fullTime := f.uplinkFullTime.Load()
-	return fullTime != nil && time.Since(*fullTime) < 2*overloadCheckInterval
+// isUplinkFullLocked reports whether the only copy of an overloaded tree is filling the uplink.
+func (f *Fetcher) isUplinkFullLocked() bool {
+	return time.Since(f.uplinkFullTime) < 2*overloadCheckInterval
 }
 
 func (f *Fetcher) wasReceivedLocked(key treeKey) bool {

@@ -21,8 +21,6 @@ const (
 	minImportSize  = 8 << 10
 	importRate     = 128 << 10
 	maxImportDelay = time.Second
-	// While a file of this device fills the uplink, other authors' claims are only announced, after fullUplinkDelay.
-	fullUplinkDelay = time.Second
 	// claimMessageSize is the size from which requested claims continue in another message.
 	claimMessageSize = 256 << 10
 )
@@ -88,9 +86,6 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		case len(unknown) == 0:
 		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
 			channel.requestExchangeLocked(0)
-		case channel.shouldDelayForwarding(unknown):
-			delayed := slices.Clone(unknown)
-			channel.session.engine.group.RunAfter(fullUplinkDelay, func() { channel.announceEntries(delayed) })
 		case batchSize > maxEagerBytes+maxInlineSize || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
@@ -101,14 +96,6 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 			channel.session.sendMessage(message)
 		}
 	}
-}
-
-// shouldDelayForwarding reports whether the neighbor should get entries elsewhere. All keepers link to the author of a
-// large file, whose uplink would otherwise carry every other member's edits to each of them.
-func (c *channel) shouldDelayForwarding(entries []*inboundClaim) bool {
-	e := c.session.engine
-	return c.project != e.catalog && e.fetcher.IsUplinkFull() && c.session.link.IsSlow() &&
-		!slices.ContainsFunc(entries, func(entry *inboundClaim) bool { return entry.claim.Author == e.options.Self })
 }
 
 func (c *inboundClaim) isImport() bool { return len(c.claim.Data) >= minImportSize }
