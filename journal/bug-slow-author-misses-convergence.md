@@ -17,6 +17,15 @@ Each version ran three times, alternately, with the three seeds side by side on 
 
 That is no clear gain, so the change was dropped. The runs overloaded the processor, so the pacer may have hidden one.
 
-**Untried.** Checking the pacer's delay against TCP's round trip while it paces, and extending the keepers' wait while a part is still being sent.
+**Partial fix.** `fetch/overload.go`: a tree stays overloaded while it has watchers, the parts sent before that count as external, the author repeats
+the announcement while most recipients still wait, and it then leaves the parts of received trees to their other holders. Seed 2 went from 231 s to 125 s
+(one run each, 32 shared cores, load averages of 40 to 160). A trace showed no duplicate but three after closed links. The cost: a keeper can wait up to 45 s longer for a part that only that author holds of another file.
 
-**Tests.** `TestKeepersAwaitPartsThatASlowAuthorIsStillSending` shows the duplicates, and is expected to fail.
+**Second attempt.** The author also announced other members' claims a second late instead of pushing them to its 30 to 59 neighbors. Seed 2 took 132 s, seed 1 76 s and seed 3 86 s. It was dropped.
+
+**What remains.** In both traces the 23 parts left together and took 143 to 147 s, which is under 60% of the uplink, and spreading them took 43 s more. Why the uplink is not
+full is unknown. Untried: sending a few parts at a time now that duplicates are gone, and checking the pacer's delay against TCP's round trip.
+
+`pmesh-cluster bench T29` on 8 of those cores still had not finished when it was stopped after 7 minutes, its setup included. It has no quick test, because it needs 300 processes and a full processor.
+
+**Tests.** `TestKeepersAwaitPartsThatASlowAuthorIsStillSending` shows the duplicates. `TestSlowAuthorSendsFewPartsAtOnce` is expected to fail.

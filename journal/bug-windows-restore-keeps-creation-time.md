@@ -1,11 +1,7 @@
-# Bug: windows-restore-keeps-creation-time
+# On Windows, a restore that kept creation times started no catch-up
 
-**Found by.** A model that reviewed the assumptions about libraries and operating systems, by reading only.
-
-**Symptom.** Predicted, never observed. On Windows, a peer directory that is restored with its creation times starts no catch-up and serves old values.
-
-**Cause.** `readChangeTime` returns the creation time there, which a program can set.
-
-**Fix.** None was attempted; the bug is open. The witness should also compare the NTFS file ID.
-
-**Tests.** None. Linux uses the ctime, which a program cannot set.
+- **Found by** a model that reviewed the assumptions about operating systems.
+- **Symptom.** The restored peer would serve old values.
+- **Cause.** `readChangeTime` returns the creation time there, which a program can set.
+- **Fix.** On a local NTFS volume the witness also compares the file ID. Other file systems may assign new IDs, which would start false recoveries of folders.
+- **Test.** `TestCopyThatKeepsCreationTimesStartsANewIncarnation`, which runs only on Windows. Under Wine 8.0 its assertion fails without the fix and holds with it; the removal of its temporary directory fails there either way. It has not run on Windows.
