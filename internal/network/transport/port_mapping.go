@@ -3,8 +3,12 @@ package transport
 import (
 	"context"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
 )
@@ -12,6 +16,8 @@ import (
 const (
 	minGatewayBackoff = 10 * time.Second
 	maxGatewayBackoff = 30 * time.Minute
+	// mappedPortFileName holds the external port that was granted last. Devices that were offline since know no other.
+	mappedPortFileName = "mapped-port"
 )
 
 // runPortMapping asks the router, by UPnP or NAT-PMP, to forward a port until ctx ends.
@@ -31,7 +37,7 @@ func (t *Transport) runPortMapping(ctx context.Context) {
 }
 
 func (t *Transport) maintainMapping(ctx context.Context) error {
-	mapping, err := t.host.MapPort(ctx)
+	mapping, err := t.host.MapPort(ctx, t.loadMappedPort())
 	if err != nil {
 		return err
 	}
@@ -46,8 +52,28 @@ func (t *Transport) maintainMapping(ctx context.Context) error {
 			}
 		})
 		if err == nil {
+			t.saveMappedPort(address.Port())
 			err = timing.Sleep(ctx, p2phost.MappingRenewalInterval)
 		}
 	}
 	return err
+}
+
+// loadMappedPort returns 0 if the file is absent or damaged.
+func (t *Transport) loadMappedPort() uint16 {
+	data, _ := os.ReadFile(filepath.Join(t.options.Directory, mappedPortFileName))
+	port, err := strconv.ParseUint(string(data), 10, 16)
+	if err != nil {
+		return 0
+	}
+	return uint16(port)
+}
+
+func (t *Transport) saveMappedPort(port uint16) {
+	if port == t.loadMappedPort() {
+		return
+	}
+	if err := atomicfile.Write(filepath.Join(t.options.Directory, mappedPortFileName), strconv.AppendUint(nil, uint64(port), 10)); err != nil {
+		t.options.Logger.Warn("saving the mapped port failed; it may change at the next start", "port", port, "error", err)
+	}
 }

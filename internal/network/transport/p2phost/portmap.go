@@ -1,6 +1,7 @@
 package p2phost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
-	"github.com/libp2p/go-libp2p/p2p/net/nat"
 	"github.com/libp2p/go-netroute"
 )
 
@@ -28,36 +28,20 @@ type PortMapping interface {
 	Close() error
 }
 
-// MapPort asks the router to forward a port, by NAT-PMP or else by UPnP.
-func (h *Host) MapPort(ctx context.Context) (PortMapping, error) {
-	port := int(h.listenAddress.Port())
-	mapping, natPMPErr := mapByNATPMP(port)
+// MapPort asks the router to forward a port, by NAT-PMP or else by UPnP. It requests previousPort first, unless that is 0.
+func (h *Host) MapPort(ctx context.Context, previousPort uint16) (PortMapping, error) {
+	port := h.listenAddress.Port()
+	mapping, natPMPErr := mapByNATPMP(int(port), int(cmp.Or(previousPort, port)))
 	if natPMPErr == nil {
 		return mapping, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, upnpTimeout)
 	defer cancel()
-	gateway, err := nat.DiscoverNAT(ctx)
+	granted, err := mapByUPnP(ctx, port, previousPort)
 	if err != nil {
 		return nil, errors.Join(natPMPErr, err)
 	}
-	if err := gateway.AddMapping(ctx, "tcp", port); err != nil {
-		return nil, errors.Join(err, gateway.Close())
-	}
-	return upnpMapping{NAT: gateway, port: port}, nil
-}
-
-type upnpMapping struct {
-	*nat.NAT
-	port int
-}
-
-func (m upnpMapping) RenewAddress() (netip.AddrPort, error) {
-	address, isMapped := m.GetMapping("tcp", m.port) // libp2p renews it.
-	if !isMapped {
-		return netip.AddrPort{}, errors.New("the router refuses a UPnP port mapping")
-	}
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
+	return granted, nil
 }
 
 // natPMPMapping does not use libp2p's client, which in v0.52 cannot find the gateway on Linux and
@@ -67,12 +51,12 @@ type natPMPMapping struct {
 	port, externalPort int
 }
 
-func mapByNATPMP(port int) (*natPMPMapping, error) {
+func mapByNATPMP(port, externalPort int) (*natPMPMapping, error) {
 	_, gateway, err := FindDefaultRoute()
 	if err != nil || gateway == nil {
 		return nil, errors.Join(errors.New("there is no default gateway"), err)
 	}
-	mapping := &natPMPMapping{client: natpmp.NewClientWithTimeout(gateway, natPMPTimeout), port: port, externalPort: port}
+	mapping := &natPMPMapping{client: natpmp.NewClientWithTimeout(gateway, natPMPTimeout), port: port, externalPort: externalPort}
 	_, err = mapping.RenewAddress()
 	return mapping, err
 }
