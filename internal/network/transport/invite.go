@@ -109,8 +109,9 @@ func parseInviteAddresses(issuer claim.DeviceID, texts []string) (map[claim.Devi
 // RedeemInvite returns the response of the issuer's Authenticator.RedeemInvite, which must be idempotent. An issuer
 // that many devices join at once misses deadlines, so a failure other than a refusal is retried after a random delay.
 func RedeemInvite(ctx context.Context, request InviteRequest) ([]byte, error) {
+	failedForwarders := map[claim.DeviceID]bool{}
 	for retryCount := 0; ; retryCount++ {
-		response, err := sendInviteRequest(ctx, request)
+		response, err := sendInviteRequest(ctx, request, failedForwarders)
 		isTransient := err != nil && errcode.Classify(err) == errcode.Internal && !platform.IsConnectionRefused(err) && !errors.Is(err, p2phost.ErrOutdatedPeer)
 		if !isTransient || retryCount == maxInviteRetryCount || timing.Sleep(ctx, rand.N(inviteRetryDelay<<retryCount)) != nil {
 			return response, err
@@ -118,7 +119,8 @@ func RedeemInvite(ctx context.Context, request InviteRequest) ([]byte, error) {
 	}
 }
 
-func sendInviteRequest(ctx context.Context, request InviteRequest) ([]byte, error) {
+// sendInviteRequest adds the device that it connected to, if the request fails, to failedForwarders.
+func sendInviteRequest(ctx context.Context, request InviteRequest, failedForwarders map[claim.DeviceID]bool) ([]byte, error) {
 	sharedKey, err := deriveSharedKey(request.Key, request.Issuer)
 	if err != nil {
 		return nil, err
@@ -132,13 +134,14 @@ func sendInviteRequest(ctx context.Context, request InviteRequest) ([]byte, erro
 		return nil, err
 	}
 	defer host.Close()
-	conn, err := dialIssuer(ctx, host, request)
+	conn, err := dialIssuer(ctx, host, request, failedForwarders)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the device that issued the invite: %w", err)
 	}
-	p2phost.GetSocket(conn).Admit()
-	sealed, err := sendRequest(ctx, conn, inviteProtocol, slices.Concat(request.MeshID[:], request.Issuer[:], sealBox(sharedKey, request.Payload)))
+	p2phost.GetSocket(conn.Conn).Admit()
+	sealed, err := sendRequest(ctx, conn.Conn, inviteProtocol, slices.Concat(request.MeshID[:], request.Issuer[:], sealBox(sharedKey, request.Payload)))
 	if err != nil {
+		failedForwarders[conn.device] = conn.device != request.Issuer
 		return nil, err
 	}
 	data, openErr := openBox(sharedKey, sealed)
@@ -148,22 +151,39 @@ func sendInviteRequest(ctx context.Context, request InviteRequest) ([]byte, erro
 	return response, cmp.Or(openErr, decoder.Err(), mergeErr, book.Save())
 }
 
-// dialIssuer connects to the issuer or to one of its relays.
-func dialIssuer(ctx context.Context, host *p2phost.Host, request InviteRequest) (network.Conn, error) {
+// inviteConn is a connection to the issuer or a forwarder.
+type inviteConn struct {
+	network.Conn
+	device claim.DeviceID
+}
+
+// dialIssuer connects to the issuer or to one of its relays. A paused or revoked relay accepts the connection and
+// forwards nothing, so failedForwarders are dialed only if no other device answers.
+func dialIssuer(ctx context.Context, host *p2phost.Host, request InviteRequest, failedForwarders map[claim.DeviceID]bool) (inviteConn, error) {
 	targets, err := parseInviteAddresses(request.Issuer, request.Addresses)
 	if err != nil {
-		return nil, err
+		return inviteConn{}, err
 	}
-	var attempts []attempt[network.Conn]
+	var attempts, fallbacks []attempt[inviteConn]
 	for device, target := range targets {
-		attempts = append(attempts, func(ctx context.Context) (network.Conn, error) {
+		dial := func(ctx context.Context) (inviteConn, error) {
 			if device != request.Issuer && timing.Sleep(ctx, forwarderDelay) != nil {
-				return nil, errSkipped
+				return inviteConn{}, errSkipped
 			}
-			return dialLocation(ctx, host, device, target.addresses, target.hostNames)
-		})
+			conn, err := dialLocation(ctx, host, device, target.addresses, target.hostNames)
+			return inviteConn{conn, device}, err
+		}
+		if failedForwarders[device] {
+			fallbacks = append(fallbacks, dial)
+		} else {
+			attempts = append(attempts, dial)
+		}
 	}
-	return raceAttempts(ctx, attempts...)
+	conn, err := raceAttempts(ctx, attempts...)
+	if err != nil && len(fallbacks) > 0 {
+		return raceAttempts(ctx, fallbacks...)
+	}
+	return conn, err
 }
 
 func (t *Transport) serveInvite(stream network.Stream) {

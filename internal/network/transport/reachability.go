@@ -146,7 +146,8 @@ func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 				return nil, err
 			}
 			link, err := r.transport.openLinkOn(ctx, conn)
-			if err == nil && link.path != apitype.PathDirect {
+			// A link on the LAN shows nothing about the firewall in front of a public IPv6 address.
+			if err == nil && link.path != apitype.PathDirect && (!link.isDirect() || !hasPublicAddress(r.transport.book.Lookup(device), isPublicIPv4)) {
 				return nil, errSkipped
 			}
 			return link, err

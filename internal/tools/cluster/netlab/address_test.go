@@ -98,10 +98,20 @@ func TestServerWithOnlyIPv6KeepsARelayForDevicesWithOnlyIPv4(t *testing.T) {
 	})
 }
 
-func TestSuccessorOfTheOnlyServerBecomesARelay(t *testing.T) {
+func TestSuccessorOfTheOnlyServerBecomesARelay(t *testing.T) { requireSuccessorAsRelay(t, false) }
+
+func TestSuccessorOfTheOnlyServerBecomesARelayOnItsLAN(t *testing.T) {
+	requireSuccessorAsRelay(t, true)
+}
+
+func requireSuccessorAsRelay(t *testing.T, isSameLAN bool) {
 	runScenario(t, func(s *scenario) {
 		office := s.addRouter(netlab.RandomNAT)
-		oldServer, newServer, laptop := s.addHost(nil), s.addHost(office), s.addHost(s.addRouter(netlab.RandomNAT))
+		laptopRouter := office
+		if !isSameLAN {
+			laptopRouter = s.addRouter(netlab.RandomNAT)
+		}
+		oldServer, newServer, laptop := s.addHost(nil), s.addHost(office), s.addHost(laptopRouter)
 		s.startPeers(oldServer)
 		s.waitForPeerList(newServer, "a relay", func(list apitype.PeerList) bool { return len(list.Relays) == 1 })
 		s.Peer(oldServer).Kill()
@@ -110,7 +120,9 @@ func TestSuccessorOfTheOnlyServerBecomesARelay(t *testing.T) {
 		s.requireNoError(office.AddPortForward(forwardedPort, s.Peer(newServer).Endpoint.Listen.Port()))
 		s.requireNoError(config.Update(s.Peer(newServer).Directory, func(settings *config.Config) { settings.PublicAddress = address }))
 		s.RestartPeer(newServer)
-		s.RunCommand(laptop, "connect", address)
+		if !isSameLAN {
+			s.RunCommand(laptop, "connect", address)
+		}
 		s.waitForPeerList(laptop, "the new server as a relay", func(list apitype.PeerList) bool { return slices.Contains(list.Relays, s.Peer(newServer).Name) })
 	})
 }
