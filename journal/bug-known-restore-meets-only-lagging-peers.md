@@ -4,7 +4,7 @@
 - Symptom: after a restore of the whole peer directory or of a disk image, the device answers with old versions and no gap. A wiped neighbor that
   catches up with it can publish a removed file again.
 - Cause: the backup also has the record of the last claims.
-- Attempt: after a detected restore, the project caught up until it had met every subscriber. One absent subscriber then blocks the device, so it was dropped.
+- Attempt: after a detected restore, the project caught up until it had met every subscriber. One absent subscriber then blocks the device, and `TestRestoreByCopyCatchesUpBeforeItAnswers` fails, so it was dropped.
 - Test: `TestRestoredDeviceThatMeetsOnlyALaggingKeeperReportsAGap`, expected to fail.
 
 ## Why it has no fix without false holds

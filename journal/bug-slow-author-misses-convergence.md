@@ -21,7 +21,7 @@ That is no clear gain, so the change was dropped. The runs overloaded the proces
 the announcement while most recipients still wait, and it then leaves the parts of received trees to their other holders. Seed 2 went from 231 s to 125 s
 (one run each, 32 shared cores, load averages of 40 to 160). A trace showed no duplicate but three after closed links. The cost: a keeper can wait up to 45 s longer for a part that only that author holds of another file.
 
-**Second attempt.** The author also announced other members' claims a second late instead of pushing them to its 30 to 59 neighbors. Seed 2 took 132 s, seed 1 76 s and seed 3 86 s. It was dropped.
+**Second attempt.** The author also announced other members' claims a second late instead of pushing them to its 30 to 59 neighbors. Seed 2 took 132 s, seed 1 76 s and seed 3 86 s. It was dropped for seed 2. Without it, seeds 1 to 3 then took 77, 111 and 107 s, so single runs do not show whether it helps.
 
 **What remains.** In both traces the 23 parts left together and took 143 to 147 s, which is under 60% of the uplink, and spreading them took 43 s more. Why the uplink is not
 full is unknown. Untried: sending a few parts at a time now that duplicates are gone, and checking the pacer's delay against TCP's round trip.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
