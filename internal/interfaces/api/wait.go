@@ -11,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apitype.ProjectList, error) {
@@ -24,26 +25,47 @@ func (s *Server) waitUntilSynced(call *call, request apitype.WaitRequest) (apity
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	// The catalog comes first, because it may add subscribers, and projects to a device that keeps all.
+	// The catalog comes first, because it may add subscribers, and projects to a device that keeps all. It is
+	// synced again after the projects, because the first link may have opened only while one of them waited.
+	isSynced := map[claim.ProjectID]bool{}
+	for {
+		if err := s.syncCatalog(ctx, len(request.Projects) == 0); err != nil {
+			return apitype.ProjectList{}, err
+		}
+		projects, err := s.resolveProjects(call.ctx, request.Projects)
+		if err != nil {
+			return apitype.ProjectList{}, err
+		}
+		pending := slices.DeleteFunc(slices.Clone(projects), func(project catalog.Project) bool { return isSynced[project.ID] })
+		for _, project := range pending {
+			if err := s.waitForProjectAndFolders(ctx, project); err != nil {
+				return apitype.ProjectList{}, err
+			}
+			isSynced[project.ID] = true
+		}
+		if len(pending) == 0 || len(request.Projects) > 0 {
+			return s.describeProjects(projects)
+		}
+	}
+}
+
+// syncCatalog reconciles the catalog with the neighbors, if there are any. With needsAllProjects, a device that keeps
+// future projects waits for a neighbor.
+func (s *Server) syncCatalog(ctx context.Context, needsAllProjects bool) (err error) {
+	needsNeighbor := needsAllProjects && slices.Contains(s.peer.Catalog().ListKeepAllDevices(), s.peer.DeviceID())
 	catalogProject := catalog.Project{ID: s.peer.Catalog().ProjectID()}
-	if err = pollUntil(ctx, func() bool { return s.getState(catalogProject) != apitype.StateCatchingUp }); err == nil {
+	if err = pollUntil(ctx, func() bool {
+		state := s.getState(catalogProject)
+		return state != apitype.StateCatchingUp && (state != apitype.StateOffline || !needsNeighbor)
+	}); err == nil {
 		err = s.peer.Replication().SyncProject(ctx, catalogProject.ID)
 	}
 	if err != nil && ctx.Err() != nil {
-		return apitype.ProjectList{}, errcode.CatchingUp.Errorf("timed out: the catalog of devices and projects is not synced")
+		return errcode.CatchingUp.Errorf("timed out: the catalog of devices and projects is not synced")
 	} else if err != nil && !errors.Is(err, errcode.DiskFull) { // Catalog claims that the disk refuses are applied in memory.
-		return apitype.ProjectList{}, err
+		return err
 	}
-	projects, err := s.resolveProjects(call.ctx, request.Projects)
-	if err != nil {
-		return apitype.ProjectList{}, err
-	}
-	for _, project := range projects {
-		if err := s.waitForProjectAndFolders(ctx, project); err != nil {
-			return apitype.ProjectList{}, err
-		}
-	}
-	return s.describeProjects(projects)
+	return nil
 }
 
 // waitForProjectAndFolders returns once each folder has published what its disk had at the call, and has received what the others had.
