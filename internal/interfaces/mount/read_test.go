@@ -223,3 +223,29 @@ func TestContentThatDoesNotFitReportsAFullDisk(t *testing.T) {
 		return nil
 	})
 }
+
+// The kernel queues the reads beyond the mount's limit of background requests, where no timeout applies to them.
+func TestReadersOfUnavailableFilesWaitInParallel(t *testing.T) {
+	const readerCount = 20
+	keeper, follower := startFollower(t, apitest.GenerateContent(0, 1<<20))
+	for index := range byte(readerCount) {
+		keeper.WriteFile(fmt.Sprint("film/", index), apitest.GenerateContent(1+index, 1<<20))
+	}
+	follower.SyncProjects()
+	keeper.Stop()
+	film, _ := startMount(t, follower, mount.Options{Timeout: 60 * longTimeout, IsStreaming: true})
+	for index := range readerCount {
+		command := exec.Command(testutil.FindProgram(t, "cat"), fmt.Sprint(film, "/", index))
+		testutil.RequireNoError(t, command.Start())
+		defer func() { // The mount ends before the test's cleanup functions run.
+			testutil.RequireNoError(t, command.Process.Kill())
+			testutil.RequireEqual(t, "signal: killed", fmt.Sprint(command.Wait()))
+		}()
+	}
+	testutil.WaitUntil(t, func() error {
+		if actual := len(follower.Node.Replication().ListTransfers()); actual < readerCount {
+			return fmt.Errorf("expected %d transfers, actual %d", readerCount, actual)
+		}
+		return nil
+	})
+}

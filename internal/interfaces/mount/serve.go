@@ -94,11 +94,15 @@ func buildFUSEOptions(logger *slog.Logger) *fs.Options {
 		MountOptions: fuse.MountOptions{
 			FsName: "pmesh", Name: "pmesh", Options: []string{"ro"},
 			MaxWrite:      blockSize, // It also bounds the size of a read.
+			MaxBackground: maxBackgroundRequestCount,
 			DisableXAttrs: true, EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
 			Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		},
 	}
 }
+
+// maxBackgroundRequestCount bounds the reads that the kernel sends at once. It queues the others, and their timeouts start late.
+const maxBackgroundRequestCount = 256
 
 // prepareMountPoint returns the absolute path, without symlinks, of an empty directory.
 func prepareMountPoint(path string) (string, error) {
