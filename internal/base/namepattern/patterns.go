@@ -74,6 +74,14 @@ func (p Patterns) MatchName(name string) bool {
 	return slices.ContainsFunc(p.included, isMatch) && !slices.ContainsFunc(p.excluded, isMatch)
 }
 
+// MatchBothNames reports whether MatchName holds for both names because of one pattern.
+func (p Patterns) MatchBothNames(first, second string) bool {
+	return slices.ContainsFunc(p.included, func(pattern string) bool {
+		single := Patterns{included: []string{pattern}, excluded: p.excluded}
+		return single.MatchName(first) && single.MatchName(second)
+	})
+}
+
 // Equal reports whether both have the same patterns.
 func (p Patterns) Equal(other Patterns) bool {
 	sort := func(patterns []string) []string { return slices.Sorted(slices.Values(patterns)) }

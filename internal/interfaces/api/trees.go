@@ -80,7 +80,7 @@ func (s *Server) getTree(call *call) error {
 		return err
 	}
 	hasBundleName := func(entry namespace.Entry) bool {
-		return entry.Type == apitype.TypeDirectory && entry.BundlePath == "" && entry.Path != "" && len(export.includes) == 0 && patterns.MatchName(entry.RealName)
+		return entry.Type == apitype.TypeDirectory && entry.Path != "" && len(export.includes) == 0 && patterns.MatchName(entry.RealName)
 	}
 	call.writer.Header().Set("Content-Type", "application/x-tar")
 	call.writer.Header().Set(apitype.HeaderTreeSize, strconv.FormatInt(byteCount, 10))

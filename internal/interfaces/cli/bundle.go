@@ -65,7 +65,22 @@ func isBundleDestination(ctx context.Context, api *client.Client, remotePath, lo
 		return true
 	}
 	absolutePath, err := filepath.Abs(localPath)
-	return err == nil && (filepath.Base(absolutePath) == path.Base(remotePath) || getBundlePatterns(ctx, api, remotePath).MatchName(filepath.Base(absolutePath)))
+	return err == nil && (filepath.Base(absolutePath) == path.Base(remotePath) || matchBundleKind(getBundlePatterns(ctx, api, remotePath), absolutePath, remotePath))
+}
+
+// matchBundleKind reports whether localPath has the name of a bundle, and remotePath not that of another kind of bundle.
+func matchBundleKind(patterns bundle.Patterns, localPath, remotePath string) bool {
+	localName, remoteName := filepath.Base(localPath), path.Base(remotePath)
+	return patterns.MatchName(localName) && (!patterns.MatchName(remoteName) || patterns.MatchBothNames(localName, remoteName))
+}
+
+// isWholeBundle reports whether a put of the directory localPath replaces all members of a bundle at remotePath.
+func isWholeBundle(ctx context.Context, api *client.Client, patterns bundle.Patterns, localPath, remotePath string) bool {
+	if isMatch := matchBundleKind(patterns, localPath, remotePath); isMatch || norm.NFC.String(filepath.Base(localPath)) != norm.NFC.String(path.Base(remotePath)) {
+		return isMatch
+	}
+	entry, _ := statEntry(ctx, api, strings.TrimRight(remotePath, "/")) // The put reports the error.
+	return entry.Bundle
 }
 
 // databaseSet holds the remote paths of the SQLite databases that a put has saved. It is safe for concurrent use.

@@ -290,3 +290,55 @@ func TestGetDoesNotMergeAPlainDirectoryWithAnotherStateOfItsBundle(t *testing.T)
 		testutil.RequireEqual(t, []int{1, 1}, []int{len(members), len(kept)})
 	}
 }
+
+func TestBundleOfAnotherKindReplacesNoLibrary(t *testing.T) {
+	runner, library := startRunners(t, 1)[0], createLibrary(t, map[string]string{"event": "1"})
+	notes := createLocalTree(t, filepath.Join(t.TempDir(), "Notes.rtfd"), map[string]string{"text": "2"})
+	runner.requireSuccess("put", library, libraryPath)
+	runner.requireSuccess("put", notes, libraryPath+"/")
+	testutil.RequireEqual(t, map[string]string{"event": "1", "text": "2"}, runner.readLibrary(libraryPath))
+	runner.requireSuccess("put", notes, "film/Notes.rtfd")
+	runner.requireSuccess("get", "film/Notes.rtfd", library)
+	_, err := os.Stat(filepath.Join(library, "event"))
+	testutil.RequireNoError(t, err)
+}
+
+func TestPutReplacesAListedBundleWithItsNameWithoutAPattern(t *testing.T) {
+	runner, expected := startRunners(t, 1)[0], map[string]string{"event": "1"}
+	runner.requireSuccess("put", createLibrary(t, map[string]string{"deleted": "0"}), "film/cut.old")
+	runner.requireSuccess("put", createLocalTree(t, filepath.Join(t.TempDir(), "cut.old"), expected), "film/cut.old")
+	testutil.RequireEqual(t, expected, runner.readLibrary("film/cut.old"))
+}
+
+func TestGetOfANestedBundleReplacesTheLocalOne(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	runner.requireSuccess("put", createLibrary(t, map[string]string{"event/Notes.rtfd/new": "1"}), libraryPath)
+	for _, subpath := range []string{"/Notes.rtfd", ""} {
+		local := createLocalTree(t, t.TempDir(), map[string]string{"Notes.rtfd/old": "0"})
+		runner.requireNotices(0, []string{"Notes.replaced-"}, "get", libraryPath+"/event"+subpath, local+subpath)
+		_, err := os.Stat(filepath.Join(local, "Notes.rtfd/old"))
+		testutil.RequireErrorIs(t, os.ErrNotExist, err)
+	}
+}
+
+func TestRestoreOfADatabaseBringsBackOnlyItsOwnLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	first := runner.server.WriteFile("film/takes.db", database)
+	runner.server.WriteFile("film/takes.db-wal", log)
+	expected := map[string]string{"takes.db": database, "takes.db-wal": log}
+	for range 2 {
+		runner.requireSuccess("rm", "film/takes.db")
+		runner.requireSuccess("rm", "film/takes.db-wal")
+		runner.requireSuccess("restore", "film/takes.db")
+		runner.requireOutput("takes.db\ntakes.db-wal\n", "ls", "film")
+	}
+	newer := filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.Run(t, newer, sqlitetest.Schema)
+	runner.requireSuccess("put", newer, "film/takes.db")
+	runner.requireSuccess("rm", "film/takes.db")
+	runner.requireSuccess("restore", "film/takes.db")
+	runner.requireOutput("takes.db\n", "ls", "film")
+	runner.requireSuccess("restore", "film/takes.db", "--version", first.Version)
+	testutil.RequireEqual(t, expected, runner.readLibrary("film"))
+}

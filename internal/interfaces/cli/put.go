@@ -203,6 +203,7 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 	patterns := getBundlePatterns(ctx, u.api, u.remotePath)
 	target, _ := filepath.EvalSymlinks(directory) // The walk reports the error.
 	isBundle := patterns.MatchName(filepath.Base(directory)) || patterns.MatchName(filepath.Base(target))
+	isWhole := isWholeBundle(ctx, u.api, patterns, directory, u.remotePath) || (target != directory && isWholeBundle(ctx, u.api, patterns, target, u.remotePath))
 	return tarstream.Pipe(func(output io.Writer) error {
 		return localtree.WriteArchive(ctx, output, directory, localtree.ArchiveOptions{
 			Patterns:       patterns,
@@ -214,6 +215,6 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 			ReportFailure:  u.failures.addFailure,
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isBundle, IsPartial: true})
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isWhole, IsPartial: true})
 	})
 }

@@ -130,6 +130,18 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 	})
 }
 
+// IsSidecarOfDatabase reports whether sidecar, whose content may not have arrived, is the log or the journal of the version database.
+func (v *View) IsSidecarOfDatabase(ctx context.Context, project claim.ProjectID, database, sidecar namespace.Entry) (isPaired bool, err error) {
+	if !IsStoredDatabase(v.content, database.Content) || !mayStartWith(v.content, sidecar.Content, sqlitefile.HasSidecarHeader) {
+		return false, nil
+	}
+	err = v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
+		isPaired = GetPairing(mirror, &database, &sidecar) == PairingCurrent
+		return mirror.Err()
+	})
+	return isPaired, err
+}
+
 // removeOutdatedSidecars removes from draft the sidecar files of each database of previous that it replaces. A log
 // that is not older than a newer database may have been uploaded just before it, and stays.
 func removeOutdatedSidecars(trees TreeOpener, previous bundle.Manifest, draft bundle.Draft) {

@@ -173,8 +173,9 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 		r.undeleteVersions([]revision{*selected})
 	default:
 		r.overwriteFile(current, selected)
+		path = current.getRealPath()
 	}
-	return nil
+	return r.undeleteSidecars(path, selected)
 }
 
 // overwriteFile makes selected an edit of current. The edit of a conflict copy gets the real name.
@@ -287,7 +288,7 @@ func (r *restoration) undeleteEntry(path string, current *item, deletions []*del
 	})
 	r.check.addVersion(path, &revisions[0].Head)
 	r.undeleteVersions(revisions)
-	return nil
+	return r.undeleteSidecars(path, &revisions[0])
 }
 
 // undeleteDirectories restores the directories at path, and the descendants that top deleted.
