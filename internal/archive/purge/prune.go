@@ -3,7 +3,6 @@ package purge
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +38,8 @@ type prunedFile struct {
 	entries        []*historyEntry
 	entriesByClaim map[blob.Ref]*historyEntry
 	// merges has the merge records that are neither listed nor purged.
-	merges []fold.Head
+	merges    []fold.Head
+	transfers map[commandKey]fold.Transfer
 }
 
 // PrunePath selects the replaced and deleted versions at or below path that policy does not keep, and purges them if isConfirmed.
@@ -100,6 +100,7 @@ func readPrunedFile(source namespace.FileHistory) *prunedFile {
 		entry := &historyEntry{Operation: operation, isPurged: view.IsPurged(file.permanode, claim.KeyContent, &operation.Head)}
 		file.entries, file.entriesByClaim[entry.Claim] = append(file.entries, entry), entry
 	}
+	file.transfers = listTransfers(view, file.permanode)
 	moveDeletes := listMoveDeletes(view, file.permanode)
 	for _, entry := range file.entries {
 		if entry.Value != nil {
@@ -204,10 +205,10 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 	type successor struct {
 		file     *prunedFile
 		entry    *historyEntry
-		versions []copies.Version
+		versions []projectVersion
 	}
 	var successors []successor
-	isShort, finder := map[copies.Version]bool{}, destinationFinder{Service: s, project: project, commands: map[commandKey]map[tree.Root][]copies.Version{}}
+	isShort, finder := map[projectVersion]bool{}, destinationFinder{Service: s, project: project, commands: map[commandKey]map[tree.Root][]copies.Version{}}
 	for _, file := range files {
 		if !slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected && !entry.hasSafeSuccessor }) {
 			continue
@@ -216,9 +217,12 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 			if entry.isSelected || entry.isPurged || entry.hasSafeSuccessor || (entry.successorCount == 0) != asksLast {
 				continue
 			}
-			versions, err := finder.listSuccessorVersions(file, entry)
+			versions, isKnown, err := finder.listRequiredVersions(file, entry)
 			if err != nil {
 				return err
+			}
+			if !isKnown {
+				continue
 			}
 			successors = append(successors, successor{file, entry, versions})
 			for _, version := range versions {
@@ -226,18 +230,35 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 			}
 		}
 	}
-	versions, target := slices.Collect(maps.Keys(isShort)), s.countRequiredCopies(project)
-	slices.SortFunc(versions, func(a, b copies.Version) int { return a.Claim.Compare(b.Claim) }) // A query reads each claim once.
-	counts, err := s.options.Copies.CountHolders(ctx, project, versions, target, needsVerification)
-	for index, count := range counts {
-		isShort[versions[index]] = count < target
+	if err := s.updateShortfalls(ctx, isShort, needsVerification); err != nil {
+		return err
 	}
 	for _, item := range successors {
-		if !slices.ContainsFunc(item.versions, func(version copies.Version) bool { return isShort[version] }) {
+		if !slices.ContainsFunc(item.versions, func(version projectVersion) bool { return isShort[version] }) {
 			item.file.markAncestors(item.entry)
 		}
 	}
-	return err
+	return nil
+}
+
+// updateShortfalls sets each value of isShort to whether its version has fewer copies than its project requires.
+func (s *Service) updateShortfalls(ctx context.Context, isShort map[projectVersion]bool, needsVerification bool) error {
+	versionsByProject := map[claim.ProjectID][]copies.Version{}
+	for version := range isShort {
+		versionsByProject[version.project] = append(versionsByProject[version.project], version.Version)
+	}
+	for project, versions := range versionsByProject {
+		slices.SortFunc(versions, func(a, b copies.Version) int { return a.Claim.Compare(b.Claim) }) // A query reads each claim once.
+		target := s.countRequiredCopies(project)
+		counts, err := s.options.Copies.CountHolders(ctx, project, versions, target, needsVerification)
+		if err != nil {
+			return err
+		}
+		for index, count := range counts {
+			isShort[projectVersion{versions[index], project}] = count < target
+		}
+	}
+	return nil
 }
 
 // countRequiredCopies returns min_copies, or the number of copies that the project's keepers and hosts can make if that is less.

@@ -149,6 +149,9 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 	// The collector removes parents first, so after a crash only these rows lead to the children.
 	candidates := &versionSet{index: s.index, prefix: encodeErasureKey(erasure.Project, erasureCandidate, erasure.Purge[:])}
 	err = erasure.ScanVersions(func(page []ErasedVersion) error {
+		if err := s.inheritHolds(ctx, erasure.Project, page); err != nil {
+			return err
+		}
 		if err := s.releaseErased(ctx, erasure, page); err != nil {
 			return err
 		}

@@ -104,7 +104,7 @@ func (c *claimClassifier) findWeakestHolding(references []claim.Reference) (weak
 // maxOriginCount bounds the versions that findOriginReason examines.
 const maxOriginCount = 64
 
-// findOriginReason returns reasonOriginHeld if the device requires an unpurged version from which version has its tree:
+// findOriginReason returns reasonOriginHeld if the device requires or has fetched an unpurged version from which version has its tree:
 // an earlier one of its file, or one of a file that was moved onto it.
 func (c *claimClassifier) findOriginReason(version completeness.Version) (found reason, err error) {
 	if _, isStored, err := c.policy.options.Store.Stat(version.Root.Ref); !isStored {
@@ -120,7 +120,7 @@ func (c *claimClassifier) findOriginReason(version completeness.Version) (found 
 		for index := 0; index < min(len(origins), maxOriginCount); index++ {
 			origin := origins[index]
 			result, classifyErr := c.classifyVersion(origin, false)
-			if index > 0 && result.getClass() == ClassRequired && !view.IsVersionPurged(origin.Permanode, origin.Claim) {
+			if index > 0 && result.reasons&(requiredReasons|reasonFetched) != 0 && !view.IsVersionPurged(origin.Permanode, origin.Claim) {
 				found = reasonOriginHeld
 				return classifyErr
 			}

@@ -19,7 +19,8 @@ func (s *Server) countCopies(call *call) (apitype.Copies, error) {
 	if err != nil {
 		return apitype.Copies{}, err
 	}
-	return s.peer.Copies().CountCopies(call.ctx, target.project.ID, target.path, options)
+	result, err := s.peer.Copies().CountCopies(call.ctx, target.project.ID, target.path, options)
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesRequest) (report apitype.Copies, err error) {

@@ -12,7 +12,8 @@ func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Evi
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	return s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path)
+	result, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path)
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.FetchResult, error) {
@@ -20,7 +21,8 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 	if err != nil {
 		return apitype.FetchResult{}, err
 	}
-	return s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+	result, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 // dropProject accepts a project without a subscription, whose drop may have been interrupted.
@@ -57,7 +59,7 @@ func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.Pin
 	}
 	hasChanged, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
 	if err != nil {
-		return apitype.PinList{}, err
+		return apitype.PinList{}, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 	}
 	list, err := s.listPins(call)
 	list.Unchanged = !hasChanged
