@@ -8,6 +8,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 )
 
 // generationSpacing separates the packs that share a sequence, so that their compactions never change their order.
@@ -120,4 +121,23 @@ func (s *Store) changeGeneration(pack packName, generation uint32, existing []pa
 	s.closeHandles(pack)
 	s.directory.renamePack(pack, renamed)
 	return renamed
+}
+
+// readCompactedSequence returns the value of tableCompactedSequence, or 0.
+func (t *locationTable) readCompactedSequence() (int64, error) {
+	value, isPresent, err := indexrow.Read(t.index.db, []byte{tableCompactedSequence})
+	if !isPresent {
+		return 0, err
+	}
+	return readInteger(codec.NewDecoder(value)), nil
+}
+
+// hasReturnedBulkPack reports whether an unindexed bulk pack with records is as old as a compacted one. It may have
+// blobs that the owners' tables record as erased.
+func (s *Store) hasReturnedBulkPack(packs []packName) bool {
+	sequence, err := s.locations.readCompactedSequence()
+	return err != nil || slices.ContainsFunc(packs, func(pack packName) bool {
+		_, isIndexed := s.locations.getPack(pack.id)
+		return !isIndexed && pack.packClass == PackClassBulk && int64(pack.id.sequence) <= sequence && s.getReplayEnd(pack) > packHeaderSize
+	})
 }

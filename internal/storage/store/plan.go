@@ -90,7 +90,7 @@ func (s *Store) planRecovery(indexPath string) error {
 		lostPacks = nil
 	}
 	// The owners are cleared first, because the removal of the packs ends the evidence.
-	if err := s.clearOwners(hasLostSmallPack || s.hasReturnedSmallPack(packs)); err != nil {
+	if err := s.clearOwners(hasLostSmallPack || s.hasReturnedSmallPack(packs) || s.hasReturnedBulkPack(packs)); err != nil {
 		return err
 	}
 	if len(lostPacks) > 0 {

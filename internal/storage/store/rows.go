@@ -18,6 +18,8 @@ const (
 	tableClaimLossCount = 0x05
 	tableQuarantine     = 0x06 // ref, position -> location
 	tableReplacedPack   = 0x07 // one replacedPack
+
+	tableCompactedSequence = 0x0a // the highest sequence of a compacted bulk pack
 )
 
 // position is the address of a record header.
