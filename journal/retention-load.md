@@ -17,3 +17,11 @@ the move. Waiting for every subscriber would let one lost laptop block all prune
 
 Two leads were only read. `VerifyTree` marks blobs during an erasure, but only writers call it, and their end repeats the erasure. A drop between
 a cancel and its effect skips the confirmation of erased versions, whose delay has already ended on that device.
+
+Of the seeds 8301 to 8330 on 3b6a3b6, 27 had no report.
+
+| Seed | Report | Finding |
+| --- | --- | --- |
+| 8306 | A listed file has no holder | The cancel came 2.8 s after all seven peers had deleted it. |
+| 8309 | A listed file has no holder | The cancel came 1.6 s after six of the seven peers had deleted it. Whether the seventh had a copy was not established. |
+| 8317 | The error "examine the purges: the purge is canceled" in a log | Presumably a cancel arrived during `forgetAbsentVersions`. No other check failed. |
