@@ -123,7 +123,7 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 	switch deadline := node.ChangeTime.Add(remoteNameTimeout); {
 	case occupant == nil:
 		return Operation{Kind: kind}
-	case occupant.IsMissing() && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
+	case occupant.IsMissing() && FindUnverifiedAncestor(occupant) != node && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
 		return waitForNode(occupant)
 	case kind == KindPublishEntry && !node.IsDirectory && node.Synced == nil, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
 		return waitForNode(occupant)

@@ -219,3 +219,19 @@ func TestDirectoryFollowsItsPermanodeOutOfAMerge(t *testing.T) {
 		})
 	}
 }
+
+// In this history, a new directory contains a missing file that another device has moved to the directory's name.
+func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(43612)).violation)
+}
+
+func TestHistoriesOfOpenBugs(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	const claimWithoutIntentSeed, editBesideAMoveSeed = 41672, 61682
+	for _, seed := range []uint64{claimWithoutIntentSeed, editBesideAMoveSeed} {
+		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
+	}
+}
