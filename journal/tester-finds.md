@@ -298,6 +298,3 @@ Rank 1.
 - fetch/attempt.go `isOverdueLocked`: with 16 kB/s limits on four relayed peers, one received 1.03 MB for 0.48 MB of 20 kB files (seen once; relay.py both).
 - Not covered: mDNS at run time; most of internal/storage (read only changed_packs, presence, quarantine, generations and tail.go).
 
-## Unfinished fixes
-
-`unfinished/*.patch` are attempts at several of these finds. They have not passed the linter or the full tests. Delete each once it is applied or rejected.
