@@ -7,6 +7,9 @@
   Where the row of the name may be a title or data, most values must be overwritten, so that a few edits of a table without a header still merge.
 - **Cost:** A rename together with a correction in that column gives a conflict copy. T28 was not measured again. Merges change, so the protocol is 4.
 - **Test:** `TestContradictoryChangesConflictInEverySpelling`, the five cases of a replaced column with equal values. Two clean cases keep renames merging.
-- **Open,** found by a model tester of this fix, with no time for an attempt (`replaced_column_test.go`): a digit anywhere in the header makes it count as possible data, so a column
-  with at most half of its values replaced still merges. Only a numeric field should do that. And rows with one first field are paired in order, which is a regression: a deleted
-  row beside an edited one gives a false conflict. They should be paired by their equal fields.
+- **Two follow-ups,** found by a model tester of this fix. A digit anywhere in the header made it count as possible data; now only a digit in its first field does. The first idea,
+  that any numeric field marks data, would have kept merging `name,2025` to `name,2026`. The cost is a conflict copy for a table without a header and with words in its first column, if one side edits
+  a column in the first row and in another. And rows with one first field were paired in order, so a deleted row beside an edited one gave a false conflict; they are now paired by their longest common leading fields, up to three.
+  The protocol is 5. Tests: "replaced column beside a name with a digit", "replaced column of a year", "renamed column and rows with one first field".
+- **No fix possible** below a title with as many values as the header, if at most half of the column's values change: the same bytes are a table whose header is that title, with two edited rows, which must merge
+  (`replaced_column_test.go`).

@@ -26,21 +26,23 @@ func (n columnName) hasReplacedValues(total columnCounts) bool {
 }
 
 // hasReplacedColumn reports whether only changed has replaced the name of a column, and a value or every row below it.
-// A title can be as wide as the header, and a row with digits can be data, so a name in such a row needs most values replaced.
+// A title can be as wide as the header, and a first row whose first field has a digit can be data, so a name in such a row needs most values replaced.
 func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
 	names, totals := map[int]map[string]columnName{}, []columnCounts{}
-	byFirstField, bySecondField := rowMatcher{changed: changed, keyColumn: 0}, rowMatcher{changed: changed, keyColumn: 1}
+	var newRows map[int][]string
 	for index, fields := range changed.base.listRows() {
 		id := changed.base.ids[index]
 		isRemoved := changed.counts[id] == 0
-		hasDigit := strings.ContainsAny(changed.base.getLine(index).text, "0123456789")
-		mayHaveNames := isRemoved && other.counts[id] > 0 && (index == headerIndex || !hasDigit && index <= maxHeaderIndex)
+		mayHaveNames := isRemoved && other.counts[id] > 0 && (index == headerIndex || index <= maxHeaderIndex && !hasDigit(changed.base.getLine(index).text))
 		totals = append(totals, make([]columnCounts, max(0, len(fields)-len(totals)))...)
-		var newFields []string
-		if isRemoved && len(names) > 0 {
-			if newFields = byFirstField.takeRow(fields); newFields == nil && bySecondField.takeRow(fields) != nil {
-				totals[0].overwritten++
-			}
+		if newRows == nil && len(names) > 0 {
+			newRows = pairRows(changed)
+		}
+		newFields := newRows[index]
+		if newFields != nil && newFields[0] != fields[0] {
+			// The second field alone is weak evidence, so it counts only for the column that cannot be its own key.
+			totals[0].overwritten++
+			newFields = nil
 		}
 		for column, value := range fields {
 			total := &totals[column]
@@ -61,7 +63,7 @@ func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
 			if names[column] == nil {
 				names[column] = map[string]columnName{}
 			}
-			names[column][value] = columnName{isInHeader: index == headerIndex && !hasDigit, preceding: *total}
+			names[column][value] = columnName{isInHeader: index == headerIndex && !hasDigit(fields[0]), preceding: *total}
 		}
 	}
 	for _, fields := range changed.side.listRows() {
@@ -79,29 +81,34 @@ func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
 	return false
 }
 
-// rowMatcher pairs the rows that a side has removed with those that it has added, by the field in keyColumn and then in order.
-type rowMatcher struct {
-	changed      *alignment
-	keyColumn    int
-	addedIndexes map[string][]int
-}
-
-// takeRow returns the fields of the next added row with the key of oldFields, or nil.
-func (m *rowMatcher) takeRow(oldFields []string) []string {
-	side := m.changed.side
-	if m.addedIndexes == nil {
-		m.addedIndexes = map[string][]int{}
-		for index, fields := range side.listRows() {
-			if key := getField(fields, m.keyColumn); m.changed.baseCounts[side.ids[index]] == 0 {
-				m.addedIndexes[key] = append(m.addedIndexes[key], index)
+// pairRows maps the index of each row that changed has removed to the fields of the added row that is its new version.
+// Rows are paired by their leading fields, the longest key first, or else by their second field. Rows with one key are paired in order.
+func pairRows(changed *alignment) map[int][]string {
+	newRows, isPaired := map[int][]string{}, map[int]bool{}
+	for _, keyColumns := range [][]int{{0, 1, 2}, {0, 1}, {0}, {1}} {
+		getKey := func(fields []string) (key [3]string) {
+			for _, column := range keyColumns {
+				key[column] = getField(fields, column)
+			}
+			return key
+		}
+		addedIndexes := map[[3]string][]int{}
+		for index, fields := range changed.side.listRows() {
+			if key := getKey(fields); changed.baseCounts[changed.side.ids[index]] == 0 && !isPaired[index] {
+				addedIndexes[key] = append(addedIndexes[key], index)
+			}
+		}
+		for index, fields := range changed.base.listRows() {
+			key := getKey(fields)
+			if indexes := addedIndexes[key]; len(indexes) > 0 && changed.counts[changed.base.ids[index]] == 0 && newRows[index] == nil {
+				addedIndexes[key], isPaired[indexes[0]] = indexes[1:], true
+				newRows[index] = changed.side.dialect.appendFields(nil, changed.side.getLine(indexes[0]).text)
 			}
 		}
 	}
-	key := getField(oldFields, m.keyColumn)
-	indexes := m.addedIndexes[key]
-	if len(indexes) == 0 {
-		return nil
-	}
-	m.addedIndexes[key] = indexes[1:]
-	return side.dialect.appendFields(nil, side.getLine(indexes[0]).text)
+	return newRows
+}
+
+func hasDigit(text string) bool {
+	return strings.ContainsAny(text, "0123456789")
 }

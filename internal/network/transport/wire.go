@@ -22,10 +22,10 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol   protocol.ID = "/pmesh/link/4"
-	bulkProtocol   protocol.ID = "/pmesh/bulk/4"
-	callProtocol   protocol.ID = "/pmesh/call/4"
-	inviteProtocol protocol.ID = "/pmesh/invite/4"
+	linkProtocol   protocol.ID = "/pmesh/link/5"
+	bulkProtocol   protocol.ID = "/pmesh/bulk/5"
+	callProtocol   protocol.ID = "/pmesh/call/5"
+	inviteProtocol protocol.ID = "/pmesh/invite/5"
 )
 
 const (
