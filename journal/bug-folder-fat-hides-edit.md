@@ -13,3 +13,5 @@
 **Tests.** `TestEditThatKeepsSizeAndModTimeIsFoundOnFATAfterAStop`, whose disk now lacks inode numbers, like FAT. `TestFolderOnFATIsSyncedOnlyAfterItsFilesAreVerified` is expected to fail.
 
 **Cost.** Each start reads the whole folder on FAT, exFAT, FUSE and SMB, for a fifth of the time. An ejection during one of those reads fails.
+
+The first version of the test simulated coarse times with stable inode numbers. That case still fails, but `localfs` reports no inode number on FAT or exFAT on any system, so the test now simulates that.

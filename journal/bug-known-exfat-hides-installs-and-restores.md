@@ -11,3 +11,4 @@
   that of a finished install and a user's delete or edit. Publishing would remove a version that nobody saw, so both are kept. After a mere kill
   the staged name would decide, given proof that the volume has stayed mounted. That was not built.
 - Tests: `TestRestoreThatOnlyRemovesAFileIsHeldOnExFAT`; `TestDeleteAfterACrashDuringAnInstallIsPublishedOnExFAT`, expected to fail.
+- A backup whose directory mtime is earlier by exactly a time zone's offset is not held: `TestRestoreOfADirectoryFromExactlyAnHourBeforeIsHeldOnExFAT`, expected to fail.

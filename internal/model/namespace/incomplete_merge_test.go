@@ -29,6 +29,7 @@ func TestKeepBesideAPartialMergeRetainsTheThirdEdit(t *testing.T) {
 }
 
 func TestMoveDuringAPendingMergeMovesBothVersions(t *testing.T) {
+	runHistory(t, "0 put 100", "0 put 020", "012 merge", "0123 move").expectFiles(fileMap{"moved.txt": formatDocument("120")})
 	runHistory(t, "0 put 100", "0 put 020", "012 move").expectFiles(fileMap{"moved.txt": formatDocument("120")})
 	runHistory(t, "0 put 100", "0 put 200", "012 move").expectFiles(fileMap{documentPath: formatDocument("100"), "moved.txt": formatDocument("200")})
 }

@@ -95,19 +95,40 @@ func TestDeleteAfterACrashDuringAnInstallIsPublishedOnExFAT(t *testing.T) {
 	testutil.ExpectFailure(t, violation)
 }
 
+// isRemovalHeldOnExFAT removes a file from a stopped folder and sets the mtime of its directory to the result of selectModTime,
+// which gets the mtime from before that file and the current one.
+func isRemovalHeldOnExFAT(t *testing.T, selectModTime func(backup, current int64) int64) (isHeld bool) {
+	t.Helper()
+	runScriptOn(t, exFAT, []string{"a"}, func(first, second *device) {
+		backupTime := second.findEntry("a").node.modTime
+		first.runFor(time.Minute)
+		first.savePath("a/later")
+		first.converge()
+		second.stopEngine()
+		currentTime := second.findEntry("a").node.modTime
+		second.runCommands("rm a/later")
+		second.findEntry("a").node.modTime = selectModTime(backupTime, currentTime)
+		second.sendChanges(first)
+		isHeld = second.engine.GetProgress().IsRollbackHeld
+	})
+	return isHeld
+}
+
 func TestRestoreThatOnlyRemovesAFileIsHeldOnExFAT(t *testing.T) {
-	const backupAge = time.Minute
-	for shift, isHeld := range map[time.Duration]bool{-backupAge: true, 0: false, -time.Hour: false, time.Minute: false} {
-		runScriptOn(t, exFAT, []string{"a"}, func(first, second *device) {
-			first.runFor(backupAge)
-			first.savePath("a/later")
-			first.converge()
-			second.stopEngine()
-			modTime := second.findEntry("a").node.modTime
-			second.runCommands("rm a/later")
-			second.findEntry("a").node.modTime = modTime + int64(shift)
-			second.sendChanges(first)
-			testutil.RequireEqual(t, isHeld, second.engine.GetProgress().IsRollbackHeld)
-		})
+	testutil.RequireEqual(t, true, isRemovalHeldOnExFAT(t, func(backup, _ int64) int64 { return backup }))
+}
+
+func TestDeleteIsNotHeldOnExFAT(t *testing.T) {
+	for _, shift := range []time.Duration{0, time.Minute} {
+		testutil.RequireEqual(t, false, isRemovalHeldOnExFAT(t, func(_, current int64) int64 { return current + int64(shift) }))
 	}
+}
+
+// The directory's mtime is also that of a drive which was attached in another time zone.
+func TestRestoreOfADirectoryFromExactlyAnHourBeforeIsHeldOnExFAT(t *testing.T) {
+	var violation error
+	if !isRemovalHeldOnExFAT(t, func(_, current int64) int64 { return current - int64(time.Hour) }) {
+		violation = errors.New("the absence was published as a delete")
+	}
+	testutil.ExpectFailure(t, violation)
 }
