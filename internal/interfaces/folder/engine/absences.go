@@ -16,8 +16,6 @@ const (
 	maxAbsenceDelay = 10 * time.Second
 	// Deletes with pauses below burstGap between them count as one for the mass delete guard.
 	burstGap = 10 * time.Second
-	// A delete is held if it covers more than massDeleteCount files and more than half of the folder.
-	massDeleteCount = 100
 )
 
 // absenceTracker holds the missing nodes whose absence is not final, because it may be half of a move or of a save.
@@ -36,10 +34,12 @@ type absenceTracker struct {
 	burstCount   int
 	burstEndTime time.Time
 	// Additions and deletes with pauses below burstGap form a series, which lasts until seriesEndTime. firstAddedID
-	// is the least ID that it has added, and replacedCount the number of earlier files that it has deleted.
-	seriesEndTime time.Time
-	firstAddedID  state.ID
-	replacedCount int
+	// is the least ID that it has added, and earlierDeletes has the earlier files that it has deleted.
+	seriesEndTime  time.Time
+	firstAddedID   state.ID
+	earlierDeletes []deletedFile
+	// originalPaths has the paths from which the series has moved directories and bundles.
+	originalPaths map[state.ID]string
 	// scanCounts has, for the nodes that may have moved to a directory that raises no event, the scanner.scanCount at their first review.
 	scanCounts  map[*plan.Node]int
 	renumbering renumberingTracker
@@ -81,7 +81,7 @@ func (t *absenceTracker) removeNode(node *plan.Node, now time.Time) {
 // extendSeries is called for a change that lasted from startTime until now.
 func (t *absenceTracker) extendSeries(startTime, now time.Time) {
 	if startTime.After(t.seriesEndTime) {
-		t.firstAddedID, t.replacedCount = math.MaxUint64, 0
+		t.firstAddedID, t.earlierDeletes, t.originalPaths = math.MaxUint64, nil, map[state.ID]string{}
 	}
 	t.seriesEndTime = now.Add(burstGap)
 }
@@ -93,7 +93,7 @@ func (t *absenceTracker) noteAddition(node *plan.Node, fileCount int, now time.T
 
 func (t *absenceTracker) noteDelete(node *plan.Node, fileCount int, now time.Time) {
 	if t.burstCount, t.burstEndTime = t.burstCount+fileCount, now.Add(burstGap); node.ID < t.firstAddedID {
-		t.replacedCount += fileCount
+		t.earlierDeletes = append(t.earlierDeletes, t.describeDelete(node, fileCount))
 	}
 }
 
@@ -223,17 +223,17 @@ func isMountPointIn(child, parent *plan.Node) bool {
 func (e *Engine) finalizeAbsences(nodes []*plan.Node, isDeferred map[*plan.Node]bool) {
 	t, header := &e.absences, &e.state.Header
 	isDelete := func(node *plan.Node) bool { return node.Remote != nil && !node.IsAbsenceDoubted() }
-	fileCount, earlierCount := 0, 0
+	fileCount, earlierDeletes := 0, slices.Clip(t.earlierDeletes)
 	for _, node := range nodes {
 		if !node.IsDirectory && isDelete(node) && plan.FindUnverifiedAncestor(node) == nil && !isDeferred[node] {
 			count := e.countFiles(node.Synced.Content)
 			if fileCount += count; node.ID < t.firstAddedID {
-				earlierCount += count
+				earlierDeletes = append(earlierDeletes, t.describeDelete(node, count))
 			}
 		}
 	}
-	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount, earlierCount, len(isDeferred)); header.IsDeleteHeld {
-		t.replacedCount = 0
+	if t.heldCount, header.IsDeleteHeld = 0, !t.isConfirmed && e.isMassDelete(fileCount, earlierDeletes, len(isDeferred)); header.IsDeleteHeld {
+		t.earlierDeletes = nil
 		t.heldCount = fileCount
 	}
 	isRenameCandidate := e.listRenameCandidates()
@@ -279,30 +279,4 @@ func (e *Engine) listRenameCandidates() func(missing *plan.Node, age time.Durati
 		hasJob, isCandidate := isBeingRead[getFingerprint(missing.Synced.StatSignature)]
 		return isCandidate && (hasJob || age < maxAbsenceDelay)
 	}
-}
-
-// isMassDelete stays true for a held delete, however the folder grows, until the files are back.
-// earlierCount of the fileCount files precede the additions of the series, which must not hide their delete.
-func (e *Engine) isMassDelete(fileCount, earlierCount, deferredCount int) bool {
-	t := &e.absences
-	if e.state.Header.IsDeleteHeld {
-		return fileCount+deferredCount > 0
-	}
-	return fileCount > 0 && (e.exceedsKeptFiles(fileCount+t.burstCount, math.MaxUint64) || e.exceedsKeptFiles(earlierCount+t.replacedCount, t.firstAddedID))
-}
-
-// exceedsKeptFiles compares deletedCount with massDeleteCount, and with the remaining files whose IDs are below endID.
-func (e *Engine) exceedsKeptFiles(deletedCount int, endID state.ID) bool {
-	keptCount := 0
-	if deletedCount <= massDeleteCount {
-		return false
-	}
-	for record := range e.state.ScanRecords {
-		if node := e.trees.GetNode(record.ID); record.ID < endID && !record.StatSignature.IsDirectory() && !record.IsIgnored && (node == nil || node.Local != nil) {
-			if keptCount += e.countFiles(record.Content); keptCount >= deletedCount {
-				return false
-			}
-		}
-	}
-	return true
 }

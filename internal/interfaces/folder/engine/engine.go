@@ -109,6 +109,8 @@ type Engine struct {
 	isReplayChecked bool
 	// formerRules caches the parsed state.Header.FormerRules.
 	formerRules map[string]*ignore.Rules
+	// publishedDeletes is nil until isMovedOutOfSync needs it.
+	publishedDeletes map[entryKey]bool
 	// images has the contents that isImageOf has recognized.
 	images map[storedImage]bool
 	// moves is loaded only while old copies are searched for.
@@ -124,7 +126,7 @@ type Engine struct {
 func New(ctx context.Context, options Options) (*Engine, error) {
 	e := &Engine{
 		options: options, ctx: ctx, state: options.State, now: options.Now(), scanner: newScanner(), scheduler: newScheduler(),
-		absences: absenceTracker{nodes: nodeSet{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
+		absences: absenceTracker{nodes: nodeSet{}, originalPaths: map[state.ID]string{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
 	}
 	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
 	e.laterClaims, e.formerRules, e.images = map[blob.Ref]bool{}, map[string]*ignore.Rules{}, map[storedImage]bool{}

@@ -14,8 +14,11 @@ import (
 // the records from before its latest ones. Bringing one back makes the change a local one again.
 
 func (r *round) rememberPublication(p *publication, entry *namespace.Entry, writeTime int64) {
-	if synced := p.Node.Synced; (p.Kind == plan.KindPublishDelete || p.Kind == plan.KindPublishMove) && !synced.IsConflict {
+	if synced := p.Node.Synced; p.Kind == plan.KindPublishDelete || p.Kind == plan.KindPublishMove {
 		r.state.AddPublished(state.Intent{Record: *synced, IsDelete: entry == nil, Permanode: p.change.Base.Permanode, WriteTime: writeTime})
+		if entry == nil && r.publishedDeletes != nil {
+			r.publishedDeletes[getEntryKey(synced.StatSignature, synced.Content)] = true
+		}
 	}
 }
 
@@ -34,7 +37,7 @@ func (e *Engine) revertLostChanges() error {
 		_, isStored := e.findIntendedWrite(change, func(blob.Ref) bool { return true })
 		_, isListed := mirror.Locate(change.Record.Permanode)
 		switch parent := e.trees.GetNode(change.Record.Parent); {
-		case isStored || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
+		case change.Record.IsConflict || isStored || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
 		case change.IsDelete:
 			e.revertDelete(change.Record)
 		default:

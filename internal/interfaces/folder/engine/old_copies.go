@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -22,7 +23,8 @@ import (
 
 // identifyCopy records the version in the project's history that an unrecorded local entry is a copy of, if there is one.
 func (e *Engine) identifyCopy(node *plan.Node) error {
-	if !e.needsIdentification(node) {
+	isMoved := e.isMovedOutOfSync(node)
+	if !e.needsIdentification(node) || (isMoved && node.IsDirectory) {
 		node.IsIdentified, node.IsPurgedCopy = true, false
 		e.scheduler.notifyChange(node)
 		return nil
@@ -30,7 +32,7 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 	isReplay := e.state.Header.Recovery == state.RecoveryReplayed
 	search := copySearch{
 		acceptsClaim: func(version namespace.Version) bool {
-			return !isReplay || e.isLaterClaim(version.Author, version.Claim)
+			return !isMoved && (!isReplay || e.isLaterClaim(version.Author, version.Claim))
 		},
 		acceptsModTime: func(signature localfs.StatSignature, modTime int64) bool {
 			return !plan.IsSavedAgain(e.state.Header, signature, modTime)
@@ -56,6 +58,42 @@ func (e *Engine) identifyCopy(node *plan.Node) error {
 		return nil
 	}
 	return e.options.Project.OfferContent(version.Content.Root)
+}
+
+// entryKey is what a move keeps of a local entry.
+type entryKey struct {
+	// inode is set for a directory, and root for a file.
+	inode uint64
+	root  tree.Root
+	fingerprint
+}
+
+func getEntryKey(signature localfs.StatSignature, value claim.Content) entryKey {
+	switch {
+	case signature.IsDirectory():
+		return entryKey{inode: signature.Inode}
+	case value.IsBundle():
+		return entryKey{fingerprint: getFingerprint(signature)}
+	}
+	return entryKey{root: value.Root, fingerprint: getFingerprint(signature)}
+}
+
+// isMovedOutOfSync reports whether the folder has published the delete of an entry that only rules have hidden since.
+// A user has then moved it to the ignored path, so it is no old copy, even if it has had that path before.
+func (e *Engine) isMovedOutOfSync(node *plan.Node) bool {
+	if e.state.Header.FormerRules == "" {
+		return false
+	}
+	if e.publishedDeletes == nil {
+		e.publishedDeletes = map[entryKey]bool{}
+		for _, change := range e.state.ListPublished() {
+			if change.IsDelete {
+				e.publishedDeletes[getEntryKey(change.Record.StatSignature, change.Record.Content)] = true
+			}
+		}
+	}
+	key := getEntryKey(node.Local.StatSignature, *cmp.Or(node.Local.Content, new(claim.Content)))
+	return key != entryKey{} && e.publishedDeletes[key]
 }
 
 // needsIdentification is false if only a change of the rules has caused the recovery, and the former ones did not ignore node.

@@ -259,6 +259,8 @@ func (r *round) finishPublication(p *publication, entry *namespace.Entry) {
 	}
 	if p.Kind == plan.KindPublishEntry && !node.IsDirectory && node.Synced == nil {
 		r.absences.noteAddition(node, r.countFiles(entry.Content), r.now)
+	} else if p.Kind == plan.KindPublishMove {
+		r.absences.noteMove(node, r.now)
 	}
 	remote := &plan.Remote{Location: p.location, Version: r.convertVersion(entry)}
 	if previous != nil {

@@ -120,7 +120,8 @@ func (e *Engine) endRecovery() {
 		return
 	}
 	if header.RecoveryPaths = joinRecoveryPaths(paths); len(paths) == 0 {
-		header.Recovery, header.RecordAge, header.SyncedUntil = state.RecoveryNone, state.RecordAgeUnknown, 0
+		header.EndRecovery(e.now.UnixNano())
+		e.publishedDeletes = nil
 		clear(e.laterClaims)
 		clear(e.formerRules)
 	}
@@ -161,10 +162,14 @@ func (e *Engine) resolveIntents() error {
 		switch record := &intent.Record; {
 		case !isCommitted:
 		case intent.IsDelete:
+			e.state.AddPublished(intent)
 			e.state.SetRecord(record.ID, nil)
 		default:
 			if record.Claim.IsZero() && !record.StatSignature.IsDirectory() {
 				record.Claim, record.Timestamp, record.IsOwn = written.Claim, written.Timestamp, true
+			}
+			if previous := e.state.GetRecord(record.ID); previous != nil && previous.Permanode == record.Permanode && (previous.Parent != record.Parent || previous.Name != record.Name) {
+				e.state.AddPublished(state.Intent{Record: *previous, Permanode: intent.Permanode, WriteTime: intent.WriteTime})
 			}
 			e.state.SetRecord(record.ID, record)
 		}

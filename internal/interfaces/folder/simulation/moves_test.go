@@ -34,6 +34,13 @@ func (d *device) movePath(source, destination string) {
 	d.moveEntry(d.findEntry(source), d.findEntry(destination))
 }
 
+func (d *device) copyFile(source, destination string) {
+	data, target := d.findEntry(source).node.data, d.findEntry(destination)
+	created, _ := d.disk.createEntry(target.parent, target.name, false)
+	d.disk.writeData(target.parent, target.name, created, data)
+	d.noteMovedContent(d.findContent(data))
+}
+
 // runCommands takes a comma-separated list of "rm PATH", "mkdir PATH", "save PATH" and "mv SOURCE DESTINATION".
 func (d *device) runCommands(commands string) {
 	for command := range strings.SplitSeq(commands, ",") {

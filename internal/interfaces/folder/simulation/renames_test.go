@@ -82,6 +82,69 @@ func TestAdditionsDoNotHideAMassDelete(t *testing.T) {
 	}
 }
 
+func TestDeleteOfReplacedFilesIsNoMassDelete(t *testing.T) {
+	for _, isCopied := range []bool{false, true} {
+		runScript(t, []string{"a", "b"}, func(first, _ *device) {
+			const fileCount = 66
+			for index := range fileCount {
+				first.runCommands(fmt.Sprintf("save a/%d, save b/%[1]d", index))
+			}
+			first.converge()
+			first.runFor(time.Minute)
+			for _, name := range []string{"a", "b"} {
+				first.runCommands(fmt.Sprintf("mv %s old, mkdir %[1]s", name))
+				for index := range fileCount {
+					if isCopied {
+						first.copyFile(fmt.Sprint("old/", index), fmt.Sprint(name, "/copy", index))
+					} else {
+						first.savePath(fmt.Sprint(name, "/", index))
+					}
+				}
+				first.runFor(time.Second)
+				first.runCommands("rm old")
+				first.runFor(time.Second)
+			}
+			testutil.RequireEqual(t, true, first.isSynced())
+		})
+	}
+}
+
+func TestFileThatIsMovedToAnIgnoredFormerPathOutlastsTheRule(t *testing.T) {
+	for setup, rules := range map[string]fileSystem{"save c": fileSystems[0], "mkdir c/empty, save c/file": fileSystems[0], "mkdir c, save c/file": exFAT} {
+		runScriptOn(t, rules, nil, func(first, second *device) {
+			first.runCommands(setup)
+			first.converge()
+			expected := first.describeFiles()
+			first.runCommands("mv c a")
+			first.converge()
+			first.toggleRules()
+			first.runFor(convergenceDuration)
+			first.runCommands("mv a c")
+			first.sendChanges(second)
+			first.converge()
+			testutil.RequireEqual(t, expected, second.describeFiles())
+		})
+	}
+}
+
+func TestEarlierBytesThatAreSavedUnderAnIgnoredNameOutlastTheRule(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("c")
+		first.converge()
+		first.runCommands("mv c a")
+		first.converge()
+		first.toggleRules()
+		first.runFor(convergenceDuration)
+		first.copyFile("a", "c")
+		first.runFor(convergenceDuration)
+		first.savePath("later")
+		first.runFor(convergenceDuration)
+		expected := first.describeFiles()
+		first.converge()
+		testutil.RequireEqual(t, expected, second.describeFiles())
+	})
+}
+
 func TestRenameOverAnIgnoredFileIsPublishedOnceTheRuleEnds(t *testing.T) {
 	for variant := range 4 {
 		runScript(t, nil, func(first, second *device) {

@@ -70,6 +70,8 @@ type Header struct {
 	RecordAge     RecordAge `json:"record_age,omitempty"`
 	// SyncedUntil is, during a recovery, the time up to which the files on the disk were synced. It is zero if that is unknown.
 	SyncedUntil int64 `json:"synced_until"`
+	// TrackedSince is when the last recovery ended that was not caused by the rules alone, or zero. No program has restored the files since.
+	TrackedSince int64 `json:"tracked_since,omitempty"`
 	// LastWriteTime is that of the last claim that the folder has published, or was about to.
 	LastWriteTime int64 `json:"last_write_time"`
 	// Sequence is at least the sequence number of each claim that the folder has published with this state.
@@ -113,10 +115,19 @@ func (h *Header) BeginRecovery(recovery Recovery, syncedUntil int64) {
 	h.Recovery, h.RecoveryPaths, h.FormerRules, h.SyncedUntil = max(h.Recovery, recovery), "", "", syncedUntil
 }
 
+// EndRecovery takes the present time.
+func (h *Header) EndRecovery(now int64) {
+	if h.TrackedSince == 0 || (h.Recovery != RecoveryNone && h.FormerRules == "") {
+		h.TrackedSince = now
+	}
+	h.Recovery, h.RecordAge, h.SyncedUntil = RecoveryNone, RecordAgeUnknown, 0
+}
+
 // EndRules begins the recovery of the entries that Rules have ignored.
 func (h *Header) EndRules() {
 	isOnlyCause, formerRules := h.Rules != "" && (h.Recovery == RecoveryNone || h.FormerRules != ""), h.FormerRules
 	if h.BeginRecovery(RecoveryJoined, h.CommitTime); isOnlyCause {
+		h.SyncedUntil = min(h.SyncedUntil, cmp.Or(h.TrackedSince, h.CommitTime))
 		h.FormerRules = ignore.JoinTexts([]string{formerRules, h.Rules})
 	}
 }
