@@ -93,6 +93,12 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.namespace = namespace.New(namespace.Options{
 		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
+		ListProjects: func() (ids []claim.ProjectID) {
+			for _, project := range p.catalog.ListProjects() {
+				ids = append(ids, project.ID)
+			}
+			return ids
+		},
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices, RequestMergeResult: p.requestMergeResult, SyncWithHolders: p.syncWithHolders,
 	})
 	p.startRetention()

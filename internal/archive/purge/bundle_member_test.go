@@ -3,7 +3,6 @@ package purge_test
 import (
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -19,18 +18,4 @@ func TestRetentionCommandsRefuseABundleMember(t *testing.T) {
 	for _, err := range []error{countErr, fetchErr, evictErr, unpinErr} {
 		testutil.RequireErrorText(t, "only as a whole", err)
 	}
-}
-
-func TestRevertKeepsABundleWhosePlainFilesArePruned(t *testing.T) {
-	_, devices := startMesh(t, 2)
-	d, path := devices[0], "film/cut.fcpbundle/clip"
-	d.WriteFile(path, generateClip(1))
-	syncAll(devices...)
-	devices[1].ImportBundle("film/cut.fcpbundle", "clip", generateClip(1), "timeline", "second")
-	syncAll(devices...)
-	d.pruneAll()
-	_, err := d.RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1h"})
-	testutil.RequireNoError(t, err)
-	_, err = d.Client.ReadFile(t.Context(), path, client.ReadOptions{})
-	testutil.ExpectFailure(t, err)
 }

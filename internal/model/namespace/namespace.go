@@ -64,6 +64,8 @@ type Options struct {
 	IsRevoked func(claim.DeviceID) bool
 	// ListAccomplices, if set, returns the devices whose changes are conflicts until they have been reverted.
 	ListAccomplices func() []claim.DeviceID
+	// ListProjects, if set, returns all projects of the mesh.
+	ListProjects func() []claim.ProjectID
 	// RequestMergeResult, if set, is called when a request waits for the bytes of a merge record.
 	RequestMergeResult func(project claim.ProjectID, permanode, record blob.Ref)
 	// SyncWithHolders, if set, exchanges the project's claims and purges with the neighbors. It fails unless that

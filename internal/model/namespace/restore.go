@@ -24,6 +24,8 @@ type restoration struct {
 	// passes[k] has the steps that write the conflict copy number k of each name, and passes[0] all others.
 	// Each pass has its own claims, so a claim names one content of a path.
 	passes [][]func()
+	// destinations has the writes that took over the bytes of the pruned files, which the restore skips.
+	destinations *destinationFinder
 }
 
 // Restore writes new versions with a past state of the file or directory at path, which may be deleted.
@@ -42,6 +44,7 @@ func (n *Namespace) Restore(ctx context.Context, project claim.ProjectID, path s
 
 func (n *Namespace) planRestore(p *plan, path string, options RestoreOptions) error {
 	r := &restoration{plan: p, options: options, check: contentCheck{resolver: p.resolver}, undeleted: contentCheck{resolver: p.resolver}}
+	r.destinations = p.newDestinationFinder(map[writeID]bool{})
 	if err := r.collectSteps(n, path); err != nil {
 		return err
 	}
@@ -364,7 +367,9 @@ func (r *restoration) restoreDirectories(path string, directories []fold.Child, 
 			}
 			continue
 		}
-		r.restoreFiles(path, files, writeTime)
+		if err := r.restoreFiles(path, files, writeTime); err != nil {
+			return err
+		}
 		if err := r.restoreDirectories(childPath, subdirectories, writeTime); err != nil {
 			return err
 		}
@@ -373,12 +378,19 @@ func (r *restoration) restoreDirectories(path string, directories []fold.Child, 
 }
 
 // restoreFiles restores the listed and deleted files that share a name in the directory at parentPath.
-func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeTime int64) {
+func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeTime int64) error {
 	revisions := r.listRevisionsAt(files, writeTime)
+	for _, selected := range revisions {
+		if r.options.DeleteNewer && r.isPurged(selected) {
+			if err := r.destinations.keepDestinations(selected.owner.Permanode, func(removal *fold.Head) bool { return removal.WriteTime > writeTime }); err != nil {
+				return err
+			}
+		}
+	}
 	if len(revisions) > 0 {
 		if revisions = slices.DeleteFunc(revisions, r.isPurged); len(revisions) == 0 {
 			r.summary.PurgedCount++
-			return
+			return nil
 		}
 	}
 	listed := slices.DeleteFunc(slices.Clone(files), func(file fold.Child) bool { return file.IsDeleted() })
@@ -388,9 +400,23 @@ func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeT
 	case len(revisions) > 0:
 		r.overwriteFile(r.getRealItem(&item{path: parentPath}, listed), &revisions[0])
 	case r.options.DeleteNewer:
-		r.addStep(0, func() { r.removeSubtrees(listed) })
-		r.summary.ChangedCount++
+		r.addStep(0, func() { r.removeNewerFiles(listed) })
 	default:
 		r.summary.UnchangedCount++
 	}
+	return nil
+}
+
+// removeNewerFiles deletes files, which share a name, unless they took over the bytes of a pruned file.
+func (r *restoration) removeNewerFiles(files []fold.Child) {
+	for _, file := range files {
+		for head := range r.view.ScanHistory(file.Permanode, claim.KeyContent) {
+			if r.destinations.isKept[getWriteID(file.Permanode, &head)] {
+				r.summary.UnchangedCount++
+				return
+			}
+		}
+	}
+	r.removeSubtrees(files)
+	r.summary.ChangedCount++
 }

@@ -23,8 +23,10 @@ type reversion struct {
 	// undoneWindows are those of the records that are void, and commands has the heads of all records.
 	undoneWindows []revertWindow
 	commands      []fold.Head
-	// prunedCount counts the files that stay as they are, because the version to bring back is pruned.
-	prunedCount int
+	// prunedFiles has the files that stay as they are, because the version to bring back is pruned.
+	prunedFiles map[blob.Ref]bool
+	// isKept has the writes that a window covers, and that stay because they have the bytes of such files.
+	isKept map[writeID]bool
 	// hasHiddenVersions is set once a register had a version that a purge hides.
 	hasHiddenVersions bool
 }
@@ -60,7 +62,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 			p.summary.ChangedCount += len(isCounted)
 			return p.err
 		})
-		if p.summary.PurgedCount = r.prunedCount; err == nil {
+		if p.summary.PurgedCount = len(r.prunedFiles); err == nil {
 			p.recordRevert(requested, n.isRevoked(device), r.hasHiddenVersions, records)
 		}
 		return err
@@ -80,6 +82,12 @@ func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
 func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, windows []revertWindow, visit func([]registerChange) error) error {
 	isVisited := map[registerID]bool{}
 	for claimRef := range scanWindows(r.view, windows) {
+		if r.isKept == nil {
+			r.prunedFiles = map[blob.Ref]bool{}
+			if err := n.findKeptWrites(ctx, r); err != nil {
+				return err
+			}
+		}
 		reverted, err := n.ReadClaim(claimRef)
 		if err != nil {
 			return err
@@ -122,29 +130,14 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	if id.key == claim.KeyMerge {
 		return r.computeMergeChange(id)
 	}
-	operations := r.view.ListOperations(id.permanode, id.key)
-	r.hasHiddenVersions = r.hasHiddenVersions || slices.ContainsFunc(operations, func(operation fold.Operation) bool { return r.view.IsHidden(id.permanode, id.key, &operation.Head) })
-	sources := operations
-	if id.key == claim.KeyMovedContent && len(operations) > 0 {
-		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
-	}
-	isReverted := r.findRevertedClaims(id, sources)
-	r.markObsoleteRepeats(operations, isReverted)
-	for index := range operations {
-		// A repeat does not descend from what it discards, so it does not replace what that superseded.
-		if operation := &operations[index]; len(operation.Repeats) > 0 {
-			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
-		}
-	}
-	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
-	expected := listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] })
-	expected = slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) })
-	hasEarlierValue := len(expected) > 0
-	expected = slices.DeleteFunc(expected, func(head fold.Head) bool {
-		return id.key == claim.KeyContent && r.view.IsPurged(id.permanode, id.key, &head)
+	r.hasHiddenVersions = r.hasHiddenVersions || slices.ContainsFunc(r.view.ListOperations(id.permanode, id.key), func(operation fold.Operation) bool {
+		return r.view.IsHidden(id.permanode, id.key, &operation.Head)
 	})
-	if hasEarlierValue && len(expected) == 0 {
-		r.prunedCount++
+	expected, isReverted := r.listExpectedHeads(id)
+	if remaining := r.omitPrunedVersions(id, expected); len(remaining) > 0 || len(expected) == 0 {
+		expected = remaining
+	} else {
+		r.prunedFiles[id.permanode] = true
 		return registerChange{registerID: id}
 	}
 	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
@@ -171,6 +164,57 @@ func (r *reversion) computeChange(id registerID) registerChange {
 		change.superseded = nil
 	}
 	return change
+}
+
+// listExpectedHeads returns the heads that the register id should have, pruned ones included, and the claims to supersede.
+func (r *reversion) listExpectedHeads(id registerID) (expected []fold.Head, isReverted map[blob.Ref]bool) {
+	expected, isReverted = r.listUnrevertedHeads(id)
+	if id.key == claim.KeyContent && len(r.isKept) > 0 {
+		// A kept move does not keep the version that it replaced from coming back.
+		complete := *r
+		complete.isKept = nil
+		replaced, _ := complete.listUnrevertedHeads(id)
+		for _, head := range replaced {
+			if !slices.Contains(fold.ListClaims(expected...), head.Claim) {
+				expected = sortHeads(append(expected, head))
+			}
+		}
+	}
+	return slices.DeleteFunc(expected, func(head fold.Head) bool { return r.view.IsHidden(id.permanode, id.key, &head) }), isReverted
+}
+
+func (r *reversion) listUnrevertedHeads(id registerID) (heads []fold.Head, isReverted map[blob.Ref]bool) {
+	operations := r.view.ListOperations(id.permanode, id.key)
+	sources := operations
+	if id.key == claim.KeyMovedContent && len(operations) > 0 {
+		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
+	}
+	isReverted = r.findRevertedClaims(id, sources)
+	r.markObsoleteRepeats(operations, isReverted)
+	for index := range operations {
+		// A repeat does not descend from what it discards, so it does not replace what that superseded.
+		if operation := &operations[index]; len(operation.Repeats) > 0 {
+			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
+		}
+	}
+	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
+	return listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] }), isReverted
+}
+
+// omitPrunedVersions returns heads without the pruned ones that the register id would list.
+func (r *reversion) omitPrunedVersions(id registerID, heads []fold.Head) []fold.Head {
+	remaining := slices.DeleteFunc(slices.Clone(heads), func(head fold.Head) bool {
+		return id.key.HasContentValue() && r.view.IsPurged(id.permanode, id.key, &head)
+	})
+	if id.key == claim.KeyMovedContent && len(remaining) < len(heads) {
+		// A move lists its version only while the content register has no head.
+		contentID := registerID{permanode: id.permanode, key: claim.KeyContent}
+		expected, _ := r.listExpectedHeads(contentID)
+		if len(r.omitPrunedVersions(contentID, expected)) > 0 {
+			return heads
+		}
+	}
+	return remaining
 }
 
 // markObsoleteRepeats adds to isReverted the repeats by which a revert brought a version back only because the
@@ -229,7 +273,7 @@ func (r *reversion) findRevertedClaims(id registerID, operations []fold.Operatio
 	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
 	var pending []blob.Ref
 	for _, operation := range operations {
-		if r.isCovered(&operation.Head) {
+		if r.isCovered(&operation.Head) && !r.isKept[getWriteID(id.permanode, &operation.Head)] {
 			pending = append(pending, operation.Claim)
 		}
 		for _, source := range operation.Repeats {
