@@ -18,6 +18,8 @@ const (
 	HeaderClaim = "Pmesh-Claim"
 	// HeaderPrevious is "true" if the body is an older version because the current one is incomplete.
 	HeaderPrevious = "Pmesh-Previous"
+	// HeaderImage is "true" if the body is a SQLite database with its stored log or journal applied.
+	HeaderImage = "Pmesh-Image"
 	// HeaderModTime is the version's mtime in RFC 3339 format.
 	HeaderModTime = "Pmesh-Mtime"
 	// HeaderExecutable is "true" for an executable file.
@@ -152,3 +154,15 @@ type History struct {
 func (e Entry) IsSameDirectory(other Entry) bool {
 	return e.Type == other.Type && e.Permanode == other.Permanode && e.Ref == other.Ref
 }
+
+// SidecarMode says how a request for one file treats a SQLite database that is stored with a log or a journal. Without
+// it, a request that would separate them fails with CodeConflict.
+type SidecarMode string
+
+// The sidecar modes.
+const (
+	// SidecarsApply reads the database as SQLite would recover it.
+	SidecarsApply SidecarMode = "apply"
+	// SidecarsIgnore reads or deletes just the stored file.
+	SidecarsIgnore SidecarMode = "ignore"
+)

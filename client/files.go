@@ -56,6 +56,8 @@ type ReadOptions struct {
 	Version string
 	// Offset and Length select a byte range. A Length of 0 reads to the end.
 	Offset, Length int64
+	// Sidecars is only for OpenFile. apitype.SidecarsApply excludes a byte range.
+	Sidecars apitype.SidecarMode
 }
 
 func (o ReadOptions) encodeQuery() url.Values {
@@ -74,7 +76,9 @@ type File struct {
 	Ref   string
 	Claim string
 	// IsPrevious reports that this is an older version because the current one is incomplete.
-	IsPrevious   bool
+	IsPrevious bool
+	// IsImage reports that this is a SQLite database with its stored log or journal applied. Ref is then empty.
+	IsImage      bool
 	IsExecutable bool
 	IsSymlink    bool
 	ModTime      time.Time
@@ -82,7 +86,12 @@ type File struct {
 
 // OpenFile starts to read the file, or the symlink's target, at remotePath. The caller closes the result.
 func (c *Client) OpenFile(ctx context.Context, remotePath string, options ReadOptions) (*File, error) {
-	request, err := c.newRequest(ctx, http.MethodGet, "/v1/files/"+remotePath, options.encodeQuery(), nil)
+	if options.Sidecars == apitype.SidecarsApply && (options.Offset != 0 || options.Length != 0) {
+		return nil, apitype.CodeInvalid.Errorf("option Sidecars %q excludes Offset and Length", options.Sidecars)
+	}
+	query := options.encodeQuery()
+	setOption(query, "sidecars", options.Sidecars)
+	request, err := c.newRequest(ctx, http.MethodGet, "/v1/files/"+remotePath, query, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +115,7 @@ func (c *Client) OpenFile(ctx context.Context, remotePath string, options ReadOp
 		Ref:          strings.Trim(response.Header.Get("ETag"), `"`),
 		Claim:        response.Header.Get(apitype.HeaderClaim),
 		IsPrevious:   response.Header.Get(apitype.HeaderPrevious) == "true",
+		IsImage:      response.Header.Get(apitype.HeaderImage) == "true",
 		IsExecutable: response.Header.Get(apitype.HeaderExecutable) == "true",
 		IsSymlink:    response.Header.Get(apitype.HeaderSymlink) == "true",
 		ModTime:      modTime,
@@ -130,12 +140,15 @@ type DeleteOptions struct {
 	Base string
 	// Permanode makes the delete fail if remotePath lists another entry.
 	Permanode string
+	// Sidecars, if it is apitype.SidecarsIgnore, allows deleting the log or the journal that a listed database needs.
+	Sidecars apitype.SidecarMode
 }
 
 // Delete deletes the entry at remotePath. Its versions stay in the history.
 func (c *Client) Delete(ctx context.Context, remotePath string, options DeleteOptions) (apitype.Mutation, error) {
 	query := url.Values{}
 	setOption(query, "recursive", options.Recursive)
+	setOption(query, "sidecars", options.Sidecars)
 	setOption(query, "permanode", options.Permanode)
 	setOption(query, "base", options.Base)
 	return callRoute[apitype.Mutation](ctx, c, http.MethodDelete, "/v1/files/"+remotePath, query, nil)

@@ -113,7 +113,11 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 		IsRecursive: parseOption(query, "recursive", units.ParseBool),
 		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef), Condition: call.buildCondition(true)},
 	}
+	sidecars := parseOption(query, "sidecars", parseSidecarMode)
 	target, err := s.resolveOperand(call, query)
+	if err == nil && sidecars != apitype.SidecarsIgnore {
+		err = s.bundles.CheckSidecarRemoval(call.ctx, target.project.ID, target.path)
+	}
 	if err != nil {
 		return apitype.Mutation{}, err
 	}
@@ -153,6 +157,9 @@ func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mut
 	destination, err := s.resolvePath(call.ctx, request.Destination)
 	if err != nil {
 		return apitype.Mutation{}, fmt.Errorf("destination: %w", err)
+	}
+	if err := s.bundles.CheckDatabaseMove(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path); err != nil {
+		return apitype.Mutation{}, err
 	}
 	options := namespace.MoveOptions{Expected: expected, IsExclusive: request.Exclusive}
 	claimRef, err := s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path, options)

@@ -74,6 +74,7 @@ type readOptions struct {
 	allowPrevious bool
 	version       blob.Ref
 	mediaType     string
+	sidecars      apitype.SidecarMode
 }
 
 func parseReadOptions(call *call) (readOptions, error) {
@@ -83,6 +84,7 @@ func parseReadOptions(call *call) (readOptions, error) {
 		allowPrevious: parseOption(query, "previous", units.ParseBool),
 		version:       parseOption(query, "version", blob.ParseRef),
 		mediaType:     parseOption(query, "media_type", parseMediaType),
+		sidecars:      parseOption(query, "sidecars", parseSidecarMode),
 	}
 	return options, query.err
 }
@@ -114,6 +116,16 @@ func (s *Server) getFile(call *call) error {
 		return err
 	}
 	defer file.Close()
+	if options.sidecars != apitype.SidecarsIgnore {
+		image, err := s.bundles.OpenImage(call.ctx, project, file.Entry, options.buildOpenOptions(s.newContentWaiter(project)))
+		if err != nil {
+			return err
+		}
+		if image != nil {
+			defer image.Close()
+			return sendImage(call, file, image, options)
+		}
+	}
 	setFileHeaders(call.writer.Header(), file, options.mediaType)
 	offset, length, err := prepareContentResponse(call, file)
 	switch {

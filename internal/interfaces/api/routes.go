@@ -20,9 +20,9 @@ type route struct {
 
 func (s *Server) listRoutes() []route {
 	return []route{
-		{http.MethodGet, "/v1/files/", respond(s.getFile).withQuery("wait", "previous", "version", "media_type")},
+		{http.MethodGet, "/v1/files/", respond(s.getFile).withQuery("wait", "previous", "version", "media_type", "sidecars")},
 		{http.MethodPut, "/v1/files/", respondJSON(s.putFile).withQuery("base", "mtime", "executable", "symlink").withBody().withPreconditions()},
-		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry).withQuery("base", "recursive", "fingerprint", "permanode").withPreconditions()},
+		{http.MethodDelete, "/v1/files/", respondJSON(s.deleteEntry).withQuery("base", "recursive", "fingerprint", "permanode", "sidecars").withPreconditions()},
 		{http.MethodGet, "/v1/content/", respond(s.getContent).withQuery("claim", "ref", "depth", "size", "offset", "length", "idle_timeout", "stream")},
 		{http.MethodGet, "/v1/entries/", respondJSON(s.getEntry).withQuery("limit", "cursor", "prefix", "deleted", "wait")},
 		{http.MethodGet, "/v1/listing/", respondJSON(s.getListing).withQuery("sort", "descending", "limit", "offset", "around", "deleted")},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
@@ -260,8 +262,11 @@ func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, e
 		err := e.bundles.Walk(ctx, e.root.project.ID, rootPath+"/"+include, e.options.buildOpenOptions(e.waiter), func(entry namespace.Entry) error {
 			isFirst := isRoot
 			isRoot = false
-			if err := visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry); err != nil || !isFirst || !entry.Content.IsBundle() {
+			if err := visit(strings.TrimPrefix(entry.Path[len(rootPath):], "/"), entry); err != nil || !isFirst {
 				return err
+			}
+			if !entry.Content.IsBundle() {
+				return e.visitSidecars(ctx, rootPath, entry, visit)
 			}
 			return fs.SkipAll // The walk would enter a bundle that is its root, whose members visit has covered.
 		})
@@ -270,6 +275,22 @@ func (e *treeExport) walkIncludes(ctx context.Context, visit func(name string, e
 		}
 	}
 	return nil
+}
+
+// visitSidecars visits the log and the journal of an included database, unless they are included too.
+func (e *treeExport) visitSidecars(ctx context.Context, rootPath string, database namespace.Entry, visit func(name string, entry namespace.Entry) error) error {
+	sidecars, err := e.bundles.ListSidecars(ctx, e.root.project.ID, database)
+	for _, sidecar := range sidecars {
+		// SQLite finds the file by the name of the database, which may be a conflict copy.
+		path := database.Path + strings.TrimPrefix(sidecar.RealName, database.RealName)
+		if err == nil && !slices.ContainsFunc(e.includes, func(include string) bool {
+			includedPath, _ := namespace.NormalizePath(rootPath + "/" + include) // Its own walk reports the error.
+			return slashpath.Contains(includedPath, path)
+		}) {
+			err = visit(strings.TrimPrefix(path[len(rootPath):], "/"), sidecar)
+		}
+	}
+	return err
 }
 
 // openAhead is openMember for the stream's read-ahead. That must fetch no large file if the cache has to free one for the next.

@@ -145,7 +145,7 @@ func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) e
 			return err
 		}
 	}
-	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Version})
+	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Version, Sidecars: apitype.SidecarsIgnore})
 	return err
 }
 

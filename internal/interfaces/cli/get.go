@@ -34,7 +34,7 @@ type downloadResult struct {
 }
 
 func newDownload(app *application, command *cobra.Command) *download {
-	transfer := &download{app: app}
+	transfer := &download{app: app, options: client.ReadOptions{Sidecars: apitype.SidecarsApply}}
 	addDurationFlag(command, &transfer.options.Wait, "wait", "wait this long for content that has not arrived")
 	command.Flags().BoolVar(&transfer.options.Previous, "previous", false, "read the last complete version if the current one is incomplete")
 	addClaimFlag(command, &transfer.options.Version, "version", `read this version of a file or bundle (see "pmesh history")`)
@@ -218,6 +218,9 @@ func (d *download) openFile(ctx context.Context, api *client.Client, remotePath 
 	file, err := api.OpenFile(ctx, remotePath, d.options)
 	if err == nil && file.IsPrevious {
 		d.app.printNotice("the current version of %q is incomplete; this is the previous version %s", remotePath, file.Claim)
+	}
+	if err == nil && file.IsImage {
+		d.app.printNotice("%q is stored with a log or a journal; this is the database with that applied", remotePath)
 	}
 	return file, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/localtree"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
 // standardStreamPath is the local path that means stdin or stdout.
@@ -98,6 +99,10 @@ func (u *upload) saveLocalPath(ctx context.Context) error {
 	// With --base, the user has named a version of a file.
 	if u.remotePath, err = resolveDestination(ctx, u.api, u.remotePath, filepath.Base(u.localPath)); err != nil && u.base == "" {
 		return fmt.Errorf(`%w, so it cannot tell whether %q is a directory; end it with "/" if it is one, or save a file under that name from stdin`, err, u.remotePath)
+	}
+	if _, hasSuffix := sqlitefile.CutSuffix(u.remotePath); hasSuffix && member.Size > 0 && localtree.IsSidecarOfPresentDatabase(u.localPath) {
+		databasePath, _ := sqlitefile.CutSuffix(u.localPath)
+		return newUsageError("%q is part of the database %q; put that, which saves both as one file", u.localPath, databasePath)
 	}
 	if isDatabase && supersedesListedVersion(ctx, u.api, u.remotePath, u.base) {
 		u.databases.addPath(u.remotePath)

@@ -110,6 +110,14 @@ func isSidecar(path string) (bool, error) {
 	return sqlitefile.IsSidecar(sqlitefile.RootDirectory{Root: root}, filepath.Base(path))
 }
 
+// IsSidecarOfPresentDatabase reports whether the file at path is a sidecar file whose database exists.
+func IsSidecarOfPresentDatabase(path string) bool {
+	databasePath, _ := sqlitefile.CutSuffix(path)
+	_, err := os.Lstat(databasePath)
+	isPart, _ := isSidecar(path) // The caller's read reports an error.
+	return isPart && err == nil
+}
+
 // hasUnmergedSidecars reports whether the file called name, which info describes, is a database whose image may
 // differ from its bytes. info may be nil.
 func hasUnmergedSidecars(directory *os.Root, name string, info fs.FileInfo) bool {

@@ -127,6 +127,9 @@ func isOpenInLockHolder(journal File) bool {
 // Size returns the length of the image in bytes.
 func (i *Image) Size() int64 { return i.size }
 
+// HasOverlays reports whether a sidecar file has committed pages, or those from before an unfinished transaction.
+func (i *Image) HasOverlays() bool { return len(i.overlays) > 0 }
+
 // ModTime returns the time of the last write to the database file or its log, in nanoseconds since the Unix epoch.
 func (i *Image) ModTime() int64 { return i.modTime }
 

@@ -184,7 +184,8 @@ export async function downloadEntries(selectedEntries) {
   for (const entries of Map.groupBy(selectTopEntries(selectedEntries), (entry) => getProjectName(entry.path)).values()) {
     const [first] = entries;
     if (entries.length === 1 && first.claim) {
-      await downloadUrl(buildUrl(first.bundle ? 'trees' : 'files', first.path, { version: first.version }), first.bundle ? `${first.name}.tar` : first.name);
+      const url = first.bundle ? buildUrl('trees', first.path, { version: first.version }) : buildUrl('files', first.path, { version: first.version, sidecars: 'apply' });
+      await downloadUrl(url, first.bundle ? `${first.name}.tar` : first.name);
       continue;
     }
     let directory = first.path;

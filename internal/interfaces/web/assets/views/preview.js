@@ -15,7 +15,7 @@ const encodingsByMark = { '255,254': 'utf-16le', '254,255': 'utf-16be' };
 
 const renderPlaceholder = (kind, explanation) => html.div({ class: 'empty' }, renderIcon(kind), renderHint(explanation));
 // With version, all ranges of a video come from the same content, even if the file is replaced meanwhile.
-const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.version, ...options });
+const buildVersionUrl = (entry, options) => buildUrl('files', entry.path, { version: entry.version, sidecars: 'ignore', ...options });
 
 /** Stops waiting when the route changes, which frees the browser's connection. The peer continues the transfer. */
 function fetchFile(path) {
@@ -40,7 +40,7 @@ function renderIncomplete(entry) {
     html.p(explanation),
     renderActions(
       createButton('Fetch now', () => commitChange(fetchFile(entry.path), () => `“${entry.name}” is on this device.`)),
-      isAwaited && createButton('Download last complete version', () => downloadUrl(buildUrl('files', entry.path, { previous: true }), entry.name)),
+      isAwaited && createButton('Download last complete version', () => downloadUrl(buildUrl('files', entry.path, { previous: true, sidecars: 'apply' }), entry.name)),
     ),
   );
 }

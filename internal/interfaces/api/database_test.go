@@ -1,0 +1,48 @@
+//go:build unix
+
+package api_test
+
+import (
+	"archive/tar"
+	"io"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestIncludedDatabaseComesWithItsLog(t *testing.T) {
+	server := startPeer(t)
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	server.ImportFiles("film/card", "a", "1", "takes.db", database, "takes.db-wal", log)
+	for _, query := range []string{"include=a&include=takes.db", "include=a&include=takes.db&include=takes.db-wal"} {
+		var names []string
+		archive := tar.NewReader(openRoute(t, server, "/v1/trees/film/card?"+query))
+		for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {
+			testutil.RequireNoError(t, err)
+			names = append(names, header.Name)
+		}
+		testutil.RequireEqual(t, []string{"a", "takes.db", "takes.db-wal"}, names)
+	}
+}
+
+func TestFollowerFetchesTheLogOfADatabaseThatItReadsOrMoves(t *testing.T) {
+	keeper, follower := apitest.StartKeeperAndFollower(t)
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	otherDatabase, otherLog := sqlitetest.GenerateLoggedDatabase(t)
+	keeper.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log, "other.db", otherDatabase, "other.db-wal", otherLog, "shoot", database, "shoot-journal", "a diary")
+	follower.SyncProjects()
+	image, err := follower.Client.ReadFile(t.Context(), "film/card/takes.db", client.ReadOptions{Sidecars: apitype.SidecarsApply})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, image))
+	stored, err := follower.Client.ReadFile(t.Context(), "film/card/takes.db", client.ReadOptions{Sidecars: apitype.SidecarsIgnore})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, database, string(stored))
+	_, err = follower.Move(t.Context(), "film/card/other.db", "film/other.db")
+	testutil.RequireErrorText(t, "not whole without", err)
+	_, err = follower.Move(t.Context(), "film/card/shoot", "film/shoot")
+	testutil.RequireNoError(t, err)
+}
