@@ -2,6 +2,7 @@ package purge_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
@@ -25,6 +26,49 @@ func TestPruneSparesTheSourceOfATransferUntilItsDestinationHasCopies(t *testing.
 	testutil.RequireEqual(t, 1, mover.pruneAll().VersionCount)
 }
 
+func TestPruneSparesAVersionWhoseBytesAreAFileWithoutCopiesInAnotherProject(t *testing.T) {
+	for name, endVersion := range map[string]func(*device){
+		"Deleted":  func(d *device) { d.deletePath("film/clip") },
+		"Replaced": func(d *device) { d.WriteFile("film/clip", generateClip(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, devices := startMesh(t, 2)
+			mover := devices[0]
+			mesh.CreateProject("trailer")
+			mover.WriteFile("film/clip", generateClip(1))
+			sourceKeeper := mesh.addDevice(apitype.ModeKeep, false)
+			syncAll(mover, devices[1], sourceKeeper)
+			devices[1].Stop()
+			mover.WriteFile("trailer/clip", generateClip(1))
+			endVersion(mover)
+			waitForEqualClaims(mover, sourceKeeper)
+			sourceKeeper.SyncProjects()
+			plan := mover.pruneAll()
+			testutil.RequireEqual(t, [2]int64{0, 1}, [2]int64{plan.VersionCount, plan.SparedCount})
+
+			devices[1].restart()
+			syncAll(mover, devices[1], sourceKeeper)
+			testutil.RequireEqual(t, 1, mover.pruneAll().VersionCount)
+		})
+	}
+}
+
+func TestPruneSparesTheSourceOfATransferDespiteAConcurrentDelete(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	administrator, mover := devices[0], mesh.addDevice(apitype.ModeKeep, false)
+	mesh.CreateProject("trailer", mover.Node)
+	administrator.WriteFile("film/clip", generateClip(1))
+	syncAll(administrator, mover)
+	administrator.Stop()
+	mover.movePath("film/clip", "trailer/clip")
+	mover.Stop()
+	administrator.restart()
+	administrator.deletePath("film/clip")
+	mover.restart()
+	syncAll(administrator, mover)
+	testutil.RequireEqual(t, 0, administrator.pruneAll().VersionCount)
+}
+
 func TestPruneKeepsAFollowersCopyOfACurrentVersionWithEqualBytes(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
@@ -43,4 +87,154 @@ func TestPruneKeepsAFollowersCopyOfACurrentVersionWithEqualBytes(t *testing.T) {
 	report, err := follower.Node.Copies().CountCopies(t.Context(), mesh.project, "", copies.CountOptions{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, 2, report.Devices[0].FileCount) // The first device is the follower itself.
+}
+
+// countOwnFiles returns the number of listed files of which the device counts as a copy.
+func (d *device) countOwnFiles() int64 {
+	d.t.Helper()
+	report, err := d.Node.Copies().CountCopies(d.t.Context(), d.getProjectID(), "", copies.CountOptions{})
+	testutil.RequireNoError(d.t, err)
+	return report.Devices[0].FileCount // The first device is the one that counts.
+}
+
+func (d *device) reclaimCache() {
+	d.t.Helper()
+	_, err := d.Node.Retention().ReclaimSpace(d.t.Context(), true)
+	testutil.RequireNoError(d.t, err)
+}
+
+func TestPruneKeepsAFollowersCopyWhoseBytesAnotherVersionHasTakenOver(t *testing.T) {
+	restore := func(keeper *device) {
+		_, err := keeper.Restore(keeper.t.Context(), apitype.RestoreRequest{Path: "film/a"})
+		testutil.RequireNoError(keeper.t, err)
+	}
+	for name, change := range map[string]func(keeper *device){
+		"MovesOntoFiles": func(keeper *device) {
+			keeper.WriteFile("film/b", "b")
+			keeper.WriteFile("film/c", "c")
+			keeper.movePath("film/a", "film/b")
+			keeper.movePath("film/b", "film/c")
+		},
+		"Restore":  func(keeper *device) { keeper.WriteFile("film/a", "interim"); restore(keeper) },
+		"Undelete": func(keeper *device) { keeper.deletePath("film/a"); restore(keeper) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, devices := startMesh(t, 1)
+			keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
+			follower.WriteFile("film/a", generateClip(1))
+			syncAll(keeper, follower)
+			change(keeper)
+			requirePruneKeepsCopy(keeper, follower)
+		})
+	}
+}
+
+func TestPruneRequiresNoFileThatAFollowerWroteBeforeADrop(t *testing.T) {
+	mesh, devices := startMesh(t, 2)
+	keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
+	follower.WriteFile("film/a", generateClip(1))
+	syncAll(keeper, devices[1], follower)
+	keeper.WriteFile("film/a", "interim")
+	keeper.WriteFile("film/a", generateClip(1))
+	syncAll(keeper, devices[1], follower)
+	follower.dropProject()
+	_, err := follower.Subscribe(t.Context(), apitype.SubscriptionRequest{Projects: []string{"film"}, Mode: apitype.ModeFollow})
+	testutil.RequireNoError(t, err)
+	plan := keeper.pruneAll()
+	syncAll(keeper, devices[1], follower)
+	finishPurge(plan.ID, follower)
+	report, err := follower.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 0, len(report.Files))
+	requireErased(generateClip(1), follower)
+}
+
+func requirePruneKeepsCopy(keeper, follower *device) {
+	syncAll(keeper, follower)
+	plan := keeper.pruneAll()
+	syncAll(keeper, follower)
+	finishPurge(plan.ID, follower)
+	syncAll(keeper, follower)
+	follower.reclaimCache()
+	requireStored(generateClip(1), follower)
+	testutil.RequireEqual(follower.t, 1, follower.countOwnFiles())
+}
+
+func TestPruneKeepsAFollowersCopyOfTheSideThatAResolutionKeeps(t *testing.T) {
+	for name, isEdit := range map[string]bool{"ConcurrentEdits": true, "ConcurrentAdds": false} {
+		t.Run(name, func(t *testing.T) {
+			mesh, devices := startMesh(t, 1)
+			keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
+			if isEdit {
+				keeper.WriteFile("film/a", generateClip(0))
+				syncAll(keeper, follower)
+			}
+			keeper.Stop()
+			follower.WriteFile("film/a", generateClip(1))
+			follower.Stop()
+			keeper.restart()
+			keeper.WriteFile("film/a", generateClip(2))
+			follower.restart()
+			syncAll(keeper, follower)
+			request := apitype.ResolveRequest{Resolution: apitype.ResolutionKeep}
+			if keeper.ReadFile("film/a") == generateClip(1) {
+				request.Resolution = apitype.ResolutionDiscard
+			}
+			for conflict, err := range keeper.ListConflicts(t.Context(), "film") {
+				testutil.RequireNoError(t, err)
+				request.Path = conflict.Path
+			}
+			_, err := keeper.ResolveConflict(t.Context(), request)
+			testutil.RequireNoError(t, err)
+			requirePruneKeepsCopy(keeper, follower)
+		})
+	}
+}
+
+func TestPruneSparesConvertedFilesWhoseBundleWasSavedAgainWithoutCopies(t *testing.T) {
+	_, devices := startMesh(t, 3)
+	d := devices[0]
+	d.WriteFile("film/cut.fcpbundle/clip", generateClip(1))
+	for _, timeline := range []string{"first", "second"} {
+		d.ImportBundle("film/cut.fcpbundle", "clip", generateClip(1), "timeline", timeline)
+	}
+	syncAll(devices...)
+	_, err := d.EvictPath(t.Context(), "film/cut.fcpbundle")
+	testutil.RequireNoError(t, err)
+	devices[2].Stop()
+	testutil.RequireEqual(t, 0, d.pruneAll().VersionCount)
+
+	devices[2].restart()
+	syncAll(devices...)
+	testutil.RequireEqual(t, true, d.pruneAll().VersionCount > 0)
+}
+
+func TestPinnedAndFetchedFilesStayHeldDuringTheDelayOfAPurge(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
+	for index, path := range []string{"directory/a", "pinned", "fetched", "read"} {
+		keeper.WriteFile("film/"+path, generateClip(byte(index)))
+	}
+	syncAll(keeper, follower)
+	for _, path := range []string{"film/directory", "film/pinned"} {
+		_, err := follower.PinPath(t.Context(), path)
+		testutil.RequireNoError(t, err)
+	}
+	_, err := follower.FetchPath(t.Context(), "film/fetched")
+	testutil.RequireNoError(t, err)
+	follower.ReadFile("film/read")
+	keeper.movePath("film/pinned", "film/renamed")
+	keeper.WriteFile("film/fetched", "interim")
+	keeper.WriteFile("film/fetched", generateClip(2))
+	syncAll(keeper, follower)
+	id := keeper.purgePath("film").ID
+	syncAll(keeper, follower)
+	follower.requireUnlisted("film/renamed")
+	follower.reclaimCache()
+	for index := range 3 {
+		requireStored(generateClip(byte(index)), follower)
+	}
+	requireErased(generateClip(3), follower)
+	finishPurge(id, follower)
+	requireErased(generateClip(0)+generateClip(1)+generateClip(2), follower)
 }

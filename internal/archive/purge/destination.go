@@ -25,7 +25,7 @@ type projectVersion struct {
 type destinationFinder struct {
 	*Service
 	project claim.ProjectID
-	// commands has the listed versions of each command by their trees, and its bundles also under the zero root.
+	// commands has the unpurged versions of each command by their trees, and its bundles also under the zero root.
 	commands map[commandKey]map[tree.Root][]copies.Version
 }
 
@@ -95,7 +95,7 @@ func (f destinationFinder) listWrittenVersions(key commandKey) (map[tree.Root][]
 				return err
 			}
 			for _, reference := range source.ListReferences() {
-				if reference.IsMove || !view.IsListedVersion(reference.Permanode, ref, reference.Root) {
+				if reference.IsMove || view.IsVersionPurged(reference.Permanode, ref) {
 					continue
 				}
 				version := copies.Version{Claim: ref, Permanode: reference.Permanode, Root: reference.Root}

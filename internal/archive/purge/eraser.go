@@ -30,7 +30,11 @@ const (
 	// which is shorter than the leases of those links.
 	maxLinkedCount = 8
 	linkDelay      = 4 * time.Second
+	// sweepIdleRatio is the factor of postponeSweep.
+	sweepIdleRatio = 20
 )
+
+var errCanceled = errors.New("the purge is canceled")
 
 // runEraser does steps 3 and 4, and undoes step 4 for the purges that were canceled.
 func (s *Service) runEraser(ctx context.Context) {
@@ -43,8 +47,14 @@ func (s *Service) runEraser(ctx context.Context) {
 			return
 		}
 		var retryTime time.Time
-		for _, project := range s.catalog.ListSubscribedProjects() {
-			if interval := s.eraseProject(ctx, project.ID); interval > 0 {
+		for _, project := range s.catalog.ListProjects() {
+			var interval time.Duration
+			if project.Mode == catalog.ModeNone {
+				interval = s.eraseDroppedProject(ctx, project)
+			} else {
+				interval = s.eraseProject(ctx, project.ID)
+			}
+			if interval > 0 {
 				retryTime = timing.SelectEarliest(retryTime, time.Now().Add(interval))
 			}
 		}
@@ -89,15 +99,44 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		if !isDue && err == nil {
 			isDue, err = s.forgetAbsentVersions(ctx, purge)
 		}
-		return !isDue
+		return !isDue || (errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) && time.Now().Before(s.sweepTimes[project]))
 	})
-	if !errors.Is(err, errcode.NotFound) { // A drop may have just removed a list.
+	if !errors.Is(err, errcode.NotFound) && !errors.Is(err, errCanceled) { // A drop may have just removed a list.
 		s.logFailure("examine the purges", err)
 	}
 	if len(due) > 0 && err == nil {
 		s.erasePurges(ctx, project, due)
 	}
 	return cmp.Or(retryInterval, min(s.delays.tickInterval, maxRetryInterval))
+}
+
+// eraseDroppedProject is eraseProject for a project without a subscription.
+func (s *Service) eraseDroppedProject(ctx context.Context, project catalog.Project) (retryInterval time.Duration) {
+	var due []blob.Ref
+	for _, purge := range s.catalog.ListPurges(project.ID) {
+		if !purge.IsCanceled && s.delays.getRemaining(purge.ID) == 0 {
+			due = append(due, purge.ID)
+		}
+	}
+	if len(due) == 0 || !s.options.Retention.IsDropped(project.ID) || s.options.IsRevoked() || s.listing.options.Store.IsReadOnly() {
+		return 0
+	}
+	if startTime := time.Now(); startTime.After(s.sweepTimes[project.ID]) {
+		err := s.options.Engine.CheckNoLostClaims(ctx)
+		if err == nil {
+			err = s.options.Retention.EraseLeftovers(ctx, project, due)
+		}
+		if s.recordObstacle(due[0], err); err == nil {
+			return 0
+		}
+		s.postponeSweep(project.ID, startTime)
+	}
+	return min(s.delays.tickInterval, maxRetryInterval)
+}
+
+// postponeSweep bounds the share of the time that failed attempts take, each of which may examine the whole store.
+func (s *Service) postponeSweep(project claim.ProjectID, startTime time.Time) {
+	s.sweepTimes[project] = time.Now().Add(sweepIdleRatio * time.Since(startTime))
 }
 
 // examineListed reacts, once for each revision of the fold, to the claims that have listed or unlisted versions of purge.
@@ -121,24 +160,51 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 	attempt := erasureAttempt{Service: s, project: project, incarnation: s.options.CatchUp.Incarnation()}
 	exchangeErr := attempt.exchangeClaims(ctx)
 	var erased []blob.Ref
+	startTime, needsSweep := time.Now(), map[blob.Ref]bool{}
 	for _, purge := range due {
 		err := exchangeErr
 		if err == nil {
-			err = attempt.erasePurge(ctx, purge)
+			needsSweep[purge.ID], err = attempt.erasePurge(ctx, purge)
 		}
-		if s.recordObstacle(purge.ID, err); err == nil {
+		if err == nil {
 			erased = append(erased, purge.ID)
+		}
+		if err != nil || !errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) {
+			s.recordObstacle(purge.ID, err)
 		}
 	}
 	if len(erased) == 0 {
 		return
 	}
-	err := s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
+	err := s.options.Retention.FreeOrphans(ctx)
+	if errors.Is(err, retention.ErrOrphansKept) {
+		defer s.postponeSweep(project, startTime)
+		erased, err = s.removeUnswept(project, erased, needsSweep, err)
+	}
+	if err == nil {
+		err = s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
+	}
 	for _, id := range erased {
 		if s.recordObstacle(id, err); err == nil {
 			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)
 		}
 	}
+}
+
+// removeUnswept returns erased without the purges whose chunks may be among those that sweepErr reports. Those wait. A
+// purge that this device has finished before lacks its nodes for that reason.
+func (s *Service) removeUnswept(project claim.ProjectID, erased []blob.Ref, needsSweep map[blob.Ref]bool, sweepErr error) (finished []blob.Ref, err error) {
+	err = s.fold.Read(project, func(view *fold.View) error {
+		for _, id := range erased {
+			if needsSweep[id] && !view.ListPurgeDeleters(id)[s.options.Self] {
+				s.recordObstacle(id, sweepErr)
+			} else {
+				finished = append(finished, id)
+			}
+		}
+		return nil
+	})
+	return finished, err
 }
 
 // listUnerasedPurges omits the purges that lack a list. It first ends the erasures of the purges that are not in force.
@@ -160,7 +226,7 @@ func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, 
 
 func (s *Service) checkInForce(id blob.Ref) error {
 	if purge, isKnown := s.catalog.GetPurge(id); !isKnown || purge.IsCanceled {
-		return errors.New("the purge is canceled")
+		return errCanceled
 	}
 	return nil
 }
@@ -170,10 +236,16 @@ func (s *Service) recordObstacle(id blob.Ref, err error) {
 	defer s.mutex.Unlock()
 	if err == nil {
 		delete(s.obstacles, id)
-	} else if s.obstacles[id] != err.Error() && s.tasks.Context().Err() == nil {
-		s.obstacles[id] = err.Error()
+	} else if previous := s.obstacles[id]; (previous == nil || previous.Error() != err.Error()) && s.tasks.Context().Err() == nil {
+		s.obstacles[id] = err
 		s.options.Logger.Info("a purge waits", "purge", id, "reason", err)
 	}
+}
+
+func (s *Service) getObstacle(id blob.Ref) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.obstacles[id]
 }
 
 // erasureAttempt is one attempt to erase the due purges of a project.
@@ -254,7 +326,8 @@ func (a *erasureAttempt) linkSubscribers(project claim.ProjectID, accept func(cl
 	a.tasks.RunAfter(linkDelay, a.erasureDue.Notify)
 }
 
-func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) error {
+// erasePurge has the results of EraseVersions.
+func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) (needsSweep bool, err error) {
 	check := func() error {
 		if a.options.CatchUp.Incarnation() != a.incarnation || !a.catalog.IsMember(a.options.Self) || !a.listing.isSubscribed(a.project) {
 			return errors.New("this device has lost claims, was revoked or has dropped the project")
@@ -262,14 +335,14 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 		return a.checkInForce(purge.ID)
 	}
 	if err := cmp.Or(check(), a.checkExchanges(purge)); err != nil {
-		return err
+		return false, err
 	}
 	if err := a.restoreListed(purge); err != nil {
-		return err
+		return false, err
 	}
 	isSpared, isRestarted, err := a.examineSpared(purge)
 	if isRestarted || err != nil {
-		return cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
+		return false, cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
 	}
 	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, isSpared, check))
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -87,25 +89,42 @@ func TestPurgeSparesTheChunksThatADamagedFileShares(t *testing.T) {
 }
 
 // Without the nodes and the index, nothing tells the chunks of the two files apart.
-func TestPurgeErasesOrphansBesideADamagedFileAfterAnIndexRebuild(t *testing.T) {
+func TestPurgeWaitsWhileItsOrphansMayBelongToADamagedFile(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/secret", generateClip(1))
 	damagedRoot := d.Node.PutFile(mesh.project, "damaged", []byte(generateClip(2))).Content.Root
+	d.WriteFile("film/unrelated", generateClip(3))
 	nodes := d.damageRoots("secret", "damaged")
-	id := d.purgePath("film/secret").ID
+	id, unrelatedID := d.purgePath("film/secret").ID, d.purgePath("film/unrelated").ID
 	d.Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
 	d.endDelay()
-	d.waitForState(id, apitype.PurgeDeleted, `"damaged"`)
-	violation := d.checkErased(generateClip(1))
+	d.waitForState(id, apitype.PurgeWaiting, `"damaged"`)
+	d.waitForState(unrelatedID, apitype.PurgeDeleted, "")
+	requireErased(generateClip(3), d)
 
 	d.requireRepairedBy(nodes[1], damagedRoot)
-	_, err := d.Node.Retention().ReclaimSpace(t.Context(), false)
-	testutil.RequireNoError(t, err)
+	d.waitForState(id, apitype.PurgeDeleted, "")
 	requireErased(generateClip(1), d)
 	testutil.RequireEqual(t, "", d.Node.Purges().ListPurges(mesh.project)[0].Reason)
-	testutil.ExpectFailure(t, violation)
+}
+
+func TestPurgeFinishesBesideAnUnavailableFileIfTheStoreHasNoOrphans(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	for _, path := range []string{"secret", "unavailable"} {
+		entry := d.Node.PutFile(mesh.project, path, []byte(path))
+		absent := claim.Content{Root: tree.Root{Ref: blob.ComputeRef([]byte("node of " + path)), Depth: 1, Size: 80_000}}
+		operation := claim.Operation{Permanode: entry.Permanode, Key: claim.KeyContent, Value: absent.Encode(), Supersedes: []blob.Ref{entry.Claim}}
+		_, err := d.Node.Replica().CommitWithContent(t.Context(), claim.Body{Project: mesh.project, Timestamp: entry.Timestamp + 1, Operations: []claim.Operation{operation}}, nil)
+		testutil.RequireNoError(t, err)
+	}
+	id := d.purgePath("film/secret").ID
+	d.Stop()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
+	finishPurge(id, d)
+	testutil.RequireEqual(t, "", d.Node.Purges().ListPurges(mesh.project)[0].Reason)
 }
 
 func (d *device) checkErased(content string) error {

@@ -28,6 +28,8 @@ type historyEntry struct {
 	isPurged, isSelected bool
 	// hasSafeSuccessor is set once a later version that stays, or a later delete, has confirmed copies.
 	hasSafeSuccessor bool
+	// isConfirmed is set once the results of listRequiredVersions have their copies.
+	isConfirmed bool
 }
 
 // prunedFile is a file of which the policy selects some versions.
@@ -79,11 +81,15 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 		doubtfulCount, err = s.spareDoubtfulAges(ctx, project.ID, files, policy.Within)
 		selected.plan.SparedCount += doubtfulCount
 	}
+	finder := destinationFinder{Service: s, project: project.ID, commands: map[commandKey]map[tree.Root][]copies.Version{}}
 	// The last operations of a file usually have their copies, so the other kept versions are rarely read.
 	for _, asksLast := range []bool{true, false} {
 		if err == nil {
-			err = s.confirmSuccessors(ctx, project.ID, files, asksLast, isConfirmed)
+			err = s.confirmSuccessors(ctx, finder, files, asksLast, isConfirmed)
 		}
+	}
+	if err == nil {
+		err = finder.spareSources(ctx, files, isConfirmed)
 	}
 	for ; len(files) > 0 && err == nil; files = files[1:] {
 		err = selected.addPrunedFile(files[0])
@@ -201,14 +207,14 @@ func (f *prunedFile) spareDeletedVersions() (sparedCount int64) {
 }
 
 // confirmSuccessors counts the copies of the operations that stay: with asksLast those without a successor, and otherwise the others.
-func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID, files []*prunedFile, asksLast, needsVerification bool) error {
+func (s *Service) confirmSuccessors(ctx context.Context, finder destinationFinder, files []*prunedFile, asksLast, needsVerification bool) error {
 	type successor struct {
 		file     *prunedFile
 		entry    *historyEntry
 		versions []projectVersion
 	}
 	var successors []successor
-	isShort, finder := map[projectVersion]bool{}, destinationFinder{Service: s, project: project, commands: map[commandKey]map[tree.Root][]copies.Version{}}
+	isShort := map[projectVersion]bool{}
 	for _, file := range files {
 		if !slices.ContainsFunc(file.entries, func(entry *historyEntry) bool { return entry.isSelected && !entry.hasSafeSuccessor }) {
 			continue
@@ -235,6 +241,7 @@ func (s *Service) confirmSuccessors(ctx context.Context, project claim.ProjectID
 	}
 	for _, item := range successors {
 		if !slices.ContainsFunc(item.versions, func(version projectVersion) bool { return isShort[version] }) {
+			item.entry.isConfirmed = true
 			item.file.markAncestors(item.entry)
 		}
 	}

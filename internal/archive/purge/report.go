@@ -2,7 +2,6 @@ package purge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -132,9 +131,10 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 			progress.Reason = joinReasons(progress.Reason, `a blocked or paused folder may still have the files; see "pmesh folder list" there`)
 		}
 	case progress.State == apitype.PurgeWaiting:
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		progress.Reason = cmp.Or(r.obstacles[purge.ID], "the deletion is under way")
+		progress.Reason = "the deletion is under way"
+		if obstacle := r.getObstacle(purge.ID); obstacle != nil {
+			progress.Reason = obstacle.Error()
+		}
 	}
 	return progress
 }

@@ -51,21 +51,52 @@ func TestPurgeIsRepeatedAfterPacksReturnFromABackup(t *testing.T) {
 	}
 }
 
-func TestDroppedProjectIsFollowedAfterItsPacksReturn(t *testing.T) {
-	mesh, devices := startMesh(t, 3)
-	d := devices[2]
-	devices[0].WriteFile("film/secret", generateClip(1))
-	syncAll(devices...)
-	restoreRemoved := d.backUpPacks()
-	testutil.WaitUntil(t, func() error {
-		_, err := d.Node.Retention().DropProject(t.Context(), mesh.project)
+func (d *device) dropProject() {
+	d.t.Helper()
+	testutil.WaitUntil(d.t, func() error {
+		_, err := d.Node.Retention().DropProject(d.t.Context(), d.getProjectID())
 		return err
 	})
-	restoreRemoved()
-	testutil.RequireNoError(t, d.Node.Retention().FollowUnconfirmedDrops(t.Context()))
-	var violation error
-	if d.Node.Catalog().GetMode(d.Node.DeviceID(), mesh.project) == catalog.ModeNone {
-		violation = d.checkErased(generateClip(1)) // No purge reaches a device without a subscription.
+}
+
+func TestPurgeReachesADroppedProjectWhosePacksReturn(t *testing.T) {
+	for name, expectedMode := range map[string]catalog.Mode{"ConfirmedByOthers": catalog.ModeNone, "ErasedOnOthers": catalog.ModeFollow} {
+		t.Run(name, func(t *testing.T) {
+			mesh, devices := startMesh(t, 3)
+			d := devices[2]
+			devices[0].WriteFile("film/secret", generateClip(1))
+			devices[0].WriteFile("film/other", generateClip(2))
+			syncAll(devices...)
+			restoreRemoved := d.backUpPacks()
+			d.dropProject()
+			restoreRemoved()
+			id := devices[0].purgePath("film/secret").ID
+			d.waitForState(id, apitype.PurgeNotSubscribed, "")
+			syncAll(devices[:2]...)
+			if expectedMode == catalog.ModeFollow {
+				mesh.addDevice(apitype.ModeFollow, false) // A keeper must sync with a subscriber other than the author.
+				finishPurge(id, devices[:2]...)
+			}
+			requireStored(generateClip(1), d)
+			testutil.RequireNoError(t, d.Node.Purges().EndDelay(id))
+			testutil.WaitUntil(t, func() error { return d.checkErased(generateClip(1)) })
+			testutil.RequireEqual(t, expectedMode, d.Node.Catalog().GetMode(d.Node.DeviceID(), mesh.project))
+			if expectedMode == catalog.ModeFollow {
+				requireStored(generateClip(2), d)
+			}
+		})
 	}
-	testutil.ExpectFailure(t, violation)
+}
+
+func TestPurgeOfADroppedProjectErasesChunksWithoutClaimsAfterItsDelay(t *testing.T) {
+	mesh, devices := startMesh(t, 3)
+	d := devices[2]
+	d.dropProject()
+	d.abortWrite(generateClip(1))
+	devices[0].WriteFile("film/secret", generateClip(1))
+	d.waitForState(devices[0].purgePath("film/secret").ID, apitype.PurgeNotSubscribed, "")
+	requireStored(generateClip(1), d)
+	d.endDelay()
+	testutil.WaitUntil(t, func() error { return d.checkErased(generateClip(1)) })
+	testutil.RequireEqual(t, catalog.ModeNone, d.Node.Catalog().GetMode(d.Node.DeviceID(), mesh.project))
 }

@@ -80,6 +80,8 @@ type Service struct {
 	examinedRevisions map[blob.Ref]blob.Ref
 	// linkTimes has the time of the last linkSubscribers for each project. Only runEraser uses it.
 	linkTimes map[claim.ProjectID]time.Time
+	// sweepTimes has the results of postponeSweep. Only runEraser uses it.
+	sweepTimes map[claim.ProjectID]time.Time
 	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
 	// plainClaims has recently read claims with neither a move nor a merge, so that CheckReadable reads each once.
@@ -89,7 +91,7 @@ type Service struct {
 
 	mutex sync.Mutex
 	// obstacles says why the last attempt to erase a purge failed.
-	obstacles map[blob.Ref]string
+	obstacles map[blob.Ref]error
 }
 
 // Start returns a service. It has no goroutine until the catalog has a purge.
@@ -97,8 +99,8 @@ func Start(options Options) *Service {
 	s := &Service{
 		options: options, listing: options.Listing, catalog: options.Listing.options.Catalog, fold: options.Listing.options.Fold,
 		delays: loadDelayTable(options.Directory, options.Delay, options.Logger), tasks: workqueue.NewGroup(),
-		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]string{}, hasStoredVersions: map[blob.Ref]bool{},
-		examinedRevisions: map[blob.Ref]blob.Ref{}, linkTimes: map[claim.ProjectID]time.Time{},
+		changed: workqueue.NewSignal(), erasureDue: workqueue.NewSignal(), obstacles: map[blob.Ref]error{}, hasStoredVersions: map[blob.Ref]bool{},
+		examinedRevisions: map[blob.Ref]blob.Ref{}, linkTimes: map[claim.ProjectID]time.Time{}, sweepTimes: map[claim.ProjectID]time.Time{},
 	}
 	s.plainClaims, _ = lru.New[blob.Ref, struct{}](maxPlainClaimCount) // It fails only for a size below 1.
 	startTasks := sync.OnceFunc(func() {
@@ -165,7 +167,7 @@ func (s *Service) runListing(ctx context.Context) {
 type listingState struct {
 	catalogRevision uint64
 	foldRevisions   map[claim.ProjectID]blob.Ref
-	// isApplied has the purges that are in force, and says whether all of their lists are applied.
+	// isApplied has the purges that are in force, and says whether all of their lists are applied, or their project is dropped.
 	isApplied map[blob.Ref]bool
 }
 
@@ -183,7 +185,7 @@ func (s *Service) updateListings(ctx context.Context) (state listingState, err e
 			if purge.IsCanceled {
 				s.delays.resetDelay(purge.ID)
 			} else {
-				state.isApplied[purge.ID] = project.Mode != catalog.ModeNone && folded.hasAllLists(purge)
+				state.isApplied[purge.ID] = (project.Mode != catalog.ModeNone && folded.hasAllLists(purge)) || s.options.Retention.IsDropped(project.ID)
 			}
 		}
 	}

@@ -1,8 +1,11 @@
 package retention
 
 import (
+	"slices"
+
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -40,6 +43,8 @@ const (
 	// reasonOriginHeld applies, only in answers to queries, to a cached version whose bytes a required one keeps. It
 	// counts as a copy, but confirms nothing.
 	reasonOriginHeld
+	// reasonPinHidden replaces reasonPinnedPath and reasonFetched during the delay of a purge. It fetches nothing.
+	reasonPinHidden
 
 	requiredReasons = reasonKept | reasonWritten | reasonRecorded
 	// fetchingReasons make a device fetch a version that it lacks. For reasonWritten, see Policy.IndexMissing.
@@ -119,22 +124,49 @@ func (c *classifier) classifyVersion(version completeness.Version, isMove bool) 
 	return result, err
 }
 
-// findPinReasons returns reasons and any reasonPinnedPath, or none unless the version is current.
+// findPinReasons returns reasons and any reasonPinnedPath if the version is current, and otherwise none or reasonPinHidden.
 func (c *classifier) findPinReasons(version completeness.Version, reasons reason) (reason, error) {
 	if reasons == 0 && len(c.pinnedPaths) == 0 {
 		return 0, nil
 	}
 	path, isListed, err := c.policy.options.Fold.GetPath(c.state.id, version.Permanode)
-	if c.pinnedPaths.Contains(path) {
+	// The pin of an unlisted file has returned to the path that was pinned.
+	if c.pinnedPaths.Contains(path) || (!isListed && slices.ContainsFunc(c.settings.pins, func(pinned pin) bool {
+		return pinned.substitute == version.Permanode || pinned.permanode == version.Permanode
+	})) {
 		reasons |= reasonPinnedPath
 	}
-	if reasons == 0 || !isListed || err != nil {
+	if reasons == 0 || err != nil {
 		return 0, err
 	}
-	if isCurrent, err := c.policy.options.Fold.IsCurrent(c.state.id, version.Permanode, version.Root); !isCurrent {
+	if isListed {
+		if isCurrent, err := c.policy.options.Fold.IsCurrent(c.state.id, version.Permanode, version.Root); isCurrent || err != nil {
+			return reasons, err
+		}
+	}
+	return c.findHiddenReason(version, reasons&reasonFetched != 0)
+}
+
+// findHiddenReason returns reasonPinHidden if version is stored, and canceling a purge would make it current, or with
+// acceptsEqual a version of its file with the same tree.
+func (c *classifier) findHiddenReason(version completeness.Version, acceptsEqual bool) (reason, error) {
+	isHidden := false
+	err := c.policy.options.Fold.Read(c.state.id, func(view *fold.View) error {
+		if isHidden = view.HasHiddenHead(version.Permanode, version.Claim, version.Root); isHidden || !acceptsEqual || !view.IsVersionPurged(version.Permanode, version.Claim) {
+			return nil
+		}
+		for head := range view.ScanHistory(version.Permanode, claim.KeyContent) {
+			isHidden = isHidden || (head.Value != nil && head.Content().Root == version.Root && view.HasHiddenHead(version.Permanode, head.Claim, version.Root))
+		}
+		return nil
+	})
+	if !isHidden || err != nil {
 		return 0, err
 	}
-	return reasons, nil
+	if _, isStored, err := c.policy.options.Store.Stat(version.Root.Ref); !isStored {
+		return 0, err
+	}
+	return reasonPinHidden, nil
 }
 
 // isFetched reports whether the device fetches the tree root of a version with this holding without a read. Downloads,

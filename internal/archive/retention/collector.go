@@ -3,7 +3,6 @@ package retention
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +57,8 @@ type collection struct {
 	absentMutex sync.Mutex
 	// check, if not nil, is Erasure.Check.
 	check func() error
+	// unconfirmedPath, if not nil, is that of a held version that may have lost a node, and that no other device has.
+	unconfirmedPath *string
 }
 
 // runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
@@ -153,6 +154,9 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if c.store.RemovalEpoch() != epoch {
 				return errMarksStale
 			}
+			if run.unconfirmedPath != nil {
+				return run.findOrphans(ctx)
+			}
 			if err := run.sweepStore(ctx); err != nil {
 				return err
 			}
@@ -165,11 +169,14 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 }
 
 // markClaims marks every unerased version of a project, whatever its class. The chunks below an absent node stay
-// unmarked, so it returns errUnmarkedContent unless another device has each held version that may have lost a node.
+// unmarked, so it sets unconfirmedPath unless another device has each held version that may have lost a node.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	holdings, err := c.policy.newClassifier(project)
 	if err != nil {
 		return err
+	}
+	if c.absentNodes == nil && c.mayLackNodes() {
+		c.absentNodes = completeness.NodeSet{}
 	}
 	var unmarked []completeness.Version
 	countCopies := c.newCountFunction(project)
@@ -177,7 +184,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 		counts, err := countCopies(ctx, convertVersions(unmarked), cacheConfirmations)
 		if index := slices.Index(counts, 0); index >= 0 && err == nil {
 			path, _, _ := c.policy.options.Fold.GetPath(project, unmarked[index].Permanode) // It only labels the error.
-			return fmt.Errorf("%w %q; fetch, prune or purge it first", errUnmarkedContent, path)
+			c.unconfirmedPath = &path
 		}
 		unmarked = unmarked[:0]
 		return err
@@ -189,7 +196,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 				return err
 			}
 			isMarked[item.Root] = true
-			if lacksNode, err := c.markVersion(ctx, holdings, item); !lacksNode || err != nil {
+			if lacksNode, err := c.markVersion(ctx, holdings, item); !lacksNode || c.unconfirmedPath != nil || err != nil {
 				return err
 			}
 			if unmarked = append(unmarked, item.Version); len(unmarked) < copies.MaxQueryVersions {

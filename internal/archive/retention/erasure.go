@@ -36,6 +36,7 @@ const (
 	erasureOrphans          // see orphanKey
 	erasureIntact           // see intactKey
 	erasureBlocked          // see blockedSweepKey
+	erasureLeftovers        // purge id -> ; EraseLeftovers has finished
 )
 
 const (
@@ -138,12 +139,12 @@ func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, er
 }
 
 // EraseVersions ends all reasons to hold the versions of a purge, and removes those of their blobs that no other version
-// needs from the index. FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes
-// this method, FinishErasures and CancelErasure.
-func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error) {
+// needs from the index. needsSweep is set if one of their nodes was absent, so that only FreeOrphans can find the chunks below it.
+// That and FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes these methods and CancelErasure.
+func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSweep bool, err error) {
 	visited, err := s.versionSets.newSet()
 	if err := errors.Join(err, s.beginErasure(erasure)); err != nil {
-		return err
+		return false, err
 	}
 	defer func() { err = errors.Join(err, visited.deleteRows()) }()
 	// The collector removes parents first, so after a crash only these rows lead to the children.
@@ -161,16 +162,18 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		}
 		return s.walkNewBlobs(ctx, visited, roots, func(blobs []completeness.Version) error {
 			_, err := candidates.addVersions(blobs...)
-			return errors.Join(err, s.requestSweepIfAbsent(listRoots(blobs)))
+			isRequested, requestErr := s.requestSweepIfAbsent(listRoots(blobs))
+			needsSweep = needsSweep || isRequested
+			return errors.Join(err, requestErr)
 		})
 	})
 	if s.reportErasure(erasure.Project); err != nil {
-		return err
+		return false, err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
-		return err
+		return false, err
 	}
-	return indexrow.DeletePrefix(s.index, candidates.prefix)
+	return needsSweep, indexrow.DeletePrefix(s.index, candidates.prefix)
 }
 
 // ForgetAbsentVersions is EraseVersions for those versions of which nothing is stored, so it removes no blob. It counts the others.
@@ -290,20 +293,22 @@ func (s *Service) releaseErasedTrees(ctx context.Context, project claim.ProjectI
 	return aborted, ended.flushVersions(ctx)
 }
 
-// FinishErasures frees any orphans, rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
+// FinishErasures rewrites every pack that holds a removed blob, calls announce, and then records revision, which is not empty, for purges.
 func (s *Service) FinishErasures(ctx context.Context, project claim.ProjectID, purges []blob.Ref, revision []byte, announce func() error) error {
-	if err := s.collector.freeOrphans(ctx, s.options.CheckClaims); err != nil {
-		return err
-	}
-	report, err := s.store.CompactAll(ctx)
-	if report.FreedBytes > 0 {
-		s.options.Downloads.RetryAfterFreeing()
-	}
+	err := s.compactAllPacks(ctx)
 	if err == nil {
 		err = announce()
 	}
 	for ; len(purges) > 0 && err == nil; purges = purges[1:] {
 		err = s.index.Set(encodeErasureKey(project, erasureProgress, purges[0][:]), revision, pebble.NoSync)
+	}
+	return err
+}
+
+func (s *Service) compactAllPacks(ctx context.Context) error {
+	report, err := s.store.CompactAll(ctx)
+	if report.FreedBytes > 0 {
+		s.options.Downloads.RetryAfterFreeing()
 	}
 	return err
 }

@@ -80,7 +80,7 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 		return errors.Join(batch.Set(encodePrefix(tableDropped, project), project[:], nil), deleteRows(batch, project, tableHolds, tableSettings))
 	case actionRetainProject:
 		return errors.Join(deleteRows(batch, project, tableDropped, tableEvicted, tableEvictedRoots), batch.Delete(encodeSettingKey(project, settingHostedDrop), nil),
-			update.ReclassifyProject(project))
+			indexrow.DeletePrefix(batch, encodeErasureKey(project, erasureLeftovers, nil)), update.ReclassifyProject(project))
 	case actionDropHosted:
 		return errors.Join(batch.Set(encodeSettingKey(project, settingHostedDrop), nil, nil), indexrow.DeletePrefix(batch, encodeSettingKey(project, settingPin)),
 			deleteRows(batch, project, tableHolds))

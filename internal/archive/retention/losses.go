@@ -59,11 +59,13 @@ func (c *collection) addAbsentNode(node tree.Root) {
 
 // markBelowAbsentNodes marks the former children of absentNodes. Their parent rows keep the deeper descendants.
 func (c *collection) markBelowAbsentNodes(ctx context.Context) error {
-	_, err := c.tracker.ScanRecordedChildren(ctx, c.absentNodes, func(children []blob.Ref) error {
-		for _, ref := range children {
-			c.live.AddBlob(ref)
-		}
-		return nil
-	})
+	_, err := c.tracker.ScanRecordedChildren(ctx, c.absentNodes, c.markBlobs)
 	return err
+}
+
+func (c *collection) markBlobs(refs []blob.Ref) error {
+	for _, ref := range refs {
+		c.live.AddBlob(ref)
+	}
+	return nil
 }

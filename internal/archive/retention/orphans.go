@@ -1,13 +1,16 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -29,26 +32,56 @@ func (s *Service) DescribeBlockedSweep() (string, error) {
 	return "any chunks that no claim references stay until `pmesh reclaim`, because " + string(reason), nil
 }
 
+// ErrOrphansKept is errUnmarkedContent for a store that does have blobs that nothing references.
+var ErrOrphansKept = fmt.Errorf("%w", errUnmarkedContent)
+
+// FreeOrphans removes the blobs that no claim references if an erasure or an eviction may have left some. The error
+// wraps ErrOrphansKept if there are such blobs, and they may be all that is left of another version.
+func (s *Service) FreeOrphans(ctx context.Context) error {
+	return s.collector.freeOrphans(ctx, s.options.CheckClaims)
+}
+
 // freeOrphans is freeUnclaimed if orphanKey is present. It runs twice, because a live set has false positives.
 func (c *collector) freeOrphans(ctx context.Context, checkClaims func(context.Context) error) error {
 	c.mutex.Lock()
 	_, hasOrphans, err := indexrow.Read(c.store.Index(), orphanKey)
 	c.mutex.Unlock()
 	for runCount := 0; runCount < 2 && hasOrphans && err == nil; runCount++ {
-		err = c.freeUnclaimed(ctx, checkClaims)
-	}
-	if errors.Is(err, errUnmarkedContent) {
-		// One lost version must not stop all purges. orphanKey stays for the next sweep.
-		return c.store.Index().Set(blockedSweepKey, []byte(err.Error()), pebble.NoSync)
+		// orphanKey outlasts errUnmarkedContent, for the next sweep.
+		switch err = c.freeUnclaimed(ctx, checkClaims); {
+		case errors.Is(err, ErrOrphansKept):
+			return cmp.Or(c.store.Index().Set(blockedSweepKey, []byte(err.Error()), pebble.NoSync), fmt.Errorf("it keeps chunks that no claim references, because %w", err))
+		case errors.Is(err, errUnmarkedContent):
+			err = c.store.Index().Delete(blockedSweepKey, pebble.NoSync)
+		}
 	}
 	return err
 }
 
-// requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
-func (s *Service) requestSweepIfAbsent(blobs []tree.Root) error {
-	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
-	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
+// findOrphans ends a collection that must remove nothing. It returns ErrOrphansKept if a stored blob is unmarked, and otherwise errUnmarkedContent.
+func (c *collection) findOrphans(ctx context.Context) (err error) {
+	for parents := c.absentNodes; len(parents) > 0 && err == nil; {
+		parents, err = c.tracker.ScanRecordedChildren(ctx, parents, c.markBlobs)
+	}
+	if err == nil {
+		err = c.store.ScanContent(ctx, func(ref blob.Ref, _ int) error {
+			if c.live.mayContain(ref) {
+				return nil
+			}
+			return ErrOrphansKept
+		})
+	}
+	if err = cmp.Or(err, errUnmarkedContent); !errors.Is(err, errUnmarkedContent) {
 		return err
 	}
-	return s.index.Set(orphanKey, nil, pebble.NoSync)
+	return fmt.Errorf("%w %q; fetch, prune or purge it first", err, *c.unconfirmedPath)
+}
+
+// requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
+func (s *Service) requestSweepIfAbsent(blobs []tree.Root) (isRequested bool, err error) {
+	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
+	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
+		return false, err
+	}
+	return true, s.index.Set(orphanKey, nil, pebble.NoSync)
 }

@@ -1,0 +1,9 @@
+# A purge reported `deleted` while its chunks were stored
+
+- **Found by** a model tester that reviewed the fixes.
+- **Symptom:** After an index rebuild, with another file unavailable, the chunks below an absent node of a purged version stayed, and the state was `deleted`.
+- **Cause:** The sweep was blocked, and the purge finished without it. An earlier attempt kept every such purge `waiting`, which blocked unrelated ones for good.
+- **Fix:** A purge waits only if one of its own nodes is absent, the sweep is blocked, and the store does have a blob that nothing references. The reason names the file to fetch, prune or purge. No device can tell whose chunks those are; see [the proof](bug-purge-keeps-chunks-below-damaged-node.md).
+- **Limit:** A purge that the device has finished before lacks its nodes for that reason. Its repetition does not wait, and `reason` names the kept chunks.
+- **Cost:** A blocked sweep reads all claims and the blob locations. Its retries take at most 1/21 of the time.
+- **Tests:** `TestPurgeWaitsWhileItsOrphansMayBelongToADamagedFile`, `TestPurgeFinishesBesideAnUnavailableFileIfTheStoreHasNoOrphans`.
