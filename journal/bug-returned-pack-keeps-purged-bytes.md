@@ -5,4 +5,4 @@
 - **Cause:** Only a returned small pack cleared the tables that record finished erasures.
 - **Fix:** The index records the highest sequence of a compacted bulk pack. An unindexed bulk pack that is no newer clears those tables before its replay, so the purges are repeated.
 - **Test:** `TestPurgeIsRepeatedAfterPacksReturnFromABackup`.
-- **Cost:** Such a start reads all claims again. An index that was rebuilt or upgraded since the last compaction lacks the row, and does not detect the return.
+- **Cost:** Such a start reads all claims again. A rebuilt or upgraded index lacked the row, which is [another bug](bug-returned-pack-after-rebuild.md).

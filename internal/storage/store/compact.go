@@ -367,12 +367,10 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 		return errPackNeeded
 	}
 	row.isDeleted = true
-	sequence, err := update.table.readCompactedSequence()
-	if c.source.packClass == PackClassBulk && err == nil {
-		err = update.batch.Set([]byte{tableCompactedSequence}, appendIntegers(nil, max(sequence, int64(c.source.id.sequence))), nil)
-	}
-	if err != nil {
-		return err
+	if c.source.packClass == PackClassBulk {
+		if err := update.table.raiseKnownSequence(update.batch, c.source.id.sequence); err != nil {
+			return err
+		}
 	}
 	return update.batch.Set([]byte{tableReplacedPack}, appendIntegers(appendPackName(nil, c.source), c.sourceSize), nil)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
@@ -123,21 +125,29 @@ func (s *Store) changeGeneration(pack packName, generation uint32, existing []pa
 	return renamed
 }
 
-// readCompactedSequence returns the value of tableCompactedSequence, or 0.
-func (t *locationTable) readCompactedSequence() (int64, error) {
-	value, isPresent, err := indexrow.Read(t.index.db, []byte{tableCompactedSequence})
+// readKnownSequence returns the value of tableKnownSequence, or 0.
+func (t *locationTable) readKnownSequence() (uint32, error) {
+	value, isPresent, err := indexrow.Read(t.index.db, []byte{tableKnownSequence})
 	if !isPresent {
 		return 0, err
 	}
-	return readInteger(codec.NewDecoder(value)), nil
+	return uint32(readInteger(codec.NewDecoder(value))), nil
 }
 
-// hasReturnedBulkPack reports whether an unindexed bulk pack with records is as old as a compacted one. It may have
-// blobs that the owners' tables record as erased.
+func (t *locationTable) raiseKnownSequence(writer pebble.Writer, sequence uint32) error {
+	known, err := t.readKnownSequence()
+	if err != nil || sequence <= known {
+		return err
+	}
+	return writer.Set([]byte{tableKnownSequence}, appendIntegers(nil, int64(sequence)), pebble.NoSync)
+}
+
+// hasReturnedBulkPack reports whether an unindexed bulk pack with records is too old for a crash to explain it. It may
+// have blobs that the owners' tables record as erased.
 func (s *Store) hasReturnedBulkPack(packs []packName) bool {
-	sequence, err := s.locations.readCompactedSequence()
+	sequence, err := s.locations.readKnownSequence()
 	return err != nil || slices.ContainsFunc(packs, func(pack packName) bool {
 		_, isIndexed := s.locations.getPack(pack.id)
-		return !isIndexed && pack.packClass == PackClassBulk && int64(pack.id.sequence) <= sequence && s.getReplayEnd(pack) > packHeaderSize
+		return !isIndexed && pack.packClass == PackClassBulk && pack.id.sequence <= sequence && s.getReplayEnd(pack) > packHeaderSize
 	})
 }

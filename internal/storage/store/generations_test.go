@@ -1,10 +1,13 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -140,6 +143,39 @@ func TestReturnedPackPassesOnTheClaimsThatWereStoredAgain(t *testing.T) {
 			testutil.RequireNoError(t, f.Close())
 			restore()
 			openTestStore(t, fs).requireIndexed(t, claims[0], claims[1], decision, claims[2])
+		})
+	}
+}
+
+func TestReturnedBulkPackRebuildsTheOwners(t *testing.T) {
+	for name, changeDirectory := range map[string]func(*faultfs.FS) error{
+		"KeptIndex":    func(*faultfs.FS) error { return nil },
+		"RebuiltIndex": func(fs *faultfs.FS) error { return fs.RemoveAll(testIndexPath) },
+		"ManifestOfFormat2": func(fs *faultfs.FS) error {
+			empty := append([]byte(manifestMagic), 2)
+			empty = binary.BigEndian.AppendUint64(empty, xxhash.Sum64(empty))
+			return errors.Join(fs.RemoveAll(testIndexPath), fs.EditFile(testManifestPath, func([]byte) []byte { return empty }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := faultfs.New()
+			f := openTestStore(t, fs)
+			claim, content := makeRecord(KindClaim, 0, 100), makeRecord(KindContent, 0, 100)
+			f.writeEach(t, PackClassSmall, claim)
+			f.writeEach(t, PackClassBulk, content)
+			path, _ := f.locateRecord(t, content)
+			testutil.RequireNoError(t, fs.Link(path, "backup"))
+			f.dropRecords(t, content)
+			f.requireCompaction(t, claim)
+			testutil.RequireNoError(t, errors.Join(f.Close(), changeDirectory(fs)))
+			testutil.RequireNoError(t, errors.Join(openTestStore(t, fs).Close(), fs.Rename("backup", path)))
+			f = openTestStore(t, fs)
+			requireEqual(t, "RebuiltOwners", []string{"log"}, f.report.RebuiltOwners)
+
+			testutil.RequireNoError(t, f.index.flush())
+			f.writeEach(t, PackClassBulk, makeRecord(KindContent, 1, 100))
+			f = openTestStore(t, fs.CloneAfterCrash(faultfs.CrashDrop, 0))
+			requireEqual(t, "RebuiltOwners after a crash with a new bulk pack", nil, f.report.RebuiltOwners)
 		})
 	}
 }

@@ -17,6 +17,8 @@ const (
 	manifestFileName = "manifest"
 	// lastSequenceVersion is the first format in which the manifest has the last sequence and isClosedByReplay.
 	lastSequenceVersion = 3
+	// reservedSequenceCount stands for the sequences of the packs that were removed under an earlier format.
+	reservedSequenceCount = 1 << 16
 )
 
 type manifestEntry struct {
@@ -57,6 +59,15 @@ func readManifest(directory *packDirectory) (*manifest, error) {
 		loaded.manifestContents, loaded.wasLost = manifestContents{entries: map[packName]manifestEntry{}}, true
 	} else if err != nil {
 		return nil, err
+	}
+	if !loaded.wasLost && data[len(manifestMagic)] < lastSequenceVersion {
+		packs, err := directory.listPacks()
+		if err != nil {
+			return nil, err
+		}
+		for _, pack := range packs {
+			loaded.lastSequence = max(loaded.lastSequence, pack.id.sequence+reservedSequenceCount)
+		}
 	}
 	loaded.isDirty = loaded.wasLost || data[len(manifestMagic)] != formatVersion
 	directory.lastSequence.Store(loaded.lastSequence)

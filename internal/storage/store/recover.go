@@ -103,6 +103,9 @@ func (s *Store) replayPacks() error {
 			row.cursor, lastSmallRow = ends[i], row
 		}
 	}
+	if err := s.locations.raiseKnownSequence(s.index.db, s.directory.lastSequence.Load()); err != nil {
+		return err
+	}
 	if err := s.recordOwnerVersions(s.recovery.staleOwners, !s.recovery.isIncomplete); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 	tableQuarantine     = 0x06 // ref, position -> location
 	tableReplacedPack   = 0x07 // one replacedPack
 
-	tableCompactedSequence = 0x0a // the highest sequence of a compacted bulk pack
+	tableKnownSequence = 0x0a // the highest sequence that was in use at a start, or whose bulk pack was compacted
 )
 
 // position is the address of a record header.
