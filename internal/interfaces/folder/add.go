@@ -26,8 +26,8 @@ func (m *Manager) AddFolder(ctx context.Context, projectName, remotePath, localP
 		return nil, err
 	}
 	if f, err := m.FindFolder(localPath); err == nil && f.Project == definition.Project && f.GetRemotePath() == definition.RemotePath {
-		if f.runLocked(func() { err = f.fault }); errors.Is(err, engine.ErrDeletedBinding) || errors.Is(err, engine.ErrTakenOver) {
-			return nil, errcode.Conflict.Errorf("folder %.200q exists and is paused: %v", f.LocalPath, err)
+		if err := f.CheckRunning(); errors.Is(err, errcode.Conflict) {
+			return nil, err
 		}
 		return f, nil
 	}

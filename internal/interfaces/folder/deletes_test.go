@@ -4,6 +4,7 @@ package folder_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -39,6 +40,18 @@ func TestPausedFolderDoesNotFollowAnotherDirectoryAtItsPath(t *testing.T) {
 	a.requireNoError(a.Compare(snapshot{"cut": "v1"}))
 	_, err = a.manager.AddFolder(t.Context(), projectName, "edit", a.Root)
 	testutil.RequireErrorText(t, "restore it or remove the folder", err)
+}
+
+func TestScanOfAPausedFolderFailsUntilItsFaultHasEnded(t *testing.T) {
+	a, _ := startPair(t, linux, snapshot{"cut": "v1"})
+	a.requireNoError(os.Rename(a.Root, a.Root+".unplugged"))
+	a.waitForScan()
+	testutil.RequireErrorText(t, "the drive is missing", a.getFolder().CheckRunning())
+	_, err := a.manager.AddFolder(t.Context(), projectName, "", a.Root)
+	testutil.RequireErrorText(t, "the drive is missing", err)
+	a.requireNoError(os.Rename(a.Root+".unplugged", a.Root))
+	a.waitForScan()
+	a.requireNoError(a.getFolder().CheckRunning())
 }
 
 func TestMoveThatAnUnwatchedScanMissesIsNoDelete(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
-	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
@@ -40,11 +39,14 @@ type Folder struct {
 	peer    *peer.Peer
 	group   *workqueue.Group
 	wake    workqueue.Signal
+	// restart ends the delay between two sessions.
+	restart workqueue.Signal
 
 	mutex sync.Mutex
 	// requestedScans counts the calls of Rescan, and finishedScans those whose work is done.
-	requestedScans, finishedScans int
-	decision                      Decision
+	// failedScans is the value of requestedScans at the start of the last session that has ended.
+	requestedScans, finishedScans, failedScans int
+	decision                                   Decision
 	// session is nil between two sessions. fault then says why the last one ended or did not start.
 	session *session
 	fault   error
@@ -57,13 +59,14 @@ type Folder struct {
 }
 
 func (m *Manager) newFolder(definition Definition) *Folder {
-	return &Folder{Definition: definition, manager: m, peer: m.options.Peer, group: workqueue.NewGroup(), wake: workqueue.NewSignal()}
+	return &Folder{Definition: definition, manager: m, peer: m.options.Peer, group: workqueue.NewGroup(), wake: workqueue.NewSignal(), restart: workqueue.NewSignal()}
 }
 
 // Rescan starts a scan of the whole folder. The status is not StateSynced until it has finished.
 func (f *Folder) Rescan() {
 	f.runLocked(func() { f.requestedScans++ })
 	f.wake.Notify()
+	f.restart.Notify()
 }
 
 // Confirm applies decision. The error is errcode.Conflict if nothing waits for that decision.
@@ -102,19 +105,24 @@ func (f *Folder) takeDecision() (decision Decision) {
 func (f *Folder) runSessions() {
 	for ctx, lastMessage := f.group.Context(), ""; ; {
 		startTime, delay := time.Now(), restartDelay
+		var requestedScans int
+		f.runLocked(func() { requestedScans = f.requestedScans })
 		err := f.runSession(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		f.runLocked(func() { f.session, f.fault = nil, platform.ExplainPrivacyError(err) })
+		f.runLocked(func() { f.session, f.fault, f.failedScans = nil, platform.ExplainPrivacyError(err), requestedScans })
 		if err.Error() != lastMessage {
 			lastMessage = err.Error()
 			f.manager.options.Logger.Warn("folder is paused", "path", f.LocalPath, "error", err)
 		} else {
 			delay = min(max(delay, time.Since(startTime)), maxRestartDelay)
 		}
-		if timing.Sleep(ctx, delay) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-f.restart:
+		case <-time.After(delay):
 		}
 	}
 }

@@ -98,6 +98,19 @@ func TestOfflineSavesThatResembleOldVersionsArePublished(t *testing.T) {
 	}
 }
 
+func TestCompressionThatBringsBackAnEarlierFileIsNoRestoredBackup(t *testing.T) {
+	testutil.FindProgram(t, "gzip")
+	a, b := startPair(t, linux, snapshot{"log": "v1"})
+	for _, command := range []string{"gzip log", "gunzip log.gz", "gzip log"} {
+		a.stopSync()
+		a.waitForClockTick()
+		runShell(t, a.Root, command)
+		expected := a.readFiles()
+		a.startSync()
+		expectFiles(expected, a, b)
+	}
+}
+
 func TestDeleteDuringTheFirstScanIsPublished(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"frames/0": "v1", "stills/blurred": "v2", "stills/sharp": "v3"})
 	a.stopSync()

@@ -50,9 +50,22 @@ func (f *Folder) GetStatus() Status {
 	return status
 }
 
-// IsScanning reports whether a scan that Rescan started is still running.
+// IsScanning reports whether a scan that Rescan started is still running. A paused folder tries once.
 func (f *Folder) IsScanning() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.fault == nil && f.finishedScans != f.requestedScans
+	return max(f.finishedScans, f.failedScans) != f.requestedScans
+}
+
+// CheckRunning returns errcode.CatchingUp or errcode.Conflict if the folder is paused.
+func (f *Folder) CheckRunning() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	code := errcode.Conflict
+	if f.fault == nil {
+		return nil
+	} else if errors.Is(f.fault, errcode.CatchingUp) || errors.Is(f.fault, engine.ErrUnknownBinding) {
+		code = errcode.CatchingUp
+	}
+	return code.Errorf("folder %.200q is paused: %v", f.LocalPath, f.fault)
 }

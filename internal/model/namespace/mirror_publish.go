@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -83,7 +83,8 @@ func GetFolderMark(written *claim.Claim) []byte {
 	return nil
 }
 
-// PublishChanges plans changes on one snapshot, so no two of them may concern the same name or file.
+// PublishChanges plans changes on one snapshot, so no two of them may concern the same name or file. One that writes
+// a register of an earlier one all the same, as the changes of two sides of a conflict can, is refused with ErrStale.
 func (n *Namespace) PublishChanges(ctx context.Context, project claim.ProjectID, changes []Change, options PublishOptions) ([]ChangeResult, error) {
 	if err := n.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return nil, err
@@ -97,7 +98,7 @@ func (n *Namespace) PublishChanges(ctx context.Context, project claim.ProjectID,
 	writeTime := cmp.Or(options.WriteTime, n.options.Now().UnixNano())
 	_, err := n.runLocked(ctx, project, paths, commandOptions{timestamp: writeTime, folderMark: options.FolderMark}, func(p *plan) error {
 		for first, index := 0, 0; index < len(changes); index++ {
-			results[index].Entry, results[index].Err = p.planChange(changes[index])
+			results[index].Entry, results[index].Err = p.planIndependentChange(changes[index])
 			// Half of a claim is left for the next change, so that the plan commits none by itself.
 			if index < len(changes)-1 && p.bodySize < maxOperationsSize/2 {
 				continue
@@ -111,6 +112,26 @@ func (n *Namespace) PublishChanges(ctx context.Context, project claim.ProjectID,
 		return p.err
 	})
 	return results, err
+}
+
+// planIndependentChange refuses a change that would make the plan commit the earlier ones before PublishOptions.BeforeCommit.
+func (p *plan) planIndependentChange(change Change) (*Entry, error) {
+	earlier := *p
+	p.body.Operations, p.bodySize, p.isAssigned, p.excess, p.unsignedEntries = nil, 0, map[registerID]bool{}, nil, nil
+	entry, err := p.planChange(change)
+	added := *p
+	p.body.Operations, p.bodySize, p.isAssigned, p.excess, p.unsignedEntries = earlier.body.Operations, earlier.bodySize, earlier.isAssigned, earlier.excess, earlier.unsignedEntries
+	isDependent := p.bodySize > 0 && p.bodySize+added.bodySize > maxOperationsSize
+	for register := range added.isAssigned {
+		isDependent = isDependent || p.isAssigned[register]
+	}
+	if err != nil || isDependent {
+		return nil, cmp.Or(err, ErrStale)
+	}
+	maps.Copy(p.isAssigned, added.isAssigned)
+	p.body.Operations, p.bodySize = append(p.body.Operations, added.body.Operations...), p.bodySize+added.bodySize
+	p.excess, p.unsignedEntries = append(p.excess, added.excess...), append(p.unsignedEntries, added.unsignedEntries...)
+	return entry, nil
 }
 
 func (p *plan) planChange(change Change) (*Entry, error) {
@@ -208,13 +229,6 @@ func (p *plan) moveMirroredItem(source *item, change Change) (*Entry, error) {
 		return p.moveFile(source, moved), nil
 	default:
 		return p.moveAllVersions(source, moved), nil
-	}
-	// Each move at or below the root of a cycle assigns its location, and a second assignment would start another claim.
-	topName, _, _ := strings.Cut(change.Source, "/")
-	if _, group := p.findGroup(topName); slices.ContainsFunc(group, func(member fold.Child) bool {
-		return member.IsCycleRoot() && p.isAssigned[registerID{permanode: member.Permanode, key: claim.KeyLocation}]
-	}) {
-		return nil, ErrStale
 	}
 	p.moveDirectory(source, change.Path)
 	return &moved, nil

@@ -12,9 +12,6 @@ import (
 // ErrUnknownBinding means that the claim which created the remote directory is lost. Nobody has deleted the directory.
 var ErrUnknownBinding = errors.New("the store has no claim of the remote directory")
 
-// ErrDeletedBinding follows the name of the remote directory in an error.
-var ErrDeletedBinding = errors.New("was deleted; restore it or remove the folder")
-
 func (e *Engine) isBindingUnknown(binding Binding) bool {
 	mirror := e.remote.mirror
 	if binding.Permanode.IsZero() {

@@ -58,7 +58,7 @@ func (e *Engine) resolveBinding() error {
 	case members == nil && e.isBindingUnknown(binding):
 		return fmt.Errorf("%w %.200q; it is created again once a connected device confirms that", ErrUnknownBinding, binding.Path)
 	case members == nil || e.isUnrelatedDirectory(binding, members):
-		return fmt.Errorf("the remote directory %.200q %w", binding.Path, ErrDeletedBinding)
+		return fmt.Errorf("the remote directory %.200q was deleted; restore it or remove the folder", binding.Path)
 	}
 	if !slices.Contains(members, binding.Permanode) {
 		binding.Permanode = members[0]

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"cmp"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
@@ -19,6 +21,8 @@ type rollbackDetector struct {
 	removed []*plan.Node
 	// suspects has the nodes with IsSuspect. The other offline changes wait for those that are also in awaited.
 	suspects, awaited nodeSet
+	// missingByStem has, while there are suspects, the missing files by their location without its extension.
+	missingByStem map[plan.Location][]*plan.Node
 	// unlisted has the directories that the first scan could not list.
 	unlisted nodeSet
 }
@@ -29,7 +33,7 @@ func (d *rollbackDetector) clearSuspects() {
 	for node := range d.suspects {
 		node.IsSuspect = false
 	}
-	d.suspects, d.awaited = nil, nil
+	d.suspects, d.awaited, d.missingByStem = nil, nil, nil
 }
 
 // inspectFirstListing precedes the observation of the sorted names, and any change that the folder makes in opened.
@@ -112,9 +116,12 @@ func (e *Engine) detectRollback() {
 	d, header := &e.rollback, &e.state.Header
 	// An entry that has turned up was in a directory that has moved.
 	header.IsRollbackHeld = header.IsRollbackHeld || slices.ContainsFunc(d.removed, func(node *plan.Node) bool { return node.IsMissing() && node.IsOffline })
-	d.removed = nil
+	d.removed, d.missingByStem = nil, map[plan.Location][]*plan.Node{}
 	for _, node := range e.trees.ListNodes() {
 		switch {
+		case node.IsMissing() && !node.IsDirectory:
+			stem := plan.Location{Parent: node.SyncedParent, Name: trimExtension(node.Synced.Name)}
+			d.missingByStem[stem] = append(d.missingByStem[stem], node)
 		case node.IsDirectory && node.Obstacle != nil && !node.IsListed:
 			addToSet(&d.unlisted, node)
 		case !header.IsRollbackHeld && e.isOfflineChange(node) && (e.isUnitRolledBack(node) || len(e.listEarlierContents(node)) > 0):
@@ -221,18 +228,40 @@ func (e *Engine) isRolledBack(node *plan.Node) bool {
 	if e.trees.FindInGroup(node.Local.Location, isKnown) != nil || (node.Local.Inode == 0 && slices.ContainsFunc(e.trees.FindByIdentity(node.Local.StatSignature), isKnown)) {
 		return false
 	}
-	if e.isUnitRolledBack(node) {
+	if e.isConvertedFile(node) {
+		return false
+	} else if e.isUnitRolledBack(node) {
 		return true
 	}
 	version, isPurged := e.findCopiedVersion(node, e.listEarlierPermanodes(node), e.newRollbackSearch(node))
 	return version != nil || isPurged
 }
 
+// isConvertedFile reports whether a new file has replaced a missing one with its mtime, another size, and one extension
+// more or less. Programs such as gzip and gunzip do that, and so can bring back an earlier version with its mtime.
+func (e *Engine) isConvertedFile(node *plan.Node) bool {
+	local := node.Local
+	if node.Synced != nil || local.Kind != localfs.KindFile {
+		return false
+	}
+	stem := plan.Location{Parent: local.Parent, Name: trimExtension(local.Name)}
+	return slices.ContainsFunc(slices.Concat(e.rollback.missingByStem[local.Location], e.trees.ListGroup(stem.GetSlot())), func(source *plan.Node) bool {
+		if !source.IsMissing() || source.IsDirectory || (source.GetSyncedLocation() != stem && trimExtension(source.Synced.Name) != local.Name) {
+			return false
+		}
+		recorded := source.Synced.StatSignature
+		return recorded.Size != local.Size && plan.MayHaveCopiedModTime(local.StatSignature, recorded.ModTime)
+	})
+}
+
+func trimExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+
 // reviewSuspects follows the reads of a round. The other changes do not wait for a leaf that cannot be read now.
 // If a fault prevents that, its size and mtime decide.
 func (e *Engine) reviewSuspects() error {
 	d, header := &e.rollback, &e.state.Header
 	if len(d.suspects) == 0 {
+		d.missingByStem = nil
 		return nil
 	}
 	for _, node := range d.suspects.listNodes() {

@@ -237,8 +237,15 @@ func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
 func TestHistoriesOfOpenBugs(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	const claimWithoutIntentSeed, editBesideAMoveSeed = 41672, 61682
-	for _, seed := range []uint64{claimWithoutIntentSeed, editBesideAMoveSeed} {
-		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
+	const editBesideAMoveSeed = 61682
+	testutil.ExpectFailure(t, r.runHistory(generateHistory(editBesideAMoveSeed)).violation)
+}
+
+// In these histories, two changes of one round repeat the same side of a conflict.
+func TestChangesThatWriteOneRegisterSaveTheirIntents(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	for _, seed := range []uint64{41672, 61717} {
+		testutil.RequireNoError(t, r.runHistory(generateHistory(seed)).violation)
 	}
 }

@@ -1,0 +1,7 @@
+# `folder rescan` and `folder add` of a paused folder exited 0
+
+- Found by: a model tester of clients, as a lead.
+- Symptom: Both commands succeeded and did nothing. `folder add` already failed for a deleted remote directory, but not for a missing or replaced drive.
+- Cause: A paused folder counted as not scanning.
+- Fix: A rescan makes a paused folder try to resume at once, and fails with the reason if it cannot. `folder add` fails for every pause except catching up.
+- Test: `TestScanOfAPausedFolderFailsUntilItsFaultHasEnded`.
