@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
@@ -95,4 +97,61 @@ func TestAdministratorThatAnOrdinaryDeviceRevokedCannotReturn(t *testing.T) {
 	phone.Start()
 	revokeDevice(t, phone, catalog.RevocationOptions{Device: id})
 	testutil.ExpectFailure(t, checkRefused(t, phone, successor, proof))
+}
+
+func TestWipedPeerAwaitsADeviceWhoseRevocationIsVoid(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 3)
+	stolen, desktop, server := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2]
+	project := mesh.CreateProject("film")
+	options := catalog.RecoveryOptions{Device: stolen.DeviceID(), Since: time.Now()}
+	revokeDevice(t, stolen, catalog.RevocationOptions{Device: desktop.DeviceID()})
+	waitForMembers(t, server, "peer0", "peer2")
+	stolen.Stop()
+	_, err := desktop.RecoverMesh(t.Context(), readKeyFile(t, mesh.RecoveryKeyPath), options, false)
+	testutil.RequireNoError(t, err)
+	waitForMembers(t, server, "peer1", "peer2")
+	desktop.Stop()
+	server.WipeStore()
+	server.Start()
+	testutil.RequireErrorIs(t, errcode.CatchingUp, server.Replication().WaitUntilReady(t.Context(), project))
+}
+
+// recoverWithoutEarlierRevocation recovers on a device that the thief has revoked, and that lacks the revocation of
+// the returned node from before the theft.
+func recoverWithoutEarlierRevocation(t *testing.T) (server, removed *peertest.Node, proof []byte, change peer.MembershipChange) {
+	mesh := peertest.NewMesh(t, 4)
+	stolen, desktop, server, removed := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.Nodes[3]
+	waitForMembers(t, desktop, "peer0", "peer1", "peer2", "peer3")
+	desktopID, removedID, proof := desktop.DeviceID(), removed.DeviceID(), removed.Catalog().GetProof()
+	desktop.Stop()
+	removed.Stop()
+	revokeDevice(t, stolen, catalog.RevocationOptions{Device: removedID})
+	options := catalog.RecoveryOptions{Device: stolen.DeviceID(), Since: time.Now()}
+	revokeDevice(t, stolen, catalog.RevocationOptions{Device: desktopID})
+	waitForMembers(t, server, "peer0", "peer2")
+	stolen.Stop()
+	desktop.Start()
+	testutil.WaitUntil(t, func() error {
+		if !desktop.IsRevoked() {
+			return errors.New("expected a refusal by the server")
+		}
+		return nil
+	})
+	change, err := desktop.RecoverMesh(t.Context(), readKeyFile(t, mesh.RecoveryKeyPath), options, false)
+	testutil.RequireNoError(t, err)
+	return server, removed, proof, change
+}
+
+func TestRecoveryNamesTheDevicesWhoseEarlierRevocationsItDidNotKnow(t *testing.T) {
+	t.Parallel()
+	_, _, _, change := recoverWithoutEarlierRevocation(t)
+	testutil.RequireEqual(t, []string{"peer3"}, listNames(change.UnexpectedlyReinstated))
+}
+
+// The revocation has the same bytes as one that the thief has backdated.
+func TestRecoveryKeepsAnEarlierRevocationThatItDidNotKnow(t *testing.T) {
+	t.Parallel()
+	server, removed, proof, _ := recoverWithoutEarlierRevocation(t)
+	testutil.ExpectFailure(t, checkRefused(t, server, removed, proof))
 }

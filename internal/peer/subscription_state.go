@@ -46,7 +46,7 @@ func (p *Peer) restartCatchUp() {
 
 // refreshOtherDevices replaces the revoked devices of remembered, and fills it up.
 func (p *Peer) refreshOtherDevices(remembered []claim.DeviceID) []claim.DeviceID {
-	remembered = slices.DeleteFunc(slices.Clone(remembered), func(id claim.DeviceID) bool { return p.catalog.WasAdmitted(id) && !p.catalog.IsMember(id) })
+	remembered = slices.DeleteFunc(slices.Clone(remembered), p.catalog.IsRevoked)
 	if len(remembered) >= maxRememberedCount {
 		return remembered
 	}

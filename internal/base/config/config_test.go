@@ -58,6 +58,7 @@ func TestLoadNamesLineAndCause(t *testing.T) {
 		`api = "a:70000"`:       `api: address "a:70000"`,
 		`listen = [":1"]`:       `listen: expected a single value`,
 		`upload_limit = "4bps"`: `upload_limit: rate "4bps"`,
+		`purge_delay = "6m"`:    `purge_delay: value "6m" may mean minutes or months`,
 		`api =`:                 `"api =" is not valid TOML`,
 	} {
 		_, actual := Load(writeConfigText(t, "mdns = true\n\n"+line))

@@ -48,6 +48,13 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	return parsed, nil
 }
 
+// ParseAmbiguousMinutes returns the count of a duration such as "6m", which may have been meant as months.
+func ParseAmbiguousMinutes(text string) (count int, isAmbiguous bool) {
+	number, hasUnit := strings.CutSuffix(strings.ToUpper(strings.TrimSpace(text)), "M")
+	count, err := strconv.Atoi(strings.TrimSpace(number))
+	return count, hasUnit && err == nil && count > 0 && count <= maxAmbiguousMonthCount
+}
+
 // parseNormalizedTime returns errors that continue a sentence about text.
 func parseNormalizedTime(text string, now time.Time) (time.Time, error) {
 	if text == "NOW" {
@@ -55,7 +62,7 @@ func parseNormalizedTime(text string, now time.Time) (time.Time, error) {
 	}
 	ageText, wallNow := strings.TrimSuffix(text, " AGO"), getWallTime(now)
 	if age, err := ParseDuration(ageText); err == nil {
-		if count, err := strconv.Atoi(strings.TrimSpace(strings.TrimSuffix(ageText, "M"))); err == nil && count > 0 && count <= maxAmbiguousMonthCount {
+		if count, isAmbiguous := ParseAmbiguousMinutes(ageText); isAmbiguous {
 			return time.Time{}, fmt.Errorf("may mean minutes or months; write %dmin, or a date", count)
 		}
 		if age > 0 && dayCountPattern.MatchString(ageText) {

@@ -84,6 +84,14 @@ func (s *Server) formatSideEffects(change peer.MembershipChange) []string {
 	for _, invite := range change.CanceledInvites {
 		warnings = append(warnings, fmt.Sprintf("this cancels the open invite %s for member %q", invite.ID, invite.MemberName))
 	}
+	if change.MayLackRevocations {
+		warnings = append(warnings, `this device could not sync with a member first, so this also voids any earlier revocation by the stolen device that it has not received; `+
+			`check "pmesh device list" afterwards`)
+	}
+	for _, device := range change.UnexpectedlyReinstated {
+		warnings = append(warnings, fmt.Sprintf(`this reinstates %q of member %q, whose revocation is dated before the theft but arrived only now; `+
+			`unless the thief backdated it, run "pmesh device revoke %.12s"`, device.Name, device.MemberName, device.ID.String()))
+	}
 	return warnings
 }
 

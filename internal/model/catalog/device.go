@@ -41,6 +41,18 @@ func (c *Catalog) wasAdmittedLocked(id claim.DeviceID) bool {
 	return (entry != nil && len(entry.grants) > 0) || id == c.mesh.RecoveryKey || slices.ContainsFunc(c.revocationsByTarget[id], c.isByAdministrator)
 }
 
+// IsRevoked reports whether id is known to be no member. That is not so if its admission is lost and a recovery has
+// voided the revocations of it.
+func (c *Catalog) IsRevoked(id claim.DeviceID) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if entry := c.devices[id]; entry != nil && len(entry.grants) > 0 {
+		return !entry.isMember()
+	}
+	return len(c.recoveriesByTarget[id]) > 0 ||
+		slices.ContainsFunc(c.revocationsByTarget[id], func(r *revocation) bool { return c.isByAdministrator(r) && !c.grants[r.authority].isVoidFor(r.ref) })
+}
+
 // ListUnadmittedAuthors returns, in order of id, the devices whose subscriptions are stored but whose admission is lost.
 func (c *Catalog) ListUnadmittedAuthors() (ids []claim.DeviceID) {
 	c.mutex.RLock()

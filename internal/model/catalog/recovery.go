@@ -82,6 +82,18 @@ func (c *Catalog) selectRetainedRevocations(options RecoveryOptions) (retained [
 	return retained
 }
 
+// ListEarlierRevokedMembers returns the members that a recovery with options would leave revoked. After that recovery,
+// they are those whose revocations it did not know.
+func (c *Catalog) ListEarlierRevokedMembers(options RecoveryOptions) []Device {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	retained := c.selectRetainedRevocations(options)
+	return slices.DeleteFunc(c.listDevicesLocked(), func(device Device) bool {
+		return device.IsRevoked || device.ID == c.self.id ||
+			!slices.ContainsFunc(c.revocationsByTarget[device.ID], func(r *revocation) bool { return slices.Contains(retained, r.ref) })
+	})
+}
+
 // BuildPromotion returns the body of an admission, for the recovery key to sign, that makes this
 // device an administrator independently of every other device.
 func (c *Catalog) BuildPromotion(now time.Time) claim.Body {

@@ -170,14 +170,15 @@ func (f *Fetcher) transferNode(ctx context.Context, download *download) error {
 	}
 }
 
-// acquireDownloads orders subtrees by their offsets, so that a read-ahead does not overtake the bytes before it.
+// acquireDownloads orders subtrees by their offsets, so that a read-ahead does not overtake the bytes before it. They
+// precede the reads of whole files, whose order is random.
 func (f *Fetcher) acquireDownloads(request RangeRequest, subtrees []rangeSubtree) []*download {
 	downloads := make([]*download, len(subtrees))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, subtree := range subtrees {
 		downloads[index] = f.trackJobLocked(request.newJob(subtree.root, priorityReader))
-		if downloads[index].readerCount++; subtree.root != request.Root {
+		if downloads[index].readerCount++; request.Length < request.Root.Size {
 			downloads[index].tieBreaker = uint64(subtree.endOffset)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 // The message types that tests filter.
 const (
+	typeSelect       = 0x01
 	typeClaims       = 0x02
 	typeExchangeStep = 0x06
 )

@@ -299,6 +299,8 @@ func (x *exchange) checkProgress() {
 	if remaining := exchangeTimeout - x.session.measureSilenceLocked(); remaining > 0 {
 		x.timer.Reset(remaining)
 	} else {
+		// A device whose disk hangs accepts the next link too, and would cut the rings again.
+		x.session.engine.topology.bypassNeighbor(x.project.id, x.session.link.Remote())
 		x.session.link.Close(fmt.Errorf("reconciliation of project %s made no progress for %v", x.project.id, exchangeTimeout))
 	}
 }

@@ -24,8 +24,7 @@ const maxUnsupportedFeatureCount = 16
 // ListUnsupportedFeatures returns the sorted features that a project needs and this device lacks.
 func (e *Engine) ListUnsupportedFeatures(id claim.ProjectID) (features []string) {
 	for feature, sender := range e.options.CatchUp.GetRequirements(id) {
-		isRevoked := e.options.Catalog.WasAdmitted(sender) && !e.options.Catalog.IsMember(sender)
-		if !isRevoked && !slices.Contains(e.options.Features, feature) {
+		if !e.options.Catalog.IsRevoked(sender) && !slices.Contains(e.options.Features, feature) {
 			features = append(features, feature)
 		}
 	}

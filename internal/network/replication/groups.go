@@ -172,6 +172,9 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 	e := t.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	for _, subscribed := range e.projects {
+		e.expireKeeperLinksLocked(subscribed, now)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, expiries := range []map[overlay.Neighbor]time.Time{t.declined, t.bypassed} {

@@ -23,7 +23,7 @@ type project struct {
 	isHostOnly map[claim.DeviceID]bool
 	// storeFailure is nil unless received claims wait to be stored again.
 	storeFailure *storeFailure
-	// keeperLinkExpiry is until when a follower also links to keepers.
+	// keeperLinkExpiry is until when a follower also links to keepers. It is zero once that has ended.
 	keeperLinkExpiry time.Time
 	// expediteTime is when local activity last expedited the dials of the project.
 	expediteTime time.Time

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -15,6 +17,9 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 	subscribed, err := e.getProject(id)
 	if err != nil {
 		return err
+	}
+	if subscribed == e.catalog {
+		e.waitForFirstChannel(ctx, subscribed)
 	}
 	startTime := time.Now()
 	e.mutex.Lock()
@@ -39,6 +44,19 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 		return fmt.Errorf("store received claims: %w", subscribed.storeFailure.err)
 	}
 	return nil
+}
+
+// waitForFirstChannel waits up to catchup.OfflineDelay while a project has no channel and its first dials are running,
+// as after a start, a resume or a change of the network.
+func (e *Engine) waitForFirstChannel(ctx context.Context, subscribed *project) {
+	const minPollInterval, maxPollInterval = time.Millisecond, 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, catchup.OfflineDelay)
+	defer cancel()
+	_ = timing.PollUntil(ctx, minPollInterval, maxPollInterval, func() bool { // After the timeout, the device is offline.
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		return len(subscribed.channels) > 0 || !e.topology.isAwaitingNeighbor(subscribed.id, func(claim.DeviceID) bool { return false })
+	})
 }
 
 // findExchangeUntil returns an unfinished exchange, or nil once one that this side began since startTime has been clean

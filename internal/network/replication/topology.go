@@ -48,7 +48,7 @@ type topology struct {
 	selector *overlay.Selector
 	// declined holds until when each subscriber that has suspended a project is left out of its rings.
 	declined map[overlay.Neighbor]time.Time
-	// bypassed holds until when each subscriber that cannot store a project's claims is bypassed by further rings.
+	// bypassed holds until when each subscriber that cannot store or reconcile a project's claims is bypassed by further rings.
 	bypassed map[overlay.Neighbor]time.Time
 	// groupStates has an entry for each project whose rings were built or are being built.
 	groupStates map[claim.ProjectID]*groupState
@@ -178,6 +178,20 @@ func (e *Engine) extendKeeperLinksLocked(subscribed *project) {
 	}
 }
 
+// expireKeeperLinksLocked ends a follower's need for keepers only while it has one, which has then seen its content.
+// The keepers may have asked this device before it had that content, and wait askAgainDelay until they ask again.
+func (e *Engine) expireKeeperLinksLocked(subscribed *project, now time.Time) {
+	if subscribed.mode != catalog.ModeFollow || subscribed.keeperLinkExpiry.IsZero() || now.Before(subscribed.keeperLinkExpiry) {
+		return
+	}
+	subscribed.keeperLinkExpiry = time.Time{}
+	if !slices.ContainsFunc(subscribed.channels, func(c *channel) bool {
+		return !c.cleanExchangeTime.IsZero() && e.options.Catalog.GetMode(c.session.link.Remote(), subscribed.id) == catalog.ModeKeep
+	}) {
+		subscribed.keeperLinkExpiry = now.Add(keeperLinkDuration)
+	}
+}
+
 // listOtherSubscribers returns the unrevoked subscribers of a project except this device. While the
 // catalog is catching up or was only accepted, every device that is remembered or has a cached address counts as its subscriber.
 func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
@@ -189,7 +203,9 @@ func (e *Engine) listOtherSubscribers(id claim.ProjectID) []claim.DeviceID {
 	if isBootstrapping {
 		known := append(e.options.Transport.ListKnownDevices(), e.rememberedDevices...)
 		slices.SortFunc(known, claim.DeviceID.Compare)
-		devices = slices.DeleteFunc(slices.Compact(known), e.options.Catalog.WasAdmitted)
+		devices = slices.DeleteFunc(slices.Compact(known), func(device claim.DeviceID) bool {
+			return e.options.Catalog.IsMember(device) || e.options.Catalog.IsRevoked(device)
+		})
 	}
 	// In the opposite order, a device whose admission arrives between the two queries would be in neither result.
 	for _, subscriber := range e.options.Catalog.ListSubscribers(id) {

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func TestRestartedDevicesFindEachOtherInASilentMesh(t *testing.T) {
@@ -148,5 +149,75 @@ func TestClaimsBypassNeighborsWithFullDisks(t *testing.T) {
 			}
 		}
 		server.WaitForFile(45*time.Second, project, "not pushed", newText)
+	})
+}
+
+func TestClaimsBypassNeighborsThatAnswerNoExchange(t *testing.T) {
+	simtest.Run(t, 9, func(_ *testing.T, mesh *simtest.Mesh) {
+		laptop, project := mesh.Nodes[0], mesh.CreateProject("film")
+		mesh.Advance(time.Minute)
+		laptop.SetOffline(true)
+		laptop.PutFile(project, "script", newText)
+		// A device whose disk hangs opens links and selects projects, but sends nothing that it has to read.
+		hanging := simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
+			if message[0] != typeSelect {
+				return nil
+			}
+			return message
+		}}
+		var server *simtest.Node
+		for _, node := range mesh.Nodes[1:] {
+			if !mesh.AreRingNeighbors(laptop, node) {
+				server = node
+				mesh.SetConditions(node, laptop, simtest.Conditions{Delay: time.Second})
+				continue
+			}
+			for _, destination := range mesh.Nodes {
+				mesh.SetConditions(node, destination, hanging)
+			}
+		}
+		laptop.SetOffline(false)
+		server.WaitForFile(5*time.Minute, project, "script", newText)
+	})
+}
+
+func TestFollowerOffersContentThatItFetchedWhileNoKeeperWasInReach(t *testing.T) {
+	simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+		keeper, data := mesh.Nodes[0], testutil.GenerateBytes(1, 100<<10)
+		project := mesh.CreateProject("film", keeper)
+		var distant []*simtest.Node
+		for _, follower := range mesh.Nodes[1:] {
+			if follower.Subscribe("film", catalog.ModeFollow); !mesh.AreRingNeighbors(keeper, follower) {
+				distant = append(distant, follower)
+			}
+		}
+		author, reader := distant[0], distant[1]
+		mesh.Advance(6 * time.Minute)
+		keeper.SetOffline(true)
+		root := author.PutFile(project, "clip", data).Content.Root
+		mesh.WaitUntilSynced(project, mesh.Nodes[1:]...)
+		author.SetOffline(true)
+		keeper.SetOffline(false)
+		mesh.Advance(2 * time.Minute) // The keeper asks every follower in vain.
+		keeper.SetOffline(true)
+		author.SetOffline(false)
+		testutil.RequireNoError(t, reader.Engine.FetchTree(t.Context(), project, root))
+		author.SetOffline(true)
+		mesh.Advance(5*time.Minute + 10*time.Second)
+		keeper.SetOffline(false)
+		keeper.WaitForFile(90*time.Second, project, "clip", data)
+	})
+}
+
+func TestSyncOfTheCatalogAwaitsTheFirstDials(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		founder, added := mesh.Nodes[0], mesh.Nodes[1]
+		project := mesh.CreateProject("film", founder)
+		mesh.WaitUntilSynced(founder.Catalog.ProjectID(), mesh.Nodes...)
+		founder.Stop()
+		added.Subscribe("film", catalog.ModeKeep)
+		founder.Start()
+		testutil.RequireNoError(t, founder.Engine.SyncProject(t.Context(), founder.Catalog.ProjectID()))
+		testutil.RequireEqual(t, catalog.ModeKeep, founder.Catalog.GetMode(added.ID, project))
 	})
 }

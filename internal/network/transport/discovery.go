@@ -44,8 +44,8 @@ func (t *Transport) runMDNS(ctx context.Context) {
 	}
 }
 
-// selectLANAddresses returns the announced addresses that are in a subnet of this device. If none can be another
-// machine's, it adds the link-local ones on each interface, because an announcement does not say where it arrived.
+// selectLANAddresses returns the announced addresses that are in a subnet of this device, and the link-local ones on
+// each interface, because an announcement does not say where it arrived. A shared subnet may be that of two container bridges.
 func (t *Transport) selectLANAddresses(announced []netip.AddrPort) (addresses []netip.AddrPort) {
 	var linkLocal []netip.AddrPort
 	for _, address := range announced {
@@ -54,9 +54,6 @@ func (t *Transport) selectLANAddresses(announced []netip.AddrPort) (addresses []
 		} else if !ip.IsLoopback() && t.location.classifyPath(ip) == apitype.PathLAN {
 			addresses = append(addresses, address)
 		}
-	}
-	if slices.ContainsFunc(addresses, func(address netip.AddrPort) bool { return !t.location.hasPublishedIP(address.Addr()) }) {
-		return addresses
 	}
 	for _, ownIP := range t.listLinkLocalIPs() {
 		for _, address := range linkLocal {

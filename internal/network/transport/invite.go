@@ -57,6 +57,9 @@ func (t *Transport) ListAddresses() []string {
 	location := t.location.getPublished()
 	addresses := location.ListTexts()
 	for _, relay := range location.Relays {
+		if !t.options.Authenticator.IsMember(relay) { // The record keeps a revoked relay until another one replaces it.
+			continue
+		}
 		for _, text := range selectExternalAddresses(t.book.Lookup(relay)).ListTexts() {
 			addresses = append(addresses, fmt.Sprintf("%s@%s", relay, text))
 		}

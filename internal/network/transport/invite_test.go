@@ -56,3 +56,14 @@ func TestInviteBypassesAPausedForwarder(t *testing.T) {
 	_, err = RedeemInvite(t.Context(), InviteRequest{Key: createKey(2), Issuer: issuer.self, Addresses: addresses, Directory: t.TempDir()})
 	testutil.RequireErrorText(t, "invite has expired", err)
 }
+
+func TestInviteOmitsARevokedRelay(t *testing.T) {
+	t.Parallel()
+	issuer, relay := startPeer(t, 0), startPeer(t, 1)
+	issuer.learnAddress(t, relay)
+	expected := issuer.ListAddresses()
+	issuer.location.updateState(func(state *locationState) { state.relays = append(state.relays, relay.self) })
+	testutil.RequireEqual(t, len(expected)+1, len(issuer.ListAddresses()))
+	issuer.revoked.Store(relay.self, true)
+	testutil.RequireEqual(t, expected, issuer.ListAddresses())
+}

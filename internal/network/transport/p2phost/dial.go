@@ -29,6 +29,9 @@ import (
 // IPv6: a dial-back and a hole punch need an IPv4 link.
 const publicDialDelay = 100 * time.Millisecond
 
+// linkLocalDialDelay lets a LAN's IPv4 address win before a link-local one is dialed on each interface.
+const linkLocalDialDelay = publicDialDelay / 2
+
 // DialDirect returns a new connection to the first of addresses at which device answers.
 func (h *Host) DialDirect(ctx context.Context, device claim.DeviceID, addresses []netip.AddrPort) (network.Conn, error) {
 	addresses = slices.Compact(slices.SortedFunc(slices.Values(addresses), netip.AddrPort.Compare))
@@ -49,6 +52,9 @@ func (e PermissionError) Unwrap() error { return e.error }
 func isIPv4(address multiaddr.Multiaddr) bool { return address[0].Code() == multiaddr.P_IP4 }
 
 func chooseDialDelay(address multiaddr.Multiaddr, all []multiaddr.Multiaddr) (delay time.Duration) {
+	if manet.IsIP6LinkLocal(address) && slices.ContainsFunc(all, isIPv4) {
+		return linkLocalDialDelay
+	}
 	if !manet.IsPublicAddr(address) {
 		return 0
 	}

@@ -23,7 +23,9 @@ func TestLaptopsFindEachOtherOnEveryKindOfLAN(t *testing.T) {
 	for name, commands := range map[string]string{
 		"DHCPv6":    "address flush dev uplink scope global\naddress add fd01::PEER/128 dev uplink nodad\nroute add fd01::/64 dev uplink",
 		"LinkLocal": "address flush dev uplink scope global",
-		"NoIPv6":    "link set uplink mtu 1200", // IPv6 needs 1280.
+		// Each laptop has a bridge in the same private subnet, which does not lead to the other.
+		"LinkLocalBesideBridges": "address flush dev uplink scope global\nlink add bridge up type veth peer name container\nlink set container up\naddress add 172.17.0.PEER/16 dev bridge",
+		"NoIPv6":                 "link set uplink mtu 1200", // IPv6 needs 1280.
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {

@@ -127,6 +127,56 @@ func TestFounderIsReachedThroughAMappedPort(t *testing.T) {
 	})
 }
 
+func TestMappedPortStaysTheSameAcrossARestart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		router := s.addRouter(netlab.RandomNAT)
+		s.requireNoError(router.EnablePortMapping())
+		server := s.addHost(router)
+		s.startPeers(server)
+		waitForMappedAddress := func() string {
+			prefix := router.PublicIP.String() + ":"
+			return s.waitForPeerList(server, prefix, func(list apitype.PeerList) bool { return strings.HasPrefix(list.Addresses[0], prefix) }).Addresses[0]
+		}
+		expected := waitForMappedAddress()
+		s.Peer(server).Kill()
+		s.moveHost(server, router) // With another LAN address, the peer discards the external one that it has cached.
+		s.RestartPeer(server)
+		if actual := waitForMappedAddress(); actual != expected {
+			s.t.Fatalf("expected the address %s, actual %s", expected, actual)
+		}
+	})
+}
+
+func TestPhotoArrivesOverALongPathWithPacketLoss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		server := s.addHost(nil)
+		laptop := s.addHost(s.requireNode(s.lab.AddRouter(netlab.RandomNAT, netlab.Uplink{BitsPerSecond: 10e6, Delay: 150 * time.Millisecond, LossRate: 0.05})))
+		s.startPeers(server, laptop)
+		s.requireTransfer(laptop, server, 1_000_000)
+	})
+}
+
+func TestHoleIsPunchedAgainAfterAPartition(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addHost(nil)
+		a, b := s.addHost(s.addRouter(netlab.PortPreservingNAT)), s.addHost(s.addRouter(netlab.PortPreservingNAT))
+		s.startPeers(a, b)
+		s.waitForPath(a, b, apitype.PathDirect)
+		s.Partition([]int{a})
+		for _, peer := range []int{a, b} {
+			s.PutFile(peer, fmt.Sprint(project, "/", peer), []byte("text"))
+		}
+		for peer, other := range map[int]int{a: b, b: a} {
+			s.waitForPeerList(peer, "no link across the partition", func(list apitype.PeerList) bool {
+				return !slices.ContainsFunc(list.Links, func(link apitype.Link) bool { return link.Name == s.Peer(other).Name })
+			})
+		}
+		s.Heal()
+		s.requireSync(a, b)
+		s.waitForPath(a, b, apitype.PathDirect)
+	})
+}
+
 func TestInviteOfAnIssuerBehindNAT(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		server, issuer := s.addHost(nil), s.addHost(s.addRouter(netlab.RandomNAT))

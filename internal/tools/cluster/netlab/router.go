@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 )
@@ -94,9 +95,12 @@ func (n *Node) answerPortMapping(client netip.Addr, request [12]byte) []byte {
 		return append(response, n.PublicIP.AsSlice()...)
 	}
 	internalPort, lifetime := binary.BigEndian.Uint16(request[4:]), request[8:]
-	externalPort := internalPort + 1000 // A router may grant another port than the requested one.
+	externalPort := binary.BigEndian.Uint16(request[6:])
+	if externalPort == internalPort { // A router may grant another port than the requested one.
+		externalPort = 1024 + rand.N[uint16](30_000)
+	}
 	rule := fmt.Sprintf("add rule ip router inbound iifname uplink tcp dport %d dnat to %s:%d", externalPort, client, internalPort)
-	if request[1] != natPMPMapTCP || n.runScript("nft", rule) != nil {
+	if isRemoval := binary.BigEndian.Uint32(lifetime) == 0; request[1] != natPMPMapTCP || (!isRemoval && n.runScript("nft", rule) != nil) {
 		response[resultIndex] = resultRefused
 	}
 	response = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(response, internalPort), externalPort)
