@@ -23,10 +23,8 @@ func HasReliableChangeTime(path string) bool {
 		return false
 	}
 	switch uint32(volume.Type) {
-	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
-		return volume.Flags&unix.ST_RDONLY != 0
-	case unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return false
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		return false // A read-only mount may show a volume that another mount can write to.
 	}
 	return true
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -40,14 +38,16 @@ once enough devices have each verified every file. After an interruption, run it
 				return err
 			}
 			options.CardDirectory, options.RemotePath, options.ToolVersion = localPath, paths[1], readBuildInfo().Version
-			if err := app.checkPeerOutsideCard(options.CardDirectory); err != nil {
+			if options.PeerDirectory, err = app.resolveDirectory(); err != nil {
 				return err
 			}
 			ctx, cancel := limitDuration(ctx, timeout)
 			defer cancel()
 			defer platform.PreventSleep("offloading a card")()
 			result, err := offload.Run(ctx, api, options)
-			if err != nil {
+			if errors.Is(err, offload.ErrPeerOnCard) {
+				return usageError{err}
+			} else if err != nil {
 				return fmt.Errorf("do not erase the card: %w", err)
 			}
 			return printResult(app, result, func(rows table) { addOffloadRows(rows, options, result) })
@@ -58,23 +58,6 @@ once enough devices have each verified every file. After an interruption, run it
 	command.Flags().BoolVar(&options.AcceptsMismatches, "accept-mismatches", false, "continue if the card differs from its own MHL manifests")
 	command.Flags().BoolVar(&options.AcceptsCachedReads, "accept-cached-reads", false, "continue if the cache of the card's block device cannot be emptied")
 	return command
-}
-
-// checkPeerOutsideCard refuses a card that holds the store: the import would write to it, and erasing it would remove a copy.
-func (a *application) checkPeerOutsideCard(cardDirectory string) error {
-	peerDirectory, directoryErr := a.resolveDirectory()
-	ancestor, pathErr := filepath.Abs(peerDirectory)
-	ancestor, err := filepath.EvalSymlinks(ancestor)
-	if err := errors.Join(directoryErr, pathErr, err); err != nil {
-		return err
-	}
-	card, cardErr := os.Stat(cardDirectory) // The scan reports this error.
-	for child := ""; ancestor != child && cardErr == nil; child, ancestor = ancestor, filepath.Dir(ancestor) {
-		if info, err := os.Stat(ancestor); err == nil && os.SameFile(card, info) {
-			return newUsageError("CARD %q contains the peer's directory %q", cardDirectory, peerDirectory)
-		}
-	}
-	return nil
 }
 
 func addOffloadRows(rows table, options offload.Options, result offload.Result) {

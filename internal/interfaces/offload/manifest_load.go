@@ -205,8 +205,10 @@ func (j *job) loadStandaloneManifest(name string) error {
 		j.requireDirectory(path.Join(directory, record.Path))
 	}
 	for _, record := range manifest.Records {
-		if record.Action != mhl.ActionFailed {
-			j.assignRecords(path.Join(directory, record.Path), record)
+		if name := path.Join(directory, record.Path); record.Action == mhl.ActionFailed {
+			j.assignRecords(name) // Its hashes are not those of the original, but the file must be there.
+		} else {
+			j.assignRecords(name, record)
 		}
 	}
 	return nil

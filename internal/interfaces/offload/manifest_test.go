@@ -174,3 +174,19 @@ func TestAbsentDirectoryOfAStandaloneManifestIsAMismatch(t *testing.T) {
 func TestCardOfOnlyIgnoredFilesNamesNoManifest(t *testing.T) {
 	testutil.RequireEqual(t, "", requireSafe(t, startPeer(t), createCard(t, fileMap{"C001.TMP": "part"})).Manifest)
 }
+
+func TestAbsentFileThatAManifestListsAsFailedIsAMismatch(t *testing.T) {
+	t.Parallel()
+	const hashes = `<hashes><hash><path size="4">C002.mov</path><xxh64 action="failed">0000000000000000</xxh64></hash></hashes>`
+	for name, files := range map[string]fileMap{
+		"stand-alone": {"card.mhl": `<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">` + hashes + `</hashlist>`},
+		"history":     fileMap{}.addHistory("", hashes),
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, options := startPeer(t), createCard(t, files)
+			requireUnsafe(t, server, options, "differs from its MHL manifests")
+			writeFiles(t, options.CardDirectory, fileMap{"C002.mov": "clip"})
+			requireSafe(t, server, options)
+		})
+	}
+}

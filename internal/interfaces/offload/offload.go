@@ -39,6 +39,8 @@ type Observer interface {
 type Options struct {
 	// CardDirectory's contents become the directory RemotePath.
 	CardDirectory, RemotePath string
+	// PeerDirectory, unless it is empty, must not be on the card.
+	PeerDirectory string
 	// CopyCount is the number of devices, this one included, that must verify each file.
 	CopyCount int
 	// AcceptsMismatches continues if the card differs from its own manifests.
@@ -93,7 +95,7 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	options.RemotePath = norm.NFC.String(strings.TrimRight(options.RemotePath, "/"))
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
-		j.readCreator, j.checkCardNotSynced, j.declarePlaceholder, j.loadCard, j.refreshListing, j.checkNoBundle,
+		j.readCreator, j.declarePlaceholder, j.checkPeerOutsideCard, j.checkCardNotSynced, j.loadCard, j.refreshListing, j.checkNoBundle,
 		j.loadManifests, j.loadOtherHistories, j.transferFiles, j.writeManifests,
 		j.checkMismatches, j.checkNoPeerDirectory, j.checkReadsUncached, j.checkListingUnchanged, j.waitForVerdict,
 	} {

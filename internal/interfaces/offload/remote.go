@@ -3,6 +3,7 @@ package offload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -72,19 +73,39 @@ func (j *job) checkNoBundle(ctx context.Context) error {
 // checkCardNotSynced refuses a card to which a synced folder would write the manifest.
 func (j *job) checkCardNotSynced(ctx context.Context) error {
 	folders, err := j.api.ListFolders(ctx)
-	card, cardErr := os.Stat(j.options.CardDirectory) // The scan reports this error.
 	for _, folder := range folders {
-		if cardErr != nil || !slashpath.Contains(folder.Remote, j.options.RemotePath) {
-			continue
-		}
-		ancestor := filepath.Join(folder.Local, j.options.RemotePath[len(folder.Remote):])
-		for child := ""; ancestor != child; child, ancestor = ancestor, filepath.Dir(ancestor) {
-			if info, err := os.Stat(ancestor); err == nil && os.SameFile(card, info) {
-				return errcode.Conflict.Errorf("the folder %q syncs %q, so it would write to the card; offload to another directory", folder.Local, j.options.RemotePath)
-			}
+		if slashpath.Contains(folder.Remote, j.options.RemotePath) && j.isOnCard(filepath.Join(folder.Local, j.options.RemotePath[len(folder.Remote):])) {
+			return errcode.Conflict.Errorf("the folder %q syncs %q, so it would write to the card; offload to another directory", folder.Local, j.options.RemotePath)
 		}
 	}
 	return err
+}
+
+// ErrPeerOnCard means that the card contains Options.PeerDirectory.
+var ErrPeerOnCard = errors.New("contains the peer's directory")
+
+// checkPeerOutsideCard refuses a card that holds the store: the import would write to it, and erasing it would remove a copy.
+func (j *job) checkPeerOutsideCard(context.Context) error {
+	if j.options.PeerDirectory == "" {
+		return nil
+	}
+	directory, pathErr := filepath.Abs(j.options.PeerDirectory)
+	directory, err := filepath.EvalSymlinks(directory)
+	if err = errors.Join(pathErr, err); err == nil && j.isOnCard(directory) {
+		return fmt.Errorf("CARD %q %w %q", j.options.CardDirectory, ErrPeerOnCard, j.options.PeerDirectory)
+	}
+	return err
+}
+
+// isOnCard reports whether the card's directory is localPath, which need not exist, or one of its ancestors.
+func (j *job) isOnCard(localPath string) bool {
+	card, cardErr := os.Stat(j.options.CardDirectory) // The scan reports this error.
+	for child := ""; localPath != child && cardErr == nil; child, localPath = localPath, filepath.Dir(localPath) {
+		if info, err := os.Stat(localPath); err == nil && os.SameFile(card, info) {
+			return true
+		}
+	}
+	return false
 }
 
 func (j *job) listDirectory(ctx context.Context, directory string) error {

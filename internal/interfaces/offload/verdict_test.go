@@ -158,3 +158,22 @@ func TestCardWhoseDestinationCannotBeListedLeavesAPlaceholder(t *testing.T) {
 	requireUnsafe(t, server, options, "not a directory")
 	requirePeerVerdict(t, server, remoteDirectory, false)
 }
+
+func TestCardThatIsRefusedBeforeItsScanLeavesAPlaceholder(t *testing.T) {
+	t.Parallel()
+	for _, expectedMessage := range []string{"would write to the card", "contains the peer's directory"} {
+		t.Run(expectedMessage, func(t *testing.T) {
+			server, options := startPeer(t), createCard(t, fileMap{"C001.mov": "card 1"})
+			requireSafe(t, server, options)
+			if options.CardDirectory = t.TempDir(); expectedMessage == "would write to the card" {
+				_, err := server.AddFolder(t.Context(), remoteDirectory, options.CardDirectory)
+				testutil.RequireNoError(t, err)
+			} else {
+				options.PeerDirectory = options.CardDirectory
+			}
+			requirePeerVerdict(t, server, remoteDirectory, true)
+			requireUnsafe(t, server, options, expectedMessage)
+			requirePeerVerdict(t, server, remoteDirectory, false)
+		})
+	}
+}

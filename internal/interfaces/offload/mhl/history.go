@@ -95,6 +95,8 @@ func (h *History) LoadGeneration(generation Generation, data []byte) (err error)
 	for _, record := range h.latest.Records {
 		if h.spellings[record.Path] = record.spelling; record.Action != ActionFailed {
 			h.Records[record.Path] = append(h.Records[record.Path], record)
+		} else if h.Records[record.Path] == nil {
+			h.Records[record.Path] = []Record{} // The file is listed, although its original hashes are unknown.
 		}
 	}
 	for _, record := range h.latest.Directories {
