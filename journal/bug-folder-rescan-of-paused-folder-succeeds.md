@@ -4,4 +4,5 @@
 - Symptom: Both commands succeeded and did nothing. `folder add` already failed for a deleted remote directory, but not for a missing or replaced drive.
 - Cause: A paused folder counted as not scanning.
 - Fix: A rescan makes a paused folder try to resume at once, and fails with the reason if it cannot. `folder add` fails for every pause except catching up.
-- Test: `TestScanOfAPausedFolderFailsUntilItsFaultHasEnded`.
+- Failed attempt: An error from the API made the checker report refusals. The API answers with the state `paused`, as before, and the command fails.
+- Tests: `TestRescanOfAPausedFolderFails`, `TestScanOfAPausedFolderFailsUntilItsFaultHasEnded`.

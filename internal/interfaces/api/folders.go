@@ -88,9 +88,6 @@ func (s *Server) confirmFolder(_ *call, request apitype.ConfirmFolderRequest) (a
 func (s *Server) rescanFolder(call *call, request apitype.FolderRequest) (apitype.Folder, error) {
 	return s.changeFolder(request.Local, func(found *folder.Folder) error {
 		found.Rescan()
-		if err := pollUntil(call.ctx, func() bool { return !found.IsScanning() }); err != nil {
-			return err
-		}
-		return found.CheckRunning()
+		return pollUntil(call.ctx, func() bool { return !found.IsScanning() })
 	})
 }

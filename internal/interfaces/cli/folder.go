@@ -90,7 +90,14 @@ func newFolderRemoveCommand(app *application) *cobra.Command {
 }
 
 func newFolderRescanCommand(app *application) *cobra.Command {
-	return newLocalFolderCommand(app, "rescan", "Scan a folder now, for changes that caused no event", (*client.Client).RescanFolder)
+	return newLocalFolderCommand(app, "rescan", "Scan a folder now, for changes that caused no event",
+		func(api *client.Client, ctx context.Context, localPath string) (apitype.Folder, error) {
+			scanned, err := api.RescanFolder(ctx, localPath)
+			if err == nil && scanned.State == apitype.FolderPaused {
+				err = fmt.Errorf("folder %q was not scanned, because it is paused: %s", scanned.Local, scanned.Reason)
+			}
+			return scanned, err
+		})
 }
 
 func newFolderConfirmCommand(app *application) *cobra.Command {

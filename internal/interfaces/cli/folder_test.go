@@ -58,3 +58,12 @@ func TestFolderAddRefusesBadPaths(t *testing.T) {
 	runner.requireFailure(3, "does not exist", "folder", "add", "absent", tree.GetPath("new"))
 	runner.requireFailure(3, "not a synced folder", "folder", "remove", tree.Root)
 }
+
+func TestRescanOfAPausedFolderFails(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	tree := foldertest.Tree{Root: filepath.Join(t.TempDir(), "edit"), T: t}
+	runner.requireSuccess("folder", "add", "film/edit", tree.Root)
+	runner.requireSuccess("wait")
+	runner.requireSuccess("rm", "-r", "film/edit")
+	runner.requireFailure(1, "was deleted", "folder", "rescan", tree.Root)
+}

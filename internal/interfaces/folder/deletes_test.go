@@ -46,12 +46,12 @@ func TestScanOfAPausedFolderFailsUntilItsFaultHasEnded(t *testing.T) {
 	a, _ := startPair(t, linux, snapshot{"cut": "v1"})
 	a.requireNoError(os.Rename(a.Root, a.Root+".unplugged"))
 	a.waitForScan()
-	testutil.RequireErrorText(t, "the drive is missing", a.getFolder().CheckRunning())
+	testutil.RequireEqual(t, apitype.FolderPaused, a.getFolder().GetStatus().State)
 	_, err := a.manager.AddFolder(t.Context(), projectName, "", a.Root)
 	testutil.RequireErrorText(t, "the drive is missing", err)
 	a.requireNoError(os.Rename(a.Root+".unplugged", a.Root))
 	a.waitForScan()
-	a.requireNoError(a.getFolder().CheckRunning())
+	testutil.RequireEqual(t, "", a.getFolder().GetStatus().Reason)
 }
 
 func TestMoveThatAnUnwatchedScanMissesIsNoDelete(t *testing.T) {

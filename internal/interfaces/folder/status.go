@@ -56,16 +56,3 @@ func (f *Folder) IsScanning() bool {
 	defer f.mutex.Unlock()
 	return max(f.finishedScans, f.failedScans) != f.requestedScans
 }
-
-// CheckRunning returns errcode.CatchingUp or errcode.Conflict if the folder is paused.
-func (f *Folder) CheckRunning() error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	code := errcode.Conflict
-	if f.fault == nil {
-		return nil
-	} else if errors.Is(f.fault, errcode.CatchingUp) || errors.Is(f.fault, engine.ErrUnknownBinding) {
-		code = errcode.CatchingUp
-	}
-	return code.Errorf("folder %.200q is paused: %v", f.LocalPath, f.fault)
-}

@@ -106,7 +106,7 @@ func TestSaveOfAPlainLibraryDoesNotPublishItsHeldDeletes(t *testing.T) {
 	a.RenamePath("Cut", library)
 	syncDevices(a, b)
 	expected := foldertest.MergeSnapshots(a.readFiles(), snapshot{library + "/timeline": "autosave"})
-	a.RemovePath(library + "/media")
+	a.RenamePath(library+"/media", "../trash") // A removal that stalls would have its first part published.
 	a.waitForStatus(apitype.FolderBlocked, "101")
 	a.WriteFile(library+"/timeline", "autosave")
 	// A later file that has been published shows that the save has been planned.
