@@ -156,15 +156,23 @@ func (t *Transport) connectDirect(ctx context.Context, device claim.DeviceID) (*
 }
 
 func (t *Transport) listDialAddresses(device claim.DeviceID) []netip.AddrPort {
-	return slices.Concat(t.discovered.getAddresses(device), t.book.Lookup(device).Addresses)
+	published := t.book.Lookup(device).Addresses
+	addresses := slices.Concat(t.discovered.getAddresses(device), published)
+	// Without a network, mDNS cannot find a peer on this machine, such as that of a drive. The last address has the
+	// listening port.
+	if len(published) > 0 && !t.isLoopback() && len(t.location.getState().prefixes) == 0 {
+		if port := published[len(published)-1].Port(); port != t.host.ListenAddress().Port() {
+			addresses = append(addresses, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port))
+		}
+	}
+	return addresses
 }
 
 func (t *Transport) dialDirect(ctx context.Context, device claim.DeviceID) (network.Conn, error) {
 	if err := t.checkNotPaused(); err != nil {
 		return nil, err
 	}
-	location := t.book.Lookup(device)
-	return dialLocation(ctx, t.host, device, slices.Concat(t.discovered.getAddresses(device), location.Addresses), location.ListEndpoints())
+	return dialLocation(ctx, t.host, device, t.listDialAddresses(device), t.book.Lookup(device).ListEndpoints())
 }
 
 // openLinkOrRedial is openLinkOn for a direct dial. After a refusal as a duplicate it dials again, with

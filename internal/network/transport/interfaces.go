@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
@@ -63,16 +64,19 @@ func (t *Transport) listInterfacePrefixes() (prefixes []netip.Prefix, err error)
 }
 
 // listLinkLocalIPs returns, with their zones, the IPv6 link-local addresses on which the listener accepts connections.
-// Only mDNS announces them.
+// Only mDNS announces them. It omits the host's ends of containers' interfaces.
 func (t *Transport) listLinkLocalIPs() (ips []netip.Addr) {
 	if !t.host.ListenAddress().Addr().IsUnspecified() {
 		return nil
 	}
 	_ = t.visitInterfacePrefixes(func(networkInterface net.Interface, prefix netip.Prefix) { // The next poll tries again.
-		if needsZone(prefix.Addr()) && networkInterface.Flags&net.FlagBroadcast != 0 && len(ips) < maxLinkLocalCount {
+		if needsZone(prefix.Addr()) && networkInterface.Flags&net.FlagBroadcast != 0 && !strings.HasPrefix(networkInterface.Name, "veth") {
 			ips = append(ips, prefix.Addr().WithZone(networkInterface.Name))
 		}
 	})
+	if len(ips) > maxLinkLocalCount { // Built-in ports come first, and an adapter that was just plugged in comes last.
+		ips = slices.Delete(ips, maxLinkLocalCount/2, len(ips)-maxLinkLocalCount/2)
+	}
 	return ips
 }
 

@@ -1,13 +1,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
@@ -16,7 +19,9 @@ import (
 const (
 	minGatewayBackoff = 10 * time.Second
 	maxGatewayBackoff = 30 * time.Minute
-	// mappedPortFileName holds the external port that was granted last. Devices that were offline since know no other.
+	// After knownPortTimeout, a substitute for the known port becomes permanent once a link can spread it.
+	knownPortTimeout = 10 * time.Minute
+	// mappedPortFileName holds the external port that other devices know. Those that were offline since know no other.
 	mappedPortFileName = "mapped-port"
 )
 
@@ -32,29 +37,44 @@ func (t *Transport) runPortMapping(ctx context.Context) {
 		if err := t.maintainMapping(ctx); err != nil {
 			t.options.Logger.Debug("the router does not map a port", "error", err)
 		}
+		if t.loadMappedPort() != 0 { // Other devices may depend on the mapping, and the router may be restarting.
+			backoff = min(backoff, p2phost.MappingRenewalInterval)
+		}
 		_ = timing.Sleep(ctx, backoff)
 	}
 }
 
+// maintainMapping keeps requesting the port that other devices know while the router grants another one.
 func (t *Transport) maintainMapping(ctx context.Context) error {
-	mapping, err := t.host.MapPort(ctx, t.loadMappedPort())
+	savedPort, startTime := t.loadMappedPort(), time.Now()
+	mapping, err := t.host.MapPort(ctx, cmp.Or(savedPort, t.options.PublicAddress.Port))
 	if err != nil {
 		return err
 	}
 	defer mapping.Close()
-	for err == nil {
+	for knownPort := cmp.Or(t.options.PublicAddress.Port, savedPort); err == nil; {
 		var address netip.AddrPort
-		address, err = mapping.RenewAddress()
+		if address, err = mapping.RenewAddress(); err == nil && knownPort != 0 && address.Port() != knownPort {
+			mapping.RequestPort(knownPort)
+			address, err = mapping.RenewAddress()
+		}
 		t.location.updateState(func(state *locationState) {
 			if ctx.Err() == nil && address != state.mappedAddress {
 				state.mappedAddress, state.confirmedAddress = address, netip.AddrPort{}
 				t.reachability.requestTest()
 			}
 		})
-		if err == nil {
-			t.saveMappedPort(address.Port())
-			err = timing.Sleep(ctx, p2phost.MappingRenewalInterval)
+		if err != nil {
+			break
 		}
+		hasOutsideLink := slices.ContainsFunc(t.ListLinks(), func(link *Link) bool { return link.path != apitype.PathLAN })
+		if knownPort == 0 || (hasOutsideLink && time.Since(startTime) > knownPortTimeout) {
+			knownPort = address.Port()
+		}
+		if savedPort == 0 || address.Port() == knownPort {
+			t.saveMappedPort(address.Port())
+		}
+		err = timing.Sleep(ctx, p2phost.MappingRenewalInterval)
 	}
 	return err
 }

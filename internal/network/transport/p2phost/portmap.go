@@ -15,8 +15,9 @@ import (
 const (
 	natPMPTimeout = time.Second
 	upnpTimeout   = 15 * time.Second
-	// MappingRenewalInterval is how often PortMapping.RenewAddress must be called.
-	MappingRenewalInterval = 2 * time.Minute
+	// MappingRenewalInterval is how often PortMapping.RenewAddress must be called. A restarted router has lost its
+	// mappings, and one for an earlier LAN address occupies its port until it expires, so both durations are below 90 s.
+	MappingRenewalInterval = 20 * time.Second
 	mappingLifetime        = 3 * MappingRenewalInterval
 )
 
@@ -24,6 +25,8 @@ const (
 type PortMapping interface {
 	// RenewAddress extends the mapping and returns its external address.
 	RenewAddress() (netip.AddrPort, error)
+	// RequestPort moves the mapping to externalPort if the router grants that. RenewAddress must follow.
+	RequestPort(externalPort uint16)
 	// Close removes the mapping.
 	Close() error
 }
@@ -66,12 +69,27 @@ func (m *natPMPMapping) RenewAddress() (netip.AddrPort, error) {
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
+	if external.ExternalIPAddress == [4]byte{} {
+		return netip.AddrPort{}, errors.New("the NAT-PMP gateway has no external IP yet")
+	}
 	granted, err := m.client.AddPortMapping("tcp", m.port, m.externalPort, int(mappingLifetime.Seconds()))
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
 	m.externalPort = int(granted.MappedExternalPort)
 	return netip.AddrPortFrom(netip.AddrFrom4(external.ExternalIPAddress), granted.MappedExternalPort), nil
+}
+
+// RequestPort removes the mapping first, because a gateway answers with the existing one of an internal port (RFC 6886, 3.3).
+func (m *natPMPMapping) RequestPort(externalPort uint16) {
+	if m.Close() != nil {
+		return
+	}
+	if granted, err := m.client.AddPortMapping("tcp", m.port, int(externalPort), int(mappingLifetime.Seconds())); err == nil && granted.MappedExternalPort == externalPort {
+		m.externalPort = int(externalPort)
+	} else {
+		_ = m.Close() // RenewAddress then requests the previous port again.
+	}
 }
 
 func (m *natPMPMapping) Close() error {

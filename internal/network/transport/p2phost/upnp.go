@@ -131,6 +131,16 @@ func (m *upnpMapping) RenewAddress() (netip.AddrPort, error) {
 	return netip.AddrPortFrom(ip, m.externalPort), nil
 }
 
+func (m *upnpMapping) RequestPort(externalPort uint16) {
+	ctx, cancel := context.WithTimeout(context.Background(), upnpRequestTimeout)
+	defer cancel()
+	moved := *m
+	if moved.externalPort = externalPort; moved.addMapping(ctx) == nil {
+		_ = m.Close() // A remaining mapping leads to the listener too.
+		*m = moved
+	}
+}
+
 func (m *upnpMapping) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), upnpRequestTimeout)
 	defer cancel()

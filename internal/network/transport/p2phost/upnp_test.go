@@ -46,3 +46,14 @@ func TestUPnPKeepsThePreviousPortUnlessAnotherDeviceHasIt(t *testing.T) {
 	testutil.RequireEqual(t, false, mapPort(first) == first)
 	testutil.RequireEqual(t, mockGateway{first: "10.0.0.3"}, gateway)
 }
+
+func TestUPnPMovesToARequestedPortOnceItIsFree(t *testing.T) {
+	gateway := mockGateway{7440: "10.0.0.3"}
+	mapping := &upnpMapping{gateway: gateway, localIP: "10.0.0.2", port: 7440, externalPort: 20_000}
+	testutil.RequireNoError(t, mapping.acquirePort(t.Context()))
+	mapping.RequestPort(7440)
+	testutil.RequireEqual(t, mockGateway{7440: "10.0.0.3", 20_000: "10.0.0.2"}, gateway)
+	delete(gateway, 7440)
+	mapping.RequestPort(7440)
+	testutil.RequireEqual(t, mockGateway{7440: "10.0.0.2"}, gateway)
+}

@@ -46,6 +46,40 @@ func TestLaptopsFindEachOtherOnEveryKindOfLAN(t *testing.T) {
 	}
 }
 
+func TestCableIsUsedBesideManyOtherInterfaces(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addHost(nil)
+		a, b := s.addHost(s.addRouter(netlab.RandomNAT)), s.addHost(s.addRouter(netlab.RandomNAT))
+		s.startPeers(a, b)
+		lan := s.requireNode(s.lab.AddLAN())
+		for _, peer := range []int{a, b} {
+			s.Peer(peer).Kill()
+			for index := range 4 {
+				s.configureHost(peer, fmt.Sprintf("link add bridge%d up type veth peer name container%[1]d\nlink set container%[1]d up", index))
+			}
+			s.moveHost(peer, lan)
+			s.configureHost(peer, "address flush dev uplink scope global")
+			s.RestartPeer(peer)
+		}
+		s.requireSync(a, b)
+	})
+}
+
+func TestPeersOfOneMachineLinkWithoutANetwork(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		laptop := s.addHost(s.addRouter(netlab.RandomNAT))
+		s.hosts = append(s.hosts, s.hosts[laptop])
+		drive := len(s.hosts) - 1
+		s.startPeers(laptop, drive)
+		s.Peer(drive).Kill()
+		s.Peer(laptop).Kill()
+		s.requireNoError(s.hosts[laptop].Unplug())
+		s.RestartPeer(laptop)
+		s.RestartPeer(drive)
+		s.requireSync(laptop, drive)
+	})
+}
+
 func TestContainerNetworksDoNotDisplaceTheUplinksAddress(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		router := s.addRouter(netlab.PortPreservingNAT)

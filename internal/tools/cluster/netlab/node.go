@@ -21,6 +21,8 @@ type Node struct {
 	PublicIP netip.Addr
 	// lanIP is a router's address in its /24 subnet, and lastLeasedIP the last one that it gave a host.
 	lanIP, lastLeasedIP netip.Addr
+	// mappings is nil until EnablePortMapping.
+	mappings *portMappings
 }
 
 // RunInside runs task on a thread in the node's namespace. Sockets and processes that task creates

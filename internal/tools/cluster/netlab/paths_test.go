@@ -127,26 +127,6 @@ func TestFounderIsReachedThroughAMappedPort(t *testing.T) {
 	})
 }
 
-func TestMappedPortStaysTheSameAcrossARestart(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		router := s.addRouter(netlab.RandomNAT)
-		s.requireNoError(router.EnablePortMapping())
-		server := s.addHost(router)
-		s.startPeers(server)
-		waitForMappedAddress := func() string {
-			prefix := router.PublicIP.String() + ":"
-			return s.waitForPeerList(server, prefix, func(list apitype.PeerList) bool { return strings.HasPrefix(list.Addresses[0], prefix) }).Addresses[0]
-		}
-		expected := waitForMappedAddress()
-		s.Peer(server).Kill()
-		s.moveHost(server, router) // With another LAN address, the peer discards the external one that it has cached.
-		s.RestartPeer(server)
-		if actual := waitForMappedAddress(); actual != expected {
-			s.t.Fatalf("expected the address %s, actual %s", expected, actual)
-		}
-	})
-}
-
 func TestPhotoArrivesOverALongPathWithPacketLoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		server := s.addHost(nil)

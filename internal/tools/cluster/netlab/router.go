@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 )
 
 // NAT is the way in which a router maps ports. Each value is an nftables statement.
@@ -68,8 +69,18 @@ const (
 	natPMPResponseFlag = 128
 )
 
+// portMappings holds the LAN address to which a router forwards each external port.
+type portMappings struct {
+	mutex   sync.Mutex
+	targets map[uint16]netip.AddrPort
+}
+
 // EnablePortMapping makes a router forward TCP ports on NAT-PMP requests. Mappings never expire.
 func (n *Node) EnablePortMapping() error {
+	if err := n.runScript("nft", "add chain ip router mapped", "add rule ip router inbound jump mapped"); err != nil {
+		return err
+	}
+	n.mappings = &portMappings{targets: map[uint16]netip.AddrPort{}}
 	return n.RunInside(func() error {
 		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.lanIP, natPMPPort)))
 		if err != nil {
@@ -94,15 +105,41 @@ func (n *Node) answerPortMapping(client netip.Addr, request [12]byte) []byte {
 	if request[1] == natPMPGetAddress {
 		return append(response, n.PublicIP.AsSlice()...)
 	}
-	internalPort, lifetime := binary.BigEndian.Uint16(request[4:]), request[8:]
-	externalPort := binary.BigEndian.Uint16(request[6:])
-	if externalPort == internalPort { // A router may grant another port than the requested one.
-		externalPort = 1024 + rand.N[uint16](30_000)
-	}
-	rule := fmt.Sprintf("add rule ip router inbound iifname uplink tcp dport %d dnat to %s:%d", externalPort, client, internalPort)
-	if isRemoval := binary.BigEndian.Uint32(lifetime) == 0; request[1] != natPMPMapTCP || (!isRemoval && n.runScript("nft", rule) != nil) {
+	internalPort, externalPort, lifetime := binary.BigEndian.Uint16(request[4:]), binary.BigEndian.Uint16(request[6:]), request[8:]
+	target := netip.AddrPortFrom(client, internalPort)
+	err := n.updatePortMappings(func(targets map[uint16]netip.AddrPort) {
+		for port, mapped := range targets {
+			if mapped == target {
+				externalPort = port
+			}
+		}
+		// A router may grant another port than the requested one.
+		for externalPort == internalPort || (targets[externalPort].IsValid() && targets[externalPort] != target) {
+			externalPort = 1024 + rand.N[uint16](9000)
+		}
+		if targets[externalPort] = target; binary.BigEndian.Uint32(lifetime) == 0 {
+			delete(targets, externalPort)
+		}
+	})
+	if request[1] != natPMPMapTCP || err != nil {
 		response[resultIndex] = resultRefused
 	}
 	response = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(response, internalPort), externalPort)
 	return append(response, lifetime...)
+}
+
+// ClearPortMappings makes a router forget its mappings, as a restart does.
+func (n *Node) ClearPortMappings() error {
+	return n.updatePortMappings(func(targets map[uint16]netip.AddrPort) { clear(targets) })
+}
+
+func (n *Node) updatePortMappings(update func(targets map[uint16]netip.AddrPort)) error {
+	n.mappings.mutex.Lock()
+	defer n.mappings.mutex.Unlock()
+	update(n.mappings.targets)
+	rules := []string{"flush chain ip router mapped"}
+	for port, target := range n.mappings.targets {
+		rules = append(rules, fmt.Sprintf("add rule ip router mapped iifname uplink tcp dport %d dnat to %s", port, target))
+	}
+	return n.runScript("nft", rules...)
 }
