@@ -19,8 +19,11 @@ type Progress struct {
 
 // Exceeds reports whether content has arrived since the sample previous, for the download or ahead of it in a queue.
 func (p Progress) Exceeds(previous Progress) bool {
-	return p.receivedBytes != previous.receivedBytes || p.activityTime.Sub(previous.activityTime) > activityResolution ||
-		(previous.isQueued && p.totalBytes > previous.totalBytes)
+	return p.receivedBytes != previous.receivedBytes || p.activityTime.Sub(previous.activityTime) > activityResolution || p.hasAdvancedInQueue(previous)
+}
+
+func (p Progress) hasAdvancedInQueue(previous Progress) bool {
+	return previous.isQueued && p.totalBytes > previous.totalBytes
 }
 
 // activityResolution exceeds the error of download.activityTime, which is computed from two readings of the clock.
@@ -35,10 +38,14 @@ func (f *Fetcher) GetProgress(project claim.ProjectID, root tree.Root) (progress
 	if download == nil {
 		return progress, false
 	}
+	return f.sampleProgressLocked(download), true
+}
+
+func (f *Fetcher) sampleProgressLocked(download *download) (progress Progress) {
 	progress.receivedBytes = download.receivedBytes
 	if download.stallTime.IsZero() || slices.ContainsFunc(download.holders, func(other *holder) bool { return other.isComplete }) {
 		progress.activityTime, progress.totalBytes = download.activityTime, f.receivedBytes.Load()
 		progress.isQueued = download.state == stateQueued || download.state == stateBatched
 	}
-	return progress, true
+	return progress
 }

@@ -43,3 +43,23 @@ func TestQueuedDownloadsHaveProgressWhileTheirHolderSendsOthers(t *testing.T) {
 		testutil.RequireEqual(t, 0, idleCount)
 	})
 }
+
+func TestRangeThatWaitsForASlotIsNotIdleWhileOtherContentArrives(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		keeper, follower, project := mesh.Nodes[0], mesh.Nodes[1], createFollowedProject(mesh)
+		var roots []tree.Root
+		for index := range 140 { // More than the slots of the pool.
+			roots = append(roots, keeper.PutFile(project, fmt.Sprint(index), testutil.GenerateBytes(index, 300_000)).Content.Root)
+		}
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		mesh.SetConditions(keeper, follower, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 200_000})
+		var reads errgroup.Group
+		for _, root := range roots[1:] {
+			reads.Go(func() error { return follower.Engine.FetchTree(t.Context(), project, root) })
+		}
+		mesh.Advance(time.Second)
+		rangeErr := follower.Engine.FetchRange(t.Context(), fetch.RangeRequest{Project: project, Root: roots[0], Length: roots[0].Size, IdleTimeout: 5 * time.Second})
+		testutil.RequireNoError(t, reads.Wait())
+		testutil.RequireNoError(t, rangeErr)
+	})
+}

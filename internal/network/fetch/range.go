@@ -214,16 +214,26 @@ func (f *Fetcher) waitForDownloads(ctx context.Context, request RangeRequest, do
 }
 
 // withIdleTimeout returns a context that ends once none of the listed downloads has had activity for request.IdleTimeout.
+// Content that arrives while one of them waits for a slot counts as activity.
 func (f *Fetcher) withIdleTimeout(ctx context.Context, request RangeRequest, listDownloadsLocked func() []*download) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for remaining := request.IdleTimeout; remaining > 0 && timing.Sleep(ctx, remaining) == nil; {
-			remaining = 0
+		samples := map[*download]Progress{}
+		for deadline := time.Now().Add(request.IdleTimeout); ; {
 			f.mutex.Lock()
 			for _, listed := range listDownloadsLocked() {
-				remaining = max(remaining, request.IdleTimeout-time.Since(listed.activityTime))
+				sample, activityTime := f.sampleProgressLocked(listed), listed.activityTime
+				if sample.hasAdvancedInQueue(samples[listed]) {
+					activityTime = time.Now()
+				}
+				if samples[listed] = sample; activityTime.Add(request.IdleTimeout).After(deadline) {
+					deadline = activityTime.Add(request.IdleTimeout)
+				}
 			}
 			f.mutex.Unlock()
+			if remaining := time.Until(deadline); remaining <= 0 || timing.Sleep(ctx, remaining) != nil {
+				break
+			}
 		}
 		cancel(request.newIdleError())
 	}()
