@@ -63,6 +63,8 @@ const (
 	ConflictLostUnset ConflictKind = "lost_unset"
 	// ConflictLostMetadata is a deleted entry with a tag or an attribute that its delete did not see.
 	ConflictLostMetadata ConflictKind = "lost_metadata"
+	// ConflictPartialCopy is a bundle that a synced folder has renamed, because it may be a partial copy of the library at OtherPath.
+	ConflictPartialCopy ConflictKind = "partial_copy"
 	// ConflictDepth is a directory whose children concurrent moves have put below the limit on path components.
 	ConflictDepth ConflictKind = "depth"
 )

@@ -84,6 +84,8 @@ func formatConflict(conflict apitype.Conflict) string {
 		cause = fmt.Sprintf("%s removed the tag %s while another device set it; --keep removes it, --discard leaves it", conflict.AuthorName, conflict.Tag)
 	case apitype.ConflictLostMetadata:
 		cause = fmt.Sprintf("deleted while %s set its tag or attribute %s; --keep restores it, --discard leaves it deleted", conflict.AuthorName, conflict.Tag+conflict.Attribute)
+	case apitype.ConflictPartialCopy:
+		cause = fmt.Sprintf("the folder of %s had this in place of %s, of which it may be a partial copy; delete or rename one of them", conflict.AuthorName, conflict.OtherPath)
 	case apitype.ConflictDepth:
 		cause = "concurrent moves nested its entries too deeply; move it up"
 	}

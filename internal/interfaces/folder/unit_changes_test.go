@@ -137,9 +137,16 @@ func TestLibraryThatFolderAddRenamesIsAConflict(t *testing.T) {
 	b.WriteFile(library+"/unknown", "local")
 	b.addFolder("")
 	syncDevices(a, b)
-	var violation error
-	if entry := b.getEntry(filepath.Dir(b.findPath("local"))); !entry.IsConflict {
-		violation = fmt.Errorf("%q is not listed as a conflict", entry.Path)
+	path := b.getEntry(filepath.Dir(b.findPath("local"))).Path
+	listConflicts := func() (conflicts []string) {
+		testutil.RequireNoError(t, a.node.Namespace().ListConflicts(t.Context(), a.project, func(conflict namespace.Conflict) error {
+			conflicts = append(conflicts, fmt.Sprint(conflict.Kind, " ", conflict.Entry.Path, " ", conflict.OtherPath))
+			return nil
+		}))
+		return conflicts
 	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, []string{"partial_copy " + path + " " + library}, listConflicts())
+	_, err := a.node.Namespace().Move(t.Context(), a.project, path, a.project, "second.fcpbundle", namespace.MoveOptions{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, nil, listConflicts())
 }

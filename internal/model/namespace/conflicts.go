@@ -42,6 +42,9 @@ func (n *Namespace) scanConflicts(ctx context.Context, r *resolver, visit func(C
 			return err
 		}
 	}
+	if err := scan.reportPartialCopies(); err != nil {
+		return err
+	}
 	return n.visitLateChanges(ctx, r, scan.reportLateChange)
 }
 

@@ -158,6 +158,7 @@ func (p *plan) planChange(change Change) (*Entry, error) {
 	case ChangeMove:
 		return p.moveMirrored(change)
 	}
+	change.Template = p.markPartialCopy(change)
 	return p.putMirrored(change, current)
 }
 

@@ -53,6 +53,7 @@ const kinds = {
     discard: 'Drop the change',
   },
   orphan: { explain: () => 'The folder that this belongs in has not arrived yet. That usually resolves itself once the other devices are online.' },
+  partial_copy: { explain: (conflict) => `A synced folder had this in place of “${conflict.other_path}”, of which it may be a partial copy. Delete or rename one of them.` },
   reverted: { explain: () => 'This change arrived after the changes of its device had been reverted.', keep: 'Keep the change', discard: 'Revert it too' },
 };
 
@@ -106,7 +107,7 @@ function renderVersions(conflict) {
 function renderChoices(conflict) {
   if (conflict.primary) return renderVersions(conflict);
   if (kinds[conflict.kind]?.keep) return renderActions(createResolveButton(conflict, 'keep'), createResolveButton(conflict, 'discard'));
-  return renderActions(createButton('Move', () => showMoveDialog([conflict]), { icon: 'move' }), conflict.kind === 'cycle' && createButton('Rename', () => showRenameDialog(conflict), { icon: 'edit' }));
+  return renderActions(createButton('Move', () => showMoveDialog([conflict]), { icon: 'move' }), ['cycle', 'partial_copy'].includes(conflict.kind) && createButton('Rename', () => showRenameDialog(conflict), { icon: 'edit' }));
 }
 
 function renderConflict(conflict) {
