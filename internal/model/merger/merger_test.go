@@ -252,3 +252,26 @@ func TestKeepRetainsAThirdEditOnlyIfTheNameMerges(t *testing.T) {
 		testutil.RequireEqual(t, 0, len(f.waitForConflicts(f.nodes[0], nil)))
 	}
 }
+
+func TestRestoreUndoesAKeepThatRetainedAThirdEdit(t *testing.T) {
+	const path = "first.txt"
+	f := newFixture(t, 1, 1)
+	names := f.nodes[0].Namespace()
+	getRoot := func() tree.Root {
+		entry, err := names.GetEntry(t.Context(), f.project, path)
+		testutil.RequireNoError(t, err)
+		return entry.Content.Root
+	}
+	edits := f.putEdits(path, firstText, "1\ntwo\nthree\n", secondText)
+	testutil.RequireEqual(t, []string{path}, f.waitForConflicts(f.nodes[0], edits))
+	expected := getRoot()
+	_, err := names.ResolveConflict(t.Context(), f.project, fold.FormatConflictName(path, edits[0].Content.Root.Ref), namespace.ResolveOptions{Resolution: apitype.ResolutionKeep})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, tree.ComputeChunkRoot([]byte(mergedText)), getRoot())
+	previous, _, err := names.SelectComparison(t.Context(), f.project, path, blob.Ref{}, blob.Ref{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, expected, previous.Entry.Content.Root)
+	_, err = names.Restore(t.Context(), f.project, path, namespace.RestoreOptions{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, expected, getRoot())
+}

@@ -78,10 +78,11 @@ func (r *resolver) findOtherSide(current *item) *item {
 // findPrevious returns the version that selected replaced if its content differs, and otherwise the newest earlier
 // version with other content, or nil. The one that it replaced need not be the newest if edits were concurrent.
 func (r *resolver) findPrevious(owners []fold.Child, selected *revision) *revision {
-	differs := func(head *fold.Head) bool {
-		return hasValue(head) && getContentID(head) != getContentID(&selected.Head)
-	}
 	permanode := selected.owner.Permanode
+	keptInputs := r.listKeptInputs(permanode, &selected.Head)
+	differs := func(head *fold.Head) bool {
+		return hasValue(head) && getContentID(head) != getContentID(&selected.Head) && !slices.Contains(keptInputs, head.Claim)
+	}
 	operations := r.view.ListOperations(permanode, claim.KeyContent)
 	var replaced []fold.Head
 	if index := slices.IndexFunc(operations, func(operation fold.Operation) bool { return operation.Claim == selected.Claim }); index >= 0 {

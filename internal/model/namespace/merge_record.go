@@ -69,6 +69,24 @@ func (r *resolver) findMergeInputs(permanode blob.Ref, version *fold.Head) []blo
 	return record.Inputs
 }
 
+// listKeptInputs returns the inputs of version, if it is a merge, that one resolution has repeated together. They are steps
+// of that command, and no previous state of the file permanode.
+func (r *resolver) listKeptInputs(permanode blob.Ref, version *fold.Head) (claims []blob.Ref) {
+	repeats := map[commandID][]blob.Ref{}
+	for _, claimRef := range version.Inputs {
+		if input, _ := r.view.GetOperation(permanode, claim.KeyContent, claimRef); input.IsRepeat {
+			command := commandID{input.Author, input.WriteTime}
+			repeats[command] = append(repeats[command], claimRef)
+		}
+	}
+	for _, group := range repeats {
+		if len(group) > 1 {
+			claims = append(claims, group...)
+		}
+	}
+	return claims
+}
+
 // listMergeRevisions returns a revision for each merge record of owner whose inputs are all among versions.
 // It is ordered directly after its newest input, so a late record does not appear to follow later edits.
 func (r *resolver) listMergeRevisions(owner fold.Child, versions []revision) (merges []revision) {

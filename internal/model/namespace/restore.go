@@ -159,11 +159,12 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 			selected = &revisions[0]
 		}
 	default:
+		var keptInputs []blob.Ref
 		if err = errcode.NotFound.Errorf("file %.200q has no previous version", path); current != nil {
-			files = current.members
+			files, keptInputs = current.members, r.listKeptInputs(r.findHeadOwner(&current.version).Permanode, &current.head)
 		}
 		selected = r.findNewest(files, func(head *fold.Head) bool {
-			return hasValue(head) && (current == nil || getContentID(head) != getContentID(&current.head))
+			return hasValue(head) && (current == nil || getContentID(head) != getContentID(&current.head)) && !slices.Contains(keptInputs, head.Claim)
 		})
 	}
 	switch {
