@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -190,14 +191,16 @@ func (r *reversion) listUnrevertedHeads(id registerID) (heads []fold.Head, isRev
 		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
 	}
 	isReverted = r.findRevertedClaims(id, sources)
-	r.markObsoleteRepeats(operations, isReverted)
+	isObsolete := r.findObsoleteRepeats(operations, isReverted)
+	maps.Copy(isReverted, isObsolete)
 	for index := range operations {
 		// A repeat does not descend from what it discards, so it does not replace what that superseded.
 		if operation := &operations[index]; len(operation.Repeats) > 0 {
 			operation.Supersedes = slices.DeleteFunc(operation.Supersedes, func(ref blob.Ref) bool { return isReverted[ref] && !slices.Contains(operation.Repeats, ref) })
 		}
 	}
-	operations = append(operations, r.listRemainingDiscards(operations, isReverted)...)
+	resolutions := slices.DeleteFunc(slices.Clone(operations), func(operation fold.Operation) bool { return isObsolete[operation.Claim] })
+	operations = append(operations, r.listRemainingDiscards(resolutions, isReverted)...)
 	return listSurvivors(operations, func(operation *fold.Operation) bool { return !isReverted[operation.Claim] }), isReverted
 }
 
@@ -217,23 +220,29 @@ func (r *reversion) omitPrunedVersions(id registerID, heads []fold.Head) []fold.
 	return remaining
 }
 
-// markObsoleteRepeats adds to isReverted the repeats by which a revert brought a version back only because the
-// operation that superseded it was in one of undoneWindows.
-func (r *reversion) markObsoleteRepeats(operations []fold.Operation, isReverted map[blob.Ref]bool) {
-	supersedes := map[blob.Ref][]blob.Ref{}
+// findObsoleteRepeats returns the operations by which a revert brought a version back, or removed one, only because the
+// operation that superseded or wrote it was in one of undoneWindows.
+func (r *reversion) findObsoleteRepeats(operations []fold.Operation, isReverted map[blob.Ref]bool) map[blob.Ref]bool {
+	supersedes, reinstated := map[blob.Ref][]blob.Ref{}, fold.ClaimSet{}
 	var replaced []blob.Ref
 	for _, operation := range operations {
 		if supersedes[operation.Claim] = operation.Supersedes; !isReverted[operation.Claim] && coversHead(r.undoneWindows, &operation.Head) {
-			replaced = append(replaced, operation.Supersedes...)
+			replaced, reinstated[operation.Claim] = append(replaced, operation.Supersedes...), struct{}{}
 		}
 	}
 	obsolete := fold.ComputeClosure(replaced, func(claimRef blob.Ref) []blob.Ref { return supersedes[claimRef] })
+	isObsolete := map[blob.Ref]bool{}
 	for _, operation := range operations {
-		if operation.Value != nil && slices.ContainsFunc(operation.Repeats, obsolete.Contains) && !coversHead(r.undoneWindows, &operation.Head) &&
+		causes := obsolete
+		if operation.Value == nil {
+			causes = reinstated
+		}
+		if slices.ContainsFunc(operation.Repeats, causes.Contains) && !coversHead(r.undoneWindows, &operation.Head) &&
 			slices.ContainsFunc(r.commands, func(command fold.Head) bool { return isSameCommand(&command, &operation.Head) }) {
-			isReverted[operation.Claim] = true
+			isObsolete[operation.Claim] = true
 		}
 	}
+	return isObsolete
 }
 
 func (r *reversion) isCovered(head *fold.Head) bool {
