@@ -6,6 +6,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -15,11 +16,38 @@ import (
 
 func (r *round) rememberPublication(p *publication, entry *namespace.Entry, writeTime int64) {
 	if synced := p.Node.Synced; p.Kind == plan.KindPublishDelete || p.Kind == plan.KindPublishMove {
-		r.state.AddPublished(state.Intent{Record: *synced, IsDelete: entry == nil, Permanode: p.change.Base.Permanode, WriteTime: writeTime})
-		if entry == nil && r.publishedDeletes != nil {
-			r.publishedDeletes[getEntryKey(synced.StatSignature, synced.Content)] = true
+		r.rememberChange(state.Intent{Record: *synced, IsDelete: entry == nil, Permanode: p.change.Base.Permanode, WriteTime: writeTime})
+	}
+}
+
+// rememberRedundantDelete precedes the end of the record of node. A user's delete that another device has published
+// first depends on that device's claim. It has no write time.
+func (e *Engine) rememberRedundantDelete(node *plan.Node) {
+	if node.IsMissing() && node.Remote == nil && !node.IsAbsenceDoubted() {
+		e.rememberChange(state.Intent{Record: *node.Synced, IsDelete: true, Permanode: node.Synced.Permanode})
+	}
+}
+
+func (e *Engine) rememberChange(change state.Intent) {
+	if e.state.AddPublished(change); change.IsDelete && e.publishedDeletes != nil {
+		e.publishedDeletes[getEntryKey(change.Record.StatSignature, change.Record.Content)] = true
+	}
+}
+
+// hasStoredChange reports whether the store has the claim of a remembered change.
+func (e *Engine) hasStoredChange(change state.Intent) bool {
+	if change.WriteTime != 0 {
+		_, isStored := e.findIntendedWrite(change, func(blob.Ref) bool { return true })
+		return isStored
+	}
+	for _, key := range []claim.Key{claim.KeyContent, claim.KeyDirectory} {
+		for head := range e.remote.mirror.View().ScanHistory(change.Permanode, key) {
+			if head.Value == nil && head.Timestamp >= change.Record.Timestamp {
+				return true
+			}
 		}
 	}
+	return false
 }
 
 // revertLostChanges precedes the first scan, which would undo those changes on the disk.
@@ -34,10 +62,9 @@ func (e *Engine) revertLostChanges() error {
 		changes = e.state.ListPublished()
 	}
 	for _, change := range slices.Backward(changes) {
-		_, isStored := e.findIntendedWrite(change, func(blob.Ref) bool { return true })
 		_, isListed := mirror.Locate(change.Record.Permanode)
 		switch parent := e.trees.GetNode(change.Record.Parent); {
-		case change.Record.IsConflict || isStored || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
+		case change.Record.IsConflict || !isListed || parent == nil || parent.IsIgnored() || e.hasStoredChange(change) || e.getQueryError() != nil:
 		case change.IsDelete:
 			e.revertDelete(change.Record)
 		default:

@@ -24,6 +24,7 @@ func (r *round) applyRecords() error {
 			}
 			r.rebindLocal(node, next.Other)
 		default:
+			r.rememberRedundantDelete(node)
 			r.forgetNode(node)
 		}
 		r.reportFailure(next)

@@ -59,6 +59,21 @@ func TestLostEditSupersedesItsPredecessors(t *testing.T) {
 	}
 }
 
+func TestDeleteThatAnotherDeviceHadPublishedFirstSurvivesTheLossOfThatClaim(t *testing.T) {
+	runScript(t, []string{"a"}, func(first, second *device) {
+		first.runCommands("save file, save a/file")
+		first.converge()
+		for _, d := range first.devices {
+			d.runCommands("rm file, rm a")
+		}
+		first.sendChanges(second)
+		first.loseClaims(nil)
+		first.runAction(action{kind: actionLoseState})
+		first.converge()
+		testutil.RequireEqual(t, "", first.describeFiles())
+	})
+}
+
 func TestLostEditConflictsWithAConcurrentOne(t *testing.T) {
 	runScript(t, nil, func(first, second *device) {
 		first.savePath("file")
