@@ -8,6 +8,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
@@ -87,8 +88,19 @@ func (t *transfer) avoidsUplinkLocked(owner *holder, unit *unit) bool {
 	if unit.partIndex == noPart || !owner.source.link.IsSlow() {
 		return false
 	}
-	return (owner.lan.externalParts.contains(unit.partIndex) && t.mayDeferLocked(owner, unit)) ||
+	return (owner.lan.externalParts.contains(unit.partIndex) && t.mayDeferLocked(owner, unit)) || t.avoidsRelayLocked(owner, unit) ||
 		slices.ContainsFunc(t.lanHolders, func(neighbor *holder) bool { return neighbor.hasReserved(unit) || neighbor.canSupply(unit) })
+}
+
+// avoidsRelayLocked reports whether the link to owner is relayed, and a direct source that is not known to be slower has unit.
+func (t *transfer) avoidsRelayLocked(owner *holder, unit *unit) bool {
+	if owner.source.link.Relay() == (claim.DeviceID{}) || t.download.priority <= priorityReader {
+		return false
+	}
+	return slices.ContainsFunc(t.download.holders, func(other *holder) bool {
+		return other.source.link.Relay() == (claim.DeviceID{}) && other.canSupply(unit) && !other.lan.externalParts.contains(unit.partIndex) &&
+			other.source.getRateLocked() >= owner.source.getRateLocked()
+	})
 }
 
 // canSupply reports whether the holder has unit and has not been asked for it.

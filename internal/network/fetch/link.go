@@ -25,5 +25,6 @@ type Link interface {
 	SendAndRelease(class transport.Class, message []byte)
 	SendUrgent(message []byte)
 	PauseBulk() (resume func())
+	LimitRelaying(duration time.Duration)
 	Close(cause error)
 }

@@ -37,7 +37,7 @@ func (f *Fetcher) updateOverloadLocked(key treeKey) bool {
 }
 
 // scheduleOverloadCheck repeats the announcement of an external part while the tree fills the uplink. That restarts
-// the watchers' timeout for all its external parts.
+// the watchers' timeout for all its external parts. Relayed traffic, which has other paths, yields meanwhile.
 func (f *Fetcher) scheduleOverloadCheck(key treeKey, overloadTime time.Time) {
 	f.runLockedAfter(overloadCheckInterval, func() {
 		if !f.overloadTimes[key].Equal(overloadTime) {
@@ -45,6 +45,7 @@ func (f *Fetcher) scheduleOverloadCheck(key treeKey, overloadTime time.Time) {
 		}
 		if f.fillsUplinkLocked(key) {
 			f.uplinkFullTime = time.Now()
+			f.exports[key][0].recipient.link.LimitRelaying(2 * overloadCheckInterval)
 			f.sendPartOfferLocked(key, offerExternal, f.exports[key][0].partIndex, Link.IsSlow)
 		}
 		f.scheduleOverloadCheck(key, overloadTime)

@@ -29,3 +29,21 @@ func TestRequestIsNotRepeatedThroughTheSameRelay(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayedSourceIsUsedOnlyBesideASlowerDirectOne(t *testing.T) {
+	for directRate, isRelayExpected := range map[int]bool{4 * largeFileSize: false, largeFileSize / 48: true} {
+		simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+			project, data := storeOnTwoOfThree(mesh)
+			receiver := mesh.Nodes[2]
+			mesh.SetConditions(mesh.Nodes[0], receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: directRate})
+			mesh.SetConditions(mesh.Nodes[1], receiver, simtest.Conditions{Delay: 2 * simtest.DefaultDelay, BytesPerSecond: largeFileSize / 2, Relay: claim.DeviceID{1}})
+			previousBytes := mesh.Nodes[1].Engine.FetchStats().SentBytes
+			receiver.Start()
+			mesh.Advance(20 * time.Second) // A read would use every source.
+			receiver.WaitForFile(0, project, "clip", data)
+			if actual := mesh.Nodes[1].Engine.FetchStats().SentBytes - previousBytes; (actual > 64<<10) != isRelayExpected {
+				t.Errorf("direct rate %d: the relayed source sent %d bytes", directRate, actual)
+			}
+		})
+	}
+}

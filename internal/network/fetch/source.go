@@ -229,9 +229,12 @@ func (s *Source) recordDeliveryLocked(byteCount int, sendTime time.Time) {
 	s.deliverySeconds = s.deliverySeconds*decay + max(duration, time.Microsecond).Seconds()
 }
 
+// getRateLocked returns the source's speed in bytes per second.
+func (s *Source) getRateLocked() float64 { return s.deliveredBytes / s.deliverySeconds }
+
 // getWindowLocked returns the requested bytes below which another request may be sent.
 func (s *Source) getWindowLocked() int {
-	rate, roundTrip := s.deliveredBytes/s.deliverySeconds, s.link.RoundTrip()
+	rate, roundTrip := s.getRateLocked(), s.link.RoundTrip()
 	// A request counts until its whole reply has arrived, so the source would idle for a round trip after each
 	// chunk that exceeds the window. A slow source gets less than a chunk more, since it loses little by that.
 	size := rate*(windowDuration+roundTrip).Seconds() + min(float64(s.lastReplySize), rate*maxIdleRatio*roundTrip.Seconds())

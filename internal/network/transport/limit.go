@@ -21,6 +21,10 @@ const (
 	// controlAdvance is how far control traffic may run ahead of a limit. Its bytes count, so bulk
 	// traffic waits for them, but it waits itself only if it exceeds the limit alone.
 	controlAdvance = 2 * time.Second
+	// LimitRelaying leaves the circuits 1/relayShareDivisor of the bulk rate, and at least minRelayRate bytes per second.
+	relayShareDivisor, minRelayRate = 8, 64 << 10
+	// maxRelayedControlSize is the size up to which a relayed slice counts as control traffic for that limit.
+	maxRelayedControlSize = 1 << 10
 )
 
 // ErrPaused is the cause of refused and closed links while the transport is paused.
@@ -101,6 +105,24 @@ func (r *rateLimit) reserveBytes(class Class, byteCount int) time.Duration {
 	return delay
 }
 
+// LimitRelaying keeps the circuits that this device relays to a small share of its uplink for duration. They are not
+// paced, so the device's own bulk data otherwise gets only what they leave.
+func (l *Link) LimitRelaying(duration time.Duration) {
+	t := l.transport
+	t.relayLimit.setRate(max(int64(t.pacer.getPeakRate())/relayShareDivisor, minRelayRate))
+	t.relayLimitExpiry.Store(new(time.Now().Add(duration)))
+}
+
+func (t *Transport) getRelayLimit() *rateLimit {
+	if expiry := t.relayLimitExpiry.Load(); expiry != nil && time.Now().Before(*expiry) {
+		return &t.relayLimit
+	}
+	return &noLimit
+}
+
+// noLimit is never given a rate.
+var noLimit rateLimit
+
 // relayedStream is one end of a circuit that this device relays. Each byte in either direction is
 // both downloaded and uploaded.
 type relayedStream struct {
@@ -126,8 +148,12 @@ func (s relayedStream) Write(data []byte) (total int, err error) {
 }
 
 func (s relayedStream) transferSlice(transfer func([]byte) (int, error), data []byte) (int, error) {
-	t := s.transport
-	count, err := transfer(data[:t.uploadLimit.getSliceSize(t.downloadLimit.getSliceSize(len(data)))])
+	t, class := s.transport, ClassBulk
+	count, err := transfer(data[:t.getRelayLimit().getSliceSize(t.uploadLimit.getSliceSize(t.downloadLimit.getSliceSize(len(data))))])
+	if count <= maxRelayedControlSize {
+		class = ClassControl
+	}
+	t.getRelayLimit().waitForBytes(t.ctx, class, count)
 	t.uploadLimit.waitForBytes(t.ctx, ClassBulk, count)
 	t.downloadLimit.waitForBytes(t.ctx, ClassBulk, count)
 	return count, err

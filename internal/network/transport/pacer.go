@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -19,6 +20,9 @@ const (
 	minEpochDuration = 100 * time.Millisecond
 	// minEpochSampleCount keeps one delayed acknowledgment from counting as a queue.
 	minEpochSampleCount = 3
+	// maxLinkDelayRatio keeps the queues of relays and of the receivers' uplinks from counting as this uplink's, which
+	// every link would see.
+	maxLinkDelayRatio = 2
 	// maxRateReduction is the factor by which the rate can fall in one epoch.
 	maxRateReduction = 0.7
 	// A delay below maxNoiseDelay may have another cause, so it leaves the rate at minPeakShare of the peak delivery
@@ -53,7 +57,7 @@ const (
 // pacer spaces the bulk writes of all slow links, which share the uplink, so that the router's queue stays short.
 //
 // The queue delay is the median excess of the writes' round trips over their links' minimum during an epoch. A queue
-// that most writes see is on the uplink; a link's own queue is left to its sendWindow. The rate is the
+// that all links see is on the uplink; any other is left to the links' sendWindows. The rate is the
 // total delivery rate, corrected in proportion to the distance from the target delay.
 //
 // Jitter and other programs' queues are delays that sending less does not remove. A periodic drain
@@ -88,7 +92,8 @@ type pacer struct {
 // pacerEpoch sums the samples of one epoch.
 type pacerEpoch struct {
 	startTime      time.Time
-	delays         []time.Duration
+	delays         map[*sendWindow][]time.Duration
+	sampleCount    int
 	queueDelay     time.Duration
 	minRoundTrip   time.Duration
 	roundTripSum   time.Duration
@@ -97,6 +102,7 @@ type pacerEpoch struct {
 
 // pacedWrite is a write that is timed until endOffset of its link's bulk stream is acknowledged.
 type pacedWrite struct {
+	window    *sendWindow
 	endOffset int64
 	sendTime  time.Time
 	// deliveredBytes is the pacer's total at sendTime.
@@ -111,6 +117,12 @@ func (p *pacer) getSliceSize(byteCount int) int {
 		return byteCount
 	}
 	return min(byteCount, max(int(p.rate*sliceDuration.Seconds()), wanAckInterval), p2phost.MaxWriteSize)
+}
+
+func (p *pacer) getPeakRate() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peakRate
 }
 
 // recordWrite charges the byteCount bytes at offset of a link's bulk stream. It returns when the link may write again.
@@ -185,11 +197,12 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 		return
 	}
 	epoch, roundTrip := &p.epoch, max(now.Sub(write.sendTime), time.Microsecond)
-	if len(epoch.delays) == 0 {
+	if epoch.sampleCount++; epoch.sampleCount == 1 {
+		epoch.delays = map[*sendWindow][]time.Duration{}
 		epoch.startTime, epoch.queueDelay, epoch.minRoundTrip = now, roundTrip, minRoundTrip
 	}
 	delay := max(roundTrip-minRoundTrip, 0)
-	epoch.delays, epoch.queueDelay = append(epoch.delays, delay), min(epoch.queueDelay, delay)
+	epoch.delays[write.window], epoch.queueDelay = append(epoch.delays[write.window], delay), min(epoch.queueDelay, delay)
 	if p.rate == 0 && kernelRoundTrip > 0 {
 		// If packet loss limits TCP, the queue is in the send buffer, and pacing would only slow TCP further.
 		epoch.queueDelay = min(epoch.queueDelay, max(kernelRoundTrip-minRoundTrip, 0))
@@ -198,14 +211,26 @@ func (p *pacer) recordSample(write pacedWrite, ackSize int64, minRoundTrip, kern
 	epoch.roundTripSum += roundTrip
 	// A period that ends with an acknowledgment contains half of one more than the rate accounts for.
 	epoch.deliveredBytes += p.deliveredBytes - write.deliveredBytes - ackSize/2
-	if len(epoch.delays) >= minEpochSampleCount && now.Sub(epoch.startTime) >= max(minEpochDuration, minRoundTrip) {
+	if epoch.sampleCount >= minEpochSampleCount && now.Sub(epoch.startTime) >= max(minEpochDuration, minRoundTrip) {
 		if p.rate != 0 && !p.isAfterDrain {
-			slices.Sort(epoch.delays)
-			epoch.queueDelay = epoch.delays[(len(epoch.delays)-1)/2]
+			epoch.queueDelay = epoch.estimateQueueDelay()
 		}
 		p.updateRateLocked(now)
 		p.epoch, p.lastEpochEnd = pacerEpoch{}, now
 	}
+}
+
+// estimateQueueDelay returns the median delay, but at most maxLinkDelayRatio times that of the least delayed link.
+func (e *pacerEpoch) estimateQueueDelay() time.Duration {
+	computeMedian := func(delays []time.Duration) time.Duration {
+		slices.Sort(delays)
+		return delays[(len(delays)-1)/2]
+	}
+	estimate := computeMedian(slices.Concat(slices.Collect(maps.Values(e.delays))...))
+	for _, delays := range e.delays {
+		estimate = min(estimate, maxLinkDelayRatio*computeMedian(delays))
+	}
+	return estimate
 }
 
 // hasCompetitorLocked reports whether another program keeps a long queue on the uplink.
@@ -227,7 +252,7 @@ func (p *pacer) updateRateLocked(now time.Time) {
 		return
 	}
 	p.ambientDelay = min(p.ambientDelay, epoch.queueDelay)
-	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(len(epoch.delays)), epoch.queueDelay-p.ambientDelay
+	meanRoundTrip, ownDelay := epoch.roundTripSum/time.Duration(epoch.sampleCount), epoch.queueDelay-p.ambientDelay
 	allowance := targetUplinkDelay + epoch.minRoundTrip/8 + p.ambientDelay/3
 	deliveryRate := float64(epoch.deliveredBytes) / epoch.roundTripSum.Seconds()
 	baseRate := deliveryRate

@@ -27,6 +27,8 @@ type simulatedUplink struct {
 	initialQueueDelay time.Duration
 	// firstLinkRate, if set, is the bytes per second of a second bottleneck on the first link's path.
 	firstLinkRate float64
+	// remoteQueueDelay is added to three of every four links, as by busy relays or the receivers' uplinks.
+	remoteQueueDelay time.Duration
 	// change, if set, alters the uplink after 20 s.
 	change func(*simulatedUplink)
 
@@ -94,6 +96,9 @@ func (u simulatedUplink) runSimulation() (share float64, queueDelay time.Duratio
 				for range count/packetSize + 1 {
 					jitter = max(jitter, time.Duration(random.Int64N(int64(u.jitter)+1)))
 				}
+				if index%4 != 0 {
+					jitter += u.remoteQueueDelay
+				}
 				link.acks = append(link.acks, simulatedAck{departureTime.Add(u.roundTrips[index] + jitter), window.sentBytes})
 			}
 		}
@@ -126,6 +131,7 @@ func TestPacerFillsASharedUplinkWithAShortQueue(t *testing.T) {
 		"stalled receivers":      {simulatedUplink{roundTrips: eightLinks, maxStall: 200 * ms}, 0.8, 1.01, 100 * ms},
 		"probes under load":      {simulatedUplink{roundTrips: eightLinks, initialQueueDelay: 500 * ms}, 0.95, 1.01, 60 * ms},
 		"one slow receiver":      {simulatedUplink{roundTrips: eightLinks[:2], firstLinkRate: 20_000}, 0.95, 1.01, 50 * ms},
+		"remote queues":          {simulatedUplink{roundTrips: slices.Repeat(eightLinks, 3), change: func(u *simulatedUplink) { u.remoteQueueDelay = 200 * ms }}, 0.9, 1.01, 100 * ms},
 		"four peers":             {simulatedUplink{roundTrips: eightLinks, peerCount: 4}, 0.95, 1.01, 80 * ms},
 		"competitor":             {simulatedUplink{roundTrips: oneLink, competitorWindow: 1_500_000}, 0.1, 0.35, time.Second},
 		"competitor and 8 links": {simulatedUplink{roundTrips: eightLinks, competitorWindow: 1_500_000}, 0.1, 0.35, time.Second},

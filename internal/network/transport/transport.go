@@ -104,6 +104,10 @@ type Transport struct {
 	absentSearchLimiter *rate.Limiter
 	portMappingMutex    sync.Mutex
 
+	// relayLimit applies until relayLimitExpiry.
+	relayLimit       rateLimit
+	relayLimitExpiry atomic.Pointer[time.Time]
+
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
 	bulkPause                  bulkPause

@@ -85,6 +85,7 @@ func (w *sendWindow) reserveBytes(byteCount int, now time.Time) int {
 	if w.pacer != nil {
 		var write pacedWrite
 		if write, w.resumeTime = w.pacer.recordWrite(w.sentBytes, int(count), now); count >= wanAckInterval {
+			write.window = w
 			w.timedWrites = append(w.timedWrites, write)
 		}
 	}

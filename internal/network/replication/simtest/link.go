@@ -187,6 +187,9 @@ func (l *link) IsLAN() bool { return l.local.mesh.getConditions(l.remote, l.loca
 // PauseBulk does nothing, because the classes of a simulated link do not delay each other.
 func (l *link) PauseBulk() (resume func()) { return func() {} }
 
+// LimitRelaying does nothing, because simulated relays have no uplink.
+func (l *link) LimitRelaying(time.Duration) {}
+
 func (l *link) WaitForCapacity(ctx context.Context, class transport.Class) error {
 	for l.ctx.Err() == nil {
 		l.mutex.Lock()
