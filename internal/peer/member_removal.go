@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 )
@@ -22,6 +23,9 @@ func (p *Peer) RemoveMember(ctx context.Context, memberName string, isDryRun boo
 		return change, err
 	}
 	change = MembershipChange{Revoked: removal.Devices, CanceledInvites: p.listCanceledInvites(removal.Devices, memberName)}
+	change.MayLackProjects = !p.replication.HasReadyNeighbor(p.catalog.ProjectID()) && slices.ContainsFunc(p.catalog.ListDevices(), func(device catalog.Device) bool {
+		return !device.IsRevoked && device.ID != p.DeviceID() && device.MemberName != memberName
+	})
 	if !isDryRun {
 		change.Claim, err = p.commitOwnClaims(ctx, removal.Bodies...)
 	}

@@ -33,7 +33,9 @@ type MembershipChange struct {
 	CanceledInvites []Invite
 	// MayLackRevocations is set for a recovery if no member was linked, so that it may void revocations from before the theft.
 	MayLackRevocations bool
-	// UnexpectedlyReinstated holds the members for which such a revocation arrived after the recovery.
+	// MayLackProjects is set for the removal of a member if no device was linked, although a third one exists.
+	MayLackProjects bool
+	// UnexpectedlyReinstated holds the members for which a revocation from before the theft arrived after the recovery.
 	UnexpectedlyReinstated []catalog.Device
 }
 

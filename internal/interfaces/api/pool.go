@@ -109,6 +109,12 @@ func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) 
 	removal := apitype.MemberRemoval{
 		Devices: s.describeDevices(change.Revoked), AtRisk: s.peer.Pool().ListProjectsAtRisk(call.ctx, ids), Warnings: s.formatSideEffects(change),
 	}
+	if change.MayLackProjects && len(removal.AtRisk) == 0 {
+		removal.AtRisk = []apitype.ProjectHealth{{
+			Project: "(unknown)", State: apitype.HealthUnknown, Causes: []apitype.HealthCause{apitype.HealthNoAnswer}, Short: []apitype.FileCopies{},
+			Reasons: []string{"no other device answers, so this device may not know all projects of the member"},
+		}}
+	}
 	if request.DryRun {
 		return removal, call.ctx.Err()
 	}

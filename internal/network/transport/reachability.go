@@ -116,7 +116,7 @@ func (r *reachability) addRelay() bool {
 		}
 	}
 	link, err := raceAttempts(t.ctx, attempts...)
-	if err != nil && len(r.relayLinks) == 0 {
+	if err != nil {
 		link, err = raceAttempts(t.ctx, r.listFallbackAttempts()...)
 	}
 	if err != nil {
@@ -128,7 +128,7 @@ func (r *reachability) addRelay() bool {
 }
 
 // listFallbackAttempts dials members that have a public address and still name relays. A device stops naming them
-// only after a dial-back, which the last device that accepts connections can never get.
+// only after a dial-back, which the last device that accepts connections, or several on one LAN, can never get.
 func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 	var candidates []claim.DeviceID
 	// Most public IPv6 addresses are behind a firewall, so IPv4 has a sample of its own.
@@ -138,6 +138,7 @@ func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 		})...)
 	}
 	slices.SortFunc(candidates, claim.DeviceID.Compare)
+	isFirstRelay := len(r.relayLinks) == 0
 	for _, device := range slices.Compact(candidates) {
 		attempts = append(attempts, func(ctx context.Context) (*Link, error) {
 			// An existing link may have been opened by the device, or by a hole punch, so it proves nothing.
@@ -146,8 +147,8 @@ func (r *reachability) listFallbackAttempts() (attempts []attempt[*Link]) {
 				return nil, err
 			}
 			link, err := r.transport.openLinkOn(ctx, conn)
-			// A link on the LAN shows nothing about the firewall in front of a public IPv6 address.
-			if err == nil && link.path != apitype.PathDirect && (!link.isDirect() || !hasPublicAddress(r.transport.book.Lookup(device), isPublicIPv4)) {
+			// A link on the LAN shows nothing about the firewall in front of a public IPv6 address, and little about an IPv4 one.
+			if err == nil && link.path != apitype.PathDirect && (!isFirstRelay || !link.isDirect() || !hasPublicAddress(r.transport.book.Lookup(device), isPublicIPv4)) {
 				return nil, errSkipped
 			}
 			return link, err

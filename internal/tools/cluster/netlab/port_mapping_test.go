@@ -73,3 +73,12 @@ func TestPortOfThePublicAddressIsMapped(t *testing.T) {
 		})
 	})
 }
+
+func TestTwoMappedDevicesOfOneHomeAreBothRelays(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		router, _, _ := s.startMappedServer()
+		s.waitForFirstAddress(s.joinPeer(s.addHost(router)), router.PublicIP.String()+":")
+		laptop := s.joinPeer(s.addHost(s.addRouter(netlab.RandomNAT)))
+		s.waitForPeerList(laptop, "two relays", func(list apitype.PeerList) bool { return len(list.Relays) == 2 })
+	})
+}
