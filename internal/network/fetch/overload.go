@@ -37,24 +37,27 @@ func (f *Fetcher) updateOverloadLocked(key treeKey) bool {
 }
 
 // scheduleOverloadCheck repeats the announcement of an external part while the tree fills the uplink. That restarts
-// the watchers' timeout for all its external parts. Relayed traffic, which has other paths, yields meanwhile.
+// the watchers' timeout for all its external parts. Relayed traffic, which has other paths, yields until the last first copy has left.
 func (f *Fetcher) scheduleOverloadCheck(key treeKey, overloadTime time.Time) {
 	f.runLockedAfter(overloadCheckInterval, func() {
 		if !f.overloadTimes[key].Equal(overloadTime) {
 			return
 		}
-		if f.fillsUplinkLocked(key) {
-			f.uplinkFullTime = time.Now()
+		waitingCount, recipientCount := f.countWaitingRecipientsLocked(key)
+		if waitingCount > 0 {
 			f.exports[key][0].recipient.link.LimitRelaying(2 * overloadCheckInterval)
+		}
+		if waitingCount > recipientCount/2 { // If only a few wait, a second copy may arrive sooner.
+			f.uplinkFullTime = time.Now()
 			f.sendPartOfferLocked(key, offerExternal, f.exports[key][0].partIndex, Link.IsSlow)
 		}
 		f.scheduleOverloadCheck(key, overloadTime)
 	})
 }
 
-// fillsUplinkLocked reports whether most recipients of a tree's exports are waiting for one. If only a few wait, or
-// for longer than their number explains, their own links are slow, and a second copy may arrive sooner.
-func (f *Fetcher) fillsUplinkLocked(key treeKey) bool {
+// countWaitingRecipientsLocked counts the recipients of a tree's exports, and those that wait for one. waitingCount is 0
+// if they have waited for longer than their number explains, because their own links are then slow.
+func (f *Fetcher) countWaitingRecipientsLocked(key treeKey) (waitingCount, recipientCount int) {
 	recipients, waiting := map[*Source]bool{}, map[*Source]bool{}
 	var maxAge time.Duration
 	for _, sent := range f.exports[key] {
@@ -63,7 +66,10 @@ func (f *Fetcher) fillsUplinkLocked(key treeKey) bool {
 			waiting[sent.recipient], maxAge = true, max(maxAge, age)
 		}
 	}
-	return len(waiting) > len(recipients)/2 && maxAge < time.Duration(len(waiting))*maxExternalTimeout
+	if maxAge >= time.Duration(len(waiting))*maxExternalTimeout {
+		return 0, len(recipients)
+	}
+	return len(waiting), len(recipients)
 }
 
 // isUplinkFullLocked reports whether the only copy of an overloaded tree is filling the uplink.

@@ -118,6 +118,21 @@ func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 	return f.getProjectLocked(project).rescan.isSeekingHolders
 }
 
+// IsSeekingAlone reports whether a read waits for such a download, and no neighbor watches its tree.
+func (f *Fetcher) IsSeekingAlone(project claim.ProjectID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
+		for key, download := range downloads {
+			isRead := download.hasReader() || f.nodeDownloads[key] == download
+			if key.project == project && download.retryCount >= watchRepeatRetryCount && isRead && len(f.watchers[key]) == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // holderSearch is the argument list of one Topology.FindHolders call.
 type holderSearch struct {
 	authors []claim.DeviceID

@@ -67,7 +67,11 @@ func (h *holderSearches) runRound(id claim.ProjectID) {
 	}
 	search := h.searches[id]
 	h.refillPassLocked(id, search)
-	search.credit += float64(search.passSize) / passRoundCount / max(1, h.estimateRunningKeepers(id)/maxFullRateKeeperCount)
+	linkRate := float64(search.passSize) / passRoundCount
+	if !h.engine.fetcher.IsSeekingAlone(id) { // Keepers that have evicted a tree do not seek it.
+		linkRate /= max(1, h.estimateRunningKeepers(id)/maxFullRateKeeperCount)
+	}
+	search.credit += linkRate
 	count := int(search.credit)
 	search.credit -= float64(count)
 	h.leaseNextLocked(id, search, count)

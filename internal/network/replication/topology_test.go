@@ -1,17 +1,21 @@
 package replication_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -219,5 +223,24 @@ func TestSyncOfTheCatalogAwaitsTheFirstDials(t *testing.T) {
 		founder.Start()
 		testutil.RequireNoError(t, founder.Engine.SyncProject(t.Context(), founder.Catalog.ProjectID()))
 		testutil.RequireEqual(t, catalog.ModeKeep, founder.Catalog.GetMode(added.ID, project))
+	})
+}
+
+// The keepers neither hold nor seek the trees, as after an eviction.
+func TestReaderThatSeeksAloneAmongManyKeepersFindsAllHolders(t *testing.T) {
+	simtest.Run(t, 64, func(t *testing.T, mesh *simtest.Mesh) {
+		reader, project := mesh.Nodes[0], mesh.CreateProject("film")
+		var roots []tree.Root
+		for index, holder := range mesh.Nodes[1:25] {
+			private := holder.Subscribe(fmt.Sprint(index), catalog.ModeKeep)
+			roots = append(roots, holder.PutFile(private, "clip", testutil.GenerateBytes(index, 1000)).Content.Root)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 60*time.Second)
+		defer cancel()
+		var reads errgroup.Group
+		for _, root := range roots {
+			reads.Go(func() error { return reader.Engine.FetchTree(ctx, project, root) })
+		}
+		testutil.RequireNoError(t, reads.Wait())
 	})
 }
