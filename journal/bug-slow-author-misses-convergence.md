@@ -29,3 +29,24 @@ full is unknown. Untried: sending a few parts at a time now that duplicates are 
 `pmesh-cluster bench T29` on 8 of those cores still had not finished when it was stopped after 7 minutes, its setup included. It has no quick test, because it needs 300 processes and a full processor.
 
 **Tests.** `TestKeepersAwaitPartsThatASlowAuthorIsStillSending` shows the duplicates. `TestSlowAuthorSendsFewPartsAtOnce` is expected to fail.
+
+## Third attempt
+
+**The limit.** The clip has 50.3 MB, which takes about 87 s at 5 Mbit/s with headers. It is saved 62 s before the load ends, so the last first copy could leave 25 s after it, and 65 s would remain for spreading.
+
+**Where the rest went.** A traced build logged each peer's rates and pacer every 2 s, and every part.
+
+- In seed 2 the uplink was full after all: the author is a public peer, and *relayed* 300 to 450 kB/s of its 625. Circuits are not paced, so the pacer yielded to them, and the clip got 50 to 200 kB/s.
+- In seed 3 an author used 3% of its uplink, because of [queues elsewhere](bug-pacer-yields-to-remote-queues.md).
+- 22% of all content passed through relays, mostly to keepers that also had direct sources.
+
+**Changes.** The pacer's fix; `LimitRelaying` while an overloaded tree's first copies are on their way (`TestRelayingIsLimitedForTheGivenDuration`); and no request through a relay while a direct source has the part
+(`TestRelayedSourceIsUsedOnlyBesideASlowerDirectOne`). They were measured only together. The cost is that devices whose relay is such an author get little through it meanwhile.
+
+| One run each, on 32 shared cores | Before | After |
+| --- | --- | --- |
+| Seed 2: bytes relayed by the author | 140 MB | 43 MB |
+| Seed 2: all relayed bytes | 1,618 MB | 1,469 MB |
+| Seeds 2 and 3: bytes received per missing byte | 1.44, 1.43 | 1.37, 1.36 |
+
+In that "after" run the limit still ended when half of the recipients had their parts, and the circuits then took the uplink for 35 s. It now lasts until the last one.

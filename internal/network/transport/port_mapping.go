@@ -58,23 +58,22 @@ func (t *Transport) maintainMapping(ctx context.Context) error {
 			mapping.RequestPort(knownPort)
 			address, err = mapping.RenewAddress()
 		}
+		hasOutsideLink := slices.ContainsFunc(t.ListLinks(), func(link *Link) bool { return link.path != apitype.PathLAN })
+		if knownPort == 0 || (hasOutsideLink && time.Since(startTime) > knownPortTimeout) {
+			knownPort = address.Port()
+		}
+		if err == nil && (savedPort == 0 || address.Port() == knownPort) {
+			t.saveMappedPort(address.Port()) // It is durable before another device learns it.
+		}
 		t.location.updateState(func(state *locationState) {
 			if ctx.Err() == nil && address != state.mappedAddress {
 				state.mappedAddress, state.confirmedAddress = address, netip.AddrPort{}
 				t.reachability.requestTest()
 			}
 		})
-		if err != nil {
-			break
+		if err == nil {
+			err = timing.Sleep(ctx, p2phost.MappingRenewalInterval)
 		}
-		hasOutsideLink := slices.ContainsFunc(t.ListLinks(), func(link *Link) bool { return link.path != apitype.PathLAN })
-		if knownPort == 0 || (hasOutsideLink && time.Since(startTime) > knownPortTimeout) {
-			knownPort = address.Port()
-		}
-		if savedPort == 0 || address.Port() == knownPort {
-			t.saveMappedPort(address.Port())
-		}
-		err = timing.Sleep(ctx, p2phost.MappingRenewalInterval)
 	}
 	return err
 }
