@@ -150,6 +150,9 @@ func (s *conflictScan) visitRealItem(listed *item) (err error) {
 func (s *conflictScan) reportRegisters(listed *item) error {
 	if lost := s.listLostMoves(listed); len(lost) > 0 {
 		conflict := Conflict{Kind: apitype.ConflictLocation, Resolutions: listBothResolutions(), Author: lost[0].author, OtherProject: s.project, OtherPath: lost[0].path}
+		if slashpath.Contains(listed.path, lost[0].path) {
+			conflict.Resolutions = []apitype.Resolution{apitype.ResolutionDiscard}
+		}
 		if err := s.reportItem(listed, conflict); err != nil {
 			return err
 		}
