@@ -25,6 +25,18 @@ need not merge, because only the newest is merged with the others. The manual st
 
 - Without the exemption for a restored folder's edit, 4 of 6 runs failed. The edit's base is lost with the folder's state, and a guessed one could
   drop a change silently, so the folder keeps both versions. The exemption now needs an edit that may have been unsent.
-- `mayBeAddedAgain` covers a [restore that meets only lagging peers](bug-known-restore-meets-only-lagging-peers.md). No generated workload triggers `hasDerivedTarget`.
-- There was no time for `listLostContents`, `min_copies` in `checkFreedCopies`, judging each purge in `checkErased`, the path of an unanswered purge,
-  most refusals in `isActionFailureExplained`, and the simulation's `mayBeInHistoryOnly`.
+- `mayBeAddedAgain` covers a [restore that meets only lagging peers](bug-known-restore-meets-only-lagging-peers.md).
+- There was no time for the path of an unanswered purge, evidence for a `conflict`, and the simulation's `mayBeInHistoryOnly`.
+
+## The second pass
+
+| Exemption | It now needs |
+| --- | --- |
+| `mayBeAddedAgain` | That the wiped or restored peer's folder had not synced the removal before |
+| `listLostContents` | That no store has the awaited tree. The audit reads its blobs from each peer. |
+| `hasDerivedTarget` | A write to a derived name below the same top-level name as an alias. No generated workload has one. |
+| `checkErased` | That an unfinished purge can cover a version with the same bytes |
+| `checkFreedCopies` | Two holders, unless the peer is a follower or can have evicted that version before |
+| `isActionFailureExplained` | A code that a race can cause for that kind of action. In `eviction` and `pool`, `not_found` and `incomplete` also need that the peer had not saved or listed the file. |
+
+Each has a case in the tests of `check` that the former checker accepted.

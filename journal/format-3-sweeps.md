@@ -8,8 +8,8 @@ Each is `pmesh-cluster generate WORKLOAD --seed SEED --peers 20 --duration 15 | 
 | | 201025, 201059, 201108 | A removed file is back. In 201059, both peers that had the delete were wiped. Presumed cause: `revertLostChanges` runs once, and clears its list even if it could not apply it. |
 | | 201038 | A renamed file whose claim was lost stays in one folder. |
 | | 201065, 201118 | Not diagnosed. |
-| `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. Not diagnosed: either may be wrong. |
-| | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Not diagnosed further. |
+| `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. [The checker was wrong](bug-checker-rejects-gap-and-repeated-purge.md). |
+| | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Presumably [a third purge covered it](bug-checker-rejects-gap-and-repeated-purge.md). |
 
 ## Cost on the main job
 

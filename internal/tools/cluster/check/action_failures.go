@@ -34,7 +34,7 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	case action.Outcome != history.OutcomeRefused: // A fetch has a short timeout.
 		return action.Kind == history.ActionFetch || g.isScheduled(action.Peer) && g.faults.wasDown(action.Peer, action.Start, action.End)
 	case action.Code == apitype.CodeCatchingUp:
-		return !isNewFile && g.mayBeCatchingUp(action)
+		return !isNewFile && (g.mayBeCatchingUp(action) || action.Kind == history.ActionDrop && g.mayHaveGap(action))
 	case action.Code == apitype.CodeNotSubscribed:
 		return slices.ContainsFunc(g.actions, func(drop *history.Action) bool {
 			return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop)
@@ -42,17 +42,57 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
 		// The listing came from one disk and a read that follows it from another, or a leaving host freed the file between them.
 		return g.hasLostDisk(action.Peer, action.Start, action.End) || g.mayBeLeaving(action.Peer, action.End)
-	case isUnconditional(action): // Without its catalog, a peer does not know the project.
-		return action.Code == apitype.CodeNotFound && g.hasLostDisk(action.Peer, 0, action.End)
+	case !slices.Contains(listRaceCodes(action), action.Code): // Without its catalog, a peer does not know the project.
+		return action.Code == apitype.CodeNotFound && !isNewFile && action.Kind != history.ActionList && g.hasLostDisk(action.Peer, 0, action.End)
 	}
-	return !isNewFile && action.Kind != history.ActionList &&
-		slices.Contains([]apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}, action.Code)
+	return action.Code == apitype.CodeConflict || !g.mustHaveFile(action)
 }
 
-// isUnconditional reports a request that names no version, needs no content and competes with no write for its path.
-func isUnconditional(action *history.Action) bool {
-	return action.Kind == history.ActionEdit && (action.Feature == schedule.FeaturePurges || action.Feature == schedule.FeatureMixed) ||
-		action.Kind == history.ActionPrune || action.Kind == history.ActionSetAttribute
+// listRaceCodes returns the refusals that other peers' changes, or their absence, can cause for action.
+func listRaceCodes(action *history.Action) []apitype.ErrorCode {
+	switch action.Kind {
+	case history.ActionDrop, history.ActionRevoke:
+		return []apitype.ErrorCode{apitype.CodeConflict}
+	case history.ActionCountCopies, history.ActionPurge, history.ActionCancelPurge:
+		return []apitype.ErrorCode{apitype.CodeNotFound}
+	case history.ActionRead, history.ActionReadDocument, history.ActionReadRestored, history.ActionFetch, history.ActionListVersions, history.ActionInspect:
+		return []apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeIncomplete}
+	case history.ActionEvict, history.ActionDelete, history.ActionOverwrite, history.ActionEditDocument, history.ActionRemoveVersion, history.ActionDiscard:
+		return []apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict}
+	case history.ActionRestore, history.ActionKeepCopy, history.ActionLeavePool:
+		return []apitype.ErrorCode{apitype.CodeNotFound, apitype.CodeConflict, apitype.CodeIncomplete}
+	}
+	return nil
+}
+
+// mustHaveFile reports whether the peer of action had saved or listed what it refuses as absent or incomplete, and has
+// kept it. It applies to the features that never replace or delete a file.
+func (g *actionGroup) mustHaveFile(action *history.Action) bool {
+	if action.Feature != schedule.FeatureEviction && action.Feature != schedule.FeaturePool {
+		return false
+	}
+	needsContent := action.Code == apitype.CodeIncomplete
+	return slices.ContainsFunc(g.actions, func(proof *history.Action) bool {
+		hash, isListed := proof.Files[action.Path]
+		hasFile := proof.Kind == history.ActionPut && proof.Path == action.Path || proof.Kind == history.ActionList && isListed && (hash != "" || !needsContent)
+		return hasFile && proof.Peer == action.Peer && proof.Outcome == history.OutcomeOK && proof.End <= action.Start && !g.hasLostDisk(action.Peer, proof.Start, action.End) &&
+			!slices.ContainsFunc(g.actions, func(release *history.Action) bool {
+				isRelease := release.Kind == history.ActionDrop || needsContent && release.Kind == history.ActionEvict && release.Path == action.Path
+				return isRelease && release.Peer == action.Peer && mayHaveRun(release) && release.Start <= action.End
+			})
+	})
+}
+
+// mayHaveGap reports whether the last listing of the peer of action lacked a file that it can have had on a lost disk.
+func (g *actionGroup) mayHaveGap(action *history.Action) bool {
+	for _, listing := range slices.Backward(g.listSuccessful(history.ActionList)) {
+		if listing.Peer == action.Peer && listing.End <= action.Start {
+			return slices.ContainsFunc(g.actions, func(put *history.Action) bool {
+				return put.Kind == history.ActionPut && mayHaveRun(put) && !hasKey(listing.Files, put.Path) && g.hasLostDisk(action.Peer, put.Start, listing.End)
+			})
+		}
+	}
+	return false
 }
 
 // localRacePattern matches the errors of a file operation whose path the peer has changed, or that moves a directory into itself.

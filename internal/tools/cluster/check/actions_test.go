@@ -113,6 +113,21 @@ func TestEviction(t *testing.T) {
 			}
 		}
 	}
+	refuseFile := func(kind history.ActionKind, peer int, code apitype.ErrorCode) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			refused := r.addAction(kind, peer, "a")
+			refused.Outcome, refused.Code = history.OutcomeRefused, code
+		}
+	}
+	refuseDropAfterWipe := func(listedPath string) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.addFaults(0, schedule.WipeDisk, schedule.Restart)
+			if listing := r.addAction(history.ActionList, 0, ""); listedPath != "" {
+				listing.Files[listedPath] = listedPath
+			}
+			refuse(r, history.ActionDrop)
+		}
+	}
 	everywhere, evicted := map[int]string{0: "a", 1: "a", 2: "a"}, map[int]string{0: "", 1: "a", 2: "a"}
 	runActionScenarios(t, schedule.FeatureEviction, []int{0, 1, 2}, history.ActionPut, history.ActionList, []actionScenario{
 		{"two copies stay", "", evict, evicted},
@@ -152,6 +167,12 @@ func TestEviction(t *testing.T) {
 		{"disk is lost between a listing and its read", "", refuseRead(schedule.WipeDisk, true), everywhere},
 		{"disk is lost before a listing whose read fails", Availability, refuseRead(schedule.WipeDisk, false), everywhere},
 		{"complete file is incomplete after a kill", Availability, refuseRead(schedule.Kill, true), everywhere},
+		{"drop is refused during a gap", "", refuseDropAfterWipe(""), everywhere},
+		{"drop is refused after all claims have returned", Availability, refuseDropAfterWipe("a"), everywhere},
+		{"file has not arrived", "", refuseFile(history.ActionRead, 0, apitype.CodeNotFound), everywhere},
+		{"author does not find its file", Availability, refuseFile(history.ActionEvict, 2, apitype.CodeNotFound), everywhere},
+		{"author lacks its content", Availability, refuseFile(history.ActionRead, 2, apitype.CodeIncomplete), everywhere},
+		{"read ends in a conflict", Availability, refuseFile(history.ActionRead, 0, apitype.CodeConflict), everywhere},
 		{"keeper never gets a copy", Convergence, recordNothing, evicted},
 		{"copy is absent for a while", Durability, func(r *actionRecorder) { r.addAction(history.ActionList, 2, "") }, everywhere},
 		{"internal error", Availability, func(r *actionRecorder) {

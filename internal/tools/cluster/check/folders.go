@@ -156,10 +156,11 @@ func (g *actionGroup) findRelatedPaths(filePath string) map[string]bool {
 }
 
 // isAwaitedEverywhere reports whether every folder says that it lacks the content of filePath,
-// or keeps a reported orphan there.
+// or keeps a reported orphan there, and no store has that content.
 func (g *actionGroup) isAwaitedEverywhere(filePath string) bool {
 	for _, result := range g.results {
-		if !slices.Contains(result.Problems, apitype.FolderProblem{Path: filePath, Reason: missingContentReason}) && !g.isReportedOrphan(result, filePath) {
+		isReported := slices.Contains(result.Problems, apitype.FolderProblem{Path: filePath, Reason: missingContentReason}) || g.isReportedOrphan(result, filePath)
+		if !isReported || slices.Contains(result.StoredPaths, filePath) {
 			return false
 		}
 	}

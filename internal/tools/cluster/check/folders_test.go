@@ -43,6 +43,8 @@ func TestFoldersMayDifferOnlyForLostContent(t *testing.T) {
 				result.Problems = []apitype.FolderProblem{{Path: "a", Reason: missingContentReason}}
 			}
 			testutil.RequireEqual(t, test.expectedCount, len(FindActionViolations(&r.History)))
+			r.Actions[len(r.Actions)-1].StoredPaths = []string{"a"}
+			testutil.RequireEqual(t, max(test.expectedCount, 1), len(FindActionViolations(&r.History)))
 		})
 	}
 }

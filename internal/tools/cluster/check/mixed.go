@@ -213,16 +213,31 @@ func (g *actionGroup) checkLocalFiles() {
 	}
 }
 
-// checkFreedCopies requires another holder of each version that an eviction freed. It may have been a cached copy, which needs only one.
+// checkFreedCopies requires other holders of each version that an eviction freed. A cached copy needs only one.
 func (g *actionGroup) checkFreedCopies() {
 	for _, eviction := range g.listSuccessful(history.ActionEvict) {
-		if eviction.IsFreed && !slices.ContainsFunc(g.keepers, func(peer int) bool {
-			return peer != eviction.Peer && !g.faults.wasUnreachable(eviction.Peer, peer, eviction.Start, eviction.End) &&
-				(slices.Contains(eviction.Devices, peer) || g.hasLostDisk(peer, eviction.Start, eviction.End))
-		}) {
+		if !eviction.IsFreed {
+			continue
+		}
+		holders := slices.DeleteFunc(slices.Clone(g.keepers), func(peer int) bool {
+			return peer == eviction.Peer || g.faults.wasUnreachable(eviction.Peer, peer, eviction.Start, eviction.End) ||
+				!slices.Contains(eviction.Devices, peer) && !g.hasLostDisk(peer, eviction.Start, eviction.End)
+		})
+		if len(holders) == 0 {
 			g.rejectAction(Copies, eviction, "freed a version that no other peer in reach had")
+		} else if len(holders) < minCopyCount && !g.mayFreeCache(eviction) {
+			g.rejectAction(Copies, eviction, fmt.Sprintf("freed a required version that only the peers %v in reach had", holders))
 		}
 	}
+}
+
+// mayFreeCache reports whether the peer of eviction is a follower, or can have evicted that version before and read it again.
+func (g *actionGroup) mayFreeCache(eviction *history.Action) bool {
+	return slices.Contains(g.followers, eviction.Peer) || slices.ContainsFunc(g.actions, func(earlier *history.Action) bool {
+		mayBeSameFile := earlier.Path == eviction.Path || isInPurgedDirectory(earlier.Path) && isInPurgedDirectory(eviction.Path)
+		return earlier.Kind == history.ActionEvict && earlier.Peer == eviction.Peer && earlier.Start < eviction.Start && mayHaveRun(earlier) &&
+			(earlier.Ref == eviction.Ref || earlier.Ref == "" && mayBeSameFile)
+	})
 }
 
 // checkHostedVersions requires the pool's copies of each listed file that is complete on some peer, and

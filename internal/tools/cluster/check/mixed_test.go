@@ -35,8 +35,8 @@ func newMixedHistory() *mixedHistory {
 	addBundleAction(history.ActionEditDocument, 0, "a-", "a")
 	addBundleAction(history.ActionEditDocument, 1, "-b", "b")
 	h.addAction(history.ActionCreateLocal, 0, "clip")
-	h.eviction = h.addAction(history.ActionEvict, 1, "clip", 2)
-	h.eviction.IsFreed = true
+	h.eviction = h.addAction(history.ActionEvict, 1, "clip", 2, 3)
+	h.eviction.Ref, h.eviction.IsFreed = "new", true
 	h.startPhase(history.PhaseAudit)
 	for peer := range h.Peers {
 		result := h.addAction(history.ActionListVersions, peer, "")
@@ -94,14 +94,19 @@ func TestMixed(t *testing.T) {
 		"a bundle that is merged by members": {func(h *mixedHistory) {
 			h.reads[0].SHA256, h.reads[0].Files["1"], h.reads[0].IsMerged = "ab", "b", true
 		}, "no member saved"},
-		"a lost side of a bundle":           {func(h *mixedHistory) { *h.reads[1] = *h.reads[0] }, "no version and no folder has"},
-		"different listings":                {func(h *mixedHistory) { h.results[4].Files["entry/clip"] = "old" }, "differs from"},
-		"bytes that nobody saved":           {func(h *mixedHistory) { h.results[0].Files["local/other"] = "other" }, "nobody had saved"},
-		"a folder that lacks a file":        {func(h *mixedHistory) { delete(h.results[1].Files, "local/clip") }, "in its folder"},
-		"a folder with an unlisted file":    {func(h *mixedHistory) { h.results[1].Files["local/purged"] = "clip" }, "in its folder"},
-		"a listed file on two hosts":        {func(h *mixedHistory) { delete(h.results[2].Files, "content/clip") }, "has 2 copies"},
-		"an old version on two hosts":       {func(h *mixedHistory) { delete(h.results[2].Files, "root/old") }, "has 2 copies"},
-		"an eviction without other holders": {func(h *mixedHistory) { h.eviction.Devices = []int{1} }, "no other peer in reach"},
+		"a lost side of a bundle":                   {func(h *mixedHistory) { *h.reads[1] = *h.reads[0] }, "no version and no folder has"},
+		"different listings":                        {func(h *mixedHistory) { h.results[4].Files["entry/clip"] = "old" }, "differs from"},
+		"bytes that nobody saved":                   {func(h *mixedHistory) { h.results[0].Files["local/other"] = "other" }, "nobody had saved"},
+		"a folder that lacks a file":                {func(h *mixedHistory) { delete(h.results[1].Files, "local/clip") }, "in its folder"},
+		"a folder with an unlisted file":            {func(h *mixedHistory) { h.results[1].Files["local/purged"] = "clip" }, "in its folder"},
+		"a listed file on two hosts":                {func(h *mixedHistory) { delete(h.results[2].Files, "content/clip") }, "has 2 copies"},
+		"an old version on two hosts":               {func(h *mixedHistory) { delete(h.results[2].Files, "root/old") }, "has 2 copies"},
+		"an eviction without other holders":         {func(h *mixedHistory) { h.eviction.Devices = []int{1} }, "no other peer in reach"},
+		"a keeper's eviction with one other holder": {func(h *mixedHistory) { h.eviction.Devices = []int{2} }, "freed a required version"},
+		"a repeated eviction with one other holder": {func(h *mixedHistory) {
+			again := h.addAction(history.ActionEvict, 1, "clip", 2)
+			again.Ref, again.IsFreed = h.eviction.Ref, true
+		}, ""},
 		"a wait for content that a peer has": {func(h *mixedHistory) {
 			delete(h.results[1].Files, "local/clip")
 			h.results[1].Problems = []apitype.FolderProblem{{Path: "clip", Reason: missingContentReason}}

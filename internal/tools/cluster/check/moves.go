@@ -47,7 +47,7 @@ func (p *project) mayChangeImport(move *view) bool {
 	overlaps := func(path string) bool {
 		return path != "" && (isWithin(path, move.destination) || isWithin(move.destination, path))
 	}
-	return p.paths.hasDerivedTarget ||
+	return p.paths.hasDerivedTarget(move.destination) ||
 		slices.ContainsFunc(p.writes, func(write *view) bool { return overlaps(write.path) || overlaps(write.getTarget()) }) ||
 		slices.ContainsFunc(p.imports, func(other *view) bool { return other != move && overlaps(other.destination) })
 }

@@ -29,8 +29,9 @@ type pathIndex struct {
 	realNames map[*apitype.Entry]string
 	// finalTrees has the result of the audit on each peer.
 	finalTrees map[int]*finalTree
-	// hasDerivedTarget reports a write to a derived name, which can change a version of any other path.
-	hasDerivedTarget bool
+	// derivedTopNames has the top-level names of the writes to derived names, each of which can change a version of
+	// another path below that name. It has "" for a derived top-level name, which can stand for any path.
+	derivedTopNames map[string]bool
 }
 
 // finalTree is the union of the audit's listings on one peer.
@@ -82,7 +83,7 @@ func (v *view) getTarget() string {
 func (p *project) indexPaths() {
 	p.paths = pathIndex{
 		requests: map[string][]*view{}, changes: map[string][]*view{}, creators: map[string][]*view{},
-		realNames: map[*apitype.Entry]string{}, finalTrees: map[int]*finalTree{},
+		realNames: map[*apitype.Entry]string{}, finalTrees: map[int]*finalTree{}, derivedTopNames: map[string]bool{},
 	}
 	for _, v := range p.views {
 		p.paths.requests[v.path] = append(p.paths.requests[v.path], v)
@@ -104,7 +105,13 @@ func (p *project) indexPaths() {
 }
 
 func (x *pathIndex) addChange(write *view) {
-	x.hasDerivedTarget = x.hasDerivedTarget || derivedPattern.MatchString(write.path+"/"+write.destination)
+	for _, path := range []string{write.path, write.destination} {
+		if name := getTopName(path); derivedPattern.MatchString(name) {
+			x.derivedTopNames[""] = true
+		} else if derivedPattern.MatchString(path) {
+			x.derivedTopNames[name] = true
+		}
+	}
 	if write.Operation == schedule.Tag || write.Operation == schedule.Untag {
 		return
 	}
@@ -113,6 +120,11 @@ func (x *pathIndex) addChange(write *view) {
 		x.changes[target] = append(x.changes[target], write)
 		x.addPath(target)
 	}
+}
+
+// hasDerivedTarget reports a write to a derived name that can have changed a version of path.
+func (x *pathIndex) hasDerivedTarget(path string) bool {
+	return x.derivedTopNames[""] || x.derivedTopNames[getTopName(path)]
 }
 
 func (x *pathIndex) addPath(path string) {

@@ -16,6 +16,13 @@ func TestDurability(t *testing.T) {
 			r.startPhase(history.PhaseAudit)
 			r.listDirectory(1, "")
 		}},
+		{"write lost beside a deleted conflict copy of another directory", Durability, func(r *recorder) {
+			r.deletePath(0, "d/b.conflict-0123456789ab")
+			r.putFile(0, "a")
+			r.readEntry(0, "a", r.Requests[1].Entry)
+			r.startPhase(history.PhaseAudit)
+			r.refuseRead(1, "a", apitype.CodeNotFound)
+		}},
 		{"write lost with its only disk", "", func(r *recorder) {
 			r.putFile(0, "a")
 			r.addFaults(0, schedule.WipeDisk, schedule.Restart)

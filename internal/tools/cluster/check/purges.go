@@ -136,6 +136,22 @@ func (c purgeCheck) mayHaveUnknownOrder(edit *history.Action) bool {
 	})
 }
 
+// mayBePurgedAgain reports a purge in force that was ordered once an earlier order can have erased the version of edit.
+// It covers that version, although its plan omits it.
+func (c purgeCheck) mayBePurgedAgain(edit *history.Action) bool {
+	claim, _ := getSavedVersion(edit)
+	orders := slices.Collect(maps.Values(c.orders))
+	return slices.ContainsFunc(orders, func(later *history.Action) bool {
+		state := c.getState(later.Ref)
+		return later.Kind == history.ActionPurge && state != "" && state != apitype.PurgeCanceled && c.maySelect(later, edit) &&
+			slices.ContainsFunc(orders, func(earlier *history.Action) bool {
+				return hasKey(earlier.Files, claim) && earlier.Start.Add(history.PurgeDelay) <= later.End && !c.hasCancel(earlier, func(cancel *history.Action) bool {
+					return cancel.End <= later.Start && slices.Contains(cancel.Devices, later.Peer) && !c.hasLostDisk(later.Peer, cancel.Start, later.End)
+				})
+			})
+	})
+}
+
 // checkRetained requires each version that no purge in force selects. After a cancel its bytes are required
 // only if a keeper reported that it had them, and has kept its disk.
 func (c purgeCheck) checkRetained(edit *history.Action) {
@@ -154,7 +170,7 @@ func (c purgeCheck) checkRetained(edit *history.Action) {
 			needsBytes = needsBytes && c.isCanceledInTime(order)
 		}
 	}
-	if (!isListed || (needsBytes && actual == "")) && c.isDurable(edit) && !c.mayHaveUnknownOrder(edit) {
+	if (!isListed || (needsBytes && actual == "")) && c.isDurable(edit) && !c.mayHaveUnknownOrder(edit) && !c.mayBePurgedAgain(edit) {
 		c.rejectAction(Convergence, c.result, "lacks the version of "+c.describeAction(edit)+", which is not purged")
 	}
 }
@@ -167,7 +183,6 @@ func (c purgeCheck) checkErased(edit *history.Action) {
 	}) {
 		return
 	}
-	isUnfinished := containsHash(c.result, string(apitype.PurgePending)) || containsHash(c.result, string(apitype.PurgeWaiting))
 	switch files := c.result.Files; {
 	case hasKey(files, history.AuditedRef+ref):
 		// A concurrent move lists a pruned version again.
@@ -176,9 +191,30 @@ func (c purgeCheck) checkErased(edit *history.Action) {
 		}) {
 			c.rejectAction(Convergence, c.result, "lists the purged version of "+c.describeAction(edit))
 		}
-	case hasKey(files, history.AuditedBytes+edit.SHA256) && !isUnfinished && !slices.ContainsFunc(c.actions, func(other *history.Action) bool {
+	case hasKey(files, history.AuditedBytes+edit.SHA256) && !c.mayAwaitDeletion(edit) && !slices.ContainsFunc(c.actions, func(other *history.Action) bool {
 		return other.SHA256 == edit.SHA256 && other.Outcome != history.OutcomeOK && other.Peer == c.result.Peer
 	}):
 		c.rejectAction(Convergence, c.result, "has bytes of the purged version of "+c.describeAction(edit)+" in a pack")
 	}
+}
+
+// mayAwaitDeletion reports an unfinished purge that can cover a version with the bytes of edit. A restore saves one without an action.
+func (c purgeCheck) mayAwaitDeletion(edit *history.Action) bool {
+	hasOtherBytes := map[string]bool{}
+	for _, other := range c.listSuccessful(history.ActionEdit) {
+		claim, _ := getSavedVersion(other)
+		hasOtherBytes[claim] = other.SHA256 != edit.SHA256
+	}
+	for id, state := range selectAudited(c.result, history.AuditedPurge) {
+		if state != string(apitype.PurgePending) && state != string(apitype.PurgeWaiting) {
+			continue
+		}
+		order := c.orders[id]
+		if order == nil || order.VersionCount > apitype.MaxListedPurgeItems || slices.ContainsFunc(slices.Collect(maps.Keys(order.Files)), func(key string) bool {
+			return !strings.Contains(key, "/") && !hasOtherBytes[key] // The other keys are paths.
+		}) {
+			return true
+		}
+	}
+	return false
 }

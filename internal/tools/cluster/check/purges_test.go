@@ -3,6 +3,7 @@ package check
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
@@ -27,6 +28,14 @@ func TestPurges(t *testing.T) {
 		r.addFaults(0, schedule.Kill, schedule.Restart)
 		prune.Outcome, prune.End = history.OutcomeIndeterminate, r.advanceClock()
 	}
+	addOrder := func(kind history.ActionKind, pause time.Duration, claim string) func(*actionRecorder) {
+		return func(r *actionRecorder) {
+			r.now = r.now.Add(pause)
+			order := r.addAction(kind, 0, "")
+			order.Ref, order.Files = "2", map[string]string{claim: "", "film/path": ""}
+		}
+	}
+	const canceledFirst, waitingSecond = "purge/1=canceled purge/2=deleted version/own=own", "purge/1=deleted purge/2=waiting gap bytes/a= version/own=own"
 	wipeAuthor := func(r *actionRecorder) { r.addFaults(0, schedule.WipeDisk, schedule.Restart) }
 	for name, test := range map[string]struct {
 		expected        []Promise
@@ -54,13 +63,17 @@ func TestPurges(t *testing.T) {
 			prune := r.addAction(history.ActionPrune, 0, "")
 			prune.Outcome, prune.Code = history.OutcomeRefused, apitype.CodeConflict
 		}},
-		"writes that only the wiped author had":          {change: wipeAuthor},
-		"a wiped author's purge that another peer has":   {expected: []Promise{Convergence}, authorFinal: "purge/1=deleted", change: wipeAuthor},
-		"a wiped author's version that another peer has": {expected: []Promise{Convergence}, authorFinal: "version/b=b", change: wipeAuthor},
-		"a cancel that nobody sent":                      {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
-		"a cancel without effect":                        {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
-		"a late cancel":                                  {final: "purge/1=canceled version/a=" + others, cancelHolders: []int{}},
-		"a loss although a holder had the cancel":        {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=" + others, cancelHolders: []int{0}},
+		"writes that only the wiped author had":              {change: wipeAuthor},
+		"a wiped author's purge that another peer has":       {expected: []Promise{Convergence}, authorFinal: "purge/1=deleted", change: wipeAuthor},
+		"a wiped author's version that another peer has":     {expected: []Promise{Convergence}, authorFinal: "version/b=b", change: wipeAuthor},
+		"a cancel that nobody sent":                          {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
+		"a cancel without effect":                            {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
+		"a purge of an erased version before a late cancel":  {final: canceledFirst, cancelHolders: []int{}, change: addOrder(history.ActionPurge, history.PurgeDelay, "b")},
+		"a purge that hides a version that it does not list": {expected: []Promise{Convergence}, final: canceledFirst, cancelHolders: []int{}, change: addOrder(history.ActionPurge, 0, "b")},
+		"bytes in a pack while a purge of other bytes waits": {expected: []Promise{Convergence}, final: waitingSecond, isWiped: true, change: addOrder(history.ActionPurge, 0, "b")},
+		"bytes in a pack while a purge of a restore waits":   {final: waitingSecond + " version/b=b", isWiped: true, change: addOrder(history.ActionPurge, 0, "restored")},
+		"a late cancel": {final: "purge/1=canceled version/a=" + others, cancelHolders: []int{}},
+		"a loss although a holder had the cancel": {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=" + others, cancelHolders: []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &actionRecorder{feature: schedule.FeaturePurges}

@@ -30,8 +30,24 @@ func (g *actionGroup) mayBeAddedAgain(creation *history.Action) bool {
 		}
 	}
 	return slices.ContainsFunc(gaps, func(gap *claimGap) bool {
-		return gap.origin != "" && gap.start >= creation.Start && g.findReadyContact(gap, gaps) != history.Never
+		return gap.origin != "" && gap.start >= creation.Start && g.findReadyContact(gap, gaps) != history.Never && !g.hasSyncedRemoval(gap, creation)
 	})
+}
+
+// hasSyncedRemoval reports whether the folder of the peer of gap had lost the file, and was synced without it on the previous disk.
+// It then has nothing to add.
+func (g *actionGroup) hasSyncedRemoval(gap *claimGap, creation *history.Action) bool {
+	hadFile, isRemoved := false, false
+	for _, action := range g.actions {
+		switch {
+		case action.Peer != gap.peer || action.Start >= gap.start:
+		case action.SHA256 == creation.SHA256 || containsHash(action, creation.SHA256):
+			hadFile, isRemoved = true, false
+		case action.Kind == history.ActionConfirmLocal && action.Outcome == history.OutcomeOK:
+			isRemoved = hadFile && g.findDiskLoss(gap.peer, action.Start) == g.findDiskLoss(gap.peer, gap.start)
+		}
+	}
+	return isRemoved
 }
 
 // listClaimGaps returns one gap for each disk of peer. It is empty for a disk whose snapshot had the claim.

@@ -19,6 +19,11 @@ func TestRemovedFileMayReturnOnlyThroughAReadyKeeperWithoutItsClaim(t *testing.T
 	}
 	scenarios := []actionScenario{
 		{name: "neighbor may lack the claim", record: func(r *actionRecorder) { r.addFaults(1, schedule.RestoreDisk, schedule.Restart) }},
+		{name: "folder had synced the removal", expected: Folders, record: func(r *actionRecorder) {
+			r.addAction(history.ActionRemoveLocal, 1, "a")
+			r.addAction(history.ActionConfirmLocal, 1, "")
+			r.addFaults(1, schedule.WipeDisk, schedule.Restart)
+		}},
 		{name: "no neighbor until all have the claim", expected: Folders, record: func(r *actionRecorder) {
 			r.addFaults(1, schedule.Partition, schedule.RestoreDisk, schedule.Restart)
 			confirm(r, 2)

@@ -32,13 +32,13 @@ type scope struct {
 
 // findScope returns nil for a path whose writes cannot be enumerated.
 func (p *project) findScope(path string) *scope {
-	if p.paths.hasDerivedTarget || derivedPattern.MatchString(path) {
+	if derivedPattern.MatchString(path) {
 		return nil
 	}
 	s := &scope{project: p, path: path, aliases: p.listAliases(path, nil), mayBeDirectory: path == ""}
 	for _, alias := range s.aliases {
 		isImported := slices.ContainsFunc(p.imports, func(move *view) bool { return getTopName(move.destination) == getTopName(alias) })
-		if isImported || len(s.aliases) > maxAliasCount {
+		if isImported || p.paths.hasDerivedTarget(alias) || len(s.aliases) > maxAliasCount {
 			return nil
 		}
 		s.changes = append(s.changes, p.paths.listChanges(alias)...)

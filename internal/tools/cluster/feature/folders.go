@@ -15,7 +15,9 @@ import (
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -152,7 +154,14 @@ func (e editor) confirmFolder(ctx context.Context, action *history.Action) error
 }
 
 func (e editor) auditFolder(ctx context.Context, action *history.Action) error {
-	return errors.Join(e.addProblems(ctx, action), e.scanPath(".", action))
+	err := e.addProblems(ctx, action)
+	for _, problem := range action.Problems {
+		entry, entryErr := e.peer.Client().GetEntry(ctx, e.getRemotePath(problem.Path), client.ListOptions{})
+		if entryErr == nil && entry.Ref != "" && launcher.ProbeTree(ctx, e.peer.Client(), entry.Ref) == nil {
+			action.StoredPaths = append(action.StoredPaths, problem.Path)
+		}
+	}
+	return errors.Join(err, e.scanPath(".", action))
 }
 
 func (e editor) addProblems(ctx context.Context, action *history.Action) error {

@@ -154,7 +154,7 @@ func (m *mixedMember) editDocument(ctx context.Context, name string, mayCreate b
 	}
 }
 
-// evictFile records the possible holders only for a version that was listed before the eviction and after the probes.
+// evictFile records the ref and the possible holders only for a version that was listed before the eviction and after the probes.
 func (m *mixedMember) evictFile(ctx context.Context, name string) {
 	m.recordAction(ctx, history.ActionEvict, name, func(ctx context.Context, action *history.Action) error {
 		before, beforeErr := m.peer.Client().GetEntry(ctx, m.getRemotePath(name), client.ListOptions{})
@@ -166,7 +166,9 @@ func (m *mixedMember) evictFile(ctx context.Context, name string) {
 			return launcher.ProbeTree(ctx, peer, before.Ref)
 		})
 		after, afterErr := m.peer.Client().GetEntry(ctx, m.getRemotePath(name), client.ListOptions{})
-		action.IsFreed = afterErr == nil && after.Claim == before.Claim && before.Complete && !after.Complete
+		if afterErr == nil && after.Claim == before.Claim {
+			action.Ref, action.IsFreed = before.Ref, before.Complete && !after.Complete
+		}
 		return nil
 	})
 }

@@ -23,9 +23,6 @@ import (
 )
 
 const (
-	// PurgeDelay is the purge_delay of all peers of a schedule with the feature purges.
-	PurgeDelay = 2 * time.Second
-
 	purgeGroupSize     = 4
 	maxPurgeGroupCount = 10
 	// The purged directory has purgedNameCount subdirectories, each with that many file names.

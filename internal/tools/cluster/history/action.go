@@ -136,6 +136,8 @@ type Action struct {
 	Tags map[string][]string `json:"tags,omitempty"`
 	// ConflictPaths are relative to the project.
 	ConflictPaths []string `json:"conflict_paths,omitempty"`
+	// StoredPaths are the paths of Problems whose listed version is whole in the peer's store.
+	StoredPaths []string `json:"stored_paths,omitempty"`
 	// Problems are the entries of a scanned folder that the peer reports as not synced.
 	Problems []apitype.FolderProblem `json:"problems,omitempty"`
 }

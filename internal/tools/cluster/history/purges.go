@@ -1,5 +1,10 @@
 package history
 
+import "time"
+
+// PurgeDelay is the purge_delay of all peers of a schedule with the feature purges.
+const PurgeDelay = 2 * time.Second
+
 // PurgedDirectory is the only directory of the feature purges in which files are purged, moved or deleted.
 const PurgedDirectory = "shared"
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/feature"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
@@ -29,7 +28,7 @@ func startCluster(ctx context.Context, plan *schedule.Schedule, options Options)
 		return nil, fmt.Errorf("the features %q need all peers on this machine", plan.Features)
 	case options.AttachedPeers == nil:
 		if slices.Contains(plan.Features, schedule.FeaturePurges) || slices.Contains(plan.Features, schedule.FeatureMixed) {
-			options.Cluster.Settings = append(slices.Clip(options.Cluster.Settings), fmt.Sprintf("purge_delay = %q", feature.PurgeDelay))
+			options.Cluster.Settings = append(slices.Clip(options.Cluster.Settings), fmt.Sprintf("purge_delay = %q", history.PurgeDelay))
 		}
 		return launcher.Start(ctx, options.Cluster)
 	case len(options.AttachedPeers) != len(plan.Peers):
