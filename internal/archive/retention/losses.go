@@ -23,7 +23,11 @@ func (p *Policy) recordRecovery(report store.RecoveryReport) error {
 	case report.HasLostPack || len(report.Damaged) > 0:
 		return p.index.Delete(intactKey, pebble.NoSync)
 	case report.IsEmpty:
-		return p.index.Set(intactKey, nil, pebble.NoSync)
+		if err := p.index.Set(intactKey, nil, pebble.NoSync); err != nil {
+			return err
+		}
+		_, err := p.index.AsyncFlush() // No replay derives the key, so a crash before the first flush would lose it.
+		return err
 	}
 	return nil
 }
