@@ -6,6 +6,9 @@
 - **Fix for `client.New`.** It requires the proof on each connection. The server reports the addresses that it saw, so a tunnel still works, and a stopped peer gives no proof.
   `TestNewWithholdsTheTokenFromAnotherProgram` shows it.
 - **Cost.** One round trip for each connection. A wrong token gives `ErrUnverifiedPeer`, and so does a peer of 0.1.0, which has no proof.
-- **Open.** pmesh does not control `curl`. A program that forwards to a running peer cannot be told from a tunnel. A page from the same port can read
-  the browser's storage; ending all sessions at each start would make that harmless, but would end the documented bookmarks, and was not attempted.
+- **Open.** pmesh does not control `curl`. A program that forwards to a running peer cannot be told from a tunnel.
+- **Why the page has no fix.** This is by reasoning; nothing was built. A browser tells servers apart only by their origin, which here is the port. A bookmark that works after a restart
+  needs a credential that a script of that origin can use, and the other program's page is such a script. Ending all sessions at each start would end the documented bookmarks and still not suffice:
+  that page can stay open or install a service worker, and read the next session. A key that cannot be exported fails likewise, because the script can use it. Only a new
+  origin for each run of the peer would do, which again ends the bookmarks.
 - **Test.** `TestSessionThatLeaksWhileThePeerIsStoppedIsInvalid` is expected to fail.
