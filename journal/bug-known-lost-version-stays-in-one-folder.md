@@ -11,3 +11,6 @@
   whoever wrote the lost claim. `TestFolderFollowsTheProjectAfterAnotherDevicesResolutionIsLost` shows it.
 - The argument above covers only a new claim while some subscriber is out of reach: that one may hold a later purge. Two fixes escape it, and neither was tried.
   The folder's state could keep the signed claims and add those again, or the folder could publish once every subscriber has confirmed that it lacks the claim.
+- By reading, the second is unsafe: the author's store may have lost a later delete or edit too, which only its folder remembers. A folder that published the old version
+  first would bring it back as a new file, which that delete does not cover.
+- `folder-faults` 201038 is this bug, by a trace. Two restored folders had no record of the file and published it as a new one, and a wiped one kept its record and stayed `blocked`.

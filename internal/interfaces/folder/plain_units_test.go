@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -89,4 +91,17 @@ func TestOldCopiesOfDeletedAndPurgedPlainLibrariesAreNotPublished(t *testing.T) 
 	b.waitForStatus(apitype.FolderBlocked, "copy of a purged")
 	b.waitForFiles(snapshot{"Purged.fcpbundle/interview": "v2"})
 	a.waitForFiles(snapshot{})
+}
+
+func TestDeleteInAPlainLibraryOutlastsADelayOfItsConversion(t *testing.T) {
+	a, b := startPlainPair(t)
+	b.stopSync()
+	a.WriteFile(library+"/event/data", "AA")
+	a.scanFolder()
+	b.waitForClaimsOf(a)
+	b.RemovePath(library + "/settings")
+	// The absence then becomes final between two attempts of the conversion.
+	b.runBefore("ListNames", library+"/event", func() { time.Sleep(plan.AbsenceDelay / 2) })
+	b.startSync()
+	expectLibraries([]snapshot{{"event/data": "AA", "settings": "0"}, {"event/data": "0"}}, a, b)
 }

@@ -128,7 +128,9 @@ func (e *Engine) reviewPlainDirectory(directory *plan.Node) {
 // findConvertible returns the directory with a bundle's name that operation would change a part of, or nil.
 func (r *round) findConvertible(operation plan.Operation) *plan.Node {
 	node := operation.Node
-	if r.options.Units == nil || operation.Kind < plan.KindInstall {
+	// A delete needs no claim once a bundle has replaced the members, but its record alone shows that the directory has changed.
+	isLocalDelete := operation.Kind == plan.KindForget && node.IsMissing() && !node.IsAbsenceDoubted()
+	if r.options.Units == nil || (operation.Kind < plan.KindInstall && !isLocalDelete) {
 		return nil
 	}
 	if r.conversions.owners == nil {
@@ -144,7 +146,7 @@ func (r *round) findConvertible(operation plan.Operation) *plan.Node {
 		}))
 	}
 	for _, candidate := range candidates {
-		if owner := r.findOwner(candidate); owner != nil {
+		if owner := r.findOwner(candidate); owner != nil && (!isLocalDelete || r.findIncomingBundle(owner) != nil || r.findRenamedBundle(owner) != nil) {
 			return owner
 		}
 	}
