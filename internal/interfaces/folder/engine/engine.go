@@ -111,6 +111,8 @@ type Engine struct {
 	formerRules map[string]*ignore.Rules
 	// publishedDeletes is nil until isMovedOutOfSync needs it.
 	publishedDeletes map[entryKey]bool
+	// awaitedDeletes has, by permanode, the deletes whose versions the store lacks.
+	awaitedDeletes map[blob.Ref]state.Intent
 	// images has the contents that isImageOf has recognized.
 	images map[storedImage]bool
 	// moves is loaded only while old copies are searched for.
@@ -130,7 +132,7 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 	}
 	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
 	e.laterClaims, e.formerRules, e.images = map[blob.Ref]bool{}, map[string]*ignore.Rules{}, map[storedImage]bool{}
-	e.isOwnSequence = map[int64]bool{}
+	e.isOwnSequence, e.awaitedDeletes = map[int64]bool{}, map[blob.Ref]state.Intent{}
 	return e, e.identifyRoot()
 }
 

@@ -14,18 +14,44 @@ import (
 // The disk shows a save whose claim the store has lost, but not such a delete or move. The state therefore remembers
 // the records from before its latest ones. Bringing one back makes the change a local one again.
 
+// The write times of the remembered deletes that have no claim of their own.
+const (
+	// writeTimeRedundant marks one that another device has published first.
+	writeTimeRedundant = 0
+	// writeTimeAwaited marks one of a version that the store lacks. Its claim may yet return.
+	writeTimeAwaited = -1
+)
+
 func (r *round) rememberPublication(p *publication, entry *namespace.Entry, writeTime int64) {
 	if synced := p.Node.Synced; p.Kind == plan.KindPublishDelete || p.Kind == plan.KindPublishMove {
 		r.rememberChange(state.Intent{Record: *synced, IsDelete: entry == nil, Permanode: p.change.Base.Permanode, WriteTime: writeTime})
 	}
 }
 
-// rememberRedundantDelete precedes the end of the record of node. A user's delete that another device has published
-// first depends on that device's claim. It has no write time.
-func (e *Engine) rememberRedundantDelete(node *plan.Node) {
-	if node.IsMissing() && node.Remote == nil && !node.IsAbsenceDoubted() {
-		e.rememberChange(state.Intent{Record: *node.Synced, IsDelete: true, Permanode: node.Synced.Permanode})
+// rememberUnpublishedDelete precedes the end of the record of node.
+func (e *Engine) rememberUnpublishedDelete(node *plan.Node) {
+	if !node.IsMissing() || node.Remote != nil || node.IsAbsenceDoubted() {
+		return
 	}
+	change := state.Intent{Record: *node.Synced, IsDelete: true, Permanode: node.Synced.Permanode, WriteTime: writeTimeRedundant}
+	if e.isVersionUnknown(change.Record) {
+		e.awaitVersion(change)
+	} else {
+		e.rememberChange(change)
+	}
+}
+
+func (e *Engine) isVersionUnknown(record state.Record) bool {
+	if record.StatSignature.IsDirectory() {
+		return len(e.remote.mirror.ListLocations(record.Permanode)) == 0
+	}
+	return !e.store.HasClaim(record.Version)
+}
+
+func (e *Engine) awaitVersion(deletion state.Intent) {
+	deletion.WriteTime, e.state.Header.HasAwaitedDeletes = writeTimeAwaited, true
+	e.awaitedDeletes[deletion.Permanode] = deletion
+	e.rememberChange(deletion)
 }
 
 func (e *Engine) rememberChange(change state.Intent) {
@@ -36,7 +62,7 @@ func (e *Engine) rememberChange(change state.Intent) {
 
 // hasStoredChange reports whether the store has the claim of a remembered change.
 func (e *Engine) hasStoredChange(change state.Intent) bool {
-	if change.WriteTime != 0 {
+	if change.WriteTime != writeTimeRedundant && change.WriteTime != writeTimeAwaited {
 		_, isStored := e.findIntendedWrite(change, func(blob.Ref) bool { return true })
 		return isStored
 	}
@@ -54,45 +80,97 @@ func (e *Engine) hasStoredChange(change state.Intent) bool {
 func (e *Engine) revertLostChanges() error {
 	header, mirror := &e.state.Header, e.remote.mirror
 	if header.Incarnation == e.options.Incarnation {
+		e.loadAwaitedDeletes()
 		return nil
 	}
 	// Without a neighbor's claims, a change that was sent cannot be told from a lost one.
-	var changes []state.Intent
+	var changes, stored, awaited []state.Intent
 	if header.Recovery != state.RecoveryRestored && e.options.Project.HasCaughtUp() {
 		changes = e.state.ListPublished()
 	}
 	for _, change := range slices.Backward(changes) {
 		_, isListed := mirror.Locate(change.Record.Permanode)
 		switch parent := e.trees.GetNode(change.Record.Parent); {
-		case change.Record.IsConflict || !isListed || parent == nil || parent.IsIgnored() || e.hasStoredChange(change) || e.getQueryError() != nil:
+		case e.hasStoredChange(change):
+			stored = append(stored, change) // Its claim can be lost again.
+			continue
+		case change.Record.IsConflict || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
 		case change.IsDelete:
 			e.revertDelete(change.Record)
 		default:
 			e.revertMove(change.Record, parent)
 		}
+		if change.IsDelete && e.trees.GetNode(change.Record.ID) == nil && e.isVersionUnknown(change.Record) {
+			awaited = append(awaited, change)
+		}
 	}
 	if err := e.getQueryError(); err != nil {
 		return err
 	}
-	header.Incarnation = e.options.Incarnation
+	header.Incarnation, header.HasAwaitedDeletes = e.options.Incarnation, false
 	e.state.ClearPublished()
+	for _, change := range slices.Backward(stored) {
+		e.rememberChange(change)
+	}
+	for _, change := range slices.Backward(awaited) {
+		e.awaitVersion(change)
+	}
 	return e.commitRecords()
 }
 
-// revertDelete lets the delete cover the newest stored version that the deleted one was, or was made from.
-func (e *Engine) revertDelete(previous state.Record) {
-	if e.trees.GetNode(previous.ID) != nil || e.state.GetRecord(previous.ID) != nil || len(e.trees.FindByPermanode(previous.Permanode)) > 0 {
+func (e *Engine) loadAwaitedDeletes() {
+	header := &e.state.Header
+	if !header.HasAwaitedDeletes || header.Recovery == state.RecoveryRestored {
 		return
+	}
+	for _, change := range e.state.ListPublished() {
+		if change.WriteTime == writeTimeAwaited {
+			e.awaitedDeletes[change.Permanode] = change
+		} else {
+			delete(e.awaitedDeletes, change.Permanode)
+		}
+	}
+	header.HasAwaitedDeletes = len(e.awaitedDeletes) > 0
+}
+
+// revertAwaitedDelete gives a missing node to an entry whose version has returned after a user deleted it.
+func (e *Engine) revertAwaitedDelete(entry *namespace.MirrorEntry) {
+	change, isAwaited := e.awaitedDeletes[entry.Permanode]
+	if !isAwaited {
+		return
+	}
+	parent := e.trees.GetNode(change.Record.Parent)
+	hasParent := parent != nil && !parent.IsIgnored() && (parent.Synced != nil || parent.IsRoot())
+	isPlain := !entry.IsConflict && len(entry.Members) == 1 && !change.Record.IsConflict
+	if hasParent && isPlain && !e.hasStoredChange(change) {
+		if node := e.revertDelete(change.Record); node != nil {
+			e.trees.SetRemote(node, nil)
+			e.removeLocal(node, hintNone)
+		}
+	}
+	// The disk now follows the entry or deletes it, so the delete must not apply later.
+	delete(e.awaitedDeletes, entry.Permanode)
+	change.WriteTime = writeTimeRedundant
+	e.rememberChange(change)
+}
+
+// revertDelete lets the delete cover the newest stored version that the deleted one was, or was made from.
+// It returns the node that has the record again, or nil.
+func (e *Engine) revertDelete(previous state.Record) *plan.Node {
+	if e.trees.GetNode(previous.ID) != nil || e.state.GetRecord(previous.ID) != nil || len(e.trees.FindByPermanode(previous.Permanode)) > 0 {
+		return nil
 	}
 	if !previous.StatSignature.IsDirectory() && !e.store.HasClaim(previous.Version) {
 		versions := e.remote.mirror.ListVersions([]blob.Ref{previous.Permanode})
 		index := slices.IndexFunc(versions, func(version namespace.Version) bool { return previous.DescendsFrom(e.convertStoredVersion(version)) })
 		if index < 0 {
-			return
+			return nil
 		}
 		previous.SetVersion(e.convertStoredVersion(versions[index]))
 	}
-	e.trees.SetSynced(e.trees.LoadRecord(&previous), &previous)
+	node := e.trees.LoadRecord(&previous)
+	e.trees.SetSynced(node, &previous)
+	return node
 }
 
 // revertMove does nothing if another device has moved the entry since.

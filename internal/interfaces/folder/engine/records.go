@@ -24,7 +24,7 @@ func (r *round) applyRecords() error {
 			}
 			r.rebindLocal(node, next.Other)
 		default:
-			r.rememberRedundantDelete(node)
+			r.rememberUnpublishedDelete(node)
 			r.forgetNode(node)
 		}
 		r.reportFailure(next)

@@ -223,7 +223,7 @@ func (v *storeView) FindRepeatedVersion(node *plan.Node) *state.Version {
 		// A save of earlier bytes has a new mtime, or supersedes the version that had them.
 		isRepeated := version.Content == synced.Content
 		if !synced.IsOwn {
-			isRepeated = e.remote.mirror.IsCurrent(stored) // The bytes then stay on the disk under some name.
+			isRepeated = isRepeated || e.remote.mirror.IsCurrent(stored) // The bytes of a current one stay on the disk under some name.
 		} else if !synced.Ancestry.Base.IsZero() {
 			isRepeated = (isRepeated || version.Timestamp > synced.Ancestry.Timestamp) && !synced.DescendsFrom(version)
 		}

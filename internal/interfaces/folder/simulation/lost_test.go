@@ -105,3 +105,62 @@ func TestFolderFollowsTheProjectAfterAnotherDevicesResolutionIsLost(t *testing.T
 		testutil.RequireEqual(t, expected, second.describeFiles())
 	})
 }
+
+func TestFolderFollowsTheEditOfAVersionWhoseRepeatIsLost(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		for _, d := range first.devices {
+			d.savePath("file")
+			d.runFor(convergenceDuration)
+		}
+		first.converge()
+		copyPath := listEntries(first.disk.root, "")[1].path
+		first.runCommands("rm " + copyPath)
+		first.sendChanges(second)
+		first.loseClaims(nil)
+		first.runFor(2 * convergenceDuration)
+		first.savePath("file")
+		first.sendChanges(second)
+		second.runFor(2 * convergenceDuration)
+		testutil.RequireEqual(t, first.describeFiles(), second.describeFiles())
+	})
+}
+
+func TestDeleteSurvivesTheSecondLossOfItsClaim(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		first.runCommands("rm file")
+		first.runFor(convergenceDuration)
+		first.loseClaims(first.replica.claims)
+		first.runFor(convergenceDuration)
+		first.loseClaims(nil)
+		first.converge()
+		testutil.RequireEqual(t, "", second.describeFiles())
+	})
+}
+
+func TestDeleteAppliesToALostVersionThatReturns(t *testing.T) {
+	for variant := range 4 {
+		isDeleteLost, isStopped := variant&1 != 0, variant&2 != 0
+		runScript(t, nil, func(first, second *device) {
+			first.runCommands("mkdir a, save a/file, save file")
+			first.sendChanges(second)
+			returning := slices.Clone(first.replica.claims)
+			first.stopEngine()
+			if first.runCommands("rm a, rm file"); isDeleteLost {
+				first.runFor(convergenceDuration)
+			}
+			first.loseClaims(nil)
+			if first.runFor(convergenceDuration); isStopped {
+				first.stopEngine()
+			}
+			for _, stored := range returning {
+				second.replica.applyClaim(stored)
+			}
+			first.converge()
+			testutil.RequireEqual(t, "", second.describeFiles())
+		})
+	}
+}

@@ -23,7 +23,7 @@ type publishedChanges struct {
 	added     []Intent
 }
 
-// AddPublished makes the next Commit remember a delete or a move that has been published, or with a zero WriteTime a delete that needed no claim. Its Record is the one from before.
+// AddPublished makes the next Commit remember a delete or a move that has been published, or a delete that has no claim. Its Record is the one from before.
 func (s *Store) AddPublished(change Intent) { s.published.added = append(s.published.added, change) }
 
 // ClearPublished makes the next Commit forget the changes of ListPublished.

@@ -85,6 +85,8 @@ type Header struct {
 	Device string `json:"device"`
 	// Incarnation is that of the store in which ListPublished was last checked.
 	Incarnation string `json:"incarnation"`
+	// HasAwaitedDeletes reports that ListPublished may have a delete of a version that the store lacks.
+	HasAwaitedDeletes bool `json:"awaited_deletes,omitempty"`
 	// RootInode and RootBirthTime identify the root directory, unless one of them is zero.
 	RootInode     uint64 `json:"root_inode"`
 	RootBirthTime int64  `json:"root_birth_time"`

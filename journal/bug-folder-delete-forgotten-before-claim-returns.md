@@ -1,0 +1,9 @@
+# A delete was undone by a second loss, or by the return of the lost version
+
+- Found by: a model that read the code for `folder-faults` seed 301040. That the run had either cause is an inference from its faults.
+- Symptom: A file that had been deleted in a folder came back.
+- Cause: The folder checked its [remembered changes](bug-known-wipe-undoes-unsent-renames-and-deletes.md) once in each incarnation and then forgot all of them: those whose claims
+  a neighbor had, which could be lost again, and the deletes of versions that had not returned yet. It also forgot a new delete of such a version.
+- Fix: It keeps the first kind. It awaits the others, also across restarts, and publishes the delete when the entry is listed again.
+- Limits: A version that returns as a side of a conflict, or merged with another entry, stays. A move is not awaited.
+- Tests: `TestDeleteSurvivesTheSecondLossOfItsClaim`, `TestDeleteAppliesToALostVersionThatReturns`.
