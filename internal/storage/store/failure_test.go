@@ -1,7 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -187,4 +190,30 @@ func TestFailedCommitAfterTheIndexerFailsTheStore(t *testing.T) {
 	err := f.commitIndexed(makeRecords(KindClaim, 0, 1, 100), nil, func(*locationUpdate) error { return syscall.EMFILE })
 	testutil.RequireErrorIs(t, syscall.EMFILE, err)
 	testutil.RequireErrorIs(t, syscall.EMFILE, f.Err())
+}
+
+// The first record of a MANIFEST lists the tables, and only the second has their highest sequence number.
+func TestDamageToAnyRecordOfTheIndexManifestLosesNothing(t *testing.T) {
+	original, claims := faultfs.New(), makeRecords(KindClaim, 0, 30, 100)
+	for _, written := range [][]Record{claims[:10], claims[10:20]} {
+		f := openTestStore(t, original)
+		f.writeEach(t, PackClassSmall, written...)
+		testutil.RequireNoError(t, f.Close())
+	}
+	path := slices.Max(listIndexFiles(t, original, "MANIFEST-")[:2]) // The third is the marker.
+	data, err := original.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	const headerSize, lengthOffset = 7, 4
+	for offset := 0; offset < len(data); offset += headerSize + int(binary.LittleEndian.Uint16(data[offset+lengthOffset:])) {
+		t.Run(fmt.Sprint("offset=", offset), func(t *testing.T) {
+			fs := original.CloneAfterCrash(faultfs.CrashDrop, 0)
+			testutil.RequireNoError(t, fs.FlipBit(path, int64(offset+headerSize)))
+			f := openTestStore(t, fs)
+			f.writeEach(t, PackClassSmall, claims[20:]...)
+			testutil.RequireNoError(t, errors.Join(f.index.flush(), f.Index().Compact(t.Context(), []byte{0}, []byte{0xff}, false), f.Close()))
+			f = openTestStore(t, fs)
+			f.requireIndexed(t, claims...)
+			f.requireConsistentIndex(t)
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,9 +85,26 @@ func openIndex(space spacePolicy, path string, logger *slog.Logger) (*index, err
 	if x.db, err = pebble.Open(path, options); err != nil {
 		return nil, err
 	}
+	if err := x.checkSequenceNumbers(); err != nil {
+		return nil, errors.Join(err, x.close())
+	}
 	x.scheduler.enable()
 	x.uncheckedBytes.Store(-2 * memTableSize) // so that the replay after a crash does not wait for compactions
 	return x, nil
+}
+
+// checkSequenceNumbers must precede any compaction. Pebble takes a damaged record for the end of its MANIFEST, whose first
+// record has tables but no sequence number. It would then hide their keys, and reuse their numbers until a compaction panics.
+func (x *index) checkSequenceNumbers() error {
+	snapshot := x.db.NewSnapshot()
+	next := x.db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := x.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= next {
+			err = fmt.Errorf("the MANIFEST is damaged: table %s has sequence number %d, and the next one is %d", table.FileNum, table.LargestSeqNum, next)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 // newBlockCache works around the way in which Pebble shards its cache: 4 shards for each processor,
