@@ -12,3 +12,5 @@ open event separates them. The second must replace v2, as docs/folders.md promis
 and a conflict copy would follow each deliberate overwrite. The notice for documents remains.
 
 **Tests.** `TestSaveOfAStaleBufferKeepsTheIncomingVersion`, which is expected to fail.
+
+**Checked** by a second model. The proof holds: both histories make the same system calls, and the promises require different results.

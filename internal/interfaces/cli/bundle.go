@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -65,7 +66,18 @@ func isBundleDestination(ctx context.Context, api *client.Client, remotePath, lo
 		return true
 	}
 	absolutePath, err := filepath.Abs(localPath)
-	return err == nil && (filepath.Base(absolutePath) == path.Base(remotePath) || matchBundleKind(getBundlePatterns(ctx, api, remotePath), absolutePath, remotePath))
+	if err != nil {
+		return false
+	}
+	target, _ := filepath.EvalSymlinks(absolutePath) // The extraction reports the error.
+	patterns := getBundlePatterns(ctx, api, remotePath)
+	return slices.ContainsFunc([]string{absolutePath, target}, func(candidate string) bool {
+		return hasEqualName(candidate, remotePath) || matchBundleKind(patterns, candidate, remotePath)
+	})
+}
+
+func hasEqualName(localPath, remotePath string) bool {
+	return norm.NFC.String(filepath.Base(localPath)) == norm.NFC.String(path.Base(remotePath))
 }
 
 // matchBundleKind reports whether localPath has the name of a bundle, and remotePath not that of another kind of bundle.
@@ -76,7 +88,7 @@ func matchBundleKind(patterns bundle.Patterns, localPath, remotePath string) boo
 
 // isWholeBundle reports whether a put of the directory localPath replaces all members of a bundle at remotePath.
 func isWholeBundle(ctx context.Context, api *client.Client, patterns bundle.Patterns, localPath, remotePath string) bool {
-	if isMatch := matchBundleKind(patterns, localPath, remotePath); isMatch || norm.NFC.String(filepath.Base(localPath)) != norm.NFC.String(path.Base(remotePath)) {
+	if isMatch := matchBundleKind(patterns, localPath, remotePath); isMatch || !hasEqualName(localPath, remotePath) {
 		return isMatch
 	}
 	entry, _ := statEntry(ctx, api, strings.TrimRight(remotePath, "/")) // The put reports the error.

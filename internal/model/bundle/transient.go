@@ -34,6 +34,12 @@ func IsInGitDirectory(bundleName, path string) bool {
 	return innerName == GitDirectoryName
 }
 
+// IsNamedByRepository reports whether the member at path may be named after a branch or a tracked file, whatever that is called.
+func IsNamedByRepository(bundleName, path string) bool {
+	innerName, innerPath := findInnermost(bundleName, path)
+	return innerName == GitDirectoryName || (innerName == mercurialDirectoryName && strings.HasPrefix(innerPath, "store/"))
+}
+
 // IsLockFile reports whether the member at path exists only while a program changes the bundle called bundleName.
 func IsLockFile(bundleName, path string) bool {
 	return strings.HasSuffix(path, ".lock") && IsInGitDirectory(bundleName, path) && !isAnnexObject(path)

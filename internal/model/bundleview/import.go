@@ -24,7 +24,7 @@ const maxCachedDirectoryCount = 4096
 type ImportOptions struct {
 	// Root is the directory that the tree is merged into.
 	Root string
-	// IsWhole means that the tree is a whole bundle, and replaces the members of the one at Root.
+	// IsWhole means that the tree is a whole bundle, and replaces the members of the one at Root. It is added to a plain directory.
 	IsWhole bool
 }
 
@@ -294,8 +294,10 @@ func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (name
 	if !imported.isWhole {
 		at := &location{project: i.project, bundle: imported.listed}
 		innerPath, isInner := strings.CutPrefix(i.options.Root, imported.path+"/")
+		_, rootName := slashpath.Split(i.options.Root)
+		replacesInner := isInner && i.options.IsWhole && i.patterns.MatchName(rootName)
 		var replacedPaths []string
-		if isInner && i.options.IsWhole {
+		if replacesInner {
 			replacedPaths = append(replacedPaths, innerPath)
 		}
 		for _, member := range added {
@@ -304,7 +306,7 @@ func (i *Import) saveBundle(ctx context.Context, imported *importedBundle) (name
 			}
 		}
 		return i.view.applyEdit(ctx, edit{location: at, writer: i.writer, start: &seen, replacedPaths: replacedPaths, apply: func(_ bundle.Manifest, draft bundle.Draft) (err error) {
-			if isInner && i.options.IsWhole {
+			if replacesInner {
 				draft.RemoveSubtree(innerPath)
 			}
 			for index := 0; index < len(added) && err == nil; index++ {

@@ -3,6 +3,7 @@ package bundleview
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -11,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -57,6 +59,12 @@ func MayBeStoredSidecar(trees TreeOpener, value claim.Content) bool {
 	return isKnown && sqlitefile.MayBeSidecar(header)
 }
 
+// MayFormImage reports whether the parts of database and sidecar that have arrived are those of a database and its log or journal.
+func MayFormImage(trees TreeOpener, database, sidecar claim.Content) bool {
+	return sidecar.Root.Size > 0 && mayStartWith(trees, sidecar, sqlitefile.HasSidecarHeader) &&
+		sqlitefile.IsDatabaseSize(database.Root.Size) && mayStartWith(trees, database, sqlitefile.HasHeader)
+}
+
 // Pairing tells whether a stored sidecar file belongs to the listed version of its database. SQLite records
 // nothing that does, and the sidecar file of another version corrupts the database.
 type Pairing uint8
@@ -70,34 +78,54 @@ const (
 	PairingCurrent
 )
 
-// GetPairing returns the pairing of database and sidecar, which is its log or its journal.
+// GetPairing returns the pairing of database and sidecar, which is its log or its journal. It follows their bytes to
+// the claims that first stored them, because a restore or the resolution of a conflict repeats a version in a new claim.
 func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pairing {
 	if sidecar.Claim == database.Claim {
 		return PairingCurrent
 	}
-	// A log is written after its database, and a journal before it.
-	isLog, modTime := strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL), database.Content.ModTime
-	isCurrent := sidecar.Author == database.Author && ((isLog && sidecar.Content.ModTime >= modTime) || (!isLog && sidecar.Timestamp >= database.Timestamp))
-	permanodes, hasOtherVersion := mirror.ListOccupants(database.Path, nil), false
-	versions := mirror.ListVersions(permanodes)
+	permanodes := mirror.ListOccupants(database.Path, nil)
+	databases, others := partitionVersions(mirror.ListVersions(permanodes), database)
+	sidecars, _ := partitionVersions(mirror.ListVersions([]blob.Ref{sidecar.VersionOwner}), sidecar)
 	for _, pruned := range mirror.ListPurgedContents(permanodes) {
-		versions = append(versions, namespace.Version{Content: pruned})
-	}
-	for _, other := range versions {
-		if other.Content.Root == database.Content.Root {
-			continue
+		if pruned.Root != database.Content.Root {
+			others = append(others, namespace.Version{Content: pruned})
 		}
-		isBetween := (modTime < other.Content.ModTime && other.Content.ModTime <= sidecar.Content.ModTime) ||
-			(database.Timestamp < other.Timestamp && other.Timestamp <= sidecar.Timestamp)
-		hasOtherVersion, isCurrent = true, isCurrent && !isBetween && other.Claim != sidecar.Claim
 	}
-	switch {
-	case isCurrent:
+	hasCommonClaim := slices.ContainsFunc(databases, func(database namespace.Version) bool {
+		return slices.ContainsFunc(sidecars, func(sidecar namespace.Version) bool { return sidecar.Claim == database.Claim })
+	})
+	switch isLog := strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL); {
+	case hasCommonClaim, isStoredInOrder(databases[0], sidecars[0], others, isLog), isStoredInOrder(databases[len(databases)-1], sidecars[len(sidecars)-1], others, isLog):
 		return PairingCurrent
-	case hasOtherVersion:
+	case len(others) > 0:
 		return PairingOutdated
 	}
 	return PairingUnknown
+}
+
+// partitionVersions returns the version of entry followed by those of versions that have its bytes, and the others.
+func partitionVersions(versions []namespace.Version, entry *namespace.Entry) (equal, others []namespace.Version) {
+	equal = append(equal, namespace.Version{Claim: entry.Claim, Author: entry.Author, Timestamp: entry.Timestamp, Content: entry.Content})
+	for _, version := range versions {
+		if version.Content.Root == entry.Content.Root {
+			equal = append(equal, version)
+		} else {
+			others = append(others, version)
+		}
+	}
+	return equal, others
+}
+
+// isStoredInOrder reports whether one device stored database and sidecar in an order that fits none of others better.
+// A log is written after its database, and a journal before it.
+func isStoredInOrder(database, sidecar namespace.Version, others []namespace.Version, isLog bool) bool {
+	modTime := database.Content.ModTime
+	isOrdered := (isLog && sidecar.Content.ModTime >= modTime) || (!isLog && sidecar.Timestamp >= database.Timestamp)
+	return isOrdered && sidecar.Author == database.Author && !slices.ContainsFunc(others, func(other namespace.Version) bool {
+		return other.Claim == sidecar.Claim || (modTime < other.Content.ModTime && other.Content.ModTime <= sidecar.Content.ModTime) ||
+			(database.Timestamp < other.Timestamp && other.Timestamp <= sidecar.Timestamp)
+	})
 }
 
 // mayStartWith reports whether value is a regular file whose header isMatch accepts, or has not arrived.
@@ -130,16 +158,22 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 	})
 }
 
-// IsSidecarOfDatabase reports whether sidecar, whose content may not have arrived, is the log or the journal of the version database.
-func (v *View) IsSidecarOfDatabase(ctx context.Context, project claim.ProjectID, database, sidecar namespace.Entry) (isPaired bool, err error) {
-	if !IsStoredDatabase(v.content, database.Content) || !mayStartWith(v.content, sidecar.Content, sqlitefile.HasSidecarHeader) {
-		return false, nil
+// MatchSidecar tells whether sidecar is the log or the journal of the version database.
+func (v *View) MatchSidecar(ctx context.Context, project claim.ProjectID, database, sidecar namespace.Entry) (match namespace.SidecarMatch, err error) {
+	if !MayFormImage(v.content, database.Content, sidecar.Content) {
+		return namespace.SidecarUnrelated, nil
 	}
 	err = v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
-		isPaired = GetPairing(mirror, &database, &sidecar) == PairingCurrent
+		switch {
+		case GetPairing(mirror, &database, &sidecar) != PairingCurrent:
+		case IsStoredDatabase(v.content, database.Content) && IsStoredSidecar(v.content, sidecar.Content, database.Content):
+			match = namespace.SidecarCertain
+		default:
+			match = namespace.SidecarPossible
+		}
 		return mirror.Err()
 	})
-	return isPaired, err
+	return match, err
 }
 
 // removeOutdatedSidecars removes from draft the sidecar files of each database of previous that it replaces. A log

@@ -235,8 +235,8 @@ type RestoreOptions struct {
 	DeleteNewer bool
 	// IsDeleted selects the entry that was deleted last, and refuses to change one that has its name since.
 	IsDeleted bool
-	// IsSidecarOfDatabase, if set, selects the deleted log or journal that comes back with a restored file.
-	IsSidecarOfDatabase func(database, sidecar Entry) (bool, error)
+	// MatchSidecar, if set, selects the log or journal that comes back with a restored file, or goes with the replaced one.
+	MatchSidecar func(database, sidecar Entry) (SidecarMatch, error)
 	// Expected may also have just the Permanode of a deleted entry, which selects that one like IsDeleted.
 	Expected Precondition
 	// Wait is how long to wait for content. Zero selects 30 seconds.

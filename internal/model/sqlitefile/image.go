@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"io/fs"
 	"runtime"
 	"time"
 )
@@ -230,6 +231,13 @@ func (i *Image) compareWithSecondRead() error {
 // its own. No crash changes the image. The error is ErrInUse while a program holds a lock on the database.
 func MergeSidecars(directory Directory, name string) (err error) {
 	database, err := directory.OpenWritable(name)
+	if errors.Is(err, fs.ErrPermission) && hasOnlyEmptySidecars(directory, name) {
+		// A reader of a read-only database leaves these behind.
+		if err := CheckUnlocked(directory, name); err != nil {
+			return err
+		}
+		return RemoveSidecars(directory, name)
+	}
 	if err != nil {
 		return err
 	}
@@ -248,6 +256,15 @@ func MergeSidecars(directory Directory, name string) (err error) {
 		return err
 	}
 	return RemoveSidecars(directory, name)
+}
+
+func hasOnlyEmptySidecars(directory Directory, name string) bool {
+	for _, suffix := range []string{SuffixWAL, SuffixJournal} {
+		if header, err := ReadHeader(directory, name+suffix); len(header) > 0 || ignoreAbsence(err) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // RemoveSidecars removes the sidecar files of the database called name without merging them.

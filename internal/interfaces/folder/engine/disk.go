@@ -417,7 +417,9 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	node, record := done.Node, *done.intent
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
-		record.SetVersion(node.Remote.Version)
+		if record.SetVersion(node.Remote.Version); done.Kind == plan.KindInstall {
+			record.AppliedSidecar = node.Remote.Sidecar.Content.Root.Ref
+		}
 		record.Ancestry = cmp.Or(record.Ancestry, r.findInstalledAncestry(node))
 		record.StatSignature = cmp.Or(done.before, local.StatSignature)
 	} else {

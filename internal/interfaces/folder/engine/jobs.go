@@ -30,11 +30,12 @@ func (p *pin) release() {
 	}
 }
 
-// jobKey identifies what a job does. A read has a stat signature, and a write has a parent and a value.
+// jobKey identifies what a job does. A read has a stat signature, and a write has a parent, a value and its stored sidecar file.
 type jobKey struct {
 	signature localfs.StatSignature
 	parent    *plan.Node
 	value     claim.Content
+	sidecar   claim.Content
 }
 
 // job reads or stages one large leaf while steps go on. It changes no tree and no visible file.

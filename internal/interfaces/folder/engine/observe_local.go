@@ -135,6 +135,10 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 		}
 		return o.observeAbsence(occupant, hint)
 	}
+	if moved := o.findMovedBundle(at, name); moved != nil {
+		at = parent.getLocation(localName, name, moved)
+	}
+	at.WasBundle = o.isFormerBundle(at, name)
 	at.IsDirectory, at.LacksSidecars = at.IsDirectory || o.isRenamedPlainDirectory(at, name), o.lacksSidecars
 	info, err := o.options.Leaves.Stat(at, func(localPath string, info localfs.Info) {
 		o.options.Watcher.Add(slashpath.Join(parent.localPath, localPath), formatLabel(parent.node, localName), info)

@@ -307,7 +307,7 @@ func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *
 	if remote.Seen = string(entry.Seen); len(entry.Members) > 1 {
 		remote.Members = entry.Members
 	}
-	remote.Sidecar = e.findStoredSidecar(&entry.Entry)
+	remote.Sidecar = e.findStoredSidecar(parent, &entry.Entry)
 	remote.IsMergePending = entry.HasOtherVersions && e.options.IsMergePending != nil && slices.ContainsFunc(entry.Members, e.isMergePending)
 	// Claims that arrive out of order cause conflict copies and orphans that soon disappear.
 	if entry.IsConflict {

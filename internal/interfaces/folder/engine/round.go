@@ -193,6 +193,7 @@ func (r *round) awaitJob(operation plan.Operation) bool {
 		key.signature = node.Local.StatSignature
 	case plan.KindInstall:
 		key.parent, key.value, activity = node.GetLocation().Parent, node.Remote.Content, "being written to the disk"
+		key.sidecar = node.Remote.Sidecar.Content
 	}
 	if max(key.signature.Size, key.value.Root.Size) <= r.options.MaxInlineSize {
 		r.discardJob(node)

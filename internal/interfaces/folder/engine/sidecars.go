@@ -31,14 +31,17 @@ func (e *Engine) isSkippedSidecar(parent *plan.Node, entry *namespace.Entry) boo
 	if !hasSuffix || e.options.Units == nil {
 		return false
 	}
-	location := plan.Location{Parent: parent, Name: entry.Name}
-	if e.trees.FindInGroup(location, func(node *plan.Node) bool { return node.GetSyncedLocation() == location }) != nil {
+	if e.isRecorded(plan.Location{Parent: parent, Name: entry.Name}) {
 		return false
 	}
 	if e.isIgnored(parent.GetPath(), databaseName, false) {
 		return e.options.Units.IsStoredSidecar(entry.RealName, entry.Content, func(string) claim.Content { return claim.Content{} })
 	}
 	return e.isStoredSidecar(entry)
+}
+
+func (e *Engine) isRecorded(location plan.Location) bool {
+	return e.trees.FindInGroup(location, func(node *plan.Node) bool { return node.GetSyncedLocation() == location }) != nil
 }
 
 // markStoredSidecars schedules the remote names that extend that of entry, whose content decides whether they are sidecar files.
@@ -75,19 +78,29 @@ func (o *localObserver) discardForeignSidecars(at leaf.Location, occupant, node 
 	return err
 }
 
-// findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version.
-func (e *Engine) findStoredSidecar(database *namespace.Entry) state.Version {
-	if e.options.Units == nil || database.IsConflict || !e.mayHaveStoredSidecar(database.Path, database.Content) {
+// findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version. Content
+// that has not arrived counts as matching, so that the database is not written before it.
+func (e *Engine) findStoredSidecar(parent *plan.Node, database *namespace.Entry) state.Version {
+	if e.options.Units == nil || !e.mayHaveStoredSidecar(getRealPath(database), database.Content) {
 		return state.Version{}
 	}
 	names := []string{database.RealName + sqlitefile.SuffixJournal, database.RealName + sqlitefile.SuffixWAL}
 	for _, entry := range e.remote.mirror.ListChildren(slashpath.GetParent(database.Path), names) {
-		if entry.Content.Root.Size > 0 && e.isStoredSidecar(&entry.Entry) && e.options.Units.IsStoredDatabase(database.Content) &&
-			bundleview.GetPairing(e.remote.mirror, database, &entry.Entry) == bundleview.PairingCurrent {
+		if e.isRecorded(plan.Location{Parent: parent, Name: entry.Name}) && (!e.isStoredSidecar(&entry.Entry) || !e.options.Units.IsStoredDatabase(database.Content)) {
+			continue // The disk has two ordinary files, whose content may have been evicted.
+		}
+		if e.options.Units.MayFormImage(database.Content, entry.Content) && bundleview.GetPairing(e.remote.mirror, database, &entry.Entry) == bundleview.PairingCurrent {
 			return e.convertVersion(&entry.Entry)
 		}
 	}
 	return state.Version{}
+}
+
+func getRealPath(entry *namespace.Entry) string {
+	if !entry.IsConflict {
+		return entry.Path
+	}
+	return slashpath.Join(slashpath.GetParent(entry.Path), entry.RealName)
 }
 
 // mayHaveStoredSidecar saves most lookups for the many files, such as frames, that merely have the size of a database.
@@ -135,7 +148,7 @@ func (r *round) deleteStoredSidecars(publications []*publication) error {
 		}
 		for _, suffix := range sqlitefile.ListSuffixes() {
 			for _, entry := range r.remote.mirror.ListChildren(parentPath, []string{name + suffix}) {
-				if r.isOutdatedSidecar(&entry.Entry, p) {
+				if r.isOutdatedSidecar(&entry.Entry, p) && !r.isSidecarOfConflictCopy(&entry.Entry, p) {
 					base := namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode}
 					deletes = append(deletes, namespace.Change{Kind: namespace.ChangeDelete, Path: entry.Path, Parent: p.change.Parent, Base: base})
 				}
@@ -159,4 +172,12 @@ func (r *round) isOutdatedSidecar(entry *namespace.Entry, p *publication) bool {
 	}
 	parentPath, name := slashpath.Split(p.change.Path)
 	return len(r.remote.mirror.ListChildren(parentPath, []string{name})) > 0 && r.isSkippedSidecar(p.location.Parent, entry)
+}
+
+// isSidecarOfConflictCopy reports whether entry belongs to a conflict copy that p leaves listed.
+func (r *round) isSidecarOfConflictCopy(entry *namespace.Entry, p *publication) bool {
+	parentPath, name := slashpath.Split(p.change.Path)
+	return slices.ContainsFunc(r.remote.mirror.ListChildren(parentPath, []string{name}), func(listed namespace.MirrorEntry) bool {
+		return listed.IsConflict && listed.Claim != p.change.Base.Claim && r.findStoredSidecar(p.location.Parent, &listed.Entry).Permanode == entry.Permanode
+	})
 }

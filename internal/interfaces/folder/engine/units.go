@@ -23,6 +23,7 @@ type Units interface {
 	HasBundleName(path string) bool
 	IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool
 	IsStoredDatabase(value claim.Content) bool
+	MayFormImage(database, sidecar claim.Content) bool
 	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
 	IsStoredImage(image, database, sidecar claim.Content) bool
 	ListFiles(value claim.Content) bundle.Manifest

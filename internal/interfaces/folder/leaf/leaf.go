@@ -32,6 +32,8 @@ type Location struct {
 	Sidecar claim.Content
 	// IsDirectory reports that the record at this name, or else the project, has a plain directory.
 	IsDirectory bool
+	// WasBundle reports that a directory at this name is a bundle although Known is none, because the project once had one there.
+	WasBundle bool
 	// LacksSidecars reports that a listing of Parent has just shown no name of a sidecar file.
 	LacksSidecars bool
 	// IsPurged tells Handler.Remove that a purge covers Known, so that an ignored entry must not keep its bytes on the disk.

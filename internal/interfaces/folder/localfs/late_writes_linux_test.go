@@ -115,6 +115,11 @@ func checkLateWrite(t *testing.T, path, hiddenPath string) error {
 func TestLateWriteOfAnotherMachineIsRecovered(t *testing.T) {
 	for name, remove := range map[string]func(*osDirectory, StatSignature) error{
 		"removal": removeFile, "exchange": replaceFile,
+		"member": func(directory *osDirectory, expected StatSignature) error {
+			err := errors.Join(directory.CreateDirectory("bundle"), directory.MoveDescendant("x", "bundle/x"))
+			RetainDescendant(directory, "bundle/x", expected)
+			return errors.Join(err, directory.RemoveDirectory("bundle"))
+		},
 		"NFS": func(directory *osDirectory, expected StatSignature) error {
 			directory.lacksExclusiveRename.Store(true)
 			return replaceFile(directory, expected)

@@ -36,6 +36,20 @@ func (d *osDirectory) retainFile(name string) (isRetained bool) {
 	return d.Rename(name, top, name+retentionSeparator+strconv.FormatInt(time.Now().Unix(), 10)) == nil
 }
 
+// RetainDescendant precedes the removal of the file at path below directory, which had the stat signature saved.
+// A later write of a program that the system does not show is then recovered as after RemoveUnchanged.
+func RetainDescendant(directory Directory, path string, saved StatSignature) {
+	native, isNative := directory.(*osDirectory)
+	if !isNative {
+		return
+	}
+	if !native.hidesWriters(path) {
+		native.watchLateWrites(path, saved)
+	} else if name := newDisplacedName(saved); native.MoveDescendant(path, name) == nil && !native.retainFile(name) {
+		_ = CleanUp(native, name) // The next listing repeats it.
+	}
+}
+
 // isRetained reports whether the displaced file called name is still to be checked for writes.
 func isRetained(name string) bool {
 	_, text, _ := strings.Cut(name, retentionSeparator)

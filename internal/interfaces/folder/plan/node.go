@@ -231,9 +231,9 @@ func (n *Node) HasLocalChange() bool {
 // IsOutdated reports whether the local leaf of a node with all three sides lacks a part of its remote value, although
 // it has the recorded one. A database that was written without its sidecar file still has its own mtime.
 func (n *Node) IsOutdated() bool {
-	local, ownTime, sidecarTime := n.Local, n.Remote.Content.ModTime, n.Remote.Sidecar.Content.ModTime
-	return local.IsOutdated || (n.Remote.Sidecar.Content.Root.Size > 0 && sidecarTime > ownTime && local.Signature == 0 &&
-		HasModTime(local.StatSignature, ownTime) && !HasModTime(local.StatSignature, sidecarTime))
+	local, sidecar := n.Local, n.Remote.Sidecar.Content.Root
+	return local.IsOutdated || (sidecar.Size > 0 && sidecar.Ref != n.Synced.AppliedSidecar && local.Signature == 0 &&
+		(!n.Synced.AppliedSidecar.IsZero() || HasModTime(local.StatSignature, n.Remote.Content.ModTime)))
 }
 
 // GetKnownContent returns the synced value, or else the remote one.
@@ -256,6 +256,9 @@ func (n *Node) BuildRecord(version state.Version) *state.Record {
 	}
 	if n.Synced != nil && n.Synced.Claim == version.Claim {
 		record.Ancestry = n.Synced.Ancestry
+	}
+	if n.Synced != nil && HasEqualBytes(n.Synced.Content, version.Content) {
+		record.AppliedSidecar = n.Synced.AppliedSidecar
 	}
 	return record
 }

@@ -83,12 +83,15 @@ type Record struct {
 	Doubt      Doubt
 	// Intended is the version that the folder was about to write over this one, or nil.
 	Intended *Version
+	// AppliedSidecar is the root of the stored log or journal with which the folder has written the database, or zero.
+	AppliedSidecar blob.Ref
 }
 
 // The last flags of an encoded Record. Format 2 has only the first.
 const (
 	recordHasIntended = 1 << iota
 	recordHasFormerPath
+	recordHasSidecar
 )
 
 // DescendsFrom reports whether the ancestry of the record includes version, which is one of the same file.
@@ -96,10 +99,13 @@ func (r *Record) DescendsFrom(version Version) bool {
 	return !r.Ancestry.Base.IsZero() && (version.Claim == r.Ancestry.Base || (version.IsOwn && version.Timestamp > r.Ancestry.Timestamp && version.Timestamp < r.Timestamp))
 }
 
-// SetVersion also drops the ancestry if it is that of another version.
+// SetVersion also drops the ancestry and the sidecar file if they are those of another version.
 func (r *Record) SetVersion(version Version) {
 	if version.Claim != r.Claim {
 		r.Ancestry = Ancestry{}
+	}
+	if version.Content.Root != r.Content.Root {
+		r.AppliedSidecar = blob.Ref{}
 	}
 	r.Version = version
 }
@@ -201,9 +207,14 @@ func appendRecord(data []byte, record *Record) []byte {
 	if data = codec.AppendBool(data, !record.Ancestry.Base.IsZero()); !record.Ancestry.Base.IsZero() {
 		data = binary.BigEndian.AppendUint64(append(data, record.Ancestry.Base[:]...), uint64(record.Ancestry.Timestamp))
 	}
+	flagsIndex := len(data)
 	if data = codec.AppendBool(data, record.Intended != nil); record.FormerPath != "" {
-		data[len(data)-1] |= recordHasFormerPath
+		data[flagsIndex] |= recordHasFormerPath
 		data = codec.AppendBytes(data, record.FormerPath)
+	}
+	if !record.AppliedSidecar.IsZero() {
+		data[flagsIndex] |= recordHasSidecar
+		data = append(data, record.AppliedSidecar[:]...)
 	}
 	if record.Intended != nil {
 		data = appendVersion(data, record.Intended)
@@ -231,6 +242,9 @@ func readRecord(decoder *codec.Decoder, record *Record) {
 	flags := decoder.ReadUint8()
 	if flags&recordHasFormerPath != 0 {
 		record.FormerPath = string(decoder.ReadBytes())
+	}
+	if flags&recordHasSidecar != 0 {
+		record.AppliedSidecar = decoder.ReadRef()
 	}
 	if flags&recordHasIntended != 0 {
 		record.Intended = new(readVersion(decoder))

@@ -113,13 +113,19 @@ func copyContent(source localfs.Directory, sourceName string, target localfs.Dir
 }
 
 // discardTree first renames the directory, so that no part of it is taken for a changed bundle after a crash.
-func discardTree(parent localfs.Directory, name string) error {
+// formerEntries are those of its descendants that a program may still write to, and that no other bundle has.
+func discardTree(parent localfs.Directory, name string, formerEntries ...entry) error {
 	temporaryName := localfs.NewTemporaryName()
 	if err := parent.Rename(name, parent, temporaryName); err != nil {
 		return err
 	}
 	if err := parent.Sync(); err != nil {
 		return err
+	}
+	for _, next := range formerEntries {
+		if next.signature.Kind == localfs.KindFile && !next.hasHardLinks {
+			localfs.RetainDescendant(parent, temporaryName+"/"+next.localPath, next.signature)
+		}
 	}
 	_ = removeTree(parent, temporaryName) // Handler.CleanUp repeats and reports what fails.
 	return nil

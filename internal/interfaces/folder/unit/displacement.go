@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -223,7 +224,7 @@ func (d *displacement) disposeDisplaced() error {
 	} else if err != nil {
 		return err
 	}
-	return discardTree(d.parent, name)
+	return discardTree(d.parent, name, slices.DeleteFunc(scanned.entries, isCarried)...)
 }
 
 // matchCarried returns a function that reports whether an entry of the local bundle, or of the staged one, is a file

@@ -98,7 +98,7 @@ func (h *Handler) Stat(at leaf.Location, watch leaf.WatchDirectory) (localfs.Inf
 		return info, nil
 	case !info.IsDirectory():
 		return addSidecars(at.Parent, at.Name, info), nil
-	case at.IsDirectory || (!at.Known.IsBundle() && !h.HasBundleName(at.Path)):
+	case at.IsDirectory || (!at.Known.IsBundle() && !at.WasBundle && !h.HasBundleName(at.Path)):
 		return info, nil
 	}
 	// A bundle is replaced by a rename, so the root of a volume stays a plain directory.
@@ -125,7 +125,7 @@ func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName str
 	if value.IsBundle() {
 		return h.stageBundle(ctx, at, temporaryName, value, open)
 	}
-	if at.Sidecar.Root.Size > 0 && value == at.Remote {
+	if value == at.Remote && h.MayFormImage(value, at.Sidecar) {
 		return h.stageImage(ctx, at, temporaryName, value)
 	}
 	return h.files.Stage(ctx, at, temporaryName, value, open)

@@ -63,10 +63,10 @@ func (h *Handler) newFilter(at leaf.Location) filter {
 }
 
 // classifyPath returns the role of a path whose parent is a member. As in git itself, no rule applies inside a
-// repository, where any name can be a branch.
+// repository, where any name can be that of a branch or a tracked directory.
 func (f filter) classifyPath(path string, isDirectory bool) role {
 	_, name := slashpath.Split(path)
-	isRepository := bundle.IsInGitDirectory(f.bundleName, path)
+	isRepository := bundle.IsNamedByRepository(f.bundleName, path)
 	switch {
 	case f.rules == nil:
 		return roleIgnored

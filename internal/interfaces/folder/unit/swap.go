@@ -152,7 +152,7 @@ func (h *Handler) removeBundle(at leaf.Location, expected localfs.StatSignature)
 		return err
 	}
 	removeCache(h.getCachePath(at.Path, local.root.Inode))
-	return discardTree(at.Parent, d.getDisplacedName())
+	return discardTree(at.Parent, d.getDisplacedName(), local.entries...)
 }
 
 // removeMembers exchanges a bundle for one that has only its ignored entries.
