@@ -1,8 +1,9 @@
-# Delayed records give a file a second copy before another has its first
+# Delayed records gave a file a second copy before another had its first
 
 - **Found by** a model that read the code.
-- **Symptom:** Two hosts with room for one copy of each file both take some files, and leave others without a copy.
-- **Cause:** A host waits only a fixed time for the other hosts' records.
-- **Fix:** None; the bug is open.
-- **Attempt:** Syncing and pulling records after a change of capacity does not cover records that arrive later.
-- **Test:** `TestEachFileGetsOneCopyFirstWhileRecordsAreDelayed`, an expected failure.
+- **Symptom:** Two hosts with room for one copy of each file placed only 32 of 40 files.
+- **Cause:** Without the other's record each host took itself for the only one with room, and chose its files at random.
+- **Fix:** A host takes files of equal rank in the order of its rendezvous distance relative to the nearest other host. Two hosts thus begin at opposite ends, whatever their records say.
+- **Failed attempt:** Pulling records after a change of capacity does not cover those that arrive later.
+- **Limit:** Three or more hosts without each other's records can still overlap once they have taken their own shares. Waiting for every record would let one silent host stop all repairs.
+- **Test:** `TestEachFileGetsOneCopyFirstWhileRecordsAreDelayed`.

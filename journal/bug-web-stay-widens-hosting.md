@@ -7,4 +7,4 @@
 - **Rejected:** Preselecting the served projects, which omit those of which the host has no copy.
 - **Test:** `TestHostThatStaysKeepsItsProjects`, in Chromium.
 - **Cost:** None.
-- **Open:** A project stays in the pool while its last host has copies that too few devices confirm (`TestProjectWithoutAnAcceptingHostLeavesThePool`, an expected failure). Counting only accepting hosts would lower the confirmations for an eviction from the project's copies to `min_copies` without an administrator, so it was not built. `project set NAME --copies 0` takes the project out.
+- **No bug:** A project stays in the pool while its last host has copies that too few devices confirm, as `pool leave` documents. `health` now names the remedy (`TestProjectWhoseLastHostLeavesIsShortUntilItsCopiesAreSetToZero`). Counting only accepting hosts would lower the confirmations for an eviction from the project's copies to `min_copies` without an administrator, so it was not built. `project set NAME --copies 0` takes the project out.

@@ -25,3 +25,12 @@ Of the seeds 8301 to 8330 on 3b6a3b6, 27 had no report.
 | 8306 | A listed file has no holder | The cancel came 2.8 s after all seven peers had deleted it. |
 | 8309 | A listed file has no holder | The cancel came 1.6 s after six of the seven peers had deleted it. Whether the seventh had a copy was not established. |
 | 8317 | The error "examine the purges: the purge is canceled" in a log | Presumably a cancel arrived during `forgetAbsentVersions`. No other check failed. |
+
+Of the seeds 9401 to 9430 on c9c7745, 26 had no report. No version that no purge named was lost.
+
+| Seed | Report | Finding |
+| --- | --- | --- |
+| 9411 | A listed file has no holder | The cancel came 10.9 s after all seven peers had deleted it. |
+| 9420 | Two listed files have no holder | The cancel came 7.7 s after all seven peers had deleted them. |
+| 9427 | The error "examine the purges: the purge is canceled" in a log | As in 8317, a cancel arrived during the examination. That is no failure, and is no longer logged. |
+| 9428 | A listed file has no holder | The cancel came 91 s after all seven peers had deleted it. |

@@ -27,6 +27,8 @@ const (
 	// A project is unknown if counting its records, or asking its devices, takes longer than these.
 	recordsTimeout = 15 * time.Second
 	queryTimeout   = 2 * time.Minute
+	// askerSyncTimeout bounds the wait for the claims of the device that asks.
+	askerSyncTimeout = 5 * time.Second
 )
 
 // healthQuery asks for the health of one project.
@@ -50,7 +52,7 @@ func (q healthQuery) encode() []byte {
 	return data
 }
 
-func (s *Service) answerHealth(ctx context.Context, decoder *codec.Decoder) ([]byte, error) {
+func (s *Service) answerHealth(ctx context.Context, remote claim.DeviceID, decoder *codec.Decoder) ([]byte, error) {
 	q := healthQuery{
 		project: claim.ProjectID(decoder.ReadRef()), minimum: int(decoder.ReadBounded(math.MaxInt32)),
 		claimCount: decoder.ReadBounded(math.MaxInt64), isSummary: decoder.ReadBool(),
@@ -60,6 +62,12 @@ func (s *Service) answerHealth(ctx context.Context, decoder *codec.Decoder) ([]b
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, errcode.Invalid.Errorf("pool request: %w", err)
+	}
+	if q.claimCount > 0 && !q.isSummary {
+		// The asker may have fewer claims than this device, and yet unsent ones. One that is catching up never counts as synced.
+		syncCtx, cancel := context.WithTimeout(ctx, askerSyncTimeout)
+		_, _ = s.fetchDeviceClaims(syncCtx, q.project, remote)
+		cancel()
 	}
 	health, err := s.countLocally(ctx, q)
 	if err != nil {

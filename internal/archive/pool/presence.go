@@ -37,6 +37,11 @@ func (l *hostLog) isAbsent(repairAfter time.Duration) bool {
 	return l.isUnreachable && l.silence >= repairAfter
 }
 
+// isOverdue is isAbsent by the clock, for reports. The silence of a host grows only while this one has a link.
+func (l *hostLog) isOverdue(repairAfter time.Duration) bool {
+	return l.isSilent() && !l.lastSeen.IsZero() && time.Since(l.lastSeen) >= repairAfter
+}
+
 // isSilent also covers a probe that has outlasted the wait of a report.
 func (l *hostLog) isSilent() bool {
 	return l.isUnreachable || (l.isProbing && time.Since(l.probeTime) >= reportProbeTimeout)

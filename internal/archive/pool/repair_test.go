@@ -260,6 +260,9 @@ func TestHostOfNamedProjectsTakesOnlyThose(t *testing.T) {
 	f.writer.WriteFile("other/file", apitest.GenerateContent(99, fileSize))
 	f.setCopies(1)
 	host := f.addDevice("a")
+	testutil.WaitUntil(t, func() error {
+		return host.Node.Replication().WaitUntilReady(t.Context(), host.Node.Catalog().ProjectID())
+	})
 	_, err := host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: ample, Projects: []string{"misspelled"}})
 	testutil.RequireErrorIs(t, errcode.NotFound, err)
 	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{})

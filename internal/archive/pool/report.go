@@ -68,6 +68,9 @@ func (h *host) reportProject(ctx context.Context, project catalog.Project, query
 		h.probeHosts(ctx)
 	}
 	startTime, hosts := time.Now(), h.takeSnapshot(query.without)
+	for _, known := range hosts.hosts {
+		known.IsAbsent = known.IsAbsent || known.log.isOverdue(h.options.RepairAfter)
+	}
 	h.reportMutex.Lock()
 	cached, isCached := h.reports[project.ID]
 	h.reportMutex.Unlock()
@@ -220,6 +223,9 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 		health.Reasons = append(health.Reasons, fmt.Sprintf("no host has room for even one copy of %s: do not delete the originals",
 			english.Plural(c.unhostedCount, "version", "")))
 	}
+	if health.ShortCount > 0 && !slices.ContainsFunc(c.view.Roles, func(role placement.Role) bool { return !role.IsLeaving }) {
+		health.Reasons = append(health.Reasons, fmt.Sprintf(`all hosts are leaving the project: add hosts or keepers, or run "pmesh project set %s --copies 0"`, project.Name))
+	}
 	c.addSilentHosts()
 	c.truncateShort()
 	for _, item := range c.short {
@@ -240,7 +246,7 @@ func (c *projectCounter) addSilentHosts() {
 	var reasons []string
 	for _, role := range c.view.Roles {
 		switch log := c.hosts.hosts[role.Key].log; {
-		case log.isAbsent(c.options.RepairAfter):
+		case log.isAbsent(c.options.RepairAfter), log.isOverdue(c.options.RepairAfter):
 			reasons = append(reasons, fmt.Sprintf("host %q is absent, so its copies do not count", log.Name))
 		case log.isSilent() && !role.IsAbsent:
 			reasons = append(reasons, fmt.Sprintf("host %q does not answer; its copies count until repair_after", log.Name))

@@ -185,7 +185,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	case kind == requestStatuses:
 		return s.answerStatuses(decoder)
 	case kind == requestHealth:
-		return s.answerHealth(ctx, decoder)
+		return s.answerHealth(ctx, remote, decoder)
 	case kind == requestRedirect:
 		return nil, s.handleRedirect(remote, decoder)
 	case kind == requestClaims:

@@ -26,9 +26,5 @@ func TestEachFileGetsOneCopyFirstWhileRecordsAreDelayed(t *testing.T) {
 		}
 		return nil
 	})
-	var violation error
-	if placedCount := len(f.describePlacement(hosts)); placedCount < len(f.files) {
-		violation = fmt.Errorf("the hosts have %d copies of only %d files", len(f.files), placedCount)
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, len(f.files), len(f.describePlacement(hosts)))
 }

@@ -44,8 +44,8 @@ type candidate struct {
 	isOld, isDeclined bool
 	// sharedBytes is the part of the tree that is known to be stored already, and needs no reservation.
 	sharedBytes int64
-	// order breaks ties. It is random, so that no retry starves.
-	order uint32
+	// order breaks ties. It is the result of ComputeRelativeDistance, or random for a declined tree, so that no retry starves.
+	order float64
 }
 
 func compareCandidates(a, b *candidate) int {
@@ -120,9 +120,13 @@ func (h *host) isOld(key treeKey, root tree.Root) (isOld bool, version retention
 
 func (p *planner) newCandidate(item examined) (*candidate, error) {
 	isOld, version, err := p.isOld(item.key, item.root)
+	order := item.View.ComputeRelativeDistance(item.Tree, p.key)
+	if item.own == placement.Declined {
+		order = rand.Float64()
+	}
 	return &candidate{
 		key: item.key, version: version, rank: item.CountCopies() + max(0, slices.Index(item.Takers, p.key)),
-		isOld: isOld, isDeclined: item.own == placement.Declined, order: rand.Uint32(),
+		isOld: isOld, isDeclined: item.own == placement.Declined, order: order,
 	}, err
 }
 

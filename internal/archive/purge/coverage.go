@@ -19,6 +19,7 @@ type coveredVersions struct {
 	// listed has those that must stay, because a listing shows them or merges them, or an upload that the purge does not cover saved them again.
 	unlisted, listed []retention.ErasedVersion
 	// hidden has the versions of a prune that a cancel could list. The purge that hides them erases them, after its own delay.
+	// For a purge, it has the survivors that a prune erases.
 	hidden []retention.ErasedVersion
 	// moves has, for a prune, the results of listMoveClaims for unlisted.
 	moves []blob.Ref
@@ -45,12 +46,15 @@ func (s *Service) scanCovered(purge catalog.Purge, visit func(coveredVersions) e
 		isAdded := map[completeness.Version]bool{}
 		err := s.readListedFiles(purge, ref, func(view *fold.View, file claim.PurgedFile) {
 			firstIndex, isConfirmed := len(page.unlisted), s.findConfirmedTrees(view, purge, file.Permanode)
+			isPrunedSurvivor := findPrunedSurvivors(view, file.Permanode)
 			for _, version := range listCovered(view, file, purge.IsPrune) {
 				switch {
 				case isAdded[version.Version]:
-				case view.IsListedVersion(version.Permanode, version.Claim, version.Root), isConfirmed[version.Root]:
+				case view.IsListedVersion(version.Permanode, version.Claim, version.Root), isConfirmed[version.Root] && !isPrunedSurvivor[version.Root]:
 					page.listed = append(page.listed, version)
-				case purge.IsPrune && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
+				case isConfirmed[version.Root]:
+					page.hidden = append(page.hidden, version)
+				case purge.IsPrune && !isPrunedSurvivor[version.Root] && view.HasHiddenHead(version.Permanode, version.Claim, version.Root):
 					page.hidden = append(page.hidden, version)
 				default:
 					page.unlisted = append(page.unlisted, version)
@@ -84,6 +88,18 @@ func (s *Service) findConfirmedTrees(view *fold.View, purge catalog.Purge, perma
 		}
 	}
 	return isConfirmed
+}
+
+// findPrunedSurvivors returns the trees of permanode that uploads have saved again, if prunes cover all of those uploads that no purge does.
+func findPrunedSurvivors(view *fold.View, permanode blob.Ref) map[tree.Root]bool {
+	isPruned := map[tree.Root]bool{}
+	for _, confirmation := range view.ListUploadConfirmations(permanode) {
+		if root := confirmation.Content().Root; !view.IsHidden(permanode, claim.KeyMovedContent, &confirmation.Head) {
+			areOthersPruned, hasOthers := isPruned[root]
+			isPruned[root] = (areOthersPruned || !hasOthers) && view.IsPurged(permanode, claim.KeyMovedContent, &confirmation.Head)
+		}
+	}
+	return isPruned
 }
 
 // examineSpared returns the versions that a prune names and must not erase. Nobody can notice that a listed version

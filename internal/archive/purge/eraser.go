@@ -219,9 +219,15 @@ func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, 
 		}
 	}
 	folded, readErr := s.readFolded(project)
-	return slices.DeleteFunc(s.catalog.ListPurges(project), func(purge catalog.Purge) bool {
-		return purge.IsCanceled || bytes.Equal(erasures[purge.ID], folded.revision[:]) || !folded.hasAllLists(purge)
-	}), errors.Join(err, readErr)
+	var unerased []catalog.Purge
+	err = errors.Join(err, readErr, s.fold.Read(project, func(view *fold.View) error {
+		unerased = slices.DeleteFunc(s.catalog.ListPurges(project), func(purge catalog.Purge) bool {
+			// A new device key has not stated the deletions of the previous one.
+			return purge.IsCanceled || !folded.hasAllLists(purge) || (bytes.Equal(erasures[purge.ID], folded.revision[:]) && view.ListPurgeDeleters(purge.ID)[s.options.Self])
+		})
+		return nil
+	}))
+	return unerased, err
 }
 
 func (s *Service) checkInForce(id blob.Ref) error {

@@ -28,6 +28,8 @@ type historyEntry struct {
 	isPurged, isSelected bool
 	// hasSafeSuccessor is set once a later version that stays, or a later delete, has confirmed copies.
 	hasSafeSuccessor bool
+	// confirmations has the claims of the uploads by which a purged version has survived.
+	confirmations []blob.Ref
 	// isConfirmed is set once the results of listRequiredVersions have their copies.
 	isConfirmed bool
 }
@@ -108,6 +110,7 @@ func readPrunedFile(source namespace.FileHistory) *prunedFile {
 	}
 	file.transfers = listTransfers(view, file.permanode)
 	moveDeletes := listMoveDeletes(view, file.permanode)
+	file.addSurvivors(view)
 	for _, entry := range file.entries {
 		if entry.Value != nil {
 			entry.endings = append(entry.endings, moveDeletes[entry.Content().Root]...)
@@ -126,6 +129,24 @@ func readPrunedFile(source namespace.FileHistory) *prunedFile {
 		}
 	}
 	return file
+}
+
+// addSurvivors makes the purged versions that an upload had saved again ordinary ones.
+func (f *prunedFile) addSurvivors(view *fold.View) {
+	if !slices.ContainsFunc(f.entries, func(entry *historyEntry) bool { return entry.isPurged }) {
+		return
+	}
+	confirmations := map[tree.Root][]blob.Ref{}
+	for _, confirmation := range view.ListUploadConfirmations(f.permanode) {
+		if root := confirmation.Content().Root; !view.IsPurged(f.permanode, claim.KeyMovedContent, &confirmation.Head) {
+			confirmations[root] = append(confirmations[root], confirmation.Claim)
+		}
+	}
+	for _, entry := range f.entries {
+		if saves := confirmations[entry.Content().Root]; len(saves) > 0 && entry.isPurged && view.IsHidden(f.permanode, claim.KeyContent, &entry.Head) {
+			entry.isPurged, entry.confirmations = false, saves
+		}
+	}
 }
 
 // listMoveDeletes returns, by tree, the deletes of a file that was listed only because a move had seen that tree.
@@ -292,9 +313,16 @@ func (f *prunedFile) markAncestors(entry *historyEntry) {
 
 // addPrunedFile adds a merge record once all of its inputs are gone.
 func (s *selection) addPrunedFile(file *prunedFile) (err error) {
+	isNamed := map[blob.Ref]bool{}
 	for _, entry := range file.entries {
 		if entry.isSelected && entry.hasSafeSuccessor {
 			err = cmp.Or(err, s.addVersion(file.path, file.permanode, &entry.Head, false))
+			for _, ref := range entry.confirmations {
+				if !isNamed[ref] {
+					isNamed[ref] = true
+					s.addClaim(file.permanode, ref)
+				}
+			}
 		} else if entry.isSelected {
 			s.plan.SparedCount++
 		}

@@ -99,3 +99,32 @@ func TestPurgeOfAConflictCopyIsNotDivertedByADeletedFileWithItsName(t *testing.T
 	requireErased(generateClip(2)+generateClip(3), d)
 	d.waitForFile("film/a.mov", generateClip(4))
 }
+
+func TestPurgeOfARenamedFileCoversTheAddThatItsConflictDiscarded(t *testing.T) {
+	_, devices := startMesh(t, 2)
+	d, other := devices[0], devices[1]
+	d.WriteFile("film/a", generateClip(0))
+	d.deletePath("film/a")
+	syncAll(devices...)
+	other.Stop()
+	d.WriteFile("film/b", generateClip(1))
+	d.movePath("film/b", "film/a")
+	d.Stop()
+	other.restart()
+	other.WriteFile("film/c", generateClip(2))
+	other.movePath("film/c", "film/a")
+	d.restart()
+	syncAll(devices...)
+	for conflict, err := range d.ListConflicts(t.Context(), "film") {
+		testutil.RequireNoError(t, err)
+		_, err = d.ResolveConflict(t.Context(), apitype.ResolveRequest{Path: conflict.Path, Resolution: apitype.ResolutionDiscard})
+		testutil.RequireNoError(t, err)
+	}
+	d.movePath("film/a", "film/renamed")
+	d.WriteFile("film/a", generateClip(3))
+	d.deletePath("film/a")
+	finishPurge(d.purgePath("film/renamed").ID, d)
+	requireErased(generateClip(1)+generateClip(2), d)
+	requireStored(generateClip(0), d)
+	requireStored(generateClip(3), d)
+}

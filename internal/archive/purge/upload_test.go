@@ -87,11 +87,19 @@ func TestUnchangedFileOfATreeSurvivesAConcurrentPurge(t *testing.T) {
 }
 
 func TestPruneErasesAReplacedVersionThatSurvivedAPurge(t *testing.T) {
-	_, devices := saveTreeAgainDuringPurge(t)
+	id, devices := saveTreeAgainDuringPurge(t)
+	testutil.RequireEqual(t, 0, devices[0].pruneAll().VersionCount)
 	devices[0].WriteFile("film/x/clip", generateClip(2))
 	syncAll(devices...)
-	if plan := devices[0].pruneAll(); plan.ID != "" {
-		finishPurge(plan.ID, devices...)
+	plan := devices[0].pruneAll()
+	testutil.RequireEqual(t, 1, plan.VersionCount)
+	finishPurge(plan.ID, devices...)
+	requireErased(generateClip(1), devices...)
+	testutil.RequireEqual(t, 0, devices[0].pruneAll().VersionCount)
+	for _, d := range devices {
+		d.endDelay()
+		d.waitForState(id, apitype.PurgeDeleted, "")
+		d.waitForState(plan.ID, apitype.PurgeDeleted, "")
+		d.waitForFile("film/x/clip", generateClip(2))
 	}
-	testutil.ExpectFailure(t, devices[0].checkErased(generateClip(1)))
 }

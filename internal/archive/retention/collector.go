@@ -57,6 +57,8 @@ type collection struct {
 	absentMutex sync.Mutex
 	// check, if not nil, is Erasure.Check.
 	check func() error
+	// removesAbsent makes an erasure also remove the absent candidates, which frees their quarantined records.
+	removesAbsent bool
 	// unconfirmedPath, if not nil, is that of a held version that may have lost a node, and that no other device has.
 	unconfirmedPath *string
 }

@@ -301,3 +301,24 @@ func TestFreeVersionsFreesTheMembersOfAComposedTree(t *testing.T) {
 	f.evictAndRemove(f.Project, root)
 	testutil.RequireEqual(t, 1, f.Store.Stats().BlobCount)
 }
+
+// A keeper can receive and confirm a version between its eviction of the project and the record of the drop.
+func TestDropOfAHostedProjectEndsNoRequiredHoldWithoutAnEviction(t *testing.T) {
+	f := newFixture(t, 128)
+	expectedHolds := map[tree.Root]Class{}
+	for index, effects := range [][]action{{actionRequire, actionPinVersions}, {actionPinVersions}, {actionRequire, actionEvict}} {
+		root := f.PutFile(f.Project, testutil.GenerateBytes(index, 100))
+		for _, effect := range effects {
+			f.recordVersions(effect, f.Project, f.listVersions(f.Project, root))
+		}
+		expectedHolds[root] = []Class{ClassRequired, 0, 0}[index]
+	}
+	f.recordVersions(actionDropHosted, f.Project, nil)
+	state, err := f.policy.loadProject(f.Project)
+	testutil.RequireNoError(t, err)
+	for root, expected := range expectedHolds {
+		actual, err := state.readHold(f.Store.Index(), newVersionKey(f.listVersions(f.Project, root)[0]))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, expected, actual)
+	}
+}

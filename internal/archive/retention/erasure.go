@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
@@ -350,7 +351,10 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 // freeErased removes the candidates that no version needs. It runs twice, because a live set has false positives.
 func (c *collector) freeErased(ctx context.Context, candidates *versionSet, check func() error) error {
 	_ = c.tracker.ResolveQueuedTrees(ctx) // A tree that stays queued is marked as missing.
-	err := c.tracker.ReindexProjects(ctx)
+	hasQuarantined, err := c.store.RestoreQuarantined(ctx)
+	if err == nil || platform.IsDiskFull(err) {
+		err = c.tracker.ReindexProjects(ctx)
+	}
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
 		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error {
 			if run.absentNodes == nil && c.mayLackNodes() {
@@ -358,7 +362,7 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 			}
 			return run.markUnresolved(ctx, project, exemption{})
 		}, func(run *collection) error {
-			run.check = check
+			run.check, run.removesAbsent = check, hasQuarantined
 			return run.removeCandidates(ctx, candidates)
 		})
 	}
@@ -388,9 +392,10 @@ func (c *collection) removeStored(ctx context.Context, roots []tree.Root, visitA
 	located, err := c.store.LocateBlobs(tree.ListRefs(roots))
 	var stored []tree.Root
 	for index, result := range located {
-		if result.IsPresent() {
+		if result.IsPresent() || c.removesAbsent {
 			stored = append(stored, roots[index])
-		} else {
+		}
+		if !result.IsPresent() {
 			visitAbsent(roots[index])
 		}
 	}

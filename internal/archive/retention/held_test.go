@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -296,4 +297,51 @@ func TestFollowerReportsAWrittenFileAfterLosingItsRootAndIndex(t *testing.T) {
 		violation = fmt.Errorf("film/clip is neither fetched nor reported: %w", err)
 	}
 	testutil.ExpectFailure(t, violation)
+}
+
+func TestFollowerFetchesAWrittenFileWhoseRootAnIndexRebuildFindsDamaged(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	follower := devices[1]
+	root := follower.Node.PutFile(follower.getProjectID(), "clip", []byte(generateClip(1)[:900])).Content.Root
+	follower.WriteFile("film/later", generateClip(2)[:900])
+	node, err := follower.Node.Store().Read(root.Ref)
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	follower.Stop()
+	follower.Node.FlipStoredBit(node, 0)
+	follower.restartWithoutIndex()
+	testutil.WaitUntil(t, func() error { return follower.Node.Content().VerifyTree(t.Context(), root) })
+}
+
+func TestInterruptedFetchOfAFileThatWasWrittenBeforeADropIsFinished(t *testing.T) {
+	devices := startMesh(t, 1, 1, 1, nil)
+	follower := devices[1]
+	follower.WriteFile("film/clip", generateClip(1))
+	syncAll(devices)
+	_, err := follower.DropProject(t.Context(), "film")
+	testutil.RequireNoError(t, err)
+	follower.subscribe(apitype.ModeFollow)
+	syncAll(devices)
+	devices[0].Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err = follower.Node.Retention().FetchPath(ctx, follower.getProjectID(), "clip")
+	testutil.RequireEqual(t, true, err != nil)
+	follower.restart()
+	devices[0].restart()
+	follower.waitForEntry("film/clip", isComplete)
+}
+
+func TestEvictionOfAConvertedBundleFreesItsFormerFiles(t *testing.T) {
+	devices := startMesh(t, 2, 0, 1, nil)
+	d := devices[0]
+	root := d.Node.PutFile(d.getProjectID(), "cut.fcpbundle/clip", []byte(generateClip(1))).Content.Root
+	d.ImportBundle("film/cut.fcpbundle", "clip", generateClip(1), "timeline", "first")
+	_, err := d.Move(t.Context(), "film/cut.fcpbundle", "film/renamed.fcpbundle")
+	testutil.RequireNoError(t, err)
+	syncAll(devices)
+	testutil.RequireNoError(t, d.evict("film/renamed.fcpbundle"))
+	_, isStored, err := d.Node.Store().Stat(root.Ref)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, false, isStored)
 }

@@ -83,7 +83,7 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 			indexrow.DeletePrefix(batch, encodeErasureKey(project, erasureLeftovers, nil)), update.ReclassifyProject(project))
 	case actionDropHosted:
 		return errors.Join(batch.Set(encodeSettingKey(project, settingHostedDrop), nil, nil), indexrow.DeletePrefix(batch, encodeSettingKey(project, settingPin)),
-			deleteRows(batch, project, tableHolds))
+			state.endFetchedHolds(batch))
 	case actionEndRootEvictions:
 		// An index of storage format 1 has no rows for evicted versions, which the reindex adds.
 		return errors.Join(deleteRows(batch, project, tableEvictedRoots), update.ReclassifyProject(project))
@@ -115,6 +115,19 @@ func (s *projectState) indexPooled(batch *pebble.Batch, decision record) (err er
 		}
 	}
 	return err
+}
+
+// endFetchedHolds spares the required versions. The eviction before it has ended the holds of those that were confirmed.
+func (s *projectState) endFetchedHolds(batch *pebble.Batch) (err error) {
+	scanErr := indexrow.Scan(batch, encodePrefix(tableHolds, s.id), func(key, value []byte) bool {
+		if Class(value[0])&ClassRequired == 0 {
+			err = batch.Delete(key, nil)
+		} else {
+			err = batch.Set(key, []byte{byte(ClassRequired)}, nil)
+		}
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
 }
 
 func compareRoots(left, right tree.Root) int { return left.Ref.Compare(right.Ref) }

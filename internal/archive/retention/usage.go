@@ -12,7 +12,7 @@ import (
 )
 
 // walkNewBlobs adds the blobs of roots to visited, and passes those that are new to visit, as versions with only a root.
-// It includes absent blobs, but cannot look below an absent or malformed node.
+// It includes absent blobs, but cannot look below an absent or malformed node. It reads a node before visit, to which a damaged one is thus absent.
 func (s *Service) walkNewBlobs(ctx context.Context, visited *versionSet, roots []tree.Root, visit func([]completeness.Version) error) error {
 	// A page of nodes has up to 512 times as many children.
 	const pageSize = 256
@@ -23,7 +23,7 @@ func (s *Service) walkNewBlobs(ctx context.Context, visited *versionSet, roots [
 			blobs[index].Root = root
 		}
 		added, err := visited.addVersions(blobs...)
-		if err := cmp.Or(err, ctx.Err(), visit(added)); err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		var descendants []tree.Root
@@ -36,6 +36,9 @@ func (s *Service) walkNewBlobs(ctx context.Context, visited *versionSet, roots [
 				return err
 			}
 			descendants = append(descendants, children...)
+		}
+		if err := visit(added); err != nil {
+			return err
 		}
 		if err := s.walkNewBlobs(ctx, visited, descendants, visit); err != nil {
 			return err

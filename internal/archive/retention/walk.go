@@ -66,7 +66,11 @@ func (s *Service) walkVersions(ctx context.Context, project claim.ProjectID, pat
 		return err
 	}
 	err := walkFiles(ctx, s.options.Namespace, project, path, func(entry namespace.Entry) error {
-		return s.visitFile(ctx, project, entry, includesHistory && path != "", visit)
+		err := s.visitFile(ctx, project, entry, includesHistory && path != "", visit)
+		if err == nil && includesHistory && path != "" && entry.Content.IsBundle() {
+			err = s.visitConvertedFiles(ctx, project, entry.Path, visit)
+		}
+		return err
 	})
 	switch {
 	case !includesHistory:
@@ -74,6 +78,24 @@ func (s *Service) walkVersions(ctx context.Context, project claim.ProjectID, pat
 		return s.walkDeleted(ctx, project, path, visit)
 	case err == nil && path == "":
 		return s.scanVersions(ctx, project, visit)
+	}
+	return err
+}
+
+// visitConvertedFiles visits the versions of the deleted files from which the bundle at path was converted, which share its chunks.
+func (s *Service) visitConvertedFiles(ctx context.Context, project claim.ProjectID, path string, visit func(fileVersion) error) error {
+	var versions []fileVersion
+	err := s.options.Namespace.WalkPurgedHistories(ctx, project, path, func(file namespace.FileHistory) error {
+		if file.Path != path && len(file.View.ListVersions(file.Permanode)) == 0 {
+			versions = appendVersions(versions, file.View, file.Permanode, namespace.Entry{}, true)
+		}
+		return nil
+	})
+	if errors.Is(err, errcode.NotFound) {
+		return nil // The bundle has moved since it was listed.
+	}
+	for ; len(versions) > 0 && err == nil; versions = versions[1:] {
+		err = visit(versions[0])
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package web_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -111,23 +110,4 @@ func TestHostThatStaysKeepsItsProjects(t *testing.T) {
 
 	page = openPage(t, host.Restart(), "Pool", "Stay in the pool", "Lend space")
 	page.waitForText("#view", "<i>editor · empty, film")
-}
-
-func TestProjectWithoutAnAcceptingHostLeavesThePool(t *testing.T) {
-	_, founder, host := startMembers(t)
-	_, err := host.CreateProjects(t.Context(), "other")
-	testutil.RequireNoError(t, err)
-	founder.WriteFile("film/clip", apitest.GenerateContent(1, 1_000_000))
-	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000})
-	testutil.RequireNoError(t, err)
-	openPage(t, host, "Pool").waitForText("#view", "1 MB of 4 MB")
-	_, err = host.JoinPool(t.Context(), apitype.PoolJoinRequest{CapacityBytes: 4_000_000, Projects: []string{"other"}})
-	testutil.RequireNoError(t, err)
-	health, err := host.GetHealth(t.Context(), apitype.HealthRequest{Projects: []string{apitest.Project}})
-	testutil.RequireNoError(t, err)
-	var violation error
-	if project := health.Projects[0]; project.Pooled {
-		violation = fmt.Errorf("expected a project outside the pool, actual a pooled one in the state %q", project.State)
-	}
-	testutil.ExpectFailure(t, violation)
 }

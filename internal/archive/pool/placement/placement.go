@@ -254,6 +254,23 @@ func findBest(candidates []candidate, accept func(candidate) bool) (best int) {
 	return best
 }
 
+// ComputeRelativeDistance returns the distance of host from a tree, divided by that of the nearest other host. Hosts that
+// take trees in this order begin with different ones, even if neither has the other's records.
+func (v *View) ComputeRelativeDistance(t Tree, host HostKey) float64 {
+	ownDistance, leastDistance := 0.0, math.MaxFloat64
+	for _, role := range v.Roles {
+		if role.Key == host {
+			ownDistance = computeDistance(t.Permanode, role.Host)
+		} else if role.isWilling() {
+			leastDistance = min(leastDistance, computeDistance(t.Permanode, role.Host))
+		}
+	}
+	if leastDistance == math.MaxFloat64 {
+		return ownDistance
+	}
+	return ownDistance / leastDistance
+}
+
 // computeDistance is weighted rendezvous hashing: a host has the least distance with a probability proportional to its capacity.
 func computeDistance(permanode uint64, host *Host) float64 {
 	hash := mixBits(permanode ^ mixBits(uint64(host.Key)))
