@@ -5,4 +5,5 @@
 - Cause: A paused folder counted as not scanning.
 - Fix: A rescan makes a paused folder try to resume at once, and fails with the reason if it cannot. `folder add` fails for every pause except catching up.
 - Failed attempt: An error from the API made the checker report refusals. The API answers with the state `paused`, as before, and the command fails.
+- Regression, found by a model that tested this fix: `folder add` reported a drive as missing that had just come back. It now tries to resume first, too.
 - Tests: `TestRescanOfAPausedFolderFails`, `TestScanOfAPausedFolderFailsUntilItsFaultHasEnded`.

@@ -26,7 +26,7 @@ func (m *Manager) AddFolder(ctx context.Context, projectName, remotePath, localP
 		return nil, err
 	}
 	if f, err := m.FindFolder(localPath); err == nil && f.Project == definition.Project && f.GetRemotePath() == definition.RemotePath {
-		if f.runLocked(func() { err = f.fault }); err != nil && !errors.Is(err, errcode.CatchingUp) && !errors.Is(err, engine.ErrUnknownBinding) {
+		if err := f.retryFault(ctx); err != nil && !errors.Is(err, errcode.CatchingUp) && !errors.Is(err, engine.ErrUnknownBinding) {
 			return nil, errcode.Conflict.Errorf("folder %.200q exists and is paused: %v", f.LocalPath, err)
 		}
 		return f, nil

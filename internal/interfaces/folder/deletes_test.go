@@ -50,6 +50,8 @@ func TestScanOfAPausedFolderFailsUntilItsFaultHasEnded(t *testing.T) {
 	_, err := a.manager.AddFolder(t.Context(), projectName, "", a.Root)
 	testutil.RequireErrorText(t, "the drive is missing", err)
 	a.requireNoError(os.Rename(a.Root+".unplugged", a.Root))
+	_, err = a.manager.AddFolder(t.Context(), projectName, "", a.Root)
+	a.requireNoError(err)
 	a.waitForScan()
 	testutil.RequireEqual(t, "", a.getFolder().GetStatus().Reason)
 }

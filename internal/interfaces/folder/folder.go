@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
@@ -67,6 +69,20 @@ func (f *Folder) Rescan() {
 	f.runLocked(func() { f.requestedScans++ })
 	f.wake.Notify()
 	f.restart.Notify()
+}
+
+// retryFault makes a paused folder try to resume, and returns the fault of that attempt.
+func (f *Folder) retryFault(ctx context.Context) (fault error) {
+	const pollInterval = 10 * time.Millisecond
+	if f.runLocked(func() { fault = f.fault }); fault == nil {
+		return nil
+	}
+	for f.Rescan(); ; {
+		isScanning := f.IsScanning()
+		if f.runLocked(func() { fault = f.fault }); fault == nil || !isScanning || timing.Sleep(ctx, pollInterval) != nil || f.group.Context().Err() != nil {
+			return fault
+		}
+	}
 }
 
 // Confirm applies decision. The error is errcode.Conflict if nothing waits for that decision.
