@@ -1,11 +1,14 @@
 package purge_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -237,4 +240,25 @@ func TestPinnedAndFetchedFilesStayHeldDuringTheDelayOfAPurge(t *testing.T) {
 	requireErased(generateClip(3), follower)
 	finishPurge(id, follower)
 	requireErased(generateClip(0)+generateClip(1)+generateClip(2), follower)
+}
+
+func TestPruneSparesDeletedFilesWhileAnotherProjectIsCatchingUp(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d, other := devices[0], mesh.addDevice(apitype.ModeNone, false)
+	mesh.CreateProject("trailer", other.Node)
+	other.WriteFile("trailer/clip", generateClip(1))
+	testutil.WaitUntil(t, func() error {
+		if d.Node.Catalog().GetMode(other.Node.DeviceID(), claim.ComputeProjectID(d.Node.Catalog().MeshID(), "trailer")) == catalog.ModeNone {
+			return errors.New("the other keeper is unknown")
+		}
+		return nil
+	})
+	other.Stop()
+	_, err := d.Subscribe(t.Context(), apitype.SubscriptionRequest{Projects: []string{"trailer"}, Mode: apitype.ModeFollow})
+	testutil.RequireNoError(t, err)
+	d.WriteFile("film/clip", "replaced")
+	d.WriteFile("film/clip", generateClip(1))
+	d.deletePath("film/clip")
+	plan := d.pruneAll()
+	testutil.RequireEqual(t, [2]int64{1, 1}, [2]int64{plan.VersionCount, plan.SparedCount})
 }

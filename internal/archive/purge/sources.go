@@ -13,7 +13,7 @@ import (
 // spareSources clears hasSafeSuccessor of the selected versions whose bytes have gone to a file that lacks its copies. The
 // successor that was confirmed need not be the delete that moved them, and a move between two synced folders has no record.
 func (f destinationFinder) spareSources(ctx context.Context, files []*prunedFile, needsVerification bool) error {
-	equalVersions, err := f.findInOtherProjects(ctx, files)
+	equalVersions, mayLackClaims, err := f.findInOtherProjects(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -21,6 +21,10 @@ func (f destinationFinder) spareSources(ctx context.Context, files []*prunedFile
 	for _, file := range files {
 		for _, entry := range file.entries {
 			if !entry.isSelected || !entry.hasSafeSuccessor {
+				continue
+			}
+			if mayLackClaims && slices.ContainsFunc(entry.endings, func(ending *fold.Head) bool { return ending.Value == nil }) {
+				entry.hasSafeSuccessor = false
 				continue
 			}
 			var destinations []projectVersion
@@ -56,9 +60,9 @@ func (f destinationFinder) listUnconfirmedDestinations(file *prunedFile, source 
 }
 
 // findInOtherProjects returns, for the trees of the selected versions, one unpurged version of a listed file from each other
-// subscribed project that has any. It reads all claims of those projects.
-func (f destinationFinder) findInOtherProjects(ctx context.Context, files []*prunedFile) (map[tree.Root][]projectVersion, error) {
-	versions := map[tree.Root][]projectVersion{}
+// subscribed project that has any. It syncs those projects, and reads all their claims. mayLackClaims is set if one is catching up or has a gap.
+func (f destinationFinder) findInOtherProjects(ctx context.Context, files []*prunedFile) (versions map[tree.Root][]projectVersion, mayLackClaims bool, err error) {
+	versions = map[tree.Root][]projectVersion{}
 	for _, file := range files {
 		for _, entry := range file.entries {
 			if root := entry.Content().Root; entry.isSelected && entry.hasSafeSuccessor && !root.IsEmpty() {
@@ -66,28 +70,34 @@ func (f destinationFinder) findInOtherProjects(ctx context.Context, files []*pru
 			}
 		}
 	}
+	var others []claim.ProjectID
 	for _, project := range f.catalog.ListSubscribedProjects() {
-		if project.ID == f.project || len(versions) == 0 {
-			continue
+		if project.ID != f.project && len(versions) > 0 {
+			others = append(others, project.ID)
 		}
-		err := f.fold.Read(project.ID, func(view *fold.View) error {
-			_, err := f.options.Content.ScanClaims(ctx, project.ID, func(source *claim.Claim) error {
+	}
+	f.syncProjects(ctx, others...)
+	for _, project := range others {
+		mayLackClaims = mayLackClaims || f.options.Engine.IsCatchingUp(project) || f.options.Engine.CountMissingClaims(project) > 0
+		err := f.fold.Read(project, func(view *fold.View) error {
+			lostCount, err := f.options.Content.ScanClaims(ctx, project, func(source *claim.Claim) error {
 				for _, reference := range source.ListReferences() {
 					found, isSelected := versions[reference.Root]
-					if !isSelected || reference.IsMove || (len(found) > 0 && found[len(found)-1].project == project.ID) {
+					if !isSelected || reference.IsMove || (len(found) > 0 && found[len(found)-1].project == project) {
 						continue
 					}
 					if _, isListed := view.GetPath(reference.Permanode); isListed && !view.IsVersionPurged(reference.Permanode, source.Ref) {
-						versions[reference.Root] = append(found, projectVersion{copies.Version{Claim: source.Ref, Permanode: reference.Permanode, Root: reference.Root}, project.ID})
+						versions[reference.Root] = append(found, projectVersion{copies.Version{Claim: source.Ref, Permanode: reference.Permanode, Root: reference.Root}, project})
 					}
 				}
 				return nil
 			})
+			mayLackClaims = mayLackClaims || lostCount > 0
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return versions, nil
+	return versions, mayLackClaims, nil
 }

@@ -29,3 +29,8 @@ func (s *Service) EvictPathAfter(ctx context.Context, project claim.ProjectID, p
 	}, func(*eviction) error { return nil })
 	return err
 }
+
+// InheritHolds exposes inheritHolds.
+func (s *Service) InheritHolds(ctx context.Context, project claim.ProjectID, versions []ErasedVersion) error {
+	return s.inheritHolds(ctx, project, versions)
+}
