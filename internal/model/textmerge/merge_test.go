@@ -83,6 +83,7 @@ var conflictCases = []mergeCase{
 	{"replaced column with a digit in its name and an equal value", FormatTable, "id,day 1\na,1\nb,0\nc,2\n", "id,day 2\na,5\nb,0\nc,6\n", "id,day 1\na,1\nb,0\nc,2\nd,3\n", "columns differ"},
 	{"replaced column with an equal value below a wide title", FormatTable, "crew,may\nid,minutes\n1,0\n2,1\n3,2\n", "crew,may\nid,seconds\n1,0\n2,60\n3,120\n", "crew,may\nid,minutes\n1,0\n2,1\n3,2\n4,3\n", "columns differ"},
 	{"replaced column beside a name with a digit", FormatTable, "name,phone1,paid\na,a,yes\nb,b,no\nc,c,no\nd,d,yes\n", "name,phone1,vegan\na,a,no\nb,b,no\nc,c,yes\nd,d,yes\n", "name,phone1,paid\na,a,yes\nb,b,no\nc,c,no\nd,d,yes\ne,e,yes\n", "columns differ"},
+	{"replaced second column and a repeated first field", FormatTable, "team,paid,name,city\ncamera,yes,Ann,Oslo\ncamera,no,Bob,Rome\nsound,yes,Cy,Bern\nsound,no,Di,Riga\n", "team,vegan,name,city\ncamera,no,Ann,Oslo\ncamera,yes,Bob,Rome\nsound,yes,Cy,Bern\nsound,no,Di,Riga\n", "team,paid,name,city\ncamera,yes,Ann,Oslo\ncamera,no,Bob,Rome\nsound,yes,Cy,Bern\nsound,no,Di,Riga\nlight,yes,Ed,Graz\n", "columns differ"},
 	{"replaced column of a year", FormatTable, "name,2025\na,1\nb,2\nc,3\n", "name,2026\na,1\nb,2\nc,4\n", "name,2025\na,1\nb,2\nc,3\nd,5\n", "columns differ"},
 	{"replaced column", FormatTable, "id,notes\n1,dark\n", "id,lens\n1,35\n", "id,notes\n1,dark\n2,soft\n", "columns differ"},
 	{"new column below a title", FormatTable, "Shots,\nid,v\n1,a\n", "Shots,\nid,v,w\n1,a,b\n", "Shots,\nid,v\n1,a\n2,c\n", "columns differ"},

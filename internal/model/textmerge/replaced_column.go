@@ -27,16 +27,16 @@ func (n columnName) hasReplacedValues(total columnCounts) bool {
 
 // hasReplacedColumn reports whether only changed has replaced the name of a column, and a value or every row below it.
 // A title can be as wide as the header, and a first row whose first field has a digit can be data, so a name in such a row needs most values replaced.
-func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
+func hasReplacedColumn(changed, other *alignment, base, changedShape tableShape) bool {
 	names, totals := map[int]map[string]columnName{}, []columnCounts{}
 	var newRows map[int][]string
 	for index, fields := range changed.base.listRows() {
 		id := changed.base.ids[index]
 		isRemoved := changed.counts[id] == 0
-		mayHaveNames := isRemoved && other.counts[id] > 0 && (index == headerIndex || index <= maxHeaderIndex && !hasDigit(changed.base.getLine(index).text))
+		mayHaveNames := isRemoved && other.counts[id] > 0 && (index == base.headerIndex || index <= maxHeaderIndex && !hasDigit(changed.base.getLine(index).text))
 		totals = append(totals, make([]columnCounts, max(0, len(fields)-len(totals)))...)
 		if newRows == nil && len(names) > 0 {
-			newRows = pairRows(changed)
+			newRows = pairRows(changed, base.header, changedShape.header)
 		}
 		newFields := newRows[index]
 		if newFields != nil && newFields[0] != fields[0] {
@@ -63,7 +63,7 @@ func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
 			if names[column] == nil {
 				names[column] = map[string]columnName{}
 			}
-			names[column][value] = columnName{isInHeader: index == headerIndex && !hasDigit(fields[0]), preceding: *total}
+			names[column][value] = columnName{isInHeader: index == base.headerIndex && !hasDigit(fields[0]), preceding: *total}
 		}
 	}
 	for _, fields := range changed.side.listRows() {
@@ -83,12 +83,15 @@ func hasReplacedColumn(changed, other *alignment, headerIndex int) bool {
 
 // pairRows maps the index of each row that changed has removed to the fields of the added row that is its new version.
 // Rows are paired by their leading fields, the longest key first, or else by their second field. Rows with one key are paired in order.
-func pairRows(changed *alignment) map[int][]string {
+// A column whose name differs in oldHeader and newHeader extends no key, since its values may have been replaced.
+func pairRows(changed *alignment, oldHeader, newHeader []string) map[int][]string {
 	newRows, isPaired := map[int][]string{}, map[int]bool{}
 	for _, keyColumns := range [][]int{{0, 1, 2}, {0, 1}, {0}, {1}} {
 		getKey := func(fields []string) (key [3]string) {
 			for _, column := range keyColumns {
-				key[column] = getField(fields, column)
+				if column == keyColumns[0] || getField(oldHeader, column) == getField(newHeader, column) {
+					key[column] = getField(fields, column)
+				}
 			}
 			return key
 		}

@@ -17,3 +17,9 @@ func TestPartlyReplacedColumnConflictsBelowATitleAsWideAsTheHeader(t *testing.T)
 	}
 	testutil.ExpectFailure(t, violation)
 }
+
+// The same bytes are also a table with a header, whose column "1200" was replaced.
+func TestEditsOfDifferentRowsMergeWithoutAHeader(t *testing.T) {
+	_, err := Merge(FormatTable, []byte("camera,1200\nsound,800\nlight,450\ntravel,950\n"), []byte("camera,1300\nsound,850\nlight,450\ntravel,950\n"), []byte("camera,1200\nsound,800\nlight,450\ntravel,990\n"))
+	testutil.ExpectFailure(t, err)
+}

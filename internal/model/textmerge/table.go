@@ -104,7 +104,7 @@ func hasRowsOfOldColumns(own, other *alignment, base, otherShape tableShape) boo
 	}
 	fieldCount := len(base.header)
 	hasNewFieldCount := len(otherShape.header) != fieldCount && 2*otherShape.rowCounts[fieldCount] <= base.rowCounts[fieldCount] && own.counts[base.headerID] > 0
-	return hasNewFieldCount || hasPermutedColumns(other, own) || hasReplacedColumn(other, own, base.headerIndex)
+	return hasNewFieldCount || hasPermutedColumns(other, own) || hasReplacedColumn(other, own, base, otherShape)
 }
 
 // hasPermutedColumns reports whether only changed has moved values within rows, and the rows that it has left
