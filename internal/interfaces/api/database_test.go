@@ -4,8 +4,10 @@ package api_test
 
 import (
 	"archive/tar"
+	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
@@ -45,4 +47,35 @@ func TestFollowerFetchesTheLogOfADatabaseThatItReadsOrMoves(t *testing.T) {
 	testutil.RequireErrorText(t, "not whole without", err)
 	_, err = follower.Move(t.Context(), "film/card/shoot", "film/shoot")
 	testutil.RequireNoError(t, err)
+}
+
+func TestDatabaseKeepsItsLogWhenAnotherDeviceUndoesItsDelete(t *testing.T) {
+	servers := apitest.StartMesh(t, 3)
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	const path = "film/card/takes.db"
+	servers[0].ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	for index, undoDelete := range []func() (apitype.ChangeSummary, error){
+		func() (apitype.ChangeSummary, error) {
+			return servers[2].RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1h"})
+		},
+		func() (apitype.ChangeSummary, error) {
+			return servers[2].Restore(t.Context(), apitype.RestoreRequest{Path: path})
+		},
+	} {
+		testutil.WaitUntil(t, func() error {
+			_, err := servers[1].Delete(t.Context(), path, client.DeleteOptions{})
+			return err
+		})
+		testutil.WaitUntil(t, func() error {
+			if versions, err := servers[2].ListHistory(t.Context(), path); err != nil || !versions[0].Deleted || len(versions) != 2*index+2 {
+				return errors.Join(errors.New("the delete has not arrived"), err)
+			}
+			return nil
+		})
+		_, err := undoDelete()
+		testutil.RequireNoError(t, err)
+		image, err := servers[2].Client.ReadFile(t.Context(), path, client.ReadOptions{Sidecars: apitype.SidecarsApply, Wait: time.Minute})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, image))
+	}
 }
