@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -161,7 +162,14 @@ func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mut
 	if err := s.bundles.CheckDatabaseMove(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path); err != nil {
 		return apitype.Mutation{}, err
 	}
+	sidecars, err := s.bundles.ListReplacedSidecars(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path)
+	if err != nil {
+		return apitype.Mutation{}, err
+	}
 	options := namespace.MoveOptions{Expected: expected, IsExclusive: request.Exclusive}
 	claimRef, err := s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path, options)
+	if err == nil {
+		err = s.bundles.DeleteSidecars(context.WithoutCancel(call.ctx), destination.project.ID, sidecars)
+	}
 	return s.describeOutcome(call.ctx, destination, claimRef, err)
 }

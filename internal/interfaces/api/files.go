@@ -125,6 +125,9 @@ func (s *Server) getFile(call *call) error {
 			defer image.Close()
 			return sendImage(call, file, image, options)
 		}
+		if err := s.bundles.CheckUnpairedSidecars(project, file.Entry); err != nil {
+			return err
+		}
 	}
 	setFileHeaders(call.writer.Header(), file, options.mediaType)
 	offset, length, err := prepareContentResponse(call, file)

@@ -49,7 +49,22 @@ func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinRe
 		return apitype.PinResult{}, err
 	}
 	result, err := s.peer.Retention().PinPath(call.ctx, target.project.ID, target.path)
-	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+	if err != nil {
+		return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+	}
+	return result, s.visitSidecars(call, target, func(path string) error {
+		_, err := s.peer.Retention().PinPath(call.ctx, target.project.ID, path)
+		return err
+	})
+}
+
+// visitSidecars visits the stored log and journal without which the database at target cannot be read.
+func (s *Server) visitSidecars(call *call, target location, visit func(path string) error) error {
+	sidecars, err := s.bundles.ListSidecarsAt(call.ctx, target.project.ID, target.path)
+	for index := 0; index < len(sidecars) && err == nil; index++ {
+		err = visit(sidecars[index].Path)
+	}
+	return err
 }
 
 func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.PinList, error) {
@@ -58,6 +73,12 @@ func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.Pin
 		return apitype.PinList{}, err
 	}
 	hasChanged, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
+	if err == nil {
+		err = s.visitSidecars(call, target, func(path string) error {
+			_, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, path)
+			return err
+		})
+	}
 	if err != nil {
 		return apitype.PinList{}, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 	}

@@ -3,10 +3,14 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -53,8 +57,80 @@ func TestEachRestoreOfADatabaseGivesItsFormerState(t *testing.T) {
 			}
 			directory := filepath.Join(t.TempDir(), "copy")
 			runner.requireSuccess("get", "film/card", directory)
-			_, image, _ := runner.runCommand("cat", "film/card/"+test.name)
-			testutil.RequireEqual(t, test.expected, sqlitetest.ReadLabels(t, []byte(image)))
+			testutil.RequireEqual(t, test.expected, readLabels(t, runner, "film/card/"+test.name))
 		})
+	}
+}
+
+// storeOutdatedLog replaces a database that has a stored log, in the way that leaves the log listed.
+func storeOutdatedLog(t *testing.T, runner commandRunner) {
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	newer := filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.Run(t, newer, "PRAGMA journal_mode=WAL;"+sqlitetest.Schema+sqlitetest.Insert("newer"))
+	data, err := os.ReadFile(newer)
+	testutil.RequireNoError(t, err)
+	runner.server.WriteFile("film/card/takes.db", string(data))
+}
+
+func readLabels(t *testing.T, runner commandRunner, path string) []string {
+	_, image, _ := runner.runCommand("cat", path)
+	return sqlitetest.ReadLabels(t, []byte(image))
+}
+
+func TestRestoreOfADirectoryPairsNoOutdatedLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	storeOutdatedLog(t, runner)
+	runner.requireSuccess("rm", "-r", "film/card")
+	runner.requireSuccess("restore", "film/card")
+	testutil.RequireEqual(t, []string{"newer"}, readLabels(t, runner, "film/card/takes.db"))
+}
+
+func TestMoveToAnotherProjectPairsNoOutdatedLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	storeOutdatedLog(t, runner)
+	runner.requireSuccess("project", "create", "archive")
+	_, _, stderr := runner.runCommand("mv", "film/card", "archive/card")
+	testutil.RequireContains(t, stderr, "takes.db-wal", "another version")
+	runner.requireSuccess("rm", "film/card/takes.db-wal")
+	runner.requireSuccess("mv", "film/card", "archive/card")
+	testutil.RequireEqual(t, []string{"newer"}, readLabels(t, runner, "archive/card/takes.db"))
+}
+
+func TestMoveOntoADatabaseDeletesItsStoredLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	backup := filepath.Join(t.TempDir(), "backup.db")
+	sqlitetest.Run(t, backup, sqlitetest.Schema+sqlitetest.Insert("backup"))
+	runner.requireSuccess("put", backup, "film/backup.db")
+	runner.requireSuccess("mv", "film/backup.db", "film/card/takes.db")
+	runner.requireOutput("takes.db\n", "ls", "film/card")
+	runner.requireSuccess("restore", "film/card/takes.db")
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/card/takes.db"))
+}
+
+func TestReadOfADatabaseBesideAnUnpairedLogIsRefused(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	for index, file := range [][2]string{{"film/takes.db-wal", log}, {"film/takes.db", database}} {
+		_, err := runner.server.PutFile(t.Context(), file[0], strings.NewReader(file[1]), client.PutOptions{ModTime: time.Unix(int64(1000+index), 0)})
+		testutil.RequireNoError(t, err)
+	}
+	_, _, stderr := runner.runCommand("cat", "film/takes.db")
+	testutil.RequireContains(t, stderr, "takes.db-wal", "may have")
+	runner.requireSuccess("rm", "film/takes.db-wal")
+	testutil.RequireEqual(t, []string{"0"}, readLabels(t, runner, "film/takes.db"))
+}
+
+func TestPinOfADatabaseCoversItsStoredLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	for _, command := range []string{"pin", "unpin"} {
+		runner.requireSuccess(command, "film/card/takes.db")
+		pins, err := runner.server.ListPins(t.Context())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, command == "pin", strings.Contains(fmt.Sprint(pins), "takes.db-wal"))
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -163,6 +165,9 @@ func (v *View) CheckSidecarRemoval(ctx context.Context, project claim.ProjectID,
 // CheckDatabaseMove returns errcode.Conflict if a move would separate a database and its sidecar file, or give it that of another.
 func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) error {
 	moved := v.findListedEntry(ctx, sourceProject, source)
+	if sourceProject != destinationProject && moved.Path != "" && moved.BundlePath == "" && moved.Type == apitype.TypeDirectory {
+		return v.checkDescendantSidecars(ctx, sourceProject, moved.Path)
+	}
 	sidecars, err := v.listRequiredSidecars(ctx, sourceProject, moved)
 	if len(sidecars) > 0 {
 		return errcode.Conflict.Errorf("database %.200q is not whole without %.200q; move their directory; %s", moved.Path, sidecars[0].Path, imageAdvice)
@@ -170,7 +175,7 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 	if err = cmp.Or(err, v.CheckSidecarRemoval(ctx, sourceProject, source)); err != nil || !v.mayBeDatabase(moved) {
 		return err
 	}
-	// A move onto a file is a new version of that, to which its sidecar files do not belong.
+	// A move onto a file deletes the sidecar files of that.
 	if v.findListedEntry(ctx, destinationProject, destination).Path != "" {
 		return nil
 	}
@@ -180,4 +185,62 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 		}
 	}
 	return nil
+}
+
+// checkDescendantSidecars is CheckSidecar for all files below path. Another project lacks the history that shows a log to be outdated.
+func (v *View) checkDescendantSidecars(ctx context.Context, project claim.ProjectID, path string) error {
+	var sidecars []namespace.Entry
+	err := v.namespace.Walk(ctx, project, path, func(entry namespace.Entry) error {
+		if _, hasSuffix := sqlitefile.CutSuffix(entry.Name); hasSuffix {
+			sidecars = append(sidecars, entry)
+		}
+		return nil
+	})
+	for index := 0; index < len(sidecars) && err == nil; index++ {
+		err = v.CheckSidecar(ctx, project, sidecars[index])
+	}
+	return err
+}
+
+// ListReplacedSidecars returns the sidecar files of the database at destination that a move of source would replace.
+func (v *View) ListReplacedSidecars(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) ([]namespace.Entry, error) {
+	moved, replaced := v.findListedEntry(ctx, sourceProject, source), v.findListedEntry(ctx, destinationProject, destination)
+	if !v.mayBeDatabase(moved) || moved.Content.Root == replaced.Content.Root {
+		return nil, nil
+	}
+	return v.listRequiredSidecars(ctx, destinationProject, replaced)
+}
+
+// DeleteSidecars deletes the result of ListReplacedSidecars after the move, so that it is not applied to the moved database.
+func (v *View) DeleteSidecars(ctx context.Context, project claim.ProjectID, sidecars []namespace.Entry) error {
+	for _, sidecar := range sidecars {
+		if v.findListedEntry(ctx, project, sidecar.Path).Content != sidecar.Content {
+			continue
+		}
+		if _, err := v.Delete(ctx, project, sidecar.Path, namespace.DeleteOptions{}); err != nil {
+			return fmt.Errorf("delete the outdated file %.200q: %w", sidecar.Path, err)
+		}
+	}
+	return nil
+}
+
+// ListSidecarsAt is ListSidecars for the listed file at path. It returns nothing for a member of a bundle, or if path is absent.
+func (v *View) ListSidecarsAt(ctx context.Context, project claim.ProjectID, path string) ([]namespace.Entry, error) {
+	database, _ := v.namespace.GetEntry(ctx, project, path) // The command that follows reports the error.
+	return v.ListSidecars(ctx, project, database)
+}
+
+// CheckUnpairedSidecars returns errcode.Conflict if a log or a journal with PairingUnknown is beside database. Applying
+// it may corrupt the database, and omitting it may drop commits.
+func (v *View) CheckUnpairedSidecars(project claim.ProjectID, database namespace.Entry) error {
+	if database.BundlePath != "" || !sqlitefile.IsDatabaseSize(database.Content.Root.Size) {
+		return nil
+	}
+	sidecars, err := v.namespace.ListSidecars(project, database, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) && GetPairing(mirror, database, sidecar) == PairingUnknown
+	})
+	if len(sidecars) > 0 && !sidecars[0].IsDeleted {
+		return errcode.Conflict.Errorf("file %.200q may have changes of the database %.200q, but may also belong to another one; get their directory, or delete that file", sidecars[0].Path, database.Path)
+	}
+	return err
 }

@@ -81,9 +81,6 @@ const (
 // GetPairing returns the pairing of database and sidecar, which is its log or its journal. It follows their bytes to
 // the claims that first stored them, because a restore or the resolution of a conflict repeats a version in a new claim.
 func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pairing {
-	if sidecar.Claim == database.Claim {
-		return PairingCurrent
-	}
 	permanodes := mirror.ListOccupants(database.Path, nil)
 	databases, others := partitionVersions(mirror.ListVersions(permanodes), database)
 	sidecars, _ := partitionVersions(mirror.ListVersions([]blob.Ref{sidecar.VersionOwner}), sidecar)
@@ -92,11 +89,10 @@ func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pa
 			others = append(others, namespace.Version{Content: pruned})
 		}
 	}
-	hasCommonClaim := slices.ContainsFunc(databases, func(database namespace.Version) bool {
-		return slices.ContainsFunc(sidecars, func(sidecar namespace.Version) bool { return sidecar.Claim == database.Claim })
-	})
+	first := sidecars[len(sidecars)-1]
+	hasCommonClaim := slices.ContainsFunc(databases, func(database namespace.Version) bool { return database.Claim == first.Claim })
 	switch isLog := strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL); {
-	case hasCommonClaim, isStoredInOrder(databases[0], sidecars[0], others, isLog), isStoredInOrder(databases[len(databases)-1], sidecars[len(sidecars)-1], others, isLog):
+	case hasCommonClaim, isStoredInOrder(databases[0], first, others, isLog), isStoredInOrder(databases[len(databases)-1], first, others, isLog):
 		return PairingCurrent
 	case len(others) > 0:
 		return PairingOutdated
