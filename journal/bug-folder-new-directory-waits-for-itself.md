@@ -5,5 +5,5 @@
 - Cause: The directory waited for the delete of a file that the project had moved to its name. That absence is reviewed only once the directory has a record.
 - Fix: In that case the directory takes a substitute name first.
 - Test: `TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself`.
-- Open, from the same sweeps (`TestHistoriesOfOpenBugs`): in seeds 41672 and 61717 a claim is committed before its intent is saved, which was not diagnosed. In 61682 the edit
+- Open, from the same sweeps (`TestHistoriesOfOpenBugs`): seeds 41672 and 61717 are [fixed](bug-folder-claim-without-intent.md). In 61682 the edit
   of a moved file becomes a new file, and the replaced version stays.

@@ -5,7 +5,7 @@ Each is `pmesh-cluster generate WORKLOAD --seed SEED --peers 20 --duration 15 | 
 | Workload and commit | Seed | Violation |
 | --- | --- | --- |
 | `folder-faults`, 3b6a3b6, 114 of 121 passed | 201003 | The claim of a resolution was lost with three stores. One folder kept its file for good, although the project had those bytes as a conflict copy. Such a record is now rebound; the seed was not repeated. |
-| | 201025, 201059, 201108 | A removed file is back. In 201059, both peers that had the delete were wiped. Presumed cause: `revertLostChanges` runs once, and clears its list even if it could not apply it. |
+| | 201025, 201059, 201108 | A removed file is back. In 201059, both peers that had the delete were wiped. That one is [fixed](bug-folder-redundant-delete-lost-with-claim.md), and so is [another cause](bug-folder-delete-forgotten-before-claim-returns.md). |
 | | 201038 | A renamed file whose claim was lost stays in one folder. |
 | | 201065, 201118 | Not diagnosed. |
 | `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. [The checker was wrong](bug-checker-rejects-gap-and-repeated-purge.md). |

@@ -131,7 +131,7 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 		base := r.selectEditBase(node)
 		// A version that has left the folder is not superseded: the edit becomes a new file.
 		if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
-			p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, extendAncestry(node, base)
+			p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, r.extendAncestry(node, base)
 		}
 	default:
 		if node.IsDirectory {
@@ -162,10 +162,15 @@ func (r *round) selectEditBase(node *plan.Node) state.Version {
 }
 
 // extendAncestry returns the ancestry of an edit of node that supersedes base. A concurrent version starts a new series.
-func extendAncestry(node *plan.Node, base state.Version) state.Ancestry {
+func (r *round) extendAncestry(node *plan.Node, base state.Version) state.Ancestry {
 	switch synced, remote := node.Synced, node.Remote; {
 	case remote == nil:
-		return state.Ancestry{Base: base.Claim, Timestamp: base.Timestamp}
+		ancestry := state.Ancestry{Base: base.Claim, Timestamp: base.Timestamp}
+		// After a restore, this device may have written versions that the disk has not had.
+		for _, stored := range r.remote.mirror.ListVersions([]blob.Ref{base.Permanode}) {
+			ancestry.Timestamp = max(ancestry.Timestamp, stored.Timestamp)
+		}
+		return ancestry
 	case remote.Claim != synced.Claim || synced.Ancestry.Base.IsZero():
 		return state.Ancestry{Base: base.Claim, Timestamp: max(base.Timestamp, remote.Timestamp)}
 	}

@@ -164,3 +164,10 @@ func TestDeleteAppliesToALostVersionThatReturns(t *testing.T) {
 		})
 	}
 }
+
+// In this history, a restored device edits a deleted file whose history has a later version of its own.
+func TestLostEditDoesNotSupersedeAnOwnVersionThatTheDiskNeverHad(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(81488)).violation)
+}

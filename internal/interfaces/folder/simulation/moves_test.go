@@ -237,8 +237,10 @@ func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
 func TestHistoriesOfOpenBugs(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	const editBesideAMoveSeed = 61682
-	testutil.ExpectFailure(t, r.runHistory(generateHistory(editBesideAMoveSeed)).violation)
+	const editBesideAMoveSeed, recreatedDirectorySeed = 61682, 75830
+	for _, seed := range []uint64{editBesideAMoveSeed, recreatedDirectorySeed} {
+		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
+	}
 }
 
 // In these histories, two changes of one round repeat the same side of a conflict.

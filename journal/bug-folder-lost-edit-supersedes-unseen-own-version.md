@@ -1,0 +1,9 @@
+# A lost edit superseded a version that a restored disk never had
+
+- Found by: the folder simulation, seed 81488.
+- Symptom: A device was restored, edited a file that had been deleted elsewhere, and lost that claim. The repeated edit superseded its own version from before the restore. `history` had it.
+- Cause: If the file was not listed, the ancestry of the edit included every later version of this device.
+- Fix: It starts after the newest stored version.
+- Test: `TestLostEditDoesNotSupersedeAnOwnVersionThatTheDiskNeverHad`.
+- Open, from the same 20,000 histories (`TestHistoriesOfOpenBugs`): in seed 75830, a folder on exFAT loses its state while a directory is being renamed, and a user then removes a file.
+  The folder publishes a move of that file into a directory with a substitute name. That was not diagnosed.
