@@ -96,25 +96,25 @@ func (n *Namespace) WalkFileHistories(ctx context.Context, project claim.Project
 	})
 }
 
-// WalkPurgedHistories is WalkFileHistories that also visits the deleted files from which a visited bundle was converted,
-// and the discarded conflict copies of a visited file. They stay at their path when that moves. It visits each file once.
+// WalkPurgedHistories is WalkFileHistories that also visits the deleted files from which a visited bundle was converted.
+// They stay at their path when the bundle moves. It visits each file once.
 func (n *Namespace) WalkPurgedHistories(ctx context.Context, project claim.ProjectID, path string, visit func(FileHistory) error) error {
 	path, err := NormalizePath(path)
 	if err != nil {
 		return err
 	}
-	isVisited := map[blob.Ref]bool{}
+	isConverted := map[blob.Ref]bool{}
 	return n.WalkFileHistories(ctx, project, path, func(file FileHistory) error {
 		if err := visit(file); err != nil || file.Side != nil {
 			return err
 		}
-		for _, former := range slices.Concat(listConvertedDirectories(file.View, file.Permanode), listDiscardedAdds(file.View, file.Permanode)) {
-			formerPath, _ := file.View.GetPath(former.Permanode)
-			if isVisited[former.Permanode] || slashpath.Contains(path, formerPath) {
+		for _, directory := range listConvertedDirectories(file.View, file.Permanode) {
+			directoryPath, _ := file.View.GetPath(directory.Permanode)
+			if isConverted[directory.Permanode] || slashpath.Contains(path, directoryPath) {
 				continue
 			}
-			isVisited[former.Permanode] = true
-			err := walkHistories(file.View, formerPath, []fold.Child{former}, func(member FileHistory) error {
+			isConverted[directory.Permanode] = true
+			err := walkHistories(file.View, directoryPath, []fold.Child{directory}, func(member FileHistory) error {
 				if len(member.View.ListVersions(member.Permanode)) > 0 {
 					return nil // It was restored or edited concurrently, and is a file of its own.
 				}
@@ -137,8 +137,12 @@ func listConvertedDirectories(view *fold.View, permanode blob.Ref) (converted []
 		if err != nil || !first.Content().IsBundle() {
 			continue
 		}
-		directories, _ := findChildrenAt(view, location)
-		for _, directory := range directories {
+		parentPath, _ := view.GetPath(location.Parent)
+		parents := []fold.Child{fold.GetRoot()}
+		for name := range strings.SplitSeq(slashpath.Join(parentPath, location.Name), "/") {
+			parents, _ = partitionChildren(view.LookUpChildren(listPermanodes(parents), fold.Listed|fold.Deleted, name))
+		}
+		for _, directory := range parents {
 			if slices.ContainsFunc(slices.Collect(view.ScanHistory(directory.Permanode, claim.KeyDirectory)), func(head fold.Head) bool {
 				return head.Value == nil && head.Author == placed.Author && head.WriteTime == placed.WriteTime
 			}) {
@@ -147,39 +151,6 @@ func listConvertedDirectories(view *fold.View, permanode blob.Ref) (converted []
 		}
 	}
 	return converted
-}
-
-// findChildrenAt returns the listed and deleted entries whose last path is that of location.
-func findChildrenAt(view *fold.View, location claim.Location) (directories, files []fold.Child) {
-	parentPath, _ := view.GetPath(location.Parent)
-	directories = []fold.Child{fold.GetRoot()}
-	for name := range strings.SplitSeq(slashpath.Join(parentPath, location.Name), "/") {
-		directories, files = partitionChildren(view.LookUpChildren(listPermanodes(directories), fold.Listed|fold.Deleted, name))
-	}
-	return directories, files
-}
-
-// listDiscardedAdds returns the other files at the former locations of permanode that were deleted while it was there.
-// Until then they were its conflict copies, or it was theirs.
-func listDiscardedAdds(view *fold.View, permanode blob.Ref) (discarded []fold.Child) {
-	for _, move := range view.ListOperations(permanode, claim.KeyLocation) {
-		for _, ref := range move.Supersedes {
-			placed, _ := view.GetOperation(permanode, claim.KeyLocation, ref)
-			location, err := claim.DecodeLocation(placed.Value)
-			if err != nil {
-				continue
-			}
-			_, files := findChildrenAt(view, location)
-			for _, file := range files {
-				if file.Permanode != permanode && slices.ContainsFunc(slices.Collect(view.ScanHistory(file.Permanode, claim.KeyContent)), func(head fold.Head) bool {
-					return head.Value == nil && head.WriteTime > placed.WriteTime && head.WriteTime < move.WriteTime
-				}) {
-					discarded = append(discarded, file)
-				}
-			}
-		}
-	}
-	return discarded
 }
 
 func walkHistories(view *fold.View, path string, children []fold.Child, visit func(FileHistory) error) error {
