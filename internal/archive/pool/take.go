@@ -133,7 +133,9 @@ func (p *planner) newCandidate(item examined) (*candidate, error) {
 func (p *planner) queueCandidate(item examined) error {
 	t, rank := &p.taking, item.CountCopies()+slices.Index(item.Takers, p.key)
 	if queued := t.queue[item.key]; queued != nil {
-		queued.rank = rank
+		if queued.rank = rank; !queued.isDeclined {
+			queued.order = item.View.ComputeRelativeDistance(item.Tree, p.key) // A capacity may have changed.
+		}
 		return nil
 	}
 	if len(t.queue) == 2*maxListedCount {
