@@ -36,8 +36,8 @@ func (e *Engine) rememberUnpublishedDelete(node *plan.Node) {
 	change := state.Intent{Record: *node.Synced, IsDelete: true, Permanode: node.Synced.Permanode, WriteTime: writeTimeRedundant}
 	if e.isVersionUnknown(change.Record) {
 		e.awaitVersion(change)
-	} else {
-		e.rememberChange(change)
+	} else if _, isListed := e.remote.mirror.Locate(change.Permanode); !isListed {
+		e.rememberChange(change) // A listed one has left the folder, and the delete has yielded to that move.
 	}
 }
 

@@ -171,3 +171,21 @@ func TestLostEditDoesNotSupersedeAnOwnVersionThatTheDiskNeverHad(t *testing.T) {
 	defer r.closeIndexes()
 	testutil.RequireNoError(t, r.runHistory(generateHistory(81488)).violation)
 }
+
+func TestWipeDoesNotPublishADeleteThatYieldedToAMoveOutOfTheFolder(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.runCommands("mkdir a, save a/file")
+		first.converge()
+		expected := first.describeFiles()
+		second.toggleRules()
+		second.runFor(convergenceDuration)
+		second.runCommands("rm a")
+		first.runCommands("mv a c")
+		first.sendChanges(second)
+		first.runCommands("mv c a")
+		first.runFor(convergenceDuration)
+		first.loseClaims(first.replica.claims)
+		first.converge()
+		testutil.RequireEqual(t, expected, first.describeFiles())
+	})
+}
