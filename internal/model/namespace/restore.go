@@ -178,6 +178,9 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 		return err
 	case r.isPurged(*selected):
 		return newPurgedError(path, selected.Claim)
+	case current != nil && !selected.Content().IsBundle() && r.outranksDirectory(current):
+		return errcode.Conflict.Errorf("nothing was changed: version %s of %.200q is a file, which would lose the name to the directory that is a conflict copy "+
+			"of this bundle; resolve that with `pmesh conflicts` first", selected.Claim, path)
 	case current == nil:
 		r.check.addVersion(path, &selected.Head)
 		r.undeleteVersions([]revision{*selected})
@@ -187,6 +190,13 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 	}
 	r.noteRestored(path, *selected, &r.check)
 	return nil
+}
+
+// outranksDirectory reports whether file has a name that a listed directory has too, which only a bundle can.
+func (r *resolver) outranksDirectory(file *item) bool {
+	_, group := r.findGroup(file.path)
+	directories, _ := partitionChildren(group)
+	return len(directories) > 0
 }
 
 // overwriteFile makes selected an edit of current. The edit of a conflict copy gets the real name.
