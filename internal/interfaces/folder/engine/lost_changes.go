@@ -134,13 +134,20 @@ func (e *Engine) loadAwaitedDeletes() {
 }
 
 // revertAwaitedDelete gives a missing node to an entry whose version has returned after a user deleted it.
-func (e *Engine) revertAwaitedDelete(entry *namespace.MirrorEntry) {
+// isPostponed leaves the entry to the listing that follows the creation of its directory remoteParent.
+func (e *Engine) revertAwaitedDelete(remoteParent *plan.Node, entry *namespace.MirrorEntry) (isPostponed bool) {
 	change, isAwaited := e.awaitedDeletes[entry.Permanode]
 	if !isAwaited {
-		return
+		return false
 	}
 	parent := e.trees.GetNode(change.Record.Parent)
-	hasParent := parent != nil && !parent.IsIgnored() && (parent.Synced != nil || parent.IsRoot())
+	// A lost directory is published again as another one, whose delete does not cover the one that returns.
+	if parent == nil {
+		if parent, change.Record.Parent = remoteParent, remoteParent.ID; !parent.IsRoot() && parent.Synced == nil && parent.Local == nil {
+			return true
+		}
+	}
+	hasParent := !parent.IsIgnored() && (parent.Synced != nil || parent.IsRoot())
 	isPlain := !entry.IsConflict && len(entry.Members) == 1 && !change.Record.IsConflict
 	if hasParent && isPlain && !e.hasStoredChange(change) {
 		if node := e.revertDelete(change.Record); node != nil {
@@ -152,6 +159,7 @@ func (e *Engine) revertAwaitedDelete(entry *namespace.MirrorEntry) {
 	delete(e.awaitedDeletes, entry.Permanode)
 	change.WriteTime = writeTimeRedundant
 	e.rememberChange(change)
+	return false
 }
 
 // revertDelete lets the delete cover the newest stored version that the deleted one was, or was made from.

@@ -276,7 +276,9 @@ func (e *Engine) matchEntries(parent *plan.Node, entries []namespace.MirrorEntry
 		if e.markStoredSidecars(parent, &entry.Entry); e.isSkippedSidecar(parent, &entry.Entry) {
 			continue
 		}
-		e.revertAwaitedDelete(entry)
+		if e.revertAwaitedDelete(parent, entry) {
+			continue
+		}
 		remote := e.convertEntry(parent, entry)
 		node := e.identifyRemote(remote, entry, isMatched)
 		if isKnown := node != nil && node.GetSyncedLocation() == remote.Location; !isKnown && e.isIgnored(parentPath, entry.Name, bundleview.IsDirectory(entry.Entry)) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,5 +188,22 @@ func TestWipeDoesNotPublishADeleteThatYieldedToAMoveOutOfTheFolder(t *testing.T)
 		first.loseClaims(first.replica.claims)
 		first.converge()
 		testutil.RequireEqual(t, expected, first.describeFiles())
+	})
+}
+
+func TestDeleteOfADirectoryThatWasPublishedAgainAppliesToItsReturningFiles(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.runCommands("mkdir a/b, save a/file, save a/b/file")
+		first.sendChanges(second)
+		returning := slices.Clone(first.replica.claims)
+		first.loseClaims(nil)
+		second.runFor(convergenceDuration)
+		second.runCommands("rm a")
+		second.runFor(convergenceDuration)
+		for _, stored := range returning {
+			first.replica.applyClaim(stored)
+		}
+		first.converge()
+		testutil.RequireEqual(t, false, strings.Contains(first.describeFiles(), "file"))
 	})
 }
