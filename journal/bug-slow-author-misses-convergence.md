@@ -50,3 +50,14 @@ full is unknown. Untried: sending a few parts at a time now that duplicates are 
 | Seeds 2 and 3: bytes received per missing byte | 1.44, 1.43 | 1.37, 1.36 |
 
 In that "after" run the limit still ended when half of the recipients had their parts, and the circuits then took the uplink for 35 s. It now lasts until the last one.
+
+**Result.** Both versions then ran three times, alternately, on an otherwise idle machine with 32 cores. The three seeds ran side by side, which itself gave load averages of about 100.
+The figures are the seconds until content converged, and a run ended at 120.
+
+| Version | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Before | 94, 82, 75 | Over 120, 95, over 120 | 110, 82, over 120 |
+| After | 103, 72, 98 | 99, 86, 107 | 67, 84, 77 |
+
+Five of nine runs now keep the promise, against three, and none exceeds 107 s. Seed 1 did not gain and may have lost; its late project was not traced. The bug stays open.
+In the last trace of seed 2 the clip got about 380 kB/s, and forwarded claims and circuits about 80 each. Spreading then took 24 to 36 s. Still untried: sending a few parts at a time, and choosing a relay by its uplink.

@@ -12,3 +12,5 @@
   that page can stay open or install a service worker, and read the next session. A key that cannot be exported fails likewise, because the script can use it. Only a new
   origin for each run of the peer would do, which again ends the bookmarks.
 - **Test.** `TestSessionThatLeaksWhileThePeerIsStoppedIsInvalid` is expected to fail.
+
+Ending all sessions at each start was then considered and rejected, by reasoning. A sign-in is promised to last 30 days, and a page on that origin can leave a service worker or an open tab that reads the next session too.

@@ -57,3 +57,8 @@ transfer, with no fault.
 A peer dials an unknown device that it finds by mDNS, because that may be a new member. Its hello then gave any stranger on the LAN
 the mesh id, addresses, and device and member names. Asking the unknown side to go first fails when neither knows the other. So the
 listener now first shows that it knows the mesh id. A revoked device or the holder of an old invite still can.
+
+## Punches after a partition, tried again
+
+`TestHoleIsPunchedAgainAfterAPartition` cuts two homes apart until both have closed their link. In three of three runs the link became direct again after the heal. The runs with `--nat 80` were not repeated.
+A link that stays relayed still syncs, so this breaks no promise.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,11 +100,23 @@ func TestAdministratorThatAnOrdinaryDeviceRevokedCannotReturn(t *testing.T) {
 	testutil.ExpectFailure(t, checkRefused(t, phone, successor, proof))
 }
 
+// waitForAddress waits for an address record, which spreads apart from the catalog.
+func waitForAddress(t *testing.T, node, other *peertest.Node) {
+	t.Helper()
+	testutil.WaitUntil(t, func() error {
+		if !slices.Contains(node.Transport().ListKnownDevices(), other.DeviceID()) {
+			return errors.New("expected the address of the other device")
+		}
+		return nil
+	})
+}
+
 func TestWipedPeerAwaitsADeviceWhoseRevocationIsVoid(t *testing.T) {
 	t.Parallel()
 	mesh := peertest.NewMesh(t, 3)
 	stolen, desktop, server := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2]
 	project := mesh.CreateProject("film")
+	waitForAddress(t, desktop, server)
 	options := catalog.RecoveryOptions{Device: stolen.DeviceID(), Since: time.Now()}
 	revokeDevice(t, stolen, catalog.RevocationOptions{Device: desktop.DeviceID()})
 	waitForMembers(t, server, "peer0", "peer2")
@@ -123,6 +136,7 @@ func recoverWithoutEarlierRevocation(t *testing.T) (server, removed *peertest.No
 	mesh := peertest.NewMesh(t, 4)
 	stolen, desktop, server, removed := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.Nodes[3]
 	waitForMembers(t, desktop, "peer0", "peer1", "peer2", "peer3")
+	waitForAddress(t, desktop, server)
 	desktopID, removedID, proof := desktop.DeviceID(), removed.DeviceID(), removed.Catalog().GetProof()
 	desktop.Stop()
 	removed.Stop()
