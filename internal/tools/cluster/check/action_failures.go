@@ -34,7 +34,7 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	case action.Outcome != history.OutcomeRefused: // A fetch has a short timeout.
 		return action.Kind == history.ActionFetch || g.isScheduled(action.Peer) && g.faults.wasDown(action.Peer, action.Start, action.End)
 	case action.Code == apitype.CodeCatchingUp:
-		return !isNewFile && (g.mayBeCatchingUp(action) || action.Kind == history.ActionDrop && g.mayHaveGap(action))
+		return !isNewFile && (g.mayBeCatchingUp(action) || action.IsGapReported && g.mayHaveGap(action))
 	case action.Code == apitype.CodeNotSubscribed:
 		return slices.ContainsFunc(g.actions, func(drop *history.Action) bool {
 			return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop)

@@ -119,13 +119,14 @@ func TestEviction(t *testing.T) {
 			refused.Outcome, refused.Code = history.OutcomeRefused, code
 		}
 	}
-	refuseDropAfterWipe := func(listedPath string) func(*actionRecorder) {
+	refuseDropAfterWipe := func(listedPath string, isGapReported bool) func(*actionRecorder) {
 		return func(r *actionRecorder) {
 			r.addFaults(0, schedule.WipeDisk, schedule.Restart)
 			if listing := r.addAction(history.ActionList, 0, ""); listedPath != "" {
 				listing.Files[listedPath] = listedPath
 			}
 			refuse(r, history.ActionDrop)
+			r.Actions[len(r.Actions)-1].IsGapReported = isGapReported
 		}
 	}
 	everywhere, evicted := map[int]string{0: "a", 1: "a", 2: "a"}, map[int]string{0: "", 1: "a", 2: "a"}
@@ -167,8 +168,9 @@ func TestEviction(t *testing.T) {
 		{"disk is lost between a listing and its read", "", refuseRead(schedule.WipeDisk, true), everywhere},
 		{"disk is lost before a listing whose read fails", Availability, refuseRead(schedule.WipeDisk, false), everywhere},
 		{"complete file is incomplete after a kill", Availability, refuseRead(schedule.Kill, true), everywhere},
-		{"drop is refused during a gap", "", refuseDropAfterWipe(""), everywhere},
-		{"drop is refused after all claims have returned", Availability, refuseDropAfterWipe("a"), everywhere},
+		{"drop is refused during a gap", "", refuseDropAfterWipe("", true), everywhere},
+		{"drop is refused without a reported gap", Availability, refuseDropAfterWipe("", false), everywhere},
+		{"drop is refused after all claims have returned", Availability, refuseDropAfterWipe("a", true), everywhere},
 		{"file has not arrived", "", refuseFile(history.ActionRead, 0, apitype.CodeNotFound), everywhere},
 		{"author does not find its file", Availability, refuseFile(history.ActionEvict, 2, apitype.CodeNotFound), everywhere},
 		{"author lacks its content", Availability, refuseFile(history.ActionRead, 2, apitype.CodeIncomplete), everywhere},

@@ -170,7 +170,7 @@ func (c purgeCheck) checkRetained(edit *history.Action) {
 			needsBytes = needsBytes && c.isCanceledInTime(order)
 		}
 	}
-	if (!isListed || (needsBytes && actual == "")) && c.isDurable(edit) && !c.mayHaveUnknownOrder(edit) && !c.mayBePurgedAgain(edit) {
+	if (!isListed && !c.mayBePurgedAgain(edit) || isListed && needsBytes && actual == "") && c.isDurable(edit) && !c.mayHaveUnknownOrder(edit) {
 		c.rejectAction(Convergence, c.result, "lacks the version of "+c.describeAction(edit)+", which is not purged")
 	}
 }

@@ -63,12 +63,17 @@ func TestPurges(t *testing.T) {
 			prune := r.addAction(history.ActionPrune, 0, "")
 			prune.Outcome, prune.Code = history.OutcomeRefused, apitype.CodeConflict
 		}},
-		"writes that only the wiped author had":              {change: wipeAuthor},
-		"a wiped author's purge that another peer has":       {expected: []Promise{Convergence}, authorFinal: "purge/1=deleted", change: wipeAuthor},
-		"a wiped author's version that another peer has":     {expected: []Promise{Convergence}, authorFinal: "version/b=b", change: wipeAuthor},
-		"a cancel that nobody sent":                          {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
-		"a cancel without effect":                            {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
-		"a purge of an erased version before a late cancel":  {final: canceledFirst, cancelHolders: []int{}, change: addOrder(history.ActionPurge, history.PurgeDelay, "b")},
+		"writes that only the wiped author had":             {change: wipeAuthor},
+		"a wiped author's purge that another peer has":      {expected: []Promise{Convergence}, authorFinal: "purge/1=deleted", change: wipeAuthor},
+		"a wiped author's version that another peer has":    {expected: []Promise{Convergence}, authorFinal: "version/b=b", change: wipeAuthor},
+		"a cancel that nobody sent":                         {expected: []Promise{Convergence}, final: "purge/1=canceled version/a=a" + others},
+		"a cancel without effect":                           {expected: []Promise{Convergence}, final: "purge/1=deleted" + others, cancelHolders: []int{}},
+		"a purge of an erased version before a late cancel": {final: canceledFirst, cancelHolders: []int{}, change: addOrder(history.ActionPurge, history.PurgeDelay, "b")},
+		"a listed version without bytes beside a later purge": {expected: []Promise{Convergence}, final: canceledFirst + " version/a=", cancelHolders: []int{}, change: func(r *actionRecorder) {
+			cancel := r.Actions[len(r.Actions)-1]
+			addOrder(history.ActionPurge, history.PurgeDelay, "b")(r)
+			cancel.Start, cancel.End, cancel.Devices = r.advanceClock(), r.advanceClock(), []int{0}
+		}},
 		"a purge that hides a version that it does not list": {expected: []Promise{Convergence}, final: canceledFirst, cancelHolders: []int{}, change: addOrder(history.ActionPurge, 0, "b")},
 		"bytes in a pack while a purge of other bytes waits": {expected: []Promise{Convergence}, final: waitingSecond, isWiped: true, change: addOrder(history.ActionPurge, 0, "b")},
 		"bytes in a pack while a purge of a restore waits":   {final: waitingSecond + " version/b=b", isWiped: true, change: addOrder(history.ActionPurge, 0, "restored")},

@@ -129,7 +129,9 @@ func (e evictor) auditCopies(ctx context.Context) {
 	e.recordAction(ctx, history.ActionList, "", e.listFiles)
 }
 
-func (e evictor) dropProject(ctx context.Context, _ *history.Action) error {
+func (e evictor) dropProject(ctx context.Context, action *history.Action) error {
+	project, projectErr := e.peer.Client().GetProject(ctx, e.project)
+	action.IsGapReported = projectErr == nil && project.MissingClaimCount > 0
 	_, err := e.peer.Client().DropProject(ctx, e.project)
 	return err
 }
