@@ -13,3 +13,5 @@ With 13,000 files of 1,000 bytes and a quarter of the ballast, the final flush o
 **Tests.** `TestCompactFreesSmallRecordsOnAFullDisk`, `TestEvictionWhoseDecisionsExceedTheBallastFreesAFullDisk`.
 
 **Cost.** The decisions of the first pages are written twice.
+
+**Unexplained.** The second test failed once under load, and no log of that was found. It then passed 33 of 33 runs on a loaded machine.

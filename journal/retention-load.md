@@ -34,3 +34,5 @@ Of the seeds 9401 to 9430 on c9c7745, 26 had no report. No version that no purge
 | 9420 | Two listed files have no holder | The cancel came 7.7 s after all seven peers had deleted them. |
 | 9427 | The error "examine the purges: the purge is canceled" in a log | As in 8317, a cancel arrived during the examination. That is no failure, and is no longer logged. |
 | 9428 | A listed file has no holder | The cancel came 91 s after all seven peers had deleted it. |
+
+Of the seeds 9501 to 9508 on the code of 1d1e24b, 7 had no report. In 9506 a cancel came 57 s after all seven peers had deleted the file.
