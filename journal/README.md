@@ -137,6 +137,6 @@ Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause,
 
 - [Narrowing the exemptions of the checker and the simulation](checker-exemptions.md)
 - [Leads that nobody has settled](open-leads.md)
+- [The store's load with all faults](store-load.md)
 - [Failed runs of the fault workloads with format 3](format-3-sweeps.md)
-- [Finds and leads of model testers at 3b6a3b6](tester-finds.md)
 - [Random load on freeing, after the fixes](retention-load.md)

@@ -11,6 +11,16 @@ Each is `pmesh-cluster generate WORKLOAD --seed SEED --peers 20 --duration 15 | 
 | `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. [The checker was wrong](bug-checker-rejects-gap-and-repeated-purge.md). |
 | | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Presumably [a third purge covered it](bug-checker-rejects-gap-and-repeated-purge.md). |
 
+The table shows the first reading. The causes that were found later: 201059 and 201118 were a delete that another device had published first, not `revertLostChanges`; 201025, 201108 and 201065 did not repeat;
+201038 is [open](bug-known-lost-version-stays-in-one-folder.md). In 203005 the peer had a real gap and the checker was wrong; 203006 was presumably the checker too.
+Before those fixes, `folder-faults` passed 145 of 149 further seeds on 05ddfa4.
+
+## Upgrades of meshes in use
+
+A model tester upgraded ten meshes of 5 or 8 peers to c9c7745, one device at a time: five from 60c0230 and five from 2ad0fa0, four of them with kills during the first start. They had documents, bundles, git repositories,
+databases, conflicts, unsent edits and evictions, and from 2ad0fa0 also pins, pool copies and pending purges. Folders, listings, packs, `verify` and offline reads matched, and the two idle meshes gained no claim.
+From 60c0230, `copies` rose from 3 to 4 in three runs, because followers' copies now count.
+
 ## Cost on the main job
 
 `shoot-week`, seed 1, 1,000 peers and 20 s, on an idle 32-core AMD EPYC VM, alternately, with no violation:
