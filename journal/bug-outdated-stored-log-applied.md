@@ -11,3 +11,11 @@
 - **Cost.** One more lookup for a read of a file whose size is a multiple of 512, and one more walk of a directory that moves to another project.
 - **Tests.** `TestMoveOntoADatabaseDeletesItsStoredLog`, `TestRestoreOfADirectoryPairsNoOutdatedLog`, `TestReadOfADatabaseBesideAnUnpairedLogIsRefused`,
   `TestPinOfADatabaseCoversItsStoredLog`, and `TestMoveToAnotherProjectPairsNoOutdatedLog`.
+
+A model tester of this fix found three gaps:
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| A move onto a database left a log of unknown pairing, which then paired with the backup. | It deletes every sidecar file of the replaced database, as `put` does. | `TestBackupThatReplacesADatabaseNeverGetsItsLog` |
+| The undo of that move omitted the log, because the mtime of the backup fitted it better. | A version whose author deleted the log after it is neither a rival nor its database. | The same |
+| A prune removed the version whose claim paired a restored database. | The pairing also reads pruned versions. | `TestPruneKeepsARestoredDatabasePairedWithItsLog` |

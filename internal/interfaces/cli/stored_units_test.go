@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -133,4 +134,48 @@ func TestPinOfADatabaseCoversItsStoredLog(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, command == "pin", strings.Contains(fmt.Sprint(pins), "takes.db-wal"))
 	}
+}
+
+func TestBackupThatReplacesADatabaseNeverGetsItsLog(t *testing.T) {
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	backupPath := filepath.Join(t.TempDir(), "backup.db")
+	sqlitetest.Run(t, backupPath, sqlitetest.Schema+sqlitetest.Insert("backup"))
+	backup, err := os.ReadFile(backupPath)
+	testutil.RequireNoError(t, err)
+	const logTime = 3000
+	for _, databaseTime := range []int64{1000, 4000} {
+		t.Run(fmt.Sprint(databaseTime), func(t *testing.T) {
+			runner := startRunners(t, 1)[0]
+			for _, file := range []struct {
+				path, content string
+				modTime       int64
+			}{{"film/takes.db", database, databaseTime}, {"film/takes.db-wal", log, logTime}, {"film/backup.db", string(backup), 2000}} {
+				_, err := runner.server.PutFile(t.Context(), file.path, strings.NewReader(file.content), client.PutOptions{ModTime: time.Unix(file.modTime, 0)})
+				testutil.RequireNoError(t, err)
+			}
+			runner.requireSuccess("mv", "film/backup.db", "film/takes.db")
+			runner.requireOutput("takes.db\n", "ls", "film")
+			if databaseTime < logTime {
+				for _, expected := range [][]string{{"0", "log"}, {"backup"}, {"0", "log"}} {
+					runner.requireSuccess("restore", "film/takes.db")
+					testutil.RequireEqual(t, expected, readLabels(t, runner, "film/takes.db"))
+				}
+			}
+		})
+	}
+}
+
+func TestPruneKeepsARestoredDatabasePairedWithItsLog(t *testing.T) {
+	runners := startRunners(t, 2)
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runners[1].server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	runner := runners[0]
+	testutil.WaitUntil(t, func() error {
+		_, err := runner.server.Client.ReadFile(t.Context(), "film/card/takes.db", client.ReadOptions{Sidecars: apitype.SidecarsApply})
+		return err
+	})
+	runner.server.WriteFile("film/card/takes.db", "other")
+	runner.requireSuccess("restore", "film/card/takes.db")
+	runner.requireSuccess("prune", "film/card", "--keep-last", "1", "--yes")
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/card/takes.db"))
 }

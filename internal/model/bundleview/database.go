@@ -208,7 +208,17 @@ func (v *View) ListReplacedSidecars(ctx context.Context, sourceProject claim.Pro
 	if !v.mayBeDatabase(moved) || moved.Content.Root == replaced.Content.Root {
 		return nil, nil
 	}
-	return v.listRequiredSidecars(ctx, destinationProject, replaced)
+	// This fetches the headers of a paired one.
+	if _, err := v.listRequiredSidecars(ctx, destinationProject, replaced); err != nil || !IsStoredDatabase(v.content, replaced.Content) || replaced.IsConflict {
+		return nil, err
+	}
+	var sidecars []namespace.Entry
+	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
+		if sidecar := v.findListedEntry(ctx, destinationProject, replaced.Path+suffix); IsStoredSidecar(v.content, sidecar.Content, replaced.Content) {
+			sidecars = append(sidecars, sidecar)
+		}
+	}
+	return sidecars, nil
 }
 
 // DeleteSidecars deletes the result of ListReplacedSidecars after the move, so that it is not applied to the moved database.

@@ -1,6 +1,7 @@
 package bundleview
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -81,23 +82,56 @@ const (
 // GetPairing returns the pairing of database and sidecar, which is its log or its journal. It follows their bytes to
 // the claims that first stored them, because a restore or the resolution of a conflict repeats a version in a new claim.
 func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pairing {
-	permanodes := mirror.ListOccupants(database.Path, nil)
-	databases, others := partitionVersions(mirror.ListVersions(permanodes), database)
-	sidecars, _ := partitionVersions(mirror.ListVersions([]blob.Ref{sidecar.VersionOwner}), sidecar)
-	for _, pruned := range mirror.ListPurgedContents(permanodes) {
-		if pruned.Root != database.Content.Root {
-			others = append(others, namespace.Version{Content: pruned})
-		}
-	}
-	first := sidecars[len(sidecars)-1]
-	hasCommonClaim := slices.ContainsFunc(databases, func(database namespace.Version) bool { return database.Claim == first.Claim })
-	switch isLog := strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL); {
-	case hasCommonClaim, isStoredInOrder(databases[0], first, others, isLog), isStoredInOrder(databases[len(databases)-1], first, others, isLog):
+	history, sidecarHistory := listHistory(mirror, mirror.ListOccupants(database.Path, nil)), listHistory(mirror, []blob.Ref{sidecar.VersionOwner})
+	databases, others := partitionVersions(history, database)
+	sidecars, _ := partitionVersions(sidecarHistory, sidecar)
+	first, isLog := sidecars[len(sidecars)-1], strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL)
+	isSuccessor := findSuccessors(history, sidecarHistory, first)
+	rivals := slices.DeleteFunc(slices.Clone(others), func(other namespace.Version) bool { return isSuccessor[other.Content.Root] })
+	isOrdered := isStoredInOrder(databases[0], first, rivals, isLog) || isStoredInOrder(databases[len(databases)-1], first, rivals, isLog)
+	switch {
+	case slices.ContainsFunc(databases, func(database namespace.Version) bool { return database.Claim == first.Claim }), isOrdered && !isSuccessor[database.Content.Root]:
 		return PairingCurrent
 	case len(others) > 0:
 		return PairingOutdated
 	}
 	return PairingUnknown
+}
+
+// listHistory returns the versions and the deletes of permanodes, newest first. It includes pruned versions, whose claims still link files.
+func listHistory(mirror *namespace.Mirror, permanodes []blob.Ref) (history []namespace.Version) {
+	for _, permanode := range permanodes {
+		for head := range mirror.View().ScanHistory(permanode, claim.KeyContent) {
+			version := namespace.Version{Claim: head.Claim, Author: head.Author, Timestamp: head.Timestamp, WriteTime: head.WriteTime, IsDeleted: head.Value == nil}
+			if !version.IsDeleted {
+				version.Content = head.Content()
+			}
+			history = append(history, version)
+		}
+	}
+	slices.SortFunc(history, func(a, b namespace.Version) int {
+		return cmp.Or(cmp.Compare(b.Timestamp, a.Timestamp), b.Claim.Compare(a.Claim))
+	})
+	return history
+}
+
+// findSuccessors returns the roots of the versions in history that replaced another after sidecar was stored, and whose
+// author then deleted it. It does not belong to those, whatever their mtimes are.
+func findSuccessors(history, sidecarHistory []namespace.Version, sidecar namespace.Version) map[tree.Root]bool {
+	isSuccessor := map[tree.Root]bool{}
+	for _, tombstone := range sidecarHistory {
+		index := slices.IndexFunc(history, func(version namespace.Version) bool { return version.WriteTime <= tombstone.WriteTime })
+		if !tombstone.IsDeleted || index < 0 || history[index].IsDeleted {
+			continue
+		}
+		last := history[index]
+		isReplacement := index+1 < len(history) && !history[index+1].IsDeleted && history[index+1].Content.Root != last.Content.Root
+		isRepeat := slices.ContainsFunc(history[index+1:], func(earlier namespace.Version) bool { return earlier.Content.Root == last.Content.Root })
+		if isReplacement && !isRepeat && last.Author == tombstone.Author && last.Timestamp > sidecar.Timestamp {
+			isSuccessor[last.Content.Root] = true
+		}
+	}
+	return isSuccessor
 }
 
 // partitionVersions returns the version of entry followed by those of versions that have its bytes, and the others.
@@ -106,7 +140,7 @@ func partitionVersions(versions []namespace.Version, entry *namespace.Entry) (eq
 	for _, version := range versions {
 		if version.Content.Root == entry.Content.Root {
 			equal = append(equal, version)
-		} else {
+		} else if !version.IsDeleted {
 			others = append(others, version)
 		}
 	}
