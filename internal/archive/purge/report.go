@@ -2,6 +2,7 @@ package purge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -147,7 +148,7 @@ func joinReasons(first, second string) string {
 }
 
 // listSurvivors returns the listed and deleted files that have an unpurged version, among those that the purge names and
-// those at or below its path. It returns what it can for a project that is catching up.
+// those at or below its path, and their sidecar files. It returns what it can for a project that is catching up.
 func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []string, err error) {
 	project, _ := s.catalog.GetProject(purge.Project)
 	paths := map[string]bool{}
@@ -171,7 +172,9 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []s
 		})
 	}
 	if err == nil {
-		err = s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path, addFile)
+		err = s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path, func(file namespace.FileHistory) error {
+			return cmp.Or(addFile(file), s.walkSidecars(ctx, purge, file, addFile))
+		})
 	}
 	if errors.Is(err, errcode.NotFound) {
 		var isInBundle bool // A conversion may have taken the files over.

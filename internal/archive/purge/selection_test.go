@@ -141,3 +141,19 @@ func TestPurgeOfARenamedFileSparesADeletedFileAtItsFormerPath(t *testing.T) {
 	requireStored(generateClip(1), d)
 	requireErased(generateClip(2), d)
 }
+
+func TestPurgeOfADatabaseNamesItsStoredLog(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	d := devices[0]
+	d.Node.PutFile(mesh.project, "log.db", []byte(("SQLite format 3\x00" + generateClip(1))[:4096]))
+	d.Node.PutFile(mesh.project, "log.db-wal", []byte("\x37\x7f\x06\x82"+generateClip(2)))
+	d.Node.PutFile(mesh.project, "log.db-journal", []byte("an unrelated text file with the name of a journal"))
+	id := d.purgePath("film/log.db").ID
+	testutil.RequireEqual(t, []string{"film/log.db-wal"}, d.getLastPurge().Survivors)
+	finishPurge(id, d)
+	testutil.RequireEqual(t, []string{"film/log.db-wal"}, d.getLastPurge().Survivors)
+	d.purgePath("film/log.db-wal")
+	purges, err := d.Node.Purges().QueryPurges(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 0, len(purges.Purges[1].Survivors))
+}

@@ -1,0 +1,42 @@
+package purge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+)
+
+// walkSidecars visits the listed and deleted files that may be the log or the journal of a database at the path of purge.
+// They are files of their own, which keep its rows.
+func (s *Service) walkSidecars(ctx context.Context, purge catalog.Purge, database namespace.FileHistory, visit func(namespace.FileHistory) error) error {
+	var image claim.Content
+	for head := range database.View.ScanHistory(database.Permanode, claim.KeyContent) {
+		if value := head.Content(); sqlitefile.IsDatabaseSize(value.Root.Size) {
+			image = value
+			break
+		}
+	}
+	if database.Path != purge.Path || image.Root.Size == 0 {
+		return nil
+	}
+	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
+		err := s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path+suffix, func(file namespace.FileHistory) error {
+			for head := range file.View.ScanHistory(file.Permanode, claim.KeyContent) {
+				if file.Path == purge.Path+suffix && bundleview.MayFormImage(s.options.Content, image, head.Content()) {
+					return visit(file)
+				}
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Invalid) { // The name may be too long.
+			return err
+		}
+	}
+	return nil
+}
