@@ -12,7 +12,7 @@ Model testers noted these while reading or running the code. A lead is not a con
 
 ## Databases with a stored log
 
-- `POST /v1/fetch`, `copies` and `evict` of one database do not cover its log. `PUT /v1/files?mtime=` of a database whose mtime lies between the old one and its log gets that log.
+- `PUT /v1/files?mtime=` of a database whose mtime lies between the old one and its log gets that log.
 - A prune may take a log while it keeps the database version that needs it. A crash between `mv` and `DeleteSidecars` would leave the old log listed.
 - The page's delete of a database and its log fails for the log, if that comes first.
 - Deleting a `journal_mode=PERSIST` database in a folder publishes its leftover journal (seen once; 2ad0fa0 does not).
