@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,10 +140,7 @@ func TestPinOfADatabaseCoversItsStoredLog(t *testing.T) {
 
 func TestBackupThatReplacesADatabaseNeverGetsItsLog(t *testing.T) {
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
-	backupPath := filepath.Join(t.TempDir(), "backup.db")
-	sqlitetest.Run(t, backupPath, sqlitetest.Schema+sqlitetest.Insert("backup"))
-	backup, err := os.ReadFile(backupPath)
-	testutil.RequireNoError(t, err)
+	_, backup := createDatabase(t, "backup")
 	const logTime = 3000
 	for _, databaseTime := range []int64{1000, 4000} {
 		t.Run(fmt.Sprint(databaseTime), func(t *testing.T) {
@@ -149,7 +148,7 @@ func TestBackupThatReplacesADatabaseNeverGetsItsLog(t *testing.T) {
 			for _, file := range []struct {
 				path, content string
 				modTime       int64
-			}{{"film/takes.db", database, databaseTime}, {"film/takes.db-wal", log, logTime}, {"film/backup.db", string(backup), 2000}} {
+			}{{"film/takes.db", database, databaseTime}, {"film/takes.db-wal", log, logTime}, {"film/backup.db", backup, 2000}} {
 				_, err := runner.server.PutFile(t.Context(), file.path, strings.NewReader(file.content), client.PutOptions{ModTime: time.Unix(file.modTime, 0)})
 				testutil.RequireNoError(t, err)
 			}
@@ -178,4 +177,75 @@ func TestPruneKeepsARestoredDatabasePairedWithItsLog(t *testing.T) {
 	runner.requireSuccess("restore", "film/card/takes.db")
 	runner.requireSuccess("prune", "film/card", "--keep-last", "1", "--yes")
 	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/card/takes.db"))
+}
+
+// replaceDatabaseBesideItsConflictCopy returns the labels of a conflict copy with a stored log, after command has replaced the other side.
+func replaceDatabaseBesideItsConflictCopy(t *testing.T, command string) []string {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	base, err := runner.server.PutFile(t.Context(), "film/card/takes.db", strings.NewReader("text"), client.PutOptions{})
+	testutil.RequireNoError(t, err)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	_, other := createDatabase(t, "other")
+	_, err = runner.server.PutFile(t.Context(), "film/card/takes.db", strings.NewReader(other), client.PutOptions{Base: base.Version})
+	testutil.RequireNoError(t, err)
+	_, listing, _ := runner.runCommand("ls", "film/card")
+	copyPath := "film/card/" + regexp.MustCompile(`takes\.conflict-\S+`).FindString(listing)
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, copyPath))
+	source, backup := createDatabase(t, "backup")
+	if command == "mv" {
+		source = "film/backup.db"
+		runner.server.WriteFile(source, backup)
+	}
+	runner.requireSuccess(command, source, "film/card/takes.db")
+	testutil.RequireEqual(t, []string{"backup"}, readLabels(t, runner, "film/card/takes.db"))
+	return readLabels(t, runner, copyPath)
+}
+
+func createDatabase(t *testing.T, label string) (path, content string) {
+	path = filepath.Join(t.TempDir(), label+".db")
+	sqlitetest.Run(t, path, sqlitetest.Schema+sqlitetest.Insert(label))
+	data, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	return path, string(data)
+}
+
+func compareWithLoggedLabels(actual []string) error {
+	if expected := []string{"0", "log"}; !slices.Equal(expected, actual) {
+		return fmt.Errorf("expected the labels %q, actual %q", expected, actual)
+	}
+	return nil
+}
+
+func TestMoveOntoADatabaseKeepsTheLogOfItsConflictCopy(t *testing.T) {
+	testutil.RequireNoError(t, compareWithLoggedLabels(replaceDatabaseBesideItsConflictCopy(t, "mv")))
+}
+
+func TestPutOntoADatabaseKeepsTheLogOfItsConflictCopy(t *testing.T) {
+	testutil.ExpectFailure(t, compareWithLoggedLabels(replaceDatabaseBesideItsConflictCopy(t, "put")))
+}
+
+func TestMoveOfABackupWithEqualBytesDeletesTheLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log, "backup.db", database)
+	runner.requireSuccess("mv", "film/card/backup.db", "film/card/takes.db")
+	runner.requireOutput("takes.db\n", "ls", "film/card")
+}
+
+func TestRestoreReturnsALogThatWasReplacedBeforeItsDatabase(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, other := createDatabase(t, "other")
+	writeFile := func(name, content string, modTime int64) {
+		_, err := runner.server.PutFile(t.Context(), "film/"+name, strings.NewReader(content), client.PutOptions{ModTime: time.Unix(modTime, 0)})
+		testutil.RequireNoError(t, err)
+	}
+	writeFile("takes.db-wal", log, 2000)
+	writeFile("takes.db", database, 1000)
+	testutil.RequireNoError(t, compareWithLoggedLabels(readLabels(t, runner, "film/takes.db")))
+	writeFile("takes.db-wal", "", 4000)
+	writeFile("takes.db", other, 3000)
+	runner.requireSuccess("restore", "film/takes.db")
+	testutil.ExpectFailure(t, compareWithLoggedLabels(readLabels(t, runner, "film/takes.db")))
 }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -205,20 +207,34 @@ func (v *View) checkDescendantSidecars(ctx context.Context, project claim.Projec
 // ListReplacedSidecars returns the sidecar files of the database at destination that a move of source would replace.
 func (v *View) ListReplacedSidecars(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) ([]namespace.Entry, error) {
 	moved, replaced := v.findListedEntry(ctx, sourceProject, source), v.findListedEntry(ctx, destinationProject, destination)
-	if !v.mayBeDatabase(moved) || moved.Content.Root == replaced.Content.Root {
+	if !v.mayBeDatabase(moved) || sourceProject == destinationProject && moved.Path == replaced.Path {
 		return nil, nil
 	}
 	// This fetches the headers of a paired one.
 	if _, err := v.listRequiredSidecars(ctx, destinationProject, replaced); err != nil || !IsStoredDatabase(v.content, replaced.Content) || replaced.IsConflict {
 		return nil, err
 	}
+	retained, err := v.namespace.ListSidecars(destinationProject, replaced, isPairedWithConflictCopy)
+	if err != nil {
+		return nil, err
+	}
 	var sidecars []namespace.Entry
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
-		if sidecar := v.findListedEntry(ctx, destinationProject, replaced.Path+suffix); IsStoredSidecar(v.content, sidecar.Content, replaced.Content) {
+		sidecar := v.findListedEntry(ctx, destinationProject, replaced.Path+suffix)
+		if IsStoredSidecar(v.content, sidecar.Content, replaced.Content) && !slices.ContainsFunc(retained, func(other namespace.Entry) bool { return other.Path == sidecar.Path }) {
 			sidecars = append(sidecars, sidecar)
 		}
 	}
 	return sidecars, nil
+}
+
+// isPairedWithConflictCopy reports whether sidecar belongs to a conflict copy of database, and not to database itself.
+func isPairedWithConflictCopy(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+	return GetPairing(mirror, database, sidecar) != PairingCurrent &&
+		slices.ContainsFunc(mirror.ListChildren(slashpath.GetParent(database.Path), []string{database.RealName}), func(listed namespace.MirrorEntry) bool {
+			listed.Path = database.Path
+			return listed.IsConflict && GetPairing(mirror, &listed.Entry, sidecar) == PairingCurrent
+		})
 }
 
 // DeleteSidecars deletes the result of ListReplacedSidecars after the move, so that it is not applied to the moved database.
