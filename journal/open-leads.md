@@ -17,6 +17,8 @@ Model testers noted these while reading or running the code. A lead is not a con
 - `PUT /v1/files?mtime=` of a database whose mtime lies between the old one and its log gets that log.
 - A prune may take a log while it keeps the database version that needs it. A crash between `mv` and `DeleteSidecars` would leave the old log listed.
 - The page's delete of a database and its log fails for the log, if that comes first.
+- A save in a folder may delete the log of a conflict copy. A purge of only the log leaves a database that lacks its commits, with exit code 0.
+- 6 of 284 random histories on 8dd6704 gave a database without its log, all with a folder and the log uploaded first. One was reduced, to the [open bug of `restore`](bug-move-deletes-log-of-conflict-copy.md).
 - Deleting a `journal_mode=PERSIST` database in a folder publishes its leftover journal (seen once; 2ad0fa0 does not).
 
 ## Folders and bundles
@@ -24,6 +26,7 @@ Model testers noted these while reading or running the code. A lead is not a con
 - `put X.fcpbundle film/edits/` makes a new `edits` a bundle, so a concurrently created `edits/` becomes a conflict copy (seen once).
 - folder/unit keeps `INODE.skipped` after a user deletes a bundle. A new bundle with that inode keeps the list only if the project already has a bundle at its name. Not reproduced.
 - A delete that waits for a lost version is undone if the version's author renames the directory (seen).
+- After a wipe, a directory's delete that beats a concurrent move of it lists no conflict; without the wipe it lists two.
 - A directory with the name of a system file, such as `.directory`, may keep a folder `blocked` once its parent is deleted elsewhere (`removeSystemFiles`; read at 2ad0fa0).
 - textmerge `checkTable`: one repeated value of the first column in either side disables the key check for all rows, since the column is then no key.
 
