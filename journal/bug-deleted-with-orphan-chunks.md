@@ -7,3 +7,9 @@
 - **Limit:** A purge that the device has finished before lacks its nodes for that reason. Its repetition does not wait, and `reason` names the kept chunks.
 - **Cost:** A blocked sweep reads all claims and the blob locations. Its retries take at most 1/21 of the time.
 - **Tests:** `TestPurgeWaitsWhileItsOrphansMayBelongToADamagedFile`, `TestPurgeFinishesBesideAnUnavailableFileIfTheStoreHasNoOrphans`.
+
+## The wait was undone, and the bug is open again
+
+A restored peer also lacks nodes of purged versions, and often has other unreferenced blobs and a file whose content was lost. Its purges then waited for good: `features` failed in 2 of 13 seeds with 20 peers
+(305011, 305013), and in 1 of 20 runs of seed 1 with 8 peers. The purge finishes again, and its `reason` names the file. A further attempt needs evidence that the store once had the absent node.
+`TestPurgeErasesOrphansBesideADamagedFileAfterAnIndexRebuild` replaces the first test above, and is expected to fail.

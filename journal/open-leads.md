@@ -7,8 +7,6 @@ Model testers noted these while reading or running the code. A lead is not a con
 - A follower with 1,500 pinned files had its first bulk pack truncated. After `verify` and `wait` it was `synced`, and 808 files were unreadable offline (f3105fe, a loaded machine). Only the script's last line
   was kept, so it is unknown whether `verify` had finished. 27 repeats passed. See [the earlier bug](bug-archive-wait-ignores-damaged-pin.md).
 - `folder-faults` 206002 failed once on 12acf31, and its output was not read. Two repeats passed.
-- `features` 305011 on e2d36d1 ended with a purge in the state `waiting` on one peer: its unreferenced chunks might belong to an incomplete version that nobody confirmed. That is the known wait behind an
-  unavailable file; the checker reports it as a violation of P5, and it has no expected-failure test.
 - [The store's load](store-load.md): one old version was not repaired, and one `verify` counted a damaged blob after injected I/O errors.
 - `TestEvictionWhoseDecisionsExceedTheBallastFreesAFullDisk` failed once under load. 33 repeats passed.
 

@@ -99,7 +99,7 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		if !isDue && err == nil {
 			isDue, err = s.forgetAbsentVersions(ctx, purge)
 		}
-		return !isDue || (errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) && time.Now().Before(s.sweepTimes[project]))
+		return !isDue
 	})
 	if !errors.Is(err, errcode.NotFound) && !errors.Is(err, errCanceled) { // A drop may have just removed a list.
 		s.logFailure("examine the purges", err)
@@ -160,28 +160,22 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 	attempt := erasureAttempt{Service: s, project: project, incarnation: s.options.CatchUp.Incarnation()}
 	exchangeErr := attempt.exchangeClaims(ctx)
 	var erased []blob.Ref
-	startTime, needsSweep := time.Now(), map[blob.Ref]bool{}
 	for _, purge := range due {
 		err := exchangeErr
 		if err == nil {
-			needsSweep[purge.ID], err = attempt.erasePurge(ctx, purge)
+			err = attempt.erasePurge(ctx, purge)
 		}
 		if err == nil {
 			erased = append(erased, purge.ID)
 		}
-		if err != nil || !errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) {
-			s.recordObstacle(purge.ID, err)
-		}
+		s.recordObstacle(purge.ID, err)
 	}
 	if len(erased) == 0 {
 		return
 	}
 	err := s.options.Retention.FreeOrphans(ctx)
-	if errors.Is(err, retention.ErrOrphansKept) {
-		defer s.postponeSweep(project, startTime)
-		erased, err = s.removeUnswept(project, erased, needsSweep, err)
-	}
-	if err == nil {
+	// The file that blocks a sweep may never become complete, so the purges finish, and their reason names it.
+	if err == nil || errors.Is(err, retention.ErrOrphansKept) {
 		err = s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
 	}
 	for _, id := range erased {
@@ -189,22 +183,6 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)
 		}
 	}
-}
-
-// removeUnswept returns erased without the purges whose chunks may be among those that sweepErr reports. Those wait. A
-// purge that this device has finished before lacks its nodes for that reason.
-func (s *Service) removeUnswept(project claim.ProjectID, erased []blob.Ref, needsSweep map[blob.Ref]bool, sweepErr error) (finished []blob.Ref, err error) {
-	err = s.fold.Read(project, func(view *fold.View) error {
-		for _, id := range erased {
-			if needsSweep[id] && !view.ListPurgeDeleters(id)[s.options.Self] {
-				s.recordObstacle(id, sweepErr)
-			} else {
-				finished = append(finished, id)
-			}
-		}
-		return nil
-	})
-	return finished, err
 }
 
 // listUnerasedPurges omits the purges that lack a list. It first ends the erasures of the purges that are not in force.
@@ -332,8 +310,7 @@ func (a *erasureAttempt) linkSubscribers(project claim.ProjectID, accept func(cl
 	a.tasks.RunAfter(linkDelay, a.erasureDue.Notify)
 }
 
-// erasePurge has the results of EraseVersions.
-func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) (needsSweep bool, err error) {
+func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) error {
 	check := func() error {
 		if a.options.CatchUp.Incarnation() != a.incarnation || !a.catalog.IsMember(a.options.Self) || !a.listing.isSubscribed(a.project) {
 			return errors.New("this device has lost claims, was revoked or has dropped the project")
@@ -341,14 +318,14 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) (n
 		return a.checkInForce(purge.ID)
 	}
 	if err := cmp.Or(check(), a.checkExchanges(purge)); err != nil {
-		return false, err
+		return err
 	}
 	if err := a.restoreListed(purge); err != nil {
-		return false, err
+		return err
 	}
 	isSpared, isRestarted, err := a.examineSpared(purge)
 	if isRestarted || err != nil {
-		return false, cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
+		return cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
 	}
 	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, isSpared, check))
 }

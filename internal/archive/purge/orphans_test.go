@@ -89,7 +89,7 @@ func TestPurgeSparesTheChunksThatADamagedFileShares(t *testing.T) {
 }
 
 // Without the nodes and the index, nothing tells the chunks of the two files apart.
-func TestPurgeWaitsWhileItsOrphansMayBelongToADamagedFile(t *testing.T) {
+func TestPurgeErasesOrphansBesideADamagedFileAfterAnIndexRebuild(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := devices[0]
 	d.WriteFile("film/secret", generateClip(1))
@@ -100,14 +100,17 @@ func TestPurgeWaitsWhileItsOrphansMayBelongToADamagedFile(t *testing.T) {
 	d.Stop()
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
 	d.endDelay()
-	d.waitForState(id, apitype.PurgeWaiting, `"damaged"`)
+	d.waitForState(id, apitype.PurgeDeleted, `"damaged"`)
+	violation := d.checkErased(generateClip(1))
 	d.waitForState(unrelatedID, apitype.PurgeDeleted, "")
 	requireErased(generateClip(3), d)
 
 	d.requireRepairedBy(nodes[1], damagedRoot)
-	d.waitForState(id, apitype.PurgeDeleted, "")
+	_, err := d.Node.Retention().ReclaimSpace(t.Context(), false)
+	testutil.RequireNoError(t, err)
 	requireErased(generateClip(1), d)
 	testutil.RequireEqual(t, "", d.Node.Purges().ListPurges(mesh.project)[0].Reason)
+	testutil.ExpectFailure(t, violation)
 }
 
 func TestPurgeFinishesBesideAnUnavailableFileIfTheStoreHasNoOrphans(t *testing.T) {

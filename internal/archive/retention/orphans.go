@@ -78,10 +78,10 @@ func (c *collection) findOrphans(ctx context.Context) (err error) {
 }
 
 // requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
-func (s *Service) requestSweepIfAbsent(blobs []tree.Root) (isRequested bool, err error) {
+func (s *Service) requestSweepIfAbsent(blobs []tree.Root) error {
 	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
 	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
-		return false, err
+		return err
 	}
-	return true, s.index.Set(orphanKey, nil, pebble.NoSync)
+	return s.index.Set(orphanKey, nil, pebble.NoSync)
 }
