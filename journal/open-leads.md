@@ -7,6 +7,7 @@ Model testers noted these while reading or running the code. A lead is not a con
 - A follower with 1,500 pinned files had its first bulk pack truncated. After `verify` and `wait` it was `synced`, and 808 files were unreadable offline (f3105fe, a loaded machine). Only the script's last line
   was kept, so it is unknown whether `verify` had finished. 27 repeats passed. See [the earlier bug](bug-archive-wait-ignores-damaged-pin.md).
 - `folder-faults` 206002 failed once on 12acf31, and its output was not read. Two repeats passed.
+- `mixed` 308005 on 3aa1996: one folder ended with the file `shared/0/1~pm6b86b273ff`, which has a substitute name and which the project does not list under it. Product or checker may be wrong, as in seed 341044.
 - [The store's load](store-load.md): one old version was not repaired, and one `verify` counted a damaged blob after injected I/O errors.
 - `TestEvictionWhoseDecisionsExceedTheBallastFreesAFullDisk` failed once under load. 33 repeats passed.
 
