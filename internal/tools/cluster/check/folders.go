@@ -84,17 +84,23 @@ func (g *actionGroup) isReportedOrphan(result *history.Action, filePath string) 
 		})
 }
 
+// parseSubstitutePath returns the path on the disk of the file that problem reports under a substitute name.
+func parseSubstitutePath(problem apitype.FolderProblem) (substitutePath string, hasSubstitute bool) {
+	var name string
+	_, err := fmt.Sscanf(problem.Reason, substituteFormat, &name)
+	return path.Join(path.Dir(problem.Path), name), err == nil
+}
+
 // resolveSubstitutes returns result without each reported orphan whose path the project has given to another
 // file. That file, which the folder reports under a substitute name, is listed at the path instead.
 func (g *actionGroup) resolveSubstitutes(result *history.Action) *history.Action {
 	resolved := *result
 	resolved.Files, resolved.Problems = maps.Clone(result.Files), slices.Clone(result.Problems)
 	for _, problem := range result.Problems {
-		var name string
-		if _, err := fmt.Sscanf(problem.Reason, substituteFormat, &name); err != nil || !g.isReportedOrphan(result, problem.Path) {
+		substitutePath, hasSubstitute := parseSubstitutePath(problem)
+		if !hasSubstitute || !g.isReportedOrphan(result, problem.Path) {
 			continue
 		}
-		substitutePath := path.Join(path.Dir(problem.Path), name)
 		resolved.Files[problem.Path] = result.Files[substitutePath]
 		delete(resolved.Files, substitutePath)
 		resolved.Problems = slices.DeleteFunc(resolved.Problems, func(other apitype.FolderProblem) bool {

@@ -157,12 +157,19 @@ func hasProblem(result *history.Action, filePath, reason string) bool {
 }
 
 // checkFolderEqualsProject allows only differences that the folder reports: a version that no peer has, and after the
-// loss of the peer's disk a file whose claim is lost or whose version is purged.
+// loss of the peer's disk a file whose claim is lost or whose version is purged. The project's file of that name can have a substitute.
 func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
 	if !g.hasFolder(result.Peer) {
 		return
 	}
 	actual, expected := selectAudited(result, history.AuditedLocal), g.mergeAudited(history.AuditedContent)
+	isSubstituted := map[string]bool{}
+	for _, problem := range result.Problems {
+		if substitutePath, hasSubstitute := parseSubstitutePath(problem); hasSubstitute && g.isReportedLeftover(result, problem.Path, actual[problem.Path]) {
+			actual[problem.Path], isSubstituted[problem.Path] = actual[substitutePath], true
+			delete(actual, substitutePath)
+		}
+	}
 	paths := maps.Clone(expected)
 	maps.Copy(paths, actual)
 	for filePath := range paths {
@@ -170,7 +177,7 @@ func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
 		case actual[filePath] == expected[filePath]:
 		case expected[filePath] == "" && hasKey(result.Files, history.AuditedEntry+filePath) && hasProblem(result, filePath, missingContentReason) &&
 			(g.countLostDisks(0) > 0 || isInPurgedDirectory(filePath) && slices.ContainsFunc(g.actions, isPurgeOrder)):
-		case g.isReportedLeftover(result, filePath, actual[filePath]):
+		case !isSubstituted[filePath] && g.isReportedLeftover(result, filePath, actual[filePath]):
 		default:
 			g.rejectAction(Convergence, result, fmt.Sprintf("has %q with SHA-256 %.12q in its folder, and the project has %.12q", filePath, actual[filePath], expected[filePath]))
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -85,6 +86,20 @@ func (h *mixedHistory) addRestoredPurgedFile() {
 	result.Problems = []apitype.FolderProblem{{Path: "purged", Reason: purgedCopyReason}}
 }
 
+// addSubstitute makes the restored folder of peer 1 report a purged copy at "other", and the project's file as "other~pm".
+func (h *mixedHistory) addSubstitute() *history.Action {
+	h.addAction(history.ActionPurge, 0, "other")
+	h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+	result := h.results[1]
+	result.Files["local/other"], result.Files["local/other~pm"], result.End = "a-", "clip", h.advanceClock()
+	result.Problems = []apitype.FolderProblem{{Path: "other", Reason: purgedCopyReason}, {Path: "other", Reason: fmt.Sprintf(substituteFormat, "other~pm")}}
+	for _, listing := range h.results {
+		listing.Files["content/other"] = "clip"
+	}
+	h.results[0].Files["local/other"] = "clip"
+	return result
+}
+
 func TestMixed(t *testing.T) {
 	for name, test := range map[string]struct {
 		change          func(*mixedHistory)
@@ -152,6 +167,12 @@ func TestMixed(t *testing.T) {
 			h.addAction(history.ActionPurge, 0, "purged")
 			h.addRestoredPurgedFile()
 		}, ""},
+		"a substitute beside a reported purged file": {func(h *mixedHistory) { h.addSubstitute() }, ""},
+		"a substitute with other bytes":              {func(h *mixedHistory) { h.addSubstitute().Files["local/other~pm"] = "-b" }, "in its folder"},
+		"an absent substitute":                       {func(h *mixedHistory) { delete(h.addSubstitute().Files, "local/other~pm") }, "in its folder"},
+		"a substitute whose real name is free":       {func(h *mixedHistory) { delete(h.addSubstitute().Files, "local/other") }, "in its folder"},
+		"a substitute beside an unreported file":     {func(h *mixedHistory) { h.addSubstitute().Problems[0].Reason = "" }, "in its folder"},
+		"an unreported substitute":                   {func(h *mixedHistory) { h.addSubstitute().Problems[1].Reason = "" }, "in its folder"},
 		"a file that all peers have lost": {func(h *mixedHistory) {
 			for _, result := range h.results {
 				clear(result.Files)
