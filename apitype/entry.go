@@ -165,4 +165,6 @@ const (
 	SidecarsApply SidecarMode = "apply"
 	// SidecarsIgnore reads or deletes just the stored file.
 	SidecarsIgnore SidecarMode = "ignore"
+	// SidecarsOutdated deletes the sidecar file of a database that was replaced, unless a conflict copy of that needs it.
+	SidecarsOutdated SidecarMode = "outdated"
 )

@@ -5,5 +5,6 @@
 - **Cause:** `ListReplacedSidecars` returned every sidecar file at the name, but none if the two roots were equal.
 - **Fix:** It omits a file that is paired only with a conflict copy, and compares paths instead of roots.
 - **Tests:** `TestMoveOntoADatabaseKeepsTheLogOfItsConflictCopy`, `TestMoveOfABackupWithEqualBytesDeletesTheLog`.
-- **Open, with no time for an attempt:** `put` deletes that log in the client (cli/bundle.go `deleteSidecars`), and needs the same rule: `TestPutOntoADatabaseKeepsTheLogOfItsConflictCopy`.
+- **Same mistake:** [`put` and `rm`](bug-put-deletes-log-of-conflict-copy.md).
+- **Open:**
   `restore` omits a log that was replaced before its database, because `listFormerSidecars` offers only the log that was listed when the database was replaced: `TestRestoreReturnsALogThatWasReplacedBeforeItsDatabase`.

@@ -14,10 +14,10 @@ import (
 )
 
 func parseSidecarMode(text string) (apitype.SidecarMode, error) {
-	if mode := apitype.SidecarMode(text); mode == apitype.SidecarsApply || mode == apitype.SidecarsIgnore {
+	if mode := apitype.SidecarMode(text); mode == apitype.SidecarsApply || mode == apitype.SidecarsIgnore || mode == apitype.SidecarsOutdated {
 		return mode, nil
 	}
-	return "", fmt.Errorf("%.80q is neither %s nor %s", text, apitype.SidecarsApply, apitype.SidecarsIgnore)
+	return "", fmt.Errorf("%.80q is not %s, %s or %s", text, apitype.SidecarsApply, apitype.SidecarsIgnore, apitype.SidecarsOutdated)
 }
 
 // sendImage answers a read of database, which is not whole without its sidecar files. The image has no ref, so the

@@ -116,7 +116,9 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	}
 	sidecars := parseOption(query, "sidecars", parseSidecarMode)
 	target, err := s.resolveOperand(call, query)
-	if err == nil && sidecars != apitype.SidecarsIgnore {
+	if err == nil && sidecars == apitype.SidecarsOutdated {
+		err = s.bundles.CheckConflictCopies(call.ctx, target.project.ID, target.path)
+	} else if err == nil && sidecars != apitype.SidecarsIgnore {
 		err = s.bundles.CheckSidecarRemoval(call.ctx, target.project.ID, target.path)
 	}
 	if err != nil {

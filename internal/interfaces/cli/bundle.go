@@ -141,7 +141,7 @@ func (s *databaseSet) deleteSidecars(ctx context.Context, app *application, api 
 	return nil
 }
 
-// deleteSidecar deletes the file at remotePath if its first bytes are those of a sidecar file.
+// deleteSidecar deletes the file at remotePath if its first bytes are those of a sidecar file, and no conflict copy needs it.
 func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) error {
 	entry, err := statEntry(ctx, api, remotePath)
 	if err != nil || entry.Type != apitype.TypeFile {
@@ -157,7 +157,10 @@ func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) e
 			return err
 		}
 	}
-	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Version, Sidecars: apitype.SidecarsIgnore})
+	_, err = api.Delete(ctx, remotePath, client.DeleteOptions{Base: entry.Version, Sidecars: apitype.SidecarsOutdated})
+	if errors.Is(err, apitype.CodeConflict) {
+		return nil
+	}
 	return err
 }
 

@@ -199,6 +199,8 @@ func replaceDatabaseBesideItsConflictCopy(t *testing.T, command string) []string
 	}
 	runner.requireSuccess(command, source, "film/card/takes.db")
 	testutil.RequireEqual(t, []string{"backup"}, readLabels(t, runner, "film/card/takes.db"))
+	_, _, stderr := runner.runCommand("rm", "film/card/takes.db-wal")
+	testutil.RequireContains(t, stderr, "conflict copy")
 	return readLabels(t, runner, copyPath)
 }
 
@@ -222,7 +224,7 @@ func TestMoveOntoADatabaseKeepsTheLogOfItsConflictCopy(t *testing.T) {
 }
 
 func TestPutOntoADatabaseKeepsTheLogOfItsConflictCopy(t *testing.T) {
-	testutil.ExpectFailure(t, compareWithLoggedLabels(replaceDatabaseBesideItsConflictCopy(t, "put")))
+	testutil.RequireNoError(t, compareWithLoggedLabels(replaceDatabaseBesideItsConflictCopy(t, "put")))
 }
 
 func TestMoveOfABackupWithEqualBytesDeletesTheLog(t *testing.T) {

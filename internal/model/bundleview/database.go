@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -148,7 +146,7 @@ func (v *View) listRequiredSidecars(ctx context.Context, project claim.ProjectID
 
 const imageAdvice = `"pmesh get" and then "pmesh put" of the database store both as one file`
 
-// CheckSidecarRemoval returns errcode.Conflict if the listed database beside path needs the file at path.
+// CheckSidecarRemoval returns errcode.Conflict if the listed database beside path, or a conflict copy of it, needs the file at path.
 func (v *View) CheckSidecarRemoval(ctx context.Context, project claim.ProjectID, path string) error {
 	path, _ = namespace.NormalizePath(path) // The command reports an invalid path.
 	databasePath, hasSuffix := sqlitefile.CutSuffix(path)
@@ -161,7 +159,7 @@ func (v *View) CheckSidecarRemoval(ctx context.Context, project claim.ProjectID,
 			return errcode.Conflict.Errorf("file %.200q is part of the database %.200q; move their directory, or delete the database first; %s", path, databasePath, imageAdvice)
 		}
 	}
-	return err
+	return cmp.Or(err, v.CheckConflictCopies(ctx, project, path))
 }
 
 // CheckDatabaseMove returns errcode.Conflict if a move would separate a database and its sidecar file, or give it that of another.
@@ -214,27 +212,38 @@ func (v *View) ListReplacedSidecars(ctx context.Context, sourceProject claim.Pro
 	if _, err := v.listRequiredSidecars(ctx, destinationProject, replaced); err != nil || !IsStoredDatabase(v.content, replaced.Content) || replaced.IsConflict {
 		return nil, err
 	}
-	retained, err := v.namespace.ListSidecars(destinationProject, replaced, isPairedWithConflictCopy)
-	if err != nil {
-		return nil, err
-	}
 	var sidecars []namespace.Entry
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
 		sidecar := v.findListedEntry(ctx, destinationProject, replaced.Path+suffix)
-		if IsStoredSidecar(v.content, sidecar.Content, replaced.Content) && !slices.ContainsFunc(retained, func(other namespace.Entry) bool { return other.Path == sidecar.Path }) {
+		if !IsStoredSidecar(v.content, sidecar.Content, replaced.Content) {
+			continue
+		}
+		if err := v.CheckConflictCopies(ctx, destinationProject, sidecar.Path); err == nil {
 			sidecars = append(sidecars, sidecar)
+		} else if !errors.Is(err, errcode.Conflict) {
+			return nil, err
 		}
 	}
 	return sidecars, nil
 }
 
-// isPairedWithConflictCopy reports whether sidecar belongs to a conflict copy of database, and not to database itself.
-func isPairedWithConflictCopy(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-	return GetPairing(mirror, database, sidecar) != PairingCurrent &&
-		slices.ContainsFunc(mirror.ListChildren(slashpath.GetParent(database.Path), []string{database.RealName}), func(listed namespace.MirrorEntry) bool {
-			listed.Path = database.Path
-			return listed.IsConflict && GetPairing(mirror, &listed.Entry, sidecar) == PairingCurrent
-		})
+// CheckConflictCopies returns errcode.Conflict if the file at path is the log or the journal of a conflict copy.
+func (v *View) CheckConflictCopies(ctx context.Context, project claim.ProjectID, path string) error {
+	if _, hasSuffix := sqlitefile.CutSuffix(path); !hasSuffix {
+		return nil
+	}
+	sidecar := v.findListedEntry(ctx, project, path)
+	if sidecar.BundlePath != "" || !v.mayHavePages(sidecar) {
+		return nil
+	}
+	return v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
+		for _, database := range ListPairedConflictCopies(mirror, &sidecar) {
+			if MayFormImage(v.content, database.Content, sidecar.Content) {
+				return errcode.Conflict.Errorf("file %.200q is part of the conflict copy %.200q; resolve that conflict first", sidecar.Path, database.Path)
+			}
+		}
+		return mirror.Err()
+	})
 }
 
 // DeleteSidecars deletes the result of ListReplacedSidecars after the move, so that it is not applied to the moved database.

@@ -98,6 +98,20 @@ func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pa
 	return PairingUnknown
 }
 
+// ListPairedConflictCopies returns the conflict copies of a database that are paired with sidecar. Whatever replaces or
+// deletes another version of the database must leave sidecar listed for them.
+func ListPairedConflictCopies(mirror *namespace.Mirror, sidecar *namespace.Entry) (copies []namespace.Entry) {
+	parentPath := slashpath.GetParent(sidecar.Path)
+	name, _ := sqlitefile.CutSuffix(sidecar.RealName)
+	for _, listed := range mirror.ListChildren(parentPath, []string{name}) {
+		database := listed.Entry
+		if database.Path = slashpath.Join(parentPath, name); listed.IsConflict && GetPairing(mirror, &database, sidecar) == PairingCurrent {
+			copies = append(copies, listed.Entry)
+		}
+	}
+	return copies
+}
+
 // listHistory returns the versions and the deletes of permanodes, newest first. It includes pruned versions, whose claims still link files.
 func listHistory(mirror *namespace.Mirror, permanodes []blob.Ref) (history []namespace.Version) {
 	for _, permanode := range permanodes {
@@ -181,6 +195,9 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 		for _, database := range mirror.ListChildren(slashpath.GetParent(entry.Path), []string{databaseName}) {
 			if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content, database.Content, sqlitefile.HasHeader) &&
 				GetPairing(mirror, &database.Entry, &entry) == PairingOutdated {
+				if copies := ListPairedConflictCopies(mirror, &entry); len(copies) > 0 {
+					return errcode.Conflict.Errorf("file %.200q belongs to another version of its database, the conflict copy %.200q; get that on its own, or resolve the conflict", entry.Path, copies[0].Path)
+				}
 				return errcode.Conflict.Errorf("file %.200q may belong to another version of its database, which SQLite would corrupt with it; delete it, or read it on its own", entry.Path)
 			}
 		}

@@ -176,8 +176,7 @@ func (r *round) isOutdatedSidecar(entry *namespace.Entry, p *publication) bool {
 
 // isSidecarOfConflictCopy reports whether entry belongs to a conflict copy that p leaves listed.
 func (r *round) isSidecarOfConflictCopy(entry *namespace.Entry, p *publication) bool {
-	parentPath, name := slashpath.Split(p.change.Path)
-	return slices.ContainsFunc(r.remote.mirror.ListChildren(parentPath, []string{name}), func(listed namespace.MirrorEntry) bool {
-		return listed.IsConflict && listed.Claim != p.change.Base.Claim && r.findStoredSidecar(p.location.Parent, &listed.Entry).Permanode == entry.Permanode
+	return slices.ContainsFunc(bundleview.ListPairedConflictCopies(r.remote.mirror, entry), func(database namespace.Entry) bool {
+		return database.Claim != p.change.Base.Claim && r.options.Units.MayFormImage(database.Content, entry.Content)
 	})
 }
