@@ -1,14 +1,24 @@
-# Open: `recover` on a device that missed a removal reinstates that member
+# `recover` on a device that missed a removal reinstated that member
 
 - **Found by** a model tester of recorded requests.
 - **Symptom.** The device was off during `member remove` and was then revoked by the thief. After its `recover`, the removed member got new files, and nothing said so.
-- **Cause.** A statement lists the revocations that stay in force, and a refused device cannot fetch those that it lacks.
-- **Partial fix.** The preview and the result warn if no member was linked. After the statement, the command syncs with the member that had refused the device, and names each
-  member whose earlier revocation arrives then. That takes up to 6 s more.
-- **Tests.** `TestRecoveryNamesTheDevicesWhoseEarlierRevocationsItDidNotKnow`. `TestRecoveryKeepsAnEarlierRevocationThatItDidNotKnow` is expected to fail.
+  The admissions and settings of copies that it had missed were voided too.
+- **Cause.** A statement lists the claims that stay in force, and a refused device could not fetch those that it lacked.
+- **Fix.** Before the preview and the statement, the device asks all that would be members afterwards for the stolen device's claims from before the theft. The recovery key
+  signs the query, which takes the path of an invite. No stored claim and no rule of evaluation changes, so the protocol stays: an older peer answers with an error.
+- **Tests.** peer/recovery_query_test.go and `TestRecoveryQueryNeedsTheKeyAndTransfersOnlyEarlierClaims`.
+- **Cost.** `recover` takes up to 3 s more if a device is silent, and 8 s if all are. A refused device now also learns the thief's backdated claims, which the preview lists
+  and the flags correct, as on a linked one.
 
-## Why the revocation is not kept
+## Open: no running device has the removal
 
-The unseen removal has the same bytes as a revocation that the thief backdated. Keeping or repeating unseen ones lets a thief revoke every device with an early date, without a preview and,
-through an accomplice, at any later time. Refusing to recover without a link fails in the documented case, in which the thief has revoked everyone and no two devices link.
-Untried: a request that lets the holder of the recovery key read the catalog of a member that refuses its device. It would cover the case in which such a member is running.
+The command warns if nobody answered, and `status` names the device once its revocation arrives. `TestRecoveryKeepsAnEarlierRevocationThatNoRunningDeviceHas` is expected to fail.
+
+No rule over the present claims can fix that. In one history the owner writes a revocation before the theft, and in another the thief writes the same bytes with a clock that is set back.
+Neither reaches the recovering device, so both end with the same set of claims. The first must keep the revocation, and the second must void it. These were considered and not built:
+
+| Option | Why not |
+| --- | --- |
+| The statement carries the time, and keeps unlisted earlier revocations | The thief could revoke everyone with an early date, without a preview and, through any peer that lacks the recovery, at any later time. |
+| A device attests that it had the revocation before the theft | The thief could do the same with any second key, such as the owner's phone or that of a removed member. An ordinary device would decide on other members. |
+| Refuse a recovery that nobody answers | A server whose members are all behind NAT, and have revoked it, can reach none of them until it has recovered. They dial it afterwards. |

@@ -224,7 +224,7 @@ func (p *Peer) startReplication() (err error) {
 	p.transport, err = transport.New(transport.Options{
 		Key: p.key, MeshID: p.catalog.MeshID(), ListenAddress: p.config.Listen, Directory: p.directory,
 		EnableMDNS: p.config.MDNS, Authenticator: authenticator{peer: p}, Now: p.Now, Logger: p.logger,
-		EnablePortMapping: p.config.PortMapping, PublicAddress: p.config.ParsePublicAddress(),
+		EnablePortMapping: p.config.PortMapping, PublicAddress: p.config.ParsePublicAddress(), AnswerQuery: p.answerRecoveryQuery,
 	})
 	if err != nil {
 		return err

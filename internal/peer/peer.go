@@ -77,6 +77,8 @@ type Peer struct {
 	// refusalMutex serializes the changes of refusal and its file.
 	refusalMutex sync.Mutex
 	refusal      atomic.Pointer[refusal]
+	// recoveryRecordMutex serializes the updates of the file of recovery records.
+	recoveryRecordMutex sync.Mutex
 	// claimLossHandler publishes replication to the store's goroutines, which start before it exists.
 	claimLossHandler atomic.Pointer[replication.Engine]
 

@@ -31,12 +31,10 @@ type MembershipChange struct {
 	CopyCounts []catalog.CopyCountChange
 	// CanceledInvites holds the open invites of this device that can no longer be used.
 	CanceledInvites []Invite
-	// MayLackRevocations is set for a recovery if no member was linked, so that it may void revocations from before the theft.
+	// MayLackRevocations is set for a recovery if no member has answered, so that it may void revocations from before the theft.
 	MayLackRevocations bool
 	// MayLackProjects is set for the removal of a member if no device was linked, although a third one exists.
 	MayLackProjects bool
-	// UnexpectedlyReinstated holds the members for which a revocation from before the theft arrived after the recovery.
-	UnexpectedlyReinstated []catalog.Device
 }
 
 // RevokeDevice revokes a device. It is refused while the catalog is catching up, because the admissions
@@ -89,37 +87,28 @@ func (p *Peer) RecoverMesh(ctx context.Context, recoveryKey ed25519.PrivateKey, 
 	if err := p.syncCatalog(ctx); err != nil {
 		return MembershipChange{}, err
 	}
+	hasAnswer, err := p.fetchEarlierClaims(ctx, recoveryKey, options)
+	if err != nil {
+		return MembershipChange{}, err
+	}
 	options.TrustedPurges = p.purges.ListTrustedPurges(options.Device, options.Since)
 	body, effect, err := p.catalog.BuildRecovery(options, p.Now())
 	if err != nil {
 		return MembershipChange{}, err
 	}
 	change := p.describeEffect(options.Device, effect)
-	change.MayLackRevocations = p.IsRevoked() || !p.replication.HasReadyNeighbor(p.catalog.ProjectID())
+	change.MayLackRevocations = !hasAnswer && (p.IsRevoked() || !p.replication.HasReadyNeighbor(p.catalog.ProjectID()))
 	if isDryRun {
 		return change, nil
 	}
-	refused := p.refusal.Load()
 	if change.Claim, err = p.commitWithRecoveryKey(ctx, recoveryKey, body); err != nil {
 		return MembershipChange{}, err
 	}
+	p.logFailure("save "+recoveriesFileName, p.saveRecoveryRecord(options))
 	if _, err := p.PromoteDevice(ctx, recoveryKey); err != nil {
 		return change, fmt.Errorf("recovery statement %s is published, but: %w", change.Claim, err)
 	}
-	if refused != nil && p.syncCatalogWith(ctx, refused.device) == nil {
-		change.UnexpectedlyReinstated = p.catalog.ListEarlierRevokedMembers(options)
-	}
 	return change, nil
-}
-
-// syncCatalogWith is syncCatalog after a dial of device.
-func (p *Peer) syncCatalogWith(ctx context.Context, device claim.DeviceID) error {
-	dialCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	if _, err := p.transport.Connect(dialCtx, device); err != nil {
-		return err
-	}
-	return p.syncCatalog(ctx)
 }
 
 // PromoteDevice makes this device an administrator by the authority of the recovery key, and returns

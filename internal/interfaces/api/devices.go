@@ -55,6 +55,10 @@ func (s *Server) listMembershipWarnings() []string {
 				`start that device or, if it is gone, run "pmesh device revoke %s" as an administrator`, id))
 		}
 	}
+	for _, device := range s.peer.ListUnexpectedlyReinstated() {
+		warnings = append(warnings, fmt.Sprintf(`the recovery has reinstated %q of member %q, whose revocation is dated before the theft but arrived later: `+
+			`run "pmesh device revoke %.12s" or, if the thief backdated it, repeat the recovery with "--trust %.12[3]s"`, device.Name, device.MemberName, device.ID.String()))
+	}
 	return append(warnings, formatPartlyRevoked(s.peer.Catalog().ListPartlyRevokedDevices())...)
 }
 
@@ -86,11 +90,7 @@ func (s *Server) formatSideEffects(change peer.MembershipChange) []string {
 	}
 	if change.MayLackRevocations {
 		warnings = append(warnings, `this device could not sync with a member first, so this also voids any earlier revocation by the stolen device that it has not received; `+
-			`check "pmesh device list" afterwards`)
-	}
-	for _, device := range change.UnexpectedlyReinstated {
-		warnings = append(warnings, fmt.Sprintf(`this reinstates %q of member %q, whose revocation is dated before the theft but arrived only now; `+
-			`unless the thief backdated it, run "pmesh device revoke %.12s"`, device.Name, device.MemberName, device.ID.String()))
+			`"pmesh status" names such devices once it has synced`)
 	}
 	return warnings
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -124,7 +125,7 @@ func RedeemInvite(ctx context.Context, request InviteRequest) ([]byte, error) {
 
 // sendInviteRequest adds the device that it connected to, if the request fails, to failedForwarders.
 func sendInviteRequest(ctx context.Context, request InviteRequest, failedForwarders map[claim.DeviceID]bool) ([]byte, error) {
-	sharedKey, err := deriveSharedKey(request.Key, request.Issuer)
+	targets, err := parseInviteAddresses(request.Issuer, request.Addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -137,21 +138,33 @@ func sendInviteRequest(ctx context.Context, request InviteRequest, failedForward
 		return nil, err
 	}
 	defer host.Close()
-	conn, err := dialIssuer(ctx, host, request, failedForwarders)
+	conn, err := dialIssuer(ctx, host, request.Issuer, targets, failedForwarders)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the device that issued the invite: %w", err)
 	}
-	p2phost.GetSocket(conn.Conn).Admit()
-	sealed, err := sendRequest(ctx, conn.Conn, inviteProtocol, slices.Concat(request.MeshID[:], request.Issuer[:], sealBox(sharedKey, request.Payload)))
+	data, err := exchangeBoxes(ctx, conn.Conn, request)
 	if err != nil {
 		failedForwarders[conn.device] = conn.device != request.Issuer
 		return nil, err
 	}
-	data, openErr := openBox(sharedKey, sealed)
 	decoder := codec.NewDecoder(data)
 	response := decoder.ReadBytes()
 	_, mergeErr := book.Merge(decoder.ReadFixed(decoder.Len()))
-	return response, cmp.Or(openErr, decoder.Err(), mergeErr, book.Save())
+	return response, cmp.Or(decoder.Err(), mergeErr, book.Save())
+}
+
+// exchangeBoxes sends request.Payload to request.Issuer on conn, and returns the opened response.
+func exchangeBoxes(ctx context.Context, conn network.Conn, request InviteRequest) ([]byte, error) {
+	sharedKey, err := deriveSharedKey(request.Key, request.Issuer)
+	if err != nil {
+		return nil, err
+	}
+	p2phost.GetSocket(conn).Admit()
+	sealed, err := sendRequest(ctx, conn, inviteProtocol, slices.Concat(request.MeshID[:], request.Issuer[:], sealBox(sharedKey, request.Payload)))
+	if err != nil {
+		return nil, err
+	}
+	return openBox(sharedKey, sealed)
 }
 
 // inviteConn is a connection to the issuer or a forwarder.
@@ -162,15 +175,11 @@ type inviteConn struct {
 
 // dialIssuer connects to the issuer or to one of its relays. A paused or revoked relay accepts the connection and
 // forwards nothing, so failedForwarders are dialed only if no other device answers.
-func dialIssuer(ctx context.Context, host *p2phost.Host, request InviteRequest, failedForwarders map[claim.DeviceID]bool) (inviteConn, error) {
-	targets, err := parseInviteAddresses(request.Issuer, request.Addresses)
-	if err != nil {
-		return inviteConn{}, err
-	}
+func dialIssuer(ctx context.Context, host *p2phost.Host, issuer claim.DeviceID, targets map[claim.DeviceID]inviteTarget, failedForwarders map[claim.DeviceID]bool) (inviteConn, error) {
 	var attempts, fallbacks []attempt[inviteConn]
 	for device, target := range targets {
 		dial := func(ctx context.Context) (inviteConn, error) {
-			if device != request.Issuer && timing.Sleep(ctx, forwarderDelay) != nil {
+			if device != issuer && timing.Sleep(ctx, forwarderDelay) != nil {
 				return inviteConn{}, errSkipped
 			}
 			conn, err := dialLocation(ctx, host, device, target.addresses, target.hostNames)
@@ -225,6 +234,13 @@ func (t *Transport) redeemSealedInvite(ctx context.Context, _ claim.DeviceID, re
 	payload, err := openBox(sharedKey, decoder.ReadFixed(decoder.Len()))
 	if err != nil {
 		return nil, err
+	}
+	if query, isQuery := bytes.CutPrefix(payload, []byte(queryPrefix)); isQuery && t.options.AnswerQuery != nil {
+		if err := t.checkNotPaused(); err != nil {
+			return nil, err
+		}
+		response, err := t.options.AnswerQuery(ctx, device, query)
+		return sealBox(sharedKey, response), err
 	}
 	response, err := t.options.Authenticator.RedeemInvite(ctx, device, payload)
 	if err != nil {

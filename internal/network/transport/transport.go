@@ -74,6 +74,8 @@ type Options struct {
 	// EnableMDNS has no effect on loopback, and EnablePortMapping none on a listener with one IP.
 	EnableMDNS, EnablePortMapping bool
 	Authenticator                 Authenticator
+	// AnswerQuery, if set, answers QueryDevice. The remote device need not be a member.
+	AnswerQuery CallHandler
 	// Now is the clock that is compared with the neighbors' clocks. The default is time.Now.
 	Now    func() time.Time
 	Logger *slog.Logger
