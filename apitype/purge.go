@@ -49,6 +49,8 @@ type PurgePlan struct {
 	SameBytesCount int64           `json:"same_bytes_count"`
 	// SparedCount counts the versions that the policy selects but that stay, because a merge reads them, their age is in doubt, or no later version has enough copies.
 	SparedCount int64 `json:"spared_count"`
+	// UnsearchedProjects names the projects whose claims no reachable device has in full, and to which spared versions may have been moved.
+	UnsearchedProjects []string `json:"unsearched_projects,omitempty"`
 	// DelaySeconds is this device's purge_delay.
 	DelaySeconds float64 `json:"delay_seconds"`
 }

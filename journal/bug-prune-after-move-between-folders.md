@@ -5,5 +5,5 @@
 - **Cause:** Folders write no `moved_to`. Any one successor with copies released a version. A destination that was no longer listed needed no copies.
 - **Fix:** `spareSources` checks each selected version: all of its deletes, and the listed files of other projects with its tree. A destination needs copies until it is purged or pruned itself.
 - **Cost:** A prune reads the claims of the other subscribed projects once more, and spares the old versions that equal a short file there.
-- **Limit:** A device that does not subscribe to the other project cannot tell a move between folders from a delete.
+- **Limit:** It searched only the subscribed projects; see [a later fix](bug-prune-ignores-unsubscribed-destination.md).
 - **Tests:** `TestPruneSparesAVersionWhoseBytesAreAFileWithoutCopiesInAnotherProject`, `TestPruneSparesTheSourceOfATransferDespiteAConcurrentDelete`, `TestPruneSparesConvertedFilesWhoseBundleWasSavedAgainWithoutCopies`.

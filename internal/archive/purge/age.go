@@ -70,7 +70,7 @@ func (s *Service) collectClaimAges(ctx context.Context, devices []claim.DeviceID
 	var mutex sync.Mutex
 	for _, device := range devices {
 		calls.Go(func() {
-			if ages := callDevice[time.Duration](ctx, s.options.Transport, device, ageServiceName, request, len(request.Claims)); ages != nil {
+			if ages := callDevice[time.Duration](ctx, s.options.Transport, device, ageServiceName, request, len(request.Claims), callTimeout); ages != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers[device] = ages

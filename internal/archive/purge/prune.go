@@ -32,6 +32,8 @@ type historyEntry struct {
 	confirmations []blob.Ref
 	// isConfirmed is set once the results of listRequiredVersions have their copies.
 	isConfirmed bool
+	// mayHaveMoved is set if a project that could not be searched may list the tree of this version.
+	mayHaveMoved bool
 }
 
 // prunedFile is a file of which the policy selects some versions.
@@ -91,7 +93,7 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 		}
 	}
 	if err == nil {
-		err = finder.spareSources(ctx, files, isConfirmed)
+		selected.plan.UnsearchedProjects, err = finder.spareSources(ctx, files, isConfirmed)
 	}
 	for ; len(files) > 0 && err == nil; files = files[1:] {
 		err = selected.addPrunedFile(files[0])

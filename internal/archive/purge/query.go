@@ -160,12 +160,12 @@ func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request 
 	if device == s.options.Self {
 		return s.answerQuery(ctx, request)
 	}
-	return callDevice[deviceAnswer](ctx, s.options.Transport, device, serviceName, request, len(request.Purges))
+	return callDevice[deviceAnswer](ctx, s.options.Transport, device, serviceName, request, len(request.Purges), callTimeout)
 }
 
 // callDevice returns the answerCount answers of device to request, or nil after any failure.
-func callDevice[Answer any, Request queryRequest | ageRequest](ctx context.Context, links *transport.Transport, device claim.DeviceID, service string, request Request, answerCount int) (answers []Answer) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func callDevice[Answer any, Request queryRequest | ageRequest | searchRequest](ctx context.Context, links *transport.Transport, device claim.DeviceID, service string, request Request, answerCount int, timeout time.Duration) (answers []Answer) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	data, err := json.Marshal(request)
 	if err == nil {

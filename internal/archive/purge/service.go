@@ -116,6 +116,7 @@ func Start(options Options) *Service {
 	}
 	options.Transport.HandleCalls(serviceName, s.handleCall)
 	options.Transport.HandleCalls(ageServiceName, s.handleAgeCall)
+	options.Transport.HandleCalls(searchServiceName, s.handleSearchCall)
 	options.Transport.HandleCalls(listServiceName, s.handleListCall)
 	s.catalog.AddChangeHandler(handleChange)
 	handleChange(nil)

@@ -2,9 +2,9 @@ package purge
 
 import (
 	"context"
+	"maps"
 	"slices"
 
-	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -12,24 +12,32 @@ import (
 
 // spareSources clears hasSafeSuccessor of the selected versions whose bytes have gone to a file that lacks its copies. The
 // successor that was confirmed need not be the delete that moved them, and a move between two synced folders has no record.
-func (f destinationFinder) spareSources(ctx context.Context, files []*prunedFile, needsVerification bool) error {
-	equalVersions, mayLackClaims, err := f.findInOtherProjects(ctx, files)
+// It does the same for the deleted versions that may have gone to a project that it could not search, and returns the names of those projects.
+func (f destinationFinder) spareSources(ctx context.Context, files []*prunedFile, needsVerification bool) (unsearchedNames []string, err error) {
+	equalVersions, incomplete, err := f.findInOtherProjects(ctx, files)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	for _, id := range incomplete {
+		if f.markPossibleSources(files, id) {
+			project, _ := f.catalog.GetProject(id)
+			unsearchedNames = append(unsearchedNames, project.Name)
+		}
+	}
+	slices.Sort(unsearchedNames)
 	required, isShort := map[*historyEntry][]projectVersion{}, map[projectVersion]bool{}
 	for _, file := range files {
 		for _, entry := range file.entries {
 			if !entry.isSelected || !entry.hasSafeSuccessor {
 				continue
 			}
-			if mayLackClaims && slices.ContainsFunc(entry.endings, func(ending *fold.Head) bool { return ending.Value == nil }) {
+			if entry.mayHaveMoved {
 				entry.hasSafeSuccessor = false
 				continue
 			}
 			var destinations []projectVersion
 			if destinations, entry.hasSafeSuccessor, err = f.listUnconfirmedDestinations(file, entry); err != nil {
-				return err
+				return nil, err
 			}
 			for _, version := range append(destinations, equalVersions[entry.Content().Root]...) {
 				required[entry], isShort[version] = append(required[entry], version), true
@@ -40,7 +48,20 @@ func (f destinationFinder) spareSources(ctx context.Context, files []*prunedFile
 	for entry, versions := range required {
 		entry.hasSafeSuccessor = entry.hasSafeSuccessor && !slices.ContainsFunc(versions, func(version projectVersion) bool { return isShort[version] })
 	}
-	return err
+	return unsearchedNames, err
+}
+
+// markPossibleSources sets mayHaveMoved of the selected versions whose delete can have been a move to project, and reports whether there are any.
+func (f destinationFinder) markPossibleSources(files []*prunedFile, project claim.ProjectID) (hasSource bool) {
+	mayBeMove := func(ending *fold.Head) bool { return ending.Value == nil && f.mayHaveMovedTo(ending.Author, project) }
+	for _, file := range files {
+		for _, entry := range file.entries {
+			if entry.isSelected && entry.hasSafeSuccessor && slices.ContainsFunc(entry.endings, mayBeMove) {
+				entry.mayHaveMoved, hasSource = true, true
+			}
+		}
+	}
+	return hasSource
 }
 
 // listUnconfirmedDestinations is listRequiredVersions for the unconfirmed deletes of source, without their own claims.
@@ -59,45 +80,28 @@ func (f destinationFinder) listUnconfirmedDestinations(file *prunedFile, source 
 	return destinations, true, nil
 }
 
-// findInOtherProjects returns, for the trees of the selected versions, one unpurged version of a listed file from each other
-// subscribed project that has any. It syncs those projects, and reads all their claims. mayLackClaims is set if one is catching up or has a gap.
-func (f destinationFinder) findInOtherProjects(ctx context.Context, files []*prunedFile) (versions map[tree.Root][]projectVersion, mayLackClaims bool, err error) {
-	versions = map[tree.Root][]projectVersion{}
+// findInOtherProjects returns, by tree, the results of searchOtherProjects for the selected versions, and the projects whose result is incomplete.
+func (f destinationFinder) findInOtherProjects(ctx context.Context, files []*prunedFile) (versions map[tree.Root][]projectVersion, incomplete []claim.ProjectID, err error) {
+	roots, authors := map[tree.Root]bool{}, map[claim.DeviceID]bool{}
 	for _, file := range files {
 		for _, entry := range file.entries {
 			if root := entry.Content().Root; entry.isSelected && entry.hasSafeSuccessor && !root.IsEmpty() {
-				versions[root] = nil
+				roots[root] = true
+				for _, ending := range entry.endings {
+					authors[ending.Author] = true
+				}
 			}
 		}
 	}
-	var others []claim.ProjectID
-	for _, project := range f.catalog.ListSubscribedProjects() {
-		if project.ID != f.project && len(versions) > 0 {
-			others = append(others, project.ID)
+	results, err := f.searchOtherProjects(ctx, f.project, slices.Collect(maps.Keys(roots)), authors)
+	versions = map[tree.Root][]projectVersion{}
+	for project, result := range results {
+		for _, version := range result.Versions {
+			versions[version.Root] = append(versions[version.Root], projectVersion{version, project})
+		}
+		if !result.IsComplete {
+			incomplete = append(incomplete, project)
 		}
 	}
-	f.syncProjects(ctx, others...)
-	for _, project := range others {
-		mayLackClaims = mayLackClaims || f.options.Engine.IsCatchingUp(project) || f.options.Engine.CountMissingClaims(project) > 0
-		err := f.fold.Read(project, func(view *fold.View) error {
-			lostCount, err := f.options.Content.ScanClaims(ctx, project, func(source *claim.Claim) error {
-				for _, reference := range source.ListReferences() {
-					found, isSelected := versions[reference.Root]
-					if !isSelected || reference.IsMove || (len(found) > 0 && found[len(found)-1].project == project) {
-						continue
-					}
-					if _, isListed := view.GetPath(reference.Permanode); isListed && !view.IsVersionPurged(reference.Permanode, source.Ref) {
-						versions[reference.Root] = append(found, projectVersion{copies.Version{Claim: source.Ref, Permanode: reference.Permanode, Root: reference.Root}, project})
-					}
-				}
-				return nil
-			})
-			mayLackClaims = mayLackClaims || lostCount > 0
-			return err
-		})
-		if err != nil {
-			return nil, false, err
-		}
-	}
-	return versions, mayLackClaims, nil
+	return versions, incomplete, err
 }

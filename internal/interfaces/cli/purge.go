@@ -100,6 +100,9 @@ func (a *application) printPurgePlan(plan apitype.PurgePlan, err error) error {
 		if plan.SparedCount > 0 {
 			rows.addRow("Spared " + formatVersionCount(plan.SparedCount) + ": no later version has enough reachable copies, a merge needs them, or their age is in doubt.")
 		}
+		if len(plan.UnsearchedProjects) > 0 {
+			rows.addRow("Deleted files were spared because they may have been moved to these projects, which have no reachable subscriber with all claims: " + strings.Join(plan.UnsearchedProjects, ", "))
+		}
 		if plan.FileCount == 0 {
 			rows.addRow("There is no version to remove.")
 			return

@@ -57,6 +57,16 @@ func (c *Catalog) GetMode(deviceID claim.DeviceID, projectID claim.ProjectID) Mo
 	return ModeNone
 }
 
+// GetLastMode is GetMode for a project other than the catalog, except that it ignores a revocation of the device.
+func (c *Catalog) GetLastMode(deviceID claim.DeviceID, projectID claim.ProjectID) Mode {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if subscriber, entry := c.devices[deviceID], c.projects[projectID]; subscriber != nil && entry != nil {
+		return entry.getMode(subscriber)
+	}
+	return ModeNone
+}
+
 // ListSubscribers returns the unrevoked subscribers of a project, including this device, in no particular order.
 func (c *Catalog) ListSubscribers(projectID claim.ProjectID) []Subscriber {
 	c.mutex.RLock()
