@@ -11,8 +11,8 @@
   that any numeric field marks data, would have kept merging `name,2025` to `name,2026`. The cost is a conflict copy for a table without a header and with words in its first column, if one side edits
   a column in the first row and in another. And rows with one first field were paired in order, so a deleted row beside an edited one gave a false conflict; they are now paired by their longest common leading fields, up to three.
   The protocol is 5. Tests: "replaced column beside a name with a digit", "replaced column of a year", "renamed column and rows with one first field".
-- **No fix possible** below a title with as many values as the header, if at most half of the column's values change: the same bytes are a table whose header is that title, with two edited rows, which must merge
-  (`replaced_column_test.go`).
+- **No fix seemed possible** below a title with as many values as the header, if at most half of the column's values change: the same bytes are a table whose header is that title, with two edited rows, which must merge.
+  [Most of it was fixed later](bug-replaced-column-below-wide-title.md).
 - **A regression of the longer keys,** found by a model tester of that fix: with the replaced column in the key, values that were exchanged within one first field looked unchanged. A renamed column
   now extends no key. Test: "replaced second column and a repeated first field".
 - **No fix possible** for the conflict copy in a table of names and numbers without a header (`TestEditsOfDifferentRowsMergeWithoutAHeader`): `camera,1200` to `camera,1300` has the form of `name,2025` to `name,2026`.

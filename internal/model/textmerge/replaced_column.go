@@ -1,6 +1,9 @@
 package textmerge
 
-import "strings"
+import (
+	"strings"
+	"sync"
+)
 
 // columnCounts counts the rows of a base by what one side has done to their field in one column.
 type columnCounts struct {
@@ -29,6 +32,7 @@ func (n columnName) hasReplacedValues(total columnCounts) bool {
 // A title can be as wide as the header, and a first row whose first field has a digit can be data, so a name in such a row needs most values replaced.
 func hasReplacedColumn(changed, other *alignment, base, changedShape tableShape) bool {
 	names, totals := map[int]map[string]columnName{}, []columnCounts{}
+	getNewRows := sync.OnceValue(func() map[int][]string { return pairRows(changed, base.header, changedShape.header) })
 	var newRows map[int][]string
 	for index, fields := range changed.base.listRows() {
 		id := changed.base.ids[index]
@@ -36,7 +40,7 @@ func hasReplacedColumn(changed, other *alignment, base, changedShape tableShape)
 		mayHaveNames := isRemoved && other.counts[id] > 0 && (index == base.headerIndex || index <= maxHeaderIndex && !hasDigit(changed.base.getLine(index).text))
 		totals = append(totals, make([]columnCounts, max(0, len(fields)-len(totals)))...)
 		if newRows == nil && len(names) > 0 {
-			newRows = pairRows(changed, base.header, changedShape.header)
+			newRows = getNewRows()
 		}
 		newFields := newRows[index]
 		if newFields != nil && newFields[0] != fields[0] {
@@ -78,7 +82,7 @@ func hasReplacedColumn(changed, other *alignment, base, changedShape tableShape)
 			}
 		}
 	}
-	return false
+	return hasReplacedColumnBelowTitle(changed, other, base, getNewRows)
 }
 
 // pairRows maps the index of each row that changed has removed to the fields of the added row that is its new version.
