@@ -46,13 +46,22 @@ func (f *Fetcher) GetDownloadState(project claim.ProjectID, root tree.Root) Down
 		return DownloadNone
 	}
 	defer f.mutex.Unlock()
-	switch {
-	case download.isDiskFull:
-		return DownloadDiskFull
-	case download.retryCount >= unavailableRetryCount && !slices.ContainsFunc(download.holders, func(source *holder) bool { return source.isComplete }):
-		return DownloadUnavailable
+	return download.getStateLocked()
+}
+
+func (d *download) getStateLocked() DownloadState {
+	hasChildInState := func(state DownloadState) bool {
+		return slices.ContainsFunc(d.children, func(child *download) bool { return child.getStateLocked() == state })
 	}
-	return DownloadActive
+	switch {
+	case d.state == stateFinished:
+		return DownloadNone
+	case d.isDiskFull || hasChildInState(DownloadDiskFull):
+		return DownloadDiskFull
+	case d.retryCount < unavailableRetryCount || hasChildInState(DownloadActive) || slices.ContainsFunc(d.holders, func(source *holder) bool { return source.isComplete }):
+		return DownloadActive
+	}
+	return DownloadUnavailable
 }
 
 // HasWaitingReader reports whether a caller of FetchTree or FetchRange waits for the whole tree.

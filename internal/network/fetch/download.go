@@ -80,6 +80,8 @@ type download struct {
 	needsResolve atomic.Bool
 	// parents are the downloads of deep trees that wait for this subtree.
 	parents []*download
+	// children are the downloads of the subtrees for which the last run has stalled.
+	children []*download
 
 	stallElement *list.Element
 	stallTime    time.Time
@@ -209,7 +211,7 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 	}
 	pool.tracked[download.priority]--
 	delete(f.downloads, download.key)
-	download.state, download.err = stateFinished, err
+	download.state, download.err, download.children = stateFinished, err, nil
 	close(download.done)
 	for _, holder := range slices.Clone(download.holders) {
 		holder.removeLocked()
@@ -225,6 +227,7 @@ func (f *Fetcher) finishDownloadLocked(download *download, err error) {
 		}
 		f.notifyWatchersLocked(download.key, offer{kind: offerComplete}, nil)
 		for _, parent := range download.parents {
+			parent.retryCount = 0
 			f.wakeDownloadLocked(parent)
 		}
 	}
@@ -246,6 +249,11 @@ func (d *download) recordActivityLocked(activityTime time.Time) {
 			parent.recordActivityLocked(activityTime)
 		}
 	}
+}
+
+// isDelegated reports whether the download only waits for those of its subtrees, which seek their own holders.
+func (d *download) isDelegated() bool {
+	return slices.ContainsFunc(d.children, func(child *download) bool { return child.state != stateFinished })
 }
 
 // hasReader reports whether a read waits for the tree or for a deep tree above it.

@@ -110,7 +110,7 @@ func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
 	defer f.mutex.Unlock()
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
-			if key.project == project && download.retryCount >= watchRepeatRetryCount && !download.isDiskFull {
+			if key.project == project && download.retryCount >= watchRepeatRetryCount && !download.isDiskFull && !download.isDelegated() {
 				return true
 			}
 		}
@@ -125,7 +125,7 @@ func (f *Fetcher) IsSeekingAlone(project claim.ProjectID) bool {
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
 			isRead := download.hasReader() || f.nodeDownloads[key] == download
-			if key.project == project && download.retryCount >= watchRepeatRetryCount && isRead && len(f.watchers[key]) == 0 {
+			if key.project == project && download.retryCount >= watchRepeatRetryCount && isRead && !download.isDelegated() && len(f.watchers[key]) == 0 {
 				return true
 			}
 		}
@@ -163,7 +163,9 @@ func (f *Fetcher) retryStalledDownloads() {
 			continue
 		}
 		if !download.isDiskFull {
-			searches[key.project] = searches[key.project].addDownload(download)
+			if !download.isDelegated() {
+				searches[key.project] = searches[key.project].addDownload(download)
+			}
 			if download.isDormant() {
 				if dormantCount++; dormantCount > maxDormantRetryCount { // The order of a map is random.
 					download.retryCount, download.retryStartTime = download.retryCount+1, now
@@ -190,7 +192,7 @@ func (f *Fetcher) retryStalledDownloads() {
 }
 
 func (s holderSearch) addDownload(download *download) holderSearch {
-	if s.hasReader = s.hasReader || download.readerCount > 0; download.retryCount == 1 {
+	if s.hasReader = s.hasReader || download.hasReader(); download.retryCount == 1 {
 		s.scope = SearchNewContent
 	} else if download.retryCount > 1 {
 		s.scope = max(s.scope, SearchKnownContent)

@@ -211,10 +211,7 @@ func (t *transfer) assignUnits(ctx context.Context) (isBlocked bool) {
 		if t.askPresumedHolderLocked(ctx) {
 			return false
 		}
-		download.isWatching = true
-		for _, source := range f.getProjectLocked(download.key.project).sources {
-			source.startWatchLocked(download)
-		}
+		f.startWatchesLocked(download)
 	}
 	t.updateLANStateLocked()
 	// Each round gives every holder at most one unit, which spreads a short file over its holders.

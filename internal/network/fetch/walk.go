@@ -170,7 +170,8 @@ func (f *Fetcher) announceProgress(download *download, storedParts []int) {
 // bounds memory for a file of any size. The parent stalls, and each finished child wakes it.
 func (f *Fetcher) delegateSubtrees(parent *download, children []tree.Root) error {
 	f.announceProgress(parent, nil)
-	activeCount, maxActiveCount := 0, max(1, maxActiveSubtreeCount+maxSegmentDepth+1-int(parent.key.root.Depth))
+	var active []*download
+	maxActiveCount := max(1, maxActiveSubtreeCount+maxSegmentDepth+1-int(parent.key.root.Depth))
 	for _, root := range children {
 		isComplete, err := f.options.Content.Resolve(parent.key.project, root)
 		if err != nil {
@@ -181,17 +182,19 @@ func (f *Fetcher) delegateSubtrees(parent *download, children []tree.Root) error
 		}
 		f.mutex.Lock()
 		job := parent.downloadJob
-		job.key.root = root
-		if child := f.trackJobLocked(job); !slices.Contains(child.parents, parent) {
-			child.parents = append(child.parents, parent)
-		}
+		job.key.root, job.wasDropped = root, parent.retryCount >= watchRepeatRetryCount
+		child := f.trackJobLocked(job)
+		child.parents = append(slices.DeleteFunc(child.parents, func(other *download) bool { return other == parent || other.state == stateFinished }), parent)
 		f.mutex.Unlock()
-		if activeCount++; activeCount == maxActiveCount {
+		if active = append(active, child); len(active) == maxActiveCount {
 			break
 		}
 	}
-	if activeCount > 0 {
-		return errStalled
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if parent.children = active; len(active) == 0 {
+		return nil
 	}
-	return nil
+	f.startWatchesLocked(parent) // No transfer has done that if the root node was stored before.
+	return errStalled
 }

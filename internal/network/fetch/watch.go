@@ -43,6 +43,17 @@ func (h *holder) hasUnit(unit *unit) bool {
 	return h.isComplete || (h.hasRoot && unit.partIndex == noPart) || h.parts.contains(unit.partIndex)
 }
 
+// startWatchesLocked watches the tree of download on all present and future sources. A repeated call does nothing.
+func (f *Fetcher) startWatchesLocked(download *download) {
+	if download.isWatching {
+		return
+	}
+	download.isWatching = true
+	for _, source := range f.getProjectLocked(download.key.project).sources {
+		source.startWatchLocked(download)
+	}
+}
+
 func (s *Source) startWatchLocked(download *download) {
 	s.lastID++
 	watch := &holder{download: download, source: s, watchID: s.lastID}
