@@ -6,5 +6,3 @@
 - **Fix:** It omits a file that is paired only with a conflict copy, and compares paths instead of roots.
 - **Tests:** `TestMoveOntoADatabaseKeepsTheLogOfItsConflictCopy`, `TestMoveOfABackupWithEqualBytesDeletesTheLog`.
 - **Same mistake:** [`put` and `rm`](bug-put-deletes-log-of-conflict-copy.md).
-- **Open:**
-  `restore` omits a log that was replaced before its database, because `listFormerSidecars` offers only the log that was listed when the database was replaced: `TestRestoreReturnsALogThatWasReplacedBeforeItsDatabase`.

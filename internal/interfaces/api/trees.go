@@ -44,7 +44,7 @@ type treeExport struct {
 	isPartial bool
 	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
 	failures map[string]error
-	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, by name.
+	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, and the databases that lack their logs, by name.
 	sidecars map[string]namespace.Entry
 	waiter   *contentWaiter
 	// cache is nil unless the files do not fit on the disk together.
@@ -168,7 +168,7 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 	e.failures, e.sidecars = map[string]error{}, map[string]namespace.Entry{}
 	isOversized := false
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
-		if _, hasSuffix := sqlitefile.CutSuffix(entry.Name); hasSuffix {
+		if _, hasSuffix := sqlitefile.CutSuffix(entry.RealName); hasSuffix || e.bundles.CheckReplacedLog(e.root.project.ID, entry) != nil {
 			e.sidecars[name] = entry
 		}
 		if byteCount += entry.Content.GetSize(); entry.IsComplete {

@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -239,15 +240,58 @@ func TestRestoreReturnsALogThatWasReplacedBeforeItsDatabase(t *testing.T) {
 	runner := startRunners(t, 1)[0]
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
 	_, other := createDatabase(t, "other")
-	writeFile := func(name, content string, modTime int64) {
-		_, err := runner.server.PutFile(t.Context(), "film/"+name, strings.NewReader(content), client.PutOptions{ModTime: time.Unix(modTime, 0)})
-		testutil.RequireNoError(t, err)
-	}
+	writeFile := func(name, content string, modTime int64) { runner.uploadFile(name, content, modTime, "") }
 	writeFile("takes.db-wal", log, 2000)
 	writeFile("takes.db", database, 1000)
 	testutil.RequireNoError(t, compareWithLoggedLabels(readLabels(t, runner, "film/takes.db")))
 	writeFile("takes.db-wal", "", 4000)
 	writeFile("takes.db", other, 3000)
 	runner.requireSuccess("restore", "film/takes.db")
-	testutil.ExpectFailure(t, compareWithLoggedLabels(readLabels(t, runner, "film/takes.db")))
+	testutil.RequireNoError(t, compareWithLoggedLabels(readLabels(t, runner, "film/takes.db")))
+}
+
+// uploadFile stores one file of the project film with the mtime modTime, in seconds, and returns its version.
+func (r commandRunner) uploadFile(name, content string, modTime int64, base string) string {
+	entry, err := r.server.PutFile(r.t.Context(), "film/"+name, strings.NewReader(content), client.PutOptions{ModTime: time.Unix(modTime, 0), Base: base})
+	testutil.RequireNoError(r.t, err)
+	return entry.Version
+}
+
+func TestBackupNeverTakesTheLogOfAConflictCopy(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, other := createDatabase(t, "other")
+	backup, _ := createDatabase(t, "backup")
+	testutil.RequireNoError(t, os.Chtimes(backup, time.Time{}, time.Unix(2000, 0)))
+	base := runner.uploadFile("takes.db", "text", 1, "")
+	version := runner.uploadFile("takes.db", database, 1000, "")
+	runner.uploadFile("takes.db-wal", log, 3000, "")
+	runner.uploadFile("takes.db", other, 4000, base)
+	runner.requireSuccess("put", backup, "film/takes.db")
+	testutil.RequireEqual(t, []string{"backup"}, readLabels(t, runner, "film/takes.db"))
+	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(runner.requireSuccess("cat", "film/takes.db", "--version", version))))
+}
+
+func TestReadOfADatabaseThatIsOlderThanItsPredecessorOmitsNoLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, backup := createDatabase(t, "backup")
+	runner.uploadFile("takes.db", backup, 2000, "")
+	runner.uploadFile("takes.db", database, 1000, "")
+	runner.uploadFile("takes.db-wal", log, 3000, "")
+	runner.requireFailure(1, "takes.db-wal", "cat", "film/takes.db")
+}
+
+func TestUploadedBackupDoesNotGetTheLogOfItsPredecessor(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	backup, _ := sqlitetest.GenerateLoggedDatabase(t)
+	runner.uploadFile("takes.db", database, 1000, "")
+	runner.uploadFile("takes.db-wal", log, 3000, "")
+	runner.uploadFile("takes.db", backup, 2000, "")
+	var violation error
+	if exitCode, image, _ := runner.runCommand("cat", "film/takes.db"); exitCode == 0 && image != backup {
+		violation = errors.New("the read applied the log of the previous version")
+	}
+	testutil.ExpectFailure(t, violation)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -67,15 +68,17 @@ func (v *View) mayHavePages(sidecar namespace.Entry) bool {
 	return sidecar.Content.Root.Size > 0 && mayStartWith(v.content, sidecar.Content, sqlitefile.HasSidecarHeader)
 }
 
+func (v *View) isPaired(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+	return v.mayHavePages(*sidecar) && v.mayBeDatabase(*database) && GetPairing(mirror, database, sidecar) == PairingCurrent
+}
+
 // ListSidecars returns the log and the journal that belong to the version database, whose content may not have arrived.
 func (v *View) ListSidecars(ctx context.Context, project claim.ProjectID, database namespace.Entry) (sidecars []namespace.Entry, err error) {
 	if !sqlitefile.IsDatabaseSize(database.Content.Root.Size) {
 		return nil, nil
 	}
 	if database.BundlePath == "" {
-		return v.namespace.ListSidecars(project, database, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-			return v.mayHavePages(*sidecar) && v.mayBeDatabase(*database) && GetPairing(mirror, database, sidecar) == PairingCurrent
-		})
+		return v.namespace.ListSidecars(project, database, v.isPaired)
 	}
 	at, err := v.findBundle(ctx, project, database.Path, database.GetVersionID())
 	if at == nil || err != nil {
@@ -175,6 +178,9 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 	if err = cmp.Or(err, v.CheckSidecarRemoval(ctx, sourceProject, source)); err != nil || !v.mayBeDatabase(moved) {
 		return err
 	}
+	if err := v.checkAbandonedSidecars(sourceProject, moved); err != nil {
+		return err
+	}
 	// A move onto a file deletes the sidecar files of that.
 	if v.findListedEntry(ctx, destinationProject, destination).Path != "" {
 		return nil
@@ -187,14 +193,30 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 	return nil
 }
 
+// checkAbandonedSidecars returns errcode.Conflict if moved takes along the history that shows a sidecar file to be outdated,
+// which would then be paired with another file that has had the path.
+func (v *View) checkAbandonedSidecars(project claim.ProjectID, moved namespace.Entry) error {
+	if moved.BundlePath != "" || moved.IsConflict {
+		return nil
+	}
+	sidecars, err := v.namespace.ListSidecars(project, moved, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) && len(mirror.ListOccupants(database.Path, nil)) > 1 &&
+			GetPairing(mirror, database, sidecar) != PairingCurrent && len(ListPairedConflictCopies(mirror, sidecar)) == 0
+	})
+	if len(sidecars) > 0 {
+		return errcode.Conflict.Errorf("file %.200q may belong to another version of the database %.200q; delete it first", sidecars[0].Path, moved.Path)
+	}
+	return err
+}
+
 // checkDescendantSidecars is CheckSidecar for all files below path. Another project lacks the history that shows a log to be outdated.
 func (v *View) checkDescendantSidecars(ctx context.Context, project claim.ProjectID, path string) error {
 	var sidecars []namespace.Entry
 	err := v.namespace.Walk(ctx, project, path, func(entry namespace.Entry) error {
-		if _, hasSuffix := sqlitefile.CutSuffix(entry.Name); hasSuffix {
+		if _, hasSuffix := sqlitefile.CutSuffix(entry.RealName); hasSuffix {
 			sidecars = append(sidecars, entry)
 		}
-		return nil
+		return v.CheckReplacedLog(project, entry)
 	})
 	for index := 0; index < len(sidecars) && err == nil; index++ {
 		err = v.CheckSidecar(ctx, project, sidecars[index])
@@ -265,17 +287,30 @@ func (v *View) ListSidecarsAt(ctx context.Context, project claim.ProjectID, path
 	return v.ListSidecars(ctx, project, database)
 }
 
-// CheckUnpairedSidecars returns errcode.Conflict if a log or a journal with PairingUnknown is beside database. Applying
-// it may corrupt the database, and omitting it may drop commits.
+// CheckUnpairedSidecars returns errcode.Conflict if a log or a journal with PairingUnknown or PairingAmbiguous is beside
+// database. Applying it may corrupt the database, and omitting it may drop commits. It includes CheckReplacedLog.
 func (v *View) CheckUnpairedSidecars(project claim.ProjectID, database namespace.Entry) error {
 	if database.BundlePath != "" || !sqlitefile.IsDatabaseSize(database.Content.Root.Size) {
 		return nil
 	}
 	sidecars, err := v.namespace.ListSidecars(project, database, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) && GetPairing(mirror, database, sidecar) == PairingUnknown
+		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) &&
+			slices.Contains([]Pairing{PairingUnknown, PairingAmbiguous}, GetPairing(mirror, database, sidecar))
 	})
 	if len(sidecars) > 0 && !sidecars[0].IsDeleted {
-		return errcode.Conflict.Errorf("file %.200q may have changes of the database %.200q, but may also belong to another one; get their directory, or delete that file", sidecars[0].Path, database.Path)
+		return errcode.Conflict.Errorf("file %.200q may have changes of the database %.200q, but may also belong to another one; get their directory or that file, and then delete that file", sidecars[0].Path, database.Path)
+	}
+	return cmp.Or(err, v.CheckReplacedLog(project, database))
+}
+
+// CheckReplacedLog returns errcode.Conflict if entry is a listed database whose log is only in the history.
+func (v *View) CheckReplacedLog(project claim.ProjectID, entry namespace.Entry) error {
+	if entry.BundlePath != "" || !sqlitefile.IsDatabaseSize(entry.Content.Root.Size) {
+		return nil
+	}
+	isReplaced, err := v.namespace.HasReplacedLog(project, entry, v.isPaired)
+	if isReplaced {
+		return errcode.Conflict.Errorf(`database %.200q lacks the commits of its log, which another file has replaced; "pmesh restore --version %s" of it brings back both`, entry.Path, entry.GetVersionID())
 	}
 	return err
 }

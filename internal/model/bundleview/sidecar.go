@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -75,6 +76,8 @@ const (
 	PairingOutdated Pairing = iota
 	// PairingUnknown means that nothing links the two, and that the path has had no other version.
 	PairingUnknown
+	// PairingAmbiguous means that it fits the order in which the two were stored, and the mtime of an earlier version fits it better.
+	PairingAmbiguous
 	// PairingCurrent means that one claim stored both, or that one device did so in an order that fits no other version better.
 	PairingCurrent
 )
@@ -87,11 +90,16 @@ func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pa
 	sidecars, _ := partitionVersions(sidecarHistory, sidecar)
 	first, isLog := sidecars[len(sidecars)-1], strings.HasSuffix(sidecar.RealName, sqlitefile.SuffixWAL)
 	isSuccessor := findSuccessors(history, sidecarHistory, first)
+	markLaterVersions(isSuccessor, history, sidecars)
 	rivals := slices.DeleteFunc(slices.Clone(others), func(other namespace.Version) bool { return isSuccessor[other.Content.Root] })
-	isOrdered := isStoredInOrder(databases[0], first, rivals, isLog) || isStoredInOrder(databases[len(databases)-1], first, rivals, isLog)
+	original := databases[len(databases)-1]
+	isOrdered := isStoredInOrder(databases[0], first, rivals, isLog) || isStoredInOrder(original, first, rivals, isLog)
+	laterRivals := slices.DeleteFunc(rivals, func(other namespace.Version) bool { return other.Timestamp < original.Timestamp })
 	switch {
 	case slices.ContainsFunc(databases, func(database namespace.Version) bool { return database.Claim == first.Claim }), isOrdered && !isSuccessor[database.Content.Root]:
 		return PairingCurrent
+	case original.Timestamp < first.Timestamp && isStoredInOrder(original, first, laterRivals, isLog):
+		return PairingAmbiguous
 	case len(others) > 0:
 		return PairingOutdated
 	}
@@ -148,6 +156,25 @@ func findSuccessors(history, sidecarHistory []namespace.Version, sidecar namespa
 	return isSuccessor
 }
 
+// markLaterVersions adds the roots that the author of sidecars, which have equal bytes, first stored after these and after yet
+// another version. A log that is uploaded before its database precedes it directly.
+func markLaterVersions(isSuccessor map[tree.Root]bool, history, sidecars []namespace.Version) {
+	first, isSeen := sidecars[len(sidecars)-1], map[tree.Root]bool{}
+	previousTimestamp := int64(math.MinInt64)
+	for _, version := range slices.Backward(history) {
+		if version.IsDeleted || version.Author != first.Author {
+			continue
+		}
+		followsSidecar := slices.ContainsFunc(sidecars, func(sidecar namespace.Version) bool {
+			return previousTimestamp < sidecar.Timestamp && sidecar.Timestamp <= version.Timestamp
+		})
+		if !isSeen[version.Content.Root] && first.Timestamp <= previousTimestamp && !followsSidecar {
+			isSuccessor[version.Content.Root] = true
+		}
+		isSeen[version.Content.Root], previousTimestamp = true, version.Timestamp
+	}
+}
+
 // partitionVersions returns the version of entry followed by those of versions that have its bytes, and the others.
 func partitionVersions(versions []namespace.Version, entry *namespace.Entry) (equal, others []namespace.Version) {
 	equal = append(equal, namespace.Version{Claim: entry.Claim, Author: entry.Author, Timestamp: entry.Timestamp, Content: entry.Content})
@@ -183,9 +210,13 @@ func isRegularFile(value claim.Content) bool {
 }
 
 // CheckSidecar returns errcode.Conflict if entry is a log or a journal that may belong to another version of the database beside it.
+// For another file it is CheckReplacedLog.
 func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry namespace.Entry) error {
-	databaseName, hasSuffix := sqlitefile.CutSuffix(entry.Name)
-	if !hasSuffix || entry.BundlePath != "" || strings.HasSuffix(entry.Name, sqlitefile.SuffixSharedMemory) {
+	databaseName, hasSuffix := sqlitefile.CutSuffix(entry.RealName)
+	if !hasSuffix {
+		return v.CheckReplacedLog(project, entry)
+	}
+	if entry.BundlePath != "" || strings.HasSuffix(entry.Name, sqlitefile.SuffixSharedMemory) {
 		return nil
 	}
 	if !mayStartWith(v.content, entry.Content, sqlitefile.HasSidecarHeader) {
@@ -193,8 +224,12 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 	}
 	return v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
 		for _, database := range mirror.ListChildren(slashpath.GetParent(entry.Path), []string{databaseName}) {
-			if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content, database.Content, sqlitefile.HasHeader) &&
-				GetPairing(mirror, &database.Entry, &entry) == PairingOutdated {
+			if entry.IsConflict {
+				if v.needsConflictCopy(mirror, database.Entry, &entry) {
+					return errcode.Conflict.Errorf("file %.200q is part of the database %.200q, but SQLite would not find it under that name; get that database on its own", entry.Path, database.Path)
+				}
+			} else if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content, database.Content, sqlitefile.HasHeader) &&
+				slices.Contains([]Pairing{PairingOutdated, PairingAmbiguous}, GetPairing(mirror, &database.Entry, &entry)) {
 				if copies := ListPairedConflictCopies(mirror, &entry); len(copies) > 0 {
 					return errcode.Conflict.Errorf("file %.200q belongs to another version of its database, the conflict copy %.200q; get that on its own, or resolve the conflict", entry.Path, copies[0].Path)
 				}
@@ -203,6 +238,13 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 		}
 		return mirror.Err()
 	})
+}
+
+// needsConflictCopy reports whether a read of the listed version database selects sidecar among the files with its real name.
+func (v *View) needsConflictCopy(mirror *namespace.Mirror, database namespace.Entry, sidecar *namespace.Entry) bool {
+	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
+	selected := mirror.FindListedSidecar(&database, strings.TrimPrefix(sidecar.RealName, database.RealName), v.isPaired)
+	return selected != nil && selected.Path == sidecar.Path
 }
 
 // MatchSidecar tells whether sidecar is the log or the journal of the version database.

@@ -1,13 +1,12 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // SidecarMatch tells whether a file is the log or the journal of a version of a database.
@@ -66,7 +65,10 @@ func (r *restoration) restoreSidecar(database restoredDatabase, suffix string) e
 	path := database.path + suffix
 	listed := r.findItem(path)
 	if listed != nil {
-		if isOutdated, err := r.isSidecarOutdated(database, listed); !isOutdated {
+		if listed.isDirectory() {
+			return nil
+		}
+		if match, err := r.options.MatchSidecar(describeVersionAt(database.path, &database.selected), r.describeItem(listed)); match != SidecarUnrelated || err != nil {
 			return err
 		}
 	}
@@ -74,8 +76,7 @@ func (r *restoration) restoreSidecar(database restoredDatabase, suffix string) e
 	switch {
 	case err != nil || (sidecar == nil && listed == nil):
 	case sidecar == nil:
-		r.summary.ChangedCount++
-		r.addStep(0, func() { r.removeVersions(&listed.version) })
+		err = r.removeOutdatedSidecar(database, listed)
 	case listed != nil:
 		r.overwriteFile(listed, sidecar)
 	case slices.Contains(listPermanodes(r.findAllChildren(path)), sidecar.owner.Permanode):
@@ -93,87 +94,95 @@ func (r *restoration) restoreSidecar(database restoredDatabase, suffix string) e
 	return err
 }
 
-// isSidecarOutdated reports whether listed belongs only to the version that database replaces.
-func (r *restoration) isSidecarOutdated(database restoredDatabase, listed *item) (bool, error) {
+// removeOutdatedSidecar deletes listed, which does not belong to database, if it belongs to the version that database replaces.
+func (r *restoration) removeOutdatedSidecar(database restoredDatabase, listed *item) error {
 	replaced := r.findNewest(r.findFileOwners(database.path), hasValue)
 	if current := r.findItem(database.path); current != nil {
 		replaced = &revision{Head: current.head, owner: current.members[0]}
 	}
-	if replaced == nil || listed.isDirectory() {
-		return false, nil
+	if replaced == nil {
+		return nil
 	}
-	sidecar := r.describeItem(listed)
-	if match, err := r.options.MatchSidecar(describeVersionAt(database.path, &database.selected), sidecar); match != SidecarUnrelated || err != nil {
-		return false, err
+	match, err := r.options.MatchSidecar(describeVersionAt(database.path, replaced), r.describeItem(listed))
+	if match == SidecarCertain {
+		r.summary.ChangedCount++
+		r.addStep(0, func() { r.removeVersions(&listed.version) })
 	}
-	match, err := r.options.MatchSidecar(describeVersionAt(database.path, replaced), sidecar)
-	return match == SidecarCertain, err
+	return err
 }
 
 // findRestoredSidecar returns the former version with suffix that belongs to database, or nil.
-func (r *restoration) findRestoredSidecar(database restoredDatabase, suffix string) (*revision, error) {
+func (r *restoration) findRestoredSidecar(database restoredDatabase, suffix string) (_ *revision, err error) {
 	entry := describeVersionAt(database.path, &database.selected)
-	for _, sidecar := range r.listFormerSidecars(&entry, suffix) {
-		if match, err := r.options.MatchSidecar(entry, describeVersionAt(database.path+suffix, &sidecar)); match != SidecarUnrelated || err != nil {
-			return &sidecar, err
-		}
-	}
-	return nil, nil
+	sidecar := r.findFormerSidecar(&entry, suffix, func(sidecar revision) bool {
+		match, matchErr := r.options.MatchSidecar(entry, describeVersionAt(database.path+suffix, &sidecar))
+		err = cmp.Or(err, matchErr)
+		return match != SidecarUnrelated
+	})
+	return sidecar, err
 }
 
-// listFormerSidecars returns the versions that had the name of database plus suffix, at its present or a former location,
-// when its bytes were replaced or deleted, last first. They are followed by the one that its claim stored.
-func (r *resolver) listFormerSidecars(database *Entry, suffix string) (sidecars []revision) {
-	children := r.findAllChildren(database.Path + suffix)
-	for _, location := range r.listLocations(database.VersionOwner) {
-		children = append(children, r.view.LookUpChildren([]blob.Ref{location.Parent}, fold.Listed|fold.Deleted, location.Name+suffix)...)
-	}
-	_, files := partitionChildren(children)
-	if len(files) == 0 {
-		return nil
-	}
-	operations := r.view.ListOperations(database.VersionOwner, claim.KeyContent)
-	slices.SortFunc(operations, func(a, b fold.Operation) int { return compareTimes(&b.Head, &a.Head) })
-	for _, operation := range operations {
-		// An earlier restore may have repeated the version and its sidecar file.
-		if slices.ContainsFunc(operation.Supersedes, func(claimRef blob.Ref) bool {
-			replaced, _ := r.view.GetVersion(database.VersionOwner, claimRef)
-			return replaced.Content() == database.Content
-		}) {
-			sidecars = append(sidecars, r.listRevisionsAt(files, operation.WriteTime-1)...)
-		}
-	}
-	if stored := r.findRevision(files, database.Claim); stored != nil {
-		sidecars = append(sidecars, *stored)
-	}
-	return slices.DeleteFunc(sidecars, r.isPurged)
-}
+// PairingTest reports whether sidecar belongs to the version database.
+type PairingTest func(mirror *Mirror, database, sidecar *Entry) bool
 
 // ListSidecars returns those files with the name of a log or a journal of database that isPaired accepts. They include
-// conflict copies and, for a past version, those that were deleted after it. It does not wait until the project is ready.
-func (n *Namespace) ListSidecars(project claim.ProjectID, database Entry, isPaired func(mirror *Mirror, database, sidecar *Entry) bool) (sidecars []Entry, err error) {
+// conflict copies and, for a past version, those that were replaced or deleted. It does not wait until the project is ready.
+func (n *Namespace) ListSidecars(project claim.ProjectID, database Entry, isPaired PairingTest) (sidecars []Entry, err error) {
 	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
 	err = n.readSnapshot(project, func(r *resolver) error {
 		mirror := &Mirror{resolver: r}
 		for _, suffix := range listSidecarSuffixes() {
-			var candidates []Entry
-			sidecarPath := database.Path + suffix
-			parentPath, name := slashpath.Split(sidecarPath)
-			for _, listed := range mirror.ListChildren(parentPath, []string{name}) {
-				candidates = append(candidates, listed.Entry)
+			sidecar := mirror.FindListedSidecar(&database, suffix, isPaired)
+			if sidecar == nil && !r.view.IsListedVersion(database.VersionOwner, database.Claim, database.Content.Root) {
+				sidecar = mirror.findUnlistedSidecar(&database, suffix, isPaired)
 			}
-			if !r.view.IsListedVersion(database.VersionOwner, database.Claim, database.Content.Root) {
-				for _, former := range r.listFormerSidecars(&database, suffix) {
-					candidates = append(candidates, r.describeItem(&item{version: former.toVersion(), path: sidecarPath, realName: name}))
-				}
-			}
-			if index := slices.IndexFunc(candidates, func(sidecar Entry) bool { return isPaired(mirror, &database, &sidecar) }); index >= 0 {
-				sidecars = append(sidecars, candidates[index])
+			if sidecar != nil {
+				sidecars = append(sidecars, *sidecar)
 			}
 		}
 		return nil
 	})
 	return sidecars, err
+}
+
+// HasReplacedLog reports whether database is a listed version whose log another file has replaced.
+func (n *Namespace) HasReplacedLog(project claim.ProjectID, database Entry, isPaired PairingTest) (isReplaced bool, err error) {
+	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
+	err = n.readSnapshot(project, func(r *resolver) error {
+		mirror := &Mirror{resolver: r}
+		isReplaced = r.view.IsListedVersion(database.VersionOwner, database.Claim, database.Content.Root) &&
+			r.findReplacedLog(&database, mirror.bindPairingTest(&database, sqlitefile.SuffixWAL, isPaired)) != nil &&
+			mirror.FindListedSidecar(&database, sqlitefile.SuffixWAL, isPaired) == nil
+		return nil
+	})
+	return isReplaced, err
+}
+
+// FindListedSidecar returns the first listed version of the path of database plus suffix that isPaired accepts, or nil.
+func (m *Mirror) FindListedSidecar(database *Entry, suffix string, isPaired PairingTest) *Entry {
+	parentPath, name := slashpath.Split(database.Path + suffix)
+	for _, listed := range m.ListChildren(parentPath, []string{name}) {
+		if isPaired(m, database, &listed.Entry) {
+			return &listed.Entry
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) findUnlistedSidecar(database *Entry, suffix string, isPaired PairingTest) *Entry {
+	if former := m.resolver.findFormerSidecar(database, suffix, m.bindPairingTest(database, suffix, isPaired)); former != nil {
+		return m.describeSidecar(database, suffix, former)
+	}
+	return nil
+}
+
+func (m *Mirror) bindPairingTest(database *Entry, suffix string, isPaired PairingTest) func(revision) bool {
+	return func(sidecar revision) bool { return isPaired(m, database, m.describeSidecar(database, suffix, &sidecar)) }
+}
+
+func (m *Mirror) describeSidecar(database *Entry, suffix string, sidecar *revision) *Entry {
+	entry := m.resolver.describeItem(&item{version: sidecar.toVersion(), path: database.Path + suffix, realName: database.RealName + suffix})
+	return &entry
 }
 
 // describeVersionAt returns an entry that has only a path and a version.
