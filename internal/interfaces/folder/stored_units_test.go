@@ -159,3 +159,18 @@ func TestConflictCopyOfADatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
 		})
 	}
 }
+
+func TestFolderGetsTheReplacedLogOfADatabase(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"notes": "text"})
+	b.stopSync()
+	a.uploadLoggedDatabase("takes.db")
+	a.putFile("takes.db-wal", "")
+	b.waitForClaimsOf(a)
+	b.startSync()
+	syncDevices(a, b)
+	var violation error
+	if actual := b.readDatabases("takes.db"); !slices.Equal([]string{"ok 0 log"}, actual) {
+		violation = fmt.Errorf("expected the commits of the log, actual %q", actual)
+	}
+	testutil.ExpectFailure(t, violation)
+}

@@ -177,7 +177,9 @@ func (m *Mirror) findUnlistedSidecar(database *Entry, suffix string, isPaired Pa
 }
 
 func (m *Mirror) bindPairingTest(database *Entry, suffix string, isPaired PairingTest) func(revision) bool {
-	return func(sidecar revision) bool { return isPaired(m, database, m.describeSidecar(database, suffix, &sidecar)) }
+	return func(sidecar revision) bool {
+		return isPaired(m, database, m.describeSidecar(database, suffix, &sidecar))
+	}
 }
 
 func (m *Mirror) describeSidecar(database *Entry, suffix string, sidecar *revision) *Entry {
