@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// A verification can take hours, so probes during a query tell a busy device from a silent one.
 	probeInterval = time.Second
 	probeTimeout  = 4 * time.Second
+	// minBacklogBytes is the size of queries that a slow uplink sends well within probeTimeout.
+	minBacklogBytes = 64 << 10
 	// A device that answers probes still has only baseQueryTimeout, plus the time to check the
 	// query's trees at minBytesPerSecond.
 	baseQueryTimeout  = 5 * time.Minute
@@ -41,11 +44,14 @@ func (s *Service) sendQuery(ctx context.Context, device claim.DeviceID, q query)
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	defer cancel(nil)
+	request := q.encode()
+	s.pendingBytes.Add(int64(len(request)))
+	defer s.pendingBytes.Add(-int64(len(request)))
 	prober.Go(func() { cancel(s.probeDevice(ctx, device)) })
-	response, err := s.options.Transport.Call(ctx, device, serviceName, q.encode())
+	response, err := s.options.Transport.Call(ctx, device, serviceName, request)
 	// A query changes nothing, so it is repeated once if a restart or a newer link interrupts it.
 	if errors.Is(err, transport.ErrCallInterrupted) {
-		response, err = s.options.Transport.Call(ctx, device, serviceName, q.encode())
+		response, err = s.options.Transport.Call(ctx, device, serviceName, request)
 	}
 	if err != nil {
 		return answer{}, cmp.Or(context.Cause(ctx), err)
@@ -59,14 +65,28 @@ func (s *Service) probeDevice(ctx context.Context, device claim.DeviceID) error 
 		if timing.Sleep(ctx, probeInterval) != nil {
 			return ctx.Err()
 		}
-		probeCtx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("silent for %s", probeTimeout))
-		_, err := s.options.Transport.Call(probeCtx, device, serviceName, nil)
-		err = cmp.Or(context.Cause(probeCtx), err)
-		cancel()
-		if err != nil {
+		if err := s.sendProbe(ctx, device); err != nil {
 			return err
 		}
 	}
+}
+
+// sendProbe fails after probeTimeout, unless the probe may be queued behind queries. The link of a silent device closes by itself.
+func (s *Service) sendProbe(ctx context.Context, device claim.DeviceID) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var timer sync.WaitGroup
+	defer timer.Wait()
+	defer cancel(nil)
+	timer.Go(func() {
+		for timing.Sleep(ctx, probeTimeout) == nil {
+			isLinked := slices.ContainsFunc(s.options.Transport.ListLinks(), func(link *transport.Link) bool { return link.Remote() == device })
+			if !isLinked || s.pendingBytes.Load() < minBacklogBytes {
+				cancel(fmt.Errorf("silent for %s", probeTimeout))
+			}
+		}
+	})
+	_, err := s.options.Transport.Call(ctx, device, serviceName, nil)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // describeFailure describes an error of sendQuery.

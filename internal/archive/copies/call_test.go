@@ -6,8 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
@@ -50,4 +53,21 @@ func TestRefusalOfARevokedDeviceIsQuotedWhole(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestProbeThatIsQueuedBehindALargeQueryDoesNotTimeOut(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.replicateFile("clip", []byte("footage"))
+	// The query and the probes arrive after the 5 s in which a device must answer.
+	arrivalTime := time.Now().Add(7 * time.Second)
+	f.nodes[1].Transport().HandleCalls("copies/2", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+		if err := timing.Sleep(ctx, time.Until(arrivalTime)); len(request) == 0 || err != nil {
+			return nil, err
+		}
+		return nil, errcode.CatchingUp
+	})
+	confirmer := f.nodes[0].Copies().NewConfirmer(f.project)
+	_, err := confirmer.CountStored(t.Context(), make([]copies.Version, copies.MaxQueryVersions), 1)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, `"peer1" is catching up`, confirmer.DescribeReasons(1))
 }

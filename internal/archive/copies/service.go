@@ -51,6 +51,8 @@ type Options struct {
 type Service struct {
 	options       Options
 	verifications *semaphore.Weighted
+	// pendingBytes is the size of the queries that await an answer.
+	pendingBytes atomic.Int64
 	// locator is nil until SetLocator.
 	locator atomic.Pointer[Locator]
 }
