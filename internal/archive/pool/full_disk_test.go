@@ -1,14 +1,17 @@
 package pool_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -50,4 +53,36 @@ func TestDeviceThatCannotStoreClaimsDoesNotCountCopies(t *testing.T) {
 	health, err := host.GetHealth(t.Context(), apitype.HealthRequest{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, apitype.HealthUnknown, health.State)
+}
+
+func TestOtherHostsTakeTheVersionsThatAHostCannotWrite(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abcd", ample)
+	var disk *faultfs.FS
+	hosts[0], disk = replaceDisk(hosts[0], 100*ample)
+	f.waitForHosts(hosts)
+	disk.SetInjector(faultfs.FailAlways(faultfs.OperationCreate, "bulk", syscall.EIO))
+	for index := range 8 {
+		f.writeFile(fmt.Sprint("clip", index), 8*fileSize)
+	}
+	f.waitForCopies(hosts[1:], 3, 3)
+}
+
+func TestHostResumesADownloadWhoseRestFitsItsDisk(t *testing.T) {
+	const clipSize = 16 << 20
+	f := newFixture(t)
+	f.setCopies(1)
+	f.writeFile("clip", clipSize)
+	host, disk := replaceDisk(f.addSubscriber("a", apitype.ModeFollow), 100*ample)
+	// An interrupted download leaves the root and some of the chunks.
+	root := f.files["clip"].Content.Root
+	node, readErr := f.writer.Node.Store().Read(root.Ref)
+	writer := host.Node.Content().NewWriter(f.project)
+	_, err := writer.WriteFile(t.Context(), bytes.NewReader(f.content["clip"][:clipSize*3/4]))
+	testutil.RequireNoError(t, errors.Join(readErr, err, writer.Flush(t.Context()),
+		host.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: node}}})))
+	writer.Close()
+	defer host.Node.Retention().ReserveTree(f.project, root)() // Otherwise the cache may free the part.
+	disk.SetCapacity(disk.CountUsedBytes() + host.Node.Store().ReserveBytes() + clipSize*3/4)
+	f.waitForCopies([]*apitest.Server{f.join(host, ample)}, 1, 1)
 }

@@ -58,21 +58,22 @@ func (p *planner) advanceHandoff(context.Context) error {
 		return p.checkVictims()
 	case s.isActive() && time.Now().After(s.electionTime):
 		return p.announceVictims()
-	case !s.isActive() && len(s.stuck) > 0 && len(s.held) > 0 && time.Now().After(s.nextTime) && !p.isCloned():
+	case !s.isActive() && len(s.stuck) > 0 && len(s.held) > 0 && time.Now().After(s.nextTime) && p.canTakeTrees():
 		return p.reserveStuckTrees()
 	}
 	return nil
 }
 
-// selectVictims returns copies that free byteCount bytes, by their current rows.
+// selectVictims returns copies that free byteCount bytes, by their current rows. It omits purged trees, which a receiver may have erased.
 func (p *planner) selectVictims(byteCount int64) (victims []examined, freedBytes int64, err error) {
 	var held []examined
 	for _, earlier := range p.handoff.held {
 		item, isKnown, err := p.examineTree(earlier.key)
-		if err != nil {
+		isPurged, purgeErr := p.isPurged(earlier.key, earlier.root)
+		if err := cmp.Or(err, purgeErr); err != nil {
 			return nil, 0, err
 		}
-		if isKnown && item.own == placement.Held {
+		if isKnown && item.own == placement.Held && !isPurged {
 			held = append(held, item)
 		}
 	}

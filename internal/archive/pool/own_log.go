@@ -57,9 +57,12 @@ func (p *planner) getSpareBytes() int64 {
 	return p.hosting.CapacityBytes - p.getUsedBytes() - p.taking.reservedBytes
 }
 
-// getRoomBytes returns the size of the largest tree that this host can take. A host that runs twice takes nothing.
+// canTakeTrees is false for a host that runs twice, or whose writes fail.
+func (p *planner) canTakeTrees() bool { return !p.isCloned() && !p.options.Store.AreWritesFailing() }
+
+// getRoomBytes returns the size of the largest tree that this host can take.
 func (p *planner) getRoomBytes() int64 {
-	if p.isCloned() {
+	if !p.canTakeTrees() {
 		return 0
 	}
 	return max(0, min(p.getSpareBytes(), p.options.Store.FreeBytes()-p.options.Store.ReserveBytes()-p.taking.reservedBytes))

@@ -31,6 +31,9 @@ func (h *host) isErased(c *candidate) (bool, error) {
 
 // isPurged reports whether purges cover all versions of a tree. Hosts whose delays have ended no longer hold such a tree.
 func (h *host) isPurged(key treeKey, root tree.Root) (bool, error) {
+	if h.options.Catalog.GetPurgeRevision() == 0 {
+		return false, nil
+	}
 	return h.testAllVersions(key, root, func(version retention.PooledVersion) (bool, error) {
 		if version.IsMove {
 			isCurrent, err := h.options.Fold.IsCurrent(key.project, version.Permanode, root)

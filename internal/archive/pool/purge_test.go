@@ -83,3 +83,27 @@ func TestPurgeFinishesOnAMemberWhoseOnlyNeighborIsItsAuthor(t *testing.T) {
 		return nil
 	})
 }
+
+func TestHostTakesAThirdCopyWhileItHoldsPurgedVersionsThatTheOthersHaveErased(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("abc", 20*fileSize)
+	f.writeFiles(15)
+	f.waitForCopies(hosts, 3, 3)
+	_, err := f.writer.Purge(t.Context(), apitype.PurgeRequest{Path: apitest.Project, Confirm: true})
+	testutil.RequireNoError(t, err)
+	for index, host := range hosts[:2] {
+		host.Stop()
+		testutil.RequireNoError(t, config.Update(host.Node.Options.Directory, func(settings *config.Config) { settings.PurgeDelay = time.Second }))
+		hosts[index] = host.Restart()
+	}
+	testutil.WaitUntil(t, func() error {
+		status, err := hosts[2].GetPoolStatus(t.Context())
+		if err == nil && (status.UsedBytes != 15*fileSize || f.countCopies(hosts) != 15) {
+			return fmt.Errorf("the hosts use %d bytes for %v", status.UsedBytes, f.describePlacement(hosts))
+		}
+		return err
+	})
+	clear(f.files)
+	f.writeFile("new", fileSize)
+	f.waitForCopies(hosts, 3, 3)
+}

@@ -124,9 +124,21 @@ func (x *examination) addKey(key treeKey, addsDemand bool) error {
 		return err
 	}
 	if addsDemand {
-		x.scan.demand.AddTree(key.project, item.Size, item.Assessment)
+		err = x.addDemand(item)
 	}
-	return x.addTree(item)
+	return cmp.Or(err, x.addTree(item))
+}
+
+// addDemand omits a purged tree. Its takers may have erased it, and it would then hold back the further copies of all other trees.
+func (x *examination) addDemand(item examined) error {
+	if len(item.Takers) == 0 {
+		return nil
+	}
+	isPurged, err := x.isPurged(item.key, item.root)
+	if !isPurged {
+		x.scan.demand.AddTree(item.key.project, item.Size, item.Assessment)
+	}
+	return err
 }
 
 // reviewTrees computes the state anew from the open and the changed trees, or from all if those may not be enough.
@@ -169,8 +181,7 @@ func (x *examination) scanProjects(ctx context.Context) error {
 		}
 		err := scanRows(x.ledger.index, project.ID, func(key treeKey, row treeRow) error {
 			item := x.examineRow(key, row)
-			x.scan.demand.AddTree(key.project, item.Size, item.Assessment)
-			return cmp.Or(ctx.Err(), x.addTree(item))
+			return cmp.Or(ctx.Err(), x.addDemand(item), x.addTree(item))
 		})
 		if err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 )
 
 // Placement needs room for the whole size of a tree. If no host has that much, one that holds another version of the file
-// fetches the tree's nodes, and takes it if the chunks that it lacks fit.
+// or a part of this one fetches the tree's nodes, and takes it if the chunks that it lacks fit.
 
 const (
 	measureTimeout = time.Minute
@@ -41,7 +41,7 @@ func (p *planner) measureStuckTree(context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !isKnown || item.ListRelatedHosts == nil || !slices.Contains(item.ListRelatedHosts(), p.key) {
+		if !isKnown || !p.mayHaveChunks(item) {
 			continue
 		}
 		next, err := p.newCandidate(item)
@@ -52,6 +52,12 @@ func (p *planner) measureStuckTree(context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// mayHaveChunks reports whether this host holds another version of the file, or has begun a download of the tree.
+func (p *planner) mayHaveChunks(item examined) bool {
+	_, isStarted, _ := p.options.Store.Stat(item.root.Ref) // After an error the tree is examined again.
+	return isStarted || (item.ListRelatedHosts != nil && slices.Contains(item.ListRelatedHosts(), p.key))
 }
 
 // getUnstoredRoomBytes is getRoomBytes by the size of the whole store, which is the host's use once its copies share chunks.

@@ -370,7 +370,7 @@ func (p *planner) finishDownloads(ctx context.Context) error {
 		case d.requestTime.IsZero():
 		case state == fetch.DownloadNone:
 			ended[key.project] = append(ended[key.project], d.version.Root)
-		case state != fetch.DownloadActive:
+		case state != fetch.DownloadActive || p.options.Store.AreWritesFailing():
 			if err := p.declineDownload(d); err != nil {
 				return err
 			}

@@ -59,7 +59,7 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 		return err
 	}
 	defer s.operations.end()
-	if err := s.checkWritable(); err != nil {
+	if err := s.CheckWritable(); err != nil {
 		return err
 	}
 	batch := s.index.db.NewBatch()
@@ -104,7 +104,7 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 		return report, err
 	}
 	defer s.operations.end()
-	if err := s.checkWritable(); err != nil {
+	if err := s.CheckWritable(); err != nil {
 		return report, err
 	}
 	s.compactionMutex.Lock()

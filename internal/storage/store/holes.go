@@ -53,7 +53,7 @@ func (s *Store) PunchUnused(ctx context.Context) (freedBytes int64, err error) {
 		return 0, err
 	}
 	defer s.operations.end()
-	if err := s.checkWritable(); err != nil {
+	if err := s.CheckWritable(); err != nil {
 		return 0, err
 	}
 	s.compactionMutex.Lock()

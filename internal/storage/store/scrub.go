@@ -65,7 +65,7 @@ func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubRe
 		}
 		if err := pass.scrubPack(ctx, row, offset); err != nil {
 			err = fmt.Errorf("scrub pack %s: %w", row.name, err)
-			if !isPackError(err) || !s.directory.isDriveResponding(row.name) {
+			if !isPackError(err) || !s.probeDrive(row.name) {
 				return pass.report, err
 			}
 			if failureCount++; failureCount <= maxReportedPackErrors {
@@ -199,7 +199,7 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
 		return true, p.store.Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
 	}
-	if !isDamage(err) && (!isPackError(err) || !p.store.directory.isDriveResponding(row.name)) {
+	if !isDamage(err) && (!isPackError(err) || !p.store.probeDrive(row.name)) {
 		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)

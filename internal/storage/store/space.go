@@ -82,7 +82,8 @@ func (s *Store) HasSpace(byteCount int64) bool {
 // IsReadOnly reports whether the store was opened with Options.ScratchDirectory.
 func (s *Store) IsReadOnly() bool { return s.directory.isReadOnly }
 
-func (s *Store) checkWritable() error {
+// CheckWritable returns errcode.DiskFull if the store is read-only.
+func (s *Store) CheckWritable() error {
 	if s.IsReadOnly() {
 		return errcode.DiskFull.Errorf("the store in %s is read-only", s.directory.path)
 	}

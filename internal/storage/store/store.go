@@ -136,6 +136,7 @@ type Store struct {
 	manifest      *manifest
 	lost          *lostClaims
 	packCheck     packCheck
+	driveFaults   driveFaults
 	space         spacePolicy
 	index         *index
 	locations     *locationTable

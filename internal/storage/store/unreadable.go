@@ -54,7 +54,7 @@ func (s *Store) staysUnreadable(stored location) bool {
 	payload := make([]byte, stored.size)
 	err := retryAfterMediumError(func() error { return s.readUnverifiedPayload(s.handles, payload, stored) })
 	row, _ := s.locations.getPack(stored.pack)
-	return isPackError(err) && s.directory.isDriveResponding(row.name)
+	return isPackError(err) && s.probeDrive(row.name)
 }
 
 // salvageReader reads a pack for a replay or a compaction. It replaces unreadable sectors by bytes that fail every

@@ -69,7 +69,7 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if !s.isRecovered.Load() {
 		return nil, errors.New("store is written before Recover has succeeded")
 	}
-	if err := s.checkWritable(); err != nil {
+	if err := s.CheckWritable(); err != nil {
 		return nil, err
 	}
 	if request.PackClass >= packClassCount {
@@ -110,7 +110,9 @@ func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
 	}
 	if err == nil && len(group.entries) > 0 {
 		release := s.compressEntries(group.entries)
-		err = s.appendGroup(packClass, group)
+		if err = s.appendGroup(packClass, group); err != nil && !platform.IsDiskFull(err) {
+			s.driveFaults.recordWriteFailure()
+		}
 		release()
 	}
 	if platform.IsReadOnlyDisk(err) {
