@@ -2,6 +2,7 @@ package purge_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -261,4 +262,24 @@ func TestPruneSparesDeletedFilesWhileAnotherProjectIsCatchingUp(t *testing.T) {
 	d.deletePath("film/clip")
 	plan := d.pruneAll()
 	testutil.RequireEqual(t, [2]int64{1, 1}, [2]int64{plan.VersionCount, plan.SparedCount})
+}
+
+func TestEvictionKeepsOnlyThePrunedVersionsThatTheOthersHaveErased(t *testing.T) {
+	for _, path := range []string{"film/footage", "film"} {
+		t.Run(path, func(t *testing.T) {
+			_, devices := startMesh(t, 3)
+			administrator, laptop := devices[0], devices[2]
+			administrator.WriteFile("film/footage/take", generateClip(1))
+			administrator.movePath("film/footage/take", "film/footage/clip")
+			administrator.WriteFile("film/footage/clip", generateClip(2))
+			syncAll(devices...)
+			finishPurge(administrator.pruneAll().ID, devices[:2]...)
+			syncAll(devices...)
+			result, err := laptop.EvictPath(t.Context(), path)
+			testutil.RequireNoError(t, err)
+			testutil.RequireContains(t, strings.Join(result.Notices, ""), "kept 1 purged or pruned file version ")
+			requireErased(generateClip(2), laptop)
+			requireStored(generateClip(1), laptop)
+		})
+	}
 }

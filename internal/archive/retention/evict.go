@@ -32,8 +32,11 @@ func (e *eviction) evictPath(ctx context.Context, path string) error {
 		if item.Root.IsEmpty() {
 			return nil
 		}
-		return e.partial.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
+		return e.purged.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
 	})
+	if err == nil {
+		err = e.purged.flushCandidates(ctx)
+	}
 	if err == nil {
 		err = e.partial.flushCandidates(ctx)
 	}

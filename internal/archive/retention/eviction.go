@@ -58,6 +58,8 @@ type eviction struct {
 	candidates []candidate
 	// partial filters the candidates that are file versions.
 	partial *partialVersions
+	// purged precedes partial, except in a drop.
+	purged *purgedVersions
 	// versions holds what is confirmed or being confirmed, and claims the refs of a drop's claims as roots.
 	versions, claims *versionSet
 	// releasedCount counts the versions that had not been evicted before.
@@ -70,6 +72,10 @@ type eviction struct {
 
 // runEviction calls decide, which does steps 2 and 3, and then step 4 and finish.
 func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDrop bool, decide, finish func(*eviction) error) (apitype.Eviction, error) {
+	// A failure of step 3 would keep the intent, and this device's copies would stop counting.
+	if err := s.store.CheckWritable(); err != nil {
+		return apitype.Eviction{}, err
+	}
 	if err := s.evictionLock.Acquire(ctx, 1); err != nil {
 		return apitype.Eviction{}, err
 	}
@@ -82,7 +88,7 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		e := &eviction{service: s, project: project, isDrop: isDrop}
-		e.partial = newPartialVersions(e)
+		e.partial, e.purged = newPartialVersions(e), &purgedVersions{eviction: e, isKept: map[completeness.Version]bool{}}
 		result, err := e.runSteps(ctx, decide, finish)
 		if !errors.Is(err, errcode.Conflict) || e.confirmer == nil || !e.confirmer.HasSeenIntent() || attemptCount == maxAttemptCount {
 			return result, err
@@ -121,7 +127,7 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 	}
 	s.cache.watchSpace()
 	freedBytes, compactErr := s.compactStore(ctx)
-	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: e.earlyFreedBytes + freedBytes, Notices: e.partial.listNotices()}
+	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: e.earlyFreedBytes + freedBytes, Notices: append(e.partial.listNotices(), e.purged.listNotices()...)}
 	if err := cmp.Or(freeErr, compactErr); err != nil {
 		result.ReclaimError = err.Error()
 	}
@@ -269,6 +275,9 @@ func (e *eviction) newRefusal(version completeness.Version, count, target int) e
 	s, name := e.service, "claim "+version.Claim.String()
 	if path, _, err := s.Policy.options.Fold.GetPath(e.project, version.Permanode); err == nil && path != "" {
 		name = strconv.Quote(s.getProjectName(e.project) + "/" + path)
+	}
+	if isPurged, _ := s.Policy.options.Fold.IsPurged(e.project, version.Permanode, version.Claim); isPurged { // It only labels the error.
+		name = "a purged or pruned version of " + name + `, which this device holds until its delay ends (see "pmesh purge --list"),`
 	}
 	requirement := fmt.Sprint("min_copies is ", target)
 	if target > s.options.MinCopies {
