@@ -19,6 +19,11 @@ type mergeCase struct {
 
 const aleHeading = "Heading\nFIELD_DELIM\tTABS\nFPS\t24\n\nColumn\n"
 
+const (
+	scheduleTable = "scene,set,pages\nDay 1,,\n11,hall,1\nDay 2,,\n21,kitchen,1\n"
+	shotTable     = "scene,shot,size\n1,A,wide\n,B,medium\n2,A,aerial\n"
+)
+
 var cleanCases = []mergeCase{
 	{"distant lines", FormatLines, "a\nb\nc\nd\n", "é\nb\nc\nd\n", "a\nb\nc\n🎬\n", "é\nb\nc\n🎬\n"},
 	{"neighboring lines", FormatLines, "a\nb\nc\n", "A\nb\nc\n", "a\nB\nc\n", "A\nB\nc\n"},
@@ -42,6 +47,12 @@ var cleanCases = []mergeCase{
 	{"edit of a unique value below a repeated one", FormatTable, "name,paid\na,no\nb,soon\nc,no\nd,no\n", "name,paid\na,no\nb,half\nc,yes\nd,no\n", "name,paid\na,no\nb,soon\nc,no\nd,no\ne,no\n", "name,paid\na,no\nb,half\nc,yes\nd,no\ne,no\n"},
 	{"two edits among unique values", FormatTable, "name,role\na,camera\nb,sound\nc,light\n", "name,role\na,grip\nb,edit\nc,light\n", "name,role\na,camera\nb,sound\nc,light\nd,cook\n", "name,role\na,grip\nb,edit\nc,light\nd,cook\n"},
 	{"renamed column below a wide title", FormatTable, "crew,may\nname,paid\na,no\nb,no\n", "crew,may\nname,settled\na,no\nb,no\n", "crew,may\nname,paid\na,no\nb,no\nc,yes\n", "crew,may\nname,settled\na,no\nb,no\nc,yes\n"},
+	{"rows under one heading", FormatTable, scheduleTable, scheduleTable + "22,yard,2\n", scheduleTable + "23,pier,1\n", scheduleTable + "22,yard,2\n23,pier,1\n"},
+	{"row under an edited heading", FormatTable, scheduleTable, strings.Replace(scheduleTable, "Day 2", "Day 2 (rain)", 1), scheduleTable + "23,pier,1\n", strings.Replace(scheduleTable, "Day 2", "Day 2 (rain)", 1) + "23,pier,1\n"},
+	{"groups with empty first fields", FormatTable, shotTable, shotTable + "3,A,wide\n,B,close\n", shotTable + ",B,pan\n4,A,wide\n,B,insert\n", shotTable + ",B,pan\n3,A,wide\n,B,close\n4,A,wide\n,B,insert\n"},
+	{"mark in an empty first field", FormatTable, "done,task\n,rent a van\n", "done,task\nx,rent a van\n", "done,task\n,rent a van\n,buy tape\n", "done,task\nx,rent a van\n,buy tape\n"},
+	{"rows that are not filled in", FormatTable, "id,v,w\n1,,\n2,a,b\n", "id,v,w\n1,,\n2,a,b\n3,,\n", "id,v,w\n1,,\n2,a,b\n4,c,d\n", "id,v,w\n1,,\n2,a,b\n3,,\n4,c,d\n"},
+	{"two first rows without a header", FormatTable, "3,c\n", "1,a\n3,c\n", "2,b\n3,c\n", "1,a\n2,b\n3,c\n"},
 	{"deleted first row without a header", FormatTable, "1,2\n2,1\n", "2,1\n", "1,2\n2,1\n3,1\n", "2,1\n3,1\n"},
 	{"first column that repeats", FormatTable, "s,t\n1,a\n1,b\n", "s,t\n1,a\n1,b\n2,a\n", "s,t\n1,a\n1,b\n2,b\n", "s,t\n1,a\n1,b\n2,a\n2,b\n"},
 	{"neighboring paragraphs", FormatLines, "a\n\nb\n\nc\n", "A\n\nb\n\nC\n", "a\n\nB\n\nc\n", "A\n\nB\n\nC\n"},
@@ -93,6 +104,13 @@ var conflictCases = []mergeCase{
 	{"replaced column of words beside a digit below a wide title", FormatTable, "crew,may,pier\nname,phone1,city\na,1,Oslo\nb,2,Rome\n", "crew,may,pier\nname,phone1,role\na,1,grip\nb,2,cook\n", "crew,may,pier\nname,phone1,city\na,1,Oslo\nb,2,Rome\nc,3,Bern\n", "columns differ"},
 	{"replaced second column and a repeated first field below a wide title", FormatTable, "crew,may,pier\nteam,paid,name\ncamera,yes,Ann\ncamera,no,Bob\nsound,yes,Cy\n", "crew,may,pier\nteam,vegan,name\ncamera,no,Ann\ncamera,yes,Bob\nsound,yes,Cy\n", "crew,may,pier\nteam,paid,name\ncamera,yes,Ann\ncamera,no,Bob\nsound,yes,Cy\nsound,no,Di\n", "columns differ"},
 	{"two changes of a moved row and a first column that repeats", FormatTable, "id,v\n1,a\n2,b\n2,c\n3,d\n4,e\n", "id,v\n2,b\n2,c\n3,d\n1,x\n4,e\n", "id,v\n2,b\n2,c\n3,d\n4,e\n1,y\n", "ambiguous"},
+	{"two new headings", FormatTable, scheduleTable, scheduleTable + "Day 3,,\n31,beach,1\n", scheduleTable + "Day 4,,\n41,pier,2\n", "leave its group"},
+	{"new heading and a row of the last one", FormatTable, scheduleTable, scheduleTable + "Day 3,,\n", scheduleTable + "22,pier,2\n", "leave its group"},
+	{"row under a deleted heading", FormatTable, scheduleTable, "scene,set,pages\nDay 1,,\n11,hall,1\n", scheduleTable + "22,pier,2\n", "leave its group"},
+	{"equal rows in two groups", FormatTable, shotTable, shotTable + "3,A,wide\n,B,close\n", shotTable + "4,A,pan\n,B,close\n", "leave its group"},
+	{"row of a deleted group", FormatTable, shotTable, strings.TrimSuffix(shotTable, "2,A,aerial\n"), shotTable + ",B,close\n", "leave its group"},
+	{"new header and new first row", FormatTable, "Ben,555\nCy,556\n", "Name,Phone\nBen,555\nCy,556\n", "Ana,554\nBen,555\nCy,556\n", "above the first"},
+	{"repeated key and a semicolon in each row", FormatTable, "A1,day;ext,good\n", "A1,day;ext,good\nA2,day;int,ok\n", "A1,day;ext,good\nA2,night;ext,bad\n", `"A2" in the first column`},
 	{"replaced column of a year", FormatTable, "name,2025\na,1\nb,2\nc,3\n", "name,2026\na,1\nb,2\nc,4\n", "name,2025\na,1\nb,2\nc,3\nd,5\n", "columns differ"},
 	{"replaced column", FormatTable, "id,notes\n1,dark\n", "id,lens\n1,35\n", "id,notes\n1,dark\n2,soft\n", "columns differ"},
 	{"new column below a title", FormatTable, "Shots,\nid,v\n1,a\n", "Shots,\nid,v,w\n1,a,b\n", "Shots,\nid,v\n1,a\n2,c\n", "columns differ"},

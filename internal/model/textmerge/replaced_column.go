@@ -109,7 +109,7 @@ func pairRows(changed *alignment, oldHeader, newHeader []string) map[int][]strin
 			key := getKey(fields)
 			if indexes := addedIndexes[key]; len(indexes) > 0 && changed.counts[changed.base.ids[index]] == 0 && newRows[index] == nil {
 				addedIndexes[key], isPaired[indexes[0]] = indexes[1:], true
-				newRows[index] = changed.side.dialect.appendFields(nil, changed.side.getLine(indexes[0]).text)
+				newRows[index] = changed.side.getFields(indexes[0])
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package textmerge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -12,7 +13,7 @@ import (
 // maxHeaderIndex bounds the rows, such as titles and comments, above the header of a table.
 const maxHeaderIndex = 50
 
-// checkTable returns an error if result would have a row under other columns than its author saw, or a repeated key.
+// checkTable returns an error if result would have a row under other columns or in another group than its author saw, or a repeated key.
 func checkTable(format Format, first, second *alignment, result *document) error {
 	base, merged := getShape(format, first.base), getShape(format, result)
 	firstShape, secondShape := getShape(format, first.side), getShape(format, second.side)
@@ -21,10 +22,43 @@ func checkTable(format Format, first, second *alignment, result *document) error
 		hasRowsOfOldColumns(first, second, base, secondShape) || hasRowsOfOldColumns(second, first, base, firstShape) {
 		return errors.New("their columns differ")
 	}
-	if firstShape.repeatedKey == "" && secondShape.repeatedKey == "" && merged.repeatedKey != "" {
+	if err := cmp.Or(checkKeys(firstShape, secondShape, merged), checkKeysBeforeCommas(format, first.side, second.side, result)); err != nil {
+		return err
+	}
+	if base.header != nil && hasRowsAtOneIndexAboveHeader(first, second, base.headerIndex) {
+		return errors.New("both add a row above the first full row")
+	}
+	hasHeadings := firstShape.hasHeadings || secondShape.hasHeadings
+	if hasRegroupedRow(first, second, result, hasHeadings) || hasRegroupedRow(second, first, result, hasHeadings) {
+		return errors.New("a new row would leave its group of rows")
+	}
+	return nil
+}
+
+func checkKeys(first, second, merged tableShape) error {
+	if first.repeatedKey == "" && second.repeatedKey == "" && merged.repeatedKey != "" {
 		return fmt.Errorf("two rows would have %q in the first column", merged.repeatedKey)
 	}
 	return nil
+}
+
+// checkKeysBeforeCommas is checkKeys for a table with a comma in each row, whose semicolons may be part of its values.
+func checkKeysBeforeCommas(format Format, first, second, result *document) error {
+	if result.dialect.delimiter != ';' {
+		return nil
+	}
+	getCommaShape := func(table document) tableShape {
+		table.dialect.delimiter = ','
+		return getShape(format, &table)
+	}
+	if merged := getCommaShape(*result); merged.rowCounts[1] == 0 {
+		return checkKeys(getCommaShape(*first), getCommaShape(*second), merged)
+	}
+	return nil
+}
+
+func (d *document) getFields(index int) []string {
+	return d.dialect.appendFields(nil, d.getLine(index).text)
 }
 
 // listRows yields the index and the fields of each non-blank record. The fields are valid until the next one.
@@ -52,16 +86,20 @@ type tableShape struct {
 	rowCounts map[int]int
 	// repeatedKey is a value that the first column has twice, or empty.
 	repeatedKey string
+	// hasHeadings reports that a row below the header has one value, and the next has minGroupedValueCount or more.
+	hasHeadings bool
 }
 
 func getShape(format Format, table *document) tableShape {
 	shape := tableShape{rowCounts: map[int]int{}}
-	keys := map[string]bool{}
+	keys, followsHeading := map[string]bool{}, false
 	for index, fields := range table.listRows() {
 		isWider := shape.header == nil || format != FormatALE && index <= maxHeaderIndex && countValues(fields) > countValues(shape.header)
 		if isWider && (format != FormatALE || keys["Column"]) {
 			shape.header, shape.headerIndex, shape.headerID = slices.Clone(fields), index, table.ids[index]
 		}
+		shape.hasHeadings = index > shape.headerIndex && (shape.hasHeadings || followsHeading && countValues(fields) >= minGroupedValueCount)
+		followsHeading = format != FormatALE && mayBeHeading(fields)
 		shape.rowCounts[len(fields)]++
 		if keys[fields[0]] && shape.repeatedKey == "" {
 			shape.repeatedKey = fields[0]
@@ -133,7 +171,7 @@ func hasPermutedColumns(changed, other *alignment) bool {
 			continue
 		}
 		delete(removedRows, hashValues(fields))
-		oldFields := changed.base.dialect.appendFields(nil, changed.base.getLine(baseIndex).text)
+		oldFields := changed.base.getFields(baseIndex)
 		for column, value := range oldFields {
 			if value == "" || value == getField(fields, column) {
 				continue

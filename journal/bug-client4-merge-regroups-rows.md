@@ -1,0 +1,12 @@
+# A merge moved a table's new rows out of their group, or dropped one
+
+- **Found by:** a model tester of clients. 2ad0fa0 has it too.
+- **Symptom:** Two members each appended a heading row with its scenes, and all scenes ended under the second heading. In a shot list with the scene only in each group's first row,
+  two new groups that both had `,B,close-up` got that row once.
+- **Cause:** Rows that both sides add at one index are ordered and deduplicated one by one, as if they were independent.
+- **Fix:** `textmerge/row_groups.go` requires each inserted row in the result, with the heading and the inherited first field that its author saw. Otherwise the versions conflict.
+- **Same mistake:** A row that was appended to a group which the other side had deleted joined the group before it. The same check finds that.
+- **Rejected:** Ordering whole groups. The order of rows would then depend on what looks like a heading in each partial merge.
+- **Cost:** In a table with words as keys, a row with only its key looks like a heading, so a concurrent new row after it can give a conflict copy.
+  A table of two columns has no headings, because a row with an empty second field is common there.
+- **Tests:** The cases with "leave its group" in `TestContradictoryChangesConflictInEverySpelling`. Five clean cases keep such tables merging.
