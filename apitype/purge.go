@@ -47,7 +47,7 @@ type PurgePlan struct {
 	// SameBytes has versions in the subscribed projects that stay, and that equal a selected version of another file.
 	SameBytes      []PurgedVersion `json:"same_bytes"`
 	SameBytesCount int64           `json:"same_bytes_count"`
-	// SparedCount counts the versions that the policy selects but that stay, because a merge reads them, their age is in doubt, or no later version has enough copies.
+	// SparedCount counts the versions that the policy selects but that stay, because a merge or a database needs them, their age is in doubt, or no later version has enough copies.
 	SparedCount int64 `json:"spared_count"`
 	// UnsearchedProjects names the projects whose claims no reachable device has in full, and to which spared versions may have been moved.
 	UnsearchedProjects []string `json:"unsearched_projects,omitempty"`

@@ -7,3 +7,4 @@
   Without inode numbers, or at a path that a plain directory has had too, it still becomes a plain directory.
 - **Cost.** One more stat and lookup for each new directory. An unrelated directory that `folder add` finds at such a path becomes a bundle.
 - **Test.** `TestMovedBundleStaysOneUnderANameWithoutAPattern`, `TestFolderAddRevivesNoFormerBundleWithoutAPattern`.
+  `TestBundleThatIsMovedOnFATStaysOneUnderANameWithoutAPattern` is expected to fail. A fix would scan every new directory as a bundle, and could take a plain copy for one.

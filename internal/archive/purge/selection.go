@@ -75,6 +75,9 @@ func (s *Service) PurgePath(ctx context.Context, project catalog.Project, path s
 	if err == nil {
 		err = s.options.Namespace.WalkPurgedHistories(ctx, project.ID, path, selected.addWholeFile)
 	}
+	if err == nil {
+		err = selected.addSidecars(ctx)
+	}
 	if err != nil {
 		return apitype.PurgePlan{}, err
 	}

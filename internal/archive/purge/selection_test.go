@@ -145,8 +145,10 @@ func TestPurgeOfARenamedFileSparesADeletedFileAtItsFormerPath(t *testing.T) {
 func TestPurgeOfADatabaseNamesItsStoredLog(t *testing.T) {
 	mesh, devices := startMesh(t, 1)
 	d := devices[0]
-	d.Node.PutFile(mesh.project, "log.db", []byte(("SQLite format 3\x00" + generateClip(1))[:4096]))
+	// A log that is older than the database is not paired with it, so the purge does not select it.
 	d.Node.PutFile(mesh.project, "log.db-wal", []byte("\x37\x7f\x06\x82"+generateClip(2)))
+	d.Node.PutFile(mesh.project, "log.db", []byte("text"))
+	d.Node.PutFile(mesh.project, "log.db", []byte(("SQLite format 3\x00" + generateClip(1))[:4096]))
 	d.Node.PutFile(mesh.project, "log.db-journal", []byte("an unrelated text file with the name of a journal"))
 	id := d.purgePath("film/log.db").ID
 	testutil.RequireEqual(t, []string{"film/log.db-wal"}, d.getLastPurge().Survivors)

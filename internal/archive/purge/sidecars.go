@@ -1,8 +1,10 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
@@ -10,7 +12,11 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
+
+// maxPairedVersions bounds the versions of one database whose sidecar files a command looks up. Each lookup reads its whole history.
+const maxPairedVersions = 256
 
 // walkSidecars visits the listed and deleted files that may be the log or the journal of a database at the path of purge.
 // They are files of their own, which keep its rows.
@@ -26,15 +32,117 @@ func (s *Service) walkSidecars(ctx context.Context, purge catalog.Purge, databas
 		return nil
 	}
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
-		err := s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path+suffix, func(file namespace.FileHistory) error {
+		err := s.walkSidecarName(ctx, purge.Project, purge.Path+suffix, func(file namespace.FileHistory) error {
 			for head := range file.View.ScanHistory(file.Permanode, claim.KeyContent) {
-				if file.Path == purge.Path+suffix && bundleview.MayFormImage(s.options.Content, image, head.Content()) {
+				if bundleview.MayFormImage(s.options.Content, image, head.Content()) {
 					return visit(file)
 				}
 			}
 			return nil
 		})
-		if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Invalid) { // The name may be too long.
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitPairs visits the versions of the database at path that isIncluded accepts, each with its sidecar files.
+func (s *selection) visitPairs(ctx context.Context, path string, isIncluded func(namespace.Version) bool, visit func(database, sidecar *namespace.Entry)) error {
+	names, project := s.options.Namespace, s.project.ID
+	isPaired := func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+		return bundleview.MayFormImage(s.options.Content, database.Content, sidecar.Content) && bundleview.GetPairing(mirror, database, sidecar) == bundleview.PairingCurrent
+	}
+	versions, err := names.ListHistory(ctx, project, path)
+	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Invalid) {
+		return nil
+	}
+	versions = slices.DeleteFunc(versions, func(version namespace.Version) bool {
+		return !sqlitefile.IsDatabaseSize(version.Content.Root.Size) || !isIncluded(version)
+	})
+	if len(versions) > maxPairedVersions { // The many versions between come from a folder, which stores images.
+		versions = slices.Delete(versions, maxPairedVersions/2, len(versions)-maxPairedVersions/2)
+	}
+	for _, version := range versions {
+		database, err := names.GetVersion(ctx, project, path, version.ID)
+		if errors.Is(err, errcode.NotFound) {
+			continue // Another purge has arrived.
+		} else if err != nil {
+			return err
+		}
+		sidecars, listErr := names.ListSidecars(project, database, isPaired)
+		replaced, err := names.FindReplacedLog(project, database, isPaired)
+		if err := cmp.Or(listErr, err); err != nil {
+			return err
+		}
+		if replaced != nil {
+			sidecars = append(sidecars, *replaced)
+		}
+		for index := range sidecars {
+			visit(&database, &sidecars[index])
+		}
+	}
+	return err
+}
+
+// addSidecars adds the sidecar files of the purged database, which have its rows. It omits those whose headers are not on this
+// device, which may be unrelated files.
+func (s *selection) addSidecars(ctx context.Context) error {
+	isPaired := map[blob.Ref]bool{}
+	err := s.visitPairs(ctx, s.order.Path, func(namespace.Version) bool { return true }, func(database, sidecar *namespace.Entry) {
+		if bundleview.IsStoredDatabase(s.options.Content, database.Content) && bundleview.IsStoredSidecar(s.options.Content, sidecar.Content, database.Content) {
+			isPaired[sidecar.VersionOwner] = true
+		}
+	})
+	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
+		if err != nil || len(isPaired) == 0 {
+			break
+		}
+		err = s.walkSidecarName(ctx, s.project.ID, s.order.Path+suffix, func(file namespace.FileHistory) error {
+			if !isPaired[file.Permanode] {
+				return nil
+			}
+			return s.addWholeFile(file)
+		})
+	}
+	return err
+}
+
+// walkSidecarName visits the whole histories of the listed and deleted files at path, if there are any.
+func (s *Service) walkSidecarName(ctx context.Context, project claim.ProjectID, path string, visit func(namespace.FileHistory) error) error {
+	err := s.options.Namespace.WalkFileHistories(ctx, project, path, func(file namespace.FileHistory) error {
+		if file.Path != path || file.Side != nil {
+			return nil
+		}
+		return visit(file)
+	})
+	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Invalid) { // The name may be too long.
+		return nil
+	}
+	return err
+}
+
+// spareSidecars deselects the versions of files that belong to a version of a database that stays.
+func (s *selection) spareSidecars(ctx context.Context, files []*prunedFile) error {
+	entries, databasePaths := map[blob.Ref]map[blob.Ref]*historyEntry{}, map[string]bool{}
+	for _, file := range files {
+		entries[file.permanode] = file.entriesByClaim
+		if path, hasSuffix := sqlitefile.CutSuffix(file.path); hasSuffix {
+			databasePaths[path] = true
+		}
+	}
+	isKept := func(version namespace.Version) bool {
+		entry := entries[version.Permanode][version.Claim]
+		return entry == nil || !entry.isSelected || !entry.hasSafeSuccessor
+	}
+	for path := range databasePaths {
+		err := s.visitPairs(ctx, path, isKept, func(_, sidecar *namespace.Entry) {
+			if entry := entries[sidecar.VersionOwner][sidecar.Claim]; entry != nil && entry.isSelected {
+				entry.isSelected = false
+				s.plan.SparedCount++
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,12 @@ func (s *Server) countCopies(call *call) (apitype.Copies, error) {
 	query := call.parseQuery()
 	options := copies.CountOptions{Minimum: parseOption(query, "minimum", parseLimit), NeedsVerification: parseOption(query, "verify", units.ParseBool)}
 	target, err := s.resolveOperand(call, query)
+	if err == nil {
+		err = s.visitSidecars(call, target, func(path string) error {
+			options.SidecarPaths = append(options.SidecarPaths, path)
+			return nil
+		})
+	}
 	if err != nil {
 		return apitype.Copies{}, err
 	}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -12,7 +14,13 @@ func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Evi
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	result, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path)
+	var result apitype.Eviction
+	err = s.visitWithSidecars(call, target, func(path string) error {
+		evicted, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, path)
+		result.VersionCount, result.FreedBytes = result.VersionCount+evicted.VersionCount, result.FreedBytes+evicted.FreedBytes
+		result.ReclaimError, result.Notices = cmp.Or(evicted.ReclaimError, result.ReclaimError), evicted.Notices
+		return err
+	})
 	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
@@ -21,7 +29,12 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 	if err != nil {
 		return apitype.FetchResult{}, err
 	}
-	result, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+	var result apitype.FetchResult
+	err = s.visitWithSidecars(call, target, func(path string) error {
+		fetched, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, path)
+		result.FileCount, result.ByteCount = result.FileCount+fetched.FileCount, result.ByteCount+fetched.ByteCount
+		return err
+	})
 	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
@@ -63,6 +76,19 @@ func (s *Server) visitSidecars(call *call, target location, visit func(path stri
 	sidecars, err := s.bundles.ListSidecarsAt(call.ctx, target.project.ID, target.path)
 	for index := 0; index < len(sidecars) && err == nil; index++ {
 		err = visit(sidecars[index].Path)
+	}
+	return err
+}
+
+// visitWithSidecars visits target and then its sidecar files. It lists these first, because an eviction removes the header that tells a database.
+func (s *Server) visitWithSidecars(call *call, target location, visit func(path string) error) error {
+	paths := []string{target.path}
+	err := s.visitSidecars(call, target, func(path string) error {
+		paths = append(paths, path)
+		return nil
+	})
+	for index := 0; index < len(paths) && err == nil; index++ {
+		err = visit(paths[index])
 	}
 	return err
 }

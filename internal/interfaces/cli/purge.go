@@ -98,7 +98,7 @@ func (a *application) printPurgePlan(plan apitype.PurgePlan, err error) error {
 			addPurgedVersions(rows, plan.SameBytes, plan.SameBytesCount)
 		}
 		if plan.SparedCount > 0 {
-			rows.addRow("Spared " + formatVersionCount(plan.SparedCount) + ": no later version has enough reachable copies, a merge needs them, or their age is in doubt.")
+			rows.addRow("Spared " + formatVersionCount(plan.SparedCount) + ": no later version has enough reachable copies, a merge or a database needs them, or their age is in doubt.")
 		}
 		if len(plan.UnsearchedProjects) > 0 {
 			rows.addRow("Deleted files were spared because they may have been moved to these projects, which have no reachable subscriber with all claims: " + strings.Join(plan.UnsearchedProjects, ", "))

@@ -295,3 +295,59 @@ func TestUploadedBackupDoesNotGetTheLogOfItsPredecessor(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, violation)
 }
+
+func TestPurgeOfADatabaseCoversItsStoredLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	backup, _ := createDatabase(t, "backup")
+	for directory, command := range map[string][]string{"listed": {"ls", "film"}, "replaced": {"put", backup, "film/replaced/takes.db"}, "deleted": {"rm", "-r", "film/deleted"}} {
+		path := "film/" + directory + "/takes.db"
+		runner.server.ImportFiles("film/"+directory, "takes.db", database, "takes.db-wal", log, "takes.db-journal", "a diary")
+		runner.requireSuccess(command...)
+		runner.requireSuccess("purge", path, "--yes")
+		for suffix, isKept := range map[string]bool{"-wal": false, "-journal": true} {
+			versions, _ := runner.server.ListHistory(t.Context(), path+suffix)
+			testutil.RequireIdentical(t, path+suffix, isKept, slices.ContainsFunc(versions, func(version apitype.Version) bool { return !version.Deleted }))
+		}
+	}
+}
+
+func TestPruneKeepsTheLogOfAVersionThatStays(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	backup, _ := createDatabase(t, "backup")
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	runner.requireSuccess("put", backup, "film/card/takes.db")
+	time.Sleep(10 * time.Millisecond)
+	runner.requireSuccess("prune", "film/card/takes.db-wal", "--keep-within", "1ms", "--yes")
+	runner.requireSuccess("restore", "film/card/takes.db")
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/card/takes.db"))
+	runner.requireSuccess("put", backup, "film/card/takes.db")
+	time.Sleep(10 * time.Millisecond)
+	runner.requireSuccess("prune", "film/card", "--keep-within", "1ms", "--yes")
+	versions, _ := runner.server.ListHistory(t.Context(), "film/card/takes.db-wal")
+	testutil.RequireEqual(t, false, slices.ContainsFunc(versions, func(version apitype.Version) bool { return version.Size > 0 }))
+}
+
+func TestCopiesEvictAndFetchOfADatabaseCoverItsStoredLog(t *testing.T) {
+	runners := startRunners(t, 3)
+	runner := runners[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	waitForCopies := func(path string, expected int) {
+		testutil.WaitUntil(t, func() error {
+			copies, err := runner.server.CountCopies(t.Context(), path, client.CopiesOptions{})
+			if err == nil && copies.CopyCount != expected {
+				err = fmt.Errorf("%s: expected %d copies, actual %d", path, expected, copies.CopyCount)
+			}
+			return err
+		})
+	}
+	waitForCopies("film/card", 3)
+	runner.requireSuccess("evict", "film/card/takes.db-wal")
+	waitForCopies("film/card/takes.db", 2)
+	runner.requireSuccess("fetch", "film/card/takes.db")
+	waitForCopies("film/card/takes.db-wal", 3)
+	runner.requireSuccess("evict", "film/card/takes.db")
+	waitForCopies("film/card/takes.db-wal", 2)
+}

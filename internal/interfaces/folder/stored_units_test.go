@@ -3,6 +3,7 @@
 package folder_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
@@ -173,4 +175,30 @@ func TestFolderGetsTheReplacedLogOfADatabase(t *testing.T) {
 		violation = fmt.Errorf("expected the commits of the log, actual %q", actual)
 	}
 	testutil.ExpectFailure(t, violation)
+}
+
+func TestBundleThatIsMovedOnFATStaysOneUnderANameWithoutAPattern(t *testing.T) {
+	a, b := startPair(t, foldertest.Rules{LacksStableInodes: true, HasCoarseTimes: true}, snapshot{library + "/timeline": "0"})
+	b.RenamePath(library, "cut-v1")
+	expectFiles(snapshot{"cut-v1/timeline": "0"}, a, b)
+	var violation error
+	if !a.getEntry("cut-v1").Content.IsBundle() {
+		violation = errors.New("the bundle became a plain directory")
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
+func TestMembersThatSwapNamesOfflineArePublished(t *testing.T) {
+	for name, rules := range map[string]foldertest.Rules{"linux": linux, "fat": {LacksStableInodes: true, HasCoarseTimes: true}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startPair(t, rules, snapshot{library + "/first": "1", library + "/second": "2"})
+			for _, expected := range []snapshot{{library + "/first": "2", library + "/second": "1"}, {library + "/first": "1", library + "/second": "2"}} {
+				b.stopSync()
+				b.waitForClockTick()
+				runShell(t, b.GetPath(library), "mv first third && mv second first && mv third second")
+				b.startSync()
+				expectFiles(expected, a, b)
+			}
+		})
+	}
 }

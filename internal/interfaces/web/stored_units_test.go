@@ -38,3 +38,15 @@ func TestPartialCopyIsAConflictUntilItIsRenamed(t *testing.T) {
 	testutil.RequireEqual(t, "local", server.ReadFile("film/Second/unknown"))
 	testutil.RequireEqual(t, "stored", server.ReadFile("film/Cut/timeline"))
 }
+
+func TestSelectedDatabaseIsDeletedBeforeItsLog(t *testing.T) {
+	server := startPeers(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	server.ImportFiles("film", "takes.db", database, "takes.db-wal", log, "notes", "text")
+	page := openPage(t, server, "film", "Sort by name")
+	page.waitForEntries("takes.db-wal", "takes.db", "notes")
+	page.selectEntries("takes.db-wal", "takes.db")
+	page.activateControls("Delete selected", "Delete")
+	page.waitForText("#toasts", "Deleted")
+	testutil.RequireEqual(t, []string{"notes"}, listNames(t, server, "film"))
+}

@@ -308,8 +308,8 @@ func (v *View) CheckReplacedLog(project claim.ProjectID, entry namespace.Entry) 
 	if entry.BundlePath != "" || !sqlitefile.IsDatabaseSize(entry.Content.Root.Size) {
 		return nil
 	}
-	isReplaced, err := v.namespace.HasReplacedLog(project, entry, v.isPaired)
-	if isReplaced {
+	log, err := v.namespace.FindReplacedLog(project, entry, v.isPaired)
+	if log != nil {
 		return errcode.Conflict.Errorf(`database %.200q lacks the commits of its log, which another file has replaced; "pmesh restore --version %s" of it brings back both`, entry.Path, entry.GetVersionID())
 	}
 	return err

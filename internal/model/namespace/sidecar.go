@@ -145,17 +145,22 @@ func (n *Namespace) ListSidecars(project claim.ProjectID, database Entry, isPair
 	return sidecars, err
 }
 
-// HasReplacedLog reports whether database is a listed version whose log another file has replaced.
-func (n *Namespace) HasReplacedLog(project claim.ProjectID, database Entry, isPaired PairingTest) (isReplaced bool, err error) {
+// FindReplacedLog returns nil unless database is a listed version whose log another file has replaced.
+func (n *Namespace) FindReplacedLog(project claim.ProjectID, database Entry, isPaired PairingTest) (log *Entry, err error) {
+	const suffix = sqlitefile.SuffixWAL
 	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
 	err = n.readSnapshot(project, func(r *resolver) error {
 		mirror := &Mirror{resolver: r}
-		isReplaced = r.view.IsListedVersion(database.VersionOwner, database.Claim, database.Content.Root) &&
-			r.findReplacedLog(&database, mirror.bindPairingTest(&database, sqlitefile.SuffixWAL, isPaired)) != nil &&
-			mirror.FindListedSidecar(&database, sqlitefile.SuffixWAL, isPaired) == nil
+		if !r.view.IsListedVersion(database.VersionOwner, database.Claim, database.Content.Root) {
+			return nil
+		}
+		replaced := r.findReplacedLog(&database, mirror.bindPairingTest(&database, suffix, isPaired))
+		if replaced != nil && mirror.FindListedSidecar(&database, suffix, isPaired) == nil {
+			log = mirror.describeSidecar(&database, suffix, replaced)
+		}
 		return nil
 	})
-	return isReplaced, err
+	return log, err
 }
 
 // FindListedSidecar returns the first listed version of the path of database plus suffix that isPaired accepts, or nil.

@@ -135,7 +135,9 @@ async function deleteEntry(entry, preconditions) {
 }
 
 export async function showDeleteDialog(selectedEntries) {
-  const entries = selectTopEntries(selectedEntries);
+  // The peer refuses to delete a log or a journal before its database.
+  const hasSidecarName = (entry) => Number(/-(wal|journal)$/.test(entry.name));
+  const entries = selectTopEntries(selectedEntries).sort((a, b) => hasSidecarName(a) - hasSidecarName(b));
   const preconditions = new Map();
   for (const entry of entries) preconditions.set(entry, await loadDeletePreconditions(entry));
   const contents = entries.some((entry) => entry.type === 'directory') ? ', with everything inside,' : '';
