@@ -17,6 +17,9 @@
 | A backup whose mtime fitted took the log that was kept for a conflict copy. | Of the versions that a device stores after a log, only the first can be its database. |
 | A database that was older than the version it replaced was read without its log. | The read is refused. |
 
+A model tester found a regression of the first row: a longer log from a second device made `get` of the directory fail, and the advised `restore` dropped its commits. A replaced log is no longer
+reported while a log that belongs to no listed version is beside the database. Test: `TestGetOfADirectoryWritesALogThatAnotherDeviceExtended`.
+
 Two cases stay open:
 
 - **No fix is possible from the claims** if a database and its log are stored by separate requests, and the next upload is a database whose mtime lies between theirs. That may be a backup, or the

@@ -351,3 +351,22 @@ func TestCopiesEvictAndFetchOfADatabaseCoverItsStoredLog(t *testing.T) {
 	runner.requireSuccess("evict", "film/card/takes.db")
 	waitForCopies("film/card/takes.db-wal", 2)
 }
+
+func TestGetOfADirectoryWritesALogThatAnotherDeviceExtended(t *testing.T) {
+	runners, source := startRunners(t, 2), filepath.Join(t.TempDir(), "takes.db")
+	sqlitetest.Run(t, source, "PRAGMA journal_mode=WAL;"+sqlitetest.Schema)
+	for index, runner := range runners {
+		sqlitetest.CommitToLog(t, source, fmt.Sprint(index))
+		database, databaseErr := os.ReadFile(source)
+		log, err := os.ReadFile(source + "-wal")
+		testutil.RequireNoError(t, errors.Join(databaseErr, err))
+		if index == 0 {
+			runner.uploadFile("card/takes.db", string(database), 1000, "")
+		}
+		runner.uploadFile("card/takes.db-wal", string(log), int64(2000+index), "")
+		runners[1].requireSuccess("wait")
+	}
+	output := t.TempDir()
+	runners[1].requireSuccess("get", "film/card", output)
+	testutil.RequireEqual(t, "2", sqlitetest.Run(t, filepath.Join(output, "takes.db"), "SELECT count(*) FROM takes"))
+}

@@ -298,19 +298,49 @@ func (v *View) CheckUnpairedSidecars(project claim.ProjectID, database namespace
 			slices.Contains([]Pairing{PairingUnknown, PairingAmbiguous}, GetPairing(mirror, database, sidecar))
 	})
 	if len(sidecars) > 0 && !sidecars[0].IsDeleted {
-		return errcode.Conflict.Errorf("file %.200q may have changes of the database %.200q, but may also belong to another one; get their directory or that file, and then delete that file", sidecars[0].Path, database.Path)
+		return newUnpairedError(&database, &sidecars[0])
 	}
-	return cmp.Or(err, v.CheckReplacedLog(project, database))
+	isReplaced, unpaired, findErr := v.findLogReplacement(project, database)
+	switch {
+	case unpaired != nil:
+		return newUnpairedError(&database, unpaired)
+	case isReplaced:
+		return newReplacedLogError(&database)
+	}
+	return cmp.Or(err, findErr)
 }
 
-// CheckReplacedLog returns errcode.Conflict if entry is a listed database whose log is only in the history.
+// CheckReplacedLog returns errcode.Conflict if entry is a listed database whose log is only in the history, and no listed log may continue that.
 func (v *View) CheckReplacedLog(project claim.ProjectID, entry namespace.Entry) error {
-	if entry.BundlePath != "" || !sqlitefile.IsDatabaseSize(entry.Content.Root.Size) {
-		return nil
-	}
-	log, err := v.namespace.FindReplacedLog(project, entry, v.isPaired)
-	if log != nil {
-		return errcode.Conflict.Errorf(`database %.200q lacks the commits of its log, which another file has replaced; "pmesh restore --version %s" of it brings back both`, entry.Path, entry.GetVersionID())
+	isReplaced, unpaired, err := v.findLogReplacement(project, entry)
+	if isReplaced && unpaired == nil {
+		return newReplacedLogError(&entry)
 	}
 	return err
+}
+
+// findLogReplacement reports whether another file has replaced the log of the listed database entry. unpaired is then a
+// listed log that belongs to no listed version, or nil. Another device may have uploaded the same log with further commits.
+func (v *View) findLogReplacement(project claim.ProjectID, entry namespace.Entry) (isReplaced bool, unpaired *namespace.Entry, err error) {
+	if entry.BundlePath != "" || !sqlitefile.IsDatabaseSize(entry.Content.Root.Size) {
+		return false, nil, nil
+	}
+	if log, err := v.namespace.FindReplacedLog(project, entry, v.isPaired); log == nil {
+		return false, nil, err
+	}
+	sidecars, err := v.namespace.ListSidecars(project, entry, func(mirror *namespace.Mirror, _, sidecar *namespace.Entry) bool {
+		return v.mayHavePages(*sidecar) && len(listPairedVersions(mirror, sidecar)) == 0
+	})
+	if len(sidecars) > 0 {
+		unpaired = &sidecars[0]
+	}
+	return true, unpaired, err
+}
+
+func newUnpairedError(database, sidecar *namespace.Entry) error {
+	return errcode.Conflict.Errorf("file %.200q may have changes of the database %.200q, but may also belong to another one; get their directory, or delete that file", sidecar.Path, database.Path)
+}
+
+func newReplacedLogError(database *namespace.Entry) error {
+	return errcode.Conflict.Errorf(`database %.200q lacks the commits of its log, which another file has replaced; "pmesh restore --version %s" of it brings back both`, database.Path, database.GetVersionID())
 }

@@ -108,16 +108,21 @@ func GetPairing(mirror *namespace.Mirror, database, sidecar *namespace.Entry) Pa
 
 // ListPairedConflictCopies returns the conflict copies of a database that are paired with sidecar. Whatever replaces or
 // deletes another version of the database must leave sidecar listed for them.
-func ListPairedConflictCopies(mirror *namespace.Mirror, sidecar *namespace.Entry) (copies []namespace.Entry) {
+func ListPairedConflictCopies(mirror *namespace.Mirror, sidecar *namespace.Entry) []namespace.Entry {
+	return slices.DeleteFunc(listPairedVersions(mirror, sidecar), func(database namespace.Entry) bool { return !database.IsConflict })
+}
+
+// listPairedVersions returns the listed versions of a database that are paired with sidecar.
+func listPairedVersions(mirror *namespace.Mirror, sidecar *namespace.Entry) (versions []namespace.Entry) {
 	parentPath := slashpath.GetParent(sidecar.Path)
 	name, _ := sqlitefile.CutSuffix(sidecar.RealName)
 	for _, listed := range mirror.ListChildren(parentPath, []string{name}) {
 		database := listed.Entry
-		if database.Path = slashpath.Join(parentPath, name); listed.IsConflict && GetPairing(mirror, &database, sidecar) == PairingCurrent {
-			copies = append(copies, listed.Entry)
+		if database.Path = slashpath.Join(parentPath, name); GetPairing(mirror, &database, sidecar) == PairingCurrent {
+			versions = append(versions, listed.Entry)
 		}
 	}
-	return copies
+	return versions
 }
 
 // listHistory returns the versions and the deletes of permanodes, newest first. It includes pruned versions, whose claims still link files.
