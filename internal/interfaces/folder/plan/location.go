@@ -28,7 +28,13 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 	overwritten := p.Trees.FindInGroup(local.Location, func(other *Node) bool {
 		return other.IsMissing() && !other.IsAbsenceFinal && !other.IsDirectory && other.GetSyncedLocation() == local.Location
 	})
+	replaced, replacement := p.findSaveWithBackup(local.Location)
+	original, _ := p.findSaveWithBackup(node.GetSyncedLocation())
 	switch _, isListed := node.GetRemotePath(); {
+	case replacement == node:
+		return waitForNode(replaced)
+	case original == node:
+		return Operation{Kind: KindRebind, Other: overwritten} // The backup becomes another file, so this one counts as overwritten.
 	case overwritten != nil && !node.IsDirectory:
 		return waitForNode(overwritten) // The review of its absence decides whether the move is a save of it.
 	case local.Location == node.GetSyncedLocation() || (remote != nil && remote.Location == local.Location):

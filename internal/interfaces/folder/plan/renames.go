@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 )
 
 // MayBeBackup reports whether a program that saves the recorded node may have renamed the previous file to local.
@@ -21,6 +23,38 @@ func (t *Trees) MayBeBackup(node *Node, local *Local) bool {
 func IsBackupName(name, originalName string) bool {
 	_, suffix, hasStem := strings.Cut(name, strings.TrimSuffix(originalName, path.Ext(originalName)))
 	return hasStem && name != originalName && strings.TrimLeft(suffix, "0123456789") == suffix
+}
+
+// findSaveWithBackup returns the recorded file that has left location for a backup name, and the temporary file that has
+// been renamed to location after it was published. It returns nil for any other pair of moves, such as a swap or a rotation.
+func (p *Planner) findSaveWithBackup(location Location) (original, replacement *Node) {
+	isMovedFile := func(node *Node) bool {
+		return node.Synced != nil && node.Local != nil && !node.IsDirectory && node.Local.Inode != 0 && !IsAtRecordedLocation(node) &&
+			node.Synced.Doubt == state.DoubtNone && !node.Synced.IsConflict && node.Failure == nil && node.Obstacle == nil
+	}
+	original = p.Trees.FindInGroup(location, func(node *Node) bool {
+		return isMovedFile(node) && node.GetSyncedLocation() == location && node.Local.Parent == location.Parent &&
+			len(node.Local.Name) > len(location.Name) && IsBackupName(node.Local.Name, location.Name)
+	})
+	if original == nil {
+		return nil, nil
+	}
+	replacement = p.Trees.FindInGroup(location, func(node *Node) bool {
+		return isMovedFile(node) && node.Local.Location == location && node.GetSyncedLocation() != original.Local.Location && mayBeTemporary(node)
+	})
+	if replacement == nil {
+		return nil, nil
+	}
+	return original, replacement
+}
+
+// mayBeTemporary reports whether a moved file without tags was written on this disk shortly before, and has not become a backup itself.
+// One that is recorded under a substitute is in the middle of a swap.
+func mayBeTemporary(node *Node) bool {
+	const maxTemporaryAge = time.Minute
+	record, local := node.Synced, node.Local
+	return record.IsOwn && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
+		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || !IsBackupName(local.Name, record.Name))
 }
 
 // HasModTimeInAnyZone is HasModTime for a disk that may store local times, and may have been mounted in another zone.
