@@ -5,5 +5,4 @@
 - Cause: If the file was not listed, the ancestry of the edit included every later version of this device.
 - Fix: It starts after the newest stored version.
 - Test: `TestLostEditDoesNotSupersedeAnOwnVersionThatTheDiskNeverHad`.
-- Open, from the same 20,000 histories (`TestHistoriesOfOpenBugs`): in seed 75830, a folder on exFAT loses its state while a directory is being renamed, and a user then removes a file.
-  The folder publishes a move of that file into a directory with a substitute name. That was not diagnosed.
+- Seed 75830, from the same 20,000 histories, is [fixed too](bug-folder-old-copy-taken-for-move.md).

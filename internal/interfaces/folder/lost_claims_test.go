@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/purge"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -58,6 +59,27 @@ func TestWipedPutSupersedesTheVersionThatItReplaced(t *testing.T) {
 	b.scanFolder()
 	b.wipeAndReconnect(a)
 	expectFiles(snapshot{"cut": "v2"}, a, b)
+}
+
+func TestWipedEditOfAPrunedVersionStaysAVersionOfItsFile(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"cut": "base"})
+	a.setConnected(false)
+	b.WriteFile("cut", "lost")
+	b.scanFolder()
+	a.putFile("cut", "other")
+	b.wipeStoreAndRecord()
+	a.setConnected(true)
+	b.node.Start()
+	b.node.WaitForFile(b.project, "cut", []byte("other"))
+	project, _ := a.node.Catalog().GetProject(a.project)
+	plan, err := a.node.Purges().PrunePath(t.Context(), project, "cut", purge.Policy{}, true)
+	a.requireNoError(err)
+	testutil.RequireEqual(t, 1, plan.VersionCount)
+	b.waitForClaimsOf(a)
+	b.node.Stop()
+	b.startSync()
+	expectFiles(snapshot{"cut": "lost", formatConflictName("cut", "other"): "other"}, a, b)
+	testutil.RequireEqual(t, a.getEntry(formatConflictName("cut", "other")).Permanode, a.getEntry("cut").Permanode)
 }
 
 func TestExecutableBitIsBroughtUpToDateAfterTheLossOfTheState(t *testing.T) {

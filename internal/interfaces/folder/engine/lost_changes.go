@@ -141,15 +141,18 @@ func (e *Engine) revertAwaitedDelete(remoteParent *plan.Node, entry *namespace.M
 		return false
 	}
 	parent := e.trees.GetNode(change.Record.Parent)
-	// A lost directory is published again as another one, whose delete does not cover the one that returns.
-	if parent == nil {
+	// A lost directory is published again as another one, so the one that returns can be elsewhere although the entry has not moved.
+	if parent == nil || entry.RealName == change.Record.Name {
 		if parent, change.Record.Parent = remoteParent, remoteParent.ID; !parent.IsRoot() && parent.Synced == nil && parent.Local == nil {
 			return true
 		}
 	}
 	hasParent := !parent.IsIgnored() && (parent.Synced != nil || parent.IsRoot())
-	isPlain := !entry.IsConflict && len(entry.Members) == 1 && !change.Record.IsConflict
-	if hasParent && isPlain && !e.hasStoredChange(change) {
+	isSameEntry := (!entry.IsConflict || entry.Claim == change.Record.Claim) && len(entry.Members) == 1 && !change.Record.IsConflict
+	if hasParent && isSameEntry && !e.hasStoredChange(change) {
+		if entry.IsConflict {
+			change.Record.Name, change.Record.LocalName, change.Record.IsConflict = entry.Name, entry.Name, true
+		}
 		if node := e.revertDelete(change.Record); node != nil {
 			e.trees.SetRemote(node, nil)
 			e.removeLocal(node, hintNone)

@@ -327,6 +327,8 @@ func (o *localObserver) placeLocal(node *plan.Node, local *plan.Local, hint hint
 		o.noteOrigin(node, hint, o.parent.node.IsLive && o.parent.node.Synced == nil)
 	}
 	node.Failure, node.IsIdentified = nil, false
+	node.HasNoRenameSource = o.state.Header.Recovery != state.RecoveryNone && node.Synced == nil && !node.IsLive && local.Inode == 0 &&
+		local.Kind == localfs.KindFile && len(o.state.FindByIdentity(local.StatSignature)) == 0
 	o.absences.removeNode(node, o.now)
 	o.absences.renumbering.noteLocalChange(node)
 	o.scheduler.notifyChange(node)

@@ -148,7 +148,7 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 // the newest of its ancestors that the store has.
 func (r *round) selectEditBase(node *plan.Node) state.Version {
 	synced := node.Synced
-	if node.Remote != nil && plan.HasEqualBytes(node.Remote.Content, synced.Content) {
+	if node.Remote != nil && plan.HasEqualBytes(node.Remote.Content, synced.Content) && (!plan.HasRecordedVersion(node) || !plan.IsLostEditOfOtherFile(node, r.store)) {
 		return node.Remote.Version
 	}
 	if !synced.Ancestry.Base.IsZero() && !r.store.HasClaim(synced.Version) {
@@ -156,6 +156,10 @@ func (r *round) selectEditBase(node *plan.Node) state.Version {
 			if version := r.convertStoredVersion(stored); synced.DescendsFrom(version) {
 				return version
 			}
+		}
+		// ListVersions omits a base that has been pruned since.
+		if head, isStored := r.remote.mirror.View().GetVersion(synced.Permanode, synced.Ancestry.Base); isStored {
+			return state.Version{Permanode: synced.Permanode, Claim: head.Claim, Timestamp: head.Timestamp}
 		}
 	}
 	return synced.Version

@@ -172,7 +172,8 @@ func (r *round) planNode(planned *plan.Node) {
 		}
 		r.scheduler.setWait(node, &operation.Wait)
 	case operation.Kind == plan.KindFetch:
-		wait := &plan.Wait{Cause: plan.CauseIncomplete, Reason: "waiting for its content"}
+		wait := &operation.Wait
+		wait.Cause, wait.Reason = plan.CauseIncomplete, "waiting for its content"
 		if err := r.requestContent(node.Remote); err != nil {
 			wait = r.classifyError(err, 0)
 		}

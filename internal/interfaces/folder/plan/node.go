@@ -117,6 +117,9 @@ type Facts struct {
 	IsIdentified bool
 	// IsPurgedCopy reports, together with IsIdentified, that it is a copy of a version that has left the history.
 	IsPurgedCopy bool
+	// HasNoRenameSource reports that no record had the size and the mtime of the unrecorded file when a recovery found it.
+	// The folder may have written the same version elsewhere since.
+	HasNoRenameSource bool
 	// IsNameTaken reports that the disk has refused the real name of an entry with a substitute.
 	IsNameTaken bool
 	// IsDisowned reports that the directory at the recorded name is another one, because it contains this one.

@@ -15,7 +15,7 @@ const (
 	KindNone Kind = iota
 	// KindWait does nothing until Operation.Wait ends.
 	KindWait
-	// KindFetch waits for the remote content.
+	// KindFetch waits for the remote content, or until Operation.Wait ends.
 	KindFetch
 
 	// KindRead reads a local leaf into the store.

@@ -115,10 +115,15 @@ func (p *Planner) selectOperation(node *Node) Operation {
 		return operation
 	}
 	// An edit is published even while the entry cannot follow a remote move.
-	if next := p.planValue(node); next.Kind != KindNone {
-		return next
+	next := p.planValue(node)
+	if next.Kind == KindNone {
+		return operation
 	}
-	return operation
+	// A lost claim or lost content may never arrive, so the end of the move's wait also ends that one.
+	if next.Kind == KindFetch || next.Wait.Cause == CauseLostVersion {
+		next.Wait.Blocker, next.Wait.Deadline, next.Wait.Condition = operation.Wait.Blocker, operation.Wait.Deadline, operation.Wait.Condition
+	}
+	return next
 }
 
 // IsSynced reports whether a node has three equal sides, and nothing about it is reported.
@@ -218,7 +223,7 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 		return newRecord(AdoptMode(node.BuildRecord(remote.Version)))
 	}
 	// Without inode numbers, bytes decide what was renamed.
-	if local.Inode == 0 && !node.IsDirectory {
+	if local.Inode == 0 && !node.IsDirectory && !node.HasNoRenameSource {
 		if !p.IsScanComplete {
 			return waitForScan()
 		}

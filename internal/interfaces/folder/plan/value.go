@@ -37,6 +37,8 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planMetadataEdit(node, isRemoteEqual)
 	case !isRemoteEqual || node.IsOutdated():
 		return p.planReplacement(node)
+	case IsLostEditOfOtherFile(node, p.Store):
+		return p.planLostVersion(node)
 	case (remote.Claim != synced.Claim || remote.Content.IsExecutable != synced.Content.IsExecutable) && remote.Content != synced.Content &&
 		local.Kind == localfs.KindFile && local.Signature == 0:
 		if node.NeedsInstall {
@@ -49,6 +51,13 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planRead(node)
 	}
 	return Operation{}
+}
+
+// IsLostEditOfOtherFile reports whether the recorded version of node is an edit whose claim is lost, and its remote side is another
+// file. A folder without a record adds such bytes as a new file, which does not supersede the base of the edit.
+func IsLostEditOfOtherFile(node *Node, store Store) bool {
+	synced := node.Synced
+	return !synced.Ancestry.Base.IsZero() && !synced.IsConflict && !node.Remote.HasMember(synced.Permanode) && !store.HasClaim(synced.Version)
 }
 
 // MergeSeen returns the state.Version.Seen of a recorded node whose disk has caught up with its remote side.

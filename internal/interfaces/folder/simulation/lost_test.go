@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -205,5 +206,126 @@ func TestDeleteOfADirectoryThatWasPublishedAgainAppliesToItsReturningFiles(t *te
 		}
 		first.converge()
 		testutil.RequireEqual(t, false, strings.Contains(first.describeFiles(), "file"))
+	})
+}
+
+// publishCommands lets the folder run after each argument of runCommands.
+func (d *device) publishCommands(commandLists ...string) {
+	for _, commands := range commandLists {
+		d.runCommands(commands)
+		d.runFor(convergenceDuration)
+	}
+}
+
+// loseClaimsTemporarily is loseClaims(nil). The function that it returns gives the claims and their content back to the device.
+func (d *device) loseClaimsTemporarily() (restoreClaims func()) {
+	lost := &device{replica: &replica{claims: d.replica.claims, contents: d.replica.contents}}
+	d.loseClaims(nil)
+	return func() { d.receiveAll(lost) }
+}
+
+func TestDeleteAppliesToALostVersionThatReturnsInARenamedDirectory(t *testing.T) {
+	for _, command := range []string{"rm a/file", "rm a"} {
+		for _, isPublishedAgain := range []bool{false, true} {
+			t.Run(fmt.Sprint(command, isPublishedAgain), func(t *testing.T) {
+				runScript(t, nil, func(first, second *device) {
+					first.runCommands("mkdir a, save a/file")
+					first.sendChanges(second)
+					first.runCommands("mv a b")
+					first.runFor(convergenceDuration)
+					restoreClaims := first.loseClaimsTemporarily()
+					if isPublishedAgain {
+						second.runFor(convergenceDuration)
+					}
+					second.runCommands(command)
+					second.runFor(convergenceDuration)
+					restoreClaims()
+					first.converge()
+					testutil.RequireEqual(t, false, strings.Contains(first.describeFiles(), "file"))
+				})
+			})
+		}
+	}
+}
+
+func TestLostVersionThatWasMovedSurvivesItsDelete(t *testing.T) {
+	runScript(t, []string{"a", "b"}, func(first, second *device) {
+		first.savePath("a/file")
+		first.sendChanges(second)
+		first.runCommands("mv a/file b/file")
+		first.runFor(convergenceDuration)
+		expected, restoreClaims := first.describeFiles(), first.loseClaimsTemporarily()
+		second.runCommands("rm a/file")
+		second.runFor(convergenceDuration)
+		restoreClaims()
+		first.converge()
+		testutil.RequireEqual(t, expected, second.describeFiles())
+	})
+}
+
+func TestDeleteAppliesToALostVersionThatReturnsAsAConflictCopy(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		runScript(t, nil, func(first, second *device) {
+			first.savePath("file")
+			first.sendChanges(second)
+			restoreClaims := first.loseClaimsTemporarily()
+			second.publishCommands("rm file", "save file")
+			expected := second.describeFiles()
+			if restoreClaims(); isStopped {
+				second.stopEngine()
+			}
+			first.converge()
+			testutil.RequireEqual(t, expected, first.describeFiles())
+		})
+	}
+}
+
+func TestLostVersionFollowsAMoveOnceItsDestinationIsFree(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(history{fileSystems: slices.Repeat(fileSystems[:1], 3), script: func(w *world) {
+		mover, editor, receiver := w.devices[0], w.devices[1], w.devices[2]
+		mover.runCommands("save file, save other")
+		w.converge()
+		editor.savePath("file")
+		editor.sendChanges(receiver)
+		mover.publishCommands("rm other", "mv file other")
+		w.loseClaims(mover.replica.claims)
+		receiver.runFor(convergenceDuration)
+		testutil.RequireEqual(t, ` other="save 002"`, receiver.describeFiles())
+	}}).violation)
+}
+
+func TestFileFollowsAMoveWhileItsNextVersionIsIncomplete(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.runCommands("save file, save other")
+		first.converge()
+		first.publishCommands("rm other", "mv file other", "save other")
+		for _, stored := range first.replica.claims {
+			second.replica.applyClaim(stored)
+		}
+		second.runFor(convergenceDuration)
+		testutil.RequireEqual(t, ` other="save 000"`, second.describeFiles())
+	})
+}
+
+// In this history, a folder on exFAT writes a file under its new path before it has read the old copy, and a user deletes it there.
+func TestOldCopyIsNoDestinationOfAMoveAfterTheLossOfTheState(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(75830)).violation)
+}
+
+func TestLostEditSupersedesItsBaseAfterAnotherFolderHasAddedItsBytes(t *testing.T) {
+	runScript(t, nil, func(first, second *device) {
+		first.savePath("file")
+		first.converge()
+		first.savePath("file")
+		first.sendChanges(second)
+		first.loseClaims(nil)
+		second.runAction(action{kind: actionLoseState, device: 1})
+		second.runFor(convergenceDuration)
+		first.converge()
+		testutil.RequireEqual(t, ` file="save 001"`, second.describeFiles())
 	})
 }

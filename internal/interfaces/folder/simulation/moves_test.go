@@ -237,8 +237,8 @@ func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
 func TestHistoriesOfOpenBugs(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	const editBesideAMoveSeed, recreatedDirectorySeed = 61682, 75830
-	for _, seed := range []uint64{editBesideAMoveSeed, recreatedDirectorySeed} {
+	const editBesideAMoveSeed = 61682
+	for _, seed := range []uint64{editBesideAMoveSeed} {
 		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
 	}
 }
