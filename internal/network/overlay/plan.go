@@ -21,7 +21,7 @@ type Plan struct {
 // ComputePlan selects the neighbors and starts the dials that are due at now.
 func (s *Selector) ComputePlan(now time.Time) Plan {
 	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
-	builder.absentCount = s.countAbsent()
+	builder.absentCount, builder.slowDialDelay = s.countAbsent(), s.dialSamples.computeSlowDialDelay(now)
 	for ring := range s.iterateRings {
 		builder.addRing(ring)
 	}
@@ -40,9 +40,9 @@ func (s *Selector) ComputePlan(now time.Time) Plan {
 		if member := dial.member; !member.isDialing {
 			if member.attempts == nil {
 				member.attempts = &attemptHistory{firstStart: now}
-				builder.scheduleUpdate(now.Add(slowDialDelay))
+				builder.scheduleUpdate(now.Add(builder.slowDialDelay))
 			}
-			member.isDialing, member.isHinted, member.attempts.isExpedited, member.attempts.lastStart = true, false, false, now
+			member.isDialing, member.isHinted, member.attempts.isExpedited, member.dialStart = true, false, false, now
 			s.dialCount++
 			builder.Dials = append(builder.Dials, member.device)
 		}
@@ -61,7 +61,8 @@ type planBuilder struct {
 	now      time.Time
 	dueDials []dueDial
 	// absentCount is the number of devices that share the budget of dials.
-	absentCount int
+	absentCount   int
+	slowDialDelay time.Duration
 }
 
 func (b *planBuilder) scheduleUpdate(deadline time.Time) {
@@ -101,7 +102,7 @@ func (b *planBuilder) addRing(ring ring) {
 		case member.attempts == nil:
 			firstDialBudget--
 			b.addDial(member, rank)
-		case member.isDialing && !member.hasFailed() && !b.isDue(member.attempts.lastStart.Add(slowDialDelay)):
+		case member.isDialing && !member.hasFailed() && !b.isDue(member.dialStart.Add(b.slowDialDelay)):
 			firstDialBudget--
 		default:
 			firstDialBudget++
@@ -114,7 +115,7 @@ func (b *planBuilder) addRing(ring ring) {
 
 // isOverdue reports whether the first dial of member started at least slowDialDelay ago.
 func (b *planBuilder) isOverdue(member *candidate) bool {
-	return member.attempts != nil && b.isDue(member.attempts.firstStart.Add(slowDialDelay))
+	return member.attempts != nil && b.isDue(member.attempts.firstStart.Add(b.slowDialDelay))
 }
 
 // addDial orders far dials so that every device gets a first dial before any is retried.

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// slowDialDelay is how long a ring waits for a dial before it also dials later successors.
-	slowDialDelay = 400 * time.Millisecond
 	// nearRank is the number of leading successors of a ring whose dials have priority. They alone
 	// merge the sides of a healed partition.
 	nearRank = 2
@@ -23,7 +21,9 @@ type candidate struct {
 	device    claim.DeviceID
 	distances [RingCount]uint64
 	// attempts is nil while the device is connected or has not been dialed since.
-	attempts    *attemptHistory
+	attempts *attemptHistory
+	// dialStart is when the last dial began.
+	dialStart   time.Time
 	isConnected bool
 	isDialing   bool
 	isHinted    bool
@@ -33,7 +33,7 @@ type candidate struct {
 }
 
 type attemptHistory struct {
-	firstStart, lastStart time.Time
+	firstStart time.Time
 	// lastFailure is zero until a dial has failed.
 	lastFailure time.Time
 	// isExpedited shortens the delay before the next dial of a near or recent device.
@@ -59,8 +59,9 @@ type Selector struct {
 	// recent lists the devices whose links closed last, the latest first.
 	recent []*candidate
 	// leases holds the expiry of each neighbor that is needed apart from the rings.
-	leases    map[Neighbor]time.Time
-	dialCount int
+	leases      map[Neighbor]time.Time
+	dialCount   int
+	dialSamples dialSamples
 	// hubs is sorted.
 	hubs []claim.DeviceID
 	// absent holds the absent devices, and some that no longer are.
@@ -109,7 +110,7 @@ func (s *Selector) MarkDisconnected(device claim.DeviceID, isFailure bool, now t
 	member.isConnected, member.isHinted = false, false
 	s.addRecent(member)
 	if isFailure {
-		member.attempts = &attemptHistory{firstStart: now, lastStart: now, lastFailure: now}
+		member.attempts = &attemptHistory{firstStart: now, lastFailure: now}
 	}
 }
 
@@ -120,6 +121,8 @@ func (s *Selector) FinishDial(device claim.DeviceID, now time.Time) {
 	s.dialCount--
 	if member.attempts != nil {
 		member.attempts.lastFailure = now
+	} else if member.isConnected {
+		s.dialSamples.addSample(now.Sub(member.dialStart), now)
 	}
 	if member.isAbsent() {
 		s.absent[member] = true
@@ -132,6 +135,7 @@ func (s *Selector) HintReachable(device claim.DeviceID) {
 		s.getCandidate(device).isHinted = true
 		return
 	}
+	s.dialSamples = dialSamples{}
 	for _, member := range s.candidates {
 		if !member.isDialing {
 			member.attempts = nil

@@ -134,3 +134,37 @@ func TestLeaseSelectsANeighborUntilItExpires(t *testing.T) {
 		t.Fatalf("the lease does not end at NextUpdate in %+v", plan)
 	}
 }
+
+// On a starved machine every dial is slow, and each further one slows the others.
+func TestSlowDialsThatSucceedCauseNoFurtherDials(t *testing.T) {
+	const dialDuration = 3 * time.Second
+	s := newSimulation(600, 1)
+	selector := s.selectors[0]
+	countDials := func(group Group, isReachable func(dialIndex int) bool) (dialCount int) {
+		selector.SetGroups([]Group{group})
+		endTimes, succeeds := map[claim.DeviceID]time.Time{}, map[claim.DeviceID]bool{}
+		for end := s.now.Add(10 * time.Second); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
+			for device, endTime := range endTimes {
+				if s.now.Equal(endTime) {
+					if succeeds[device] {
+						selector.MarkConnected(device)
+					}
+					selector.FinishDial(device, s.now)
+				}
+			}
+			for _, device := range selector.ComputePlan(s.now).Dials {
+				endTimes[device], succeeds[device] = s.now.Add(dialDuration), isReachable(dialCount)
+				dialCount++
+			}
+		}
+		return dialCount
+	}
+	countDials(Group{Devices: s.devices[1:200]}, func(int) bool { return true })
+	if actual := countDials(Group{Devices: s.devices[200:400]}, func(int) bool { return true }); actual > RingCount {
+		t.Fatalf("expected at most %d dials, actual %d", RingCount, actual)
+	}
+	countDials(Group{Devices: s.devices[400:]}, func(dialIndex int) bool { return dialIndex >= RingCount })
+	if len(selector.ComputePlan(s.now).Neighbors) == 0 {
+		t.Fatal("expected neighbors behind the unreachable successors")
+	}
+}
