@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
@@ -106,16 +107,28 @@ const (
 // IsSeekingHolders reports whether a download of project has found no source for about 7 s, or a dropped one is
 // still missing. A shorter stall is usually a busy or restarting neighbor.
 func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
+	if len(f.ListSoughtTrees(project, 1)) > 0 {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.getProjectLocked(project).rescan.isSeekingHolders
+}
+
+// ListSoughtTrees returns the roots of up to maxCount such downloads, in random order.
+func (f *Fetcher) ListSoughtTrees(project claim.ProjectID, maxCount int) (roots []tree.Root) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
 		for key, download := range downloads {
 			if key.project == project && download.retryCount >= watchRepeatRetryCount && !download.isDiskFull && !download.isDelegated() {
-				return true
+				if roots = append(roots, key.root); len(roots) == maxCount {
+					return roots
+				}
 			}
 		}
 	}
-	return f.getProjectLocked(project).rescan.isSeekingHolders
+	return roots
 }
 
 // IsSeekingAlone reports whether a read waits for such a download, and no neighbor watches its tree.

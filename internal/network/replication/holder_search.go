@@ -19,8 +19,13 @@ const (
 	// maxFullRateKeeperCount is the number of running keepers above which each slows its passes in proportion.
 	// All keepers seek the same content and pass it on, so together they still cover the subscribers that often.
 	maxFullRateKeeperCount = 8
-	// askAgainDelay is how long a subscriber is skipped after it offered nothing, unless more content is missing.
+	// askAgainDelay is how long a subscriber is skipped after it offered nothing, unless more content is missing or the
+	// network changes.
 	askAgainDelay = 10 * time.Minute
+	// A host does not link to the keepers when it gets content, so the pool is asked for up to maxLocatedTreeCount trees
+	// in every poolRoundInterval rounds.
+	poolRoundInterval   = 45
+	maxLocatedTreeCount = 1024
 )
 
 // holderSearches links to all subscribers of each project that has content that no neighbor offers.
@@ -38,7 +43,8 @@ type holderSearch struct {
 	// credit is the fraction of a link that the previous rounds did not use.
 	credit float64
 	// linkTimes holds when each device was last seen as a source.
-	linkTimes map[claim.DeviceID]time.Time
+	linkTimes  map[claim.DeviceID]time.Time
+	roundCount int
 }
 
 // extendSearch starts the search of a project if necessary, and links to a few subscribers at once.
@@ -66,6 +72,11 @@ func (h *holderSearches) runRound(id claim.ProjectID) {
 		return
 	}
 	search := h.searches[id]
+	if search.roundCount++; search.roundCount%poolRoundInterval == 0 {
+		for _, root := range h.engine.fetcher.ListSoughtTrees(id, maxLocatedTreeCount) {
+			h.engine.findPoolHolders(id, root)
+		}
+	}
 	h.refillPassLocked(id, search)
 	linkRate := float64(search.passSize) / passRoundCount
 	if !h.engine.fetcher.IsSeekingAlone(id) { // Keepers that have evicted a tree do not seek it.
@@ -93,8 +104,9 @@ func (h *holderSearches) refillPassLocked(id claim.ProjectID, search *holderSear
 	if len(search.pending) > 0 {
 		return
 	}
+	changeTime := e.topology.getNetworkChangeTime()
 	search.pending = slices.DeleteFunc(e.listOtherSubscribers(id), func(device claim.DeviceID) bool {
-		return time.Since(search.linkTimes[device]) < askAgainDelay
+		return time.Since(search.linkTimes[device]) < askAgainDelay && search.linkTimes[device].After(changeTime)
 	})
 	search.passSize = len(search.pending)
 	rand.Shuffle(search.passSize, func(i, j int) { search.pending[i], search.pending[j] = search.pending[j], search.pending[i] })

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -18,9 +19,7 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 	if err != nil {
 		return err
 	}
-	if subscribed == e.catalog {
-		e.waitForFirstChannel(ctx, subscribed)
-	}
+	e.waitForFirstDials(ctx, subscribed)
 	startTime := time.Now()
 	e.mutex.Lock()
 	channels := append([]*channel(nil), subscribed.channels...)
@@ -46,16 +45,19 @@ func (e *Engine) SyncProject(ctx context.Context, id claim.ProjectID) error {
 	return nil
 }
 
-// waitForFirstChannel waits up to catchup.OfflineDelay while a project has no channel and its first dials are running,
-// as after a start, a resume or a change of the network.
-func (e *Engine) waitForFirstChannel(ctx context.Context, subscribed *project) {
+// waitForFirstDials waits for the neighbors that have neither a channel nor a failed dial. It does so until
+// catchup.OfflineDelay after a resume or a change of the network, and for up to that long while the catalog has no channel.
+func (e *Engine) waitForFirstDials(ctx context.Context, subscribed *project) {
 	const minPollInterval, maxPollInterval = time.Millisecond, 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, catchup.OfflineDelay)
 	defer cancel()
-	_ = timing.PollUntil(ctx, minPollInterval, maxPollInterval, func() bool { // After the timeout, the device is offline.
+	_ = timing.PollUntil(ctx, minPollInterval, maxPollInterval, func() bool { // After the timeout, those neighbors are offline.
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		return len(subscribed.channels) > 0 || !e.topology.isAwaitingNeighbor(subscribed.id, func(claim.DeviceID) bool { return false })
+		mayWait := time.Since(e.topology.getNetworkChangeTime()) < catchup.OfflineDelay || (subscribed == e.catalog && len(subscribed.channels) == 0)
+		return !mayWait || !e.topology.isAwaitingNeighbor(subscribed.id, func(device claim.DeviceID) bool {
+			return slices.ContainsFunc(subscribed.channels, func(c *channel) bool { return c.session.link.Remote() == device })
+		})
 	})
 }
 

@@ -56,6 +56,8 @@ type topology struct {
 	scanDeadline time.Time
 	// lanDevices is the last result of ListLANDevices.
 	lanDevices []claim.DeviceID
+	// networkChangeTime is that of the last resume, wake or change of the network.
+	networkChangeTime time.Time
 }
 
 func newTopology(e *Engine) *topology {
@@ -64,7 +66,11 @@ func newTopology(e *Engine) *topology {
 	t.groupStates, t.scanDeadline = map[claim.ProjectID]*groupState{}, time.Now()
 	t.selector.RestoreRecent(t.recentFile.load(e))
 	e.options.Transport.SetReachabilityHandler(func(device claim.DeviceID) {
-		t.updateSelector(func() { t.selector.HintReachable(device) })
+		t.updateSelector(func() {
+			if t.selector.HintReachable(device); device == (claim.DeviceID{}) {
+				t.networkChangeTime = time.Now()
+			}
+		})
 		t.updateLANDevices()
 	})
 	return t
@@ -75,6 +81,12 @@ func (t *topology) updateSelector(update func()) {
 	defer t.mutex.Unlock()
 	update()
 	t.changed.Notify()
+}
+
+func (t *topology) getNetworkChangeTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.networkChangeTime
 }
 
 func (t *topology) markConnected(device claim.DeviceID) {

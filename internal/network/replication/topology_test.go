@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
@@ -242,5 +244,65 @@ func TestReaderThatSeeksAloneAmongManyKeepersFindsAllHolders(t *testing.T) {
 			reads.Go(func() error { return reader.Engine.FetchTree(ctx, project, root) })
 		}
 		testutil.RequireNoError(t, reads.Wait())
+	})
+}
+
+// The holder stores the tree without a download of its own, so, like a host, it does not link to the keeper.
+func TestKeeperFindsAHolderThatItHasAskedBefore(t *testing.T) {
+	for _, isInPool := range []bool{true, false} {
+		t.Run(fmt.Sprint("pool=", isInPool), func(t *testing.T) {
+			simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+				keeper, data := mesh.Nodes[0], testutil.GenerateBytes(1, 100<<10)
+				project := mesh.CreateProject("film", keeper)
+				var distant []*simtest.Node
+				for _, follower := range mesh.Nodes[1:] {
+					if follower.Subscribe("film", catalog.ModeFollow); !mesh.AreRingNeighbors(keeper, follower) {
+						distant = append(distant, follower)
+					}
+				}
+				author, holder := distant[0], distant[1]
+				mesh.Advance(6 * time.Minute)
+				keeper.SetOffline(true)
+				root := author.PutFile(project, "clip", data).Content.Root
+				mesh.WaitUntilSynced(project, mesh.Nodes[1:]...)
+				author.SetOffline(true)
+				keeper.SetOffline(false)
+				mesh.Advance(2 * time.Minute)
+				holder.PutFile(holder.Subscribe("private", catalog.ModeKeep), "clip", data)
+				if isInPool {
+					keeper.Engine.SetHolderFinder(func(_ claim.ProjectID, sought tree.Root) {
+						if sought == root {
+							keeper.Engine.LinkDevices(project, holder.ID)
+						}
+					})
+				} else {
+					keeper.ReportNetworkChange()
+				}
+				mesh.WaitUntil(time.Minute, "the keeper has the clip", func() bool {
+					isComplete, err := keeper.Content.IsComplete(project, root)
+					return isComplete && err == nil
+				})
+			})
+		})
+	}
+}
+
+func TestSyncAfterAResumeAwaitsTheDialsOfAllNeighbors(t *testing.T) {
+	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+		server, desktop, laptop, project := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.CreateProject("film")
+		for _, paused := range []*simtest.Node{desktop, laptop} {
+			paused.SetOffline(true)
+			mesh.SetConditions(paused, server, simtest.Conditions{Delay: 200 * time.Millisecond})
+			mesh.SetConditions(server, paused, simtest.Conditions{Delay: 200 * time.Millisecond})
+		}
+		server.PutFile(project, "script", newText)
+		for _, resumed := range []*simtest.Node{desktop, laptop} {
+			resumed.SetOffline(false)
+			resumed.ReportNetworkChange()
+		}
+		mesh.Advance(300 * time.Millisecond)
+		testutil.RequireNoError(t, laptop.Engine.SyncProject(t.Context(), project))
+		_, err := laptop.ReadFile(project, "script")
+		testutil.RequireEqual(t, false, errors.Is(err, errcode.NotFound))
 	})
 }

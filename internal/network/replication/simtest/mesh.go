@@ -235,7 +235,12 @@ func (n network) ListKnownDevices() (devices []claim.DeviceID) {
 	return devices
 }
 
-func (network) SetReachabilityHandler(func(claim.DeviceID)) {}
+func (n network) SetReachabilityHandler(handler func(claim.DeviceID)) {
+	n.node.reachabilityHandler = handler
+}
+
+// ReportNetworkChange does what the transport does after a resume, a wake or a change of the network.
+func (n *Node) ReportNetworkChange() { n.reachabilityHandler(claim.DeviceID{}) }
 
 func (n network) ListLANDevices() (devices []claim.DeviceID) {
 	n.node.mesh.connectionMutex.Lock()

@@ -50,6 +50,7 @@ type Node struct {
 	credentials              catalog.Credentials
 	isRunning, isOffline     bool
 	receivedBytes, linkCount atomic.Int64
+	reachabilityHandler      func(claim.DeviceID)
 }
 
 // AddNode admits and starts one more node. The founder must be running.
