@@ -47,10 +47,16 @@ func (h *Host) MapPort(ctx context.Context, previousPort uint16) (PortMapping, e
 	return granted, nil
 }
 
+// natPMPClient is implemented by natpmp.Client.
+type natPMPClient interface {
+	GetExternalAddress() (*natpmp.GetExternalAddressResult, error)
+	AddPortMapping(protocol string, port, externalPort, lifetimeSeconds int) (*natpmp.AddPortMappingResult, error)
+}
+
 // natPMPMapping does not use libp2p's client, which in v0.52 cannot find the gateway on Linux and
 // ignores the port that the router grants.
 type natPMPMapping struct {
-	client             *natpmp.Client
+	client             natPMPClient
 	port, externalPort int
 }
 
@@ -82,7 +88,7 @@ func (m *natPMPMapping) RenewAddress() (netip.AddrPort, error) {
 
 // RequestPort removes the mapping first, because a gateway answers with the existing one of an internal port (RFC 6886, 3.3).
 func (m *natPMPMapping) RequestPort(externalPort uint16) {
-	if m.Close() != nil {
+	if !m.isPortFree(externalPort) || m.Close() != nil {
 		return
 	}
 	if granted, err := m.client.AddPortMapping("tcp", m.port, int(externalPort), int(mappingLifetime.Seconds())); err == nil && granted.MappedExternalPort == externalPort {
@@ -90,6 +96,18 @@ func (m *natPMPMapping) RequestPort(externalPort uint16) {
 	} else {
 		_ = m.Close() // RenewAddress then requests the previous port again.
 	}
+}
+
+// isPortFree requests externalPort for a temporary listener, because a gateway need not grant the port of a removed mapping again.
+func (m *natPMPMapping) isPortFree(externalPort uint16) bool {
+	listener, err := net.ListenTCP("tcp4", nil) // It keeps the mapping from leading to another program.
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	probe := natPMPMapping{client: m.client, port: int(toAddrPort(listener.Addr()).Port()), externalPort: int(externalPort)}
+	address, err := probe.RenewAddress()
+	return errors.Join(err, probe.Close()) == nil && address.Port() == externalPort
 }
 
 func (m *natPMPMapping) Close() error {
