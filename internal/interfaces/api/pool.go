@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/peer"
 )
 
 func (s *Server) getPoolStatus(call *call) (apitype.PoolStatus, error) {
@@ -97,11 +99,8 @@ func (s *Server) getHealth(call *call) (apitype.Health, error) {
 	return s.peer.Pool().GetHealth(call.ctx, projects, without), call.ctx.Err()
 }
 
-func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) (apitype.MemberRemoval, error) {
-	change, err := s.peer.RemoveMember(call.ctx, request.Member, true)
-	if err != nil {
-		return apitype.MemberRemoval{}, err
-	}
+// checkRemoval describes the dry run of a removal, with the projects that it puts at risk.
+func (s *Server) checkRemoval(call *call, change peer.MembershipChange) apitype.MemberRemoval {
 	ids := make([]claim.DeviceID, len(change.Revoked))
 	for index, device := range change.Revoked {
 		ids[index] = device.ID
@@ -115,15 +114,28 @@ func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) 
 			Reasons: []string{"no other device answers, so this device may not know all projects of the member"},
 		}}
 	}
+	return removal
+}
+
+func (s *Server) removeMember(call *call, request apitype.MemberRemovalRequest) (removal apitype.MemberRemoval, err error) {
 	if request.DryRun {
-		return removal, call.ctx.Err()
+		change, err := s.peer.RemoveMember(call.ctx, request.Member, true)
+		if err != nil {
+			return removal, err
+		}
+		return s.checkRemoval(call, change), call.ctx.Err()
 	}
-	if len(removal.AtRisk) > 0 && !request.Force {
-		return removal, errcode.Conflict.Errorf("nothing was changed: the devices of member %q may have the only copies of files in project %q",
-			request.Member, removal.AtRisk[0].Project)
+	change, err := s.peer.RemoveMemberAfterCheck(call.ctx, request.Member, func(change peer.MembershipChange) error {
+		if removal = s.checkRemoval(call, change); len(removal.AtRisk) > 0 {
+			return errcode.Conflict.Errorf("nothing was changed: the devices of member %q may have the only copies of files in project %q",
+				request.Member, removal.AtRisk[0].Project)
+		}
+		return nil
+	})
+	if request.Force && errors.Is(err, errcode.Conflict) {
+		change, err = s.peer.RemoveMember(call.ctx, request.Member, false)
 	}
-	// Devices may have joined during the check.
-	if change, err = s.peer.RemoveMember(call.ctx, request.Member, false); err != nil {
+	if err != nil {
 		return removal, err
 	}
 	removal.Devices, removal.Warnings = s.describeDevices(change.Revoked), s.formatSideEffects(change)
