@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/peer"
@@ -51,7 +52,8 @@ func TestRevocationCancelsOnlyTheInviteThatAdmittedTheDevice(t *testing.T) {
 	testutil.RequireNoError(t, joinMesh(t, t.TempDir(), replacementInvite))
 }
 
-func TestReadOnlyPeerRefusesToChangeItsInvites(t *testing.T) {
+// startReadOnlyIssuer returns a node with an open invite on a read-only disk.
+func startReadOnlyIssuer(t *testing.T) *peertest.Node {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	disk := testutil.MountDisk(t, 128<<20, "rw")
 	issuer := peertest.NewMesh(t, 1).Nodes[0]
@@ -62,7 +64,17 @@ func TestReadOnlyPeerRefusesToChangeItsInvites(t *testing.T) {
 	disk.Remount(t, "ro")
 	issuer.Options.Directory = directory
 	issuer.Start()
+	return issuer
+}
 
+func TestReadOnlyPeerReportsThatAPauseIsNotSaved(t *testing.T) {
+	node := startReadOnlyIssuer(t)
+	testutil.RequireErrorText(t, "until the peer restarts", node.UpdateNetworkSettings(func(settings *config.Config) { settings.Paused = true }))
+	testutil.RequireEqual(t, true, node.Transport().IsPaused())
+}
+
+func TestReadOnlyPeerRefusesToChangeItsInvites(t *testing.T) {
+	issuer := startReadOnlyIssuer(t)
 	_, err := issuer.CancelInvite(issuer.ListOpenInvites()[0].ID.String())
 	testutil.RequireErrorText(t, "read-only", err)
 	_, err = issuer.CreateInvite(peer.InviteOptions{})

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -32,7 +33,7 @@ func (p *Peer) UpdateNetworkSettings(modify func(*config.Config)) error {
 		return err
 	}
 	p.applyNetworkSettings(settings)
-	if err := config.Update(p.directory, modify); err != nil {
+	if err := cmp.Or(config.Update(p.directory, modify), p.readOnly.cause); err != nil { // A scratch directory ends with the process.
 		return fmt.Errorf("the setting applies until the peer restarts, but could not be saved: %w", err)
 	}
 	return nil

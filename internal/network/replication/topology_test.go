@@ -251,7 +251,7 @@ func TestReaderThatSeeksAloneAmongManyKeepersFindsAllHolders(t *testing.T) {
 func TestKeeperFindsAHolderThatItHasAskedBefore(t *testing.T) {
 	for _, isInPool := range []bool{true, false} {
 		t.Run(fmt.Sprint("pool=", isInPool), func(t *testing.T) {
-			simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
+			simtest.Run(t, 20, func(_ *testing.T, mesh *simtest.Mesh) {
 				keeper, data := mesh.Nodes[0], testutil.GenerateBytes(1, 100<<10)
 				project := mesh.CreateProject("film", keeper)
 				var distant []*simtest.Node
