@@ -8,6 +8,8 @@
 - Cost: The file is labelled as merged. Until the record is written, the API lists both versions.
 - Tests: `TestEditReplacesTheSideThatAConcurrentResolutionKeeps`. `TestEditOfADiscardedSideLeavesTheSideThatAResolutionKeeps` fails without the last condition.
   On three real peers, files and a bundle ended without a copy, and were right after `mv`, `restore` and a prune.
+- A regression, found by a model tester of this fix: one member moved the copy onto the real name and edited it before the next scan, and another removed the copy. The side that the second had kept
+  was merged away, because the first folder publishes an edit of the primary side. There is now no merge if an editor has removed the discarded side too (`TestOppositeResolutionsKeepBothSidesIfOneIsEdited`).
 
 ## What stays open
 

@@ -55,6 +55,26 @@ func TestEditReplacesTheSideThatAConcurrentResolutionKeeps(t *testing.T) {
 	expectFiles(snapshot{}, a, b)
 }
 
+// The folder cannot tell from which side the new bytes come, and publishes an edit of the primary one.
+func TestOppositeResolutionsKeepBothSidesIfOneIsEdited(t *testing.T) {
+	a, b, copyPath := startConflictedPair(t)
+	kept := b.readFiles()["cut.bin"]
+	changeConcurrently(a, b, func() {
+		b.RemovePath(copyPath)
+		b.scanFolder()
+		a.stopSync()
+		a.RenamePath(copyPath, "cut.bin")
+		a.WriteFile("cut.bin", "edit")
+		a.startSync()
+	})
+	syncDevices(a, b)
+	_, err := a.node.Merger().WaitForMerges(t.Context(), a.project)
+	a.requireNoError(err)
+	names := a.listConflictCopies()
+	testutil.RequireEqual(t, 1, len(names))
+	expectFiles(snapshot{"cut.bin": "edit", names[0]: kept}, a, b)
+}
+
 // editBesideACommand edits cut.bin while a command deletes its conflict copy.
 func editBesideACommand(t *testing.T) (a, b *device) {
 	a, b, copyPath := startConflictedPair(t)

@@ -85,7 +85,7 @@ func (h contentHistory) listRepeatedVersions(claimRef blob.Ref) []blob.Ref {
 
 func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins map[blob.Ref]fold.ClaimSet, getGraph func() *mergegraph.Graph) metadataMerge {
 	merge := metadataMerge{value: edit.Content()}
-	ancestors := fold.ComputeClosure([]blob.Ref{edit.Claim}, func(claimRef blob.Ref) []blob.Ref { return new(h[claimRef]).ListParents() })
+	ancestors := fold.ComputeClosure([]blob.Ref{edit.Claim}, h.listParents)
 	for _, head := range heads {
 		var base *fold.Head
 		for claimRef := range origins[head.Claim] {
@@ -93,7 +93,8 @@ func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins
 				base = candidate
 			}
 		}
-		isMerged := base != nil && !hasEqualBytes(head.Content(), merge.value) && (!head.IsRepeat || getGraph().AllowsMerge(edit, head))
+		isMerged := base != nil && !hasEqualBytes(head.Content(), merge.value) &&
+			(!head.IsRepeat || !h.haveBothResolved(edit, head) && getGraph().AllowsMerge(edit, head))
 		if isMerged && head.Content().IsExecutable != base.Content().IsExecutable && !merge.value.IsSymlink && !merge.value.IsBundle() {
 			merge.value.IsExecutable = head.Content().IsExecutable
 		}
@@ -102,6 +103,32 @@ func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins
 		}
 	}
 	return merge
+}
+
+// haveBothResolved reports whether an author of edit has, concurrently with repeat, removed a version that repeat discards.
+// That user may have moved it onto the real name first, so that edit has its bytes from the discarded side.
+func (h contentHistory) haveBothResolved(edit, repeat fold.Head) bool {
+	listSuperseded := func(claimRef blob.Ref) []blob.Ref { return h[claimRef].Supersedes }
+	seen := fold.ComputeClosure([]blob.Ref{repeat.Claim}, listSuperseded)
+	kept := fold.ComputeClosure([]blob.Ref{repeat.Claim}, h.listParents)
+	isEditor := map[claim.DeviceID]bool{}
+	for claimRef := range fold.ComputeClosure([]blob.Ref{edit.Claim}, listSuperseded) {
+		if !seen.Contains(claimRef) {
+			isEditor[h[claimRef].Author] = true
+		}
+	}
+	for claimRef, operation := range h {
+		if isEditor[operation.Author] && !seen.Contains(claimRef) && slices.ContainsFunc(operation.Supersedes, func(removed blob.Ref) bool {
+			return seen.Contains(removed) && !kept.Contains(removed)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h contentHistory) listParents(claimRef blob.Ref) []blob.Ref {
+	return new(h[claimRef]).ListParents()
 }
 
 // recordMetadataMerge is run for a file with such a merge.
