@@ -137,11 +137,15 @@ func getJSON[Response any](ctx context.Context, c *Client, route string, query u
 	return callRoute[Response](ctx, c, http.MethodGet, route, query, nil)
 }
 
-// sendJSON sends request as JSON and decodes the JSON response.
+// sendJSON sends request as JSON and decodes the JSON response. It refuses a string that is not valid UTF-8.
 func sendJSON[Response, Request any](ctx context.Context, c *Client, method, route string, request Request) (response Response, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return response, err
+	}
+	// json.Marshal writes this escape for an invalid byte, and a real U+FFFD unescaped.
+	if bytes.Contains(bytes.ReplaceAll(body, []byte(`\\`), nil), []byte(`\ufffd`)) {
+		return response, apitype.CodeInvalid.Errorf("the request to %s has a string that is not valid UTF-8", route)
 	}
 	return callRoute[Response](ctx, c, method, route, nil, bytes.NewReader(body))
 }

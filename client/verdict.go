@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"time"
+	"unicode/utf8"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -15,7 +18,15 @@ import (
 
 // DeclareUpload creates the directories of an upload, and makes the peer durably record what it is to contain.
 func (c *Client) DeclareUpload(ctx context.Context, declaration apitype.UploadDeclaration) (apitype.DeclarationResult, error) {
-	return sendJSON[apitype.DeclarationResult](ctx, c, http.MethodPost, "/v1/uploads", declaration)
+	// Unlike sendJSON, this accepts local names that are not valid UTF-8, because their record keeps the original unsafe to erase.
+	body, err := json.Marshal(declaration)
+	if err != nil {
+		return apitype.DeclarationResult{}, err
+	}
+	if !utf8.ValidString(declaration.Path) {
+		return apitype.DeclarationResult{}, apitype.CodeInvalid.Errorf("path %.200q is not valid UTF-8", declaration.Path)
+	}
+	return callRoute[apitype.DeclarationResult](ctx, c, http.MethodPost, "/v1/uploads", nil, bytes.NewReader(body))
 }
 
 // SendUpload saves declared files from a tar stream whose member names are their declared paths. If the peer

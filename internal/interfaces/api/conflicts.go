@@ -8,7 +8,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 func (s *Server) listConflicts(call *call, emit func(apitype.Conflict) error) error {
@@ -44,7 +43,7 @@ func (s *Server) resolveConflict(call *call, request apitype.ResolveRequest) (ap
 	if request.Resolution != apitype.ResolutionKeep && request.Resolution != apitype.ResolutionDiscard {
 		return apitype.Mutation{}, errcode.Invalid.Errorf(`field resolution is %.80q, not "keep" or "discard"`, request.Resolution)
 	}
-	primaryBase, primaryErr := parseField("primary_base", request.PrimaryBase, blob.ParseRef)
+	primaryBase, primaryErr := parseField("primary_base", request.PrimaryBase, parseID)
 	wait, waitErr := parseField("wait", request.Wait, parseWait)
 	target, expected, err := s.resolveExpected(call.ctx, request.Path, request.Precondition)
 	if err := cmp.Or(primaryErr, waitErr, err); err != nil {

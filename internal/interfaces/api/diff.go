@@ -12,7 +12,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/textmerge"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // maxDiffLineCount bounds the memory of a response.
@@ -20,7 +19,7 @@ const maxDiffLineCount = 1_000_000
 
 func (s *Server) getDiff(call *call) (apitype.Diff, error) {
 	options := call.parseQuery()
-	oldID, newID := parseOption(options, "version", blob.ParseRef), parseOption(options, "new_version", blob.ParseRef)
+	oldID, newID := parseOption(options, "version", parseID), parseOption(options, "new_version", parseID)
 	limit := min(cmp.Or(parseOption(options, "limit", parseLimit), maxDiffLineCount), maxDiffLineCount)
 	wait := cmp.Or(parseOption(options, "wait", parseWait), namespace.OnDemandTimeout)
 	target, err := s.resolveOperand(call, options)

@@ -109,10 +109,10 @@ func (s *Server) getSubtree(call *call) (apitype.Subtree, error) {
 func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	query := call.parseQuery()
 	options := namespace.DeleteOptions{
-		Base:        namespace.Base{Claim: parseOption(query, "base", blob.ParseRef)},
-		Fingerprint: parseOption(query, "fingerprint", blob.ParseRef),
+		Base:        namespace.Base{Claim: parseOption(query, "base", parseID)},
+		Fingerprint: parseOption(query, "fingerprint", parseID),
 		IsRecursive: parseOption(query, "recursive", units.ParseBool),
-		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", blob.ParseRef), Condition: call.buildCondition(true)},
+		Expected:    namespace.Precondition{Permanode: parseOption(query, "permanode", parseID), Condition: call.buildCondition(true)},
 	}
 	sidecars := parseOption(query, "sidecars", parseSidecarMode)
 	target, err := s.resolveOperand(call, query)

@@ -25,7 +25,7 @@ const binaryContentType = "application/octet-stream"
 func (s *Server) putFile(call *call) (apitype.Entry, error) {
 	query := call.parseQuery()
 	options := namespace.PutOptions{
-		Base:         namespace.Base{Claim: parseOption(query, "base", blob.ParseRef)},
+		Base:         namespace.Base{Claim: parseOption(query, "base", parseID)},
 		ModTime:      parseOption(query, "mtime", s.parseTime),
 		IsExecutable: parseOption(query, "executable", units.ParseBool),
 		IsSymlink:    parseOption(query, "symlink", units.ParseBool),
@@ -82,7 +82,7 @@ func parseReadOptions(call *call) (readOptions, error) {
 	options := readOptions{
 		deadline:      parseOption(query, "wait", parseDeadline),
 		allowPrevious: parseOption(query, "previous", units.ParseBool),
-		version:       parseOption(query, "version", blob.ParseRef),
+		version:       parseOption(query, "version", parseID),
 		mediaType:     parseOption(query, "media_type", parseMediaType),
 		sidecars:      parseOption(query, "sidecars", parseSidecarMode),
 	}

@@ -12,12 +12,16 @@ import (
 
 // resolveExpected resolves a remote path, and parses what the caller expects there.
 func (s *Server) resolveExpected(ctx context.Context, remotePath string, precondition apitype.Precondition) (location, namespace.Precondition, error) {
-	base, baseErr := parseField("base", precondition.Base, blob.ParseRef)
+	base, baseErr := parseField("base", precondition.Base, parseID)
 	permanode, permanodeErr := parseField("permanode", precondition.Permanode, blob.ParseRef)
 	if err := cmp.Or(baseErr, permanodeErr); err != nil {
 		return location{}, namespace.Precondition{}, err
 	}
 	target, err := s.resolvePath(ctx, remotePath)
+	if err == nil && strings.Trim(target.path, "/") != "" {
+		// Only the root of a project has the zero permanode.
+		_, err = parseField("permanode", precondition.Permanode, parseID)
+	}
 	return target, namespace.Precondition{Claim: base, Permanode: permanode}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 const maxJSONSize = 1 << 20
@@ -34,7 +36,7 @@ func readLargeJSON[Request any](call *call, maxSize int64) (request Request, err
 	if max(call.request.ContentLength, int64(len(body))) > maxSize {
 		return request, errcode.TooLarge.Errorf("the JSON request exceeds the limit of %d bytes (%d MiB)", maxSize, maxSize>>20)
 	}
-	if !utf8.Valid(body) {
+	if !utf8.Valid(body) || hasUnpairedSurrogate(body) {
 		return request, errcode.Invalid.Errorf("the JSON request is not valid UTF-8")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
@@ -46,6 +48,20 @@ func readLargeJSON[Request any](call *call, maxSize int64) (request Request, err
 		return request, errcode.Invalid.Errorf("the JSON request has data after its first value")
 	}
 	return request, checkUniqueKeys(json.NewDecoder(bytes.NewReader(body)), false)
+}
+
+// jsonEscape matches a surrogate pair, a single surrogate, or the start of any other escape.
+var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|ud[89a-f]..|.)`)
+
+// hasUnpairedSurrogate reports whether body has such an escape, which encoding/json decodes as U+FFFD.
+func hasUnpairedSurrogate(body []byte) bool {
+	for match := jsonEscape.FindIndex(body); match != nil; match = jsonEscape.FindIndex(body) {
+		if match[1]-match[0] == len(`\ud800`) {
+			return true
+		}
+		body = body[match[1]:]
+	}
+	return false
 }
 
 // checkUniqueKeys consumes one valid JSON value, and refuses a repeated key, whose earlier value encoding/json drops.
@@ -109,6 +125,15 @@ func parseField[Value any](name, text string, parse func(string) (Value, error))
 		err = errcode.Invalid.Errorf("field %s: %w", name, err)
 	}
 	return value, err
+}
+
+// parseID parses the id of a version, a permanode or a subtree. It refuses the zero ref, which stands for an absent option.
+func parseID(text string) (blob.Ref, error) {
+	id, err := blob.ParseRef(text)
+	if err == nil && id.IsZero() {
+		err = errors.New("the id consists of zeros")
+	}
+	return id, err
 }
 
 func parseLimit(text string) (int, error) {

@@ -11,11 +11,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 func (s *Server) restoreEntry(call *call, request apitype.RestoreRequest) (apitype.ChangeSummary, error) {
-	version, versionErr := parseField("version", request.Version, blob.ParseRef)
+	version, versionErr := parseField("version", request.Version, parseID)
 	at, atErr := parseField("at", request.At, s.parseTime)
 	wait, waitErr := parseField("wait", request.Wait, parseWait)
 	if err := cmp.Or(versionErr, atErr, waitErr); err != nil {

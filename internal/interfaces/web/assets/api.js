@@ -49,7 +49,7 @@ export const getMeshJson = (url, signal) => limitSlowRequests(() => getJson(url,
 
 export async function sendJson(method, url, body, signal) {
   try {
-    return await (await sendRequest(url, { method, signal, body: JSON.stringify(body), headers: { 'Content-Type': 'application/json' } })).json();
+    return await (await sendRequest(url, { method, signal, body: JSON.stringify(body, (_, value) => value?.toWellFormed?.() ?? value), headers: { 'Content-Type': 'application/json' } })).json();
   } catch (error) {
     throw error.code === 'unreachable' ? new ApiError({ code: 'indeterminate', message: error.message }) : error;
   }
