@@ -4,6 +4,6 @@
 - **Symptom:** The readable part of a purged file of one chunk stayed, and the state was `deleted`.
 - **Cause:** The erasure passed only present blobs to the store, which keeps a quarantined record until it is dropped.
 - **Fix:** While the store has quarantined records, the erasure also drops its absent candidates.
-- **Limit:** If the bad sector also has the header of that record, and another quarantined record keeps the pack from being rewritten, the store does not find the record to overwrite it.
+- **Limit:** A record whose header is in the bad sector needed [another fix](bug-purge-keeps-chunk-with-unreadable-header.md).
 - **Cost:** Each erasure reads the quarantined records again.
 - **Test:** `TestPurgeErasesTheRestOfAChunkWithABadSector`.

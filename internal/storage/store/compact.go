@@ -179,6 +179,8 @@ func (s *Store) eraseInPlace(ctx context.Context, pack packName) (freedBytes int
 	row, _ := s.locations.getPack(pack.id)
 	if freedBytes, err = s.clearUnusedPayloads(ctx, row, erasePayload); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil // The row stays, so the pack is compacted if it returns.
+	} else if err == nil {
+		err = s.eraseUnusedGaps(ctx, pack)
 	}
 	return freedBytes, classifyPackError(err)
 }
