@@ -13,7 +13,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -35,7 +34,7 @@ type Options struct {
 	Fold      *fold.Fold
 	Retention *retention.Service
 	Store     *store.Store
-	Syncer    namespace.Syncer
+	Syncer    Syncer
 	Logger    *slog.Logger
 	// CountMissingClaims returns the size of a project's gap. Only Verify needs it.
 	CountMissingClaims func(claim.ProjectID) int

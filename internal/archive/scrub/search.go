@@ -99,7 +99,7 @@ func (s *search) repairFiles(ctx context.Context) []apitype.AffectedFile {
 	var repairs sync.WaitGroup
 	for key, file := range s.files {
 		repairs.Go(func() {
-			_ = s.options.Syncer.FetchTree(ctx, key.project, key.Root) // Only the outcome below is reported.
+			s.repairTree(ctx, key.project, key.Root)
 			isComplete, err := s.options.Content.IsComplete(key.project, key.Root)
 			file.Repaired = isComplete && err == nil
 		})
