@@ -7,6 +7,7 @@
 - **Fix:** `textmerge/row_groups.go` requires each inserted row in the result, with the heading and the inherited first field that its author saw. Otherwise the versions conflict.
 - **Same mistake:** A row that was appended to a group which the other side had deleted joined the group before it. The same check finds that.
 - **Rejected:** Ordering whole groups. The order of rows would then depend on what looks like a heading in each partial merge.
-- **Cost:** In a table with words as keys, a row with only its key looks like a heading, so a concurrent new row after it can give a conflict copy.
-  A table of two columns has no headings, because a row with an empty second field is common there.
-- **Tests:** The cases with "leave its group" in `TestContradictoryChangesConflictInEverySpelling`. Five clean cases keep such tables merging.
+- **The first version** took each row with one value for a heading, at any distance. Two model testers found false conflicts beside unfilled rows such as `A002,,`, and missed groups: headings with a date,
+  two levels, two columns, and merged cells in a later column. Now only the rows since the last one that stayed in its position count, and a heading's first field must be unlike those of the full rows.
+- **Cost:** A new row with an empty first field conflicts with the delete of the row above it. A heading that fills every column, or that looks like an unfilled row, is not recognized.
+- **Tests:** The cases with "leave its group" in `TestContradictoryChangesConflictInEverySpelling`. `TestAppendedGroupsOfRowsConflictOrStayWhole`, `TestOrdinaryEditsThatResembleHeadingsOrHeadersMerge`.

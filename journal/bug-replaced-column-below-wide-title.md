@@ -8,7 +8,9 @@
   a few repeated values, and a name is then unlike those values. Such a name with one overwritten value gives a conflict copy. Other columns still need most values overwritten.
   Commit aecc008 is right for a table without a title. Below a wide one, the renamed column was still part of the key that pairs rows, so the rows are now paired again.
 - **Measured:** Of 2,000 random replaced columns below wide titles, 1,223 merged before, and none does now.
-- **Cost:** Of 20,000 random edits of one to four fields in one column of a table with words as keys, each beside an appended row, 109 now give a conflict copy, and none did before.
+- **Cost:** Of 20,000 random edits of one to four fields in one column of a table with words as keys, each beside an appended row, 109 gave a conflict copy with the first version of the rule,
+  and a model tester found three common tables of that kind. Now a row with a plain number is no header, the overwritten value must be a repeated one or a mark, and an unchanged unique number shows
+  that the column stayed. None of the 20,000 conflicts any more. A change of a unique word in the first rows, together with one of a frequent value below it, still does.
   A table with a digit in each first field is not affected. Stored merges stay valid, because a record has its result.
 - **Tests:** `TestReplacedColumnConflictsBelowAnyTitle`, `TestPartlyReplacedColumnConflictsBelowATitleAsWideAsTheHeader`, and the cases with a wide title in `merge_test.go`.
 - **No fix possible** if the name below such a title is a number (`TestReplacedColumnWithANumberAsNameConflictsBelowAWideTitle`). `name,2025` to `name,2026` has the form of

@@ -53,6 +53,7 @@ var cleanCases = []mergeCase{
 	{"mark in an empty first field", FormatTable, "done,task\n,rent a van\n", "done,task\nx,rent a van\n", "done,task\n,rent a van\n,buy tape\n", "done,task\nx,rent a van\n,buy tape\n"},
 	{"rows that are not filled in", FormatTable, "id,v,w\n1,,\n2,a,b\n", "id,v,w\n1,,\n2,a,b\n3,,\n", "id,v,w\n1,,\n2,a,b\n4,c,d\n", "id,v,w\n1,,\n2,a,b\n3,,\n4,c,d\n"},
 	{"two first rows without a header", FormatTable, "3,c\n", "1,a\n3,c\n", "2,b\n3,c\n", "1,a\n2,b\n3,c\n"},
+	{"rows above a remark in an unnamed column", FormatTable, "name,role,\nEd,edit,late\n", "name,role,\nCy,light,\nEd,edit,late\n", "name,role,\nDi,cook,\nEd,edit,late\n", "name,role,\nCy,light,\nDi,cook,\nEd,edit,late\n"},
 	{"deleted first row without a header", FormatTable, "1,2\n2,1\n", "2,1\n", "1,2\n2,1\n3,1\n", "2,1\n3,1\n"},
 	{"first column that repeats", FormatTable, "s,t\n1,a\n1,b\n", "s,t\n1,a\n1,b\n2,a\n", "s,t\n1,a\n1,b\n2,b\n", "s,t\n1,a\n1,b\n2,a\n2,b\n"},
 	{"neighboring paragraphs", FormatLines, "a\n\nb\n\nc\n", "A\n\nb\n\nC\n", "a\n\nB\n\nc\n", "A\n\nB\n\nC\n"},
@@ -161,6 +162,48 @@ func TestContradictoryChangesConflictInEverySpelling(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAppendedGroupsOfRowsConflictOrStayWhole(t *testing.T) {
+	for name, texts := range map[string][3]string{
+		"headings with dates":    {"scene,set,pages\nDay 1,Mon 4 May,\n11,hall,1\n", "Day 2,Tue 5 May,\n21,beach,1\n", "Day 3,Wed 6 May,\n31,pier,2\n"},
+		"two columns":            {"item,cost\nCamera,\nlens,20\nSound,\nboom,5\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
+		"two levels":             {"scene,set,pages\nDay 1,,\nMorning,,\n11,hall,1\n", "Day 2,,\nMorning,,\n21,beach,1\n", "Day 3,,\nMorning,,\n31,pier,2\n"},
+		"years":                  {"item,count,cost\n2025,,\nlens,1,20\n", "2026,,\nboom,1,5\n", "2027,,\nvan,1,9\n"},
+		"dates above numbers":    {"scene,set,pages\n2027-05-04,,\n11,hall,1\n", "2027-05-05,,\n21,beach,1\n99,lunch,0\n", "2027-05-06,,\n31,pier,2\n99,lunch,0\n"},
+		"centered headings":      {"scene,set,pages\n,Day 1,\n11,hall,1\n", ",Day 2,\n21,beach,1\n", ",Day 3,\n31,pier,2\n"},
+		"merged second column":   {"day,scene,shot\n1,1,A\n1,,B\n", "2,2,A\n2,,B\n", "2,3,A\n2,,B\n"},
+		"merged leading columns": {"day,scene,shot\n1,1,wide\n,,close\n", ",2,wide\n,,pan\n", ",3,aerial\n,,pan\n"},
+	} {
+		merged, err := Merge(FormatTable, []byte(texts[0]), []byte(texts[0]+texts[1]), []byte(texts[0]+texts[2]))
+		if err == nil && (!strings.Contains(string(merged), texts[1]) || !strings.Contains(string(merged), texts[2])) {
+			t.Errorf("%s: expected a conflict or both groups, actual %q", name, merged)
+		}
+	}
+}
+
+// In each case, one side applies the replacements, and the other appends a row.
+func TestOrdinaryEditsThatResembleHeadingsOrHeadersMerge(t *testing.T) {
+	const clips, crew = "clip,lens,note\nA001,35,good\nA002,,\nA003,50,soft\n", "name,role,phone\nAna,camera,551\nCy,sound,553\n"
+	for _, c := range []struct {
+		base, row    string
+		replacements []string
+	}{
+		{clips, "A005,24,good\n", []string{"A002,,\n", ""}},
+		{clips, "A005,24,good\n", []string{"soft\n", "soft\nA004,,\n"}},
+		{crew, "Fay,edit,556\n", []string{"Cy,", "Ben,,\nCy,"}},
+		{crew, "Fay,edit,556\n", []string{"553\n", "553\nDi,,\nEd,grip,555\n"}},
+		{"done,task\nx,rent a van\n,book a hotel\n", ",buy tape\n", []string{"x,rent a van\n", ""}},
+		{"Name, Vorname;Tel\nAlt, Eva;11\n", "Wolf, Max;15\n", []string{"11\n", "11\nWolf, Ida;14\n"}},
+		{"name,phone,notes\nAna,549,arrives late\nBen,550,\nCy,551,\n", "Di,552,\n", []string{"late", "Tuesday", "551,", "551,needs parking"}},
+		{"task,owner\nvan,Ana\nhotel,Ben\nfood,Ben\npermit,Cy\ntape,Ben\n", "lamp,Ben\n", []string{"Ana", "Di", "Cy", "Ed"}},
+		{"item,cost\nvan,TBD\nhotel,300\nfood,200\nfuel,70\n", "tape,5\n", []string{"TBD", "free", "200", "250"}},
+	} {
+		edited := strings.NewReplacer(c.replacements...).Replace(c.base)
+		if actual, err := Merge(FormatTable, []byte(c.base), []byte(edited), []byte(c.base+c.row)); err != nil || string(actual) != edited+c.row {
+			t.Errorf("expected %q, actual %q, error %v", edited+c.row, actual, err)
+		}
 	}
 }
 

@@ -116,6 +116,8 @@ func pairRows(changed *alignment, oldHeader, newHeader []string) map[int][]strin
 	return newRows
 }
 
+const digits = "0123456789"
+
 func hasDigit(text string) bool {
-	return strings.ContainsAny(text, "0123456789")
+	return strings.ContainsAny(text, digits)
 }

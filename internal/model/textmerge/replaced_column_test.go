@@ -48,6 +48,17 @@ func TestReplacedColumnWithANumberAsNameConflictsBelowAWideTitle(t *testing.T) {
 	testutil.ExpectFailure(t, violation)
 }
 
+// The same bytes are also a list of items, of which two have no cost yet.
+func TestRowsStayUnderHeadingsThatLookLikeUnfilledRows(t *testing.T) {
+	const base, group = "item,cost\nlens,20\n", "Catering,\nlunch,9\n"
+	merged, err := Merge(FormatTable, []byte(base), []byte(base+group), []byte(base+"Travel,\nfuel,7\n"))
+	var violation error
+	if err == nil && !strings.Contains(string(merged), group) {
+		violation = fmt.Errorf("expected a conflict or the whole group, actual %q", merged)
+	}
+	testutil.ExpectFailure(t, violation)
+}
+
 // The same bytes are also a table with a header, whose column "1200" was replaced.
 func TestEditsOfDifferentRowsMergeWithoutAHeader(t *testing.T) {
 	_, err := Merge(FormatTable, []byte("camera,1200\nsound,800\nlight,450\ntravel,950\n"), []byte("camera,1300\nsound,850\nlight,450\ntravel,950\n"), []byte("camera,1200\nsound,800\nlight,450\ntravel,990\n"))

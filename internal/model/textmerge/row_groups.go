@@ -1,91 +1,173 @@
 package textmerge
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
-// A row can get its meaning from an earlier one: from a heading, which has one value, or, if its first field is empty,
-// from the last row that has one. That is how a spreadsheet exports merged cells.
+// A row can get its meaning from earlier ones: from a heading or, for its leading empty fields, from the last row that has
+// them, which is how a spreadsheet exports merged cells. A new row belongs to the group of the nearest preceding row that
+// neither side has inserted, moved or deleted, so only the rows after that one can change its group.
 
-// minGroupedValueCount is the number of values that a row needs to show that the row with one value above it is a heading.
-const minGroupedValueCount = 3
+// minCenteredValueCount is the number of values in a full row from which a heading can have an empty first field.
+const minCenteredValueCount = 3
 
-// groupedRow is a row with the values that it inherits.
-type groupedRow struct {
-	id                  lineID
-	heading, firstField string
+// keyForm classifies a first field.
+type keyForm uint8
+
+const (
+	formWords       keyForm = iota // Camera
+	formNumber                     // 12A
+	formDate                       // 2027-05-04
+	formCode                       // A001
+	formNamedNumber                // Day 2
+)
+
+func getKeyForm(field string) keyForm {
+	switch index := strings.IndexAny(field, digits); {
+	case index < 0:
+		return formWords
+	case index == 0 && strings.ContainsAny(field, "-/"):
+		return formDate
+	case index == 0:
+		return formNumber
+	case field[index-1] == ' ':
+		return formNamedNumber
+	}
+	return formCode
 }
 
-// hasRegroupedRow reports whether result lacks a row that own has inserted, in the group that own has it in.
-// A heading or a first field that other has edited in place still names the same group.
-func hasRegroupedRow(own, other *alignment, result *document, hasHeadings bool) bool {
-	insertions := slices.DeleteFunc(slices.Clone(own.edits), func(e edit) bool { return e.to.length() <= e.from.length() })
-	if len(insertions) == 0 {
-		return false
-	}
-	originals := map[lineID][]string{}
-	for _, e := range other.edits {
-		if e.isLineEdit() && own.counts[e.getNewIDs()[0]] == 0 {
-			originals[e.getNewIDs()[0]] = other.base.getFields(e.from.start)
-		}
-	}
-	ownRows := listGroupedRows(own.side, nil, hasHeadings)
-	// surplus has the count of each inserted row in own, minus those in the base and the result.
-	surplus := map[groupedRow]int{}
-	for _, e := range insertions {
-		for _, row := range ownRows[e.to.start:e.to.end] {
-			surplus[row] = 0
-		}
-	}
-	addCounts := func(rows []groupedRow, step int) {
-		for _, row := range rows {
-			if _, isInserted := surplus[row]; isInserted {
-				surplus[row] += step
+// grouping finds the groups of rows in each version of one merge.
+type grouping struct {
+	first, second *alignment
+	// isRelocated has the rows that a side has inserted, moved or deleted.
+	isRelocated map[lineID]bool
+	// dataForm and dataValueCount describe the last of the result's rows with the most values.
+	dataForm       keyForm
+	dataValueCount int
+	// hasLoneHeadings is the result of hasLoneHeadings for the base.
+	hasLoneHeadings bool
+}
+
+// groupedRow is a row with hashes of its relocated headings, and of the values that it inherits from relocated rows.
+type groupedRow struct {
+	id                       lineID
+	headingsHash, valuesHash uint64
+}
+
+// hasRegroupedRow reports whether result lacks a row that a side has inserted, in the group that this side has it in.
+func hasRegroupedRow(first, second *alignment, result *document, headerIndex int) bool {
+	g := grouping{first: first, second: second, isRelocated: map[lineID]bool{}}
+	for _, e := range slices.Concat(first.edits, second.edits) {
+		if !e.isLineEdit() {
+			for _, id := range slices.Concat(first.base.ids[e.from.start:e.from.end], e.getNewIDs()) {
+				g.isRelocated[id] = true
 			}
 		}
 	}
-	addCounts(ownRows, 1)
-	addCounts(listGroupedRows(own.base, nil, hasHeadings), -1)
-	addCounts(listGroupedRows(result, originals, hasHeadings), -1)
-	for row, missingCount := range surplus {
-		if missingCount > 0 && row != (groupedRow{}) {
-			return true
+	if len(g.isRelocated) == 0 {
+		return false
+	}
+	g.hasLoneHeadings = hasLoneHeadings(first.base, headerIndex)
+	for _, fields := range result.listRows() {
+		if valueCount := countValues(fields); valueCount >= g.dataValueCount {
+			g.dataForm, g.dataValueCount = getKeyForm(fields[0]), valueCount
+		}
+	}
+	resultRows := g.countRows(result)
+	for _, own := range []*alignment{first, second} {
+		for row, count := range g.countRows(own.side) {
+			deletedCount := max(0, own.baseCounts[row.id]-min(first.counts[row.id], second.counts[row.id]))
+			if own.counts[row.id] > own.baseCounts[row.id] && count > int(deletedCount)+resultRows[row] {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// listGroupedRows returns an element for each line of table, which is zero for a blank one. originals replaces the fields of some rows.
-func listGroupedRows(table *document, originals map[lineID][]string, hasHeadings bool) []groupedRow {
-	rows := make([]groupedRow, len(table.ids))
-	var heading, firstField string
+// hasLoneHeadings reports whether the first row below the header has one value, and a fuller row follows each such row.
+func hasLoneHeadings(table *document, headerIndex int) (hasHeading bool) {
+	followsHeading := false
 	for index, fields := range table.listRows() {
-		id := table.ids[index]
-		if original := originals[id]; original != nil {
-			fields = original
+		valueCount := countValues(fields)
+		if index <= headerIndex || valueCount == 0 {
+			continue
 		}
-		switch {
+		if valueCount == 1 && followsHeading || valueCount > 1 && !hasHeading {
+			return false
+		}
+		hasHeading, followsHeading = true, valueCount == 1
+	}
+	return hasHeading && !followsHeading
+}
+
+// isHeading tells a heading from a row that is not filled in, whose first field is like those of the full rows.
+func (g *grouping) isHeading(fields []string) bool {
+	valueCount, form := countValues(fields), getKeyForm(fields[0])
+	switch {
+	case valueCount >= g.dataValueCount:
+		return false
+	case fields[0] == "":
+		return valueCount == 1 && g.hasLoneHeadings && g.dataValueCount >= minCenteredValueCount
+	case form == g.dataForm:
+		return valueCount == 1 && g.hasLoneHeadings && (form == formWords || form == formNamedNumber)
+	}
+	return valueCount == 1 || g.dataForm != formWords && g.dataForm != formNamedNumber
+}
+
+// countRows counts the relocated rows of table that are no headings.
+func (g *grouping) countRows(table *document) map[groupedRow]int {
+	counts, headings := map[groupedRow]int{}, xxhash.New()
+	var previous []uint64
+	for index, fields := range table.listRows() {
+		switch id := table.ids[index]; {
 		case countValues(fields) == 0:
-		case hasHeadings && mayBeHeading(fields):
-			heading, firstField = strings.Join(fields, ""), ""
-		case fields[0] != "":
-			rows[index], firstField = groupedRow{id: id, heading: heading}, fields[0]
+		case !g.isRelocated[id]:
+			headings.Reset()
+			previous = nil
+		case g.isHeading(fields):
+			_, _ = headings.WriteString(strings.Join(fields, "\x00")) // A Digest never fails.
+			previous = nil
 		default:
-			rows[index] = groupedRow{id, heading, firstField}
+			previous = g.inheritValues(id, fields, previous)
+			row := groupedRow{id: id, headingsHash: headings.Sum64()}
+			for _, hash := range previous {
+				row.valuesHash = bits.RotateLeft64(row.valuesHash, 1) + hash
+			}
+			counts[row]++
 		}
 	}
-	return rows
+	return counts
 }
 
-// mayBeHeading is false for a lone integer, which is a row that nobody has filled in yet.
-func mayBeHeading(fields []string) bool {
-	return countValues(fields) == 1 && strings.Trim(strings.Join(fields, ""), "0123456789") != ""
+// inheritValues returns the hash of each of fields, and takes those of the leading empty ones from previous. A row that
+// both sides have added appears once in the result, so it inherits each empty field before its last value.
+func (g *grouping) inheritValues(id lineID, fields []string, previous []uint64) []uint64 {
+	isShared := min(g.first.counts[id], g.second.counts[id]) > g.first.baseCounts[id]
+	hashes, valueCount, seenCount := make([]uint64, len(fields)), countValues(fields), 0
+	for column, value := range fields {
+		if value != "" {
+			hashes[column], seenCount = xxhash.Sum64String(value), seenCount+1
+		} else if column < len(previous) && (seenCount == 0 || isShared && seenCount < valueCount) {
+			hashes[column] = previous[column]
+		}
+	}
+	return hashes
 }
 
-// hasRowsAtOneIndexAboveHeader reports whether both sides have inserted different rows at one index up to headerIndex,
-// of which one may be a header or a title. Their order decides which row names the columns.
+// hasRowsAtOneIndexAboveHeader reports whether both sides have inserted different rows at one index above the header and
+// the first row with several values, of which one may be a header or a title. Their order decides which row names the columns.
 func hasRowsAtOneIndexAboveHeader(first, second *alignment, headerIndex int) bool {
+	for index, fields := range first.base.listRows() {
+		if index >= headerIndex || countValues(fields) > 1 {
+			headerIndex = index
+			break
+		}
+	}
 	for _, own := range first.edits {
 		if own.from.start > headerIndex {
 			break

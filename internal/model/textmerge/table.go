@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,8 +29,7 @@ func checkTable(format Format, first, second *alignment, result *document) error
 	if base.header != nil && hasRowsAtOneIndexAboveHeader(first, second, base.headerIndex) {
 		return errors.New("both add a row above the first full row")
 	}
-	hasHeadings := firstShape.hasHeadings || secondShape.hasHeadings
-	if hasRegroupedRow(first, second, result, hasHeadings) || hasRegroupedRow(second, first, result, hasHeadings) {
+	if format != FormatALE && hasRegroupedRow(first, second, result, base.headerIndex) {
 		return errors.New("a new row would leave its group of rows")
 	}
 	return nil
@@ -42,9 +42,12 @@ func checkKeys(first, second, merged tableShape) error {
 	return nil
 }
 
+// delimitingComma matches a row whose first comma precedes its semicolons, and is neither a decimal comma nor followed by a space.
+var delimitingComma = regexp.MustCompile(`(?:^|[\r\n])[^,;\r\n]*(?:[^\d,;\r\n],[^ ]|,[^\d ])`)
+
 // checkKeysBeforeCommas is checkKeys for a table with a comma in each row, whose semicolons may be part of its values.
 func checkKeysBeforeCommas(format Format, first, second, result *document) error {
-	if result.dialect.delimiter != ';' {
+	if result.dialect.delimiter != ';' || !delimitingComma.MatchString(result.text) {
 		return nil
 	}
 	getCommaShape := func(table document) tableShape {
@@ -86,20 +89,16 @@ type tableShape struct {
 	rowCounts map[int]int
 	// repeatedKey is a value that the first column has twice, or empty.
 	repeatedKey string
-	// hasHeadings reports that a row below the header has one value, and the next has minGroupedValueCount or more.
-	hasHeadings bool
 }
 
 func getShape(format Format, table *document) tableShape {
 	shape := tableShape{rowCounts: map[int]int{}}
-	keys, followsHeading := map[string]bool{}, false
+	keys := map[string]bool{}
 	for index, fields := range table.listRows() {
 		isWider := shape.header == nil || format != FormatALE && index <= maxHeaderIndex && countValues(fields) > countValues(shape.header)
 		if isWider && (format != FormatALE || keys["Column"]) {
 			shape.header, shape.headerIndex, shape.headerID = slices.Clone(fields), index, table.ids[index]
 		}
-		shape.hasHeadings = index > shape.headerIndex && (shape.hasHeadings || followsHeading && countValues(fields) >= minGroupedValueCount)
-		followsHeading = format != FormatALE && mayBeHeading(fields)
 		shape.rowCounts[len(fields)]++
 		if keys[fields[0]] && shape.repeatedKey == "" {
 			shape.repeatedKey = fields[0]

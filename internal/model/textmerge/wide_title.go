@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // A title with as many values as the header is taken for the header. The rows after it are therefore tested for names too.
@@ -40,9 +41,10 @@ func hasReplacedColumnBelowTitle(changed, other *alignment, base tableShape, get
 		if changed.counts[id] == 0 && getNewRows()[index] != nil {
 			newFields = getNewRows()[index]
 		}
+		mayBeHeader := isLeading && other.counts[id] > 0 && !hasDigit(fields[0]) && !slices.ContainsFunc(fields, isNumber)
 		for column, value := range fields {
 			change := fieldChange{value, getField(newFields, column)}
-			if isLeading && other.counts[id] > 0 && !hasDigit(fields[0]) && change.isOverwritten() && hasLetter(change.oldValue) && hasLetter(change.newValue) {
+			if mayBeHeader && change.isOverwritten() && hasLetter(change.oldValue) && hasLetter(change.newValue) {
 				if len(names) == 0 {
 					// The renamed column must not pair the rows below it.
 					newRows := pairRows(changed, fields, newFields)
@@ -72,7 +74,7 @@ func hasReplacedColumnBelowTitle(changed, other *alignment, base tableShape, get
 	return false
 }
 
-// isReplacedColumn reports whether titles and name are unlike the values below them, and those are overwritten. Two columns of numbers,
+// isReplacedColumn reports whether titles and name are unlike the values below them, and those are overwritten. Two columns of marks,
 // or of a few repeated values, can agree in most rows by chance, so one overwritten value suffices there.
 func isReplacedColumn(titles []string, name fieldChange, values []fieldChange) bool {
 	counts := map[string]int{}
@@ -94,7 +96,25 @@ func isReplacedColumn(titles []string, name fieldChange, values []fieldChange) b
 	if overwrittenCount == 0 || isValue(name.oldValue) || isValue(name.newValue) || slices.ContainsFunc(titles, isData) {
 		return false
 	}
-	return areNumbers || len(counts) == 1 || maxCount >= max(2, valueCount/frequentValueDivisor) || overwrittenCount > max(1, len(values)/2)
+	isRepeated := func(change fieldChange) bool { return max(counts[change.oldValue], counts[change.newValue]) > 1 }
+	isUniqueAndUnchanged := func(change fieldChange) bool {
+		return !change.isOverwritten() && !isRepeated(change) && !isMark(change.oldValue)
+	}
+	hasFrequentValue := maxCount >= max(2, valueCount/frequentValueDivisor)
+	switch {
+	case overwrittenCount > max(1, len(values)/2):
+		return true
+	case areNumbers:
+		return hasFrequentValue || !slices.ContainsFunc(values, isUniqueAndUnchanged)
+	}
+	return slices.ContainsFunc(values, func(change fieldChange) bool {
+		return change.isOverwritten() && (hasFrequentValue && isRepeated(change) || isMark(change.oldValue+change.newValue))
+	})
 }
+
+// isMark reports whether text is one character, which two columns easily have by chance.
+func isMark(text string) bool { return utf8.RuneCountInString(text) == 1 }
+
+func isNumber(text string) bool { return hasDigit(text) && !hasLetter(text) }
 
 func hasLetter(text string) bool { return strings.ContainsFunc(text, unicode.IsLetter) }
