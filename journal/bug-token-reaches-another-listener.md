@@ -14,3 +14,7 @@
 - **Test.** `TestSessionThatLeaksWhileThePeerIsStoppedIsInvalid` is expected to fail.
 
 Ending all sessions at each start was then considered and rejected, by reasoning. A sign-in is promised to last 30 days, and a page on that origin can leave a service worker or an open tab that reads the next session too.
+
+A second model checked this reasoning, also without building anything, and agrees. `curl` sends its header before it reads a byte, so only TLS or another kind of socket could authenticate the server.
+TLS needs a certificate that each user makes the browser trust. A port that a service manager keeps bound protects only an installed service, and a Unix socket serves no browser.
+A new token at each start would end the leaked one, but also the documented scripts and sign-ins that outlast a restart. Each of these is a new feature or a weaker promise.

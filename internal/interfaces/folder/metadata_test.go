@@ -30,35 +30,15 @@ func TestNewModTimeDoesNotDisplaceAnOfflineEdit(t *testing.T) {
 	testutil.RequireEqual(t, nil, desktop.listConflictKinds())
 }
 
-// startConflictedPair gives cut.bin the concurrent versions "left" and "right".
-func startConflictedPair(t *testing.T) (a, b *device, copyPath string) {
-	a, b = startPair(t, linux, snapshot{"cut.bin": "base"})
+// The folder cannot tell from which side the new bytes come, and publishes an edit of the primary one.
+func TestOppositeResolutionsKeepBothSidesIfOneIsEdited(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"cut.bin": "base"})
 	changeConcurrently(a, b, func() {
 		a.WriteFile("cut.bin", "left")
 		b.WriteFile("cut.bin", "right")
 	})
 	syncDevices(a, b)
-	return a, b, a.listConflictCopies()[0]
-}
-
-func TestEditReplacesTheSideThatAConcurrentResolutionKeeps(t *testing.T) {
-	a, b, copyPath := startConflictedPair(t)
-	changeConcurrently(a, b, func() {
-		a.WriteFile("cut.bin", "first edit")
-		a.scanFolder()
-		a.WriteFile("cut.bin", "second edit")
-		b.RemovePath(copyPath)
-	})
-	expectFiles(snapshot{"cut.bin": "second edit"}, a, b)
-	testutil.RequireEqual(t, nil, b.listConflictKinds())
-	b.RemovePath("cut.bin")
-	expectFiles(snapshot{}, a, b)
-}
-
-// The folder cannot tell from which side the new bytes come, and publishes an edit of the primary one.
-func TestOppositeResolutionsKeepBothSidesIfOneIsEdited(t *testing.T) {
-	a, b, copyPath := startConflictedPair(t)
-	kept := b.readFiles()["cut.bin"]
+	copyPath, kept := a.listConflictCopies()[0], b.readFiles()["cut.bin"]
 	changeConcurrently(a, b, func() {
 		b.RemovePath(copyPath)
 		b.scanFolder()
@@ -73,40 +53,6 @@ func TestOppositeResolutionsKeepBothSidesIfOneIsEdited(t *testing.T) {
 	names := a.listConflictCopies()
 	testutil.RequireEqual(t, 1, len(names))
 	expectFiles(snapshot{"cut.bin": "edit", names[0]: kept}, a, b)
-}
-
-// editBesideACommand edits cut.bin while a command deletes its conflict copy.
-func editBesideACommand(t *testing.T) (a, b *device) {
-	a, b, copyPath := startConflictedPair(t)
-	changeConcurrently(a, b, func() {
-		_, err := b.node.Namespace().Delete(t.Context(), b.project, copyPath, namespace.DeleteOptions{})
-		b.requireNoError(err)
-		a.WriteFile("cut.bin", "first edit")
-	})
-	syncDevices(a, b)
-	return a, b
-}
-
-func TestEditReplacesTheSideThatAConcurrentCommandKeeps(t *testing.T) {
-	a, _ := editBesideACommand(t)
-	testutil.ExpectFailure(t, a.Compare(snapshot{"cut.bin": "first edit"}))
-}
-
-// The edit descends from the kept side, but through the version that the resolution has discarded.
-func TestEditOfADiscardedSideLeavesTheSideThatAResolutionKeeps(t *testing.T) {
-	a, b := editBesideACommand(t)
-	copyPath := a.listConflictCopies()[0]
-	kept := b.readFiles()[copyPath]
-	changeConcurrently(a, b, func() {
-		b.RenamePath(copyPath, "cut.bin")
-		b.scanFolder()
-		a.WriteFile("cut.bin", "edit")
-	})
-	syncDevices(a, b)
-	_, err := a.node.Merger().WaitForMerges(t.Context(), a.project)
-	a.requireNoError(err)
-	testutil.RequireEqual(t, []string{copyPath}, a.listConflictCopies())
-	expectFiles(snapshot{"cut.bin": "edit", copyPath: kept}, a, b)
 }
 
 func TestNewModeMergesWithAnEditWhetherThePeerWasOfflineOrStopped(t *testing.T) {

@@ -280,11 +280,6 @@ func (r readRecorder) ReadVersion(version fold.Head) ([]byte, error) {
 
 func (readRecorder) MergeTexts(_, first, _ []byte) ([]byte, error) { return first, nil }
 
-// AllowsMerge reports whether the ancestry of two heads lets them merge, whatever their bytes are.
-func (g *Graph) AllowsMerge(first, second fold.Head) bool {
-	return g.Merge(fold.ListClaims(first, second), readRecorder{}).Err == nil
-}
-
 // ListBases returns the claims of the versions and records whose bytes a merge of a file's listed versions
 // reads, including the heads. It also covers recomputing each listed merge, and merges that omit some versions.
 func (g *Graph) ListBases(versions []fold.Head) []blob.Ref {

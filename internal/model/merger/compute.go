@@ -49,17 +49,12 @@ type computation struct {
 }
 
 func (c *computation) loadGraph(view *fold.View) {
-	c.name, c.graph = view.GetChild(c.id.permanode).Name, c.newSelector(view).loadGraph(c.id.permanode)
+	c.name, c.graph = view.GetChild(c.id.permanode).Name, mergegraph.Load(view, c.id.permanode)
 	c.format = textmerge.GetFormat(c.name)
-}
-
-func (s *selector) loadGraph(permanode blob.Ref) *mergegraph.Graph {
-	graph := mergegraph.Load(s.view, permanode)
-	graph.AddForeignClaims(func(claimRef blob.Ref) bool {
-		stored, err := s.readClaim(claimRef)
-		return err == nil && !slices.ContainsFunc(stored.ListReferences(), func(reference claim.Reference) bool { return reference.Permanode == permanode })
+	c.graph.AddForeignClaims(func(claimRef blob.Ref) bool {
+		stored, err := c.options.Namespace.ReadClaim(claimRef)
+		return err == nil && !slices.ContainsFunc(stored.ListReferences(), func(reference claim.Reference) bool { return reference.Permanode == c.id.permanode })
 	})
-	return graph
 }
 
 func (s *Service) readContent(project claim.ProjectID, value claim.Content) ([]byte, error) {

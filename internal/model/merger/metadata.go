@@ -2,18 +2,15 @@ package merger
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/model/mergegraph"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 // A folder publishes a new mtime or executable bit as a version with the bytes that it supersedes. For a file of any
-// type and size, that merges with a concurrent edit of those bytes, without a read of any content. So does a
-// repeat of those bytes, which a folder writes for the side of a conflict that stays.
+// type and size, that merges with a concurrent edit of those bytes, without a read of any content.
 
 // metadataMerge is an edit with the concurrent changes of metadata applied. inputs is sorted like the heads.
 type metadataMerge struct {
@@ -39,17 +36,12 @@ func (s *selector) findMetadataMerge(permanode blob.Ref) *metadataMerge {
 	origins := map[blob.Ref]fold.ClaimSet{}
 	listOrigins := func(claimRef blob.Ref) []blob.Ref { return s.listMetadataOrigins(history, claimRef) }
 	for _, head := range heads {
-		listNext := listOrigins
-		if head.IsRepeat && s.isFolderClaim(head.Claim) {
-			listNext = history.listRepeatedVersions
-		}
-		if replaced := listNext(head.Claim); len(replaced) > 0 {
-			origins[head.Claim] = fold.ComputeClosure(replaced, listNext)
+		if replaced := listOrigins(head.Claim); len(replaced) > 0 {
+			origins[head.Claim] = fold.ComputeClosure(replaced, listOrigins)
 		}
 	}
-	getGraph := sync.OnceValue(func() *mergegraph.Graph { return s.loadGraph(permanode) })
 	for index := 0; index < len(heads) && len(origins) > 0; index++ {
-		if merge := history.mergeMetadata(heads[index], heads, origins, getGraph); len(merge.inputs) > 1 && s.view.WouldApplyMerge(permanode, merge.inputs) {
+		if merge := history.mergeMetadata(heads[index], heads, origins); len(merge.inputs) > 1 && s.view.WouldApplyMerge(permanode, merge.inputs) {
 			return &merge
 		}
 	}
@@ -64,28 +56,15 @@ func (s *selector) listMetadataOrigins(history contentHistory, claimRef blob.Ref
 	}) {
 		return nil
 	}
-	if !s.isFolderClaim(claimRef) {
+	if written, err := s.readClaim(claimRef); err != nil || namespace.GetFolderMark(written) == nil {
 		return nil
 	}
 	return operation.Supersedes
 }
 
-func (s *selector) isFolderClaim(claimRef blob.Ref) bool {
-	written, err := s.readClaim(claimRef)
-	return err == nil && namespace.GetFolderMark(written) != nil
-}
-
-// listRepeatedVersions returns the versions with equal bytes that claimRef repeats.
-func (h contentHistory) listRepeatedVersions(claimRef blob.Ref) []blob.Ref {
-	operation := h[claimRef]
-	return slices.DeleteFunc(slices.Clone(operation.Repeats), func(repeated blob.Ref) bool {
-		return !hasEqualBytes(new(h[repeated]).Content(), operation.Content())
-	})
-}
-
-func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins map[blob.Ref]fold.ClaimSet, getGraph func() *mergegraph.Graph) metadataMerge {
+func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins map[blob.Ref]fold.ClaimSet) metadataMerge {
 	merge := metadataMerge{value: edit.Content()}
-	ancestors := fold.ComputeClosure([]blob.Ref{edit.Claim}, h.listParents)
+	ancestors := fold.ComputeClosure([]blob.Ref{edit.Claim}, func(claimRef blob.Ref) []blob.Ref { return new(h[claimRef]).ListParents() })
 	for _, head := range heads {
 		var base *fold.Head
 		for claimRef := range origins[head.Claim] {
@@ -93,8 +72,7 @@ func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins
 				base = candidate
 			}
 		}
-		isMerged := base != nil && !hasEqualBytes(head.Content(), merge.value) &&
-			(!head.IsRepeat || !h.haveBothResolved(edit, head) && getGraph().AllowsMerge(edit, head))
+		isMerged := base != nil && !hasEqualBytes(head.Content(), merge.value)
 		if isMerged && head.Content().IsExecutable != base.Content().IsExecutable && !merge.value.IsSymlink && !merge.value.IsBundle() {
 			merge.value.IsExecutable = head.Content().IsExecutable
 		}
@@ -103,32 +81,6 @@ func (h contentHistory) mergeMetadata(edit fold.Head, heads []fold.Head, origins
 		}
 	}
 	return merge
-}
-
-// haveBothResolved reports whether an author of edit has, concurrently with repeat, removed a version that repeat discards.
-// That user may have moved it onto the real name first, so that edit has its bytes from the discarded side.
-func (h contentHistory) haveBothResolved(edit, repeat fold.Head) bool {
-	listSuperseded := func(claimRef blob.Ref) []blob.Ref { return h[claimRef].Supersedes }
-	seen := fold.ComputeClosure([]blob.Ref{repeat.Claim}, listSuperseded)
-	kept := fold.ComputeClosure([]blob.Ref{repeat.Claim}, h.listParents)
-	isEditor := map[claim.DeviceID]bool{}
-	for claimRef := range fold.ComputeClosure([]blob.Ref{edit.Claim}, listSuperseded) {
-		if !seen.Contains(claimRef) {
-			isEditor[h[claimRef].Author] = true
-		}
-	}
-	for claimRef, operation := range h {
-		if isEditor[operation.Author] && !seen.Contains(claimRef) && slices.ContainsFunc(operation.Supersedes, func(removed blob.Ref) bool {
-			return seen.Contains(removed) && !kept.Contains(removed)
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-func (h contentHistory) listParents(claimRef blob.Ref) []blob.Ref {
-	return new(h[claimRef]).ListParents()
 }
 
 // recordMetadataMerge is run for a file with such a merge.

@@ -127,10 +127,10 @@ func TestDeleteOfAFileWithAConflictNameSparesEqualBytesAtTheRealName(t *testing.
 	})
 }
 
-// The edit of a conflict copy is a new file, which descends from no version that a concurrent resolution keeps.
+// The resolution repeats the version that it keeps, and the fold lists that repeat beside a concurrent edit of the version.
 func TestEditBesideAResolutionHasOneOutcomeWhetherThePeerWasOfflineOrStopped(t *testing.T) {
 	var violation error
-	pair := [2]string{"save COPY", "rm d/f"}
+	pair := [2]string{"save d/f", "rm COPY"}
 	if expected, actual := runConcurrentCommands(t, pair, true, true), runConcurrentCommands(t, pair, true, false); !slices.Equal(expected, actual) {
 		violation = fmt.Errorf("expected %q, actual %q", expected, actual)
 	}
