@@ -118,7 +118,7 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 			// Children that the folder may have moved one by one are no evidence. Nor are twins, against a directory that has the name already.
 			sample := o.state.ListChildren(node.ID, probeSize)
 			isAmbiguous := !slices.ContainsFunc(sample, func(child *state.Record) bool { return child.Doubt == state.DoubtNone }) ||
-				(hasOccupant && slices.ContainsFunc(sample, func(child *state.Record) bool { return o.state.HasTwins(child.StatSignature) }))
+				(hasOccupant && o.containsTwins(sample, maxProbeDepth))
 			return !isAmbiguous && o.isMoveCandidate(node, local) && o.hasRecordedChildren(node, opened) && o.hasLeft(node, func(parent localfs.Directory) bool {
 				return o.inspectDirectory(parent, node.Local.LocalName, func(opened localfs.Directory) bool { return o.mayBeUnmoved(node, opened) })
 			})
@@ -127,6 +127,14 @@ func (o *localObserver) findMovedNode(local *plan.Local, hasOccupant bool) *plan
 		return true
 	})
 	return found
+}
+
+// containsTwins reports whether a file of sample has a twin. If sample has only directories, it looks depth levels down.
+func (e *Engine) containsTwins(sample []*state.Record, depth int) bool {
+	hasFile := slices.ContainsFunc(sample, func(child *state.Record) bool { return !child.StatSignature.IsDirectory() })
+	return slices.ContainsFunc(sample, func(child *state.Record) bool {
+		return e.state.HasTwins(child.StatSignature) || (!hasFile && depth > 1 && e.containsTwins(e.state.ListChildren(child.ID, probeSize), depth-1))
+	})
 }
 
 // selectByBytes returns the one of candidates that opened is, given that their files have equal names, sizes and

@@ -94,7 +94,7 @@ func (e *Engine) revertLostChanges() error {
 		case e.hasStoredChange(change):
 			stored = append(stored, change) // Its claim can be lost again.
 			continue
-		case change.Record.IsConflict || !isListed || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
+		case change.Record.IsConflict || (change.IsDelete && !isListed) || parent == nil || parent.IsIgnored() || e.getQueryError() != nil:
 		case change.IsDelete:
 			e.revertDelete(change.Record)
 		default:

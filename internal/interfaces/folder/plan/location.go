@@ -129,6 +129,8 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 	switch deadline := node.ChangeTime.Add(remoteNameTimeout); {
 	case occupant == nil:
 		return Operation{Kind: kind}
+	case p.awaitsRecordOf(occupant, node):
+		return newRecord(node.BuildRecord(occupant.Remote.Version))
 	case occupant.IsMissing() && FindUnverifiedAncestor(occupant) != node && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
 		return waitForNode(occupant)
 	case kind == KindPublishEntry && !node.IsDirectory && node.Synced == nil, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
@@ -139,6 +141,13 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 		return newWait(Wait{Cause: CauseIncomplete, Blocker: occupant, Deadline: deadline})
 	}
 	return Operation{Kind: kind, UsesSubstitute: true}
+}
+
+// awaitsRecordOf reports whether the record of a missing directory is about to be forgotten, but for a child that is now below
+// the unrecorded directory successor.
+func (p *Planner) awaitsRecordOf(missing, successor *Node) bool {
+	return missing.IsDirectory && missing.IsAbsenceFinal && missing.IsAbsenceDoubted() && successor.IsDirectory && successor.Synced == nil &&
+		slices.ContainsFunc(p.Trees.ListChildren(missing), func(child *Node) bool { return child.SyncedParent == missing && successor.ContainsLocally(child) })
 }
 
 // planRevival publishes a directory again that the project has removed, because a local change needs it.

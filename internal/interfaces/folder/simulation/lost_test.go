@@ -329,3 +329,24 @@ func TestLostEditSupersedesItsBaseAfterAnotherFolderHasAddedItsBytes(t *testing.
 		testutil.RequireEqual(t, ` file="save 001"`, second.describeFiles())
 	})
 }
+
+func TestMoveBesideADeleteHasOneOutcomeWhetherOrNotAClaimWasWiped(t *testing.T) {
+	for _, commands := range [][2]string{{"mv a b", "rm a"}, {"rm a", "mv a b"}, {"mv a/file moved", "rm a/file"}, {"rm a/file", "mv a/file moved"}, {"mv a/file moved", "rm a"}} {
+		t.Run(fmt.Sprint(commands), func(t *testing.T) {
+			outcomes := map[bool][]string{}
+			for _, isWiped := range []bool{false, true} {
+				runScript(t, []string{"a"}, func(first, second *device) {
+					first.savePath("a/file")
+					first.converge()
+					first.publishCommands(commands[0])
+					if second.publishCommands(commands[1]); isWiped {
+						first.loseClaims(second.replica.claims)
+					}
+					first.converge()
+					outcomes[isWiped] = append(first.describeOutcome(), first.describeFiles())
+				})
+			}
+			testutil.RequireEqual(t, outcomes[false], outcomes[true])
+		})
+	}
+}

@@ -237,8 +237,8 @@ func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
 func TestHistoriesOfOpenBugs(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	const editBesideAMoveSeed = 61682
-	for _, seed := range []uint64{editBesideAMoveSeed} {
+	const editBesideAMoveSeed, installBesideAMoveSeed = 61682, 101098
+	for _, seed := range []uint64{editBesideAMoveSeed, installBesideAMoveSeed} {
 		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
 	}
 }
@@ -250,4 +250,18 @@ func TestChangesThatWriteOneRegisterSaveTheirIntents(t *testing.T) {
 	for _, seed := range []uint64{41672, 61717} {
 		testutil.RequireNoError(t, r.runHistory(generateHistory(seed)).violation)
 	}
+}
+
+// In this history, a folder on exFAT crashes while it renames a directory, and afterwards recognizes only a subdirectory of it.
+func TestUnrecognizedDirectoryDoesNotWaitForItsOwnRecord(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(116716)).violation)
+}
+
+// In this history, the subdirectories of two directories on exFAT have files with one name, size and mtime.
+func TestNestedTwinsDoNotIdentifyADirectory(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(generateHistory(109661)).violation)
 }
