@@ -198,3 +198,17 @@ func TestBurstWithFewWatchesAndASmallQueue(t *testing.T) {
 }
 
 var burstSize = flag.Int("burst-size", 1000, "the number of files that TestBurstWithFewWatchesAndASmallQueue changes")
+
+func TestTouchDoesNotHideAConcurrentExecutableBit(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"render": "v1"})
+	b.stopSync()
+	runShell(t, b.Root, "touch render")
+	runShell(t, a.Root, "chmod +x render")
+	a.scanFolder()
+	b.waitForClaimsOf(a)
+	b.startSync()
+	syncDevices(a, b)
+	for _, d := range []*device{a, b} {
+		runShell(t, d.Root, "test -x render")
+	}
+}

@@ -48,12 +48,12 @@ func (p *Planner) findSaveWithBackup(location Location) (original, replacement *
 	return original, replacement
 }
 
-// mayBeTemporary reports whether a moved file without tags was written on this disk shortly before, and has not become a backup itself.
+// mayBeTemporary reports whether a moved file without tags or edits was written on this disk shortly before, and has not become a backup itself.
 // One that is recorded under a substitute is in the middle of a swap.
 func mayBeTemporary(node *Node) bool {
 	const maxTemporaryAge = time.Minute
 	record, local := node.Synced, node.Local
-	return record.IsOwn && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
+	return record.IsOwn && record.Ancestry.Base.IsZero() && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
 		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || !IsBackupName(local.Name, record.Name))
 }
 

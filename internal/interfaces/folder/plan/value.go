@@ -160,7 +160,7 @@ func (p *Planner) planEdit(node *Node) Operation {
 }
 
 // planMetadataEdit handles a file with its recorded bytes and another stat signature. A new mtime
-// yields to a remote edit of the bytes, and a new executable bit merges with it.
+// yields to a remote change of the bytes or the executable bit, and a new executable bit merges with it.
 func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	synced, value := node.Synced, getLocalContent(node)
 	hasNewModTime := value.ModTime != synced.Content.ModTime && !value.IsSymlink && !synced.IsConflict &&
@@ -170,14 +170,11 @@ func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 	if isListed && !isRemoteEqual && hasNewMode && !p.isRemoteReplaced(node) {
 		return p.planEdit(node)
 	}
-	if !isRemoteEqual || !isListed || (!hasNewModTime && !hasNewMode) {
+	if !isRemoteEqual || !isListed || (!hasNewMode && (!hasNewModTime || node.Remote.Content.IsExecutable != value.IsExecutable)) {
 		return newRecord(node.BuildRecord(synced.Version))
 	}
 	if !hasNewModTime {
 		value.ModTime = node.Remote.Content.ModTime
-	}
-	if !hasNewMode {
-		value.IsExecutable = node.Remote.Content.IsExecutable
 	}
 	switch {
 	case value == node.Remote.Content:

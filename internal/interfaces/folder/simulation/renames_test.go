@@ -174,13 +174,14 @@ func TestSaveWithABackupKeepsItsIdentityAfterItsTemporaryFileWasPublished(t *tes
 		{"save x.new, save x.bak", "rm x.bak, mv x x.bak, mv x.new x", 0, "x"},
 		{"save temporary", "mv x old-x, mv temporary x", 0, "x"},
 		{"save x.new", "mv x x.bak, mv x.new x", 2 * time.Minute, "x.bak"},
+		{"save draft", "mv x x.bak, mv draft x", 0, "x.bak"},
 		{"save x.new", "mv x other, mv x.new x", 0, "other"},
 		{"save x.bak", "mv x spare, mv x.bak x, mv spare x.bak", 0, "x.bak"},
 	} {
 		for _, isStopped := range []bool{false, true} {
 			t.Run(fmt.Sprint(test, isStopped), func(t *testing.T) {
 				runScript(t, nil, func(first, second *device) {
-					first.publishCommands("save x", test.files)
+					first.publishCommands("save x, save draft", test.files)
 					permanode := first.replica.listEntries()["x"].Permanode
 					if first.runFor(test.delay); isStopped {
 						first.stopEngine()
