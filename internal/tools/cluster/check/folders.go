@@ -45,7 +45,7 @@ func (g *actionGroup) checkFolders() {
 			g.rejectAction(Folders, creation, "saved bytes that are in no folder at the end, although nobody removed them")
 		}
 		for _, removal := range removals[hash] {
-			if finalHashes[hash] && !g.isContended(creation, removal) && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) {
+			if finalHashes[hash] && !g.isContended(creation, removal) && g.mustPublish(creation, removal) && !g.mayBeAddedAgain(creation) && !g.hasRenamedDuplicate(removal) {
 				g.rejectAction(Folders, removal, "removed a file that is back at the end")
 			}
 		}
@@ -186,6 +186,16 @@ func (g *actionGroup) isContended(creation, removal *history.Action) bool {
 		}
 		return !g.survivesFrom(change.Peer, min(change.Start, creation.Start)) || change.Peer != removal.Peer && !g.hasSyncedChange(change, creation.Start)
 	})
+}
+
+// hasRenamedDuplicate reports whether the peer of removal had renamed a conflict copy with the same bytes, and not to the removed path.
+// A folder has a version under both names until the content of the other side arrives.
+func (g *actionGroup) hasRenamedDuplicate(removal *history.Action) bool {
+	renames := g.listSuccessful(history.ActionRenameLocal)
+	return slices.ContainsFunc(renames, func(rename *history.Action) bool {
+		return rename.Peer == removal.Peer && rename.End <= removal.Start && rename.Files[rename.Path] == removal.SHA256 &&
+			strings.HasPrefix(rename.Path, removal.Path+".conflict-")
+	}) && !slices.ContainsFunc(renames, func(rename *history.Action) bool { return rename.Files[removal.Path] == removal.SHA256 })
 }
 
 // hasSyncedChange reports whether the peer of change called its folder synced after it and by deadline.

@@ -109,3 +109,31 @@ func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
 		})
 	}
 }
+
+func TestRenamedConflictCopySurvivesTheRemovalOfItsDuplicate(t *testing.T) {
+	const copyPath = "a.conflict-0123456789ab"
+	for name, test := range map[string]struct {
+		renames       [][2]string
+		removedPath   string
+		expectedCount int
+	}{
+		"the real name had the bytes too": {[][2]string{{copyPath, "b"}}, "a", 0},
+		"the renamed copy is removed":     {[][2]string{{copyPath, "b"}}, "b", 1},
+		"the copy gets the real name":     {[][2]string{{copyPath, "a"}}, "a", 1},
+		"the copy is renamed twice":       {[][2]string{{copyPath, "b"}, {"b", "a"}}, "a", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := &actionRecorder{feature: schedule.FeatureFolders}
+			r.Peers = make([]schedule.Peer, revokedPeer)
+			r.addAction(history.ActionKeep, 0, "")
+			r.startPhase(history.PhaseLoad)
+			r.addAction(history.ActionCreateLocal, 0, "a")
+			for _, paths := range test.renames {
+				r.addAction(history.ActionRenameLocal, 0, paths[0]).Files = map[string]string{paths[0]: "a", paths[1]: "a"}
+			}
+			r.addAction(history.ActionRemoveLocal, 0, test.removedPath).SHA256 = "a"
+			r.addAudit(history.ActionScanLocal, map[int]string{0: "a"})
+			testutil.RequireEqual(t, test.expectedCount, len(FindActionViolations(&r.History)))
+		})
+	}
+}
