@@ -12,7 +12,8 @@
 
 ## Open: no running device has the removal
 
-The command warns if nobody answered, and `status` names the device once its revocation arrives. `TestRecoveryKeepsAnEarlierRevocationThatNoRunningDeviceHas` is expected to fail.
+The command warns unless it has synced, or a device that knows of its revocation has answered. At first any answer counted, and a model tester showed that the
+removed device itself then suppressed the warning. In any case, `status` names the device once its revocation arrives. `TestRecoveryKeepsAnEarlierRevocationThatNoRunningDeviceHas` is expected to fail.
 
 No rule over the present claims can fix that. In one history the owner writes a revocation before the theft, and in another the thief writes the same bytes with a clock that is set back.
 Neither reaches the recovering device, so both end with the same set of claims. The first must keep the revocation, and the second must void it. These were considered and not built:

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -22,7 +22,7 @@ const (
 )
 
 // fetchEarlierClaims gets the claims that a recovery with options can keep in force from the devices that would be
-// members after it. It reports whether one of them has answered.
+// members after it. It reports whether one has answered that knows of this device's revocation, and so has synced since the theft.
 func (p *Peer) fetchEarlierClaims(ctx context.Context, recoveryKey ed25519.PrivateKey, options catalog.RecoveryOptions) (bool, error) {
 	_, effect, err := p.catalog.BuildRecovery(options, p.Now())
 	if err != nil {
@@ -34,7 +34,7 @@ func (p *Peer) fetchEarlierClaims(ctx context.Context, recoveryKey ed25519.Priva
 	}
 	queryCtx, cancel := context.WithTimeout(ctx, recoveryQueryTimeout)
 	defer cancel()
-	var hasAnswer atomic.Bool
+	var hasAnswer, hasCurrentAnswer atomic.Bool
 	var queries sync.WaitGroup
 	semaphore := make(chan struct{}, maxConcurrentQueryCount)
 	for _, device := range p.listQueryTargets(effect.Devices) {
@@ -43,7 +43,9 @@ func (p *Peer) fetchEarlierClaims(ctx context.Context, recoveryKey ed25519.Priva
 		}
 		queries.Go(func() {
 			defer func() { <-semaphore }()
-			if err := p.runRecoveryQuery(queryCtx, device, query, options); err != nil {
+			isCurrent, err := p.runRecoveryQuery(queryCtx, device, query, options)
+			hasCurrentAnswer.CompareAndSwap(false, isCurrent)
+			if err != nil {
 				p.logger.Debug("a recovery query failed", "device", device, "error", err)
 			} else if !hasAnswer.Swap(true) {
 				time.AfterFunc(catalogTimeout, cancel)
@@ -51,7 +53,7 @@ func (p *Peer) fetchEarlierClaims(ctx context.Context, recoveryKey ed25519.Priva
 		})
 	}
 	queries.Wait()
-	return hasAnswer.Load(), ctx.Err()
+	return hasCurrentAnswer.Load(), ctx.Err()
 }
 
 // listQueryTargets returns the other members among devices: those on the LAN, then the public ones, then the rest.
@@ -74,24 +76,24 @@ func (p *Peer) listQueryTargets(devices []catalog.Device) (targets []claim.Devic
 }
 
 // runRecoveryQuery applies the answer of device even if the store cannot take it.
-func (p *Peer) runRecoveryQuery(ctx context.Context, device claim.DeviceID, query []byte, options catalog.RecoveryOptions) error {
+func (p *Peer) runRecoveryQuery(ctx context.Context, device claim.DeviceID, query []byte, options catalog.RecoveryOptions) (isCurrent bool, err error) {
 	answer, err := p.transport.QueryDevice(ctx, device, query)
 	if err != nil {
-		return err
+		return false, err
 	}
-	claims, err := p.catalog.VerifyRecoveryAnswer(options, answer)
+	decoder := codec.NewDecoder(answer)
+	isCurrent = decoder.ReadBool()
+	claims, err := p.catalog.VerifyRecoveryAnswer(options, decoder.ReadFixed(decoder.Len()))
 	if err != nil {
-		return err
+		return false, err
 	}
 	p.catalog.Apply(claims)
 	p.logFailure("store the answer to a recovery query", p.replica.ImportClaims(p.tasks.Context(), claims))
-	return nil
+	return isCurrent, nil
 }
 
 func (p *Peer) answerRecoveryQuery(_ context.Context, remote claim.DeviceID, query []byte) ([]byte, error) {
-	answer, err := p.catalog.AnswerRecoveryQuery(remote, query, p.replica.ReadClaim)
-	if err == nil && p.replication.IsCatchingUp(p.catalog.ProjectID()) {
-		return nil, errcode.CatchingUp.Errorf("the list of devices may be incomplete")
-	}
-	return answer, err
+	isCurrent := p.catalog.IsRevoked(remote) && !p.replication.IsCatchingUp(p.catalog.ProjectID())
+	claims, err := p.catalog.AnswerRecoveryQuery(remote, query, p.replica.ReadClaim)
+	return append(codec.AppendBool(nil, isCurrent), claims...), err
 }

@@ -31,6 +31,7 @@ func newMissedRevocation(t *testing.T) *missedRevocation {
 	stolen, desktop, server, removed := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2], mesh.Nodes[3]
 	waitForMembers(t, desktop, "peer0", "peer1", "peer2", "peer3")
 	waitForAddress(t, desktop, server)
+	waitForAddress(t, desktop, removed)
 	m := &missedRevocation{
 		t: t, keyPath: mesh.RecoveryKeyPath, desktop: desktop, server: server,
 		removed: removed, removedID: removed.DeviceID(), removedProof: removed.Catalog().GetProof(),
@@ -116,4 +117,12 @@ func TestRecoveryKeepsAnEarlierRevocationThatNoRunningDeviceHas(t *testing.T) {
 	m := newMissedRevocation(t)
 	m.recoverWhileServerIsOff()
 	testutil.ExpectFailure(t, checkRefused(t, m.server, m.removed, m.removedProof))
+}
+
+func TestRecoveryWarnsIfOnlyTheRemovedDeviceAnswers(t *testing.T) {
+	t.Parallel()
+	m := newMissedRevocation(t)
+	m.server.Stop()
+	m.removed.Start()
+	testutil.RequireEqual(t, true, m.recoverMesh(true).MayLackRevocations)
 }

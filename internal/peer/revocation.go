@@ -31,7 +31,7 @@ type MembershipChange struct {
 	CopyCounts []catalog.CopyCountChange
 	// CanceledInvites holds the open invites of this device that can no longer be used.
 	CanceledInvites []Invite
-	// MayLackRevocations is set for a recovery if no member has answered, so that it may void revocations from before the theft.
+	// MayLackRevocations is set for a recovery if no member was linked or has given a current answer, so that it may void revocations from before the theft.
 	MayLackRevocations bool
 	// MayLackProjects is set for the removal of a member if no device was linked, although a third one exists.
 	MayLackProjects bool
@@ -87,7 +87,7 @@ func (p *Peer) RecoverMesh(ctx context.Context, recoveryKey ed25519.PrivateKey, 
 	if err := p.syncCatalog(ctx); err != nil {
 		return MembershipChange{}, err
 	}
-	hasAnswer, err := p.fetchEarlierClaims(ctx, recoveryKey, options)
+	hasCurrentAnswer, err := p.fetchEarlierClaims(ctx, recoveryKey, options)
 	if err != nil {
 		return MembershipChange{}, err
 	}
@@ -97,7 +97,7 @@ func (p *Peer) RecoverMesh(ctx context.Context, recoveryKey ed25519.PrivateKey, 
 		return MembershipChange{}, err
 	}
 	change := p.describeEffect(options.Device, effect)
-	change.MayLackRevocations = !hasAnswer && (p.IsRevoked() || !p.replication.HasReadyNeighbor(p.catalog.ProjectID()))
+	change.MayLackRevocations = !hasCurrentAnswer && (p.IsRevoked() || !p.replication.HasReadyNeighbor(p.catalog.ProjectID()))
 	if isDryRun {
 		return change, nil
 	}
