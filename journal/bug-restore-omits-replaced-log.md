@@ -19,10 +19,14 @@
 
 A model tester found a regression of the first row: a longer log from a second device made `get` of the directory fail, and the advised `restore` dropped its commits. A replaced log is no longer
 reported while a log that belongs to no listed version is beside the database. Test: `TestGetOfADirectoryWritesALogThatAnotherDeviceExtended`.
+It also found that an upload of the truncated log made the whole database unreadable. The refusal now needs another version after the log, and ends when the database is stored
+again without it. Test: `TestDatabaseThatWasStoredWithoutItsFormerLogIsRead`.
 
-Two cases stay open:
+Three cases stay open. The last two are the failures among 60 random histories on two real peers with folders:
 
 - **No fix is possible from the claims** if a database and its log are stored by separate requests, and the next upload is a database whose mtime lies between theirs. That may be a backup, or the
   second file of an upload that began with the log. The claims are equal, and a log names no state of its database. A refusal would hit the ordinary upload. `put` and `mv` delete the log, and so tell the two apart,
   unless the peer is killed before that delete. Test: `TestUploadedBackupDoesNotGetTheLogOfItsPredecessor`.
 - A folder applies only listed logs, so a conflict copy whose log was replaced lacks those commits in a folder that receives it afterwards. Test: `TestFolderGetsTheReplacedLogOfADatabase`.
+- If one device renames a database while another uploads a new version with its log, the log stays listed under the former name, and reads lack its commits. No fix was built: the next database
+  of that name may have stored that log. Test: `TestUploadThatIsConcurrentWithARenameKeepsItsLog`.

@@ -370,3 +370,17 @@ func TestGetOfADirectoryWritesALogThatAnotherDeviceExtended(t *testing.T) {
 	runners[1].requireSuccess("get", "film/card", output)
 	testutil.RequireEqual(t, "2", sqlitetest.Run(t, filepath.Join(output, "takes.db"), "SELECT count(*) FROM takes"))
 }
+
+func TestDatabaseThatWasStoredWithoutItsFormerLogIsRead(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, other := createDatabase(t, "other")
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	runner.server.ImportFiles("film/card", "takes.db", database, "takes.db-wal", "")
+	for range 2 {
+		runner.requireOutput(database, "cat", "film/card/takes.db")
+		runner.requireSuccess("get", "film/card", t.TempDir())
+		runner.server.WriteFile("film/card/takes.db", other)
+		runner.server.WriteFile("film/card/takes.db", database)
+	}
+}

@@ -165,16 +165,41 @@ func TestConflictCopyOfADatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
 func TestFolderGetsTheReplacedLogOfADatabase(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"notes": "text"})
 	b.stopSync()
+	b.setConnected(false)
 	a.uploadLoggedDatabase("takes.db")
-	a.putFile("takes.db-wal", "")
+	other, _ := sqlitetest.GenerateLoggedDatabase(t)
+	b.putFile("takes.db", other)
+	b.setConnected(true)
 	b.waitForClaimsOf(a)
+	b.uploadLoggedDatabase("takes.db")
 	b.startSync()
 	syncDevices(a, b)
-	var violation error
-	if actual := b.readDatabases("takes.db"); !slices.Equal([]string{"ok 0 log"}, actual) {
-		violation = fmt.Errorf("expected the commits of the log, actual %q", actual)
+	actual := b.readDatabases("takes.conflict-*.db")
+	testutil.RequireEqual(t, 1, len(actual))
+	testutil.ExpectFailure(t, checkLoggedCommits(actual))
+}
+
+func checkLoggedCommits(databases []string) error {
+	if slices.ContainsFunc(databases, func(labels string) bool { return labels != "ok 0 log" }) {
+		return fmt.Errorf("expected the commits of each log, actual %q", databases)
 	}
-	testutil.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestUploadThatIsConcurrentWithARenameKeepsItsLog(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"log.db": "text"})
+	b.setConnected(false)
+	a.uploadLoggedDatabase("log.db")
+	b.RenamePath("log.db", "takes.db")
+	testutil.WaitUntil(t, func() error {
+		_, err := b.node.Namespace().GetEntry(t.Context(), b.project, "takes.db")
+		return err
+	})
+	b.setConnected(true)
+	syncDevices(a, b)
+	actual := b.readDatabases("takes.db")
+	testutil.RequireEqual(t, 1, len(actual))
+	testutil.ExpectFailure(t, checkLoggedCommits(actual))
 }
 
 func TestBundleThatIsMovedOnFATStaysOneUnderANameWithoutAPattern(t *testing.T) {

@@ -145,7 +145,7 @@ func (n *Namespace) ListSidecars(project claim.ProjectID, database Entry, isPair
 	return sidecars, err
 }
 
-// FindReplacedLog returns nil unless database is a listed version whose log another file has replaced.
+// FindReplacedLog returns nil unless database is a listed version whose log was replaced for another version.
 func (n *Namespace) FindReplacedLog(project claim.ProjectID, database Entry, isPaired PairingTest) (log *Entry, err error) {
 	const suffix = sqlitefile.SuffixWAL
 	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
@@ -155,7 +155,7 @@ func (n *Namespace) FindReplacedLog(project claim.ProjectID, database Entry, isP
 			return nil
 		}
 		replaced := r.findReplacedLog(&database, mirror.bindPairingTest(&database, suffix, isPaired))
-		if replaced != nil && mirror.FindListedSidecar(&database, suffix, isPaired) == nil {
+		if replaced != nil && r.mayLackReplacedLog(&database, replaced) && mirror.FindListedSidecar(&database, suffix, isPaired) == nil {
 			log = mirror.describeSidecar(&database, suffix, replaced)
 		}
 		return nil

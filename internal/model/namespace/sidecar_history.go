@@ -123,6 +123,25 @@ func (r *resolver) findReplacedLog(database *Entry, isPaired func(revision) bool
 	return &logs[index]
 }
 
+// mayLackReplacedLog is false if the listed version database was stored again after log, and so without it. It is also false if no
+// other version followed log, whose replacement then belongs to database, as after SQLite has truncated it.
+func (r *resolver) mayLackReplacedLog(database *Entry, log *revision) bool {
+	hasOtherVersion := false
+	for _, owner := range r.findFileOwners(database.Path) {
+		heads := slices.DeleteFunc(slices.Collect(r.view.ScanHistory(owner.Permanode, claim.KeyContent)), func(head fold.Head) bool {
+			return head.Value == nil || head.IsRepeat || head.Timestamp <= log.Timestamp
+		})
+		for _, head := range heads {
+			if head.Content().Root != database.Content.Root {
+				hasOtherVersion = true
+			} else if !slices.ContainsFunc(r.listRevisionsAt([]fold.Child{log.owner}, head.WriteTime), func(listed revision) bool { return listed.Claim == log.Claim }) {
+				return false
+			}
+		}
+	}
+	return hasOtherVersion
+}
+
 // findNextTimestamp returns the timestamp at which the bytes of database were first replaced or deleted.
 func (r *resolver) findNextTimestamp(database *Entry) int64 {
 	heads := slices.Collect(r.view.ScanHistory(database.VersionOwner, claim.KeyContent))
