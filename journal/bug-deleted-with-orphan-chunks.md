@@ -13,3 +13,13 @@
 A restored peer also lacks nodes of purged versions, and often has other unreferenced blobs and a file whose content was lost. Its purges then waited for good: `features` failed in 2 of 13 seeds with 20 peers
 (305011, 305013), and in 1 of 20 runs of seed 1 with 8 peers. The purge finishes again, and its `reason` names the file. A further attempt needs evidence that the store once had the absent node.
 `TestPurgeErasesOrphansBesideADamagedFileAfterAnIndexRebuild` replaces the first test above, and is expected to fail.
+
+## The purge waits only while the wait can end
+
+The usual blocker is no lost file, but one whose author is offline. The wait is back for that case alone: the author of the blocking version is an unrevoked subscriber that does not answer.
+Its return supplies the version or shows that it is lost, and its revocation ends the wait too. The sweep is repeated after an answer, because the author may just have returned.
+
+- **Rejected:** Evidence that the store once had the absent node misses aborted uploads, which never had it. A record of an intact store that outlasts a rebuild would permit a sweep after a loss that the rebuild did not see.
+- **No fix for the rest:** If the blocking version is lost, the store is the same whichever file the chunks belong to. Erasing can destroy the last copy, and waiting never ends. The purge reports `deleted` with a reason.
+- **Cost:** After a rebuild or an upgrade, a device with any unreferenced blob can stay `waiting` until that author returns, although the blob may belong to no purged file.
+- **Test:** `TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoked`.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -99,7 +100,7 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 		if !isDue && err == nil {
 			isDue, err = s.forgetAbsentVersions(ctx, purge)
 		}
-		return !isDue
+		return !isDue || (errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) && time.Now().Before(s.sweepTimes[project]))
 	})
 	if !errors.Is(err, errcode.NotFound) && !errors.Is(err, errCanceled) { // A drop may have just removed a list.
 		s.logFailure("examine the purges", err)
@@ -160,22 +161,28 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 	attempt := erasureAttempt{Service: s, project: project, incarnation: s.options.CatchUp.Incarnation()}
 	exchangeErr := attempt.exchangeClaims(ctx)
 	var erased []blob.Ref
+	startTime, needsSweep := time.Now(), map[blob.Ref]bool{}
 	for _, purge := range due {
 		err := exchangeErr
 		if err == nil {
-			err = attempt.erasePurge(ctx, purge)
+			needsSweep[purge.ID], err = attempt.erasePurge(ctx, purge)
 		}
 		if err == nil {
 			erased = append(erased, purge.ID)
 		}
-		s.recordObstacle(purge.ID, err)
+		if err != nil || !errors.Is(s.getObstacle(purge.ID), retention.ErrOrphansKept) {
+			s.recordObstacle(purge.ID, err)
+		}
 	}
 	if len(erased) == 0 {
 		return
 	}
-	err := s.options.Retention.FreeOrphans(ctx)
-	// The file that blocks a sweep may never become complete, so the purges finish, and their reason names it.
-	if err == nil || errors.Is(err, retention.ErrOrphansKept) {
+	err := s.freeOrphans(ctx)
+	if errors.Is(err, retention.ErrOrphansKept) {
+		defer s.postponeSweep(project, startTime)
+		erased, err = s.removeUnswept(project, erased, needsSweep, err)
+	}
+	if err == nil {
 		err = s.options.Retention.FinishErasures(ctx, project, erased, attempt.revision[:], func() error { return s.stateDeletion(ctx, project, erased) })
 	}
 	for _, id := range erased {
@@ -183,6 +190,42 @@ func (s *Service) erasePurges(ctx context.Context, project claim.ProjectID, due 
 			s.options.Logger.Info("deleted the bytes of a purge", "purge", id)
 		}
 	}
+}
+
+// freeOrphans is FreeOrphans, except that it returns ErrOrphansKept only while the author of the version that blocks the sweep
+// may still return with it. Otherwise that version may never become complete, so the purges finish, and their reason names it.
+func (s *Service) freeOrphans(ctx context.Context) error {
+	// An author that answers may have returned just after the sweep asked it, so the sweep is repeated.
+	for hasAnswered := map[claim.DeviceID]bool{s.options.Self: true}; ; {
+		err := s.options.Retention.FreeOrphans(ctx)
+		blocker, isBlocked := errors.AsType[*retention.UnconfirmedVersionError](err)
+		switch {
+		case !isBlocked:
+			return err
+		case hasAnswered[blocker.Author] || s.catalog.GetMode(blocker.Author, blocker.Project) == catalog.ModeNone:
+			return nil
+		case callDevice[deviceAnswer](ctx, s.options.Transport, blocker.Author, serviceName, queryRequest{}, 0, callTimeout) == nil:
+			author, _ := s.catalog.GetDevice(blocker.Author)
+			return fmt.Errorf("%w, or start or revoke its author %q", err, author.Name)
+		}
+		hasAnswered[blocker.Author] = true
+	}
+}
+
+// removeUnswept returns erased without the purges whose chunks may be among those that sweepErr reports. Those wait. A
+// purge that this device has finished before lacks its nodes for that reason.
+func (s *Service) removeUnswept(project claim.ProjectID, erased []blob.Ref, needsSweep map[blob.Ref]bool, sweepErr error) (finished []blob.Ref, err error) {
+	err = s.fold.Read(project, func(view *fold.View) error {
+		for _, id := range erased {
+			if needsSweep[id] && !view.ListPurgeDeleters(id)[s.options.Self] {
+				s.recordObstacle(id, sweepErr)
+			} else {
+				finished = append(finished, id)
+			}
+		}
+		return nil
+	})
+	return finished, err
 }
 
 // listUnerasedPurges omits the purges that lack a list. It first ends the erasures of the purges that are not in force.
@@ -310,7 +353,8 @@ func (a *erasureAttempt) linkSubscribers(project claim.ProjectID, accept func(cl
 	a.tasks.RunAfter(linkDelay, a.erasureDue.Notify)
 }
 
-func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) error {
+// erasePurge has the results of EraseVersions.
+func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) (needsSweep bool, err error) {
 	check := func() error {
 		if a.options.CatchUp.Incarnation() != a.incarnation || !a.catalog.IsMember(a.options.Self) || !a.listing.isSubscribed(a.project) {
 			return errors.New("this device has lost claims, was revoked or has dropped the project")
@@ -318,14 +362,14 @@ func (a *erasureAttempt) erasePurge(ctx context.Context, purge catalog.Purge) er
 		return a.checkInForce(purge.ID)
 	}
 	if err := cmp.Or(check(), a.checkExchanges(purge)); err != nil {
-		return err
+		return false, err
 	}
 	if err := a.restoreListed(purge); err != nil {
-		return err
+		return false, err
 	}
 	isSpared, isRestarted, err := a.examineSpared(purge)
 	if isRestarted || err != nil {
-		return cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
+		return false, cmp.Or(err, errors.New("its delay has started again, because it names versions that were current"))
 	}
 	return a.options.Retention.EraseVersions(ctx, a.newErasure(purge, isSpared, check))
 }

@@ -106,7 +106,7 @@ func TestInterruptedErasureIsCompletedAfterARestart(t *testing.T) {
 	entry := d.Node.PutFile(mesh.project, "a", []byte(generateClip(1)))
 	id, err := blob.ParseRef(d.purgePath("film/a").ID)
 	testutil.RequireNoError(t, err)
-	err = d.Node.Retention().EraseVersions(t.Context(), retention.Erasure{
+	_, err = d.Node.Retention().EraseVersions(t.Context(), retention.Erasure{
 		Project: mesh.project, Purge: id,
 		ScanVersions: func(visit func([]retention.ErasedVersion) error) error {
 			return visit([]retention.ErasedVersion{{Version: completeness.Version{Root: entry.Content.Root, Permanode: entry.Permanode, Claim: entry.Claim}}})

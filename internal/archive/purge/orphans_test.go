@@ -45,6 +45,42 @@ func TestPurgeErasesOrphansWhileAFileThatWasNeverStoredIsUnavailable(t *testing.
 	requireErased(generateClip(1), d)
 }
 
+func TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoked(t *testing.T) {
+	for _, outcome := range []string{"Returns", "ReturnsWiped", "IsRevoked"} {
+		t.Run(outcome, func(t *testing.T) {
+			mesh, devices := startMesh(t, 1)
+			d, author, witness := devices[0], mesh.addDevice(apitype.ModeFollow, false), mesh.addDevice(apitype.ModeFollow, false)
+			d.abortWrite(generateClip(1)[:60_000])
+			d.Stop()
+			author.WriteFile("film/secret", generateClip(1))
+			author.WriteFile("film/unrelated", generateClip(2))
+			waitForEqualClaims(author, witness)
+			authorID := author.Node.DeviceID().String()
+			author.Stop()
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.Node.Options.Directory, "index")))
+			d.endDelay()
+			waitForEqualClaims(d, witness)
+			id := d.purgePath("film/secret").ID
+			d.waitForState(id, apitype.PurgeWaiting, `its author "peer1"`)
+
+			switch outcome {
+			case "Returns":
+				author.restart()
+				d.waitForState(id, apitype.PurgeDeleted, "")
+				requireErased(generateClip(1), d)
+				return
+			case "ReturnsWiped":
+				author.Node.WipeStore()
+				author.restart()
+			default:
+				_, err := d.RevokeDevice(t.Context(), apitype.RevokeRequest{Device: authorID})
+				testutil.RequireNoError(t, err)
+			}
+			d.waitForState(id, apitype.PurgeDeleted, `"unrelated"`)
+		})
+	}
+}
+
 // damageRoots damages the root nodes of the files at paths, and returns intact records of them.
 func (d *device) damageRoots(paths ...string) (nodes []store.Record) {
 	d.t.Helper()

@@ -148,7 +148,7 @@ func joinReasons(first, second string) string {
 }
 
 // listSurvivors returns the listed and deleted files that have an unpurged version, among those that the purge names and
-// those at or below its path, and their sidecar files. It returns what it can for a project that is catching up.
+// those at or below its path, their sidecar files and their discarded adds. It returns what it can for a project that is catching up.
 func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []string, err error) {
 	project, _ := s.catalog.GetProject(purge.Project)
 	paths := map[string]bool{}
@@ -166,10 +166,15 @@ func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []s
 	_, isOneSide := fold.ParseConflictName(name)
 	err = s.listing.WaitUntilReady(ctx, purge.Project)
 	for index := 0; index < len(purge.Lists) && !isOneSide && err == nil; index++ {
+		var formerPaths []formerPath
 		err = s.readListedFiles(purge, purge.Lists[index], func(view *fold.View, file claim.PurgedFile) {
+			formerPaths = append(formerPaths, listFormerPaths(view, file.Permanode)...)
 			path, _ := view.GetPath(file.Permanode)
 			_ = addFile(namespace.FileHistory{View: view, Path: path, Permanode: file.Permanode}) // It fails only at the limit.
 		})
+		for ; len(formerPaths) > 0 && err == nil; formerPaths = formerPaths[1:] {
+			err = s.walkDiscardedAdds(ctx, purge.Project, formerPaths[0], addFile)
+		}
 	}
 	if err == nil {
 		err = s.options.Namespace.WalkFileHistories(ctx, purge.Project, purge.Path, func(file namespace.FileHistory) error {

@@ -1,6 +1,7 @@
 package purge_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -126,6 +127,9 @@ func TestPurgeOfARenamedFileCoversTheAddThatItsConflictDiscarded(t *testing.T) {
 	finishPurge(d.purgePath("film/renamed").ID, d)
 	requireStored(generateClip(0), d)
 	requireStored(generateClip(3), d)
+	list, err := d.Node.Purges().QueryPurges(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "[film/a]", fmt.Sprint(list.Purges[0].Survivors))
 	testutil.ExpectFailure(t, d.checkErased(generateClip(1)+generateClip(2)))
 }
 

@@ -59,8 +59,8 @@ type collection struct {
 	check func() error
 	// removesAbsent makes an erasure also remove the absent candidates, which frees their quarantined records.
 	removesAbsent bool
-	// unconfirmedPath, if not nil, is that of a held version that may have lost a node, and that no other device has.
-	unconfirmedPath *string
+	// blocker, if not nil, prevents the sweep.
+	blocker *UnconfirmedVersionError
 }
 
 // runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
@@ -156,7 +156,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if c.store.RemovalEpoch() != epoch {
 				return errMarksStale
 			}
-			if run.unconfirmedPath != nil {
+			if run.blocker != nil {
 				return run.findOrphans(ctx)
 			}
 			if err := run.sweepStore(ctx); err != nil {
@@ -171,7 +171,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 }
 
 // markClaims marks every unerased version of a project, whatever its class. The chunks below an absent node stay
-// unmarked, so it sets unconfirmedPath unless another device has each held version that may have lost a node.
+// unmarked, so it sets blocker unless another device has each held version that may have lost a node.
 func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) error {
 	holdings, err := c.policy.newClassifier(project)
 	if err != nil {
@@ -186,7 +186,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 		counts, err := countCopies(ctx, convertVersions(unmarked), cacheConfirmations)
 		if index := slices.Index(counts, 0); index >= 0 && err == nil {
 			path, _, _ := c.policy.options.Fold.GetPath(project, unmarked[index].Permanode) // It only labels the error.
-			c.unconfirmedPath = &path
+			c.blocker = &UnconfirmedVersionError{Project: project, Author: unmarked[index].Author, path: path}
 		}
 		unmarked = unmarked[:0]
 		return err
@@ -198,7 +198,7 @@ func (c *collection) markClaims(ctx context.Context, project claim.ProjectID) er
 				return err
 			}
 			isMarked[item.Root] = true
-			if lacksNode, err := c.markVersion(ctx, holdings, item); !lacksNode || c.unconfirmedPath != nil || err != nil {
+			if lacksNode, err := c.markVersion(ctx, holdings, item); !lacksNode || c.blocker != nil || err != nil {
 				return err
 			}
 			if unmarked = append(unmarked, item.Version); len(unmarked) < copies.MaxQueryVersions {

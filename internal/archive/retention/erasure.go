@@ -140,12 +140,12 @@ func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, er
 }
 
 // EraseVersions ends all reasons to hold the versions of a purge, and removes those of their blobs that no other version
-// needs from the index. FreeOrphans and FinishErasures must follow.
-// Repeating an interrupted call completes it. The caller serializes these methods and CancelErasure.
-func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error) {
+// needs from the index. needsSweep is set if one of their nodes was absent, so that only FreeOrphans can find the chunks below it.
+// That and FinishErasures must follow. Repeating an interrupted call completes it. The caller serializes these methods and CancelErasure.
+func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSweep bool, err error) {
 	visited, err := s.versionSets.newSet()
 	if err := errors.Join(err, s.beginErasure(erasure)); err != nil {
-		return err
+		return false, err
 	}
 	defer func() { err = errors.Join(err, visited.deleteRows()) }()
 	// The collector removes parents first, so after a crash only these rows lead to the children.
@@ -163,16 +163,18 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (err error
 		}
 		return s.walkNewBlobs(ctx, visited, roots, func(blobs []completeness.Version) error {
 			_, err := candidates.addVersions(blobs...)
-			return errors.Join(err, s.requestSweepIfAbsent(listRoots(blobs)))
+			isRequested, requestErr := s.requestSweepIfAbsent(listRoots(blobs))
+			needsSweep = needsSweep || isRequested
+			return errors.Join(err, requestErr)
 		})
 	})
 	if s.reportErasure(erasure.Project); err != nil {
-		return err
+		return false, err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
-		return err
+		return false, err
 	}
-	return indexrow.DeletePrefix(s.index, candidates.prefix)
+	return needsSweep, indexrow.DeletePrefix(s.index, candidates.prefix)
 }
 
 // ForgetAbsentVersions is EraseVersions for those versions of which nothing is stored, so it removes no blob. It counts the others.

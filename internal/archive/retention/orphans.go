@@ -35,6 +35,17 @@ func (s *Service) DescribeBlockedSweep() (string, error) {
 // ErrOrphansKept is errUnmarkedContent for a store that does have blobs that nothing references.
 var ErrOrphansKept = fmt.Errorf("%w", errUnmarkedContent)
 
+// UnconfirmedVersionError accompanies ErrOrphansKept. It describes a held version that may have lost a node, and that no other device confirmed.
+type UnconfirmedVersionError struct {
+	Project claim.ProjectID
+	Author  claim.DeviceID
+	path    string
+}
+
+func (e *UnconfirmedVersionError) Error() string {
+	return fmt.Sprintf("%q; fetch, prune or purge it first", e.path)
+}
+
 // FreeOrphans removes the blobs that no claim references if an erasure or an eviction may have left some. The error
 // wraps ErrOrphansKept if there are such blobs, and they may be all that is left of another version.
 func (s *Service) FreeOrphans(ctx context.Context) error {
@@ -74,14 +85,14 @@ func (c *collection) findOrphans(ctx context.Context) (err error) {
 	if err = cmp.Or(err, errUnmarkedContent); !errors.Is(err, errUnmarkedContent) {
 		return err
 	}
-	return fmt.Errorf("%w %q; fetch, prune or purge it first", err, *c.unconfirmedPath)
+	return fmt.Errorf("%w %w", err, c.blocker)
 }
 
 // requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
-func (s *Service) requestSweepIfAbsent(blobs []tree.Root) error {
+func (s *Service) requestSweepIfAbsent(blobs []tree.Root) (isRequested bool, err error) {
 	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
 	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
-		return err
+		return false, err
 	}
-	return s.index.Set(orphanKey, nil, pebble.NoSync)
+	return true, s.index.Set(orphanKey, nil, pebble.NoSync)
 }

@@ -192,7 +192,7 @@ func (a *application) printPurgeList(list apitype.PurgeList, err error) error {
 				rows.addRow("  "+device.Name, device.Member, describePurgeProgress(device.PurgeProgress))
 			}
 			for _, path := range order.Survivors {
-				rows.addRow("  Not covered, because it was saved meanwhile or later, or is a database log: " + path)
+				rows.addRow("  Not covered, because it was saved meanwhile or later, is a database log, or may be a discarded conflict copy: " + path)
 			}
 		}
 	})
