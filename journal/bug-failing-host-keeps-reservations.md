@@ -6,3 +6,4 @@
 - **Fix:** The store counts failed appends. After three, the host declines its downloads and announces no room, until 30 s after the last.
 - **Cost:** Such a host tries again every 30 s, and delays the versions that it reserves then.
 - **Test:** `TestOtherHostsTakeTheVersionsThatAHostCannotWrite`.
+- **On the way:** A model tester showed that `health` then called the pool full. The host also announces its projects as paused, so the cause is `too_few_hosts`.

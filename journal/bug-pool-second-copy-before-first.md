@@ -8,3 +8,4 @@
 - **Failed attempt:** Pulling records after a change of capacity does not cover those that arrive later.
 - **Limit:** Three or more hosts without each other's records can still overlap once they have taken their own shares. Waiting for every record would let one silent host stop all repairs.
 - **Test:** `TestEachFileGetsOneCopyFirstWhileRecordsAreDelayed`.
+- **Open case:** `TestEachFileGetsOneCopyFirstWhileTheRecordsOfManyHostsAreDelayed` is expected to fail: eight hosts placed 385 to 389 of 400 files in three runs. A host without records cannot tell whether another host has room for its share, so it must either wait or risk the overlap.

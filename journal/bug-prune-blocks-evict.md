@@ -6,3 +6,4 @@
 - **Fix:** `evict` keeps such a version until the delay ends, and frees the rest. A drop is still refused, since it would end the delay early, and its error names the purge.
 - **Cost:** One more query for the stored purged versions.
 - **Test:** `TestEvictionKeepsOnlyThePrunedVersionsThatTheOthersHaveErased`.
+- **On the way:** A model tester showed that the first fix kept a cached version that one keeper confirmed, and missed a pruned version with the current bytes. See `TestEvictionFreesACachedPrunedVersionThatOneDeviceConfirms` and `TestPrunedVersionWithTheCurrentBytesDoesNotRefuseAnEviction`. Such bytes stay until an `evict` or `reclaim` after the delay.

@@ -36,3 +36,11 @@ Of the seeds 9401 to 9430 on c9c7745, 26 had no report. No version that no purge
 | 9428 | A listed file has no holder | The cancel came 91 s after all seven peers had deleted it. |
 
 Of the seeds 9501 to 9508 on the code of 1d1e24b, 7 had no report. In 9506 a cancel came 57 s after all seven peers had deleted the file.
+
+Of the seeds 425001 to 425030 on 03217dd, 27 had no report. No version that no purge named was lost. In the others, a listed file had no holder after a cancel that followed the delay of 3 s:
+
+| Seed | Finding |
+| --- | --- |
+| 425018 | The cancel came 1.0 s after six peers had deleted the file. The seventh had dropped the project. |
+| 425019 | The cancel came 4.8 s after the purge. One peer had deleted the file, and five finished within 1.1 s. |
+| 425029 | The cancel came 10.1 s after six peers had deleted the file. Whether the seventh had a copy was not established. |

@@ -66,6 +66,8 @@ func TestOtherHostsTakeTheVersionsThatAHostCannotWrite(t *testing.T) {
 		f.writeFile(fmt.Sprint("clip", index), 8*fileSize)
 	}
 	f.waitForCopies(hosts[1:], 3, 3)
+	f.setCopies(4)
+	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewHosts)
 }
 
 func TestHostResumesADownloadWhoseRestFitsItsDisk(t *testing.T) {

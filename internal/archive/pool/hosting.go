@@ -101,10 +101,30 @@ func (s *Service) describeLeaving() string {
 	}
 	log, _ := h.ledger.getLog(h.ledger.self)
 	description := fmt.Sprintf("it holds %s of %s", english.Plural(int(log.treeCount), "version", ""), humanize.IBytes(uint64(log.usedBytes)))
+	if log.treeCount == 0 {
+		if damagedCount := s.countDamagedTrees(); damagedCount > 0 {
+			description = fmt.Sprintf(`it holds the rest of %s that other devices have not confirmed; "pmesh verify" names the files, which another device must supply or an administrator must purge`,
+				english.Plural(damagedCount, "damaged version", ""))
+		}
+	}
 	if reason := h.releaseReason.Load(); reason != nil {
 		description += "; " + *reason
 	}
 	return description
+}
+
+// countDamagedTrees counts the pooled trees that are incomplete, which the records of the host omit. An index error lowers the count.
+func (s *Service) countDamagedTrees() (damagedCount int) {
+	for _, project := range s.options.Catalog.ListProjects() {
+		_ = s.options.Retention.ScanPooled(project.ID, func(root tree.Root) error {
+			isComplete, err := s.options.Content.IsComplete(project.ID, root)
+			if !isComplete && err == nil {
+				damagedCount++
+			}
+			return err
+		})
+	}
+	return damagedCount
 }
 
 // settleHosting makes this device serve exactly the projects that it accepts or holds copies of, and drops those that it

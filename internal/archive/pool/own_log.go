@@ -73,9 +73,10 @@ func (p *planner) buildSummary() summary {
 		roomBytes: p.getRoomBytes(), usedBytes: min(p.getUsedBytes(), catalog.MaxCapacityBytes),
 		reservedBytes: min(p.taking.reservedBytes, catalog.MaxCapacityBytes), treeCount: p.own.treeCount,
 	}
-	for id, since := range p.unreadySince {
-		if time.Since(since) > 2*baseProbeDelay {
-			current.pausedProjects = append(current.pausedProjects, getProjectPrefix(id))
+	areWritesFailing := p.options.Store.AreWritesFailing()
+	for _, project := range p.projects {
+		if since, isUnready := p.unreadySince[project.ID]; areWritesFailing || (isUnready && time.Since(since) > 2*baseProbeDelay) {
+			current.pausedProjects = append(current.pausedProjects, getProjectPrefix(project.ID))
 		}
 	}
 	if slices.Sort(current.pausedProjects); len(current.pausedProjects) > maxPausedProjects {

@@ -249,3 +249,19 @@ func TestFilesReadOnAFullHostDisplaceNoCopy(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, true, status.UsedBytes <= 3*fileSize && status.Hosts[0].VersionCount == 6)
 }
+
+func TestLeavingHostNamesTheDamagedCopyThatItCannotHandOver(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.addHosts("a", ample)
+	f.writeFiles(1)
+	f.waitForCopies(hosts, 1, 1)
+	f.writer.Stop()
+	hosts[0].Node.FlipStoredBit(f.content["clip0"][:64], 0)
+	testutil.RequireEqual(t, 0, f.countCopies(hosts))
+	testutil.WaitUntil(t, func() error {
+		if err := f.leave(hosts[0], "100ms"); !strings.Contains(fmt.Sprint(err), "1 damaged version") {
+			return fmt.Errorf("expected an error that names the damaged version, actual %w", err)
+		}
+		return nil
+	})
+}

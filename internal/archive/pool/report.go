@@ -172,7 +172,7 @@ func (c *projectCounter) addCauses(described placement.Tree, a placement.Assessm
 	}
 	fullCount := 0
 	for _, role := range c.view.Roles {
-		if state := described.GetState(role.Key); role.IsStaying() && !role.IsUnreachable && role.RoomBytes < described.Size && state != placement.Held && state != placement.Reserved {
+		if state := described.GetState(role.Key); role.IsStaying() && !role.IsUnreachable && !role.IsPaused && role.RoomBytes < described.Size && state != placement.Held && state != placement.Reserved {
 			fullCount++
 		}
 	}

@@ -283,3 +283,40 @@ func TestEvictionKeepsOnlyThePrunedVersionsThatTheOthersHaveErased(t *testing.T)
 		})
 	}
 }
+
+func TestPrunedVersionWithTheCurrentBytesDoesNotRefuseAnEviction(t *testing.T) {
+	_, devices := startMesh(t, 3)
+	administrator, laptop := devices[0], devices[2]
+	administrator.WriteFile("film/footage/other", generateClip(2))
+	for _, content := range []string{generateClip(1), "interim", generateClip(1)} {
+		administrator.WriteFile("film/footage/clip", content)
+	}
+	syncAll(devices...)
+	id := administrator.pruneAll().ID
+	finishPurge(id, devices[:2]...)
+	syncAll(devices...)
+	_, err := laptop.EvictPath(t.Context(), "film/footage")
+	testutil.RequireNoError(t, err)
+	requireErased(generateClip(2), laptop)
+	requireStored(generateClip(1), laptop)
+
+	finishPurge(id, laptop)
+	syncAll(devices...)
+	_, err = laptop.EvictPath(t.Context(), "film/footage")
+	testutil.RequireNoError(t, err)
+	requireErased(generateClip(1), laptop)
+}
+
+func TestEvictionFreesACachedPrunedVersionThatOneDeviceConfirms(t *testing.T) {
+	mesh, devices := startMesh(t, 1)
+	keeper, follower := devices[0], mesh.addDevice(apitype.ModeFollow, false)
+	for seed := range byte(2) {
+		keeper.WriteFile("film/clip", generateClip(seed))
+		syncAll(keeper, follower)
+		follower.ReadFile("film/clip")
+	}
+	follower.waitForState(keeper.pruneAll().ID, apitype.PurgePending, "")
+	_, err := follower.EvictPath(t.Context(), "film/clip")
+	testutil.RequireNoError(t, err)
+	requireErased(generateClip(0)+generateClip(1), follower)
+}

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -47,7 +48,7 @@ func (p *purgedVersions) addCandidate(ctx context.Context, item candidate) error
 // isStoredAndPurged also accepts an unlisted move of such a version, because a prune names no moves.
 func (p *purgedVersions) isStoredAndPurged(item candidate) (isPurged bool, err error) {
 	s := p.eviction.service
-	if item.includesAbsent || s.options.Catalog.GetPurgeRevision() == 0 {
+	if s.options.Catalog.GetPurgeRevision() == 0 {
 		return false, nil
 	}
 	if _, isStored, err := s.store.Stat(item.Root.Ref); !isStored {
@@ -75,15 +76,29 @@ func (p *purgedVersions) flushCandidates(ctx context.Context) error {
 	for index, item := range p.pending {
 		versions[index] = item.Version
 	}
-	target := e.service.getEvictionTarget(e.project)
-	counts, err := e.service.options.Copies.NewConfirmer(e.project).CountStored(ctx, convertVersions(versions), target)
+	c, err := e.service.newClassifier(e.project)
+	if err != nil {
+		return err
+	}
+	e.target = max(e.target, e.service.getEvictionTarget(e.project))
+	counts, err := e.service.options.Copies.NewConfirmer(e.project).CountStored(ctx, convertVersions(versions), e.target)
 	for index := 0; index < len(counts) && err == nil; index++ {
-		if counts[index] >= target {
-			err = e.partial.addCandidate(ctx, p.pending[index])
-		} else if !p.pending[index].isMove {
-			p.isKept[versions[index]] = true
-		}
+		err = p.addIfConfirmed(ctx, c, p.pending[index], counts[index])
 	}
 	p.pending = p.pending[:0]
 	return err
+}
+
+func (p *purgedVersions) addIfConfirmed(ctx context.Context, c *classifier, item candidate, copyCount int) error {
+	result, classifyErr := c.classifyVersion(item.Version, item.isMove)
+	target, err := p.eviction.selectTarget(item.Root, result)
+	switch err = cmp.Or(classifyErr, err); {
+	case err != nil:
+		return err
+	case copyCount >= target:
+		return p.eviction.partial.addCandidate(ctx, item)
+	case !item.isMove:
+		p.isKept[item.Version] = true
+	}
+	return nil
 }
