@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -68,6 +69,12 @@ func TestOtherHostsTakeTheVersionsThatAHostCannotWrite(t *testing.T) {
 	f.waitForCopies(hosts[1:], 3, 3)
 	f.setCopies(4)
 	f.waitForHealth(f.writer, apitype.HealthShort, apitype.HealthTooFewHosts)
+	testutil.WaitUntil(t, func() error {
+		if status, err := hosts[0].GetStatus(t.Context()); !strings.Contains(fmt.Sprint(status.Warnings), "are failing") {
+			return errors.Join(err, fmt.Errorf("expected a warning about the writes, actual %q", status.Warnings))
+		}
+		return nil
+	})
 }
 
 func TestHostResumesADownloadWhoseRestFitsItsDisk(t *testing.T) {

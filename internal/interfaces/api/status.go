@@ -34,6 +34,9 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {
 		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
 	}
+	if s.peer.Store().AreWritesFailing() {
+		status.Warnings = append(status.Warnings, "writes to the store of this device are failing, so it may receive no files; see its log, and check its disk")
+	}
 	status.SentBytes, status.ReceivedBytes = s.peer.Transport().Stats()
 	return status, err
 }
