@@ -167,14 +167,16 @@ func TestContradictoryChangesConflictInEverySpelling(t *testing.T) {
 
 func TestAppendedGroupsOfRowsConflictOrStayWhole(t *testing.T) {
 	for name, texts := range map[string][3]string{
-		"headings with dates":    {"scene,set,pages\nDay 1,Mon 4 May,\n11,hall,1\n", "Day 2,Tue 5 May,\n21,beach,1\n", "Day 3,Wed 6 May,\n31,pier,2\n"},
-		"two columns":            {"item,cost\nCamera,\nlens,20\nSound,\nboom,5\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
-		"two levels":             {"scene,set,pages\nDay 1,,\nMorning,,\n11,hall,1\n", "Day 2,,\nMorning,,\n21,beach,1\n", "Day 3,,\nMorning,,\n31,pier,2\n"},
-		"years":                  {"item,count,cost\n2025,,\nlens,1,20\n", "2026,,\nboom,1,5\n", "2027,,\nvan,1,9\n"},
-		"dates above numbers":    {"scene,set,pages\n2027-05-04,,\n11,hall,1\n", "2027-05-05,,\n21,beach,1\n99,lunch,0\n", "2027-05-06,,\n31,pier,2\n99,lunch,0\n"},
-		"centered headings":      {"scene,set,pages\n,Day 1,\n11,hall,1\n", ",Day 2,\n21,beach,1\n", ",Day 3,\n31,pier,2\n"},
-		"merged second column":   {"day,scene,shot\n1,1,A\n1,,B\n", "2,2,A\n2,,B\n", "2,3,A\n2,,B\n"},
-		"merged leading columns": {"day,scene,shot\n1,1,wide\n,,close\n", ",2,wide\n,,pan\n", ",3,aerial\n,,pan\n"},
+		"headings with dates":     {"scene,set,pages\nDay 1,Mon 4 May,\n11,hall,1\n", "Day 2,Tue 5 May,\n21,beach,1\n", "Day 3,Wed 6 May,\n31,pier,2\n"},
+		"two columns":             {"item,cost\nCamera,\nlens,20\nSound,\nboom,5\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
+		"first headings":          {"item,cost\nlens,20\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
+		"unfilled row in a group": {"item,count,cost\nCamera,,\nlens,1,20\nfilter,,\n", "Catering,,\nlunch,1,9\n", "Travel,,\nfuel,1,7\n"},
+		"two levels":              {"scene,set,pages\nDay 1,,\nMorning,,\n11,hall,1\n", "Day 2,,\nMorning,,\n21,beach,1\n", "Day 3,,\nMorning,,\n31,pier,2\n"},
+		"years":                   {"item,count,cost\n2025,,\nlens,1,20\n", "2026,,\nboom,1,5\n", "2027,,\nvan,1,9\n"},
+		"dates above numbers":     {"scene,set,pages\n2027-05-04,,\n11,hall,1\n", "2027-05-05,,\n21,beach,1\n99,lunch,0\n", "2027-05-06,,\n31,pier,2\n99,lunch,0\n"},
+		"centered headings":       {"scene,set,pages\n,Day 1,\n11,hall,1\n", ",Day 2,\n21,beach,1\n", ",Day 3,\n31,pier,2\n"},
+		"merged second column":    {"day,scene,shot\n1,1,A\n1,,B\n", "2,2,A\n2,,B\n", "2,3,A\n2,,B\n"},
+		"merged leading columns":  {"day,scene,shot\n1,1,wide\n,,close\n", ",2,wide\n,,pan\n", ",3,aerial\n,,pan\n"},
 	} {
 		merged, err := Merge(FormatTable, []byte(texts[0]), []byte(texts[0]+texts[1]), []byte(texts[0]+texts[2]))
 		if err == nil && (!strings.Contains(string(merged), texts[1]) || !strings.Contains(string(merged), texts[2])) {
@@ -194,6 +196,8 @@ func TestOrdinaryEditsThatResembleHeadingsOrHeadersMerge(t *testing.T) {
 		{clips, "A005,24,good\n", []string{"soft\n", "soft\nA004,,\n"}},
 		{crew, "Fay,edit,556\n", []string{"Cy,", "Ben,,\nCy,"}},
 		{crew, "Fay,edit,556\n", []string{"553\n", "553\nDi,,\nEd,grip,555\n"}},
+		{"scene,set,notes\n11,hall,rain\n", "13,pier,\n", []string{"rain\n", "rain\nA12,beach,\n"}},
+		{"scene,set,pages,notes\n11,hall,1,rain\n", "13,pier,2,\n", []string{"rain\n", "rain\nPickup,beach,1,\n"}},
 		{"done,task\nx,rent a van\n,book a hotel\n", ",buy tape\n", []string{"x,rent a van\n", ""}},
 		{"Name, Vorname;Tel\nAlt, Eva;11\n", "Wolf, Max;15\n", []string{"11\n", "11\nWolf, Ida;14\n"}},
 		{"name,phone,notes\nAna,549,arrives late\nBen,550,\nCy,551,\n", "Di,552,\n", []string{"late", "Tuesday", "551,", "551,needs parking"}},

@@ -48,10 +48,10 @@ func TestReplacedColumnWithANumberAsNameConflictsBelowAWideTitle(t *testing.T) {
 	testutil.ExpectFailure(t, violation)
 }
 
-// The same bytes are also a list of items, of which two have no cost yet.
+// The same bytes are also a list of items, of which one has no cost yet.
 func TestRowsStayUnderHeadingsThatLookLikeUnfilledRows(t *testing.T) {
 	const base, group = "item,cost\nlens,20\n", "Catering,\nlunch,9\n"
-	merged, err := Merge(FormatTable, []byte(base), []byte(base+group), []byte(base+"Travel,\nfuel,7\n"))
+	merged, err := Merge(FormatTable, []byte(base), []byte(base+group), []byte(base+"filter,7\n"))
 	var violation error
 	if err == nil && !strings.Contains(string(merged), group) {
 		violation = fmt.Errorf("expected a conflict or the whole group, actual %q", merged)

@@ -48,7 +48,7 @@ type grouping struct {
 	// dataForm and dataValueCount describe the last of the result's rows with the most values.
 	dataForm       keyForm
 	dataValueCount int
-	// hasLoneHeadings is the result of hasLoneHeadings for the base.
+	// hasLoneHeadings reports that a row with one value is a heading, even if its first field is like those of the full rows.
 	hasLoneHeadings bool
 }
 
@@ -71,7 +71,7 @@ func hasRegroupedRow(first, second *alignment, result *document, headerIndex int
 	if len(g.isRelocated) == 0 {
 		return false
 	}
-	g.hasLoneHeadings = hasLoneHeadings(first.base, headerIndex)
+	g.hasLoneHeadings = hasLoneHeadings(first.base, headerIndex) || haveBothInsertedGroups(first, second)
 	for _, fields := range result.listRows() {
 		if valueCount := countValues(fields); valueCount >= g.dataValueCount {
 			g.dataForm, g.dataValueCount = getKeyForm(fields[0]), valueCount
@@ -105,6 +105,22 @@ func hasLoneHeadings(table *document, headerIndex int) (hasHeading bool) {
 	return hasHeading && !followsHeading
 }
 
+// haveBothInsertedGroups reports whether each side has inserted, at one index, a row with one value and a fuller row after it.
+func haveBothInsertedGroups(first, second *alignment) bool {
+	insertsGroup := func(e edit) bool {
+		for index := e.to.start + 1; e.isInsertion() && index < e.to.end; index++ {
+			if countValues(e.side.getFields(index-1)) == 1 && countValues(e.side.getFields(index)) > 1 {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.ContainsFunc(first.edits, func(own edit) bool {
+		index, exists := slices.BinarySearchFunc(second.edits, own, compareEdits)
+		return exists && insertsGroup(own) && insertsGroup(second.edits[index])
+	})
+}
+
 // isHeading tells a heading from a row that is not filled in, whose first field is like those of the full rows.
 func (g *grouping) isHeading(fields []string) bool {
 	valueCount, form := countValues(fields), getKeyForm(fields[0])
@@ -116,7 +132,9 @@ func (g *grouping) isHeading(fields []string) bool {
 	case form == g.dataForm:
 		return valueCount == 1 && g.hasLoneHeadings && (form == formWords || form == formNamedNumber)
 	}
-	return valueCount == 1 || g.dataForm != formWords && g.dataForm != formNamedNumber
+	// Scenes such as 12 and A12 share a column.
+	mayBeKey := g.dataForm == formWords || g.dataForm == formNamedNumber || form == formNumber || form == formCode
+	return valueCount == 1 || valueCount <= max(2, g.dataValueCount/2) && !mayBeKey
 }
 
 // countRows counts the relocated rows of table that are no headings.
