@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -88,24 +90,63 @@ func (s *selection) visitPairs(ctx context.Context, path string, isIncluded func
 // addSidecars adds the sidecar files of the purged database, which have its rows. It omits those whose headers are not on this
 // device, which may be unrelated files.
 func (s *selection) addSidecars(ctx context.Context) error {
-	isPaired := map[blob.Ref]bool{}
+	pairedClaims := map[blob.Ref]fold.ClaimSet{}
 	err := s.visitPairs(ctx, s.order.Path, func(namespace.Version) bool { return true }, func(database, sidecar *namespace.Entry) {
 		if bundleview.IsStoredDatabase(s.options.Content, database.Content) && bundleview.IsStoredSidecar(s.options.Content, sidecar.Content, database.Content) {
-			isPaired[sidecar.VersionOwner] = true
+			if pairedClaims[sidecar.VersionOwner] == nil {
+				pairedClaims[sidecar.VersionOwner] = fold.ClaimSet{}
+			}
+			pairedClaims[sidecar.VersionOwner][sidecar.Claim] = struct{}{}
 		}
 	})
-	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
-		if err != nil || len(isPaired) == 0 {
-			break
+	sidecars, locateErr := s.locateSidecars(ctx, slices.SortedFunc(maps.Keys(pairedClaims), blob.Ref.Compare))
+	for err = cmp.Or(err, locateErr); len(sidecars) > 0 && err == nil; sidecars = sidecars[1:] {
+		sidecar := sidecars[0]
+		if !slices.Contains(sidecar.databasePaths, s.order.Path) {
+			continue // The purge names a conflict copy, whose history has the versions of the other side too.
 		}
-		err = s.walkSidecarName(ctx, s.project.ID, s.order.Path+suffix, func(file namespace.FileHistory) error {
-			if !isPaired[file.Permanode] {
+		err = s.walkSidecarName(ctx, s.project.ID, sidecar.path, func(file namespace.FileHistory) error {
+			if file.Permanode != sidecar.permanode {
 				return nil
+			}
+			if len(sidecar.databasePaths) > 1 { // Its other versions may belong to another database.
+				file.Side = pairedClaims[file.Permanode]
 			}
 			return s.addWholeFile(file)
 		})
 	}
 	return err
+}
+
+// locatedSidecar is a file with the name of a sidecar file.
+type locatedSidecar struct {
+	permanode blob.Ref
+	path      string
+	// databasePaths has the distinct last paths of the entries that have had the name of its database.
+	databasePaths []string
+}
+
+// locateSidecars reads the location history of the whole project, unless permanodes is empty.
+func (s *selection) locateSidecars(ctx context.Context, permanodes []blob.Ref) (sidecars []locatedSidecar, _ error) {
+	if len(permanodes) == 0 {
+		return nil, nil
+	}
+	err := s.options.Namespace.ReadMirror(ctx, s.project.ID, func(mirror *namespace.Mirror) error {
+		moves := mirror.IndexMoves()
+		for _, permanode := range permanodes {
+			path, _ := mirror.Locate(permanode)
+			formerPath, _ := sqlitefile.CutSuffix(path)
+			var databasePaths []string
+			for _, occupant := range mirror.ListOccupants(formerPath, moves) {
+				lastPath, _ := mirror.Locate(occupant)
+				databasePaths = append(databasePaths, lastPath)
+			}
+			slices.Sort(databasePaths)
+			sidecars = append(sidecars, locatedSidecar{permanode: permanode, path: path, databasePaths: slices.Compact(databasePaths)})
+		}
+		return mirror.Err()
+	})
+	return sidecars, err
 }
 
 // walkSidecarName visits the whole histories of the listed and deleted files at path, if there are any.
@@ -125,9 +166,19 @@ func (s *Service) walkSidecarName(ctx context.Context, project claim.ProjectID, 
 // spareSidecars deselects the versions of files that belong to a version of a database that stays.
 func (s *selection) spareSidecars(ctx context.Context, files []*prunedFile) error {
 	entries, databasePaths := map[blob.Ref]map[blob.Ref]*historyEntry{}, map[string]bool{}
+	var permanodes []blob.Ref
 	for _, file := range files {
 		entries[file.permanode] = file.entriesByClaim
-		if path, hasSuffix := sqlitefile.CutSuffix(file.path); hasSuffix {
+		if _, hasSuffix := sqlitefile.CutSuffix(file.path); hasSuffix {
+			permanodes = append(permanodes, file.permanode)
+		}
+	}
+	sidecars, err := s.locateSidecars(ctx, permanodes)
+	if err != nil {
+		return err
+	}
+	for _, sidecar := range sidecars {
+		for _, path := range sidecar.databasePaths {
 			databasePaths[path] = true
 		}
 	}

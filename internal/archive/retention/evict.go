@@ -18,22 +18,27 @@ import (
 
 // EvictPath ends all reasons to hold the files at or below path and their earlier versions, and frees the
 // space. Unless enough other devices verify all of them, it changes nothing and returns errcode.Conflict.
-func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path string) (apitype.Eviction, error) {
+// It includes sidecarPaths, the normalized paths of the files that a database at path needs.
+func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path string, sidecarPaths ...string) (apitype.Eviction, error) {
 	path, err := namespace.NormalizePath(path)
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	return s.runEviction(ctx, project, false, func(e *eviction) error { return e.evictPath(ctx, path) }, func(*eviction) error { return nil })
+	return s.runEviction(ctx, project, false, func(e *eviction) error { return e.evictPath(ctx, path, sidecarPaths...) }, func(*eviction) error { return nil })
 }
 
 // evictPath does steps 2 and 3 of EvictPath.
-func (e *eviction) evictPath(ctx context.Context, path string) error {
-	err := e.service.walkVersions(ctx, e.project, path, true, func(item fileVersion) error {
+func (e *eviction) evictPath(ctx context.Context, path string, sidecarPaths ...string) error {
+	addCandidate := func(item fileVersion) error {
 		if item.Root.IsEmpty() {
 			return nil
 		}
 		return e.purged.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
-	})
+	}
+	err := e.service.walkVersions(ctx, e.project, path, true, addCandidate)
+	for index := 0; index < len(sidecarPaths) && err == nil; index++ {
+		err = e.service.walkVersions(ctx, e.project, sidecarPaths[index], true, addCandidate)
+	}
 	if err == nil {
 		err = e.purged.flushCandidates(ctx)
 	}
@@ -49,17 +54,19 @@ func (e *eviction) evictPath(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return e.recordDecision(func() error { return e.service.recordEviction(ctx, e.project, path, e.versions) })
+	return e.recordDecision(func() error { return e.service.recordEviction(ctx, e.project, path, e.versions, sidecarPaths...) })
 }
 
-func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet) error {
+func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet, sidecarPaths ...string) error {
 	s.decisionMutex.Lock()
 	defer s.decisionMutex.Unlock()
 	remainingPins, err := s.listUserPinnedPaths(project)
 	if err != nil {
 		return err
 	}
-	remainingPins = slices.DeleteFunc(remainingPins, func(pinned string) bool { return slashpath.Contains(path, pinned) })
+	remainingPins = slices.DeleteFunc(remainingPins, func(pinned string) bool {
+		return slashpath.Contains(path, pinned) || slices.Contains(sidecarPaths, pinned)
+	})
 	pinned, unpinned := s.newRecordWriter(project, actionEvict), s.newRecordWriter(project, actionEvictUnpinned)
 	err = confirmed.visitPages(func(page []completeness.Version) (err error) {
 		for ; len(page) > 0 && err == nil; page = page[1:] {
@@ -74,6 +81,9 @@ func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, p
 	})
 	if err == nil {
 		err = errors.Join(pinned.flushVersions(ctx), unpinned.flushVersions(ctx))
+	}
+	for index := 0; index < len(sidecarPaths) && err == nil; index++ {
+		err = s.removeUserPinsLocked(ctx, project, sidecarPaths[index])
 	}
 	if err != nil {
 		return err

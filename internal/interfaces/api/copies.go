@@ -17,10 +17,7 @@ func (s *Server) countCopies(call *call) (apitype.Copies, error) {
 	options := copies.CountOptions{Minimum: parseOption(query, "minimum", parseLimit), NeedsVerification: parseOption(query, "verify", units.ParseBool)}
 	target, err := s.resolveOperand(call, query)
 	if err == nil {
-		err = s.visitSidecars(call, target, func(path string) error {
-			options.SidecarPaths = append(options.SidecarPaths, path)
-			return nil
-		})
+		options.SidecarPaths, err = s.listSidecarPaths(call, target)
 	}
 	if err != nil {
 		return apitype.Copies{}, err

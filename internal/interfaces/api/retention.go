@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -14,13 +12,11 @@ func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Evi
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	var result apitype.Eviction
-	err = s.visitWithSidecars(call, target, func(path string) error {
-		evicted, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, path)
-		result.VersionCount, result.FreedBytes = result.VersionCount+evicted.VersionCount, result.FreedBytes+evicted.FreedBytes
-		result.ReclaimError, result.Notices = cmp.Or(evicted.ReclaimError, result.ReclaimError), evicted.Notices
-		return err
-	})
+	sidecarPaths, err := s.listSidecarPaths(call, target)
+	if err != nil {
+		return apitype.Eviction{}, err
+	}
+	result, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path, sidecarPaths...)
 	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
@@ -29,13 +25,16 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 	if err != nil {
 		return apitype.FetchResult{}, err
 	}
-	var result apitype.FetchResult
-	err = s.visitWithSidecars(call, target, func(path string) error {
+	result, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
+	if err != nil {
+		return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+	}
+	err = s.visitSidecars(call, target, func(path string) error {
 		fetched, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, path)
 		result.FileCount, result.ByteCount = result.FileCount+fetched.FileCount, result.ByteCount+fetched.ByteCount
 		return err
 	})
-	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
+	return result, err
 }
 
 // dropProject accepts a project without a subscription, whose drop may have been interrupted.
@@ -71,22 +70,17 @@ func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinRe
 	})
 }
 
-// visitSidecars visits the stored log and journal without which the database at target cannot be read.
-func (s *Server) visitSidecars(call *call, target location, visit func(path string) error) error {
+// listSidecarPaths returns the paths of the stored log and journal without which the database at target cannot be read.
+func (s *Server) listSidecarPaths(call *call, target location) (paths []string, _ error) {
 	sidecars, err := s.bundles.ListSidecarsAt(call.ctx, target.project.ID, target.path)
-	for index := 0; index < len(sidecars) && err == nil; index++ {
-		err = visit(sidecars[index].Path)
+	for _, sidecar := range sidecars {
+		paths = append(paths, sidecar.Path)
 	}
-	return err
+	return paths, err
 }
 
-// visitWithSidecars visits target and then its sidecar files. It lists these first, because an eviction removes the header that tells a database.
-func (s *Server) visitWithSidecars(call *call, target location, visit func(path string) error) error {
-	paths := []string{target.path}
-	err := s.visitSidecars(call, target, func(path string) error {
-		paths = append(paths, path)
-		return nil
-	})
+func (s *Server) visitSidecars(call *call, target location, visit func(path string) error) error {
+	paths, err := s.listSidecarPaths(call, target)
 	for index := 0; index < len(paths) && err == nil; index++ {
 		err = visit(paths[index])
 	}

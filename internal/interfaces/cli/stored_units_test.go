@@ -384,3 +384,37 @@ func TestDatabaseThatWasStoredWithoutItsFormerLogIsRead(t *testing.T) {
 		runner.server.WriteFile("film/card/takes.db", database)
 	}
 }
+
+func TestPruneAndPurgeFindTheLogOfARenamedDatabase(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, backup := createDatabase(t, "backup")
+	version := runner.uploadFile("takes.db", database, 1000, "")
+	logVersion := runner.uploadFile("takes.db-wal", log, 2000, "")
+	runner.uploadFile("takes.db", backup, 3000, "")
+	runner.uploadFile("takes.db-wal", "", 4000, "")
+	runner.requireSuccess("mv", "film/takes.db", "film/day1.db")
+	nextDatabase, nextLog := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film", "takes.db", nextDatabase, "takes.db-wal", nextLog)
+	runner.requireSuccess("prune", "film", "--keep-last", "2", "--yes")
+	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(runner.requireSuccess("cat", "film/day1.db", "--version", version))))
+	runner.requireSuccess("purge", "film/day1.db", "--yes")
+	runner.requireFailure(3, "purged", "cat", "film/takes.db-wal", "--version", logVersion)
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/takes.db"))
+}
+
+func TestRefusedEvictionOfALogKeepsItsDatabase(t *testing.T) {
+	runners := startRunners(t, 3)
+	runner := runners[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	runner.server.ImportFiles("film", "takes.db", database, "takes.db-wal", log)
+	for _, other := range runners[1:] {
+		other.requireSuccess("wait")
+	}
+	runners[1].requireSuccess("evict", "film/takes.db-wal")
+	runner.requireFailure(1, "nothing was removed", "evict", "film/takes.db")
+	for _, other := range runners[1:] {
+		other.requireSuccess("pause")
+	}
+	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(runner.requireSuccess("cat", "film/takes.db"))))
+}
