@@ -22,10 +22,10 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol   protocol.ID = "/pmesh/link/5"
-	bulkProtocol   protocol.ID = "/pmesh/bulk/5"
-	callProtocol   protocol.ID = "/pmesh/call/5"
-	inviteProtocol protocol.ID = "/pmesh/invite/5"
+	linkProtocol   protocol.ID = "/pmesh/link/6"
+	bulkProtocol   protocol.ID = "/pmesh/bulk/6"
+	callProtocol   protocol.ID = "/pmesh/call/6"
+	inviteProtocol protocol.ID = "/pmesh/invite/6"
 )
 
 const (
