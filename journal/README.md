@@ -140,3 +140,4 @@ Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause,
 - [The store's load with all faults](store-load.md)
 - [Failed runs of the fault workloads with format 3](format-3-sweeps.md)
 - [Random load on freeing, after the fixes](retention-load.md)
+- [Where the manual was weaker than the requirements](weak-promises.md)
