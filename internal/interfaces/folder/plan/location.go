@@ -131,7 +131,7 @@ func (p *Planner) takeRemoteName(node *Node, kind Kind) Operation {
 		return Operation{Kind: kind}
 	case p.awaitsRecordOf(occupant, node):
 		return newRecord(node.BuildRecord(occupant.Remote.Version))
-	case occupant.IsMissing() && FindUnverifiedAncestor(occupant) != node && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
+	case occupant.IsMissing() && !node.ContainsLocally(FindUnverifiedAncestor(occupant)) && (!occupant.IsAbsenceFinal || occupant.IsAbsenceDoubted() || !occupant.IsDirectory):
 		return waitForNode(occupant)
 	case kind == KindPublishEntry && !node.IsDirectory && node.Synced == nil, node.Remote != nil && node.Remote.Parent == location.Parent && localname.IsSubstitute(node.Remote.Name, location.Name):
 		return waitForNode(occupant)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func (p *Planner) findSaveWithBackup(location Location) (original, replacement *
 	}
 	original = p.Trees.FindInGroup(location, func(node *Node) bool {
 		return isMovedFile(node) && node.GetSyncedLocation() == location && node.Local.Parent == location.Parent &&
-			len(node.Local.Name) > len(location.Name) && IsBackupName(node.Local.Name, location.Name)
+			(len(node.Local.Name) > len(location.Name) || (hasBackupExtension(node.Local.Name) && !hasBackupExtension(location.Name))) && IsBackupName(node.Local.Name, location.Name)
 	})
 	if original == nil {
 		return nil, nil
@@ -48,13 +49,19 @@ func (p *Planner) findSaveWithBackup(location Location) (original, replacement *
 	return original, replacement
 }
 
+func hasBackupExtension(name string) bool { return hasExtension(name, ".bak", ".old", ".orig") }
+
+func hasExtension(name string, extensions ...string) bool {
+	return slices.Contains(extensions, strings.ToLower(path.Ext(name)))
+}
+
 // mayBeTemporary reports whether a moved file without tags or edits was written on this disk shortly before, and has not become a backup itself.
 // One that is recorded under a substitute is in the middle of a swap.
 func mayBeTemporary(node *Node) bool {
 	const maxTemporaryAge = time.Minute
 	record, local := node.Synced, node.Local
 	return record.IsOwn && record.Ancestry.Base.IsZero() && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
-		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || !IsBackupName(local.Name, record.Name))
+		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasExtension(record.Name, ".new", ".temp") || !IsBackupName(local.Name, record.Name))
 }
 
 // HasModTimeInAnyZone is HasModTime for a disk that may store local times, and may have been mounted in another zone.

@@ -227,18 +227,21 @@ func TestDirectoryFollowsItsPermanodeOutOfAMerge(t *testing.T) {
 	}
 }
 
-// In this history, a new directory contains a missing file that another device has moved to the directory's name.
+// In these histories, a new directory contains a missing entry that another device has moved to the directory's name.
 func TestNewDirectoryDoesNotWaitForAnAbsenceBelowItself(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
-	testutil.RequireNoError(t, r.runHistory(generateHistory(43612)).violation)
+	for _, seed := range []uint64{43612, 205080} {
+		testutil.RequireNoError(t, r.runHistory(generateHistory(seed)).violation)
+	}
 }
 
 func TestHistoriesOfOpenBugs(t *testing.T) {
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
 	const editBesideAMoveSeed, installBesideAMoveSeed = 61682, 101098
-	for _, seed := range []uint64{editBesideAMoveSeed, installBesideAMoveSeed} {
+	const lostSwapSeed, overwriteAfterACrashSeed, restoredUnsentFileSeed = 214253, 218652, 219323
+	for _, seed := range []uint64{editBesideAMoveSeed, installBesideAMoveSeed, lostSwapSeed, overwriteAfterACrashSeed, restoredUnsentFileSeed} {
 		testutil.ExpectFailure(t, r.runHistory(generateHistory(seed)).violation)
 	}
 }

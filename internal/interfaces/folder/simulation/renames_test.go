@@ -196,3 +196,14 @@ func TestSaveWithABackupKeepsItsIdentityAfterItsTemporaryFileWasPublished(t *tes
 		}
 	}
 }
+
+func TestSlowSaveIsRecognizedByTheExtensionsOfItsFiles(t *testing.T) {
+	for _, names := range [][2]string{{"cut.new", "cut.proj1"}, {"temporary", "cut.bak"}} {
+		runScript(t, nil, func(first, _ *device) {
+			first.publishCommands("save cut.proj", "save "+names[0])
+			permanode := first.replica.listEntries()["cut.proj"].Permanode
+			first.publishCommands("mv cut.proj " + names[1] + ", mv " + names[0] + " cut.proj")
+			testutil.RequireEqual(t, permanode, first.replica.listEntries()["cut.proj"].Permanode)
+		})
+	}
+}

@@ -188,9 +188,16 @@ func (g *actionGroup) isContended(creation, removal *history.Action) bool {
 	})
 }
 
-// hasRenamedDuplicate reports whether the peer of removal had renamed a conflict copy with the same bytes, and not to the removed path.
+// hasRenamedDuplicate reports whether the peer of removal had renamed a conflict copy with the same bytes, which have not returned to the removed path.
 // A folder has a version under both names until the content of the other side arrives.
 func (g *actionGroup) hasRenamedDuplicate(removal *history.Action) bool {
+	for _, result := range g.results {
+		for filePath, hash := range result.Files {
+			if hash == removal.SHA256 && (filePath == removal.Path || strings.HasPrefix(filePath, removal.Path+".conflict-")) {
+				return false
+			}
+		}
+	}
 	renames := g.listSuccessful(history.ActionRenameLocal)
 	return slices.ContainsFunc(renames, func(rename *history.Action) bool {
 		return rename.Peer == removal.Peer && rename.End <= removal.Start && rename.Files[rename.Path] == removal.SHA256 &&

@@ -113,14 +113,16 @@ func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
 func TestRenamedConflictCopySurvivesTheRemovalOfItsDuplicate(t *testing.T) {
 	const copyPath = "a.conflict-0123456789ab"
 	for name, test := range map[string]struct {
-		renames       [][2]string
-		removedPath   string
-		expectedCount int
+		renames                [][2]string
+		removedPath, finalPath string
+		expectedCount          int
 	}{
-		"the real name had the bytes too": {[][2]string{{copyPath, "b"}}, "a", 0},
-		"the renamed copy is removed":     {[][2]string{{copyPath, "b"}}, "b", 1},
-		"the copy gets the real name":     {[][2]string{{copyPath, "a"}}, "a", 1},
-		"the copy is renamed twice":       {[][2]string{{copyPath, "b"}, {"b", "a"}}, "a", 1},
+		"the real name had the bytes too": {[][2]string{{copyPath, "b"}}, "a", "b", 0},
+		"the removed file is back":        {[][2]string{{copyPath, "b"}}, "a", "a", 1},
+		"it is back as a conflict copy":   {[][2]string{{copyPath, "b"}}, "a", copyPath, 1},
+		"the renamed copy is removed":     {[][2]string{{copyPath, "b"}}, "b", "c", 1},
+		"the copy gets the real name":     {[][2]string{{copyPath, "a"}}, "a", "c", 1},
+		"the copy is renamed twice":       {[][2]string{{copyPath, "b"}, {"b", "a"}}, "a", "c", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &actionRecorder{feature: schedule.FeatureFolders}
@@ -133,6 +135,7 @@ func TestRenamedConflictCopySurvivesTheRemovalOfItsDuplicate(t *testing.T) {
 			}
 			r.addAction(history.ActionRemoveLocal, 0, test.removedPath).SHA256 = "a"
 			r.addAudit(history.ActionScanLocal, map[int]string{0: "a"})
+			r.Actions[len(r.Actions)-1].Files = map[string]string{test.finalPath: "a"}
 			testutil.RequireEqual(t, test.expectedCount, len(FindActionViolations(&r.History)))
 		})
 	}
