@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -349,4 +351,41 @@ func TestMoveBesideADeleteHasOneOutcomeWhetherOrNotAClaimWasWiped(t *testing.T) 
 			testutil.RequireEqual(t, outcomes[false], outcomes[true])
 		})
 	}
+}
+
+// recordMerge saves new bytes as the merge of the versions of the file at path.
+func (d *device) recordMerge(path string) (data string) {
+	data, permanode := d.formatSave(false), d.replica.listEntries()[path].Permanode
+	root, err := d.replica.WriteFile(d.t.Context(), strings.NewReader(data))
+	testutil.RequireNoError(d.t, err)
+	d.contents[root], d.uncommitted = &content{data: data}, []namespace.Change{{Kind: namespace.ChangeCreateDirectory}} // checkClaim accepts that kind without a cause.
+	testutil.RequireNoError(d.t, d.replica.ReadMirror(d.t.Context(), func(mirror *namespace.Mirror) error {
+		return d.replica.namespace.RecordMergedValue(d.t.Context(), projectID, permanode, mirror.View().ListVersions(permanode), claim.Content{Root: root})
+	}))
+	return data
+}
+
+func TestMergedFileStaysUntilItsSeparatedInputIsComplete(t *testing.T) {
+	r := &runner{t: t, stateDirectory: t.TempDir()}
+	defer r.closeIndexes()
+	testutil.RequireNoError(t, r.runHistory(history{fileSystems: slices.Repeat(fileSystems[:1], 3), script: func(w *world) {
+		absent, editor, receiver := w.devices[0], w.devices[1], w.devices[2]
+		absent.savePath("file")
+		w.converge()
+		absent.publishCommands("save file")
+		editor.publishCommands("save file")
+		receiver.receiveAll(editor)
+		for _, stored := range absent.replica.claims {
+			receiver.replica.applyClaim(stored)
+		}
+		merged := receiver.recordMerge("file")
+		receiver.runFor(convergenceDuration)
+		testutil.RequireEqual(t, merged, receiver.findEntry("file").node.data)
+		editor.savePath("file")
+		editor.sendChanges(receiver)
+		receiver.runFor(time.Minute)
+		testutil.RequireEqual(t, merged, receiver.findEntry("file").node.data)
+		absent.sendChanges(receiver)
+		testutil.RequireEqual(t, editor.findEntry("file").node.data, receiver.findEntry("file").node.data)
+	}}).violation)
 }

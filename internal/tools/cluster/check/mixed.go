@@ -15,6 +15,9 @@ import (
 // purgedCopyReason is part of the problem that a folder reports for a file that equals a purged version and that it has no record of.
 const purgedCopyReason = "purged or pruned"
 
+// keptMergeReason starts the problem that a folder reports for a merged file whose input is a conflict copy without content.
+const keptMergeReason = "kept until the content of its conflict copy"
+
 // checkMixed judges a project whose files are in synced folders and the pool, and are merged, evicted, purged and pruned.
 func (g *actionGroup) checkMixed() {
 	g.checkPurges()
@@ -177,11 +180,22 @@ func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
 		case actual[filePath] == expected[filePath]:
 		case expected[filePath] == "" && hasKey(result.Files, history.AuditedEntry+filePath) && hasProblem(result, filePath, missingContentReason) &&
 			(g.countLostDisks(0) > 0 || isInPurgedDirectory(filePath) && slices.ContainsFunc(g.actions, isPurgeOrder)):
+		case g.keepsMergeOfLostVersion(result, filePath, expected):
 		case !isSubstituted[filePath] && g.isReportedLeftover(result, filePath, actual[filePath]):
 		default:
 			g.rejectAction(Convergence, result, fmt.Sprintf("has %q with SHA-256 %.12q in its folder, and the project has %.12q", filePath, actual[filePath], expected[filePath]))
 		}
 	}
+}
+
+// keepsMergeOfLostVersion reports whether the folder says that it keeps the document at filePath for the changes of a conflict copy,
+// and no peer has the content of that copy after the loss of a disk. contents has the listed files that some peer can read.
+func (g *actionGroup) keepsMergeOfLostVersion(result *history.Action, filePath string, contents map[string]string) bool {
+	copyPrefix := strings.TrimSuffix(filePath, path.Ext(filePath)) + ".conflict-"
+	return hasProblem(result, filePath, keptMergeReason) && hasKey(result.Files, history.AuditedLocal+filePath) && g.countLostDisks(0) > 0 &&
+		slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
+			return strings.HasPrefix(problem.Path, copyPrefix) && hasKey(result.Files, history.AuditedEntry+problem.Path) && contents[problem.Path] == ""
+		})
 }
 
 // isReportedLeftover reports whether the folder says why the project lacks its file with hash, and the faults and purges since the file's save confirm that.

@@ -100,6 +100,15 @@ func (h *mixedHistory) addSubstitute() *history.Action {
 	return result
 }
 
+// addKeptMerge makes the folder of peer 1 keep other bytes at "notes" for a conflict copy that no peer can read.
+func (h *mixedHistory) addKeptMerge() {
+	for _, result := range h.results {
+		result.Files["entry/notes.conflict-1"], result.Files["content/notes"], result.Files["local/notes"] = "lost", "-b", "-b"
+		result.Problems = []apitype.FolderProblem{{Path: "notes.conflict-1", Reason: missingContentReason}, {Path: "notes", Reason: keptMergeReason}}
+	}
+	h.results[1].Files["local/notes"] = "a-"
+}
+
 func TestMixed(t *testing.T) {
 	for name, test := range map[string]struct {
 		change          func(*mixedHistory)
@@ -173,6 +182,16 @@ func TestMixed(t *testing.T) {
 		"a substitute whose real name is free":       {func(h *mixedHistory) { delete(h.addSubstitute().Files, "local/other") }, "in its folder"},
 		"a substitute beside an unreported file":     {func(h *mixedHistory) { h.addSubstitute().Problems[0].Reason = "" }, "in its folder"},
 		"an unreported substitute":                   {func(h *mixedHistory) { h.addSubstitute().Problems[1].Reason = "" }, "in its folder"},
+		"a kept merge without a lost disk":           {(*mixedHistory).addKeptMerge, `"notes" with`},
+		"a kept merge of a lost version": {func(h *mixedHistory) {
+			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+			h.addKeptMerge()
+		}, ""},
+		"a kept merge of a version that a peer has": {func(h *mixedHistory) {
+			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+			h.addKeptMerge()
+			h.results[2].Files["content/notes.conflict-1"] = "clip"
+		}, `"notes" with`},
 		"a file that all peers have lost": {func(h *mixedHistory) {
 			for _, result := range h.results {
 				clear(result.Files)
