@@ -23,4 +23,4 @@ Its return supplies the version or shows that it is lost, and its revocation end
 - **No fix for the rest:** If the blocking version is lost, the store is the same whichever file the chunks belong to. Erasing can destroy the last copy, and waiting never ends. The purge reports `deleted` with a reason.
 - **Cost:** After a rebuild or an upgrade, a device with any unreferenced blob can stay `waiting` until that author returns, although the blob may belong to no purged file.
 - **Test:** `TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoked`.
-- **Runs:** `features` with 20 peers reported nothing about purges on the seeds 305011, 305013 and 425101 to 425105. Seed 425104 failed for a file that returned to a folder.
+- **Runs:** `features` with 20 peers reported nothing about purges on the seeds 305011, 305013 and 425101 to 425106. Seed 425104 failed for a file that returned to a folder.

@@ -43,4 +43,4 @@ Of the seeds 425001 to 425030 on 03217dd, 27 had no report. No version that no p
 | --- | --- |
 | 425018 | The cancel came 1.0 s after six peers had deleted the file. The seventh had dropped the project. |
 | 425019 | The cancel came 4.8 s after the purge. One peer had deleted the file, and five finished within 1.1 s. |
-| 425029 | The cancel came 10.1 s after six peers had deleted the file. Whether the seventh had a copy was not established. |
+| 425029 | The cancel came 10.1 s after six peers had deleted the file. The seventh did not subscribe. |

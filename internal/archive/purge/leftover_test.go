@@ -75,8 +75,15 @@ func TestPurgeErasesTheChunksThatAnInterruptedRemovalLeft(t *testing.T) {
 	entry := d.Node.PutFile(mesh.project, "purged", []byte(shared+generateClip(1)))
 	d.WriteFile("film/kept", shared+generateClip(3))
 	root, tracker := entry.Content.Root, d.Node.Content()
-	testutil.RequireNoError(t, tracker.ReleaseVersions(mesh.project, []completeness.Version{{Root: root, Permanode: entry.Permanode, Claim: entry.Claim}}))
-	testutil.RequireErrorIs(t, context.Canceled, tracker.RemoveUnreferenced(t.Context(), []tree.Root{root}, &interruptingGuard{remainingCount: int(root.Depth)}))
+	// No eviction is recorded, so the fetcher may find the released version complete again first. Nothing is then removed.
+	testutil.WaitUntil(t, func() error {
+		testutil.RequireNoError(t, tracker.ReleaseVersions(mesh.project, []completeness.Version{{Root: root, Permanode: entry.Permanode, Claim: entry.Claim}}))
+		if err := tracker.RemoveUnreferenced(t.Context(), []tree.Root{root}, &interruptingGuard{remainingCount: int(root.Depth)}); err != nil {
+			testutil.RequireErrorIs(t, context.Canceled, err)
+			return nil
+		}
+		return errors.New("the removal did not reach the chunks")
+	})
 	requireStored(generateClip(1), d)
 
 	finishPurge(d.purgePath("film/purged").ID, d)
