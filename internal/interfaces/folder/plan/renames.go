@@ -55,13 +55,14 @@ func hasExtension(name string, extensions ...string) bool {
 	return slices.Contains(extensions, strings.ToLower(path.Ext(name)))
 }
 
-// mayBeTemporary reports whether a moved file without tags or edits was written on this disk shortly before, and has not become a backup itself.
-// One that is recorded under a substitute is in the middle of a swap.
+// mayBeTemporary reports whether a moved file without tags was written on this disk shortly before, and has not become a backup itself.
+// An edited one also needs a temporary name. One that is recorded under a substitute is in the middle of a swap.
 func mayBeTemporary(node *Node) bool {
 	const maxTemporaryAge = time.Minute
 	record, local := node.Synced, node.Local
-	return record.IsOwn && record.Ancestry.Base.IsZero() && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
-		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasExtension(record.Name, ".new", ".temp") || !IsBackupName(local.Name, record.Name))
+	hasTemporaryName := hasExtension(record.Name, ".new", ".temp") || (path.Ext(local.Name) != "" && record.Name != local.Name && strings.HasPrefix(record.Name, local.Name))
+	return record.IsOwn && (hasTemporaryName || record.Ancestry.Base.IsZero()) && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
+		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasTemporaryName || !IsBackupName(local.Name, record.Name))
 }
 
 // HasModTimeInAnyZone is HasModTime for a disk that may store local times, and may have been mounted in another zone.

@@ -197,6 +197,15 @@ func TestSaveWithABackupKeepsItsIdentityAfterItsTemporaryFileWasPublished(t *tes
 	}
 }
 
+func TestSlowSaveMayReuseItsTemporaryFile(t *testing.T) {
+	runScript(t, nil, func(first, _ *device) {
+		first.publishCommands("save x.blend", "save x.blend@", "save x.blend@")
+		permanode := first.replica.listEntries()["x.blend"].Permanode
+		first.publishCommands("mv x.blend x.blend1, mv x.blend@ x.blend")
+		testutil.RequireEqual(t, permanode, first.replica.listEntries()["x.blend"].Permanode)
+	})
+}
+
 func TestSlowSaveIsRecognizedByTheExtensionsOfItsFiles(t *testing.T) {
 	for _, names := range [][2]string{{"cut.new", "cut.proj1"}, {"temporary", "cut.bak"}} {
 		runScript(t, nil, func(first, _ *device) {
