@@ -141,3 +141,4 @@ Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause,
 - [Failed runs of the fault workloads with format 3](format-3-sweeps.md)
 - [Random load on freeing, after the fixes](retention-load.md)
 - [Where the manual was weaker than the requirements](weak-promises.md)
+- [The load scripts for commands and views, on new seeds](namespace-load-seeds.md)
