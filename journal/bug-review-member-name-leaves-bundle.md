@@ -1,6 +1,6 @@
 # On Windows a member's name could leave its bundle
 
-- **Found by** a model, by reading the code.
+- **Found by** a model, by reading the code. It has rank 1, because it could overwrite an unsynced file.
 - **Symptom.** A reused member that was renamed to `..\x` would be linked or moved outside the bundle. This was not run on Windows; the test imitates its naming
   rules.
 - **Cause.** Links and moves take whole paths, and no name was checked.
