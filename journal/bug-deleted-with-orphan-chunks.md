@@ -24,3 +24,4 @@ Its return supplies the version or shows that it is lost, and its revocation end
 - **Cost:** After a rebuild or an upgrade, a device with any unreferenced blob can stay `waiting` until that author returns, although the blob may belong to no purged file.
 - **Test:** `TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoked`.
 - **Runs:** `features` with 20 peers reported nothing about purges on the seeds 305011, 305013 and 425101 to 425106. Seed 425104 failed for a file that returned to a folder.
+- **On the way:** In seed 425211 of the retention load a purge still waited 68 s after its attempt. Timeouts count towards the duration of an attempt, and the next one follows after 20 times that. Each pass now asks the author, and an answer ends the postponement.

@@ -92,6 +92,7 @@ func (s *Service) eraseProject(ctx context.Context, project claim.ProjectID) (re
 	if s.options.Engine.IsCatchingUp(project) {
 		retryInterval = catchUpRetryInterval
 	}
+	s.endSweepPostponement(ctx, project, unfinished)
 	due := slices.DeleteFunc(unfinished, func(purge catalog.Purge) bool {
 		if err == nil {
 			err = s.examineListed(purge)
@@ -202,13 +203,31 @@ func (s *Service) freeOrphans(ctx context.Context) error {
 		switch {
 		case !isBlocked:
 			return err
-		case hasAnswered[blocker.Author] || s.catalog.GetMode(blocker.Author, blocker.Project) == catalog.ModeNone:
+		case hasAnswered[blocker.Author]:
 			return nil
-		case callDevice[deviceAnswer](ctx, s.options.Transport, blocker.Author, serviceName, queryRequest{}, 0, callTimeout) == nil:
+		case s.isAuthorOffline(ctx, blocker):
 			author, _ := s.catalog.GetDevice(blocker.Author)
 			return fmt.Errorf("%w, or start or revoke its author %q", err, author.Name)
 		}
 		hasAnswered[blocker.Author] = true
+	}
+}
+
+// isAuthorOffline reports whether the author of blocker subscribes to its project and does not answer.
+func (s *Service) isAuthorOffline(ctx context.Context, blocker *retention.UnconfirmedVersionError) bool {
+	return s.catalog.GetMode(blocker.Author, blocker.Project) != catalog.ModeNone &&
+		callDevice[deviceAnswer](ctx, s.options.Transport, blocker.Author, serviceName, queryRequest{}, 0, callTimeout) == nil
+}
+
+// endSweepPostponement undoes postponeSweep if the author for which purges wait is no longer offline.
+func (s *Service) endSweepPostponement(ctx context.Context, project claim.ProjectID, purges []catalog.Purge) {
+	for _, purge := range purges {
+		if blocker, isBlocked := errors.AsType[*retention.UnconfirmedVersionError](s.getObstacle(purge.ID)); isBlocked {
+			if !s.isAuthorOffline(ctx, blocker) {
+				delete(s.sweepTimes, project)
+			}
+			return
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package purge_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -46,7 +47,7 @@ func TestPurgeErasesOrphansWhileAFileThatWasNeverStoredIsUnavailable(t *testing.
 }
 
 func TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoked(t *testing.T) {
-	for _, outcome := range []string{"Returns", "ReturnsWiped", "IsRevoked"} {
+	for _, outcome := range []string{"Returns", "ReturnsWiped", "ReturnsAfterATimeout", "IsRevoked"} {
 		t.Run(outcome, func(t *testing.T) {
 			mesh, devices := startMesh(t, 1)
 			d, author, witness := devices[0], mesh.addDevice(apitype.ModeFollow, false), mesh.addDevice(apitype.ModeFollow, false)
@@ -71,6 +72,17 @@ func TestPurgeWaitsForItsSweepUntilTheAuthorOfAnUnavailableFileReturnsOrIsRevoke
 				return
 			case "ReturnsWiped":
 				author.Node.WipeStore()
+				author.restart()
+			case "ReturnsAfterATimeout":
+				d.Stop()
+				author.Node.WipeStore()
+				author.restart()
+				author.Node.Transport().HandleCalls("purges/1", func(ctx context.Context, _ claim.DeviceID, _ []byte) ([]byte, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				})
+				d.restart()
+				d.waitForState(id, apitype.PurgeWaiting, `its author "peer1"`)
 				author.restart()
 			default:
 				_, err := d.RevokeDevice(t.Context(), apitype.RevokeRequest{Device: authorID})
