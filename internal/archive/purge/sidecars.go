@@ -109,13 +109,32 @@ func (s *selection) addSidecars(ctx context.Context) error {
 			if file.Permanode != sidecar.permanode {
 				return nil
 			}
-			if len(sidecar.databasePaths) > 1 { // Its other versions may belong to another database.
-				file.Side = pairedClaims[file.Permanode]
+			file.Side = pairedClaims[file.Permanode]
+			if len(sidecar.databasePaths) == 1 { // Otherwise its other versions may belong to another database.
+				maps.Copy(file.Side, s.listObsoleteSidecarClaims(file))
 			}
 			return s.addWholeFile(file)
 		})
 	}
 	return err
+}
+
+// listObsoleteSidecarClaims returns the claims of the versions of file that have the header of a sidecar file and are unlisted or empty.
+// Any other version is an ordinary file, or may be the log of a database that has yet to be uploaded.
+func (s *selection) listObsoleteSidecarClaims(file namespace.FileHistory) fold.ClaimSet {
+	claims, isListed := fold.ClaimSet{}, map[blob.Ref]bool{}
+	for _, head := range file.View.ListVersions(file.Permanode) {
+		isListed[head.Content().Root.Ref] = true
+	}
+	for _, key := range listVersionKeys() {
+		for head := range file.View.ScanHistory(file.Permanode, key) {
+			value := head.Content()
+			if bundleview.MayBeStoredSidecar(s.options.Content, value) && (value.Root.IsEmpty() || !isListed[value.Root.Ref]) {
+				claims[head.Claim] = struct{}{}
+			}
+		}
+	}
+	return claims
 }
 
 // locatedSidecar is a file with the name of a sidecar file.

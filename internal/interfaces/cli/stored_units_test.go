@@ -418,3 +418,25 @@ func TestRefusedEvictionOfALogKeepsItsDatabase(t *testing.T) {
 	}
 	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(runner.requireSuccess("cat", "film/takes.db"))))
 }
+
+func TestPurgeOfADatabaseSparesOtherContentAtThePathOfItsLog(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	_, otherLog := sqlitetest.GenerateLoggedDatabase(t)
+	_, backup := createDatabase(t, "backup")
+	for name, content := range map[string]string{"text.db": "a diary", "log.db": otherLog} {
+		logPath := "film/" + name + "-wal"
+		textVersion := runner.uploadFile(name+"-wal", "an earlier diary", 500, "")
+		runner.uploadFile(name, database, 1000, "")
+		logVersions := []string{runner.uploadFile(name+"-wal", log[:len(log)-1], 1500, ""), runner.uploadFile(name+"-wal", log, 2000, "")}
+		runner.uploadFile(name, backup, 3000, "")
+		runner.requireSuccess("mv", "film/"+name, "film/renamed-"+name)
+		runner.uploadFile(name+"-wal", content, 4000, "")
+		runner.requireSuccess("purge", "film/renamed-"+name, "--yes")
+		for _, version := range logVersions {
+			runner.requireFailure(3, "purged", "cat", logPath, "--version", version)
+		}
+		testutil.RequireEqual(t, content, runner.requireSuccess("cat", logPath))
+		testutil.RequireEqual(t, "an earlier diary", runner.requireSuccess("cat", logPath, "--version", textVersion))
+	}
+}
