@@ -440,3 +440,20 @@ func TestPurgeOfADatabaseSparesOtherContentAtThePathOfItsLog(t *testing.T) {
 		testutil.RequireEqual(t, "an earlier diary", runner.requireSuccess("cat", logPath, "--version", textVersion))
 	}
 }
+
+func TestUploadedDatabaseDoesNotGetTheLogOfARenamedOne(t *testing.T) {
+	runner := startRunners(t, 1)[0]
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	otherDatabase, _ := sqlitetest.GenerateLoggedDatabase(t)
+	_, replacement := createDatabase(t, "replacement")
+	runner.uploadFile("takes.db", database, 2000, "")
+	runner.uploadFile("takes.db-wal", log, 3000, "")
+	runner.uploadFile("takes.db", replacement, 4000, "")
+	runner.requireSuccess("mv", "film/takes.db", "film/day1.db")
+	runner.uploadFile("takes.db", otherDatabase, 1000, "")
+	var violation error
+	if exitCode, image, _ := runner.runCommand("cat", "film/takes.db"); exitCode == 0 && image != otherDatabase {
+		violation = errors.New("the read applied the log of the renamed database")
+	}
+	testutil.ExpectFailure(t, violation)
+}
