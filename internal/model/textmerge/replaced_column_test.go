@@ -64,3 +64,22 @@ func TestEditsOfDifferentRowsMergeWithoutAHeader(t *testing.T) {
 	_, err := Merge(FormatTable, []byte("camera,1200\nsound,800\nlight,450\ntravel,950\n"), []byte("camera,1300\nsound,850\nlight,450\ntravel,950\n"), []byte("camera,1200\nsound,800\nlight,450\ntravel,990\n"))
 	testutil.ExpectFailure(t, err)
 }
+
+// Each heading has the form of a scene with an empty note, such as "Pickup,beach,1," or "A12,beach,,".
+func TestRowsStayUnderHeadingsThatLookLikePartlyFilledRows(t *testing.T) {
+	const base = "scene,set,pages,notes\n11,hall,1,rain\n"
+	for name, headings := range map[string][2]string{
+		"three values": {"Day 2,Tue,pier,\n", "Day 3,Wed,inn,\n"},
+		"code as key":  {"Day2,Tue,,\n", "Day3,Wed,,\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := headings[0] + "21,beach,1,sun\n"
+			merged, err := Merge(FormatTable, []byte(base), []byte(base+group), []byte(base+headings[1]+"31,yard,2,fog\n"))
+			var violation error
+			if err == nil && !strings.Contains(string(merged), group) {
+				violation = fmt.Errorf("expected a conflict or the whole group, actual %q", merged)
+			}
+			testutil.ExpectFailure(t, violation)
+		})
+	}
+}
