@@ -13,6 +13,7 @@ const (
 	writeFailureLifetime = 30 * time.Second
 	// driveOutageTimeout is how long a drive may not respond before the store fails.
 	driveOutageTimeout = 30 * time.Second
+	driveProbeInterval = time.Second
 )
 
 // driveFaults records the errors that concern the drive and no particular blob.
@@ -41,21 +42,30 @@ func (s *Store) AreWritesFailing() bool {
 	return d.writeFailureCount >= minWriteFailureCount && time.Since(d.writeFailureTime) < writeFailureLifetime
 }
 
-// probeDrive is isDriveResponding. A brief outage drops no blob, so the index goes on listing them all. If the drive still
-// does not respond after driveOutageTimeout, the store therefore fails.
+// probeDrive is isDriveResponding. A brief outage drops no blob, so the index goes on listing them all. If the drive fails
+// every probe for driveOutageTimeout, the store therefore fails.
 func (s *Store) probeDrive(pack packName) (isResponding bool) {
 	if isResponding = s.directory.isDriveResponding(pack); isResponding || s.driveFaults.isProbeScheduled.Swap(true) {
 		return isResponding
 	}
-	time.AfterFunc(driveOutageTimeout, func() {
-		defer s.driveFaults.isProbeScheduled.Store(false)
+	s.scheduleDriveProbe(pack, time.Now().Add(driveOutageTimeout))
+	return false
+}
+
+// scheduleDriveProbe repeats the probe until one succeeds, the store closes, or one fails after deadline.
+func (s *Store) scheduleDriveProbe(pack packName, deadline time.Time) {
+	time.AfterFunc(driveProbeInterval, func() {
 		if s.operations.begin() != nil {
 			return
 		}
 		defer s.operations.end()
-		if !s.directory.isDriveResponding(pack) {
+		switch isLastProbe := !time.Now().Before(deadline); {
+		case s.directory.isDriveResponding(pack):
+			s.driveFaults.isProbeScheduled.Store(false)
+		case isLastProbe:
 			s.index.setFailure(fmt.Errorf("the drive of %s has not responded for %s", s.directory.path, driveOutageTimeout))
+		default:
+			s.scheduleDriveProbe(pack, deadline)
 		}
 	})
-	return false
 }
