@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
@@ -84,4 +86,24 @@ func TestErasureCoversARecordThatARebuildCouldNotIdentify(t *testing.T) {
 	f.compactAll(t)
 	fs.SetInjector(nil)
 	testutil.ExpectFailure(t, checkErased(t, fs, path, offset, records[1]))
+}
+
+// A write to a part of a sector reads that sector first, and fails with that read.
+func TestErasureCoversARecordThatEndsInABadSector(t *testing.T) {
+	fs, records := faultfs.New(), makeRecords(KindContent, 0, 3, 2*sectorSize)
+	f := openTestStore(t, fs)
+	f.writeEach(t, PackClassBulk, records...)
+	path, offset := f.locateRecord(t, records[1])
+	sectorStart := offset - offset%sectorSize
+	fs.SetInjector(func(operation faultfs.Operation) error {
+		if operation.Path == path && operation.Offset < sectorStart+sectorSize && sectorStart < operation.Offset+operation.Length {
+			return syscall.EIO
+		}
+		return nil
+	})
+	f.requireAbsent(t, records[1])
+	f.dropRecords(t, records[0], records[2])
+	_, err := f.CompactAll(t.Context())
+	fs.SetInjector(nil)
+	testutil.ExpectFailure(t, errors.Join(err, checkErased(t, fs, path, offset, records[0], records[2])))
 }
