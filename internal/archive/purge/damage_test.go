@@ -2,6 +2,7 @@ package purge_test
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -44,16 +45,7 @@ func TestPurgeErasesTheRestOfAChunkWithABadSector(t *testing.T) {
 	id := devices[0].purgePath("film/secret").ID
 	syncAll(devices...)
 	findSample := func() (path string, offset int64) {
-		directory := filepath.Join(d.Node.Options.Directory, "store")
-		names, err := disk.List(directory)
-		testutil.RequireNoError(t, err)
-		for _, name := range names {
-			data, _ := disk.ReadFile(filepath.Join(directory, name)) // A compaction may have just removed it.
-			if index := bytes.Index(data, sample); index >= 0 {
-				return filepath.Join(directory, name), int64(index)
-			}
-		}
-		return "", 0
+		return findStoredBytes(t, disk, filepath.Join(d.Node.Options.Directory, "store"), sample)
 	}
 	badPath, badOffset := findSample()
 	badOffset += sectorSize - badOffset%sectorSize // That sector has the second half of the chunk.
@@ -70,4 +62,59 @@ func TestPurgeErasesTheRestOfAChunkWithABadSector(t *testing.T) {
 	finishPurge(id, d)
 	path, _ := findSample()
 	testutil.RequireEqual(t, "", path)
+}
+
+func TestPurgeErasesTheRestOfAnUnreadableChunkBelowAnUnreadableNode(t *testing.T) {
+	mesh, devices := startMesh(t, 2)
+	d, disk, secret := devices[1], faultfs.New(), testutil.GenerateBytes(1, 500_000) // No claim is in its bulk pack.
+	d.Stop()
+	d.Node.WipeStore()
+	d.Node.Options.FS = disk
+	d.restart()
+	devices[0].Node.PutFile(mesh.project, "secret", secret)
+	syncAll(devices...)
+	id := devices[0].purgePath("film/secret").ID
+	syncAll(devices...)
+	devices[0].Stop()
+	// The last bytes of the first chunk and of each tree node are unreadable.
+	directory, sample := filepath.Join(d.Node.Options.Directory, "store"), secret[:16]
+	badOffsets := map[string][]int64{}
+	testutil.RequireNoError(t, d.Node.Store().ScanContent(t.Context(), func(ref blob.Ref, _ int) error {
+		data, err := d.Node.Store().Read(ref)
+		if bytes.HasPrefix(data, sample) || !bytes.Contains(secret, data) {
+			path, offset := findStoredBytes(t, disk, directory, data)
+			badOffsets[path] = append(badOffsets[path], offset+int64(len(data))-1)
+		}
+		return err
+	}))
+	disk.SetInjector(func(operation faultfs.Operation) error {
+		for _, offset := range badOffsets[operation.Path] {
+			if operation.Kind == faultfs.OperationRead && operation.Offset <= offset && offset < operation.Offset+operation.Length {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+	report, err := d.Node.Scrubber().Verify(t.Context(), time.Millisecond)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, 1, len(report.Files))
+	finishPurge(id, d)
+	if path, _ := findStoredBytes(t, disk, directory, sample); path != "" {
+		err = fmt.Errorf("pack %s has the start of the purged file", path)
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// findStoredBytes returns the first file of directory that contains sample, or "".
+func findStoredBytes(t *testing.T, disk *faultfs.FS, directory string, sample []byte) (path string, offset int64) {
+	t.Helper()
+	names, err := disk.List(directory)
+	testutil.RequireNoError(t, err)
+	for _, name := range names {
+		data, _ := disk.ReadFile(filepath.Join(directory, name)) // A compaction may have just removed it.
+		if index := bytes.Index(data, sample); index >= 0 {
+			return filepath.Join(directory, name), int64(index)
+		}
+	}
+	return "", 0
 }
