@@ -7,7 +7,7 @@
   without tags or edits that this disk wrote less than a minute before its rename. Swaps and rotations stay moves.
 - Regression: The first version tested only the last mtime. Two model testers showed that an old draft which had just been saved then lost its history and a concurrent edit.
 - A model tester then showed that `plan.bak` for `plan.dwg`, and `cut.new` for `cut.proj`, failed the tests of length. Such extensions now count too (`TestSlowSaveIsRecognizedByTheExtensionsOfItsFiles`).
-- Refusing every edited file then failed for quick saves that reuse the temporary name. A name that extends the real one now suffices (`TestSlowSaveMayReuseItsTemporaryFile`).
+- Refusing every edited file then failed for quick saves that reuse the temporary name. A [temporary name](bug-folder-draft-with-longer-name-loses-identity.md) now suffices (`TestSlowSaveMayReuseItsTemporaryFile`).
 - Cost: `mv cut cut-old; mv new cut` within a minute of creating `new` is a save of `cut`, and `cut-old` starts a new history.
 - Limits: A temporary file with an unrelated name that was published twice still gives two moves. Disks without inode numbers are unchanged. A temporary file is published there only after 2.1 s.
 - Test: `TestSaveWithABackupKeepsItsIdentityAfterItsTemporaryFileWasPublished`.

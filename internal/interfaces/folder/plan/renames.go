@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
@@ -56,12 +57,14 @@ func hasExtension(name string, extensions ...string) bool {
 }
 
 // mayBeTemporary reports whether a moved file without tags was written on this disk shortly before, and has not become a backup itself.
-// An edited one also needs a temporary name. One that is recorded under a substitute is in the middle of a swap.
+// An edited one also needs a temporary name, and a recent base of its edits. One that is recorded under a substitute is in the middle of a swap.
 func mayBeTemporary(node *Node) bool {
 	const maxTemporaryAge = time.Minute
 	record, local := node.Synced, node.Local
-	hasTemporaryName := hasExtension(record.Name, ".new", ".temp") || (path.Ext(local.Name) != "" && record.Name != local.Name && strings.HasPrefix(record.Name, local.Name))
-	return record.IsOwn && (hasTemporaryName || record.Ancestry.Base.IsZero()) && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
+	hasTemporaryName := hasExtension(record.Name, ".new", ".temp") ||
+		(path.Ext(local.Name) != "" && record.Name != local.Name && strings.TrimRightFunc(record.Name, unicode.IsPunct) == local.Name)
+	isNew := record.Ancestry.Base.IsZero() || (hasTemporaryName && time.Duration(local.ChangeTime-record.Ancestry.Timestamp) < maxTemporaryAge)
+	return record.IsOwn && isNew && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
 		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasTemporaryName || !IsBackupName(local.Name, record.Name))
 }
 

@@ -206,6 +206,21 @@ func TestSlowSaveMayReuseItsTemporaryFile(t *testing.T) {
 	})
 }
 
+func TestEditedDraftKeepsItsIdentityAlthoughItsNameExtendsTheRealOne(t *testing.T) {
+	for name, age := range map[string]time.Duration{"cut.proj.v2": 0, "cut.proj2": 0, "cut.proj.new": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, nil, func(first, _ *device) {
+				first.publishCommands("save cut.proj", "save "+name)
+				first.runFor(age)
+				first.publishCommands("save " + name)
+				permanode := first.replica.listEntries()[name].Permanode
+				first.publishCommands("mv cut.proj cut.proj.old, mv " + name + " cut.proj")
+				testutil.RequireEqual(t, permanode, first.replica.listEntries()["cut.proj"].Permanode)
+			})
+		})
+	}
+}
+
 func TestSlowSaveIsRecognizedByTheExtensionsOfItsFiles(t *testing.T) {
 	for _, names := range [][2]string{{"cut.new", "cut.proj1"}, {"temporary", "cut.bak"}} {
 		runScript(t, nil, func(first, _ *device) {
