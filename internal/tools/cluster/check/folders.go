@@ -188,12 +188,16 @@ func (g *actionGroup) isContended(creation, removal *history.Action) bool {
 	})
 }
 
-// hasRenamedDuplicate reports whether the peer of removal had renamed a conflict copy with the same bytes, which have not returned to the removed path.
+// hasRenamedDuplicate reports whether the peer of removal had renamed a conflict copy with the same bytes, which no folder has twice or at the removed path.
 // A folder has a version under both names until the content of the other side arrives.
 func (g *actionGroup) hasRenamedDuplicate(removal *history.Action) bool {
 	for _, result := range g.results {
+		fileCount := 0
 		for filePath, hash := range result.Files {
-			if hash == removal.SHA256 && (filePath == removal.Path || strings.HasPrefix(filePath, removal.Path+".conflict-")) {
+			if hash != removal.SHA256 {
+				continue
+			}
+			if fileCount++; fileCount > 1 || filePath == removal.Path || strings.HasPrefix(filePath, removal.Path+".conflict-") {
 				return false
 			}
 		}

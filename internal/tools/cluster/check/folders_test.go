@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -113,13 +114,14 @@ func TestFileBesideAnOrphanIsComparedAtItsRealPath(t *testing.T) {
 func TestRenamedConflictCopySurvivesTheRemovalOfItsDuplicate(t *testing.T) {
 	const copyPath = "a.conflict-0123456789ab"
 	for name, test := range map[string]struct {
-		renames                [][2]string
-		removedPath, finalPath string
-		expectedCount          int
+		renames                 [][2]string
+		removedPath, finalPaths string
+		expectedCount           int
 	}{
 		"the real name had the bytes too": {[][2]string{{copyPath, "b"}}, "a", "b", 0},
 		"the removed file is back":        {[][2]string{{copyPath, "b"}}, "a", "a", 1},
 		"it is back as a conflict copy":   {[][2]string{{copyPath, "b"}}, "a", copyPath, 1},
+		"it is back at another path":      {[][2]string{{copyPath, "b"}}, "a", "b moved/a", 1},
 		"the renamed copy is removed":     {[][2]string{{copyPath, "b"}}, "b", "c", 1},
 		"the copy gets the real name":     {[][2]string{{copyPath, "a"}}, "a", "c", 1},
 		"the copy is renamed twice":       {[][2]string{{copyPath, "b"}, {"b", "a"}}, "a", "c", 1},
@@ -135,7 +137,11 @@ func TestRenamedConflictCopySurvivesTheRemovalOfItsDuplicate(t *testing.T) {
 			}
 			r.addAction(history.ActionRemoveLocal, 0, test.removedPath).SHA256 = "a"
 			r.addAudit(history.ActionScanLocal, map[int]string{0: "a"})
-			r.Actions[len(r.Actions)-1].Files = map[string]string{test.finalPath: "a"}
+			finalFiles := map[string]string{}
+			for finalPath := range strings.FieldsSeq(test.finalPaths) {
+				finalFiles[finalPath] = "a"
+			}
+			r.Actions[len(r.Actions)-1].Files = finalFiles
 			testutil.RequireEqual(t, test.expectedCount, len(FindActionViolations(&r.History)))
 		})
 	}

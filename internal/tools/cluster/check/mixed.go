@@ -192,10 +192,21 @@ func (g *actionGroup) checkFolderEqualsProject(result *history.Action) {
 // and no peer has the content of that copy after the loss of a disk. contents has the listed files that some peer can read.
 func (g *actionGroup) keepsMergeOfLostVersion(result *history.Action, filePath string, contents map[string]string) bool {
 	copyPrefix := strings.TrimSuffix(filePath, path.Ext(filePath)) + ".conflict-"
-	return hasProblem(result, filePath, keptMergeReason) && hasKey(result.Files, history.AuditedLocal+filePath) && g.countLostDisks(0) > 0 &&
+	return hasProblem(result, filePath, keptMergeReason) && g.countLostDisks(0) > 0 && g.collectDocument(filePath).includesLostVersion(result.Files[history.AuditedLocal+filePath]) &&
 		slices.ContainsFunc(result.Problems, func(problem apitype.FolderProblem) bool {
-			return strings.HasPrefix(problem.Path, copyPrefix) && hasKey(result.Files, history.AuditedEntry+problem.Path) && contents[problem.Path] == ""
+			return strings.HasPrefix(problem.Path, copyPrefix) && strings.Contains(problem.Reason, missingContentReason) &&
+				hasKey(result.Files, history.AuditedEntry+problem.Path) && contents[problem.Path] == ""
 		})
+}
+
+// includesLostVersion reports whether the version with hash has all changes of another one that the audit could not read.
+func (d *document) includesLostVersion(hash string) bool {
+	index := slices.IndexFunc(d.reads, func(read *history.Action) bool { return read.SHA256 == hash })
+	return index >= 0 && slices.ContainsFunc(slices.AppendSeq(slices.Clone(d.reads), maps.Values(d.edits)), func(input *history.Action) bool {
+		isReadable := slices.ContainsFunc(d.reads, func(read *history.Action) bool { return read.SHA256 == input.SHA256 && read.Start >= d.auditStart })
+		return len(input.Files) > 0 && !isReadable &&
+			!slices.ContainsFunc(slices.Collect(maps.Values(input.Files)), func(value string) bool { return !d.hasChange(d.reads[index], value) })
+	})
 }
 
 // isReportedLeftover reports whether the folder says why the project lacks its file with hash, and the faults and purges since the file's save confirm that.

@@ -100,13 +100,17 @@ func (h *mixedHistory) addSubstitute() *history.Action {
 	return result
 }
 
-// addKeptMerge makes the folder of peer 1 keep other bytes at "notes" for a conflict copy that no peer can read.
-func (h *mixedHistory) addKeptMerge() {
+// addKeptMerge makes the folder of peer 1 keep text at "notes" for the conflict copy "c--", which no peer can read.
+func (h *mixedHistory) addKeptMerge(text string) {
+	for value, saved := range map[string]string{"c": "c--", "d": "-d-", "e": "-de"} {
+		h.addDocumentAction(history.ActionEditDocument, 0, saved, value).Path = "notes"
+	}
 	for _, result := range h.results {
-		result.Files["entry/notes.conflict-1"], result.Files["content/notes"], result.Files["local/notes"] = "lost", "-b", "-b"
+		result.Files["entry/notes.conflict-1"], result.Files["content/notes"], result.Files["local/notes"] = "c--", "-de", "-de"
 		result.Problems = []apitype.FolderProblem{{Path: "notes.conflict-1", Reason: missingContentReason}, {Path: "notes", Reason: keptMergeReason}}
 	}
-	h.results[1].Files["local/notes"] = "a-"
+	read := h.addDocumentAction(history.ActionReadDocument, 1, text, "")
+	read.Path, read.IsLocal, h.results[1].Files["local/notes"] = "notes", true, text
 }
 
 func TestMixed(t *testing.T) {
@@ -182,14 +186,23 @@ func TestMixed(t *testing.T) {
 		"a substitute whose real name is free":       {func(h *mixedHistory) { delete(h.addSubstitute().Files, "local/other") }, "in its folder"},
 		"a substitute beside an unreported file":     {func(h *mixedHistory) { h.addSubstitute().Problems[0].Reason = "" }, "in its folder"},
 		"an unreported substitute":                   {func(h *mixedHistory) { h.addSubstitute().Problems[1].Reason = "" }, "in its folder"},
-		"a kept merge without a lost disk":           {(*mixedHistory).addKeptMerge, `"notes" with`},
+		"a kept merge without a lost disk":           {func(h *mixedHistory) { h.addKeptMerge("cd-") }, `"notes" with`},
 		"a kept merge of a lost version": {func(h *mixedHistory) {
 			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
-			h.addKeptMerge()
+			h.addKeptMerge("cd-")
 		}, ""},
+		"a kept file without the rows of the lost version": {func(h *mixedHistory) {
+			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+			h.addKeptMerge("-d-")
+		}, `"notes" with`},
+		"a kept merge whose copy does not wait for content": {func(h *mixedHistory) {
+			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
+			h.addKeptMerge("cd-")
+			h.results[1].Problems[0].Reason = orphanReason
+		}, `"notes" with`},
 		"a kept merge of a version that a peer has": {func(h *mixedHistory) {
 			h.addFaults(1, schedule.RestoreDisk, schedule.Restart)
-			h.addKeptMerge()
+			h.addKeptMerge("cd-")
 			h.results[2].Files["content/notes.conflict-1"] = "clip"
 		}, `"notes" with`},
 		"a file that all peers have lost": {func(h *mixedHistory) {
