@@ -7,3 +7,6 @@
 - **Fix.** A deep tree is always watched. It is active while a subtree is, and waits for space if one does. Only the subtrees search for holders.
 - **Test.** `TestResumedDeepTreeHasTheStateOfItsSubtrees`.
 - **Cost.** One more watch on each link for a resumed deep tree.
+
+The fix also lets a deep tree report that a subtree waits for space. A read of it on a full disk now fails with `disk_full`, as that of a smaller file always did.
+`TestFullDiskKeepsTheOldVersionAndFinishesOnceThereIsSpace` had expected the former `incomplete`, failed 12 of 12 runs, and now requires `disk_full`.

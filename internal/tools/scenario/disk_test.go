@@ -54,7 +54,7 @@ func TestFullDiskKeepsTheOldVersionAndFinishesOnceThereIsSpace(t *testing.T) {
 	full := device{server.Client, t}
 	waitForValue(t, fingerprint, func() string { return full.getProject("film").ClaimFingerprint })
 	waitForValue(t, true, func() bool { return full.getStatus().DiskFull })
-	full.waitForReadError("film/clip", apitype.CodeIncomplete)
+	full.waitForReadError("film/clip", apitype.CodeDiskFull)
 	full.requireText("film/clip", client.ReadOptions{Previous: true}, "old version")
 
 	disk.SetCapacity(1 << 30)
