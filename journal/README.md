@@ -142,3 +142,8 @@ Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause,
 - [Random load on freeing, after the fixes](retention-load.md)
 - [Where the manual was weaker than the requirements](weak-promises.md)
 - [The load scripts for commands and views, on new seeds](namespace-load-seeds.md)
+- [Bundles and databases under load](bundle-load.md)
+- [Limits of the clients that stay](client-limits.md)
+- [The last sweeps of folders and restores](folder-final-sweeps.md)
+- [Pinned files that seemed unreadable after a truncated pack](pinned-files-unreadable-during-reopening.md)
+- [Tests under Wine](tests-under-wine.md)
