@@ -12,8 +12,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 // EvictPath ends all reasons to hold the files at or below path and their earlier versions, and frees the

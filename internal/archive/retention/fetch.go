@@ -9,8 +9,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 const fetchConcurrency = 32

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 )
 
 // evictionBytesPerVersion is more than the decision and the index rows that the eviction of one version writes.

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 )
 

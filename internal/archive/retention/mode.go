@@ -6,8 +6,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 // RecordSubscriptions brings the records in line with the subscription modes. Call it at the start and after each

@@ -9,8 +9,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 // purgedVersions keeps out of an eviction the purged and pruned versions that lack their confirmations. Devices whose

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/model/completeness/completenesstest"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness/completenesstest"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"

@@ -10,8 +10,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 // maxCachedDirectories bounds the memory of a resolver that visits a whole project.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 )
 
 // A rescan follows a new source, and otherwise runs after maxRescanDelay. It first waits rescanDelayFactor times

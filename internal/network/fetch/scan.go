@@ -7,8 +7,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing/iotest"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness/completenesstest"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness/completenesstest"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"

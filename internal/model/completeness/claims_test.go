@@ -3,7 +3,7 @@ package completeness_test
 import (
 	"testing"
 
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness/completenesstest"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness/completenesstest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness"
-	"github.com/permanode-mesh/pmesh/internal/storage/completeness/completenesstest"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness/completenesstest"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
