@@ -133,7 +133,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 
 ## Bugs
 
-Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix and its test.
+Each file `bugs/bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix and its test.
 
 - [Narrowing the exemptions of the checker and the simulation](checker-exemptions.md)
 - [Leads that nobody has settled](open-leads.md)

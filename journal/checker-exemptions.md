@@ -11,9 +11,9 @@ file only on FAT or with a power cut. It ran seeds 1 to 16,000; the removed exem
 | Workload | Passed | Failures |
 | --- | --- | --- |
 | `mixed`, 20 peers, 15 s, seeds from 340001 and 341001 | 118 of 122 | 340008, 341011 and 341039 came from the wrong rules below. In 341044, a file also had a reported substitute name beside a blocked copy of a purged version, which the checker rejects. |
-| `folder-faults`, 9 peers, 15 s, seeds from 342001 | 45 of 46 | [Undone deletes](bug-checker-wiped-deletes-undone-without-neighbor.md), now fixed |
+| `folder-faults`, 9 peers, 15 s, seeds from 342001 | 45 of 46 | [Undone deletes](bugs/bug-checker-wiped-deletes-undone-without-neighbor.md), now fixed |
 | `features` seed 1, 8 peers, 10 s | 46 of 46 | |
-| Simulation | All but 2 | [2937](bug-checker-file-behind-directory-returns.md) and [8251](bug-checker-crash-between-conflict-deletes.md), both open |
+| Simulation | All but 2 | [2937](bugs/bug-checker-file-behind-directory-returns.md) and [8251](bugs/bug-checker-crash-between-conflict-deletes.md), both open |
 
 Simulation seed 31855 also fails, and passes on 2ad0fa0. On a disk that ignores case, a directory with a substitute name loses its permanode to one that was
 moved to its real name and concurrently elsewhere. No file is lost. A shorter script did not reproduce it, and it is not diagnosed.
@@ -25,7 +25,7 @@ need not merge, because only the newest is merged with the others. The manual st
 
 - Without the exemption for a restored folder's edit, 4 of 6 runs failed. The edit's base is lost with the folder's state, and a guessed one could
   drop a change silently, so the folder keeps both versions. The exemption now needs an edit that may have been unsent.
-- `mayBeAddedAgain` covers a [restore that meets only lagging peers](bug-known-restore-meets-only-lagging-peers.md).
+- `mayBeAddedAgain` covers a [restore that meets only lagging peers](bugs/bug-known-restore-meets-only-lagging-peers.md).
 - There was no time for the path of an unanswered purge, evidence for a `conflict`, and the simulation's `mayBeInHistoryOnly`.
 
 ## The second pass

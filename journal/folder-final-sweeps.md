@@ -11,12 +11,12 @@ All ran on a loaded machine, on builds from 03217dd to 2a59092. There was no tim
 | `restore_load.py --pending` | 6 of 10 |
 
 Seeds 410501, 410502, 410505 and 410509 of `--pending` failed only because `verify` exited 1. Their action had destroyed the only copy of unsent claims, which `verify`
-[reports until `project accept`](bug-operator-verify-passes-with-lost-claim.md). With a script that accepts that loss, 410501 and 410505 passed; the other two were not repeated.
+[reports until `project accept`](bugs/bug-operator-verify-passes-with-lost-claim.md). With a script that accepts that loss, 410501 and 410505 passed; the other two were not repeated.
 
 ## The simulation
 
 Seeds 1 to 20,000 pass on 4f688c8. Of 40,000 new seeds, from 100001 and 200001, seven failed, all of them on 03217dd too. 109661, 116716 and 205080 are fixed.
-These stay in `TestHistoriesOfOpenBugs`, with 61682 and [101098](bug-folder-exfat-nested-twins-cross-directories.md). No fix was tried.
+These stay in `TestHistoriesOfOpenBugs`, with 61682 and [101098](bugs/bug-folder-exfat-nested-twins-cross-directories.md). No fix was tried.
 
 | Seed | Violation |
 | --- | --- |
@@ -27,5 +27,5 @@ These stay in `TestHistoriesOfOpenBugs`, with 61682 and [101098](bug-folder-exfa
 ## Other open results
 
 - `folder-faults` 402080: a replaced version came back as a conflict copy, after both other peers were restored and its editor was wiped twice within 1.2 s. It may be
-  [the lost edit](bug-folder-lost-edit-keeps-its-base.md) once more, if the record took the other file's permanode between the wipes. That was not reproduced.
-- [The repeat beside an edit](bug-folder-resolution-repeats-replaced-version.md) stays. Its fix would change what stored claims fold to, and so remove conflict copies at an upgrade.
+  [the lost edit](bugs/bug-folder-lost-edit-keeps-its-base.md) once more, if the record took the other file's permanode between the wipes. That was not reproduced.
+- [The repeat beside an edit](bugs/bug-folder-resolution-repeats-replaced-version.md) stays. Its fix would change what stored claims fold to, and so remove conflict copies at an upgrade.

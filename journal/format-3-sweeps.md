@@ -5,14 +5,14 @@ Each is `pmesh-cluster generate WORKLOAD --seed SEED --peers 20 --duration 15 | 
 | Workload and commit | Seed | Violation |
 | --- | --- | --- |
 | `folder-faults`, 3b6a3b6, 114 of 121 passed | 201003 | The claim of a resolution was lost with three stores. One folder kept its file for good, although the project had those bytes as a conflict copy. Such a record is now rebound; the seed was not repeated. |
-| | 201025, 201059, 201108 | A removed file is back. In 201059, both peers that had the delete were wiped. That one is [fixed](bug-folder-redundant-delete-lost-with-claim.md), and so is [another cause](bug-folder-delete-forgotten-before-claim-returns.md). |
+| | 201025, 201059, 201108 | A removed file is back. In 201059, both peers that had the delete were wiped. That one is [fixed](bugs/bug-folder-redundant-delete-lost-with-claim.md), and so is [another cause](bugs/bug-folder-delete-forgotten-before-claim-returns.md). |
 | | 201038 | A renamed file whose claim was lost stays in one folder. |
 | | 201065, 201118 | Not diagnosed. |
-| `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. [The checker was wrong](bug-checker-rejects-gap-and-repeated-purge.md). |
-| | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Presumably [a third purge covered it](bug-checker-rejects-gap-and-repeated-purge.md). |
+| `features`, d1ee843, 15 of 18 passed | 203005, 203017 | `project drop` is refused because of lost claims, at a time when the checker finds no cause. [The checker was wrong](bugs/bug-checker-rejects-gap-and-repeated-purge.md). |
+| | 203006 | Four peers lack a version that is not purged. Two purges selected it, and both were canceled, one after the delay. It is not even listed. Presumably [a third purge covered it](bugs/bug-checker-rejects-gap-and-repeated-purge.md). |
 
 The table shows the first reading. The causes that were found later: 201059 and 201118 were a delete that another device had published first, not `revertLostChanges`; 201025, 201108 and 201065 did not repeat;
-201038 is [open](bug-known-lost-version-stays-in-one-folder.md). In 203005 the peer had a real gap and the checker was wrong; 203006 was presumably the checker too.
+201038 is [open](bugs/bug-known-lost-version-stays-in-one-folder.md). In 203005 the peer had a real gap and the checker was wrong; 203006 was presumably the checker too.
 Before those fixes, `folder-faults` passed 145 of 149 further seeds on 05ddfa4.
 
 ## Upgrades of meshes in use

@@ -5,7 +5,7 @@ An earlier sweep had failures without a diagnosis. Their kept logs give these ca
 | Script | Earlier result | Cause |
 | --- | --- | --- |
 | `namespace_orders.py` | 12 of 20 | The binary was deleted during the sweep. Seeds 74012 to 74020 ended with `FileNotFoundError`, and all runs before them passed. |
-| `check_postconditions.py` | 19 of 20 | Seed 74007 is [a bug that is fixed](bug-restore-of-file-loses-name-to-directory.md). |
+| `check_postconditions.py` | 19 of 20 | Seed 74007 is [a bug that is fixed](bugs/bug-restore-of-file-loses-name-to-directory.md). |
 | `compare_views.py` | 19 of 20 | In the setup of seed 74017, a new peer did not serve within 30 s. Its log was not kept, so load is likely but not proven. |
 
 The new runs used a loaded machine.
@@ -15,7 +15,7 @@ The new runs used a loaded machine.
 | `namespace_orders.py` | 84001 to 84020 | 19 of 20 |
 | The same, corrected as below | From 85001 | 5 of 5; there was no time for more |
 | `check_postconditions.py` | 84001 to 84020 | 20 of 20 |
-| `compare_views.py`, with [its corrected check of the log](bug-log-omits-moves-out.md) | 84001 to 84020 | 20 of 20 |
+| `compare_views.py`, with [its corrected check of the log](bugs/bug-log-omits-moves-out.md) | 84001 to 84020 | 20 of 20 |
 | `revert_fuzz.py`, 25 s each | 84001 to 84020 | 20 of 20 |
 | `load.py` of the clients, 30 s each | From 84001 | 18 of 18 |
 

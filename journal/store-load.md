@@ -5,10 +5,10 @@ and bit rot on one peer. With all faults it passes about half of its seeds. A se
 
 | Failure | Cause | Evidence |
 | --- | --- | --- |
-| A panic after a damaged index | [The product](bug-damaged-index-manifest-panics.md), fixed | |
+| A panic after a damaged index | [The product](bugs/bug-damaged-index-manifest-panics.md), fixed | |
 | "An index rebuild changed" the incomplete count | The script. The rebuild finds bit rot that no read has met, and the paused peer cannot repair it. | In 4 of 4 runs, the newly incomplete versions lacked only blobs whose flipped bytes were still in a pack. After the repair, a second rebuild changed nothing. |
 | No convergence, `NOT repaired` and lost versions | The script. It evicts at random with `min_copies = 1`, and then damages a last copy. | In 6 of 7 runs, all other peers answered 404 for each absent blob just after its flip. In the seventh, one of them was reopening, and its packs lacked the versions. |
-| One old version unrepaired, on the damaged peer only | Either a last copy too, or [the product](bug-repair-ignores-chunks-of-other-files.md), fixed | A Go test shows that bug. No run with logs had it. |
+| One old version unrepaired, on the damaged peer only | Either a last copy too, or [the product](bugs/bug-repair-ignores-chunks-of-other-files.md), fixed | A Go test shows that bug. No run with logs had it. |
 | "Damage without bit rot" | The script. `verify` counts blobs whose sectors the injected I/O errors made unreadable. | In 2 of 2 runs, the 13 and 41 blobs were dropped during that fault. Every version was readable at the end. |
 | Exit code 2, in earlier runs | Once the script polled a peer that was reopening. Once a rebuild took 30 s on the overloaded machine. | |
 | Two `evict` requests to the peer with bit rot got no response in 60 s | **Unknown** | Seed 41020, without logs. All final checks passed. It occurred in 1 of the 73 runs below. |

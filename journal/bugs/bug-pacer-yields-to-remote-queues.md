@@ -1,6 +1,6 @@
 # The pacer held an uplink at 3% of its rate
 
-- **Found by** a trace of the `cooperative` workload. [repair-time](repair-time.md) had seen 7 to 16% without finding the cause.
+- **Found by** a trace of the `cooperative` workload. [repair-time](../repair-time.md) had seen 7 to 16% without finding the cause.
 - **Symptom.** An author sent 50 to 100 kB/s for 300 s, and 2.2 MB/s once the others had finished. 13 of its 23 links were relayed.
 - **Cause.** The queue delay was the median over all links. If most pass through a busy relay, or their acknowledgments through a busy uplink, sending less never removes it.
   The ambient delay did not cover that, because it is a minimum.

@@ -8,4 +8,4 @@
 
 **Fix.** A name of 8.3 form that the disk finds but does not list is an alias. `get` refuses it, after it has written the earlier siblings. A folder gives it a substitute, where it retried forever. An event with such a name only starts a scan.
 
-**Tests.** `TestShortNameOfAnotherEntryIsRefused`, under Wine 8, and `TestNameThatIsAShortAliasGetsASubstitute`, on a simulated disk. See [Tests under Wine](tests-under-wine.md).
+**Tests.** `TestShortNameOfAnotherEntryIsRefused`, under Wine 8, and `TestNameThatIsAShortAliasGetsASubstitute`, on a simulated disk. See [Tests under Wine](../tests-under-wine.md).

@@ -1,6 +1,6 @@
 # Bug: slow-author-misses-convergence (open)
 
-**Found by.** The checker of the `cooperative` workload; see [mixed-network](mixed-network.md).
+**Found by.** The checker of the `cooperative` workload; see [mixed-network](../mixed-network.md).
 
 **Symptom.** Among 60 peers on home links, a clip of 48 MiB from a 5 Mbit/s uplink misses the 90 s by minutes.
 
