@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -86,10 +88,12 @@ func createMesh(t *testing.T, binary, meshPath string, clipCount int) {
 		r.writeVersion(index%deviceCount, fmt.Sprintf("film/cards/%d/clip%d.mov", index%10, index), testutil.GenerateBytes(100+index, 1+index*997%400_000))
 	}
 	r.writeHistory()
-	_, err := os.Stat(filepath.Join(r.Peer(editorIndex).Directory, "format"))
-	isFormat1 := errors.Is(err, fs.ErrNotExist)
-	if !isFormat1 {
+	format := readFormat(t, r.Peer(editorIndex).Directory)
+	if format >= 2 {
 		r.writeArchive(localPath)
+	}
+	if format >= 3 {
+		r.writeLibrary()
 	}
 	r.WaitForProject("film")
 	r.WaitForProject(folderProject, editorIndex, keeperIndex)
@@ -115,8 +119,11 @@ func createMesh(t *testing.T, binary, meshPath string, clipCount int) {
 		for _, command := range []string{"ls --deleted film", "conflicts film", "find film --tag select", "device list"} {
 			r.recordResult(command)
 		}
-		if !isFormat1 && r.peer != revokedIndex {
+		if format >= 2 && r.peer != revokedIndex {
 			r.recordArchive()
+		}
+		if format >= 3 && r.peer != revokedIndex {
+			r.recordLibrary()
 		}
 		r.recordResult("status", "device_id")
 		r.commands = append(r.commands, expectation{Command: "verify"})
@@ -130,6 +137,18 @@ func createMesh(t *testing.T, binary, meshPath string, clipCount int) {
 	writeLocalFile(t, localPath, "created", "second")
 	testutil.RequireNoError(t, os.Remove(filepath.Join(localPath, "deleted")))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(meshPath, expectationsFileName), encodeJSON(t, expected), 0o644))
+}
+
+// readFormat returns the format version of a peer directory. Format 1 has no format file.
+func readFormat(t *testing.T, directory string) int {
+	data, err := os.ReadFile(filepath.Join(directory, "format"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 1
+	}
+	testutil.RequireNoError(t, err)
+	format, err := strconv.Atoi(strings.TrimSpace(string(data)))
+	testutil.RequireNoError(t, err)
+	return format
 }
 
 func writeLocalFile(t *testing.T, localPath, name, text string) {

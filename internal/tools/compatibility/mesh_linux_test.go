@@ -40,7 +40,7 @@ func forEachFormat(t *testing.T, body func(t *testing.T, fixture string)) {
 	}
 }
 
-func listMeshFixtures() []string { return []string{"mesh1", "mesh2"} }
+func listMeshFixtures() []string { return []string{"mesh1", "mesh2", "mesh3"} }
 
 func copyMeshFixture(t *testing.T, fixture, meshPath string) string {
 	testutil.RequireNoError(t, os.CopyFS(meshPath, os.DirFS(filepath.Join("testdata", fixture))))
@@ -83,7 +83,7 @@ func TestMigrationSurvivesKillAtEachStep(t *testing.T) { forEachFormat(t, checkK
 
 func checkKillAtEachStep(t *testing.T, fixture string) {
 	const workerCount = 6
-	minPointCount := map[string]int64{"mesh1": 8, "mesh2": 6}[fixture]
+	minPointCount := map[string]int64{"mesh1": 8, "mesh2": 6, "mesh3": 5}[fixture]
 	var lastPoint, crashCount atomic.Int64
 	var workers sync.WaitGroup
 	for range workerCount {
