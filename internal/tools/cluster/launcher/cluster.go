@@ -82,6 +82,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	// The peers share one file system, and each stands for a device with a disk of its own.
+	options.Environment = append([]string{"PMESH_DISK_IDENTITY=directory"}, options.Environment...)
 	if len(options.Peers) > runtime.NumCPU() {
 		// With more peers than cores, further threads only add wake-ups and memory. A later entry overrides this one.
 		options.Environment = append([]string{"GOMAXPROCS=2"}, options.Environment...)
