@@ -246,6 +246,7 @@ func (p *Peer) createEngine() (err error) {
 	p.replication, err = replication.New(replication.Options{
 		Self: p.DeviceID(), Directory: p.directory, CatchUp: p.catchUp, Transport: p.transport, Catalog: p.catalog, Replica: p.replica,
 		Store: p.store, Sets: p.sets, Content: p.content, Fold: p.fold, Retention: p.fetchPlanner, Logger: p.logger,
+		CheckAccess: p.catalog.CheckAccess,
 	})
 	p.claimLossHandler.Store(p.replication)
 	return err

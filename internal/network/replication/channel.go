@@ -28,6 +28,15 @@ type channel struct {
 	wasRemoteReady bool
 }
 
+// findSharedProjectLocked returns nil unless this device subscribes to the project and the remote has access to it.
+// Every message that names a project finds it here.
+func (s *session) findSharedProjectLocked(id claim.ProjectID) *project {
+	if s.engine.options.CheckAccess(s.link.Remote(), id) != nil {
+		return nil
+	}
+	return s.engine.projects[id]
+}
+
 func (s *session) handleSelect(decoder *codec.Decoder) error {
 	id, isSelected := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
 	if err := decoder.Finish(); err != nil {
@@ -67,7 +76,7 @@ func setSelection(selections map[claim.ProjectID]bool, id claim.ProjectID, isSel
 // covers the claims from before. The side whose change opens the channel starts it. The other side
 // starts one after a delay if none has begun, which happens when two selections cross.
 func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
-	subscribed, current := s.engine.projects[id], s.channels[id]
+	subscribed, current := s.findSharedProjectLocked(id), s.channels[id]
 	isNeeded := subscribed != nil && !s.isClosed && (s.localSelections[id] || s.remoteSelections[id])
 	if isNeeded && subscribed.isSuspended {
 		s.sendMessage(append([]byte{typeDecline}, id[:]...))
@@ -114,7 +123,7 @@ func (c *channel) closeLocked() {
 // Neighbors change quickly after a partition, so claims that were requested or pushed before their
 // channel closed get a closed one instead of being dropped.
 func (s *session) getInboundChannelLocked(id claim.ProjectID) *channel {
-	if subscribed := s.engine.projects[id]; subscribed != nil && !subscribed.isSuspended && s.channels[id] == nil {
+	if subscribed := s.findSharedProjectLocked(id); subscribed != nil && !subscribed.isSuspended && s.channels[id] == nil {
 		return &channel{session: s, project: subscribed, isClosed: true}
 	}
 	return s.channels[id]

@@ -36,6 +36,8 @@ type Options struct {
 	Fold      *fold.Fold
 	Retention Retention
 	Logger    *slog.Logger
+
+	CheckAccess catalog.AccessCheck
 	// Features lists the features that this release implements, of those that a claim can require.
 	Features []string
 }

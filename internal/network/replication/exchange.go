@@ -150,7 +150,7 @@ func (s *session) handleExchangeStart(decoder *codec.Decoder) error {
 	if id.isInitiator() || s.exchanges[id] != nil || len(s.exchanges) >= 64+4*len(s.engine.projects) {
 		return fmt.Errorf("exchange id %d is invalid, or %d exchanges are too many", id, len(s.exchanges))
 	}
-	subscribed, channel := s.engine.projects[projectID], s.channels[projectID]
+	subscribed, channel := s.findSharedProjectLocked(projectID), s.channels[projectID]
 	if subscribed == nil || subscribed.isSuspended || (channel == nil && !isContent) {
 		s.submitTaskLocked(nil, messageSize, func() error {
 			s.sendMessage(id.startMessage(typeExchangeRefuse))

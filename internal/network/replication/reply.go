@@ -15,7 +15,7 @@ func (s *session) handleClaimRequest(decoder *codec.Decoder) error {
 	}
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	if subscribed := s.engine.projects[id]; subscribed != nil {
+	if subscribed := s.findSharedProjectLocked(id); subscribed != nil {
 		s.submitTaskLocked(subscribed, len(refs)*blob.RefSize, func() error { return s.sendRequestedClaims(subscribed, refs) })
 	}
 	return nil

@@ -36,6 +36,8 @@ type Node struct {
 	Directory string
 	// Features are the features that the node has from its next Start.
 	Features []string
+	// CheckAccess, if set, replaces that of the catalog from the next Start.
+	CheckAccess catalog.AccessCheck
 
 	Catalog   *catalog.Catalog
 	CatchUp   *catchup.Tracker
@@ -120,9 +122,14 @@ func (n *Node) Start() {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, n.Replica.ImportClaims(t.Context(), ownClaims))
 	planner := retention.NewFetchPlanner(policy, n.Content, bus)
+	checkAccess := n.CheckAccess
+	if checkAccess == nil {
+		checkAccess = n.Catalog.CheckAccess
+	}
 	n.Engine, err = replication.New(replication.Options{
 		Self: n.ID, Directory: n.Directory, CatchUp: n.CatchUp, Features: n.Features, Transport: network{n}, Catalog: n.Catalog, Replica: n.Replica,
 		Store: n.Store, Sets: n.Sets, Content: n.Content, Fold: registers, Retention: planner, Logger: logger,
+		CheckAccess: checkAccess,
 	})
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)
