@@ -16,13 +16,16 @@ import (
 // readinessTimeout is how long a query waits for a project that is reconciling after a start.
 const readinessTimeout = 3 * time.Second
 
-func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 	if len(request) == 0 {
 		return nil, nil
 	}
 	decoded, err := decodeQuery(request)
 	if err != nil {
 		return nil, errcode.Invalid.Errorf("copies query: %w", err)
+	}
+	if err := s.options.Catalog.CheckAccess(remote, decoded.project); err != nil {
+		return nil, err
 	}
 	if !s.isSubscribed(decoded.project) {
 		return nil, errcode.NotSubscribed

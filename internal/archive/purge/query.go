@@ -43,10 +43,17 @@ type deviceAnswer struct {
 	HeldCount int64 `json:"held_count"`
 }
 
-func (s *Service) handleCall(ctx context.Context, _ claim.DeviceID, data []byte) ([]byte, error) {
+func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
 	var request queryRequest
 	if err := json.Unmarshal(data, &request); err != nil || len(request.Purges) > maxRequestPurges || (request.IsCancel && len(request.Purges) != 1) {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed or names too many purges", len(data))
+	}
+	for _, id := range request.Purges {
+		if purge, isKnown := s.catalog.GetPurge(id); isKnown {
+			if err := s.catalog.CheckAccess(remote, purge.Project); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return json.Marshal(s.answerQuery(ctx, request))
 }

@@ -47,7 +47,7 @@ type searchResult struct {
 	IsComplete bool `json:"complete"`
 }
 
-func (s *Service) handleSearchCall(ctx context.Context, _ claim.DeviceID, data []byte) ([]byte, error) {
+func (s *Service) handleSearchCall(ctx context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
 	var request searchRequest
 	if err := json.Unmarshal(data, &request); err != nil || len(request.Roots) > maxSearchRoots {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed or names more than %d trees", len(data), maxSearchRoots)
@@ -56,6 +56,9 @@ func (s *Service) handleSearchCall(ctx context.Context, _ claim.DeviceID, data [
 		return json.Marshal([]searchResult{{}})
 	}
 	project := claim.ProjectID(request.Project)
+	if err := s.catalog.CheckAccess(remote, project); err != nil {
+		return nil, err
+	}
 	readyContext, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if err := s.listing.WaitUntilReady(readyContext, project); err != nil {
