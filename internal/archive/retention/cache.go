@@ -269,45 +269,46 @@ func (p *cachePass) freeEntries(ctx context.Context, entries []cacheEntry) error
 	return err
 }
 
-// freeGroup has the steps of an eviction, except that it frees those versions that are confirmed and keeps the others.
-func (p *cachePass) freeGroup(ctx context.Context, project claim.ProjectID, isRequired bool, versions []completeness.Version) (err error) {
-	intended, intendedErr := p.versionSets.newSet()
-	confirmed, err := p.versionSets.newSet()
-	if err := errors.Join(err, intendedErr); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, intended.deleteRows(), confirmed.deleteRows()) }()
-	defer p.intents.addIntent(&intent{project: project, versions: intended})()
-	if _, err := intended.addVersions(versions...); err != nil {
-		return err
-	}
-	if versions, err = p.confirmVersions(ctx, project, isRequired, versions); len(versions) == 0 || err != nil {
-		return err
-	}
-	// A pin, a read or a new subscription during the confirmation keeps a version.
-	p.decisionMutex.Lock()
-	defer p.decisionMutex.Unlock()
-	c, err := p.newClassifier(project)
-	if err := cmp.Or(err, p.confirmers[project].CheckCancels()); err != nil {
-		return err
-	}
-	released := p.newRecordWriter(project, actionRelease)
-	versions = slices.DeleteFunc(versions, func(version completeness.Version) bool {
-		entry, isFreeable, entryErr := p.newEntry(c, version)
-		if err = errors.Join(err, entryErr); isFreeable && entry.isRequired && isRequired {
-			err = errors.Join(err, released.addVersion(ctx, version))
-		}
-		return !isFreeable || entry.isRequired != isRequired
+// freeGroup frees those of versions that are confirmed, and keeps the others.
+func (p *cachePass) freeGroup(ctx context.Context, project claim.ProjectID, isRequired bool, versions []completeness.Version) error {
+	return p.freeConfirmed(ctx, project, freeSteps{
+		confirm: func(attempt *freeAttempt) error {
+			return attempt.confirmVersions(versions, func(added []completeness.Version) ([]completeness.Version, error) {
+				return p.listUnconfirmed(ctx, project, isRequired, added)
+			})
+		},
+		record: func(confirmed *versionSet) ([]completeness.Version, error) {
+			return p.recordReleasesLocked(ctx, project, isRequired, confirmed)
+		},
 	})
-	_, addErr := confirmed.addVersions(versions...)
-	if err := errors.Join(err, addErr, released.flushVersions(ctx)); err != nil {
-		return err
-	}
-	return p.freeVersions(ctx, project, confirmed)
 }
 
-// confirmVersions returns those of versions that enough other devices verify.
-func (p *cachePass) confirmVersions(ctx context.Context, project claim.ProjectID, isRequired bool, versions []completeness.Version) (confirmed []completeness.Version, err error) {
+// recordReleasesLocked keeps a version that has got a pin, a read or a new subscription during the confirmation.
+func (p *cachePass) recordReleasesLocked(ctx context.Context, project claim.ProjectID, isRequired bool, confirmed *versionSet) (kept []completeness.Version, err error) {
+	c, err := p.newClassifier(project)
+	if err := cmp.Or(err, p.confirmers[project].CheckCancels()); err != nil {
+		return nil, err
+	}
+	released := p.newRecordWriter(project, actionRelease)
+	err = confirmed.visitPages(func(page []completeness.Version) error {
+		for _, version := range page {
+			entry, isFreeable, err := p.newEntry(c, version)
+			if !isFreeable || entry.isRequired != isRequired {
+				kept = append(kept, version)
+			} else if isRequired {
+				err = released.addVersion(ctx, version)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return kept, errors.Join(err, released.flushVersions(ctx))
+}
+
+// listUnconfirmed returns those of versions that too few other devices verify.
+func (p *cachePass) listUnconfirmed(ctx context.Context, project claim.ProjectID, isRequired bool, versions []completeness.Version) (refused []completeness.Version, err error) {
 	if p.confirmers[project] == nil {
 		p.confirmers[project] = p.options.Copies.NewConfirmer(project)
 	}
@@ -325,12 +326,13 @@ func (p *cachePass) confirmVersions(ctx context.Context, project claim.ProjectID
 			for index, count := range counts {
 				if count >= target {
 					remaining = append(remaining, page[index])
+				} else {
+					refused = append(refused, page[index])
 				}
 			}
 			page = remaining
 		}
-		confirmed = append(confirmed, page...)
 	}
-	p.unconfirmedCount += len(versions) - len(confirmed)
-	return confirmed, nil
+	p.unconfirmedCount += len(refused)
+	return refused, nil
 }

@@ -31,21 +31,37 @@ func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (api
 	if known, _ := s.options.Catalog.GetProject(project); known.IsHosted {
 		return s.dropHostedProject(ctx, known)
 	}
-	return s.runEviction(ctx, project, true, func(e *eviction) error { return e.unsubscribeProject(ctx) }, func(e *eviction) error { return e.removeClaims(ctx) })
+	defer s.updatePinWatch(project)
+	return s.runEviction(ctx, project, evictionSteps{
+		isDrop:  true,
+		confirm: func(e *eviction) error { return e.unsubscribeProject(ctx) },
+		record: func(*versionSet) error {
+			return s.writeRecord(ctx, record{action: actionDropProject, project: project})
+		},
+	})
 }
 
 // dropHostedProject ends all reasons but the pool's, for which the device goes on following the project.
 func (s *Service) dropHostedProject(ctx context.Context, project catalog.Project) (apitype.Eviction, error) {
-	result, err := s.runEviction(ctx, project.ID, false, func(e *eviction) error {
-		err := e.evictPath(ctx, "")
-		if err == nil && project.OwnMode != catalog.ModeNone {
-			err = s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err)
-		}
-		if err != nil {
+	steps := s.newPathSteps(ctx, project.ID, "")
+	recordEviction, confirmedAll := steps.record, (*versionSet)(nil)
+	steps.confirm = func(e *eviction) error {
+		confirmedAll = e.versions
+		return e.confirmPath(ctx, "")
+	}
+	steps.record = func(confirmed *versionSet) error {
+		// On a full disk, the versions are first recorded one page at a time.
+		if err := recordEviction(confirmed); err != nil || confirmed != confirmedAll {
 			return err
 		}
+		if project.OwnMode != catalog.ModeNone {
+			if err := s.options.SetModeIf(ctx, project.Name, catalog.ModeNone, ctx.Err); err != nil {
+				return err
+			}
+		}
 		return s.writeRecord(ctx, record{action: actionDropHosted, project: project.ID})
-	}, func(*eviction) error { return nil })
+	}
+	result, err := s.runEviction(ctx, project.ID, steps)
 	if err == nil && project.OwnMode != catalog.ModeNone {
 		result.Notices = append(result.Notices, "kept the claims and the copies for the pool, because this device is a host of the project")
 	}
@@ -66,7 +82,7 @@ func (s *Service) FollowIfPinned(ctx context.Context, project catalog.Project) (
 	return true, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err)
 }
 
-// unsubscribeProject confirms the whole project, ends the subscription and records the drop.
+// unsubscribeProject confirms the whole project, and ends the subscription.
 func (e *eviction) unsubscribeProject(ctx context.Context) error {
 	s := e.service
 	if err := s.options.Syncer.WaitUntilReady(ctx, e.project); err != nil && !errors.Is(err, errcode.NotSubscribed) {
@@ -79,11 +95,7 @@ func (e *eviction) unsubscribeProject(ctx context.Context) error {
 	if s.options.MayHaveLostClaims(e.project) {
 		return errcode.CatchingUp.Errorf(`nothing was removed: this device may hold content of project %q whose claims it has lost; let it catch up, or give them up with "pmesh project accept"`, s.getProjectName(e.project))
 	}
-	if err := e.confirmAndUnsubscribe(ctx); err != nil {
-		return err
-	}
-	defer s.updatePinWatch(e.project)
-	return e.recordDecision(func() error { return s.writeRecord(ctx, record{action: actionDropProject, project: e.project}) })
+	return e.confirmAndUnsubscribe(ctx)
 }
 
 // confirmAndUnsubscribe ends the subscription only once every local write is confirmed, so a refusal changes nothing.

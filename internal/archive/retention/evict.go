@@ -24,11 +24,19 @@ func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path s
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	return s.runEviction(ctx, project, false, func(e *eviction) error { return e.evictPath(ctx, path, sidecarPaths...) }, func(*eviction) error { return nil })
+	return s.runEviction(ctx, project, s.newPathSteps(ctx, project, path, sidecarPaths...))
 }
 
-// evictPath does steps 2 and 3 of EvictPath.
-func (e *eviction) evictPath(ctx context.Context, path string, sidecarPaths ...string) error {
+func (s *Service) newPathSteps(ctx context.Context, project claim.ProjectID, path string, sidecarPaths ...string) evictionSteps {
+	return evictionSteps{
+		confirm: func(e *eviction) error { return e.confirmPath(ctx, path, sidecarPaths...) },
+		record: func(confirmed *versionSet) error {
+			return s.recordEvictionLocked(ctx, project, path, confirmed, sidecarPaths...)
+		},
+	}
+}
+
+func (e *eviction) confirmPath(ctx context.Context, path string, sidecarPaths ...string) error {
 	addCandidate := func(item fileVersion) error {
 		if item.Root.IsEmpty() {
 			return nil
@@ -51,15 +59,10 @@ func (e *eviction) evictPath(ctx context.Context, path string, sidecarPaths ...s
 	if err == nil {
 		e.earlyFreedBytes, err = e.evictWhileSpaceIsShort(ctx, path)
 	}
-	if err != nil {
-		return err
-	}
-	return e.recordDecision(func() error { return e.service.recordEviction(ctx, e.project, path, e.versions, sidecarPaths...) })
+	return err
 }
 
-func (s *Service) recordEviction(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet, sidecarPaths ...string) error {
-	s.decisionMutex.Lock()
-	defer s.decisionMutex.Unlock()
+func (s *Service) recordEvictionLocked(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet, sidecarPaths ...string) error {
 	remainingPins, err := s.listUserPinnedPaths(project)
 	if err != nil {
 		return err

@@ -17,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -38,16 +37,9 @@ type candidate struct {
 	includesAbsent bool
 }
 
-// eviction is one attempt of evict or drop. Its steps are:
-//
-//  1. Set the intent.
-//  2. Have other devices verify required copies of all versions. One failure refuses the whole attempt.
-//  3. Record the decision.
-//  4. Run the collector on exactly the confirmed versions.
-//  5. Remove the intent, after a failure too.
+// eviction is one attempt of evict or drop. One version that is not confirmed refuses all of it.
 type eviction struct {
-	service *Service
-	project claim.ProjectID
+	*freeAttempt
 	// isDrop is set if the device will not fetch the project again.
 	isDrop bool
 	// target is the number of confirmations that a complete copy needs.
@@ -60,19 +52,26 @@ type eviction struct {
 	partial *partialVersions
 	// purged precedes partial, except in a drop.
 	purged *purgedVersions
-	// versions holds what is confirmed or being confirmed, and claims the refs of a drop's claims as roots.
-	versions, claims *versionSet
+	// claims holds the refs of a drop's claims as roots.
+	claims *versionSet
 	// releasedCount counts the versions that had not been evicted before.
 	releasedCount int
-	// isOutcomeUnknown is set if a record may take effect in the next recovery, so the intent must stay until then.
-	isOutcomeUnknown bool
 	// earlyFreedBytes is the result of evictWhileSpaceIsShort.
 	earlyFreedBytes int64
 }
 
-// runEviction calls decide, which does steps 2 and 3, and then step 4 and finish.
-func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDrop bool, decide, finish func(*eviction) error) (apitype.Eviction, error) {
-	// A failure of step 3 would keep the intent, and this device's copies would stop counting.
+// evictionSteps holds what differs between evict and drop.
+type evictionSteps struct {
+	// isDrop is set if the device will not fetch the project again. The claims are then removed too.
+	isDrop bool
+	// confirm passes the versions to addCandidate, and calls confirmCandidates.
+	confirm func(*eviction) error
+	// record, if not nil, is as in freeSteps.
+	record func(confirmed *versionSet) error
+}
+
+// runEviction repeats an attempt that another device has refused because it frees the same bytes.
+func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, steps evictionSteps) (apitype.Eviction, error) {
 	if err := s.store.CheckWritable(); err != nil {
 		return apitype.Eviction{}, err
 	}
@@ -81,15 +80,15 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 	}
 	defer s.evictionLock.Release(1)
 	// The end of an earlier drop would otherwise undo this eviction.
-	if !isDrop {
+	if !steps.isDrop {
 		if err := s.retainIfResubscribed(ctx, project); err != nil {
 			return apitype.Eviction{}, err
 		}
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		e := &eviction{service: s, project: project, isDrop: isDrop}
+		e := &eviction{isDrop: steps.isDrop}
 		e.partial, e.purged = newPartialVersions(e), &purgedVersions{eviction: e, isKept: map[completeness.Version]bool{}}
-		result, err := e.runSteps(ctx, decide, finish)
+		result, err := s.attemptEviction(ctx, project, e, steps)
 		if !errors.Is(err, errcode.Conflict) || e.confirmer == nil || !e.confirmer.HasSeenIntent() || attemptCount == maxAttemptCount {
 			return result, err
 		}
@@ -99,36 +98,37 @@ func (s *Service) runEviction(ctx context.Context, project claim.ProjectID, isDr
 	}
 }
 
-func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) error) (result apitype.Eviction, err error) {
-	s := e.service
-	var claimsErr error
-	e.versions, err = s.versionSets.newSet()
-	if e.claims, claimsErr = s.versionSets.newSet(); err != nil || claimsErr != nil {
-		return result, cmp.Or(err, claimsErr)
+func (s *Service) attemptEviction(ctx context.Context, project claim.ProjectID, e *eviction, steps evictionSteps) (result apitype.Eviction, err error) {
+	if e.claims, err = s.versionSets.newSet(); err != nil {
+		return result, err
 	}
-	active := &intent{project: e.project}
-	if !e.isDrop {
-		active.versions = e.versions
-	}
-	removeIntent := s.intents.addIntent(active)
-	var freeErr error
-	if err = decide(e); err == nil {
-		if freeErr = s.freeVersions(ctx, e.project, e.versions); freeErr == nil {
-			freeErr = finish(e)
-		}
-		freeErr = errors.Join(freeErr, e.publishEvents())
-	}
-	if !e.isOutcomeUnknown {
-		removeIntent()
-		freeErr = errors.Join(freeErr, e.versions.deleteRows(), e.claims.deleteRows())
-	}
-	if err != nil {
+	err = s.freeConfirmed(ctx, project, freeSteps{
+		coversProject: steps.isDrop, recordsEmptySet: true,
+		confirm: func(attempt *freeAttempt) error {
+			e.freeAttempt = attempt
+			return steps.confirm(e)
+		},
+		record: func(confirmed *versionSet) ([]completeness.Version, error) {
+			if steps.record == nil {
+				return nil, nil
+			}
+			return nil, steps.record(confirmed)
+		},
+		finish: func(*freeAttempt) error {
+			if steps.isDrop {
+				return e.removeClaims(ctx)
+			}
+			return e.publishEvents()
+		},
+	})
+	deleteErr := e.claims.deleteRows()
+	if _, hasTakenEffect := errors.AsType[collectionError](err); err != nil && !hasTakenEffect {
 		return result, err
 	}
 	s.cache.watchSpace()
 	freedBytes, compactErr := s.compactStore(ctx)
 	result = apitype.Eviction{VersionCount: e.releasedCount, FreedBytes: e.earlyFreedBytes + freedBytes, Notices: append(e.partial.listNotices(), e.purged.listNotices()...)}
-	if err := cmp.Or(freeErr, compactErr); err != nil {
+	if err := cmp.Or(err, deleteErr, compactErr); err != nil {
 		result.ReclaimError = err.Error()
 	}
 	return result, nil
@@ -136,9 +136,6 @@ func (e *eviction) runSteps(ctx context.Context, decide, finish func(*eviction) 
 
 // publishEvents makes a synced folder request again the versions that it has yet to write.
 func (e *eviction) publishEvents() error {
-	if e.isDrop {
-		return nil
-	}
 	return e.versions.visitPages(func(page []completeness.Version) error {
 		evicted := event.Event{Type: event.RetentionChanged, Project: e.project}
 		for _, version := range page {
@@ -149,29 +146,6 @@ func (e *eviction) publishEvents() error {
 	})
 }
 
-// freeVersions stops the downloads of confirmed versions, which would store their blobs again, and runs the collector.
-// It spares the trees that are held for the pool.
-func (s *Service) freeVersions(ctx context.Context, project claim.ProjectID, confirmed *versionSet) error {
-	s.poolMutex.Lock()
-	defer s.poolMutex.Unlock()
-	c, err := s.newClassifier(project)
-	if err := errors.Join(err, s.excludePooled(project, confirmed)); err != nil {
-		return err
-	}
-	err = confirmed.visitPages(func(page []completeness.Version) (err error) {
-		for _, root := range listRoots(page) {
-			if s.options.Downloads.GetDownloadState(project, root) != fetch.DownloadNone && !s.isTreeFetched(c, root) {
-				s.options.Downloads.AbortDownload(project, root)
-			}
-			if s.mayHaveCache(project) {
-				err = errors.Join(err, s.deleteReadTime(project, root))
-			}
-		}
-		return err
-	})
-	return errors.Join(err, s.collector.freeVersions(ctx, project, confirmed))
-}
-
 // addCandidate confirms the candidates whenever they fill a query.
 func (e *eviction) addCandidate(ctx context.Context, item candidate) error {
 	if e.candidates = append(e.candidates, item); len(e.candidates) < copies.MaxQueryVersions {
@@ -180,13 +154,27 @@ func (e *eviction) addCandidate(ctx context.Context, item candidate) error {
 	return e.confirmCandidates(ctx)
 }
 
-// confirmCandidates is step 2. The index lookups come first, so a refusal rarely waits for a verification.
+// confirmCandidates returns errcode.Conflict unless other devices verify all candidates.
 func (e *eviction) confirmCandidates(ctx context.Context) error {
 	e.target = max(e.target, e.service.getEvictionTarget(e.project)) // The catalog may have caught up since the command began.
-	versionsByTarget, err := e.selectVersions()
+	selection, err := e.selectVersions()
 	if e.candidates = e.candidates[:0]; err != nil {
 		return err
 	}
+	return e.confirmVersions(selection.versions, func(added []completeness.Version) ([]completeness.Version, error) {
+		versionsByTarget := map[int][]completeness.Version{e.service.options.MinCopies: selection.claims}
+		for _, version := range added {
+			target := selection.targets[version]
+			if versionsByTarget[target] = append(versionsByTarget[target], version); selection.isReleased[version] {
+				e.releasedCount++
+			}
+		}
+		return nil, e.requireConfirmations(ctx, versionsByTarget)
+	})
+}
+
+// requireConfirmations makes the index lookups first, so that a refusal rarely waits for a verification.
+func (e *eviction) requireConfirmations(ctx context.Context, versionsByTarget map[int][]completeness.Version) error {
 	if e.confirmer == nil {
 		e.confirmer = e.service.options.Copies.NewConfirmer(e.project)
 	}
@@ -215,8 +203,17 @@ func convertVersions(versions []completeness.Version) []copies.Version {
 	return converted
 }
 
-// selectVersions adds the candidates to e.versions, and returns the new ones by the number of confirmations that they need.
-func (e *eviction) selectVersions() (map[int][]completeness.Version, error) {
+// evictionSelection holds the candidates that need a confirmation.
+type evictionSelection struct {
+	// versions has those with content, and claims those with the empty tree.
+	versions, claims []completeness.Version
+	// targets has the number of confirmations that each of versions needs.
+	targets map[completeness.Version]int
+	// isReleased is set for the versions that had not been evicted before.
+	isReleased map[completeness.Version]bool
+}
+
+func (e *eviction) selectVersions() (selection evictionSelection, err error) {
 	s := e.service
 	slices.SortStableFunc(e.candidates, func(left, right candidate) int { return compareRoots(left.Root, right.Root) })
 	roots := make([]tree.Root, len(e.candidates))
@@ -226,33 +223,27 @@ func (e *eviction) selectVersions() (map[int][]completeness.Version, error) {
 	c, classifierErr := s.newClassifier(e.project)
 	located, err := s.store.LocateBlobs(tree.ListRefs(roots))
 	if err := errors.Join(err, classifierErr); err != nil {
-		return nil, err
+		return selection, err
 	}
-	versionsByTarget, targets, isReleased := map[int][]completeness.Version{}, map[completeness.Version]int{}, map[completeness.Version]bool{}
-	var selected []completeness.Version
+	selection.targets, selection.isReleased = map[completeness.Version]int{}, map[completeness.Version]bool{}
 	for index, item := range e.candidates {
 		if item.Root.IsEmpty() {
-			versionsByTarget[s.options.MinCopies] = append(versionsByTarget[s.options.MinCopies], item.Version)
+			selection.claims = append(selection.claims, item.Version)
 			continue
 		}
 		result, err := c.classifyVersion(item.Version, item.isMove)
 		if err != nil {
-			return nil, err
+			return selection, err
 		}
 		if (located[index].IsPresent() && !result.isErased) || (item.includesAbsent && c.isFetched(item.Root, result)) {
-			if targets[item.Version], err = e.selectTarget(item.Root, result); err != nil {
-				return nil, err
+			if selection.targets[item.Version], err = e.selectTarget(item.Root, result); err != nil {
+				return selection, err
 			}
-			selected, isReleased[item.Version] = append(selected, item.Version), !result.isEvicted && !item.isMove
+			selection.versions = append(selection.versions, item.Version)
+			selection.isReleased[item.Version] = !result.isEvicted && !item.isMove
 		}
 	}
-	added, err := e.versions.addVersions(selected...)
-	for _, version := range added {
-		if versionsByTarget[targets[version]] = append(versionsByTarget[targets[version]], version); isReleased[version] {
-			e.releasedCount++
-		}
-	}
-	return versionsByTarget, err
+	return selection, nil
 }
 
 // selectTarget returns the number of confirmations that a version needs. A partial download is no copy, so
@@ -287,11 +278,4 @@ func (e *eviction) newRefusal(version completeness.Version, count, target int) e
 	}
 	return errcode.Conflict.Errorf("nothing was removed: %s, but the number of other devices that confirmed %s is %d: %s",
 		requirement, name, count, e.confirmer.DescribeReasons(target))
-}
-
-// recordDecision is step 3.
-func (e *eviction) recordDecision(write func() error) error {
-	err := write()
-	e.isOutcomeUnknown = err != nil // A record whose fsync failed can still be replayed.
-	return err
 }

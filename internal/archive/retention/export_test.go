@@ -23,10 +23,12 @@ func (s *Service) SetAfterMarking(afterMarking func()) {
 
 // EvictPathAfter is EvictPath that calls wait where that waits for the project to be ready.
 func (s *Service) EvictPathAfter(ctx context.Context, project claim.ProjectID, path string, wait func()) error {
-	_, err := s.runEviction(ctx, project, false, func(e *eviction) error {
+	steps := s.newPathSteps(ctx, project, path)
+	steps.confirm = func(e *eviction) error {
 		wait()
-		return e.evictPath(ctx, path)
-	}, func(*eviction) error { return nil })
+		return e.confirmPath(ctx, path)
+	}
+	_, err := s.runEviction(ctx, project, steps)
 	return err
 }
 

@@ -27,7 +27,7 @@ func (e *eviction) evictWhileSpaceIsShort(ctx context.Context, path string) (fre
 		if page = append(page, item.Version); len(page) < versionPageSize {
 			return nil
 		}
-		pageBytes, err := e.evictPage(ctx, path, page)
+		pageBytes, err := e.evictPage(ctx, page)
 		if freedBytes, page = freedBytes+pageBytes, nil; err == nil && !isShort() {
 			return errHasSpace
 		}
@@ -35,21 +35,20 @@ func (e *eviction) evictWhileSpaceIsShort(ctx context.Context, path string) (fre
 	})
 	if errors.Is(err, errHasSpace) {
 		err = nil
+	} else if failure, isPartial := errors.AsType[collectionError](err); isPartial {
+		err = failure.error // The decision covers only some of the versions so far.
 	}
 	return freedBytes, err
 }
 
-func (e *eviction) evictPage(ctx context.Context, path string, page []completeness.Version) (freedBytes int64, err error) {
+func (e *eviction) evictPage(ctx context.Context, page []completeness.Version) (freedBytes int64, err error) {
 	s := e.service
 	versions, err := s.versionSets.newSet()
 	if err == nil {
 		_, err = versions.addVersions(page...)
 	}
 	if err == nil {
-		err = e.recordDecision(func() error { return s.recordEviction(ctx, e.project, path, versions) })
-	}
-	if err == nil {
-		err = s.freeVersions(ctx, e.project, versions)
+		err = e.recordAndCollect(ctx, versions)
 	}
 	if err := errors.Join(err, versions.deleteRows()); err != nil {
 		return 0, err

@@ -68,12 +68,12 @@ func (s *Service) finishDrop(ctx context.Context, project claim.ProjectID) error
 	if err := s.scanStoredVersions(ctx, project, func(fileVersion) error { return fs.SkipAll }); !errors.Is(err, fs.SkipAll) {
 		return err
 	}
-	result, err := s.runEviction(ctx, project, true, func(e *eviction) error {
+	result, err := s.runEviction(ctx, project, evictionSteps{isDrop: true, confirm: func(e *eviction) error {
 		if !s.IsDropped(project) {
 			return errSubscribed
 		}
 		return e.confirmNewClaims(ctx)
-	}, func(e *eviction) error { return e.removeClaims(ctx) })
+	}})
 	if err == nil && result.ReclaimError != "" {
 		return fmt.Errorf("free the versions of a dropped project: %s", result.ReclaimError)
 	}

@@ -52,6 +52,8 @@ type PolicyOptions struct {
 type Policy struct {
 	// lossCount counts the calls of recordLoss.
 	lossCount atomic.Uint64
+	// recordFailureCount counts the failures of writeRecord.
+	recordFailureCount atomic.Uint64
 
 	options PolicyOptions
 	index   *pebble.DB

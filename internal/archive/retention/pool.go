@@ -125,48 +125,61 @@ type PooledVersion struct {
 // ReleasePooled ends the pool's hold of those of trees of which other devices verify every version as rule and
 // min_copies require, and frees them unless the device holds them for another reason. reason says why others were kept.
 func (s *Service) ReleasePooled(ctx context.Context, project claim.ProjectID, trees []PooledTree, rule copies.ReleaseRule) (released []tree.Root, reason string, err error) {
-	intended, err := s.versionSets.newSet()
-	if err != nil {
-		return nil, "", err
-	}
-	defer func() { err = errors.Join(err, intended.deleteRows()) }()
-	defer s.intents.addIntent(&intent{project: project, versions: intended})()
-	var asked []completeness.Version
-	for _, item := range trees {
-		asked = append(asked, item.listConfirmedVersions()...)
-	}
-	if _, err := intended.addVersions(asked...); err != nil {
-		return nil, "", err
-	}
 	rule.CopyCount = max(rule.CopyCount, s.options.MinCopies)
-	isRefused, reason, err := s.options.Copies.ConfirmRelease(ctx, project, convertVersions(asked), rule)
 	var confirmed []PooledTree
-	for _, item := range trees {
-		if !isRefused[item.Root] {
-			confirmed, released = append(confirmed, item), append(released, item.Root)
+	confirm := func([]completeness.Version) (refused []completeness.Version, err error) {
+		var asked []completeness.Version
+		for _, item := range trees {
+			asked = append(asked, item.listConfirmedVersions()...)
 		}
+		var isRefused map[tree.Root]bool
+		if isRefused, reason, err = s.options.Copies.ConfirmRelease(ctx, project, convertVersions(asked), rule); err != nil {
+			return nil, err
+		}
+		for _, item := range trees {
+			if isRefused[item.Root] {
+				refused = append(refused, listPooledVersions(item)...)
+			} else {
+				confirmed, released = append(confirmed, item), append(released, item.Root)
+			}
+		}
+		return refused, nil
 	}
-	if len(confirmed) == 0 || err != nil {
-		return nil, reason, err
+	endRelease := func() {}
+	defer func() { endRelease() }()
+	err = s.freeConfirmed(ctx, project, freeSteps{
+		confirm: func(attempt *freeAttempt) error {
+			return attempt.confirmVersions(listPooledVersions(trees...), confirm)
+		},
+		record: func(*versionSet) ([]completeness.Version, error) {
+			s.poolReleaseMutex.RLock()
+			endRelease = s.poolReleaseMutex.RUnlock
+			return s.endPoolHoldsLocked(ctx, project, confirmed)
+		},
+	})
+	if len(released) > 0 && err == nil {
+		_, err = s.compactStore(ctx)
 	}
-	return released, reason, s.freePooled(ctx, project, confirmed)
+	return released, reason, err
 }
 
-func (s *Service) freePooled(ctx context.Context, project claim.ProjectID, confirmed []PooledTree) (err error) {
-	unheld, err := s.versionSets.newSet()
-	if err != nil {
-		return err
+func listPooledVersions(trees ...PooledTree) (versions []completeness.Version) {
+	for _, item := range trees {
+		for _, version := range item.Versions {
+			versions = append(versions, version.Version)
+		}
 	}
-	defer func() { err = errors.Join(err, unheld.deleteRows()) }()
-	s.decisionMutex.Lock()
-	defer s.decisionMutex.Unlock()
+	return versions
+}
+
+// endPoolHoldsLocked returns the versions of those of trees that the device holds for another reason.
+func (s *Service) endPoolHoldsLocked(ctx context.Context, project claim.ProjectID, trees []PooledTree) (kept []completeness.Version, err error) {
 	c, err := s.newClassifier(project)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ended := s.newRecordWriter(project, actionReleasePooled)
-	var versions []completeness.Version
-	for _, item := range confirmed {
+	for _, item := range trees {
 		// A tree that is being read stays as a cached copy.
 		isHeld := s.reads.hasReader(treeKey{project, item.Root})
 		for _, version := range item.Versions {
@@ -174,27 +187,19 @@ func (s *Service) freePooled(ctx context.Context, project claim.ProjectID, confi
 			isHeld, err = isHeld || result.reasons != 0, errors.Join(err, classifyErr)
 		}
 		if err := errors.Join(err, ended.addVersion(ctx, completeness.Version{Root: item.Root})); err != nil {
-			return err
+			return nil, err
 		}
-		for index := 0; index < len(item.Versions) && !isHeld; index++ {
-			versions = append(versions, item.Versions[index].Version)
+		if isHeld {
+			kept = append(kept, listPooledVersions(item)...)
 		}
 	}
-	_, err = unheld.addVersions(versions...)
-	if err := errors.Join(err, ended.flushVersions(ctx)); err != nil {
-		return err
-	}
-	if err := s.freeVersions(ctx, project, unheld); err != nil {
-		return err
-	}
-	_, err = s.compactStore(ctx)
-	return err
+	return kept, ended.flushVersions(ctx)
 }
 
 // WaitForReleases returns once ReleasePooled has finished freeing the trees whose holds it had ended before the call.
 func (s *Service) WaitForReleases() {
-	s.decisionMutex.Lock()
-	defer s.decisionMutex.Unlock()
+	s.poolReleaseMutex.Lock()
+	defer s.poolReleaseMutex.Unlock()
 }
 
 // FreeCached frees those of versions that are cached and that another device confirms.

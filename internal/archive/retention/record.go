@@ -159,7 +159,11 @@ func (p *Policy) writeRecord(ctx context.Context, decision record) error {
 	if decision.action.protectsData() {
 		records = append(records, store.Record{Kind: store.KindDecision, Ref: blob.ComputeRef(separatorRecord), Data: separatorRecord}, records[0])
 	}
-	return p.options.Store.Write(context.WithoutCancel(ctx), store.WriteRequest{PackClass: store.PackClassSmall, Records: records, IsLocal: true})
+	err := p.options.Store.Write(context.WithoutCancel(ctx), store.WriteRequest{PackClass: store.PackClassSmall, Records: records, IsLocal: true})
+	if err != nil {
+		p.recordFailureCount.Add(1)
+	}
+	return err
 }
 
 // recordWriter collects the versions of one action into records of bounded size.

@@ -57,6 +57,8 @@ type Service struct {
 	evictionLock *semaphore.Weighted
 	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
 	poolMutex sync.Mutex
+	// poolReleaseMutex is read-locked from the end of a pool's hold until its space is free. It is acquired after decisionMutex.
+	poolReleaseMutex sync.RWMutex
 	// erasureHandler is nil until SetErasureHandler.
 	erasureHandler atomic.Pointer[func(claim.ProjectID)]
 }

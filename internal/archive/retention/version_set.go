@@ -21,8 +21,9 @@ const versionPageSize = 4096
 // versionSet is a temporary set of versions, ordered by tree. It is in the index, so that the memory of a
 // command does not grow with the number of files. Concurrent reads are safe.
 type versionSet struct {
-	index        *pebble.DB
-	prefix       []byte
+	index  *pebble.DB
+	prefix []byte
+	// versionCount includes the versions that were removed again.
 	versionCount int
 }
 
@@ -70,6 +71,11 @@ func (s *versionSet) addVersions(versions ...completeness.Version) (added []comp
 	}
 	s.versionCount += len(added)
 	return added, batch.Commit(pebble.NoSync)
+}
+
+func (s *versionSet) isEmpty() (bool, error) {
+	hasRows, err := indexrow.Exists(s.index, s.prefix)
+	return !hasRows, err
 }
 
 func (s *versionSet) removeVersions(versions []completeness.Version) (err error) {
