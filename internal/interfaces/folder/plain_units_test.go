@@ -11,8 +11,8 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -101,7 +101,7 @@ func TestDeleteInAPlainLibraryOutlastsADelayOfItsConversion(t *testing.T) {
 	b.waitForClaimsOf(a)
 	b.RemovePath(library + "/settings")
 	// The absence then becomes final between two attempts of the conversion.
-	b.runBefore("ListNames", library+"/event", func() { time.Sleep(plan.AbsenceDelay / 2) })
+	b.runBefore("ListNames", library+"/event", func() { time.Sleep(saverule.AbsenceDelay / 2) })
 	b.startSync()
 	expectLibraries([]snapshot{{"event/data": "AA", "settings": "0"}, {"event/data": "0"}}, a, b)
 }

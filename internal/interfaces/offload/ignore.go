@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/offload/mhl"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
@@ -25,7 +26,7 @@ func (j *job) isIgnored(name string, isDirectory bool) bool {
 // folders omit or rewrite, and the symlinks that lead to no file of the card. It adds no pattern that would hide an earlier record,
 // because the directory hashes of that generation would then stop matching.
 func (j *job) addIgnorePatterns() {
-	patterns := slices.Concat(ignore.ListSystemPatterns(), ignore.ListTemporaryPatterns(), []string{localfs.ReservedPrefix + "*"})
+	patterns := slices.Concat(ignore.ListSystemPatterns(), saverule.ListTemporaryPatterns(), []string{localfs.ReservedPrefix + "*"})
 	bundlePatterns := bundle.NewPatterns(nil)
 	for _, file := range j.card.files {
 		if file.hashedFile == nil || j.card.isPartOfOpenDatabase(file) || isTransientMember(file.name, bundlePatterns) {

@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 const (
@@ -55,7 +56,7 @@ func (t *absenceTracker) scheduleReview(now time.Time) {
 	if t.dueTime.IsZero() {
 		t.deadline = now.Add(maxAbsenceDelay)
 	}
-	t.dueTime = timing.SelectEarliest(now.Add(plan.AbsenceDelay), t.deadline)
+	t.dueTime = timing.SelectEarliest(now.Add(saverule.AbsenceDelay), t.deadline)
 }
 
 func (t *absenceTracker) addNode(node *plan.Node, now time.Time) {
@@ -139,7 +140,7 @@ func (e *Engine) reviewAbsences() error {
 	for _, node := range t.nodes.listNodes() {
 		switch {
 		case plan.FindUnverifiedAncestor(node) != nil:
-		case e.now.Sub(node.ChangeTime) < plan.AbsenceDelay || isDeferred[node]:
+		case e.now.Sub(node.ChangeTime) < saverule.AbsenceDelay || isDeferred[node]:
 			hasNewDirectory = hasNewDirectory || node.IsDirectory
 		default:
 			e.resolveOverwrite(node)
@@ -183,7 +184,7 @@ func (e *Engine) resolveOverwrite(missing *plan.Node) {
 		return
 	}
 	e.rebindLocal(source, missing)
-	source.ChangeTime, missing.IsOverwritten = e.now.Add(-plan.AbsenceDelay), true
+	source.ChangeTime, missing.IsOverwritten = e.now.Add(-saverule.AbsenceDelay), true
 }
 
 // rebindLocal gives the local entry of source to destination.
@@ -245,7 +246,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node, isDeferred map[*plan.Node]
 		case isDeferred[node]:
 			t.scheduleReview(e.now)
 		case header.IsDeleteHeld && isDelete(node):
-		case age < plan.AbsenceDelay || isRenameCandidate(node, age):
+		case age < saverule.AbsenceDelay || isRenameCandidate(node, age):
 			t.scheduleReview(e.now)
 		default:
 			if !node.IsDirectory && isDelete(node) && !t.isConfirmed {

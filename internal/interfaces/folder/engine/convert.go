@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // A recorded directory with a bundle's name is synced file by file for as long as only the project changes it.
@@ -231,7 +232,7 @@ func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
 	attempt = &conversionAttempt{incoming: r.findIncomingBundle(directory), location: directory.Local.Location}
 	r.conversions.attempts[directory] = attempt
 	if r.hasHeldDeletes(directory) {
-		attempt.wait = &plan.Wait{Cause: plan.CauseIncomplete, Deadline: r.now.Add(plan.AbsenceDelay)}
+		attempt.wait = &plan.Wait{Cause: plan.CauseIncomplete, Deadline: r.now.Add(saverule.AbsenceDelay)}
 		return attempt
 	}
 	delete(r.plainReasons, directory)

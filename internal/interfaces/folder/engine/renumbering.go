@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -58,7 +59,7 @@ func (r *round) guardRenumbering(operation plan.Operation) plan.Operation {
 		return operation
 	}
 	t.isRequested = true
-	return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Deadline: r.now.Add(plan.AbsenceDelay)}}
+	return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Deadline: r.now.Add(saverule.AbsenceDelay)}}
 }
 
 // matchRenumbered returns the nodes that have to wait for the reads of others.
@@ -128,7 +129,7 @@ func (e *Engine) rebindRenumbered(nodes []*plan.Node) {
 		if node.Local == nil {
 			continue
 		}
-		if source := recorded[identity{node.Local.Content.Root, node.Local.ModTime}]; source != nil && !isSource[source] && (source.Local == nil || !plan.IsBackupName(node.Local.Name, source.Synced.Name)) {
+		if source := recorded[identity{node.Local.Content.Root, node.Local.ModTime}]; source != nil && !isSource[source] && (source.Local == nil || !saverule.MayBeBackupName(node.Local.Name, source.Synced.Name)) {
 			sources[node], isSource[source] = source, true
 		}
 	}

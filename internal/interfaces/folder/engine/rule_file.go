@@ -18,6 +18,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -118,7 +119,7 @@ func (e *Engine) loadLocalRules(record *state.Record) {
 	}
 	switch f.local, f.isStable = (ruleVersion{}), false; {
 	case isAbsent:
-		f.isStable = now.Sub(f.changeTime).Abs() >= plan.AbsenceDelay
+		f.isStable = now.Sub(f.changeTime).Abs() >= saverule.AbsenceDelay
 	case err != nil:
 		f.local.err = err
 	default:

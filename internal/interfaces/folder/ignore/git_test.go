@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -48,7 +49,7 @@ func generateRules(random *rand.Rand) (text string) {
 func TestVerdictsEqualThoseOfGit(t *testing.T) {
 	directory, git := t.TempDir(), testutil.FindProgram(t, "git")
 	testutil.RunProgram(t, "git", "init", "-q", directory)
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "defaults"), []byte(strings.Join(append(ListSystemPatterns(), strings.Fields(temporaryPatterns)...), "\n")), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "defaults"), []byte(strings.Join(append(ListSystemPatterns(), strings.Fields(strings.Join(saverule.ListTemporaryPatterns(), " "))...), "\n")), 0o644))
 	isDirectory, parents := map[string]bool{}, []string{""}
 	for index := 0; index < len(parents); index++ {
 		for _, name := range []string{"a", "b", "Edit", "ab", "a.mov", "b.tmp", "A", "1", "é", "a ", " ", "-", "]", "[", "#a", "!", "*", `\`, "Icon\r", "#recycle"} {

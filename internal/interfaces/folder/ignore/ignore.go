@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 const (
@@ -23,8 +24,6 @@ const (
 	// systemDirectoryPatterns match the directories that operating systems and NAS servers keep on a drive.
 	systemDirectoryPatterns = ".Spotlight-V100 .fseventsd .Trashes .TemporaryItems .DocumentRevisions-V100 .Trash-* lost+found $RECYCLE.BIN " +
 		"System?Volume?Information .AppleDouble @eaDir [#]recycle @Recycle .@__thumb"
-	// temporaryPatterns match the temporary and lock files of applications.
-	temporaryPatterns = "*.tmp *.TMP *~ .*.sw[a-px] .#* ~$* .~lock.*# *.prlock *.lck *.crdownload *.part .fuse_hidden* .nfs[0-9a-f][0-9a-f]*"
 )
 
 // ListSystemPatterns returns the default patterns for the files and directories of operating systems, in gitignore syntax.
@@ -54,7 +53,7 @@ func JoinTexts(texts []string) string {
 func Parse(text string) *Rules {
 	rules := &Rules{systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " "))}
 	for fileText := range strings.SplitSeq(text, textSeparator) {
-		rules.files = append(rules.files, parseRules(slices.Concat(ListSystemPatterns(), strings.Split(temporaryPatterns, " "), splitLines(fileText))))
+		rules.files = append(rules.files, parseRules(slices.Concat(ListSystemPatterns(), saverule.ListTemporaryPatterns(), splitLines(fileText))))
 	}
 	return rules
 }

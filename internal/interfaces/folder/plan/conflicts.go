@@ -5,6 +5,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // A delete or a move of one side of a conflict keeps the other sides that the disk has, so no incoming change replaces
@@ -76,7 +77,7 @@ func (p *Planner) isKeptUnderRealName(node *Node) bool {
 
 // waitForVersion has a deadline, because what other waits for can change without a change of other.
 func (p *Planner) waitForVersion(other *Node) Operation {
-	return newWait(Wait{Cause: CauseBusy, Blocker: other, Deadline: p.Now.Add(AbsenceDelay)})
+	return newWait(Wait{Cause: CauseBusy, Blocker: other, Deadline: p.Now.Add(saverule.AbsenceDelay)})
 }
 
 // findPrecedingVersion returns another side of the conflict of node whose local change is published before operation, or nil.

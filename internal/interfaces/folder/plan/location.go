@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // An entry that needs a name waits for the entry that is about to leave it. Those waits can form a cycle, as
@@ -15,7 +16,7 @@ import (
 const (
 	localNameTimeout = 300 * time.Millisecond
 	// remoteNameTimeout is longer, because other devices see the substitute.
-	remoteNameTimeout = 3 * AbsenceDelay
+	remoteNameTimeout = 3 * saverule.AbsenceDelay
 )
 
 // planLocalMove handles a recorded entry that is elsewhere on the disk.
@@ -39,9 +40,9 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 		return waitForNode(overwritten) // The review of its absence decides whether the move is a save of it.
 	case local.Location == node.GetSyncedLocation() || (remote != nil && remote.Location == local.Location):
 		return record
-	case !node.IsDirectory && getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval) > 0:
+	case !node.IsDirectory && getRemainingDelay(p.Now, local.StatSignature, saverule.MinDelay) > 0:
 		// A program that renames a file to a backup name is about to write the original name again.
-		return p.waitForProgram(getRemainingDelay(p.Now, local.StatSignature, minDebounceInterval))
+		return p.waitForProgram(getRemainingDelay(p.Now, local.StatSignature, saverule.MinDelay))
 	case remote == nil && node.IsDirectory && p.isMovedDuringDelete(node):
 		return p.CheckPublishable(node, Operation{Kind: KindPublishMove})
 	case (remote == nil || p.isRemoteReplaced(node)) && (node.IsDirectory || p.Store.IsHidden(node.Synced.Version)):
@@ -171,7 +172,7 @@ func (p *Planner) planRevival(directory *Node) Operation {
 func (p *Planner) planRemoteMove(node *Node) Operation {
 	parent := node.Remote.Parent
 	if node.UnreachableLocation == node.Remote.Location {
-		return newWait(Wait{Cause: CauseBusy, Reason: "being moved to another drive", Deadline: p.Now.Add(AbsenceDelay)})
+		return newWait(Wait{Cause: CauseBusy, Reason: "being moved to another drive", Deadline: p.Now.Add(saverule.AbsenceDelay)})
 	}
 	if node.Local.IsMountPoint && parent != node.Local.Parent {
 		remotePath, _ := node.GetRemotePath()

@@ -17,12 +17,11 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
-	// AbsenceDelay lets a move or a save by rename finish, and gathers the deletes of one command.
-	AbsenceDelay = 200 * time.Millisecond
 	// OrphanTimeoutFactor makes an orphan wait longer than a conflict copy, because local files are moved into it.
 	OrphanTimeoutFactor = 15
 
@@ -231,7 +230,7 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 			return Operation{Kind: KindRebind, Other: source}
 		}
 		if p.HasUnreviewedDirectory {
-			return newWait(Wait{Cause: CauseBusy, Deadline: p.Now.Add(AbsenceDelay)})
+			return newWait(Wait{Cause: CauseBusy, Deadline: p.Now.Add(saverule.AbsenceDelay)})
 		}
 	}
 	recovery := node.GetRecovery(p.Header)
@@ -304,7 +303,7 @@ func (p *Planner) planDoubted(node *Node) Operation {
 	record.Doubt, record.Intended = state.DoubtNone, nil
 	switch {
 	case node.IsDirectory:
-		if deadline := node.ChangeTime.Add(AbsenceDelay); isReplacedDirectory(node) && p.Now.Before(deadline) {
+		if deadline := node.ChangeTime.Add(saverule.AbsenceDelay); isReplacedDirectory(node) && p.Now.Before(deadline) {
 			return newWait(Wait{Cause: CauseBusy, Deadline: deadline})
 		}
 		record.StatSignature, record.IsMountPoint, record.Volume = local.StatSignature, local.IsMountPoint, local.Volume

@@ -1,30 +1,21 @@
 package plan
 
 import (
-	"path"
-	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localname"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // MayBeBackup reports whether a program that saves the recorded node may have renamed the previous file to local.
 // That has a new name in the same directory, or one that is derived from the node's. Any other is a move.
 func (t *Trees) MayBeBackup(node *Node, local *Local) bool {
-	if IsBackupName(local.Name, node.Synced.Name) {
+	if saverule.MayBeBackupName(local.Name, node.Synced.Name) {
 		return true
 	}
 	return local.Parent == node.SyncedParent && nil == t.FindInGroup(local.Location, func(other *Node) bool { return other.GetSyncedLocation() == local.Location })
-}
-
-// IsBackupName accepts "x.bak", "x.blend1" and "Backup of x.wbk" for "x.blend", but not "take10.mov" for "take1.mov".
-func IsBackupName(name, originalName string) bool {
-	_, suffix, hasStem := strings.Cut(name, strings.TrimSuffix(originalName, path.Ext(originalName)))
-	return hasStem && name != originalName && strings.TrimLeft(suffix, "0123456789") == suffix
 }
 
 // findSaveWithBackup returns the recorded file that has left location for a backup name, and the temporary file that has
@@ -36,7 +27,7 @@ func (p *Planner) findSaveWithBackup(location Location) (original, replacement *
 	}
 	original = p.Trees.FindInGroup(location, func(node *Node) bool {
 		return isMovedFile(node) && node.GetSyncedLocation() == location && node.Local.Parent == location.Parent &&
-			(len(node.Local.Name) > len(location.Name) || (hasBackupExtension(node.Local.Name) && !hasBackupExtension(location.Name))) && IsBackupName(node.Local.Name, location.Name)
+			saverule.IsBackupName(node.Local.Name, location.Name)
 	})
 	if original == nil {
 		return nil, nil
@@ -50,22 +41,14 @@ func (p *Planner) findSaveWithBackup(location Location) (original, replacement *
 	return original, replacement
 }
 
-func hasBackupExtension(name string) bool { return hasExtension(name, ".bak", ".old", ".orig") }
-
-func hasExtension(name string, extensions ...string) bool {
-	return slices.Contains(extensions, strings.ToLower(path.Ext(name)))
-}
-
 // mayBeTemporary reports whether a moved file without tags was written on this disk shortly before, and has not become a backup itself.
 // An edited one also needs a temporary name, and a recent base of its edits. One that is recorded under a substitute is in the middle of a swap.
 func mayBeTemporary(node *Node) bool {
-	const maxTemporaryAge = time.Minute
 	record, local := node.Synced, node.Local
-	hasTemporaryName := hasExtension(record.Name, ".new", ".temp") ||
-		(path.Ext(local.Name) != "" && record.Name != local.Name && strings.TrimRightFunc(record.Name, unicode.IsPunct) == local.Name)
-	isNew := record.Ancestry.Base.IsZero() || (hasTemporaryName && time.Duration(local.ChangeTime-record.Ancestry.Timestamp) < maxTemporaryAge)
-	return record.IsOwn && isNew && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < maxTemporaryAge &&
-		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasTemporaryName || !IsBackupName(local.Name, record.Name))
+	hasTemporaryName := saverule.IsTemporaryNameOf(record.Name, local.Name)
+	isNew := record.Ancestry.Base.IsZero() || (hasTemporaryName && time.Duration(local.ChangeTime-record.Ancestry.Timestamp) < saverule.MaxTemporaryAge)
+	return record.IsOwn && isNew && record.Seen == "" && time.Duration(local.ChangeTime-record.StatSignature.ModTime) < saverule.MaxTemporaryAge &&
+		!localname.IsSubstitute(record.Name, local.Name) && (len(local.Name) < len(record.Name) || hasTemporaryName || !saverule.MayBeBackupName(local.Name, record.Name))
 }
 
 // HasModTimeInAnyZone is HasModTime for a disk that may store local times, and may have been mounted in another zone.

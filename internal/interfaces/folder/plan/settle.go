@@ -4,34 +4,19 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
-// A file is published once it has not changed for a delay. The delay exceeds the step of the disk's clock,
-// so a write after the read always changes the stat signature, and it lets a save in several steps finish.
 const (
-	minDebounceInterval = 50 * time.Millisecond
-	// mediumDebounceInterval also applies to an empty file, which is often about to be written.
-	mediumDebounceInterval = 250 * time.Millisecond
-	largeDebounceInterval  = time.Second
+	// coarseDebounceInterval exceeds the step of a coarse clock, so a write after the read always changes the stat signature.
 	coarseDebounceInterval = 2100 * time.Millisecond
-	// A file that is open for writing and has its synced size must be unchanged for this many times its delay.
-	openFileFactor = 20
-	// grownOpenDelay replaces that for a file that has grown, which may be a log or a stalled copy.
-	grownOpenDelay = 10 * time.Minute
-
-	// A file that has been growing for less than growthInterval must be unchanged for its size divided by
-	// growthDebounceRate, in bytes per second, but for at most maxGrowthDelay. Each version costs a read of all of it.
-	growthInterval     = 10 * time.Minute
-	growthDebounceRate = 200_000_000
-	maxGrowthDelay     = time.Minute
+	// unwrittenOpenFileDelay lets a program that has opened a file for writing begin to write.
+	unwrittenOpenFileDelay = 5 * time.Second
 
 	// CoarseTimeStep is the resolution of FAT's mtimes. They are in local time, and time zones differ by multiples of timeZoneStep.
 	CoarseTimeStep   = 2 * time.Second
 	timeZoneStep     = 15 * time.Minute
 	maxTimeZoneShift = 26 * time.Hour
-
-	maxSmallDebounceSize  = 64 << 10
-	maxMediumDebounceSize = 16 << 20
 )
 
 // isCoarse reports whether the stat signature may come from a disk whose times have steps of one or two seconds.
@@ -40,15 +25,10 @@ func isCoarse(signature localfs.StatSignature) bool {
 }
 
 func selectDebounceInterval(signature localfs.StatSignature) time.Duration {
-	switch {
-	case isCoarse(signature):
+	if isCoarse(signature) {
 		return coarseDebounceInterval
-	case signature.Size > maxMediumDebounceSize:
-		return largeDebounceInterval
-	case signature.Size == 0 || (signature.Size > maxSmallDebounceSize && !localfs.DetectsWriters): // Elsewhere no open file is read.
-		return mediumDebounceInterval
 	}
-	return minDebounceInterval
+	return saverule.GetSaveDelay(signature.Size, localfs.DetectsWriters)
 }
 
 // getRemainingDelay returns the time until the stat signature is delay old. It is zero if the disk's clock is so
@@ -61,21 +41,20 @@ func getRemainingDelay(now time.Time, signature localfs.StatSignature, delay tim
 }
 
 // getReadDelay returns the time until a file may be read. A large file whose last change was not a write, but
-// a rename for example, is probably complete, so its read overlaps all but minDebounceInterval of its debounce interval.
+// a rename for example, is probably complete, so its read overlaps all but saverule.MinDelay of its debounce interval.
 func getReadDelay(now time.Time, signature localfs.StatSignature) time.Duration {
-	if selectDebounceInterval(signature) == largeDebounceInterval && signature.ModTime < signature.ChangeTime {
-		return getRemainingDelay(now, signature, minDebounceInterval)
+	if selectDebounceInterval(signature) == saverule.LargeDelay && signature.ModTime < signature.ChangeTime {
+		return getRemainingDelay(now, signature, saverule.MinDelay)
 	}
 	return GetDebounceInterval(now, signature)
 }
 
 // getGrowthDelay returns the time until a file that may be a recording or a log may be read again.
 func getGrowthDelay(now, growthTime time.Time, signature, synced localfs.StatSignature) time.Duration {
-	isAppended := signature.Kind == localfs.KindFile && signature.Inode == synced.Inode && signature.Size > max(synced.Size, maxMediumDebounceSize)
-	if !isAppended || now.Sub(growthTime) > growthInterval {
+	if signature.Kind != localfs.KindFile || signature.Inode != synced.Inode || signature.Size <= synced.Size {
 		return 0
 	}
-	return getRemainingDelay(now, signature, min(time.Duration(signature.Size/growthDebounceRate)*time.Second, maxGrowthDelay))
+	return getRemainingDelay(now, signature, saverule.GetGrowthDelay(signature.Size, now.Sub(growthTime)))
 }
 
 // GetDebounceInterval returns the time until a file may be published.
@@ -84,13 +63,11 @@ func GetDebounceInterval(now time.Time, signature localfs.StatSignature) time.Du
 }
 
 // allowsWriter reports whether a recorded file may be read although a program has it open for writing.
-// One that is shorter than its synced version is a save in progress, however long that has stalled.
-func allowsWriter(now time.Time, signature localfs.StatSignature, syncedSize int64) bool {
-	delay := openFileFactor * max(selectDebounceInterval(signature), mediumDebounceInterval)
-	if signature.Size > syncedSize {
-		delay = grownOpenDelay
-	}
-	return signature.Size >= syncedSize && getRemainingDelay(now, signature, delay) == 0
+// One that has its recorded size and mtime has only been renamed, linked or given other permissions.
+func allowsWriter(now time.Time, signature, synced localfs.StatSignature) bool {
+	age := now.Sub(time.Unix(0, signature.ChangeTime)).Abs()
+	isUnwritten := signature.Inode == synced.Inode && signature.Size == synced.Size && signature.ModTime == synced.ModTime
+	return (isUnwritten && age >= unwrittenOpenFileDelay) || saverule.IsOpenFileComplete(signature.Size, synced.Size, age)
 }
 
 // CanHideWrite reports whether a write at now could leave stat signature as it is.

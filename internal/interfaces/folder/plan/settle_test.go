@@ -18,13 +18,16 @@ func TestFileWithAWriterIsReadOnlyIfItIsNoStalledSave(t *testing.T) {
 		"truncated":          {99, time.Minute, false},
 		"truncated long ago": {99, time.Hour, false},
 		"same size just now": {100, time.Second, false},
-		"same size":          {100, time.Minute, true},
+		"same size":          {100, time.Minute, false},
+		"same size long ago": {100, time.Hour, true},
 		"grown":              {101, time.Minute, false},
 		"grown long ago":     {101, time.Hour, true},
 	} {
-		signature := localfs.StatSignature{Size: test.size, ChangeTime: now.Add(-test.age).UnixNano()}
-		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, signature, 100))
+		signature := localfs.StatSignature{Size: test.size, ModTime: 1, ChangeTime: now.Add(-test.age).UnixNano()}
+		testutil.RequireIdentical(t, name, test.expected, allowsWriter(now, signature, localfs.StatSignature{Size: 100}))
 	}
+	renamed := localfs.StatSignature{Size: 100, ChangeTime: now.Add(-time.Minute).UnixNano()}
+	testutil.RequireIdentical(t, "renamed", true, allowsWriter(now, renamed, localfs.StatSignature{Size: 100}))
 }
 
 func TestTimeZoneShiftOfAFATDiskIsNoNewModTime(t *testing.T) {

@@ -114,7 +114,7 @@ func (p *Planner) planRead(node *Node) Operation {
 	if signature.Size > tree.MaxFileSize {
 		return newWait(Wait{Cause: CauseFault, Reason: fmt.Sprintf("not synced: its %d bytes exceed the limit of %d", signature.Size, tree.MaxFileSize)})
 	}
-	return Operation{Kind: KindRead, AllowsWriter: node.Synced != nil && allowsWriter(p.Now, signature, node.Synced.StatSignature.Size)}
+	return Operation{Kind: KindRead, AllowsWriter: node.Synced != nil && allowsWriter(p.Now, signature, node.Synced.StatSignature)}
 }
 
 func (p *Planner) waitForProgram(delay time.Duration) Operation {

@@ -19,15 +19,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
-)
-
-// removalDebounceInterval lets a recursive delete finish, so that no half of a bundle is published.
-// pureRemovalDebounceInterval applies while no file has been added or changed. The removal of one large
-// file can take seconds.
-const (
-	removalDebounceInterval     = 250 * time.Millisecond
-	pureRemovalDebounceInterval = 3 * time.Second
 )
 
 // bundleRead is one read of a bundle on the disk.
@@ -95,7 +88,7 @@ func (h *Handler) storeMembers(ctx context.Context, at leaf.Location, options le
 // isBeingEmptied reports whether files are gone and a directory has only just changed. The engine waits
 // for the newest file to settle, but nothing in the stat signature dates a removal.
 func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration) bool {
-	remainingCount, changeTime, interval := 0, s.root.ChangeTime, pureRemovalDebounceInterval
+	remainingCount, changeTime, hasWrittenMembers := 0, s.root.ChangeTime, false
 	for _, next := range s.entries {
 		member, isCached := cached[next.path]
 		if isCached {
@@ -104,10 +97,10 @@ func (s *scan) isBeingEmptied(cached cache, getAge func(time.Time) time.Duration
 		if next.role == roleMember && next.signature.IsDirectory() {
 			changeTime = max(changeTime, next.signature.ChangeTime)
 		} else if next.role == roleMember && !member.signature.EqualsAfterRename(next.signature) {
-			interval = removalDebounceInterval
+			hasWrittenMembers = true
 		}
 	}
-	return remainingCount < len(cached) && getAge(time.Unix(0, changeTime)).Abs() < interval
+	return remainingCount < len(cached) && getAge(time.Unix(0, changeTime)).Abs() < saverule.GetRemovalDelay(hasWrittenMembers)
 }
 
 // readMembers stores the files that r.members lacks, or whose trees the store lacks, and adds them.
