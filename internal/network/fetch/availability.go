@@ -96,14 +96,9 @@ func (f *Fetcher) abortUnreadLocked(aborted *download) {
 	}
 }
 
-// FetchInBackground downloads a version with the priority that it would have in a kept project. It returns
-// once the download is tracked, which waits while the queue is full.
-func (f *Fetcher) FetchInBackground(ctx context.Context, project claim.ProjectID, version completeness.Version) error {
-	return f.FetchFromHolders(ctx, project, version, nil)
-}
-
-// FetchFromHolders is FetchInBackground that requests a small tree from the first of holders that is a source.
-func (f *Fetcher) FetchFromHolders(ctx context.Context, project claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
+// Submit adds a tree to the download queue. It waits while the queue is full.
+func (f *Fetcher) Submit(ctx context.Context, request Request) error {
+	project, version, holders := request.Project, request.Version, request.Holders
 	job := f.newBackgroundJob(project, version)
 	for ; len(holders) > 0 && job.sender == nil && isSmall(version.Root); holders = holders[1:] {
 		f.mutex.Lock()

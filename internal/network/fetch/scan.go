@@ -166,6 +166,10 @@ func (f *Fetcher) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
 // FetchMissingTrees starts fetching trees that were just recorded as missing, if project is kept. With
 // ScanProject, it gives every missing tree a download. It takes ownership of trees and does not block.
 func (f *Fetcher) FetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
+	f.group.Go(func() { f.fetchMissingTrees(project, trees) })
+}
+
+func (f *Fetcher) fetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.getProjectLocked(project).isKept {

@@ -39,13 +39,18 @@ func (e *Engine) IsWriting(id claim.ProjectID, root tree.Root) bool {
 // AbortDownload is fetch.Fetcher.AbortDownload.
 func (e *Engine) AbortDownload(id claim.ProjectID, root tree.Root) { e.fetcher.AbortDownload(id, root) }
 
-// FetchInBackground is fetch.Fetcher.FetchInBackground, with links to the project's keepers.
+// SubmitDownload is fetch.Fetcher.Submit.
+func (e *Engine) SubmitDownload(ctx context.Context, request fetch.Request) error {
+	return e.fetcher.Submit(ctx, request)
+}
+
+// FetchInBackground is SubmitDownload for a pin or a folder, with links to the project's keepers.
 func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, version completeness.Version) error {
 	if err := e.requestKeeperLinks(id); err != nil {
 		return err
 	}
 	e.findPoolHolders(id, version.Root)
-	return e.fetcher.FetchInBackground(ctx, id, version)
+	return e.SubmitDownload(ctx, fetch.Request{Project: id, Version: version})
 }
 
 // GetSourceEpoch is fetch.Fetcher.GetSourceEpoch.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -47,9 +48,9 @@ func (e *Engine) ListRefusedNeighbors() map[claim.ProjectID][]claim.DeviceID {
 	return neighbors
 }
 
-// FetchForPool is fetch.Fetcher.FetchFromHolders. The caller links to the holders.
+// FetchForPool is SubmitDownload for a host. The caller links to the holders.
 func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
-	return e.fetcher.FetchFromHolders(ctx, id, version, holders)
+	return e.SubmitDownload(ctx, fetch.Request{Project: id, Version: version, Class: fetch.ClassHostCopy, Holders: holders})
 }
 
 // separateHosts returns those of a project's other subscribers with which this device forms rings, and its group
