@@ -20,7 +20,7 @@ import (
 const (
 	// formatFileName holds the format version of the peer directory. Without it the version is 1.
 	formatFileName = "format"
-	formatVersion  = 3
+	formatVersion  = 4
 )
 
 // migrationStep converts one part of a peer directory of format 1.
@@ -49,7 +49,8 @@ func readFormatVersion(directory string) (int, error) {
 
 // beginMigration first makes the previous release refuse the directory, so that it never runs on converted files.
 func (p *Peer) beginMigration(fileSystem vfs.FS) error {
-	if p.formatVersion == 2 && p.readOnly.cause == nil { // Each component reads its files of format 2 as they are.
+	isReadAsItIs := p.formatVersion > 1 && p.formatVersion < formatVersion // Each component reads its files of formats 2 and 3.
+	if isReadAsItIs && p.readOnly.cause == nil {
 		return p.runMigrationSteps([]migrationStep{{"record the format", (*Peer).writeFormatFile}})
 	}
 	if p.formatVersion > 1 {

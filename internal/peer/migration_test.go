@@ -16,8 +16,8 @@ func TestDirectoryOfLaterFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	node := peertest.NewMesh(t, 1).Nodes[0]
 	node.Stop()
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Options.Directory, "format"), []byte("4\n"), 0o600))
-	if _, err := peer.Open(node.Options); err == nil || !strings.Contains(err.Error(), "has format 4") {
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(node.Options.Directory, "format"), []byte("5\n"), 0o600))
+	if _, err := peer.Open(node.Options); err == nil || !strings.Contains(err.Error(), "has format 5") {
 		t.Fatalf("expected an error that names the format, actual %v", err)
 	}
 }

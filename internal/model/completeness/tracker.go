@@ -17,7 +17,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -93,10 +92,10 @@ func New(options Options) (*Tracker, error) {
 	return t, nil
 }
 
-func (t *Tracker) handleDamage(ref blob.Ref, kind store.Kind) {
+func (t *Tracker) handleDamage(damage store.Damage) {
 	t.reindexer.RequestRun()
 	if handler := t.damageHandler.Load(); handler != nil {
-		(*handler)(store.Damage{Ref: ref, Kind: kind})
+		(*handler)(damage)
 	}
 }
 

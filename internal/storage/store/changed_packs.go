@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -94,11 +96,12 @@ func (h recordHeader) isJoined() bool { return h.ref.IsZero() }
 
 // readHeader returns errDamaged if no record starts at offset.
 func (s *Store) readHeader(pack packName, offset int64) (recordHeader, error) {
-	var data [recordHeaderSize]byte
-	if err := readFull(packReader{s.handles, pack}, data[:], offset); err != nil {
-		return recordHeader{}, err
+	var data [maxRecordHeaderSize]byte
+	count, err := packReader{s.handles, pack}.ReadAt(data[:], offset)
+	if int64(count) < recordHeaderSize || (err != nil && !errors.Is(err, io.EOF)) {
+		return recordHeader{}, cmp.Or(err, io.EOF)
 	}
-	header, isValid := decodeRecordHeader(data[:], pack.salt, offset)
+	header, isValid := decodeRecordHeader(data[:count], pack.salt, offset)
 	if !isValid {
 		return header, errDamaged
 	}
@@ -177,7 +180,7 @@ func (s *Store) moveRenamedEntries(packs []packName, isListed map[packName]bool)
 
 // hasRecordBeyond reports whether an intact record ends after length, which may lie within that record.
 func (s *Store) hasRecordBeyond(pack packName, length int64) (isFound bool) {
-	start := max(packHeaderSize, length-recordHeaderSize-blob.MaxSize)
+	start := max(packHeaderSize, length-maxRecordHeaderSize-blob.MaxSize)
 	_ = s.openReplayWindow(pack, s.recovery.sizes[pack]).scanSpans(start, func(current *span) error { // The replay handles errors.
 		isFound = isFound || (current.end > length && current.isIntact())
 		return nil

@@ -40,7 +40,7 @@ func (s *Store) ScanContent(ctx context.Context, visit func(ref blob.Ref, size i
 		return err
 	}
 	defer s.operations.end()
-	return s.locations.scanLocations(ctx, func(ref blob.Ref, stored location) error {
+	return s.locations.scanLocationRows(ctx, appendScopePrefix(nil, s.scope), func(ref blob.Ref, stored location) error {
 		if stored.kind != KindContent {
 			return nil
 		}
@@ -75,13 +75,13 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 	refs = slices.Compact(slices.SortedFunc(slices.Values(refs), blob.Ref.Compare))
 	return s.locations.commitUpdate(batch, func(update *locationUpdate) error {
 		update.hasRemoval = len(refs) > 0
-		found, err := s.locations.findLocations(refs)
+		found, err := s.findLocations(refs)
 		for i, stored := range found {
 			if stored.isPresent() && stored.kind == kind {
 				update.setLocation(refs[i], stored, location{})
 			}
 		}
-		return errors.Join(err, update.freeQuarantined(kind, refs))
+		return errors.Join(err, update.freeQuarantined(kind, s.scope, refs))
 	})
 }
 
@@ -190,8 +190,8 @@ type packCopy struct {
 	source        packName
 	sourceSize    int64
 	writer        *packWriter // nil if there is nothing to copy
-	refs          []blob.Ref
-	offsets       []int64 // parallel to refs, in the new pack
+	keys          []blobKey
+	offsets       []int64 // parallel to keys, in the new pack
 	decisionBytes int64
 }
 
@@ -323,7 +323,7 @@ func (s *Store) copyBatch(replacement *packCopy, entries []entry) (err error) {
 			replacement.decisionBytes += getEncodedSize(copied.Record)
 			continue
 		}
-		replacement.refs = append(replacement.refs, copied.Ref)
+		replacement.keys = append(replacement.keys, copied.getKey())
 		replacement.offsets = append(replacement.offsets, copied.location.offset)
 	}
 	return nil
@@ -346,7 +346,7 @@ func (s *Store) switchToCopy(ctx context.Context, replacement *packCopy) error {
 }
 
 func (c *packCopy) moveLocations(update *locationUpdate) error {
-	found, err := update.table.findLocations(c.refs)
+	found, err := update.table.findLocations(c.keys)
 	if err != nil {
 		return err
 	}
@@ -354,7 +354,7 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 		if current.pack == c.source.id { // otherwise it was dropped or rewritten during the copy
 			moved := current
 			moved.position = position{c.writer.pack.id, c.offsets[i]}
-			update.setLocation(c.refs[i], current, moved)
+			update.setLocation(c.keys[i].ref, current, moved)
 		}
 	}
 	if c.writer != nil {

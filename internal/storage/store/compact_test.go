@@ -91,7 +91,7 @@ func TestCompactHandlesDamagedLiveRecords(t *testing.T) {
 	f.flipRecordBit(t, fs, records[1], recordHeaderSize)
 	f.flipRecordBit(t, fs, records[2], 0)
 	f.requireCompaction(t, records[2:]...)
-	requireEqual(t, "reported damage", []Damage{{records[1].Ref, KindContent}}, f.damaged)
+	requireEqual(t, "reported damage", []Damage{{Ref: records[1].Ref, Kind: KindContent}}, f.damaged)
 }
 
 func TestPinnedWritesSurviveConcurrentReclamation(t *testing.T) {

@@ -48,7 +48,7 @@ func TestRebuildSkipsOnlyTheRecordWithFlippedBit(t *testing.T) {
 				f = f.reopenWithoutIndex(t, fs)
 				f.requireClaimLoss(t, damaged.Kind == KindClaim || offset < recordHeaderSize)
 				if offset >= recordHeaderSize {
-					requireEqual(t, "Damaged", []Damage{{damaged.Ref, damaged.Kind}}, f.report.Damaged)
+					requireEqual(t, "Damaged", []Damage{{Ref: damaged.Ref, Kind: damaged.Kind}}, f.report.Damaged)
 				}
 				f.requireAbsent(t, damaged)
 				f.requireStored(t, omitRecord(records, i)...)
@@ -223,7 +223,7 @@ func TestReadDropsDamagedBlob(t *testing.T) {
 			return nil
 		}
 		f.writeEach(t, PackClassSmall, makeRecord(KindDecision, 0, 10))
-		requireEqual(t, "reported damage", []Damage{{record.Ref, kind}}, f.damaged)
+		requireEqual(t, "reported damage", []Damage{{Ref: record.Ref, Kind: kind}}, f.damaged)
 		requireEqual(t, "OnClaimLoss calls", expectedLossCount, f.claimLossCount.Load())
 		requireEqual(t, "Stats", Stats{}, f.Stats())
 		testutil.RequireNoError(t, errors.Join(f.Write(t.Context(), WriteRequest{Records: []Record{record}}), f.Close()))

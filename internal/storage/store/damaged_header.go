@@ -11,23 +11,31 @@ const minMatchingRefBytes = blob.RefSize / 2
 // The kind in that header is unreliable, so any record but a claim is reported as content.
 func (s *Store) identifyGap(pack packName, gap byteRange) (record Damage, isIdentified bool) {
 	size := gap.end - gap.start
-	if s.isClaim == nil || size < recordHeaderSize || size > recordHeaderSize+blob.MaxSize {
+	if s.isClaim == nil || size < recordHeaderSize || size > maxRecordHeaderSize+blob.MaxSize {
 		return record, false
 	}
 	data := make([]byte, size)
 	if readFull(s.getSalvageReader(pack), data, gap.start) != nil {
 		return record, false
 	}
-	storedRef, payload := blob.Ref(data[recordFieldsSize-blob.RefSize:]), data[recordHeaderSize:]
+	storedRef := blob.Ref(data[recordFieldsSize-blob.RefSize:])
+	if record, isIdentified = s.identifyPayload(data[recordHeaderSize:], storedRef); isIdentified || size < maxRecordHeaderSize {
+		return record, isIdentified
+	}
+	return s.identifyPayload(data[maxRecordHeaderSize:], storedRef)
+}
+
+// identifyPayload leaves the scope of the result open, because the damage may have changed the stored one.
+func (s *Store) identifyPayload(payload []byte, storedRef blob.Ref) (record Damage, isIdentified bool) {
 	for _, candidate := range []encoding{encodingPlain, encodingZstd} {
 		ref := s.Codec().ComputeRefs(nil, candidate.wrapPayload(payload))[0]
 		if ref.IsZero() || countMatchingBytes(ref, storedRef) < minMatchingRefBytes {
 			continue
 		}
 		if candidate == encodingPlain && s.isClaim(payload) {
-			return Damage{ref, KindClaim}, true
+			return Damage{Ref: ref, Kind: KindClaim}, true
 		}
-		return Damage{ref, KindContent}, true
+		return Damage{Ref: ref, Kind: KindContent}, true
 	}
 	return record, false
 }

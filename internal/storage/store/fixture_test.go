@@ -60,10 +60,10 @@ func tryOpenFixture(original Options) (_ *fixture, err error) {
 	if f.Store, err = Open(options); err != nil {
 		return nil, err
 	}
-	f.SetDamageHandler(func(ref blob.Ref, kind Kind) {
+	f.SetDamageHandler(func(damage Damage) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.damaged = append(f.damaged, Damage{ref, kind})
+		f.damaged = append(f.damaged, damage)
 	})
 	log, err := f.readIndexerLog()
 	if f.logLength = uint64(len(log)); err == nil {
@@ -148,7 +148,7 @@ func (f *fixture) requireStored(t testing.TB, records ...Record) {
 		if record.Kind == KindDecision {
 			continue
 		}
-		if actual, err := f.Read(record.Ref); err != nil || !bytes.Equal(actual, record.Data) {
+		if actual, err := f.InScope(record.Scope).Read(record.Ref); err != nil || !bytes.Equal(actual, record.Data) {
 			t.Fatalf("blob %s: expected its %d bytes, actual %d bytes and error %v", record.Ref, len(record.Data), len(actual), err)
 		}
 	}
@@ -157,7 +157,7 @@ func (f *fixture) requireStored(t testing.TB, records ...Record) {
 func (f *fixture) requireAbsent(t testing.TB, records ...Record) {
 	t.Helper()
 	for _, record := range records {
-		_, err := f.Read(record.Ref)
+		_, err := f.InScope(record.Scope).Read(record.Ref)
 		testutil.RequireErrorIs(t, errcode.NotFound, err)
 	}
 }
@@ -168,7 +168,7 @@ func (f *fixture) requireConsistentIndex(t testing.TB) {
 	var expected Stats
 	testutil.RequireNoError(t, f.locations.scanLocations(t.Context(), func(ref blob.Ref, stored location) error {
 		expected.BlobCount++
-		expected.StoredBytes += stored.size
+		expected.StoredBytes += stored.getCountedSize()
 		return f.verifyStoredRecord(ref, stored)
 	}))
 	requireEqual(t, "Stats", expected, f.Stats())
@@ -177,7 +177,7 @@ func (f *fixture) requireConsistentIndex(t testing.TB) {
 // locateRecord returns the path of the pack that has record and the offset of its header.
 func (f *fixture) locateRecord(t testing.TB, record Record) (path string, offset int64) {
 	t.Helper()
-	stored, err := f.locations.findLocation(record.Ref)
+	stored, err := f.locations.findLocation(record.getKey())
 	testutil.RequireNoError(t, err)
 	row, isPresent := f.locations.getPack(stored.pack)
 	requireEqual(t, "presence of the record", true, isPresent)

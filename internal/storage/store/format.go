@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	// oldestFormatVersion is readable as it is: format 2 only gives a meaning to bits that were zero.
 	oldestFormatVersion = 1
 	checksumSize        = 8
@@ -26,7 +26,10 @@ const (
 
 	recordMagic      = "\xb1\x0b\xe5"
 	recordFieldsSize = len(recordMagic) + 1 + 4 + 4 + blob.RefSize
-	recordHeaderSize = int64(recordFieldsSize + checksumSize)
+	// recordHeaderSize is that of the open scope. In any other, the scope precedes the checksum and the kind has scopedFlag.
+	recordHeaderSize    = int64(recordFieldsSize + checksumSize)
+	maxRecordHeaderSize = recordHeaderSize + ScopeSize
+	scopedFlag          = 1 << 7
 )
 
 var errUnsupportedVersion = errors.New("unsupported storage format")
@@ -145,7 +148,11 @@ type recordHeader struct {
 	// damage below that offset is not a torn write.
 	durableLength int64
 	ref           blob.Ref
+	scope         Scope
 }
+
+// getHeaderSize returns the length of the header of a record in s.
+func (s Scope) getHeaderSize() int64 { return recordHeaderSize + s.getEncodedSize() }
 
 // isOpaque reports whether a later release wrote the record with a kind or an encoding that this one does
 // not know. Such a record is not damage. It is not indexed, and compaction copies it as it is.
@@ -163,11 +170,10 @@ func (e encoding) wrapPayload(data []byte) compression.Payload {
 // computeHeaderChecksum binds a header to its pack and offset. Pack data inside a payload, even a copy
 // of the same pack, therefore never passes for a record.
 func computeHeaderChecksum(fields []byte, salt uint64, offset int64) uint64 {
-	var input [16 + recordFieldsSize]byte
+	var input [16 + recordFieldsSize + ScopeSize]byte
 	binary.BigEndian.PutUint64(input[0:], salt)
 	binary.BigEndian.PutUint64(input[8:], uint64(offset))
-	copy(input[16:], fields)
-	return xxhash.Sum64(input[:])
+	return xxhash.Sum64(append(input[:16], fields...))
 }
 
 func appendRecordHeader(buffer []byte, header recordHeader, salt uint64, offset int64) []byte {
@@ -180,22 +186,32 @@ func appendRecordHeader(buffer []byte, header recordHeader, salt uint64, offset 
 	buffer = binary.BigEndian.AppendUint32(buffer, sizeField)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(header.durableLength))
 	buffer = append(buffer, header.ref[:]...)
+	if !header.scope.IsOpen() {
+		buffer[start+len(recordMagic)] |= scopedFlag
+		buffer = append(buffer, header.scope[:]...)
+	}
 	return binary.BigEndian.AppendUint64(buffer, computeHeaderChecksum(buffer[start:], salt, offset))
 }
 
 func decodeRecordHeader(data []byte, salt uint64, offset int64) (header recordHeader, isValid bool) {
-	if int64(len(data)) < recordHeaderSize ||
-		binary.BigEndian.Uint64(data[recordFieldsSize:]) != computeHeaderChecksum(data[:recordFieldsSize], salt, offset) {
+	fieldsSize := recordFieldsSize
+	if len(data) > len(recordMagic) && data[len(recordMagic)]&scopedFlag != 0 {
+		fieldsSize += ScopeSize
+	}
+	if len(data) < fieldsSize+checksumSize ||
+		binary.BigEndian.Uint64(data[fieldsSize:]) != computeHeaderChecksum(data[:fieldsSize], salt, offset) {
 		return header, false
 	}
 	sizeField := binary.BigEndian.Uint32(data[4:])
 	header = recordHeader{
 		encoding:      encoding(sizeField >> sizeBitCount),
-		kind:          Kind(data[3]),
+		kind:          Kind(data[3] &^ scopedFlag),
 		size:          int64(sizeField & (dependentFlag - 1)),
 		isDependent:   sizeField&dependentFlag != 0,
 		durableLength: int64(binary.BigEndian.Uint32(data[8:])),
 		ref:           blob.Ref(data[12:recordFieldsSize]),
 	}
-	return header, header.size <= blob.MaxSize && header.durableLength <= offset
+	copy(header.scope[:], data[recordFieldsSize:fieldsSize])
+	hasCanonicalScope := header.scope.IsOpen() == (fieldsSize == recordFieldsSize)
+	return header, hasCanonicalScope && header.size <= blob.MaxSize && header.durableLength <= offset
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -15,14 +16,16 @@ func appendTestRecord(pack []byte, record Record, salt uint64) []byte {
 	return append(appendRecordHeader(pack, header, salt, int64(len(pack))), record.Data...)
 }
 
-func TestEncodingOfVersions1To3(t *testing.T) {
+func TestEncodingOfVersions1To4(t *testing.T) {
 	name := packName{id: packID{sequence: 300, generation: 2}, packClass: PackClassSmall, salt: 0x0123456789abcdef}
 	requireEqual(t, "name", "00000300-2-small-0123456789abcdef.pack", name.String())
 	const record = "b10be5010000000300000010ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ade3d8874c527a0d3e616263"
 	pack := appendTestRecord(encodeEnvelope(packMagic, nil), wrapData(KindClaim, []byte("abc")), name.salt)
-	requireEqual(t, "pack", "504d455348504b0309c335a7dad817b4"+record, hex.EncodeToString(pack))
+	requireEqual(t, "pack", "504d455348504b04a4ac5c4d66ed1134"+record, hex.EncodeToString(pack))
 	entries := map[packName]manifestEntry{name: {intactLength: 16, isClosed: true, closedLength: 71}}
-	requireEqual(t, "manifest", "504d4553484d4603ad02ac0202000123456789abcdef100147009c391fa86d1e6f9a", hex.EncodeToString(encodeManifest(manifestContents{301, entries})))
+	requireEqual(t, "manifest", "504d4553484d4604ad02ac0202000123456789abcdef10014700ba1eb659e2111efd", hex.EncodeToString(encodeManifest(manifestContents{301, entries})))
+	scoped := recordHeader{size: 3, durableLength: packHeaderSize, ref: blob.ComputeRef([]byte("abc")), scope: Scope{1, 15: 2}}
+	requireEqual(t, "scoped header", "b10be5800000000300000010ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad010000000000000000000000000000025c6978bf5831d0e2", hex.EncodeToString(appendRecordHeader(nil, scoped, name.salt, packHeaderSize)))
 
 	version1Header, _ := hex.DecodeString("504d455348504b013446e0dcc0d77431")
 	_, err := decodeEnvelope(packMagic, version1Header)
@@ -38,6 +41,13 @@ func TestEncodingOfVersions1To3(t *testing.T) {
 	actual, err = decodeManifest(version2Manifest)
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "entries of version 2", entries, actual.entries)
+	version3Header, _ := hex.DecodeString("504d455348504b0309c335a7dad817b4")
+	_, err = decodeEnvelope(packMagic, version3Header)
+	testutil.RequireNoError(t, err)
+	version3Manifest, _ := hex.DecodeString("504d4553484d4603ad02ac0202000123456789abcdef100147009c391fa86d1e6f9a")
+	actual, err = decodeManifest(version3Manifest)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "contents of version 3", manifestContents{301, entries}, actual)
 }
 
 // Arbitrary bytes between two records must hide neither of them.

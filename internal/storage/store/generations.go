@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 )
 
@@ -86,14 +85,14 @@ func (s *Store) omitSuperseded(packs []packName, replaced replacedPack) (kept []
 // isRedundant reports whether all of pack is readable, and others have each of its intact records.
 func (s *Store) isRedundant(pack packName, others []packName) bool {
 	type recordKey struct {
-		ref  blob.Ref
+		key  blobKey
 		kind Kind
 	}
 	counts := map[recordKey]int{} // Equal decisions are distinct records.
 	countRecords := func(scanned packName, increment int) error {
 		return s.openReplayWindow(scanned, s.getReplayEnd(scanned)).scanSpans(packHeaderSize, func(current *span) error {
 			if current.isIntact() {
-				counts[recordKey{current.header.ref, current.header.kind}] += increment
+				counts[recordKey{current.header.getKey(), current.header.kind}] += increment
 			}
 			return nil
 		})

@@ -36,7 +36,7 @@ func (e *entry) isForIndexer() bool {
 	return !e.isOpaque() && (e.Kind == KindDecision || e.isNewToOwners || (e.Kind == KindClaim && !e.previous.satisfies(KindClaim)))
 }
 
-// groupBlob is the state of one distinct ref of a group.
+// groupBlob is the state of one distinct blob of a group.
 type groupBlob struct {
 	ref        blob.Ref
 	stored     location
@@ -50,10 +50,10 @@ type groupBlob struct {
 // all earlier writes of that pack class.
 type group struct {
 	writes      []*pendingWrite
-	refs        []blob.Ref
-	blobs       []groupBlob      // parallel to refs
-	blobIndexes map[blob.Ref]int // like refs, immutable once the group is registered
-	entries     []entry          // the records to append
+	keys        []blobKey
+	blobs       []groupBlob     // parallel to keys
+	blobIndexes map[blobKey]int // like keys, immutable once the group is registered
+	entries     []entry         // the records to append
 
 	needsSecondLookup atomic.Bool
 	// removalEpoch precedes the lookup. It also changes when a quarantined blob is indexed again.
@@ -66,19 +66,19 @@ func newGroup(writes []*pendingWrite) *group {
 		recordCount += len(write.Records)
 	}
 	g := &group{
-		writes: writes, refs: make([]blob.Ref, 0, recordCount), blobs: make([]groupBlob, 0, recordCount),
-		blobIndexes: make(map[blob.Ref]int, recordCount), entries: make([]entry, 0, recordCount),
+		writes: writes, keys: make([]blobKey, 0, recordCount), blobs: make([]groupBlob, 0, recordCount),
+		blobIndexes: make(map[blobKey]int, recordCount), entries: make([]entry, 0, recordCount),
 	}
 	for _, write := range writes {
 		for _, record := range write.Records {
 			if record.Kind == KindDecision {
 				continue
 			}
-			i, isKnown := g.blobIndexes[record.Ref]
+			i, isKnown := g.blobIndexes[record.getKey()]
 			if !isKnown {
-				i = len(g.refs)
-				g.blobIndexes[record.Ref] = i
-				g.refs, g.blobs = append(g.refs, record.Ref), append(g.blobs, groupBlob{ref: record.Ref})
+				i = len(g.keys)
+				g.blobIndexes[record.getKey()] = i
+				g.keys, g.blobs = append(g.keys, record.getKey()), append(g.blobs, groupBlob{ref: record.Ref})
 			}
 			g.blobs[i].isLocal = g.blobs[i].isLocal || write.IsLocal
 		}
@@ -99,14 +99,14 @@ func (a *activeGroups) register(packClass PackClass, active *group) {
 	defer a.mutex.Unlock()
 	a.groups[packClass] = active
 	small, bulk := a.groups[PackClassSmall], a.groups[PackClassBulk]
-	if small != nil && bulk != nil && slices.ContainsFunc(small.refs, bulk.containsRef) {
+	if small != nil && bulk != nil && slices.ContainsFunc(small.keys, bulk.containsKey) {
 		small.needsSecondLookup.Store(true)
 		bulk.needsSecondLookup.Store(true)
 	}
 }
 
-func (g *group) containsRef(ref blob.Ref) bool {
-	_, isPresent := g.blobIndexes[ref]
+func (g *group) containsKey(key blobKey) bool {
+	_, isPresent := g.blobIndexes[key]
 	return isPresent
 }
 
@@ -114,7 +114,7 @@ func (g *group) containsRef(ref blob.Ref) bool {
 func (s *Store) selectEntries(g *group) error {
 	s.deduplicationMutex.RLock()
 	g.removalEpoch = s.RemovalEpoch()
-	found, err := s.locations.findLocations(g.refs)
+	found, err := s.locations.findLocations(g.keys)
 	s.deduplicationMutex.RUnlock()
 	if err != nil {
 		return err
@@ -142,7 +142,7 @@ func (s *Store) selectEntries(g *group) error {
 		followsNewContent := false
 		for _, record := range write.Records {
 			g.addRecord(record, write.BypassesCache, record.Kind == KindClaim && followsNewContent)
-			if write.IsLocal && record.Kind == KindContent && g.blobs[g.blobIndexes[record.Ref]].hasEntry {
+			if write.IsLocal && record.Kind == KindContent && g.blobs[g.blobIndexes[record.getKey()]].hasEntry {
 				followsNewContent = true
 			}
 		}
@@ -196,7 +196,7 @@ func (g *group) isNew(record Record) bool {
 	if record.Kind == KindDecision {
 		return true
 	}
-	state := &g.blobs[g.blobIndexes[record.Ref]]
+	state := &g.blobs[g.blobIndexes[record.getKey()]]
 	if state.hasEntry {
 		return record.Kind == KindClaim && g.entries[state.entryIndex].Kind != KindClaim
 	}
@@ -212,7 +212,7 @@ func (g *group) addRecord(record Record, bypassesCache, isDependent bool) {
 	if !g.isNew(record) {
 		return
 	}
-	state := &g.blobs[g.blobIndexes[record.Ref]]
+	state := &g.blobs[g.blobIndexes[record.getKey()]]
 	if state.stored.isPresent() {
 		g.needsSecondLookup.Store(true) // the stored copy can be dropped or moved before the commit
 	}
@@ -224,7 +224,7 @@ func (g *group) addRecord(record Record, bypassesCache, isDependent bool) {
 func (g *group) removeReplacedEntries() {
 	kept := g.entries[:0]
 	for i, entry := range g.entries {
-		if entry.Kind != KindContent || g.blobs[g.blobIndexes[entry.Ref]].entryIndex == i {
+		if entry.Kind != KindContent || g.blobs[g.blobIndexes[entry.getKey()]].entryIndex == i {
 			kept = append(kept, entry)
 		}
 	}

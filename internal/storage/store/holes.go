@@ -107,8 +107,9 @@ func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPaylo
 			return 0, err
 		}
 		for _, run := range runs {
-			payload := byteRange{run.start + recordHeaderSize, run.end}
+			payload := byteRange{run.firstPayloadOffset, run.end}
 			if run.recordCount > 1 {
+				payload.start = run.start + recordHeaderSize
 				_, _ = erasePayload(file, payload) // An index from a backup must not find a record that no scan finds.
 			}
 			byteCount, err := clearPayload(file, payload)
@@ -129,7 +130,8 @@ func (s *Store) clearUnusedPayloads(ctx context.Context, row packRow, clearPaylo
 // unusedRun is a sequence of adjacent unused records.
 type unusedRun struct {
 	byteRange
-	recordCount int
+	recordCount        int
+	firstPayloadOffset int64
 }
 
 // appendToRuns keeps the last record apart, whose header Open compares with the index.
@@ -143,7 +145,7 @@ func appendToRuns(runs []unusedRun, unused location, row packRow) []unusedRun {
 			return runs
 		}
 	}
-	return append(runs, unusedRun{byteRange{unused.offset, unused.getEnd()}, 1})
+	return append(runs, unusedRun{byteRange{unused.offset, unused.getEnd()}, 1, unused.getPayloadOffset()})
 }
 
 // joinRuns durably turns each run into one record, because the payload of a small record contains no whole sector.
@@ -165,7 +167,7 @@ func (s *Store) listUnusedRuns(ctx context.Context, row packRow) (runs []unusedR
 	err = window.scanSpans(packHeaderSize, func(current *span) error {
 		isSkipped := slices.ContainsFunc(row.skippedRanges, current.overlaps)
 		if header := current.header; !current.isGap && header.kind == KindContent && !header.isOpaque() && !isSkipped {
-			entries = append(entries, entry{Record: Record{Ref: header.ref}, location: current.getLocation(row.name.id)})
+			entries = append(entries, entry{Record: Record{Ref: header.ref, Scope: header.scope}, location: current.getLocation(row.name.id)})
 		}
 		return ctx.Err()
 	})

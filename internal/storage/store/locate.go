@@ -23,7 +23,7 @@ func (s *Store) LocateBlobs(refs []blob.Ref) ([]LocatedBlob, error) {
 		return nil, err
 	}
 	defer s.operations.end()
-	found, err := s.locations.findLocations(refs)
+	found, err := s.findLocations(refs)
 	if err != nil {
 		return nil, err
 	}

@@ -48,16 +48,16 @@ func TestAppendNextBlobVerifiesAFollowingRecord(t *testing.T) {
 
 func TestRecentLocationsKeepTwoGenerations(t *testing.T) {
 	var recent recentLocations
-	var firstRefs []blob.Ref
+	var firstKeys []blobKey
 	for generation := range 3 {
 		changes := make([]locationChange, recentGenerationSize)
 		for i := range changes {
-			changes[i] = locationChange{ref: blob.Ref{byte(generation), byte(i), byte(i >> 8), byte(i >> 16)}, next: location{position: position{offset: 1}, kind: KindContent}}
+			changes[i] = locationChange{blobKey: blobKey{ref: blob.Ref{byte(generation), byte(i), byte(i >> 8), byte(i >> 16)}}, next: location{position: position{offset: 1}, kind: KindContent}}
 		}
 		recent.addLocations(changes)
-		firstRefs = append(firstRefs, changes[0].ref)
+		firstKeys = append(firstKeys, changes[0].blobKey)
 	}
-	requireEqual(t, "missed indexes", []int{0}, recent.findLocations(firstRefs, make([]location, 3)))
-	recent.removeLocations([]locationChange{{ref: firstRefs[1], wasPresent: true}})
-	requireEqual(t, "missed indexes", []int{0, 1}, recent.findLocations(firstRefs, make([]location, 3)))
+	requireEqual(t, "missed indexes", []int{0}, recent.findLocations(firstKeys, make([]location, 3)))
+	recent.removeLocations([]locationChange{{blobKey: firstKeys[1], wasPresent: true}})
+	requireEqual(t, "missed indexes", []int{0, 1}, recent.findLocations(firstKeys, make([]location, 3)))
 }

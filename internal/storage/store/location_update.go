@@ -19,7 +19,7 @@ type locationUpdate struct {
 	changes      []locationChange
 	hasRemoval   bool
 	hasClaimLoss bool
-	buffer       [96]byte
+	buffer       [128]byte
 	err          error
 }
 
@@ -104,10 +104,14 @@ func (u *locationUpdate) setLocation(ref blob.Ref, previous, next location) {
 	if previous.isPresent() {
 		row := u.editRow(previous.pack)
 		row.blobCount--
-		row.blobBytes -= previous.size
+		row.blobBytes -= previous.getCountedSize()
 	}
-	u.changes = append(u.changes, locationChange{ref, next, previous.isPresent()})
-	key := appendLocationKey(u.buffer[:0], ref)
+	change := locationChange{blobKey{previous.scope, ref}, next, previous.isPresent()}
+	if next.isPresent() {
+		change.scope = next.scope
+	}
+	u.changes = append(u.changes, change)
+	key := appendLocationKey(u.buffer[:0], change.blobKey)
 	if !next.isPresent() {
 		u.hasRemoval = true
 		u.err = errors.Join(u.err, u.batch.Delete(key, nil))
@@ -115,7 +119,7 @@ func (u *locationUpdate) setLocation(ref blob.Ref, previous, next location) {
 	}
 	row := u.editRow(next.pack)
 	row.blobCount++
-	row.blobBytes += next.size
+	row.blobBytes += next.getCountedSize()
 	u.err = errors.Join(u.err, u.batch.Set(key, appendLocation(key[len(key):], next), nil))
 }
 

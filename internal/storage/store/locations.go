@@ -105,32 +105,32 @@ func (t *locationTable) getStats() Stats {
 	return t.stats
 }
 
-func (t *locationTable) findLocation(ref blob.Ref) (location, error) {
+func (t *locationTable) findLocation(key blobKey) (location, error) {
 	var found [1]location
-	refs := []blob.Ref{ref}
-	err := t.seekLocations(refs, t.findInMemory(refs, found[:]), found[:])
+	keys := []blobKey{key}
+	err := t.seekLocations(keys, t.findInMemory(keys, found[:]), found[:])
 	return found[0], err
 }
 
-// findLocations returns the location of each ref. It seeks in key order, so that adjacent lookups share
+// findLocations returns the location of each key. It seeks in key order, so that adjacent lookups share
 // open tables.
-func (t *locationTable) findLocations(refs []blob.Ref) ([]location, error) {
-	found := make([]location, len(refs))
-	order := t.findInMemory(refs, found)
-	slices.SortFunc(order, func(left, right int) int { return refs[left].Compare(refs[right]) })
+func (t *locationTable) findLocations(keys []blobKey) ([]location, error) {
+	found := make([]location, len(keys))
+	order := t.findInMemory(keys, found)
+	slices.SortFunc(order, func(left, right int) int { return keys[left].compare(keys[right]) })
 	return found, pipeline.ProcessInParallel(order, len(order)/lookupsPerWorker, func(part []int) error {
-		return t.seekLocations(refs, part, found)
+		return t.seekLocations(keys, part, found)
 	})
 }
 
-// findInMemory sets found[i] for each cached refs[i], and returns the indexes that need a seek.
-func (t *locationTable) findInMemory(refs []blob.Ref, found []location) []int {
-	return slices.DeleteFunc(t.recent.findLocations(refs, found), func(i int) bool { return !t.filter.mayContain(refs[i]) })
+// findInMemory sets found[i] for each cached keys[i], and returns the indexes that need a seek.
+func (t *locationTable) findInMemory(keys []blobKey, found []location) []int {
+	return slices.DeleteFunc(t.recent.findLocations(keys, found), func(i int) bool { return !t.filter.mayContain(keys[i]) })
 }
 
 // seekLocations sets found[i] for each i in order. It uses an iterator because pebble.DB.Get skips the
 // Bloom filters of the last level, which answer almost every lookup of a new blob.
-func (t *locationTable) seekLocations(refs []blob.Ref, order []int, found []location) (err error) {
+func (t *locationTable) seekLocations(keys []blobKey, order []int, found []location) (err error) {
 	if len(order) == 0 {
 		return nil
 	}
@@ -139,13 +139,14 @@ func (t *locationTable) seekLocations(refs []blob.Ref, order []int, found []loca
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	key := make([]byte, 0, 1+blob.RefSize)
+	key := make([]byte, 0, 1+ScopeSize+blob.RefSize)
 	for _, i := range order {
-		if iterator.SeekPrefixGE(appendLocationKey(key, refs[i])) {
+		if iterator.SeekPrefixGE(appendLocationKey(key, keys[i])) {
 			if found[i], err = decodeLocation(iterator.Value()); err != nil {
 				t.index.markCorrupt(err)
 				return err
 			}
+			found[i].scope = keys[i].scope
 		} else if err := iterator.Error(); err != nil {
 			return err
 		}
@@ -170,18 +171,27 @@ func (t *locationTable) scanPrefix(ctx context.Context, prefix []byte, visit fun
 	return errors.Join(err, iterator.Close())
 }
 
-// scanLocations visits a snapshot of all locations in ref order.
+// scanLocations visits a snapshot of the locations of each scope, in ref order.
 func (t *locationTable) scanLocations(ctx context.Context, visit func(blob.Ref, location) error) error {
-	return t.scanLocationRows(ctx, []byte{tableLocations}, visit)
+	if err := t.scanLocationRows(ctx, []byte{tableLocations}, visit); err != nil {
+		return err
+	}
+	return t.scanLocationRows(ctx, []byte{tableScopedLocations}, visit)
 }
 
 func (t *locationTable) scanLocationRows(ctx context.Context, prefix []byte, visit func(blob.Ref, location) error) error {
 	return t.scanPrefix(ctx, prefix, func(key, value []byte) error {
 		found, err := decodeLocation(value)
-		if err != nil || len(key) < 1+blob.RefSize {
-			t.index.markCorrupt(fmt.Errorf("malformed location row with key %x", key))
-			return t.index.getFailure()
+		decoded, isWellFormed := decodeLocationKey(key)
+		if err != nil || !isWellFormed {
+			return t.reportMalformedRow(key)
 		}
-		return visit(blob.Ref(key[1:]), found)
+		found.scope = decoded.scope
+		return visit(decoded.ref, found)
 	})
+}
+
+func (t *locationTable) reportMalformedRow(key []byte) error {
+	t.index.markCorrupt(fmt.Errorf("malformed location row with key %x", key))
+	return t.index.getFailure()
 }

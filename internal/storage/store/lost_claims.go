@@ -88,9 +88,17 @@ func (l *lostClaims) removeStored(changes []locationChange) {
 // removeIndexed forgets the claims that returned after the last save.
 func (l *lostClaims) removeIndexed(table *locationTable) error {
 	refs := slices.Collect(maps.Keys(l.scopes))
-	found, err := table.findLocations(refs)
-	for i, stored := range found {
-		l.removeStored([]locationChange{{ref: refs[i], next: stored}})
+	if len(refs) == 0 {
+		return nil
+	}
+	blobScopes, err := table.listScopes()
+	for _, scope := range blobScopes {
+		keys := buildKeys(scope, refs)
+		found, lookupErr := table.findLocations(keys)
+		for i, stored := range found {
+			l.removeStored([]locationChange{{blobKey: keys[i], next: stored}})
+		}
+		err = errors.Join(err, lookupErr)
 	}
 	return err
 }

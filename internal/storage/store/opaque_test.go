@@ -26,7 +26,7 @@ func (f *fixture) listOpaqueRecords(t *testing.T) (entries []entry) {
 func TestRecordOfLaterReleaseIsNotDamageAndSurvivesCompaction(t *testing.T) {
 	encoded := makeRecord(KindContent, 1, 100)
 	encoded.Data = encoded.Data[:50] // so the ref is not the hash of the payload
-	for name, later := range map[string]entry{"kind": {Record: makeRecord(200, 1, 100)}, "encoding": {Record: encoded, location: location{encoding: maxEncoding}}} {
+	for name, later := range map[string]entry{"kind": {Record: makeRecord(100, 1, 100)}, "encoding": {Record: encoded, location: location{encoding: maxEncoding}}} {
 		for _, packClass := range []PackClass{PackClassSmall, PackClassBulk} {
 			t.Run(fmt.Sprint(name, "/", packClass), func(t *testing.T) {
 				fs := faultfs.New()

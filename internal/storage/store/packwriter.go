@@ -169,7 +169,7 @@ func (w *packWriter) appendEntries(entries []entry) error {
 
 // appendHeader appends the header of entry as the record at offset, and sets its location.
 func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []byte {
-	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), isDependent: entry.isDependent, durableLength: w.durableLength, ref: entry.Ref}
+	header := recordHeader{kind: entry.Kind, encoding: entry.location.encoding, size: int64(len(entry.Data)), isDependent: entry.isDependent, durableLength: w.durableLength, ref: entry.Ref, scope: entry.Scope}
 	if entry.IsCompressed {
 		header.encoding = encodingZstd
 	}
@@ -180,7 +180,7 @@ func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []b
 // verifyEntries reads entries, which are in pack order, and checks them against their refs.
 func (w *packWriter) verifyEntries(entries []*entry) error {
 	last := entries[len(entries)-1].location
-	window := packWindow{file: w.file, hasher: &w.hasher, codec: w.codec, salt: w.pack.salt, end: last.offset + recordHeaderSize + last.size}
+	window := packWindow{file: w.file, hasher: &w.hasher, codec: w.codec, salt: w.pack.salt, end: last.getEnd()}
 	defer window.release()
 	for len(entries) > 0 {
 		count, err := window.verifyBufferedEntries(entries)

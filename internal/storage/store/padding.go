@@ -42,7 +42,7 @@ func (s *Store) hasIndexedPadding(row packRow) bool {
 	}
 	// A payload can end with zeros too.
 	isMissing := false
-	err := s.openWindow(row.name, min(s.recovery.sizes[row.name], row.cursor+maxRunSize)).scanSpans(max(packHeaderSize, row.cursor-recordHeaderSize-blob.MaxSize), func(current *span) error {
+	err := s.openWindow(row.name, min(s.recovery.sizes[row.name], row.cursor+maxRunSize)).scanSpans(max(packHeaderSize, row.cursor-maxRecordHeaderSize-blob.MaxSize), func(current *span) error {
 		if current.overlaps(byteRange{row.cursor - 1, row.cursor}) && (current.isGap || !current.header.isJoined()) {
 			isMissing = current.end != row.cursor || !current.isIntact()
 		}

@@ -15,7 +15,8 @@ import (
 // intact, another copy is indexed, DropBlobs frees the blob, or a compaction reads wrong bytes again.
 
 func encodeQuarantineKey(ref blob.Ref, stored location) []byte {
-	return appendPosition(append([]byte{tableQuarantine}, ref[:]...), stored.position)
+	key := appendPosition(append([]byte{tableQuarantine}, ref[:]...), stored.position)
+	return append(key, stored.scope[:stored.scope.getEncodedSize()]...)
 }
 
 func (u *locationUpdate) beginQuarantine(ref blob.Ref, stored location) {
@@ -43,13 +44,13 @@ func (t *locationTable) isQuarantined(ref blob.Ref, stored location) (bool, erro
 }
 
 // freeQuarantined ends the quarantine of the records of the given kind among refs.
-func (u *locationUpdate) freeQuarantined(kind Kind, refs []blob.Ref) (err error) {
+func (u *locationUpdate) freeQuarantined(kind Kind, scope Scope, refs []blob.Ref) (err error) {
 	if !u.table.hasQuarantinedRecords() {
 		return nil
 	}
 	for _, ref := range refs {
 		err = errors.Join(err, u.table.scanQuarantine(context.Background(), ref[:], func(_ blob.Ref, stored location) error {
-			if stored.kind == kind {
+			if stored.kind == kind && stored.scope == scope {
 				u.endQuarantine(ref, stored)
 			}
 			return nil
@@ -120,7 +121,7 @@ func (s *Store) reviewQuarantine(ctx context.Context, compacted *packID) (restor
 var errNotQuarantined = errors.New("the blob was stored again or freed")
 
 func (s *Store) reviewRecord(ref blob.Ref, stored location, discardsDamaged bool) (isRestored bool, err error) {
-	current, err := s.locations.findLocation(ref)
+	current, err := s.locations.findLocation(blobKey{stored.scope, ref})
 	if err = errors.Join(err, s.index.waitForCapacity()); err != nil {
 		return false, err
 	}
@@ -128,7 +129,7 @@ func (s *Store) reviewRecord(ref blob.Ref, stored location, discardsDamaged bool
 		payload := make([]byte, stored.size)
 		switch readErr := s.readPayload(s.mediumHandles, payload, ref, stored, nil); {
 		case readErr == nil:
-			if err := s.restoreRecord(Record{Kind: stored.kind, Ref: ref, Data: payload}, stored); !errors.Is(err, errNotQuarantined) {
+			if err := s.restoreRecord(Record{Kind: stored.kind, Ref: ref, Data: payload, Scope: stored.scope}, stored); !errors.Is(err, errNotQuarantined) {
 				return err == nil, err
 			}
 		case !discardsDamaged || !isDamage(readErr) || errors.Is(readErr, fs.ErrNotExist):
@@ -147,7 +148,7 @@ func (s *Store) restoreRecord(record Record, stored location) error {
 		claims = []Record{record}
 	}
 	return s.commitIndexed(claims, nil, func(update *locationUpdate) error {
-		current, err := s.locations.findLocation(record.Ref)
+		current, err := s.locations.findLocation(record.getKey())
 		if err != nil {
 			return fmt.Errorf("restore blob %s: %w", record.Ref, err)
 		}

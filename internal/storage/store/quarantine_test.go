@@ -155,7 +155,7 @@ func TestScrubContinuesAfterAPackThatItMayNotRead(t *testing.T) {
 	f.flipRecordBit(t, fs, records[1], recordHeaderSize)
 	fs.SetInjector(faultfs.FailAlways(faultfs.OperationOpen, path, syscall.EACCES))
 	report, err := f.Scrub(t.Context(), ScrubOptions{})
-	requireEqual(t, "Damaged", []Damage{{records[0].Ref, KindContent}, {records[1].Ref, KindContent}}, report.Damaged)
+	requireEqual(t, "Damaged", []Damage{{Ref: records[0].Ref, Kind: KindContent}, {Ref: records[1].Ref, Kind: KindContent}}, report.Damaged)
 	testutil.RequireNoError(t, err)
 	testutil.RequireContains(t, fmt.Sprint(report.PackErr), fs.PathBase(path))
 }

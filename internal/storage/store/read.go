@@ -16,9 +16,12 @@ import (
 
 // Damage identifies a blob whose stored bytes were found wrong.
 type Damage struct {
-	Ref  blob.Ref
-	Kind Kind
+	Ref   blob.Ref
+	Kind  Kind
+	Scope Scope
 }
+
+func (h recordHeader) describeDamage() Damage { return Damage{h.ref, h.kind, h.scope} }
 
 // ReadCursor is the state of a sequence of calls of AppendNextPayload. The zero value starts one.
 type ReadCursor struct {
@@ -74,7 +77,7 @@ func (s *Store) readBlob(ref blob.Ref, cursor *ReadCursor, read func(location) e
 	}
 	// Each repetition follows a drop of the blob or its move by a compaction or a repair.
 	for {
-		stored, err := s.locations.findLocation(ref)
+		stored, err := s.findLocation(ref)
 		if err != nil {
 			return err
 		}
@@ -102,7 +105,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 	}
 	row, _ := s.locations.getPack(previous.pack)
 	for range maxDistance {
-		offset := previous.offset + recordHeaderSize + previous.size
+		offset := previous.getEnd()
 		if offset >= row.cursor {
 			break
 		}
@@ -110,7 +113,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 		if err != nil {
 			break
 		}
-		if previous = header.getLocation(position{previous.pack, offset}, nil); header.ref == ref {
+		if previous = header.getLocation(position{previous.pack, offset}, nil); header.getKey() == (blobKey{s.scope, ref}) {
 			return previous
 		}
 	}
@@ -156,7 +159,7 @@ func (s *Store) readUnverifiedPayload(handles *handleCache, payload []byte, stor
 	if !stored.encoding.isKnownFor(stored.kind) {
 		return fmt.Errorf("%w: the blob has encoding %d, which needs a later release", errUnsupportedVersion, stored.encoding)
 	}
-	return readFull(packReader{handles, row.name}, payload, stored.offset+recordHeaderSize)
+	return readFull(packReader{handles, row.name}, payload, stored.getPayloadOffset())
 }
 
 func (s *Store) openWindow(pack packName, end int64) *packWindow {
@@ -181,7 +184,7 @@ func (s *Store) verifyRecordIn(openWindow func(packName, int64) *packWindow, ref
 // dropDamagedBlob quarantines ref and reports it, unless its location is no longer damaged.
 // It compares only positions, because a scan takes the plain size from the damaged payload.
 func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool, err error) {
-	if current, err := s.locations.findLocation(ref); err != nil || current.position != damaged.position {
+	if current, err := s.locations.findLocation(blobKey{damaged.scope, ref}); err != nil || current.position != damaged.position {
 		return false, err
 	}
 	if damaged.kind == KindClaim {
@@ -194,7 +197,7 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 	}
 	lostCount := 0
 	err = s.locations.commitUpdate(nil, func(update *locationUpdate) error {
-		current, err := s.locations.findLocation(ref)
+		current, err := s.locations.findLocation(blobKey{damaged.scope, ref})
 		if isDropped = current.position == damaged.position; isDropped {
 			update.beginQuarantine(ref, current)
 			if update.hasClaimLoss = damaged.kind == KindClaim; update.hasClaimLoss {
@@ -210,19 +213,19 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 		_ = s.lost.save() // After a failure, the next compaction and Close save it.
 	}
 	s.logger.Warn("dropped a damaged blob", "ref", ref, "pack", damaged.pack.sequence, "offset", damaged.offset)
-	s.notifyDamageHandler(ref, damaged.kind)
+	s.notifyDamageHandler(Damage{ref, damaged.kind, damaged.scope})
 	return true, nil
 }
 
-func (s *Store) notifyDamageHandler(ref blob.Ref, kind Kind) {
+func (s *Store) notifyDamageHandler(damage Damage) {
 	if handler := s.damageHandler.Load(); handler != nil && *handler != nil {
-		(*handler)(ref, kind)
+		(*handler)(damage)
 	}
 }
 
 // SetDamageHandler sets the function that is called after a damaged blob has been dropped, and when Scrub
 // finds a damaged decision. It runs in the goroutine that found the damage.
-func (s *Store) SetDamageHandler(handler func(ref blob.Ref, kind Kind)) {
+func (s *Store) SetDamageHandler(handler func(Damage)) {
 	s.damageHandler.Store(&handler)
 }
 
@@ -232,6 +235,6 @@ func (s *Store) Stat(ref blob.Ref) (size int, isPresent bool, err error) {
 		return 0, false, err
 	}
 	defer s.operations.end()
-	stored, err := s.locations.findLocation(ref)
+	stored, err := s.findLocation(ref)
 	return stored.getPlainSize(), err == nil && stored.isPresent(), err
 }

@@ -16,7 +16,7 @@ func (s *Store) ReadByArrival(refs []blob.Ref, visit func(ref blob.Ref, data []b
 		return err
 	}
 	defer s.operations.end()
-	found, err := s.locations.findLocations(refs)
+	found, err := s.findLocations(refs)
 	if err != nil {
 		return err
 	}
@@ -42,8 +42,6 @@ func sortByPosition(found []location) []int {
 	return order
 }
 
-func (l location) getEnd() int64 { return l.offset + recordHeaderSize + l.size }
-
 // countNearbyRecords returns the length of the longest prefix of order that is worth reading sequentially.
 func countNearbyRecords(found []location, order []int) int {
 	for count := 1; count < len(order); count++ {
@@ -64,7 +62,7 @@ func (s *Store) visitNearbyRecords(refs []blob.Ref, found []location, order []in
 		var data []byte
 		var err error
 		if isReadable {
-			data, err = window.peek(found[i].offset+recordHeaderSize, found[i].size)
+			data, err = window.peek(found[i].getPayloadOffset(), found[i].size)
 			isReadable = err == nil
 		}
 		if isReadable && found[i].encoding == encodingPlain && blob.ComputeRef(data[:found[i].size]) == refs[i] {

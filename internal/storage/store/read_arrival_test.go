@@ -21,5 +21,5 @@ func TestReadByArrivalSkipsGapsAndDamagedRecords(t *testing.T) {
 		return true
 	}))
 	requireEqual(t, "refs", listRefs(omitRecord(claims, 1)), actual)
-	requireEqual(t, "damage", []Damage{{claims[1].Ref, KindClaim}}, f.damaged)
+	requireEqual(t, "damage", []Damage{{Ref: claims[1].Ref, Kind: KindClaim}}, f.damaged)
 }

@@ -14,7 +14,7 @@ func (s *Store) AppendBlobs(buffer []byte, refs []blob.Ref) (extended []byte, si
 		return buffer, nil
 	}
 	defer s.operations.end()
-	found, err := s.locations.findLocations(refs)
+	found, err := s.findLocations(refs)
 	if err != nil {
 		return buffer, nil
 	}
@@ -45,14 +45,14 @@ func (s *Store) readAdjacentRecords(space []byte, found []location) (adjacent []
 	first := found[0]
 	for index, stored := range found {
 		start := stored.offset - first.offset
-		isAdjacent := index == 0 || (stored.pack == first.pack && start == int64(len(records))+recordHeaderSize)
+		isAdjacent := index == 0 || (stored.pack == first.pack && start == int64(len(records))+stored.scope.getHeaderSize())
 		if !stored.isPresent() || stored.encoding != encodingPlain || !isAdjacent || start+stored.size > int64(len(space)) {
 			break
 		}
 		adjacent, records = found[:index+1], space[:start+stored.size]
 	}
 	row, isPresent := s.locations.getPack(first.pack)
-	if len(adjacent) == 0 || !isPresent || readFull(packReader{s.handles, row.name}, records, first.offset+recordHeaderSize) != nil {
+	if len(adjacent) == 0 || !isPresent || readFull(packReader{s.handles, row.name}, records, first.getPayloadOffset()) != nil {
 		return nil, nil
 	}
 	return adjacent, records

@@ -16,18 +16,18 @@ func (s *Store) ReadRun(refs []blob.Ref, visit func(compression.Payload)) int {
 		return 0
 	}
 	defer s.operations.end()
-	first, err := s.locations.findLocation(refs[0])
+	first, err := s.findLocation(refs[0])
 	row, hasPack := s.locations.getPack(first.pack)
 	if err != nil || !first.isPresent() || !hasPack || first.getPlainSize() >= minUnbufferedSize {
 		return 0
 	}
 	// Chunks differ in size by a factor of at most two.
-	records := pool.Get(int(max(0, min(2*int64(len(refs))*(recordHeaderSize+first.size), readAheadSize, row.cursor-first.offset))))
+	records := pool.Get(int(max(0, min(2*int64(len(refs))*(first.getEnd()-first.offset), readAheadSize, row.cursor-first.offset))))
 	defer pool.Put(records)
 	if readFull(packReader{s.handles, row.name}, records, first.offset) != nil {
 		return 0
 	}
-	payloads := matchRecords(records, row.name.salt, first.offset, refs)
+	payloads := matchRecords(records, row.name.salt, first.offset, s.scope, refs)
 	payloads = payloads[:blob.CountMatching(s.Codec().ComputeRefs(nil, payloads...), refs)]
 	for _, payload := range payloads {
 		visit(payload)
@@ -37,15 +37,15 @@ func (s *Store) ReadRun(refs []blob.Ref, visit func(compression.Payload)) int {
 
 // matchRecords returns the unverified payloads of a prefix of refs from records, the bytes of a pack from
 // offset on. It skips other records, such as tree nodes.
-func matchRecords(records []byte, salt uint64, offset int64, refs []blob.Ref) (payloads []compression.Payload) {
+func matchRecords(records []byte, salt uint64, offset int64, scope Scope, refs []blob.Ref) (payloads []compression.Payload) {
 	for len(payloads) < len(refs) {
 		header, isValid := decodeRecordHeader(records, salt, offset)
-		size := recordHeaderSize + header.size
+		size := header.scope.getHeaderSize() + header.size
 		if !isValid || size > int64(len(records)) {
 			break
 		}
-		if header.ref == refs[len(payloads)] && !header.isOpaque() {
-			payloads = append(payloads, header.encoding.wrapPayload(records[recordHeaderSize:size]))
+		if header.getKey() == (blobKey{scope, refs[len(payloads)]}) && !header.isOpaque() {
+			payloads = append(payloads, header.encoding.wrapPayload(records[size-header.size:size]))
 		}
 		records, offset = records[size:], offset+size
 	}

@@ -51,7 +51,7 @@ func (r *ownerRebuild) addSpan(current *span) error {
 	case current.isIntact():
 		return r.addRecord(current.cloneRecord(), current.getLocation(r.pack.id))
 	case header.kind == KindDecision:
-		r.store.recovery.report.addDamage(Damage{header.ref, KindDecision})
+		r.store.recovery.report.addDamage(header.describeDamage())
 	default:
 		return r.dropClaim(header.ref, current.getLocation(r.pack.id))
 	}
@@ -62,7 +62,7 @@ func (r *ownerRebuild) dropClaim(ref blob.Ref, damaged location) error {
 	isDropped, err := r.store.dropDamagedBlob(ref, damaged)
 	if isDropped {
 		r.store.recovery.report.MayLackClaims = true
-		r.store.recovery.report.addDamage(Damage{ref, KindClaim})
+		r.store.recovery.report.addDamage(Damage{ref, KindClaim, damaged.scope})
 	}
 	return err
 }
@@ -81,7 +81,7 @@ func (r *ownerRebuild) addClaimsInGaps() error {
 		if r.store.readPayload(r.store.handles, payload, ref, stored, nil) != nil {
 			return r.dropClaim(ref, stored)
 		}
-		return r.addRecord(Record{Kind: KindClaim, Ref: ref, Data: payload}, stored)
+		return r.addRecord(Record{Kind: KindClaim, Ref: ref, Data: payload, Scope: stored.scope}, stored)
 	})
 }
 

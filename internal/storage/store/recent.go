@@ -16,14 +16,14 @@ const maxChangesPerLock = 256
 
 // locationChange is a change of one location row.
 type locationChange struct {
-	ref  blob.Ref
+	blobKey
 	next location
 	// wasPresent is false for a new blob, which cannot be cached yet.
 	wasPresent bool
 }
 
 // recentLocations caches the locations of the last written blobs, which are about to be checked for
-// completeness and sent to neighbors. It grows with the writes.
+// completeness and sent to neighbors. It grows with the writes, and has one scope of each ref.
 //
 // Invariant: a cached location is the indexed one. Under locationTable.mutex, an update removes its
 // refs from the cache before its commit and adds them afterwards. Lookups add nothing.
@@ -32,12 +32,14 @@ type recentLocations struct {
 	entries recent.Map[blob.Ref, location]
 }
 
-// findLocations sets found[i] for each cached refs[i], and returns the indexes of the others.
-func (r *recentLocations) findLocations(refs []blob.Ref, found []location) (missedIndexes []int) {
+// findLocations sets found[i] for each cached keys[i], and returns the indexes of the others.
+func (r *recentLocations) findLocations(keys []blobKey, found []location) (missedIndexes []int) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for i, ref := range refs {
-		if found[i], _ = r.entries.Get(ref); !found[i].isPresent() {
+	for i, key := range keys {
+		if cached, _ := r.entries.Get(key.ref); cached.isPresent() && cached.scope == key.scope {
+			found[i] = cached
+		} else {
 			missedIndexes = append(missedIndexes, i)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 const (
@@ -384,7 +383,7 @@ func (s *Store) replayClaims(row packRow, end int64) error {
 		return nil
 	}
 	batch := replayBatch{store: s, cursor: position{row.name.id, start}, maxCount: maxReplayClaimCount}
-	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name), isIntact: map[blob.Ref]bool{}}
+	orphans := orphanDetector{store: s, pack: row.name, listed: s.manifest.getEntry(row.name), isIntact: map[blobKey]bool{}}
 	err := s.openReplayWindow(row.name, end).scanSpans(start, func(current *span) error {
 		if isReplayedAsContent(current.header, PackClassSmall) || !current.isIntact() {
 			return nil
@@ -408,23 +407,23 @@ type replayBatch struct {
 	cursor    position // covers no record that has not been added
 	maxCount  int
 	entries   []entry
-	refs      map[blob.Ref]bool
+	keys      map[blobKey]bool
 	byteCount int
 }
 
-// add queues a record, after committing the earlier ones if the batch is full or has the same ref.
+// add queues a record, after committing the earlier ones if the batch is full or has the same key.
 func (b *replayBatch) add(record *span, data []byte) error {
-	if len(b.entries) >= b.maxCount || b.byteCount >= maxReplayClaimBytes || b.refs[record.header.ref] {
+	if len(b.entries) >= b.maxCount || b.byteCount >= maxReplayClaimBytes || b.keys[record.header.getKey()] {
 		if err := b.commit(); err != nil {
 			return err
 		}
 	}
-	if b.refs == nil {
-		b.refs = map[blob.Ref]bool{}
+	if b.keys == nil {
+		b.keys = map[blobKey]bool{}
 	}
-	b.refs[record.header.ref] = true
+	b.keys[record.header.getKey()] = true
 	b.byteCount += len(data)
-	b.entries = append(b.entries, entry{Record: Record{Kind: record.header.kind, Ref: record.header.ref, Data: data}, location: record.getLocation(b.cursor.pack)})
+	b.entries = append(b.entries, entry{Record: Record{Kind: record.header.kind, Ref: record.header.ref, Data: data, Scope: record.header.scope}, location: record.getLocation(b.cursor.pack)})
 	return nil
 }
 
@@ -442,7 +441,7 @@ func (b *replayBatch) commit() error {
 	// Only a Read by the Indexer can change a location during recovery.
 	err := b.store.indexEntries(b.entries, b.cursor, func() bool { return b.byteCount > 0 })
 	b.entries, b.byteCount = b.entries[:0], 0
-	clear(b.refs)
+	clear(b.keys)
 	return err
 }
 

@@ -30,15 +30,19 @@ type refFilter struct {
 	addedCount int
 }
 
-func getFilterHash(ref blob.Ref) uint64 { return binary.BigEndian.Uint64(ref[:]) }
+func getFilterHash(key blobKey) uint64 {
+	return binary.BigEndian.Uint64(key.ref[:]) ^ binary.BigEndian.Uint64(key.scope[:])
+}
 
-func (f *refFilter) mayContain(ref blob.Ref) bool {
+func (f *refFilter) mayContain(key blobKey) bool {
 	words := f.words.Load()
-	return words == nil || words.MayContain(getFilterHash(ref))
+	return words == nil || words.MayContain(getFilterHash(key))
 }
 
 // MayContain is false only for an absent blob. It reads only memory.
-func (s *Store) MayContain(ref blob.Ref) bool { return s.locations.filter.mayContain(ref) }
+func (s *Store) MayContain(ref blob.Ref) bool {
+	return s.locations.filter.mayContain(blobKey{s.scope, ref})
+}
 
 // updateFilterLocked precedes the commit of changes.
 func (t *locationTable) updateFilterLocked(changes []locationChange) {
@@ -53,7 +57,7 @@ func (t *locationTable) updateFilterLocked(changes []locationChange) {
 			t.filter.words.Store(nil)
 		}
 		if words := t.filter.words.Load(); words != nil {
-			words.Add(getFilterHash(change.ref))
+			words.Add(getFilterHash(change.blobKey))
 		}
 	}
 }
@@ -65,10 +69,10 @@ func (t *locationTable) loadFilterLocked(uncommitted []locationChange) {
 	}
 	words := make(bloom.Filter, filterWordCount)
 	for _, change := range uncommitted {
-		words.Add(getFilterHash(change.ref))
+		words.Add(getFilterHash(change.blobKey))
 	}
-	err := t.scanLocations(context.Background(), func(ref blob.Ref, _ location) error {
-		words.Add(getFilterHash(ref))
+	err := t.scanLocations(context.Background(), func(ref blob.Ref, stored location) error {
+		words.Add(getFilterHash(blobKey{stored.scope, ref}))
 		return nil
 	})
 	if err == nil {

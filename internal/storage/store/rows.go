@@ -11,13 +11,14 @@ import (
 
 // The first key byte of each index table of the store.
 const (
-	tableLocations      = 0x01
-	tablePacks          = 0x02
-	tableScrubPosition  = 0x03
-	tableRemovalEpoch   = 0x04
-	tableClaimLossCount = 0x05
-	tableQuarantine     = 0x06 // ref, position -> location
-	tableReplacedPack   = 0x07 // one replacedPack
+	tableLocations       = 0x01
+	tablePacks           = 0x02
+	tableScrubPosition   = 0x03
+	tableRemovalEpoch    = 0x04
+	tableClaimLossCount  = 0x05
+	tableQuarantine      = 0x06 // ref, position, and any scope but the open one -> location
+	tableReplacedPack    = 0x07 // one replacedPack
+	tableScopedLocations = 0x08 // scope, ref -> location; tableLocations has the open scope
 
 	tableKnownSequence = 0x0a // the highest sequence that was in use at a start, or whose bulk pack was compacted
 )
@@ -61,11 +62,20 @@ type location struct {
 	// encoding and plainSize are optional fields of the row. plainSize is 0 for encodingPlain.
 	encoding  encoding
 	plainSize uint32
+	// scope is stored in the key of the row.
+	scope Scope
 }
+
+func (l location) getPayloadOffset() int64 { return l.offset + l.scope.getHeaderSize() }
+
+func (l location) getEnd() int64 { return l.getPayloadOffset() + l.size }
+
+// getCountedSize returns the length of the record without recordHeaderSize.
+func (l location) getCountedSize() int64 { return l.size + l.scope.getEncodedSize() }
 
 // getLocation takes the plain size from payload. Without one, the result is valid only for reading.
 func (h recordHeader) getLocation(start position, payload []byte) location {
-	result := location{position: start, size: h.size, kind: h.kind, encoding: h.encoding}
+	result := location{position: start, size: h.size, kind: h.kind, encoding: h.encoding, scope: h.scope}
 	if h.encoding == encodingZstd {
 		result.plainSize = uint32(h.encoding.wrapPayload(payload).PlainSize())
 	}
@@ -88,8 +98,36 @@ func (l location) satisfies(kind Kind) bool {
 	return l.isPresent() && (l.kind == kind || kind == KindContent)
 }
 
-func appendLocationKey(buffer []byte, ref blob.Ref) []byte {
-	return append(append(buffer, tableLocations), ref[:]...)
+// appendScopePrefix appends the bytes with which the keys of the locations in scope start.
+func appendScopePrefix(buffer []byte, scope Scope) []byte {
+	if scope.IsOpen() {
+		return append(buffer, tableLocations)
+	}
+	return append(append(buffer, tableScopedLocations), scope[:]...)
+}
+
+func appendLocationKey(buffer []byte, key blobKey) []byte {
+	return append(appendScopePrefix(buffer, key.scope), key.ref[:]...)
+}
+
+// decodeLocationKey takes a key of tableLocations, tableScopedLocations or tableQuarantine.
+func decodeLocationKey(data []byte) (key blobKey, isWellFormed bool) {
+	table, rest := data[0], data[1:]
+	if table == tableScopedLocations {
+		rest = rest[copy(key.scope[:], rest):]
+	}
+	if copy(key.ref[:], rest) < blob.RefSize {
+		return key, false
+	}
+	decoder := codec.NewDecoder(rest[blob.RefSize:])
+	if table == tableQuarantine {
+		readPosition(decoder)
+	}
+	if table == tableQuarantine && decoder.Len() == ScopeSize {
+		key.scope = Scope(data[len(data)-ScopeSize:])
+		return key, decoder.Err() == nil
+	}
+	return key, decoder.Finish() == nil
 }
 
 func appendLocation(buffer []byte, l location) []byte {
@@ -117,7 +155,7 @@ type packRow struct {
 	name packName
 	// cursor is the length of the prefix whose records the index covers.
 	cursor int64
-	// blobCount and blobBytes count the blobs whose location is in this pack.
+	// blobCount and blobBytes count the blobs whose location is in this pack, and their payloads and scopes.
 	blobCount, blobBytes int64
 	// decisionBytes is the length of the decisions and the opaque records, with their headers.
 	decisionBytes int64

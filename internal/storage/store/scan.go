@@ -63,7 +63,7 @@ func readFull(file io.ReaderAt, buffer []byte, offset int64) error {
 
 // verifyRecord checks the header and the payload of a record. It returns errDamaged or a read error.
 func (w *packWindow) verifyRecord(ref blob.Ref, stored location) error {
-	_, err := w.verifyBufferedEntries([]*entry{{Record: Record{Ref: ref}, location: stored}})
+	_, err := w.verifyBufferedEntries([]*entry{{Record: Record{Ref: ref, Scope: stored.scope}, location: stored}})
 	return err
 }
 
@@ -71,20 +71,20 @@ func (w *packWindow) verifyRecord(ref blob.Ref, stored location) error {
 // that the same read covers. It returns the number of entries before any error.
 func (w *packWindow) verifyBufferedEntries(entries []*entry) (int, error) {
 	first := entries[0].location
-	data, err := w.peek(first.offset, recordHeaderSize+first.size)
+	data, err := w.peek(first.offset, first.getEnd()-first.offset)
 	var payloads []compression.Payload
 	var refs []blob.Ref
 	for _, entry := range entries {
 		start := entry.location.offset - first.offset
-		end := start + recordHeaderSize + entry.location.size
+		end := entry.location.getEnd() - first.offset
 		if end > int64(len(data)) {
 			break
 		}
-		if header, isValid := decodeRecordHeader(data[start:], w.salt, entry.location.offset); !isValid || header.ref != entry.Ref {
+		if header, isValid := decodeRecordHeader(data[start:], w.salt, entry.location.offset); !isValid || header.getKey() != entry.getKey() {
 			err = errDamaged
 			break
 		}
-		payloads, refs = append(payloads, entry.location.encoding.wrapPayload(data[start+recordHeaderSize:end])), append(refs, entry.Ref)
+		payloads, refs = append(payloads, entry.location.encoding.wrapPayload(data[end-entry.location.size:end])), append(refs, entry.Ref)
 	}
 	if count := blob.CountMatching(w.codec.ComputeRefs(w.hasher, payloads...), refs); count < len(payloads) {
 		return count, errDamaged
@@ -112,7 +112,7 @@ func (s *span) overlaps(other byteRange) bool { return s.start < other.end && ot
 func (s *span) isVerifiable() bool { return s.header.encoding.isKnownFor(s.header.kind) }
 
 func (s *span) cloneRecord() Record {
-	return Record{Kind: s.header.kind, Ref: s.header.ref, Data: bytes.Clone(s.payload), IsCompressed: s.header.encoding == encodingZstd}
+	return Record{Kind: s.header.kind, Ref: s.header.ref, Data: bytes.Clone(s.payload), Scope: s.header.scope, IsCompressed: s.header.encoding == encodingZstd}
 }
 
 func (s *span) getLocation(pack packID) location {
@@ -135,7 +135,7 @@ func (w *packWindow) scanSpans(offset int64, visit func(*span) error) (err error
 }
 
 func (w *packWindow) readSpan(offset int64) (span, error) {
-	data, err := w.peek(offset, min(recordHeaderSize, w.end-offset))
+	data, err := w.peek(offset, min(maxRecordHeaderSize, w.end-offset))
 	if err != nil {
 		return span{}, err
 	}
@@ -143,11 +143,11 @@ func (w *packWindow) readSpan(offset int64) (span, error) {
 	if !isValid {
 		return w.readGap(offset)
 	}
-	end := offset + recordHeaderSize + header.size
+	end := offset + header.scope.getHeaderSize() + header.size
 	if end > w.end {
 		return span{start: offset, end: w.end, isGap: true}, nil
 	}
-	if data, err = w.peek(offset+recordHeaderSize, header.size); err != nil {
+	if data, err = w.peek(end-header.size, header.size); err != nil {
 		return span{}, err
 	}
 	return span{start: offset, end: end, header: header, payload: data[:header.size], codec: w.codec}, nil
@@ -157,7 +157,7 @@ func (w *packWindow) readSpan(offset int64) (span, error) {
 func (w *packWindow) readGap(start int64) (span, error) {
 	isZero := true
 	for offset := start; offset < w.end; {
-		data, err := w.peek(offset, min(recordHeaderSize, w.end-offset))
+		data, err := w.peek(offset, min(maxRecordHeaderSize, w.end-offset))
 		if err != nil {
 			return span{}, err
 		}

@@ -18,7 +18,7 @@ type history struct {
 }
 
 // scriptedRun covers creation, both pack classes, pack rotation, deduplication, stored pack data, index
-// flushes, compression, compaction, direct writes and a restart. It continues after errors.
+// flushes, compression, compaction, scopes, direct writes and a restart. It continues after errors.
 type scriptedRun struct {
 	fs    *faultfs.FS
 	store *fixture
@@ -94,8 +94,8 @@ func (r *scriptedRun) runSession(seed int) {
 	r.writeRecords(PackClassBulk, chunks[0], texts[1], chunks[1], texts[2], chunks[2])
 	r.writeRecords(PackClassSmall, chunks[0], decisions[1], claims[5])
 	r.reclaimRecords(large, files[0], files[1], chunks[1], texts[2])
-	r.writeRecords(PackClassBulk, chunks[1], chunks[3])
-	r.writeRecords(PackClassSmall, claims[6:]...)
+	r.writeRecords(PackClassBulk, chunks[1], chunks[3], withScope(Scope{1}, chunks[0])[0])
+	r.writeRecords(PackClassSmall, withScope(Scope{1}, claims[6:]...)...)
 	r.writeRequest(WriteRequest{PackClass: PackClassBulk, Records: makeRecords(KindContent, seed+30, 2, directAlignment), IsLocal: true, BypassesCache: true})
 }
 
@@ -115,7 +115,7 @@ func requireRecovery(t *testing.T, fs *faultfs.FS, known history) (*fixture, his
 	visible := history{attempted: known.attempted}
 	var expectedLog []Record
 	for _, record := range known.attempted {
-		_, isPresent, err := f.Stat(record.Ref)
+		_, isPresent, err := f.InScope(record.Scope).Stat(record.Ref)
 		testutil.RequireNoError(t, err)
 		if record.Kind == KindDecision {
 			isPresent = slices.Contains(log, record.Ref) || slices.Contains(listRefs(known.acknowledged), record.Ref)

@@ -155,9 +155,9 @@ func (p *scrubPass) verifySpan(pack packID, record *span) error {
 // reportDamagedDecision can drop nothing: the decision stays in its pack, and is reported by each pass, until a compaction.
 func (p *scrubPass) reportDamagedDecision(ref blob.Ref) {
 	if len(p.report.Damaged) < maxReportedDamage {
-		p.report.Damaged = append(p.report.Damaged, Damage{ref, KindDecision})
+		p.report.Damaged = append(p.report.Damaged, Damage{Ref: ref, Kind: KindDecision})
 	}
-	p.store.notifyDamageHandler(ref, KindDecision)
+	p.store.notifyDamageHandler(Damage{Ref: ref, Kind: KindDecision})
 }
 
 func (p *scrubPass) waitForLimiter(ctx context.Context) error {
@@ -197,14 +197,14 @@ func (p *scrubPass) repairBlob(ref blob.Ref, stored location) (isIntact bool, er
 		return true, nil
 	} else if err == nil {
 		record := Record{Kind: stored.kind, Ref: ref, Data: payload, IsCompressed: stored.encoding == encodingZstd}
-		return true, p.store.Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
+		return true, p.store.InScope(stored.scope).Write(context.Background(), WriteRequest{PackClass: row.name.packClass, IsLocal: true, Records: []Record{record}})
 	}
 	if !isDamage(err) && (!isPackError(err) || !p.store.probeDrive(row.name)) {
 		return false, err
 	}
 	isDropped, err := p.store.dropDamagedBlob(ref, stored)
 	if isDropped && len(p.report.Damaged) < maxReportedDamage {
-		p.report.Damaged = append(p.report.Damaged, Damage{ref, stored.kind})
+		p.report.Damaged = append(p.report.Damaged, Damage{ref, stored.kind, stored.scope})
 	}
 	return false, err
 }

@@ -50,6 +50,8 @@ type Record struct {
 	Kind Kind
 	Ref  blob.Ref
 	Data []byte
+	// Scope is that of the view through which the record is written, unless it is set. A decision has none.
+	Scope Scope
 	// IsCompressed is set for content whose Data is in the format of package compression. The store itself
 	// compresses other content.
 	IsCompressed bool
@@ -122,12 +124,18 @@ var ErrClosed = errors.New("store is closed")
 
 // Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, locationTable.mutex.
 type Store struct {
+	*sharedState
+	scope Scope // see InScope
+}
+
+// sharedState is common to all views of a store.
+type sharedState struct {
 	logger          *slog.Logger
 	onClaimLoss     func() error
 	onClaimDropped  func()
 	listClaimChunks func([]byte) []blob.Ref
 	isClaim         func([]byte) bool
-	damageHandler   atomic.Pointer[func(blob.Ref, Kind)]
+	damageHandler   atomic.Pointer[func(Damage)]
 	restoreHandler  atomic.Pointer[func()]
 
 	directoryLock io.Closer
@@ -155,8 +163,8 @@ type Store struct {
 	indexedOwners   []IndexOwner // see IsIndexing
 	unreadablePacks map[packName]bool
 
-	indexerMutex       sync.Mutex         // held from the call of indexer until its finish returns
-	committingSizes    map[blob.Ref]int64 // guarded by indexerMutex; see IsCommitting
+	indexerMutex       sync.Mutex        // held from the call of indexer until its finish returns
+	committingSizes    map[blobKey]int64 // guarded by indexerMutex; see IsCommitting
 	indexer            Indexer
 	deduplicationMutex sync.RWMutex // shared by deduplication lookups, exclusive in DropBlobs
 	compactionMutex    sync.Mutex
@@ -175,7 +183,7 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}
+	s := &Store{sharedState: &sharedState{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}}
 	s.holeMarkers, s.saltOffset, s.listClaimChunks, s.isClaim = map[packName]bool{}, generateSalt(), options.ListClaimChunks, options.IsClaim
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())

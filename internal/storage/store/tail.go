@@ -56,13 +56,13 @@ func (a *tailAnalysis) addSpan(current *span) bool {
 	if current.isGap {
 		a.gaps = append(a.gaps, byteRange{current.start, current.end})
 	} else if current.header.kind == KindClaim {
-		a.badClaims = append(a.badClaims, badRecord{Damage{current.header.ref, KindClaim}, current.start})
+		a.badClaims = append(a.badClaims, badRecord{current.header.describeDamage(), current.start})
 	}
 	if current.isGap || current.header.kind == KindClaim {
 		a.firstBadClaimOffset = min(a.firstBadClaimOffset, current.start)
 	}
 	if !current.isGap && !current.header.isOpaque() && !current.header.ref.IsZero() && len(a.badRecords) < maxReportedDamage {
-		a.badRecords = append(a.badRecords, badRecord{Damage{current.header.ref, current.header.kind}, current.start})
+		a.badRecords = append(a.badRecords, badRecord{current.header.describeDamage(), current.start})
 	}
 	return false
 }
@@ -116,7 +116,7 @@ type orphanDetector struct {
 	// The scanned bytes end at scannedEnd. Only the last group of a pack can lie beyond listed.intactLength.
 	scannedEnd    int64
 	hasTornRecord bool
-	isIntact      map[blob.Ref]bool
+	isIntact      map[blobKey]bool
 }
 
 // isOrphan takes intact records in pack order.
@@ -128,7 +128,7 @@ func (d *orphanDetector) isOrphan(record *span) (bool, error) {
 	d.scannedEnd = record.end
 	err := d.store.openReplayWindow(d.pack, record.start).scanSpans(start, func(earlier *span) error {
 		if earlier.isIntact() {
-			d.isIntact[earlier.header.ref] = true
+			d.isIntact[earlier.header.getKey()] = true
 		} else {
 			d.hasTornRecord = true
 		}
@@ -138,5 +138,5 @@ func (d *orphanDetector) isOrphan(record *span) (bool, error) {
 		return d.hasTornRecord, err
 	}
 	chunks := d.store.listClaimChunks(record.payload)
-	return len(chunks) == 0 || slices.ContainsFunc(chunks, func(ref blob.Ref) bool { return !d.isIntact[ref] }), err
+	return len(chunks) == 0 || slices.ContainsFunc(chunks, func(ref blob.Ref) bool { return !d.isIntact[blobKey{record.header.scope, ref}] }), err
 }

@@ -34,7 +34,7 @@ func TestBadSectorDuringRebuildCostsOnlyItsRecord(t *testing.T) {
 			fs.SetInjector(failSector(path, offset+2*sectorSize))
 			f = f.reopenWithoutIndex(t, fs)
 			f.requireClaimLoss(t, packClass == PackClassSmall)
-			requireEqual(t, "Damaged", []Damage{{records[lostIndex].Ref, kind}}, f.report.Damaged)
+			requireEqual(t, "Damaged", []Damage{{Ref: records[lostIndex].Ref, Kind: kind}}, f.report.Damaged)
 			f.requireAbsent(t, records[lostIndex])
 			f.requireStored(t, omitRecord(records, lostIndex)...)
 			f.writeEach(t, packClass, records[lostIndex])
@@ -146,5 +146,5 @@ func TestScrubReportsDamagedDecision(t *testing.T) {
 	f.writeEach(t, PackClassSmall, claim, decision)
 	f.flipRecordBit(t, fs, claim, getEncodedSize(claim)+recordHeaderSize)
 	f.requireScrubDamage(t, decision)
-	requireEqual(t, "Damaged", []Damage{{decision.Ref, KindDecision}}, f.reopenWithoutIndex(t, fs).report.Damaged)
+	requireEqual(t, "Damaged", []Damage{{Ref: decision.Ref, Kind: KindDecision}}, f.reopenWithoutIndex(t, fs).report.Damaged)
 }

@@ -28,7 +28,7 @@ func (s *Store) VerifyBlobs(ctx context.Context, refs []blob.Ref) (failed []blob
 	refs = slices.Compact(slices.SortedFunc(slices.Values(refs), blob.Ref.Compare))
 	// Each repetition follows the drop of a blob or its move by a compaction or a repair.
 	for len(refs) > 0 {
-		found, err := s.locations.findLocations(refs)
+		found, err := s.findLocations(refs)
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +74,10 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if request.PackClass >= packClassCount {
 		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.PackClass)
 	}
+	var err error
+	if request.Records, err = s.assignScope(request.Records); err != nil {
+		return nil, err
+	}
 	write := &pendingWrite{WriteRequest: request, done: func(err error) {
 		done(err)
 		s.writes.end()
@@ -85,6 +88,9 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 		}
 		if record.Kind > KindDecision || (record.Kind != KindContent && request.PackClass != PackClassSmall) {
 			return nil, errcode.Invalid.Errorf("record kind %d is not allowed in the %s lane", record.Kind, request.PackClass)
+		}
+		if record.Kind == KindDecision && !record.Scope.IsOpen() {
+			return nil, errcode.Invalid.Errorf("a decision cannot have scope %x", record.Scope)
 		}
 		if record.IsCompressed && (record.Kind != KindContent || record.Payload().PlainSize() == 0) {
 			return nil, errcode.Invalid.Errorf("compressed record %s must be content and state a valid size", record.Ref)
@@ -97,7 +103,9 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	return write, s.writes.begin()
 }
 
-func getEncodedSize(record Record) int64 { return recordHeaderSize + int64(len(record.Data)) }
+func getEncodedSize(record Record) int64 {
+	return record.Scope.getHeaderSize() + int64(len(record.Data))
+}
 
 // commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
 func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
@@ -242,10 +250,10 @@ func (s *Store) commitIndexed(records []Record, entries []entry, apply func(*loc
 	if len(records) == 0 || s.indexer == nil {
 		return s.locations.commitUpdate(nil, apply)
 	}
-	contentSizes := map[blob.Ref]int64{}
+	contentSizes := map[blobKey]int64{}
 	for i := range entries {
 		if entries[i].Kind == KindContent && entries[i].isBlob() {
-			contentSizes[entries[i].Ref] = int64(entries[i].location.getPlainSize())
+			contentSizes[entries[i].getKey()] = int64(entries[i].location.getPlainSize())
 		}
 	}
 	batch := s.index.db.NewBatchWithSize(len(records)*claimRowBytes+len(contentSizes)*contentRowBytes, pebble.WithMaxRetainedSizeBytes(memTableSize/2))
@@ -268,7 +276,7 @@ func (s *Store) commitIndexed(records []Record, entries []entry, apply func(*loc
 	return err
 }
 
-// addEntries adds entries, whose blobs have distinct refs, to update.
+// addEntries adds entries, whose blobs have distinct keys, to update.
 func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error {
 	if needsLookup {
 		if err := findPreviousLocations(update.table, entries); err != nil {
@@ -280,12 +288,12 @@ func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error
 	for i := range entries {
 		sorted[i] = &entries[i]
 	}
-	slices.SortFunc(sorted, func(left, right *entry) int { return bytes.Compare(left.Ref[:], right.Ref[:]) })
+	slices.SortFunc(sorted, func(left, right *entry) int { return left.getKey().compare(right.getKey()) })
 	update.changes = slices.Grow(update.changes, len(entries))
 	for _, entry := range sorted {
 		switch {
 		case !entry.isBlob():
-			update.editRow(entry.location.pack).decisionBytes += recordHeaderSize + entry.location.size
+			update.editRow(entry.location.pack).decisionBytes += recordHeaderSize + entry.location.getCountedSize()
 		case entry.Kind == KindClaim || entry.previous.kind != KindClaim:
 			update.setLocation(entry.Ref, entry.previous, entry.location)
 		}
@@ -294,11 +302,11 @@ func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error
 }
 
 func findPreviousLocations(table *locationTable, entries []entry) error {
-	refs := make([]blob.Ref, len(entries))
+	keys := make([]blobKey, len(entries))
 	for i := range entries {
-		refs[i] = entries[i].Ref
+		keys[i] = entries[i].getKey()
 	}
-	found, err := table.findLocations(refs)
+	found, err := table.findLocations(keys)
 	for i := range entries {
 		entries[i].previous = found[i]
 	}
@@ -308,6 +316,6 @@ func findPreviousLocations(table *locationTable, entries []entry) error {
 // IsCommitting reports whether the batch of the running Indexer, the only valid caller, makes the
 // content ref of the given size present.
 func (s *Store) IsCommitting(ref blob.Ref, size int64) bool {
-	committingSize, ok := s.committingSizes[ref]
+	committingSize, ok := s.committingSizes[blobKey{s.scope, ref}]
 	return ok && committingSize == size
 }
