@@ -37,8 +37,9 @@ type hostFlags struct {
 	recoveryKeyPath   string
 	hasDedicatedHosts bool
 
-	layout    network.HostLayout
-	startTime time.Time
+	layout     network.HostLayout
+	localPeers []int
+	startTime  time.Time
 }
 
 func (f *hostFlags) registerFlags(command *cobra.Command) {
@@ -47,7 +48,7 @@ func (f *hostFlags) registerFlags(command *cobra.Command) {
 	flags.IntVar(&f.hostIndex, "host-index", 0, "index of this machine in --hosts")
 	flags.BoolVar(&f.hasDedicatedHosts, "dedicated-hosts", false, "run each peer that keeps all projects alone on one of the last machines of --hosts")
 	flags.Uint16Var(&f.layout.BasePort, "base-port", 10000, "listen port of each machine's first peer")
-	flags.StringVar(&f.invite, "invite", "", "contents of the invite.txt that machine 0 writes to its output directory")
+	flags.StringVar(&f.invite, "invite", "", "contents of the invite.txt that machine 0 writes to its output directory; with households, its line number --host-index")
 	flags.StringVar(&f.recoveryKeyPath, "recovery-key", "", "`FILE` with the recovery.key of peer 0, which the workload mixed needs on the other machines")
 	flags.Func("start-time", "agreed `TIME` of time_ms 0 on all machines, such as 2027-01-31T12:00:00Z (default: wait for "+startFileName+" in the output directory)",
 		func(text string) (err error) {
@@ -78,13 +79,13 @@ func (f *hostFlags) validateFlags() error {
 	return nil
 }
 
-func (f *hostFlags) resolveLayout(ctx context.Context, peers []schedule.Peer) error {
-	peerCount := len(peers)
+func (f *hostFlags) resolveLayout(ctx context.Context, header schedule.Header) error {
+	peerCount := len(header.Peers)
 	if len(f.names) > peerCount {
 		return usageError{fmt.Errorf("--hosts has %d machines for %d peers", len(f.names), peerCount)}
 	}
 	f.layout.PeerCount = peerCount
-	for _, peer := range peers {
+	for _, peer := range header.Peers {
 		if f.hasDedicatedHosts && peer.Keeps.All {
 			f.layout.DedicatedPeers = append(f.layout.DedicatedPeers, peer.Peer)
 		}
@@ -99,7 +100,15 @@ func (f *hostFlags) resolveLayout(ctx context.Context, peers []schedule.Peer) er
 		}
 		f.layout.Hosts = append(f.layout.Hosts, addresses[0].Unmap())
 	}
-	if f.isEnabled() && len(f.layout.ListPeers(f.hostIndex)) == 0 {
+	switch {
+	case !f.isEnabled():
+		return nil
+	case header.HasHouseholds():
+		f.localPeers = header.ListHouseholdPeers()[f.hostIndex]
+	default:
+		f.localPeers = f.layout.ListPeers(f.hostIndex)
+	}
+	if len(f.localPeers) == 0 {
 		return usageError{fmt.Errorf("--dedicated-hosts leaves machine %d without peers", f.hostIndex)}
 	}
 	return nil
@@ -117,10 +126,10 @@ func (f *hostFlags) removeStaleFiles(outputDirectory string) error {
 	return err
 }
 
-func (f *hostFlags) configureShard(options *runner.Options, needsPartitions bool, outputDirectory string) (err error) {
+func (f *hostFlags) configureShard(options *runner.Options, outputDirectory string) {
 	invitePath := filepath.Join(outputDirectory, inviteFileName)
 	options.Shard = &runner.Shard{
-		Peers: f.layout.ListPeers(f.hostIndex),
+		Peers: f.localPeers,
 		WaitForStartTime: func(ctx context.Context) (time.Time, error) {
 			if !f.startTime.IsZero() {
 				return f.startTime, nil
@@ -134,8 +143,6 @@ func (f *hostFlags) configureShard(options *runner.Options, needsPartitions bool
 		},
 	}
 	options.Cluster.Invite, options.Cluster.RecoveryKeyPath = strings.TrimSpace(f.invite), f.recoveryKeyPath
-	options.Cluster.Network, err = network.NewMultiHost(f.layout, needsPartitions)
-	return err
 }
 
 // waitForStartFile reports that the setup has ended, and returns the time that is written in response.

@@ -29,6 +29,7 @@ type runFlags struct {
 	report     reportFlags
 	hosts      hostFlags
 	nat        natFlags
+	links      linkFlags
 	options    runner.Options
 	isProfiled bool
 	attachPath string
@@ -45,7 +46,9 @@ func newRunCommand(cluster *clusterFlags) *cobra.Command {
 	flags.report.registerFlags(command)
 	flags.hosts.registerFlags(command)
 	flags.nat.registerFlags(command)
-	command.Flags().DurationVar(&flags.options.Timeout, "timeout", runner.DefaultTimeout, "time to wait for any further response after the last step, and for convergence")
+	flags.links.registerFlags(command)
+	command.Flags().DurationVar(&flags.options.Timeout, "timeout", 0,
+		"time to wait for any further response after the last step, and for convergence (default 90s, plus the links' time for the footage of households)")
 	command.Flags().IntVar(&flags.options.ReadLimit, "read-limit", 100, "children that a read step lists; 0 lists all")
 	command.Flags().DurationVar(&flags.options.IdleDuration, "idle", 0, "after convergence, wait this long and then measure the idle peers as long")
 	command.Flags().BoolVar(&flags.isProfiled, "profile", false, "write the peers' merged cpu.pprof and heap.pprof")
@@ -53,18 +56,16 @@ func newRunCommand(cluster *clusterFlags) *cobra.Command {
 	return command
 }
 
-func (f *runFlags) validateFlags() error {
+func (f *runFlags) validateFlags(command *cobra.Command) error {
 	switch {
 	case f.report.outputDirectory == "":
 		return errors.New("--output DIR is required")
-	case f.options.Timeout <= 0:
+	case f.options.Timeout <= 0 && command.Flags().Changed("timeout"):
 		return fmt.Errorf("--timeout is %s, expected a positive duration", f.options.Timeout)
 	case f.options.ReadLimit < 0:
 		return fmt.Errorf("--read-limit is %d, expected at least 0", f.options.ReadLimit)
 	case f.options.IdleDuration < 0:
 		return fmt.Errorf("--idle is %s, expected at least 0", f.options.IdleDuration)
-	case f.nat.isEnabled() && f.hosts.isEnabled():
-		return errors.New("--hosts excludes --nat and the uplink flags")
 	case f.attachPath != "" && (f.hosts.isEnabled() || f.nat.isEnabled() || f.isProfiled):
 		return errors.New("--attach excludes --hosts, --nat, the uplink flags and --profile")
 	}
@@ -72,17 +73,20 @@ func (f *runFlags) validateFlags() error {
 }
 
 func (f *runFlags) runSchedule(command *cobra.Command, arguments []string) error {
-	if err := f.validateFlags(); err != nil {
+	if err := f.validateFlags(command); err != nil {
 		return usageError{err}
 	}
 	plan, err := readSchedule(command, arguments[0])
 	if err != nil {
 		return fmt.Errorf("schedule %s: %w", arguments[0], err)
 	}
+	if err := f.validateNetworkFlags(command, plan); err != nil {
+		return usageError{err}
+	}
 	if f.attachPath != "" {
 		return f.runAttached(command, plan)
 	}
-	if err := errors.Join(f.cluster.requireEmptyDirectory(), f.hosts.resolveLayout(command.Context(), plan.Peers)); err != nil {
+	if err := errors.Join(f.cluster.requireEmptyDirectory(), f.hosts.resolveLayout(command.Context(), plan.Header)); err != nil {
 		return err
 	}
 	if err := f.hosts.removeStaleFiles(f.report.outputDirectory); err != nil {
@@ -95,7 +99,8 @@ func (f *runFlags) runSchedule(command *cobra.Command, arguments []string) error
 }
 
 func (f *runFlags) runLocalPeers(command *cobra.Command, plan *schedule.Schedule) error {
-	if (hasPartitions(plan) || f.nat.isEnabled()) && !f.hosts.isEnabled() && !network.IsInNamespace() {
+	needsNamespace := hasPartitions(plan) || f.nat.isEnabled() || plan.HasHouseholds()
+	if needsNamespace && !f.hosts.isEnabled() && !network.IsInNamespace() {
 		return rerunInNamespace(command, plan, f.options.Cluster.Binary)
 	}
 	if err := f.recordHistory(command, plan); err != nil {
@@ -186,12 +191,17 @@ func (f *runFlags) recordHistory(command *cobra.Command, plan *schedule.Schedule
 	}
 	defer func() { err = errors.Join(err, output.Close()) }()
 
-	if f.nat.isEnabled() {
-		return f.runInLab(command, plan, output, options)
-	}
 	if f.hosts.isEnabled() {
-		err = f.hosts.configureShard(&options, hasPartitions(plan), f.getOutputPath(""))
-	} else if hasPartitions(plan) {
+		f.hosts.configureShard(&options, f.getOutputPath(""))
+	}
+	switch {
+	case plan.HasHouseholds():
+		return f.runInHouseholds(command, plan, output, options)
+	case f.nat.isEnabled():
+		return f.runInLab(command, plan, output, options)
+	case f.hosts.isEnabled():
+		options.Cluster.Network, err = network.NewMultiHost(f.hosts.layout, hasPartitions(plan))
+	case hasPartitions(plan):
 		options.Cluster.Network, err = network.NewIsolated()
 	}
 	if err != nil {

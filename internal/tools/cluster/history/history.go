@@ -29,6 +29,7 @@ type History struct {
 	Confirmations []*Confirmation
 	Observations  []*Observation
 	Usages        []*Usage
+	Machines      []*Machine
 	ClaimSizes    []*ClaimSize
 	Actions       []*Action
 	// The ClaimIDs of Events are indexes into Claims, and ClaimIDs maps a ref to that index.
@@ -155,6 +156,8 @@ func (s *sectionReader) addRecord(record Record) error {
 		h.Milestones = append(h.Milestones, record.Milestone)
 	case record.Action != nil:
 		h.Actions = append(h.Actions, record.Action)
+	case record.Machine != nil:
+		return s.addMachine(record.Machine)
 	case record.ClaimSize != nil:
 		h.ClaimSizes = append(h.ClaimSizes, record.ClaimSize)
 	case record.Crash != nil:
@@ -169,6 +172,19 @@ func (s *sectionReader) addRecord(record Record) error {
 		return errors.New("unknown record type")
 	}
 	return validateIndex("peer", peer, len(h.Peers))
+}
+
+func (s *sectionReader) addMachine(machine *Machine) error {
+	if len(machine.Links) == 0 {
+		return errors.New("machine has no links")
+	}
+	for _, link := range machine.Links {
+		if err := validateIndex("household", link.Household, len(s.history.Households)); err != nil {
+			return err
+		}
+	}
+	s.history.Machines = append(s.history.Machines, machine)
+	return nil
 }
 
 func (s *sectionReader) addClaim(claim Claim) {

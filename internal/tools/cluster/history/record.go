@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -39,6 +41,7 @@ type Record struct {
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 	Observation  *Observation  `json:"observation,omitempty"`
 	Usage        *Usage        `json:"usage,omitempty"`
+	Machine      *Machine      `json:"machine,omitempty"`
 	ClaimSize    *ClaimSize    `json:"claim_size,omitempty"`
 	Action       *Action       `json:"action,omitempty"`
 	// Claim and Entry define the next claim id and entry id. Ids count from 0 after each header.
@@ -213,7 +216,8 @@ type Observation struct {
 	apitype.Project
 }
 
-// Usage is a sample of a peer's counters, which start at zero with each process.
+// Usage is a sample of a peer's counters, which start at zero with each process. The byte counts are current only
+// at a Boundary, and just before a kill or a final pause.
 type Usage struct {
 	Peer int  `json:"peer"`
 	Time Time `json:"time_us"`
@@ -222,13 +226,23 @@ type Usage struct {
 	// Boundary is set in the samples that are taken from all running peers when that phase starts.
 	Boundary Phase `json:"boundary,omitempty"`
 
-	LinkCount      int     `json:"link_count"`
-	StoredBytes    int64   `json:"stored_bytes"`
-	SentBytes      int64   `json:"sent_bytes"`
-	ReceivedBytes  int64   `json:"received_bytes"`
-	ReconcileBytes int64   `json:"reconcile_bytes"`
-	CPUSeconds     float64 `json:"cpu_s"`
-	MaxRSSBytes    int64   `json:"max_rss_bytes"`
+	LinkCount            int     `json:"link_count"`
+	StoredBytes          int64   `json:"stored_bytes"`
+	SentBytes            int64   `json:"sent_bytes"`
+	ReceivedBytes        int64   `json:"received_bytes"`
+	ReconcileBytes       int64   `json:"reconcile_bytes"`
+	SentContentBytes     int64   `json:"sent_content_bytes"`
+	ReceivedContentBytes int64   `json:"received_content_bytes"`
+	CPUSeconds           float64 `json:"cpu_s"`
+	MaxRSSBytes          int64   `json:"max_rss_bytes"`
 	// PSSBytes is measured only at a Boundary.
 	PSSBytes int64 `json:"pss_bytes,omitempty"`
+}
+
+// Machine is a sample of the counters of a runner's machine and of its households' links.
+type Machine struct {
+	Time Time `json:"time_us"`
+	launcher.MachineUsage
+	// Links is not empty.
+	Links []network.LinkTraffic `json:"links"`
 }

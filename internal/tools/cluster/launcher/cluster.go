@@ -53,6 +53,8 @@ type PeerSpec struct {
 	Name string
 	// ClockOffset needs a binary with fault hooks.
 	ClockOffset time.Duration
+	// Member is equal for the initial peers that belong to one member.
+	Member int
 }
 
 // NewPeerSpecs returns default peers with the indexes 0 to peerCount-1.
@@ -92,6 +94,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, options.Network.Close())
 	}
+	options.Logger.Info("starting peers", "count", len(options.Peers))
 	cluster := &Cluster{options: options, group: group}
 	if err := cluster.addInitialPeers(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -105,15 +108,21 @@ func (c *Cluster) AddPeers(ctx context.Context, specs ...PeerSpec) ([]*Peer, err
 }
 
 func (c *Cluster) addInitialPeers(ctx context.Context) error {
-	specs := c.options.Peers
-	if c.options.Invite != "" && len(specs) > 0 {
+	members := groupByMember(c.options.Peers)
+	if len(members) == 0 {
+		return nil
+	}
+	specs := members[0]
+	if c.options.Invite != "" {
 		if _, err := c.AddInvitedPeers(ctx, c.options.Invite, specs[0]); err != nil {
 			return err
 		}
 		specs = specs[1:]
 	}
-	_, err := c.AddPeers(ctx, specs...)
-	return err
+	if _, err := c.AddPeers(ctx, specs...); err != nil {
+		return err
+	}
+	return RunParallel(ctx, members[1:], c.addMember)
 }
 
 // AddInvitedPeers is AddPeers with an invite of any running peer. If invite is empty, the first peer issues one.
@@ -177,18 +186,20 @@ func (c *Cluster) joinPeers(ctx context.Context, invite string, peers []*Peer) (
 			return err
 		}
 	}
-	c.options.Logger.Info("joining peers", "count", len(peers))
 	err = RunParallel(ctx, peers, func(ctx context.Context, peer *Peer) error { return peer.createDirectory(ctx, "join", invite) })
 	if err != nil {
 		return err
 	}
-	c.options.Logger.Info("starting peers", "count", len(peers))
 	return RunParallel(ctx, peers, func(ctx context.Context, peer *Peer) error { return peer.Start(ctx) })
 }
 
 // CreateInvite returns an invite of the first peer that admits useCount devices.
 func (c *Cluster) CreateInvite(ctx context.Context, useCount int) (string, error) {
-	invite, err := c.Peers()[0].Client().CreateInvite(ctx, apitype.InviteRequest{Uses: useCount})
+	return c.Peers()[0].createInvite(ctx, useCount)
+}
+
+func (p *Peer) createInvite(ctx context.Context, useCount int) (string, error) {
+	invite, err := p.client.CreateInvite(ctx, apitype.InviteRequest{Uses: useCount})
 	if err != nil {
 		return "", fmt.Errorf("create an invite for %d peers: %w", useCount, err)
 	}

@@ -17,6 +17,9 @@ import (
 // createDirectory runs "init" or "join", as given by arguments, unless the directory already holds a peer.
 func (p *Peer) createDirectory(ctx context.Context, arguments ...string) error {
 	settings := p.cluster.options.Settings
+	if p.Endpoint.Forwarded.IsValid() {
+		settings = append([]string{fmt.Sprintf("public_address = %q", p.Endpoint.Forwarded)}, settings...)
+	}
 	if _, err := os.Stat(filepath.Join(p.Directory, config.TokenFileName)); err == nil {
 		settings = append([]string{fmt.Sprintf("listen = %q", p.Endpoint.Listen), fmt.Sprintf("api = %q", p.Endpoint.API)}, settings...)
 	} else {

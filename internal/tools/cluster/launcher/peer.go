@@ -98,7 +98,7 @@ func (p *Peer) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 
 // StartCommand starts command in the peer's network. The process ends with the cluster at the latest.
 func (p *Peer) StartCommand(command *exec.Cmd) error {
-	return startAtNormalPriority(func() error {
+	return StartAtNormalPriority(func() error {
 		return p.cluster.group.startMember(command, func() error { return p.cluster.options.Network.StartProcess(p.Index, command) })
 	})
 }
@@ -132,7 +132,7 @@ func (p *Peer) Start(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(process.lifetime, cancel)()
 	err = WaitUntil(ctx, func() error {
-		_, err := p.client.GetStatus(ctx)
+		_, err := p.client.ListPeers(ctx) // A status request would make the pool count its copies.
 		return err
 	})
 	if err != nil {

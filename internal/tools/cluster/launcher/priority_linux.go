@@ -26,8 +26,8 @@ func RaisePriority() error {
 	return nil
 }
 
-// startAtNormalPriority calls start on a thread without a raised priority, because a child inherits that of the forking thread.
-func startAtNormalPriority(start func() error) error {
+// StartAtNormalPriority calls start on a thread without a raised priority, because a child inherits that of the forking thread.
+func StartAtNormalPriority(start func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// The system call returns 20 minus the niceness.

@@ -7,4 +7,5 @@ import "errors"
 // RaisePriority is implemented only on Linux.
 func RaisePriority() error { return errors.ErrUnsupported }
 
-func startAtNormalPriority(start func() error) error { return start() }
+// StartAtNormalPriority calls start.
+func StartAtNormalPriority(start func() error) error { return start() }

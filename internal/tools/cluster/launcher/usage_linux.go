@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,4 +35,23 @@ func ReadProcessTraffic(processID int) (readBytes, writtenBytes uint64, err erro
 	}
 	traffic, err := process.IO()
 	return traffic.RChar, traffic.WChar, err
+}
+
+// ReadMachineUsage returns the counters since the machine's start.
+func ReadMachineUsage() (MachineUsage, error) {
+	processes, processErr := procfs.NewDefaultFS()
+	devices, deviceErr := blockdevice.NewDefaultFS()
+	if err := errors.Join(processErr, deviceErr); err != nil {
+		return MachineUsage{}, err
+	}
+	stat, statErr := processes.Stat()
+	cpu := stat.CPUTotal
+	usage := MachineUsage{
+		BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, IdleSeconds: cpu.Idle + cpu.Iowait, StealSeconds: cpu.Steal,
+	}
+	disks, diskErr := devices.ProcDiskstats()
+	for _, disk := range disks {
+		usage.DiskSeconds = max(usage.DiskSeconds, float64(disk.IOsTotalTicks)/1000)
+	}
+	return usage, errors.Join(statErr, diskErr)
 }

@@ -11,3 +11,6 @@ func ReadProcessUsage(int, bool) (ProcessUsage, error) { return ProcessUsage{}, 
 func ReadProcessTraffic(int) (readBytes, writtenBytes uint64, err error) {
 	return 0, 0, errors.ErrUnsupported
 }
+
+// ReadMachineUsage returns zeros.
+func ReadMachineUsage() (MachineUsage, error) { return MachineUsage{}, nil }

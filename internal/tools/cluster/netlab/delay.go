@@ -15,11 +15,11 @@ const maxDelayedPacketCount = 16384
 // addDelayLine joins the internet's interface name to the uplink of node through this process, which
 // holds each packet for uplink.Delay. It works on kernels without netem.
 func (l *Lab) addDelayLine(name string, node *Node, uplink Uplink) error {
-	outer, err := l.internet.addTunnel(name)
+	outer, err := l.internet.addTunnel(name, tunnelOptions{})
 	if err != nil {
 		return err
 	}
-	inner, err := node.addTunnel("uplink")
+	inner, err := node.addTunnel("uplink", tunnelOptions{})
 	if err != nil {
 		return err
 	}
@@ -28,9 +28,15 @@ func (l *Lab) addDelayLine(name string, node *Node, uplink Uplink) error {
 	return nil
 }
 
-func (n *Node) addTunnel(name string) (tunnel *os.File, err error) {
+type tunnelOptions struct {
+	// hasOffloadHeader puts offloadHeaderSize bytes before each packet. hasSegmentOffload, which needs it, lets
+	// one packet stand for several TCP segments.
+	hasOffloadHeader, hasSegmentOffload bool
+}
+
+func (n *Node) addTunnel(name string, options tunnelOptions) (tunnel *os.File, err error) {
 	err = n.RunInside(func() error {
-		tunnel, err = openTunnel(name)
+		tunnel, err = openTunnel(name, options)
 		return err
 	})
 	if err != nil {
@@ -41,27 +47,18 @@ func (n *Node) addTunnel(name string) (tunnel *os.File, err error) {
 }
 
 func (l *Lab) delayPackets(source, destination *os.File, uplink Uplink) {
-	type packet struct {
-		data    []byte
-		dueTime time.Time
-	}
-	packets := make(chan packet, maxDelayedPacketCount)
+	packets := make(chan timedPacket, maxDelayedPacketCount)
 	l.tasks.Go(func() {
 		defer close(packets)
 		buffer := make([]byte, 1<<16)
-		var idleTime time.Time // When the modem will have sent the packets in its buffer.
+		modem := linkQueue{maxDelay: cmp.Or(uplink.QueueDelay, time.Second)}
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
-			sendTime := time.Now()
+			sendTime, isAccepted := time.Now(), true
 			if uplink.HasModem {
-				queueDelay := max(idleTime.Sub(sendTime), 0)
-				if queueDelay > cmp.Or(uplink.QueueDelay, time.Second) {
-					continue
-				}
-				idleTime = sendTime.Add(queueDelay + time.Duration(8*int64(size)*int64(time.Second)/uplink.BitsPerSecond))
-				sendTime = idleTime
+				sendTime, isAccepted = modem.addPacket(sendTime, time.Duration(8*int64(size)*int64(time.Second)/uplink.BitsPerSecond))
 			}
-			if rand.Float64() >= uplink.LossRate {
-				packets <- packet{data: bytes.Clone(buffer[:size]), dueTime: sendTime.Add(uplink.Delay + rand.N(uplink.Jitter+1))}
+			if isAccepted && rand.Float64() >= uplink.LossRate {
+				packets <- timedPacket{data: bytes.Clone(buffer[:size]), dueTime: sendTime.Add(uplink.Delay + rand.N(uplink.Jitter+1))}
 			}
 		}
 	})

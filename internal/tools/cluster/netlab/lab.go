@@ -1,7 +1,7 @@
 // Package netlab builds a small internet from Linux network namespaces: public hosts, home routers
 // with nftables NAT, isolated LANs, slow uplinks and cuts. It needs the programs ip, tc and nft, and a
 // process started by network.RunInNamespace, whose namespace becomes the internet's router. No
-// packet can leave the lab.
+// packet can leave the lab, except to the listed machines of NewMachineHousehold.
 package netlab
 
 import (
@@ -75,11 +75,18 @@ func NewNested() (*Lab, error) {
 	return lab, nil
 }
 
-func newLab(internetNamespace *os.File) (*Lab, error) {
+func checkPrograms() error {
 	for _, program := range []string{"ip", "tc", "nft"} {
 		if _, err := exec.LookPath(program); err != nil {
-			return nil, fmt.Errorf("%w: %w", network.ErrNoPartitions, err)
+			return fmt.Errorf("%w: %w", network.ErrNoPartitions, err)
 		}
+	}
+	return nil
+}
+
+func newLab(internetNamespace *os.File) (*Lab, error) {
+	if err := checkPrograms(); err != nil {
+		return nil, err
 	}
 	lab := &Lab{}
 	lab.ctx, lab.cancel = context.WithCancel(context.Background())

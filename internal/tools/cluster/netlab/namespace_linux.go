@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -52,20 +53,37 @@ func runInNamespace(namespace *os.File, task func() error) error {
 }
 
 // openTunnel creates a TUN interface in the calling thread's namespace.
-func openTunnel(name string) (*os.File, error) {
+func openTunnel(name string, options tunnelOptions) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if options.hasOffloadHeader {
+		request.SetUint16(request.Uint16() | unix.IFF_VNET_HDR)
+	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
-	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+	err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
+	if err == nil && options.hasSegmentOffload {
+		err = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create TUN interface %s: %w", name, err), unix.Close(descriptor))
 	}
 	return os.NewFile(uintptr(descriptor), name), nil
+}
+
+// readInterfaceBytes returns the counters of an interface in the calling thread's namespace.
+func readInterfaceBytes(name string) (receivedBytes, sentBytes int64, err error) {
+	thread, err := procfs.NewFS("/proc/thread-self")
+	if err != nil {
+		return 0, 0, err
+	}
+	interfaces, err := thread.NetDev()
+	return int64(interfaces[name].RxBytes), int64(interfaces[name].TxBytes), err
 }
 
 // mountHostsFile replaces /etc/hosts for the calling thread, which must end afterwards, and for its child processes.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
@@ -36,16 +37,20 @@ func (l *Lab) NewHomeNetwork(natPercent int, uplink Uplink) *Network {
 		if err != nil {
 			return nil, err
 		}
-		routerCount := (peer + 1) * natPercent / 100
-		if peer == 0 || routerCount == peer*natPercent/100 {
+		if !isBehindNAT(peer, natPercent) {
 			return host, host.ConnectToInternet(uplink)
 		}
-		router, err := l.AddRouter(selectNAT(routerCount), uplink)
+		router, err := l.AddRouter(selectNAT((peer+1)*natPercent/100), uplink)
 		if err != nil {
 			return nil, err
 		}
 		return host, host.JoinLAN(router)
 	})
+}
+
+// isBehindNAT selects natPercent of the peers, evenly spread but never peer 0.
+func isBehindNAT(peer, natPercent int) bool {
+	return peer != 0 && (peer+1)*natPercent/100 != peer*natPercent/100
 }
 
 // NewMixedNetwork makes every fifth peer public, starting with peer 0. Peers 1 to 3 share one router and peers 6 to 8
@@ -121,7 +126,7 @@ func (n *Network) StartProcess(peer int, command *exec.Cmd) error {
 				return err
 			}
 		}
-		return command.Start()
+		return launcher.StartAtNormalPriority(command.Start)
 	})
 }
 

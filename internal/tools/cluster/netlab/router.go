@@ -26,9 +26,16 @@ func (l *Lab) AddLAN() (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node.lanIP = netip.AddrFrom4([4]byte{10, byte(node.index >> 8), byte(node.index), 1})
-	node.lastLeasedIP = node.lanIP
-	return node, node.runScript("ip", "link add lan type bridge mcast_snooping 0", fmt.Sprintf("address add %s/24 dev lan", node.lanIP), "link set lan up")
+	return node, node.addBridge(netip.AddrFrom4([4]byte{10, byte(node.index >> 8), byte(node.index), 1}))
+}
+
+// lanInterface is the bridge of a switch or router.
+const lanInterface = "pmesh-lan"
+
+func (n *Node) addBridge(lanIP netip.Addr) error {
+	n.lanIP, n.lastLeasedIP = lanIP, lanIP
+	return n.runScript("ip", fmt.Sprintf("link add %s type bridge mcast_snooping 0", lanInterface),
+		fmt.Sprintf("address add %s/24 dev %s", lanIP, lanInterface), fmt.Sprintf("link set %s up", lanInterface))
 }
 
 // AddRouter returns a home router: a LAN with NAT and a firewall towards the internet.
@@ -54,7 +61,7 @@ func (n *Node) JoinLAN(router *Node) error {
 		gateway = router.lanIP
 	}
 	name := fmt.Sprint("node", n.index)
-	return cmp.Or(router.addCable(name, n), router.runScript("ip", fmt.Sprintf("link set %s master lan up", name)),
+	return cmp.Or(router.addCable(name, n), router.runScript("ip", fmt.Sprintf("link set %s master %s up", name, lanInterface)),
 		n.configureUplink(netip.PrefixFrom(router.lastLeasedIP, 24), gateway))
 }
 

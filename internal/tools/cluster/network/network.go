@@ -14,6 +14,8 @@ var ErrNoPartitions = errors.New("partitions need Linux with nftables, and root 
 type Endpoint struct {
 	// Listen receives connections from other peers.
 	Listen netip.AddrPort
+	// Forwarded, if valid, is the public address that a router forwards to Listen.
+	Forwarded netip.AddrPort
 	// API receives HTTP requests from this process. Partitions do not affect it.
 	API netip.AddrPort
 }
@@ -29,6 +31,18 @@ type Network interface {
 	Partition(groups [][]int) error
 	// Close releases the addresses and removes the packet filter.
 	Close() error
+}
+
+// LinkTraffic counts the bytes that a household's devices have sent to their router, and received from it.
+type LinkTraffic struct {
+	Household     int   `json:"household"`
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+}
+
+// TrafficReader reads the counters of the households of this machine.
+type TrafficReader interface {
+	ReadLinkTraffic() ([]LinkTraffic, error)
 }
 
 // Loopback puts every peer on 127.0.0.1. It is portable, needs no privileges and cannot partition.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
 const promisedConvergence = 90 * time.Second
@@ -37,6 +38,7 @@ type observedState struct {
 func (a *analysis) measureConvergence() {
 	lastScheduled, lastEnd := a.findLastChange()
 	states := a.collectStates()
+	footageTimes := a.computeFootageTimes()
 	claimsTime, contentTime := lastEnd, lastEnd
 	for _, project := range a.Projects {
 		final := &a.outages.finalState
@@ -48,7 +50,7 @@ func (a *analysis) measureConvergence() {
 		}
 		// The promise covers only connected peers.
 		for _, side := range final.SplitByGroup(running) {
-			if _, content := a.findConvergence(states, project, side); content > lastEnd.Add(promisedConvergence) {
+			if !a.hasConvergedBy(states, project, side, lastEnd.Add(promisedConvergence), footageTimes) {
 				a.report.AddViolation("P5", fmt.Sprintf("the %d connected subscribers of project %s were not seen to converge within %s", len(side), project, promisedConvergence))
 			}
 		}
@@ -67,6 +69,35 @@ func (a *analysis) measureConvergence() {
 		return end.Sub(lastScheduled).Seconds()
 	}
 	a.report.ClaimConvergenceSeconds, a.report.ContentConvergenceSeconds = getSeconds(claimsTime), getSeconds(contentTime)
+}
+
+// computeFootageTimes returns the time that the links need for each household's footage, or nil without households.
+func (a *analysis) computeFootageTimes() []time.Duration {
+	var steps []schedule.Step
+	for _, request := range a.Requests {
+		if request.Phase == history.PhaseLoad && request.Outcome == history.OutcomeOK {
+			steps = append(steps, request.Step)
+		}
+	}
+	return a.ComputeFootageTimes(steps)
+}
+
+// hasConvergedBy reports whether peers had equal claims by deadline, and each had all content by deadline plus
+// its household's element of footageTimes. Only a project with footage gets that time.
+func (a *analysis) hasConvergedBy(states map[subscriptionKey]observedState, project string, peers []int, deadline history.Time, footageTimes []time.Duration) bool {
+	claims, content := a.findConvergence(states, project, peers)
+	if content <= deadline {
+		return true
+	}
+	hasFootage := footageTimes != nil && slices.ContainsFunc(a.Requests, func(request *history.Request) bool {
+		return request.Project == project && request.Size > schedule.MaxEditSize
+	})
+	if !hasFootage || claims > deadline || content == history.Never {
+		return false
+	}
+	return !slices.ContainsFunc(peers, func(peer int) bool {
+		return states[subscriptionKey{project, peer}].contentSince > deadline.Add(footageTimes[a.Peers[peer].Household])
+	})
 }
 
 // findLastChange returns the last scheduled time, and the last end, of any write, heal or restart.

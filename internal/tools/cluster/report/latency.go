@@ -51,7 +51,7 @@ func (l *latencySamples) addSamples(name string, samples ...float64) {
 }
 
 func (a *analysis) measureLatencies() {
-	const readableName, massKillName = "small_edit_readable", "small_edit_readable_after_mass_kill"
+	const editName, readableName, massKillName = "edit_readable", "small_edit_readable", "small_edit_readable_after_mass_kill"
 	samples := &latencySamples{byName: map[string][]float64{}, bySecond: map[int][]float64{}}
 	massKills := a.outages.listMassKills()
 	a.visitReadableTimes(func(write *history.Request, row eventRow) {
@@ -69,6 +69,9 @@ func (a *analysis) measureLatencies() {
 				samples.worst = append(samples.worst, worst)
 			}
 		}
+		if write.Size <= schedule.MaxEditSize {
+			samples.addSamples(editName, readable...)
+		}
 		samples.addSamples(class+"_readable", readable...)
 		samples.addSamples(class+"_applied", applied...)
 		if write.Outcome == history.OutcomeOK && !a.outages.wasDown(write.Peer, interval{write.Scheduled.Add(-recoveryTime), write.End}) {
@@ -81,6 +84,9 @@ func (a *analysis) measureLatencies() {
 	report.Latencies = map[string]Distribution{}
 	for name, values := range samples.byName {
 		report.Latencies[name] = SummarizeSamples(values)
+	}
+	if distribution, ok := report.Latencies[editName]; ok {
+		report.EditP50MS, report.EditP99MS = &distribution.P50, &distribution.P99
 	}
 	if distribution, ok := report.Latencies[readableName]; ok {
 		report.SmallEditP50MS, report.SmallEditP99MS = &distribution.P50, &distribution.P99

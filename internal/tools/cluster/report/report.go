@@ -24,6 +24,8 @@ type Report struct {
 
 	ClaimConvergenceSeconds   float64  `json:"claim_convergence_s"`
 	ContentConvergenceSeconds float64  `json:"content_convergence_s"`
+	EditP50MS                 *float64 `json:"edit_p50_ms,omitempty"`
+	EditP99MS                 *float64 `json:"edit_p99_ms,omitempty"`
 	SmallEditP50MS            *float64 `json:"small_edit_p50_ms,omitempty"`
 	SmallEditP99MS            *float64 `json:"small_edit_p99_ms,omitempty"`
 	MassKillP99MS             *float64 `json:"small_edit_p99_after_mass_kill_ms,omitempty"`

@@ -11,6 +11,9 @@ import (
 func (r *Report) FormatSummary() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "mutations     %d acknowledged, %d rejected, %d indeterminate, %d unsent\n", r.AcknowledgedCount, r.RejectedCount, r.IndeterminateCount, r.UnsentCount)
+	if r.EditP50MS != nil {
+		fmt.Fprintf(&text, "edits         p50 %s, p99 %s\n", formatTime(*r.EditP50MS, "ms"), formatTime(*r.EditP99MS, "ms"))
+	}
 	if r.SmallEditP50MS != nil {
 		fmt.Fprintf(&text, "small edits   p50 %s, p99 %s\n", formatTime(*r.SmallEditP50MS, "ms"), formatTime(*r.SmallEditP99MS, "ms"))
 	}

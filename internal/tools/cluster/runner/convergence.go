@@ -16,6 +16,8 @@ import (
 
 const (
 	minPollInterval = 50 * time.Millisecond
+	// householdPollInterval is for waits of minutes, during which footage is still being measured.
+	householdPollInterval = 500 * time.Millisecond
 	// pollSpacing limits the polling of all peers together to 2,500 requests a second.
 	pollSpacing      = 400 * time.Microsecond
 	progressInterval = 10 * time.Second
@@ -39,6 +41,10 @@ func (r *runner) waitForConvergence(ctx context.Context, faults *schedule.FaultS
 	isRecorded := phase == history.PhaseLoad
 	pollsUntilTimeout := isRecorded && r.options.Shard != nil
 	pending := slices.Concat(projects...)
+	minInterval := minPollInterval
+	if r.schedule.HasHouseholds() {
+		minInterval = householdPollInterval
+	}
 	for lastProgress := time.Now(); ; {
 		roundStart := time.Now()
 		err := launcher.RunParallel(ctx, pending, func(ctx context.Context, subscription *subscription) error {
@@ -63,7 +69,7 @@ func (r *runner) waitForConvergence(ctx context.Context, faults *schedule.FaultS
 			}
 		}
 		if err == nil {
-			err = timing.SleepUntil(ctx, roundStart.Add(max(minPollInterval, time.Duration(len(pending))*pollSpacing)))
+			err = timing.SleepUntil(ctx, roundStart.Add(max(minInterval, time.Duration(len(pending))*pollSpacing)))
 		}
 		if pollsUntilTimeout && errors.Is(err, context.DeadlineExceeded) {
 			return nil

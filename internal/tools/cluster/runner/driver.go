@@ -3,7 +3,9 @@ package runner
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 )
@@ -29,6 +31,7 @@ type peerDriver struct {
 type session struct {
 	context.Context
 	startCount int
+	lastStatus atomic.Pointer[apitype.Status]
 	// end stops the crash detection and cancels the context.
 	end func()
 }
@@ -125,6 +128,13 @@ func (d *peerDriver) getActiveSession() *session {
 		return nil
 	}
 	return d.session
+}
+
+// isAtLastFault reports whether the fault that is about to be applied is the peer's last one.
+func (d *peerDriver) isAtLastFault() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pendingFaultCount == 1
 }
 
 // waitForSession returns the current or next session, even a paused one, or nil if there will be none.

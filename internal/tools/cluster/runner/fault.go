@@ -18,7 +18,8 @@ func (r *runner) runFault(ctx, observerContext context.Context, task *task) erro
 		if err := timing.SleepUntil(ctx, task.scheduledTime.Add(-finalSampleLead)); err != nil {
 			return err
 		}
-		r.drivers[task.Peer].sampleUsage(task.scheduledTime, "")
+		driver := r.drivers[task.Peer]
+		driver.sampleUsage(task.scheduledTime, "", task.Operation.KillsPeer() || driver.isAtLastFault())
 	}
 	if err := timing.SleepUntil(ctx, task.scheduledTime); err != nil {
 		return err

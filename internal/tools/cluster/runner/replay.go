@@ -21,15 +21,18 @@ type task struct {
 }
 
 // queueKey identifies steps that run in order: the requests of one peer and project, the faults of one
-// peer, or the changes of the partition.
+// peer, or the changes of the partition. In households, each read has a queue of its own, because it may wait for a slow link.
 type queueKey struct {
 	peer    int
 	project string
 	isFault bool
+	read    *task
 }
 
-func getQueueKey(step schedule.Step) queueKey {
+func (r *runner) getQueueKey(step *task) queueKey {
 	switch {
+	case step.Operation == schedule.Read && r.schedule.HasHouseholds():
+		return queueKey{read: step}
 	case step.Operation.IsNetworkFault():
 		return queueKey{peer: -1, isFault: true}
 	case step.Operation.IsPeerFault():
@@ -46,7 +49,7 @@ func (r *runner) replaySteps(ctx context.Context, phase history.Phase, start tim
 	queues := map[queueKey][]*task{}
 	var pendingChanges sync.WaitGroup
 	for _, task := range tasks {
-		key := getQueueKey(task.Step)
+		key := r.getQueueKey(task)
 		queues[key] = append(queues[key], task)
 		if task.Operation.ResetsConvergence() {
 			pendingChanges.Add(1)

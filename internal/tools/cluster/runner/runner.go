@@ -20,6 +20,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/feature"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -34,7 +35,7 @@ type Options struct {
 	// Cluster configures the peers. The schedule supplies its Peers and ChunkSize.
 	Cluster launcher.Options
 	// Timeout limits the time without any response after the last step, and the wait for convergence.
-	// 0 is DefaultTimeout.
+	// 0 is DefaultTimeout, plus the longest time that the links need for a household's footage.
 	Timeout time.Duration
 	// ReadLimit is the number of children that a read of a directory lists. 0 lists all.
 	ReadLimit int
@@ -42,6 +43,8 @@ type Options struct {
 	IdleDuration time.Duration
 	// ProfileDirectory, if set, receives the peers' merged cpu.pprof and heap.pprof.
 	ProfileDirectory string
+	// Traffic, if set, is sampled together with the machine's counters.
+	Traffic network.TrafficReader
 	// Shard is set if other runners drive the rest of the peers.
 	Shard *Shard
 	// AttachedPeers, if set, are the running peers of a new mesh. The runner starts none and applies no
@@ -55,7 +58,8 @@ type Shard struct {
 	Peers []int
 	// WaitForStartTime is called after the setup and returns the agreed time of time_ms 0.
 	WaitForStartTime func(context.Context) (time.Time, error)
-	// PublishInvite receives the invite for the other machines, on the machine that founds the mesh.
+	// PublishInvite receives the invite for the other machines, on the machine that founds the mesh. With households,
+	// it receives one line for each of them.
 	PublishInvite func(invite string) error
 }
 
@@ -85,14 +89,14 @@ type runner struct {
 // Run starts the peers of plan, replays its steps, waits for convergence, reads everything back and
 // writes the history to output. It fails if it cannot do so; judging the history is left to the caller.
 func Run(ctx context.Context, plan *schedule.Schedule, output io.Writer, options Options) (err error) {
-	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout+slices.Max(append(plan.ComputeFootageTimes(plan.Steps), 0)))
 	options.Cluster.Logger = cmp.Or(options.Cluster.Logger, slog.New(slog.DiscardHandler))
 	options.Cluster.ChunkSize = plan.ChunkSize
 	header := history.Header{Header: plan.Header}
 	for _, peer := range plan.Peers {
 		if options.Shard == nil || slices.Contains(options.Shard.Peers, peer.Peer) {
 			header.LocalPeers = append(header.LocalPeers, peer.Peer)
-			spec := launcher.PeerSpec{Index: peer.Peer, ClockOffset: schedule.ConvertMilliseconds(peer.ClockOffsetMS)}
+			spec := launcher.PeerSpec{Index: peer.Peer, Member: peer.Household, ClockOffset: schedule.ConvertMilliseconds(peer.ClockOffsetMS)}
 			options.Cluster.Peers = append(options.Cluster.Peers, spec)
 		}
 	}
@@ -166,6 +170,7 @@ func (r *runner) runLoad(ctx context.Context, faults *schedule.FaultState) error
 	r.loadStart = history.ConvertTime(start)
 	r.observers.Go(func() { r.features.RunLoad(ctx, start) })
 	r.observers.Go(func() { r.sampleContinuously(observerContext, start) })
+	r.observers.Go(func() { r.sampleMachine(observerContext, start) })
 	r.observers.Go(func() { r.saveCPUProfile(ctx, start) })
 
 	err = r.replaySteps(observerContext, history.PhaseLoad, start, faults, func(ctx context.Context) error {

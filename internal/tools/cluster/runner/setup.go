@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,11 +61,26 @@ func (r *runner) publishInvite(ctx context.Context) error {
 	if r.options.Shard == nil || r.options.Cluster.Invite != "" {
 		return nil
 	}
+	if r.schedule.HasHouseholds() {
+		return r.publishMemberInvites(ctx)
+	}
 	invite, err := r.cluster.CreateInvite(ctx, len(r.drivers)-len(r.localDrivers))
 	if err != nil {
 		return err
 	}
 	return r.options.Shard.PublishInvite(invite)
+}
+
+func (r *runner) publishMemberInvites(ctx context.Context) error {
+	var invites []string
+	for household := 1; household < len(r.schedule.Households); household++ {
+		invite, err := r.cluster.CreateMemberInvite(ctx, household)
+		if err != nil {
+			return err
+		}
+		invites = append(invites, invite)
+	}
+	return r.options.Shard.PublishInvite(strings.Join(invites, "\n"))
 }
 
 // createProjects creates the projects whose first subscriber is peer.

@@ -4,8 +4,10 @@ import (
 	"crypto/sha3"
 	"encoding/json"
 	"io"
+	"runtime"
 	"strconv"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -52,15 +54,20 @@ func (c Content) ListExtents() []Extent {
 // ReadAt implements io.ReaderAt. It fills a large buffer on several cores.
 func (c Content) ReadAt(buffer []byte, offset int64) (int, error) {
 	count := max(0, min(int64(len(buffer)), c.Size-offset))
-	var workers sync.WaitGroup
+	// The other cores stay free for the requests and packets that are due meanwhile.
+	var workers errgroup.Group
+	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for _, extent := range c.ListExtents() {
 		end := min(extent.Offset+extent.Length, offset+count)
 		for start := max(extent.Offset, offset); start < end; start += parallelPartSize {
 			part := buffer[start-offset : min(start+parallelPartSize, end)-offset]
-			workers.Go(func() { readStream(part, extent.Seed, extent.SourceOffset+start-extent.Offset) })
+			workers.Go(func() error {
+				readStream(part, extent.Seed, extent.SourceOffset+start-extent.Offset)
+				return nil
+			})
 		}
 	}
-	workers.Wait()
+	_ = workers.Wait() // No worker fails.
 	if count < int64(len(buffer)) {
 		return int(count), io.EOF
 	}

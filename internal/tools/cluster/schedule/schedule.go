@@ -22,6 +22,9 @@ type Header struct {
 	ChunkSize  int64    `json:"chunk_size"`
 	Projects   []string `json:"projects"`
 	Peers      []Peer   `json:"peers"`
+	// Households, if not empty, puts each peer on a LAN with a limited link.
+	Households []Household `json:"households,omitempty"`
+	RoundTrips []RoundTrip `json:"round_trips,omitempty"`
 	// Features are exercised beside the steps, by random actions that derive from FeatureSeed.
 	Features    []Feature `json:"features,omitempty"`
 	FeatureSeed uint64    `json:"feature_seed,omitempty"`
@@ -59,6 +62,8 @@ type Peer struct {
 	ClockOffsetMS float64  `json:"clock_offset_ms"`
 	// Capacity, in bytes, makes the peer a host of all projects unless it is 0.
 	Capacity int64 `json:"capacity,omitempty"`
+	// Household is an index of Header.Households, or 0 if that is empty.
+	Household int `json:"household"`
 }
 
 // Keeps is a list of project names, or the string "all" in JSON.

@@ -41,7 +41,7 @@ func (h *Header) Normalize() error {
 			return fmt.Errorf("peer %d: %w", h.Peers[index].Peer, err)
 		}
 	}
-	return nil
+	return h.validateHouseholds()
 }
 
 func (h *Header) indexProjects() map[string]bool {

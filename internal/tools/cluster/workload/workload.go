@@ -2,6 +2,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -11,10 +12,14 @@ import (
 )
 
 const (
-	minPeerCount = 3
-	maxDuration  = time.Hour
-	maxEditRate  = 10_000
-	maxChunkRate = 1_000_000
+	householdsName = "households"
+
+	minPeerCount    = 3
+	maxDuration     = time.Hour
+	maxEditRate     = 10_000
+	maxChunkRate    = 1_000_000
+	maxDocumentRate = 100
+	maxAuthorScale  = 100
 	// fullPeerCount is the size at which the workloads have their nominal project counts and rates.
 	fullPeerCount = 1000
 	chunkSize     = 4096
@@ -24,11 +29,13 @@ const (
 type Options struct {
 	Seed      uint64
 	PeerCount int
-	Duration  time.Duration
+	// Duration is the length of the load. 0 selects the workload's.
+	Duration time.Duration
 	// EditRate is the number of small edits a second. 0 selects the workload's rate for PeerCount.
 	EditRate float64
 	// ChunkRate is the mean number of new bulk chunks a second. 0 selects the workload's rate for PeerCount.
-	ChunkRate float64
+	ChunkRate  float64
+	Households HouseholdOptions
 }
 
 // Workload is a named shape of load and faults.
@@ -41,6 +48,7 @@ type Workload struct {
 // ListWorkloads returns all workloads.
 func ListWorkloads() []Workload {
 	return []Workload{
+		{householdsName, "the main job: edits and footage among households on home links, with hosts and churn", buildHouseholds},
 		{"shoot-week", "small edits beside footage, with 10% of the peers down or cut off", buildShootWeek},
 		{"shoot-week-hosts", "shoot-week, and a fifth of the peers are also hosts of all projects", buildHostedShootWeek},
 		{"mass-kill", "shoot-week, and 20% of the peers die at once at half time", buildMassKill},
@@ -72,6 +80,12 @@ func ListWorkloads() []Workload {
 
 // Generate returns the schedule of the workload with the given name.
 func Generate(name string, options Options) (*schedule.Schedule, error) {
+	if strings.EqualFold(householdsName, strings.TrimSpace(name)) {
+		options.Duration = cmp.Or(options.Duration, nominalDuration)
+	} else if options.Households != (HouseholdOptions{}) {
+		return nil, fmt.Errorf("the options of the workload %s do not apply to %q", householdsName, name)
+	}
+	options.Duration = cmp.Or(options.Duration, time.Minute)
 	if err := options.validateRanges(); err != nil {
 		return nil, err
 	}
@@ -100,6 +114,10 @@ func (o Options) validateRanges() error {
 		return fmt.Errorf("edit rate is %v, expected 0 to %d", o.EditRate, maxEditRate)
 	case !isInRange(o.ChunkRate, maxChunkRate):
 		return fmt.Errorf("chunk rate is %v, expected 0 to %d", o.ChunkRate, maxChunkRate)
+	case !isInRange(o.Households.DocumentRate, maxDocumentRate):
+		return fmt.Errorf("document rate is %v, expected 0 to %d", o.Households.DocumentRate, maxDocumentRate)
+	case !isInRange(o.Households.AuthorScale, maxAuthorScale):
+		return fmt.Errorf("author scale is %v, expected 0 to %d", o.Households.AuthorScale, maxAuthorScale)
 	}
 	return nil
 }
