@@ -2,10 +2,6 @@ package transport
 
 import "time"
 
-// maxSlowWriteSize bounds a control write on a slow link, because the remote process reads none of a write before
-// all of it has arrived.
-const maxSlowWriteSize = 16 << 10
-
 // backlogSample holds the counters of the control class at the last sweep.
 type backlogSample struct {
 	receivedBytes, ackedBytes, enqueuedBytes int64
@@ -22,10 +18,10 @@ func (l *Link) LastBacklogProgress() time.Time {
 
 // sampleBacklog updates LastBacklogProgress. Only the sweeper calls it.
 func (l *Link) sampleBacklog() {
-	previous, sender, receiver := l.liveness.backlog, &l.senders[ClassControl], &l.receivers[ClassControl]
+	previous, sender, receiver := l.liveness.backlog, &l.control, &l.controlReceiver
 	current := backlogSample{receivedBytes: receiver.receivedBytes.Load(), overdueBytes: previous.enqueuedBytes}
 	sender.mutex.Lock()
-	current.ackedBytes, current.enqueuedBytes = sender.window.ackedBytes, sender.enqueuedBytes
+	current.ackedBytes, current.enqueuedBytes = sender.ackedBytes, sender.enqueuedBytes
 	sender.mutex.Unlock()
 	l.liveness.backlog = current
 	isReceiving := current.receivedBytes > previous.receivedBytes && receiver.partialBytes.Load() > 0

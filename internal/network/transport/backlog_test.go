@@ -30,8 +30,7 @@ func TestUnfinishedControlMessageIsProgressAtBothEnds(t *testing.T) {
 	a.SetLimits(0, 0)
 	testutil.RequireIdentical(t, "message size", MaxMessageSize, len(b.receiveMessage(t).data))
 	waitUntil(t, "the last acknowledgment", func() bool {
-		isUnacknowledged, _ := link.senders[ClassControl].getDeliveryState()
-		return !isUnacknowledged
+		return !link.control.isUnacknowledged()
 	})
 	testutil.RequireNoError(t, link.Err())
 }

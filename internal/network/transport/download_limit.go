@@ -24,13 +24,13 @@ func (l *Link) IsThrottled() bool {
 }
 
 func (l *Link) waitForDownloadLimit(class Class, byteCount int) {
-	if delay := l.downloadLimit.reserveBytes(class, byteCount); delay > 0 {
+	if delay := l.downloadLimit.reserveClassBytes(class, byteCount); delay > 0 {
 		l.throttleExpiry.Store(max(l.throttleExpiry.Load(), int64(time.Since(l.openTime)+delay+throttleHoldDuration)))
 		_ = timing.Sleep(l.ctx, delay) // The next read fails once the link has closed.
 	}
 }
 
-// announceReceiveWindow bounds the remote's control messages by the download limit. Slow reads alone would let
+// announceReceiveWindow bounds the remote's unacknowledged bytes by the download limit. Slow reads alone would let
 // them fill the stream's buffer at the full speed of the path.
 func (l *Link) announceReceiveWindow() {
 	l.mutex.Lock()
@@ -45,10 +45,9 @@ func (l *Link) announceReceiveWindow() {
 }
 
 func (l *Link) handleReceiveWindow(payload []byte) error {
-	decoder, sender := codec.NewDecoder(payload), &l.senders[ClassControl]
-	sender.mutex.Lock()
-	defer sender.mutex.Unlock()
-	sender.receiveWindow = decoder.ReadBounded(math.MaxInt64)
-	sender.startWriterLocked()
+	decoder := codec.NewDecoder(payload)
+	l.remoteReceiveWindow.Store(decoder.ReadBounded(math.MaxInt64 >> 20))
+	l.control.enqueueFrames()
+	l.updatePath()
 	return decoder.Finish()
 }

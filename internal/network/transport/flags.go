@@ -33,7 +33,7 @@ func (l *Link) setFlag(flag linkFlags, isSet bool) {
 		l.hasStartedExchange = true
 		frames = append(frames, frame{kind: frameAddressExchange, payload: l.transport.book.StartExchange()})
 	}
-	l.senders[ClassControl].enqueueFrames(frames...)
+	l.control.enqueueFrames(frames...)
 }
 
 // hasFlag reports whether either side has set any of flags.

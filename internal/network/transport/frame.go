@@ -18,7 +18,6 @@ const MaxMessageSize = blob.MaxSize + 64<<10
 
 type frameKind uint8
 
-// Only frameMessage is valid on a bulk stream.
 const (
 	frameMessage frameKind = iota
 	frameAck
@@ -29,25 +28,24 @@ const (
 	frameAddressRecords
 	frameClone
 	frameReceiveWindow
+	frameBlockAck
 
 	frameKindBits = 4
 )
 
-// frame is the unit of a link's streams: a varint of length<<frameKindBits|kind, then the payload.
+// frame is the unit of a link's control stream: a varint of length<<frameKindBits|kind, then the payload.
 type frame struct {
 	kind    frameKind
 	payload []byte
-	// isOwned makes the sender call ReleaseMessage once payload is written.
-	isOwned bool
-	// isUrgent marks content in the control class, which the pacer spaces.
-	isUrgent bool
 }
 
 func (f frame) appendHeader(buffer []byte) []byte {
 	return binary.AppendUvarint(buffer, uint64(len(f.payload))<<frameKindBits|uint64(f.kind))
 }
 
-func (k frameKind) isAcknowledged() bool { return k != frameAck && k != framePing && k != framePong }
+func (k frameKind) isAcknowledged() bool {
+	return k != frameAck && k != frameBlockAck && k != framePing && k != framePong
+}
 
 // getAcknowledgedSize returns the number of bytes that the receiver acknowledges for the frame.
 func (f frame) getAcknowledgedSize() int64 {

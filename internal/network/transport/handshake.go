@@ -46,7 +46,6 @@ type handshake struct {
 
 	isOutbound  bool
 	path        apitype.Path
-	minWindow   int64
 	remoteHello hello
 	accepted    acceptance
 	sendTime    time.Time
@@ -155,8 +154,7 @@ func (h *handshake) encodeHello(sequence uint64) []byte {
 }
 
 func (h *handshake) encodeAcceptance(sequence uint64) []byte {
-	h.minWindow = chooseMinWindow(h.path, h.socket)
-	return encodeResult(acceptance{sequence: sequence, minWindow: h.minWindow, clock: h.transport.options.Now()}.encode(), nil)
+	return encodeResult(acceptance{sequence: sequence, clock: h.transport.options.Now()}.encode(), nil)
 }
 
 func (h *handshake) sendPackets(packets ...[]byte) error {

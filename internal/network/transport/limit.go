@@ -21,10 +21,6 @@ const (
 	// controlAdvance is how far control traffic may run ahead of a limit. Its bytes count, so bulk
 	// traffic waits for them, but it waits itself only if it exceeds the limit alone.
 	controlAdvance = 2 * time.Second
-	// LimitRelaying leaves the circuits 1/relayShareDivisor of the bulk rate, and at least minRelayRate bytes per second.
-	relayShareDivisor, minRelayRate = 8, 64 << 10
-	// maxRelayedControlSize is the size up to which a relayed slice counts as control traffic for that limit.
-	maxRelayedControlSize = 1 << 10
 )
 
 // ErrPaused is the cause of refused and closed links while the transport is paused.
@@ -77,8 +73,21 @@ func (r *rateLimit) setRate(bytesPerSecond int64) {
 	r.limiter.Store(limiter)
 }
 
-// getSliceSize returns how many of byteCount bytes to transfer before the next waitForBytes.
-func (r *rateLimit) getSliceSize(byteCount int) int {
+// getRate returns the limit in bytes per second, or 0.
+func (r *rateLimit) getRate() int64 {
+	if limiter := r.limiter.Load(); limiter != nil {
+		return int64(limiter.Limit())
+	}
+	return 0
+}
+
+// ReserveBytes implements uplink.Limiter.
+func (r *rateLimit) ReserveBytes(byteCount int) time.Duration {
+	return r.reserveClassBytes(ClassBulk, byteCount)
+}
+
+// GetSliceSize returns how many of byteCount bytes to transfer before the next waitForBytes.
+func (r *rateLimit) GetSliceSize(byteCount int) int {
 	if limiter := r.limiter.Load(); limiter != nil {
 		return min(byteCount, limiter.Burst())
 	}
@@ -87,13 +96,13 @@ func (r *rateLimit) getSliceSize(byteCount int) int {
 
 // waitForBytes counts a transferred slice, and waits until it is within the limit or ctx ends.
 func (r *rateLimit) waitForBytes(ctx context.Context, class Class, byteCount int) {
-	if delay := r.reserveBytes(class, byteCount); delay > 0 {
+	if delay := r.reserveClassBytes(class, byteCount); delay > 0 {
 		_ = timing.Sleep(ctx, delay) // The caller's next transfer fails once ctx has ended.
 	}
 }
 
-// reserveBytes is waitForBytes that returns the delay, which may be negative, instead of waiting.
-func (r *rateLimit) reserveBytes(class Class, byteCount int) time.Duration {
+// reserveClassBytes is waitForBytes that returns the delay, which may be negative, instead of waiting.
+func (r *rateLimit) reserveClassBytes(class Class, byteCount int) time.Duration {
 	limiter := r.limiter.Load()
 	if limiter == nil {
 		return 0
@@ -104,24 +113,6 @@ func (r *rateLimit) reserveBytes(class Class, byteCount int) time.Duration {
 	}
 	return delay
 }
-
-// LimitRelaying keeps the circuits that this device relays to a small share of its uplink for duration. They are not
-// paced, so the device's own bulk data otherwise gets only what they leave.
-func (l *Link) LimitRelaying(duration time.Duration) {
-	t := l.transport
-	t.relayLimit.setRate(max(int64(t.pacer.getPeakRate())/relayShareDivisor, minRelayRate))
-	t.relayLimitExpiry.Store(new(time.Now().Add(duration)))
-}
-
-func (t *Transport) getRelayLimit() *rateLimit {
-	if expiry := t.relayLimitExpiry.Load(); expiry != nil && time.Now().Before(*expiry) {
-		return &t.relayLimit
-	}
-	return &noLimit
-}
-
-// noLimit is never given a rate.
-var noLimit rateLimit
 
 // relayedStream is one end of a circuit that this device relays. Each byte in either direction is
 // both downloaded and uploaded.
@@ -148,12 +139,8 @@ func (s relayedStream) Write(data []byte) (total int, err error) {
 }
 
 func (s relayedStream) transferSlice(transfer func([]byte) (int, error), data []byte) (int, error) {
-	t, class := s.transport, ClassBulk
-	count, err := transfer(data[:t.getRelayLimit().getSliceSize(t.uploadLimit.getSliceSize(t.downloadLimit.getSliceSize(len(data))))])
-	if count <= maxRelayedControlSize {
-		class = ClassControl
-	}
-	t.getRelayLimit().waitForBytes(t.ctx, class, count)
+	t := s.transport
+	count, err := transfer(data[:t.uploadLimit.GetSliceSize(t.downloadLimit.GetSliceSize(len(data)))])
 	t.uploadLimit.waitForBytes(t.ctx, ClassBulk, count)
 	t.downloadLimit.waitForBytes(t.ctx, ClassBulk, count)
 	return count, err

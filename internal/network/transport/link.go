@@ -17,18 +17,23 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
-// Class is the priority of a message. Messages of one class arrive in order.
-type Class uint8
+// Class is the priority of a message.
+type Class = uplink.Class
 
 const (
-	// ClassControl is for claims, requests and small content. It is sent at once.
-	ClassControl Class = iota
-	// ClassBulk is for large content. It is paced, so that it delays the control class little.
-	ClassBulk
+	// ClassControl is for claims and requests. Its messages are sent at once, and arrive in order.
+	ClassControl = uplink.ClassControl
+	// ClassEdit is for content that a user waits for. Only a queue that has been measured holds it back.
+	ClassEdit = uplink.ClassEdit
+	// ClassBulk is for all other content. It gets what edits leave, and keeps the queues on its path short.
+	ClassBulk = uplink.ClassBulk
 
-	classCount = 2
+	classCount = uplink.ClassCount
+	// maxLANRoundTrip separates a real LAN from a VPN or a bridged subnet that spans sites.
+	maxLANRoundTrip = 10 * time.Millisecond
 )
 
 var (
@@ -48,6 +53,7 @@ type Link struct {
 	path           apitype.Path
 	// isInSubnet is set if the remote is another machine in a subnet of this one.
 	isInSubnet bool
+	isLoopback bool
 	openTime   time.Time
 	features   []string
 	// observedAddress is this device's address as the remote device sees it.
@@ -56,17 +62,19 @@ type Link struct {
 	upgradeSignal              workqueue.Signal
 	uploadLimit, downloadLimit *rateLimit
 
-	session     Session
-	senders     [classCount]sender
-	receivers   [classCount]receiver
-	isAckForced atomic.Bool
-	callCount   atomic.Int64
+	session         Session
+	control         controlSender
+	controlReceiver controlReceiver
+	content         contentSender
+	contentReceiver contentReceiver
+	callCount       atomic.Int64
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
-	// The next two are nanoseconds since the link opened.
-	lastBacklogProgress, throttleExpiry atomic.Int64
-	// receiveWindow is the last value of announceReceiveWindow.
-	receiveWindow atomic.Int64
+	// The next four are nanoseconds since the link opened.
+	lastBacklogProgress, throttleExpiry, lastHeard atomic.Int64
+	lastReceived                                   [classCount]atomic.Int64
+	// receiveWindow is the last value of announceReceiveWindow, and remoteReceiveWindow the remote's. 0 means no limit.
+	receiveWindow, remoteReceiveWindow atomic.Int64
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -96,23 +104,17 @@ func newLink(h *handshake) *Link {
 	l.rates.sampleTime = l.openTime
 	l.uploadLimit, l.downloadLimit = &h.transport.uploadLimit, &h.transport.downloadLimit
 	if l.path == apitype.PathLAN {
-		l.isInSubnet = !l.RemoteAddress().Addr().IsLoopback()
+		l.isLoopback = l.RemoteAddress().Addr().IsLoopback()
+		l.isInSubnet = !l.isLoopback
 		l.uploadLimit, l.downloadLimit = &rateLimit{}, &rateLimit{}
 	}
 	l.roundTrip.Store(int64(h.roundTrip))
-	l.minRoundTrip.Store(int64(h.roundTrip))
+	// The kernel's round trip, where it is known, does not include the delays of a busy process.
+	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadKernelRoundTrip(), h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
-	l.senders = [classCount]sender{
-		{link: l, class: ClassControl, stream: h.stream, window: sendWindow{size: controlWindow, minSize: controlWindow}},
-		{link: l, class: ClassBulk, window: sendWindow{size: max(h.minWindow, initialWindow), minSize: h.minWindow}},
-	}
-	if l.IsSlow() {
-		l.senders[ClassBulk].window.pacer = &h.transport.pacer
-	}
-	l.receivers = [classCount]receiver{
-		{link: l, class: ClassControl, ackInterval: controlWindow / acksPerWindow},
-		{link: l, class: ClassBulk, ackInterval: h.accepted.minWindow / acksPerWindow},
-	}
+	l.control, l.controlReceiver = controlSender{link: l, stream: h.stream}, controlReceiver{link: l}
+	l.content.link, l.contentReceiver.link = l, l
+	l.content.queue = h.transport.scheduler.AddQueue(l.describePath(), l.content.startWriter)
 	return l
 }
 
@@ -165,9 +167,10 @@ func (t *Transport) handleNewLink(link *Link) {
 
 func (l *Link) run(controlStream network.Stream) {
 	t := l.transport
-	l.receivers[ClassControl].readStream(controlStream)
+	l.controlReceiver.readStream(controlStream)
 	p2phost.Abort(l.conn)
 	l.tasks.Close()
+	l.content.dropMessages()
 	l.session.Close()
 	t.links.updateNeighbor(l.remote, func(entry *neighbor) {
 		entry.links = slices.DeleteFunc(entry.links, func(link *Link) bool { return link == l })
@@ -179,41 +182,27 @@ func (l *Link) run(controlStream network.Stream) {
 	t.options.Logger.Debug("link closed", "device", l.remote, "path", l.path, "cause", l.Err())
 }
 
-// Send queues a message, which must not change afterwards. It never blocks, and drops a message
-// only if the link closes. A message above MaxMessageSize closes the link.
+// Send queues a message, which must not change afterwards. It never blocks, and drops a message only if the link
+// closes. A message above MaxMessageSize closes the link. The messages that it sends in one class arrive in order.
 func (l *Link) Send(class Class, message []byte) {
-	l.sendMessageFrame(class, frame{kind: frameMessage, payload: message})
-}
-
-// SendAndRelease is Send for a message to which the caller keeps no reference. Its buffer is reused.
-func (l *Link) SendAndRelease(class Class, message []byte) {
-	l.sendMessageFrame(class, frame{kind: frameMessage, payload: message, isOwned: true})
-}
-
-func (l *Link) sendMessageFrame(class Class, message frame) {
-	if err := checkMessageSize(uint64(len(message.payload))); err != nil {
+	if class != ClassControl {
+		l.content.enqueueMessage(message, Priority{Class: class}, func(bool) {})
+	} else if err := checkMessageSize(uint64(len(message))); err != nil {
 		l.Close(err)
-		return
+	} else {
+		l.sendFrame(frameMessage, message)
 	}
-	l.senders[class].enqueueFrames(message)
 }
 
 func (l *Link) sendFrame(kind frameKind, payload []byte) {
-	l.senders[ClassControl].enqueueFrames(frame{kind: kind, payload: payload})
+	l.control.enqueueFrames(frame{kind: kind, payload: payload})
 }
 
-// QueuedBytes returns the number of bytes of a class that wait for the network.
-func (l *Link) QueuedBytes(class Class) int {
-	sender := &l.senders[class]
-	sender.mutex.Lock()
-	defer sender.mutex.Unlock()
-	return int(sender.countQueuedLocked())
-}
+// IsSlow reports whether the link leaves the LAN, and so shares the uplink with other links.
+func (l *Link) IsSlow() bool { return !l.isLoopback && !l.IsLAN() }
 
-// WaitForCapacity returns once little of a class is queued. It fails if the link is closed.
-func (l *Link) WaitForCapacity(ctx context.Context, class Class) error {
-	return l.senders[class].waitUntil(ctx, l.senders[class].hasCapacityLocked)
-}
+// IsLAN reports whether the remote is another machine on this LAN. It becomes true later if load delayed the first round trips.
+func (l *Link) IsLAN() bool { return l.isInSubnet && l.MinRoundTrip() < maxLANRoundTrip }
 
 // Remote returns the device at the other end.
 func (l *Link) Remote() claim.DeviceID { return l.remote }
@@ -244,7 +233,7 @@ func (l *Link) Stats() (sentBytes, receivedBytes int64) { return l.socket.CountB
 
 // LastReceived returns when bytes of a class last arrived, or when the link opened.
 func (l *Link) LastReceived(class Class) time.Time {
-	return l.openTime.Add(time.Duration(l.receivers[class].lastReceived.Load()))
+	return l.openTime.Add(time.Duration(l.lastReceived[class].Load()))
 }
 
 // Done is closed when the link is.
@@ -272,7 +261,7 @@ func (l *Link) isDirect() bool { return l.path != apitype.PathRelayed }
 // is called for each frame or message that may be answered without waiting for capacity.
 func (l *Link) CheckControlBacklog() error {
 	const maxFrameCount, maxByteCount = 1 << 18, 2 * MaxMessageSize
-	sender := &l.senders[ClassControl]
+	sender := &l.control
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
 	if len(sender.queue)+len(sender.probes) > maxFrameCount || sender.countQueuedLocked() > maxByteCount {

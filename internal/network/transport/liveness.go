@@ -43,13 +43,13 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 
 	// The sender must also hear from us while we cannot count its bytes: they are part of a frame
 	// that is still arriving, or the session is slow to take them.
-	isControlBusy := l.receivers[ClassControl].isBusy.Load()
-	isActive = isControlBusy || l.receivers[ClassBulk].isBusy.Load() || newBytes > partialFrameSize
+	isControlBusy := l.controlReceiver.isBusy.Load()
+	isActive = isControlBusy || l.contentReceiver.isBusy.Load() || newBytes > partialFrameSize
 	if isActive {
-		l.isAckForced.Store(true)
+		l.controlReceiver.isAckForced.Store(true)
 	}
-	if isActive || l.hasPendingAck() {
-		l.senders[ClassControl].enqueueFrames()
+	if isActive || l.controlReceiver.hasPendingAck() {
+		l.control.enqueueFrames()
 	}
 	// Calls have no acknowledgments, so pings watch the link while one waits.
 	isCalling := l.callCount.Load() > 0
@@ -62,10 +62,9 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 
 // checkSilence reports whether the link waits for the remote device, and closes it after too long.
 func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) (isWaiting bool) {
-	isControlWaiting, _ := l.senders[ClassControl].getDeliveryState()
-	isBulkWaiting, bulkRoundTrip := l.senders[ClassBulk].getDeliveryState()
+	isControlWaiting, content := l.control.isUnacknowledged(), l.content.queue.GetStatus()
 	l.mutex.Lock()
-	isWaiting = isControlWaiting || isBulkWaiting || !l.pingTime.IsZero()
+	isWaiting = isControlWaiting || content.IsUnacknowledged || !l.pingTime.IsZero()
 	l.mutex.Unlock()
 	switch {
 	case !isWaiting:
@@ -75,7 +74,7 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 	case isOnTime:
 		l.liveness.silentSweepCount++
 	}
-	limit := silentSweepLimit + min(int(3*max(l.RoundTrip(), bulkRoundTrip)/interval), maxExtraSilentSweeps)
+	limit := silentSweepLimit + min(int(3*max(l.RoundTrip(), content.PeakRoundTrip)/interval), maxExtraSilentSweeps)
 	if l.liveness.silentSweepCount > limit {
 		l.Close(fmt.Errorf("%w for %s", errNoResponse, time.Duration(limit)*interval))
 	}
@@ -85,7 +84,7 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 // checkNeed reports whether the link is unneeded, and closes it after too long.
 func (l *Link) checkNeed() (isUnneeded bool) {
 	isOtherStream := func(stream network.Stream) bool {
-		return stream.Protocol() != linkProtocol && stream.Protocol() != bulkProtocol
+		return stream.Protocol() != linkProtocol && stream.Protocol() != contentProtocol
 	}
 	isUnneeded = !l.hasFlag(flagNeeded | flagRelay)
 	if !isUnneeded || slices.ContainsFunc(l.conn.GetStreams(), isOtherStream) {

@@ -26,6 +26,7 @@ type locationState struct {
 	relays                          []claim.DeviceID
 	// reportedEndpoint is where a member last reached this device with ConnectEndpoint.
 	reportedEndpoint endpoint.Endpoint
+	profile          Profile
 }
 
 // ownLocation tracks how this device can be reached, and keeps its address record current.
@@ -46,7 +47,7 @@ func (o *ownLocation) restoreState() error {
 	}
 	cached := o.transport.book.Lookup(o.transport.self)
 	o.updateState(func(state *locationState) {
-		state.prefixes, state.reportedEndpoint = prefixes, cached.Reported
+		state.prefixes, state.reportedEndpoint, state.profile = prefixes, cached.Reported, cached.Profile
 		if !o.transport.isLoopback() {
 			state.relays = cached.Relays
 		}
@@ -150,7 +151,7 @@ func (o *ownLocation) publishRecord() {
 	t := o.transport
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	location := addressbook.Location{Addresses: o.listAddressesLocked(), Relays: o.state.relays, Reported: o.state.reportedEndpoint}
+	location := addressbook.Location{Addresses: o.listAddressesLocked(), Relays: o.state.relays, Reported: o.state.reportedEndpoint, Profile: o.state.profile}
 	if !t.options.PublicAddress.AddrPort().IsValid() {
 		location.HostName = t.options.PublicAddress
 	}

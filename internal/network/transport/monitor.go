@@ -49,7 +49,7 @@ func (t *Transport) waitForNetworkChange() (prefixes []netip.Prefix, hasChanged 
 func (t *Transport) applyInterfaces(prefixes []netip.Prefix) {
 	t.location.updateState(func(state *locationState) {
 		if !slices.Equal(prefixes, state.prefixes) {
-			*state = locationState{prefixes: prefixes, relays: state.relays, reportedEndpoint: state.reportedEndpoint}
+			*state = locationState{prefixes: prefixes, relays: state.relays, reportedEndpoint: state.reportedEndpoint, profile: state.profile}
 		}
 	})
 	t.discovered.clearAddresses()

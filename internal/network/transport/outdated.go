@@ -11,7 +11,7 @@ import (
 )
 
 // outdatedProtocols has the ids with which a peer of an earlier protocol opens a link or redeems an invite.
-var outdatedProtocols = []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2", "/pmesh/link/3", "/pmesh/invite/3", "/pmesh/link/4", "/pmesh/invite/4", "/pmesh/link/5", "/pmesh/invite/5"}
+var outdatedProtocols = []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2", "/pmesh/link/3", "/pmesh/invite/3", "/pmesh/link/4", "/pmesh/invite/4", "/pmesh/link/5", "/pmesh/invite/5", "/pmesh/link/6", "/pmesh/invite/6"}
 
 // refuseOutdatedPeer sends a refusal, whose encoding is the same in all versions, and parses nothing.
 func (t *Transport) refuseOutdatedPeer(stream network.Stream) {
@@ -21,5 +21,5 @@ func (t *Transport) refuseOutdatedPeer(stream network.Stream) {
 		t.links.updateNeighbor(h.device, func(entry *neighbor) { entry.isOutdated = true })
 	}
 	_ = stream.SetDeadline(time.Now().Add(p2phost.HandshakeTimeout))
-	h.sendRefusal(errcode.Unauthorized.Errorf("it uses pmesh protocol 6 and this device an earlier one: upgrade pmesh on this device"), refusedDialerTimeout)
+	h.sendRefusal(errcode.Unauthorized.Errorf("it uses pmesh protocol 7 and this device an earlier one: upgrade pmesh on this device"), refusedDialerTimeout)
 }

@@ -72,6 +72,7 @@ func (s *sweeper) sweepLinks(lateness time.Duration) {
 		t.handleNetworkChange()
 	}
 	links := t.ListLinks()
+	t.profiler.updateProfile(links)
 	t.location.publishRecord()
 	t.gossip.flushRecords(links)
 	for _, link := range links {

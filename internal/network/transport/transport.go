@@ -1,5 +1,5 @@
 // Package transport connects the members of a mesh. It turns a device id into an authenticated
-// Link that carries messages in two classes, and it owns admission, liveness and addresses. The
+// Link that carries messages in three classes, and it owns admission, liveness and addresses. The
 // caller decides whom to connect to and when to retry. docs/transport.md has the wire formats.
 package transport
 
@@ -24,6 +24,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -52,8 +53,8 @@ type Handler interface {
 
 // Session receives the messages of one link.
 type Session interface {
-	// HandleMessages gets all messages that one read produced, in order, and owns the slices. Each
-	// class has its own goroutine. It may block briefly. An error closes the link.
+	// HandleMessages gets all messages that one read produced, in order, and owns the slices. ClassControl
+	// has one goroutine, and the other classes share another. It may block briefly. An error closes the link.
 	HandleMessages(class Class, messages [][]byte) error
 	// Close is called once, after the last HandleMessages.
 	Close()
@@ -106,14 +107,12 @@ type Transport struct {
 	absentSearchLimiter *rate.Limiter
 	portMappingMutex    sync.Mutex
 
-	// relayLimit applies until relayLimitExpiry.
-	relayLimit       rateLimit
-	relayLimitExpiry atomic.Pointer[time.Time]
-
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
-	bulkPause                  bulkPause
-	pacer                      pacer
+	scheduler                  *uplink.Scheduler
+	sources                    sourceCounter
+	heartbeats                 heartbeats
+	profiler                   profiler
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -158,6 +157,7 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.links, t.sweeper = newLinkTable(t.self), newSweeper(t)
 	t.gossip, t.location = &gossip{transport: t}, &ownLocation{transport: t}
+	t.scheduler, t.profiler = uplink.NewScheduler(&t.uploadLimit), profiler{transport: t}
 	if err := t.listen(); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
@@ -170,7 +170,7 @@ func (t *Transport) listen() error {
 	for _, id := range outdatedProtocols {
 		t.host.SetHandshakeHandler(id, t.trackHandler(t.refuseOutdatedPeer))
 	}
-	t.host.SetStreamHandler(bulkProtocol, t.trackHandler(t.acceptBulkStream))
+	t.host.SetStreamHandler(contentProtocol, t.trackHandler(t.acceptContentStream))
 	t.host.SetStreamHandler(callProtocol, t.trackHandler(t.serveCall))
 	if err := t.host.Listen(t.options.ListenAddress); err != nil {
 		return fmt.Errorf("listen for peers on %q (listen in config.toml): %w", t.options.ListenAddress, err)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestDialerOfEarlierProtocolIsToldToUpgrade(t *testing.T) {
-	for _, id := range []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2", "/pmesh/link/3", "/pmesh/invite/3", "/pmesh/link/4", "/pmesh/invite/4", "/pmesh/link/5", "/pmesh/invite/5"} {
+	for _, id := range []protocol.ID{"/pmesh/link/1", "/pmesh/invite/1", "/pmesh/link/2", "/pmesh/invite/2", "/pmesh/link/3", "/pmesh/invite/3", "/pmesh/link/4", "/pmesh/invite/4", "/pmesh/link/5", "/pmesh/invite/5", "/pmesh/link/6", "/pmesh/invite/6"} {
 		peer := startPeer(t, 0)
 		_, conn := dialWithoutHandshake(t, peer)
 		_, err := sendRequest(t.Context(), conn, id, []byte("request"))

@@ -22,10 +22,10 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol   protocol.ID = "/pmesh/link/6"
-	bulkProtocol   protocol.ID = "/pmesh/bulk/6"
-	callProtocol   protocol.ID = "/pmesh/call/6"
-	inviteProtocol protocol.ID = "/pmesh/invite/6"
+	linkProtocol    protocol.ID = "/pmesh/link/7"
+	contentProtocol protocol.ID = "/pmesh/content/7"
+	callProtocol    protocol.ID = "/pmesh/call/7"
+	inviteProtocol  protocol.ID = "/pmesh/invite/7"
 )
 
 const (
@@ -135,22 +135,16 @@ func decodeHello(data []byte) (hello, error) {
 type acceptance struct {
 	// sequence is 0 if the sender accepts the device but is opening a link to it itself.
 	sequence uint64
-	// minWindow is the sender's smallest send window, which sets how often it needs acknowledgments.
-	minWindow int64
-	clock     time.Time
+	clock    time.Time
 }
 
 func (a acceptance) encode() []byte {
-	data := binary.AppendUvarint(binary.AppendUvarint(nil, a.sequence), uint64(a.minWindow))
-	return appendClock(data, a.clock)
+	return appendClock(binary.AppendUvarint(nil, a.sequence), a.clock)
 }
 
 func decodeAcceptance(data []byte) (acceptance, error) {
 	decoder := codec.NewDecoder(data)
-	decoded := acceptance{sequence: decoder.ReadUvarint(), minWindow: decoder.ReadBounded(p2phost.MaxSendWindow), clock: readClock(decoder)}
-	if decoded.minWindow < minWANWindow {
-		decoder.Fail(fmt.Sprintf("window %d is below the minimum %d", decoded.minWindow, minWANWindow))
-	}
+	decoded := acceptance{sequence: decoder.ReadUvarint(), clock: readClock(decoder)}
 	return decoded, decoder.Finish()
 }
 

@@ -12,7 +12,6 @@ import (
 	"unicode"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -42,7 +41,7 @@ func FuzzFrameReader(f *testing.F) {
 
 func FuzzHandshakePackets(f *testing.F) {
 	f.Add(appendPacket(nil, encodeResult(hello{observedAddress: netip.MustParseAddrPort("192.0.2.1:7"), proof: []byte("proof")}.encode(), nil)))
-	f.Add(appendPacket(nil, encodeResult(acceptance{sequence: 1, minWindow: minLANWindow, clock: time.UnixMicro(1)}.encode(), nil)))
+	f.Add(appendPacket(nil, encodeResult(acceptance{sequence: 1, clock: time.UnixMicro(1)}.encode(), nil)))
 	f.Add(appendPacket(nil, encodeResult(nil, errcode.Unauthorized.Errorf("line\nbreak"))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		value, err := readResult(bytes.NewReader(data), maxHelloSize)
@@ -68,41 +67,12 @@ func FuzzHandshakePackets(f *testing.F) {
 func FuzzControlFrames(f *testing.F) {
 	a, b := startPeer(f, 0, useManualSweeps), startPeer(f, 1, useManualSweeps)
 	link := a.connectTo(f, b)
-	f.Add(uint8(frameAck), []byte{0, 0})
+	f.Add(uint8(frameAck), []byte{0})
+	f.Add(uint8(frameBlockAck), []byte{1, 9, 0, 1})
 	f.Add(uint8(framePing), append(appendClock(nil, time.Now()), 5))
 	f.Add(uint8(frameClone), b.self[:])
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		_ = link.handleFrame(frame{kind: frameKind(kind), payload: payload})
 		testutil.RequireIdentical(t, "counters are not negative", true, link.QueuedBytes(ClassControl) >= 0 && link.RoundTrip() >= 0)
 	})
-}
-
-// simulatePath runs a window over a bottleneck, and returns its utilization and the final queue delay.
-func simulatePath(bytesPerMillisecond int64, roundTrip time.Duration) (utilization float64, queueDelay time.Duration) {
-	const stepCount = 30_000
-	window := sendWindow{size: initialWindow, minSize: minWANWindow}
-	deliveredBytes := make([]int64, stepCount+1)
-	for step := 1; step <= stepCount; step++ {
-		now := time.UnixMilli(int64(step))
-		if visible := deliveredBytes[max(step-int(roundTrip.Milliseconds()), 0)]; visible-window.ackedBytes >= minWANWindow/acksPerWindow {
-			window.recordAck(visible, roundTrip, 0, now)
-		}
-		for count := 1; count > 0; {
-			count = window.reserveBytes(p2phost.MaxWriteSize, now)
-		}
-		deliveredBytes[step] = min(window.sentBytes, deliveredBytes[step-1]+bytesPerMillisecond)
-	}
-	total := deliveredBytes[stepCount]
-	return float64(total) / float64(stepCount*bytesPerMillisecond), time.Duration((window.sentBytes-total)/bytesPerMillisecond) * time.Millisecond
-}
-
-func TestWindowFillsASimulatedPathWithAShortQueue(t *testing.T) {
-	for _, bytesPerMillisecond := range []int64{625, 2500, 100_000} {
-		for _, roundTrip := range []time.Duration{5 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond} {
-			utilization, queueDelay := simulatePath(bytesPerMillisecond, roundTrip)
-			if utilization < 0.9 || queueDelay > roundTrip+2*targetQueueDelay {
-				t.Errorf("%d B/ms, round trip %s: utilization %.2f, queue delay %s", bytesPerMillisecond, roundTrip, utilization, queueDelay)
-			}
-		}
-	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	classCount = 2
+	classCount = 3
 	// queueCapacity is the queue length in bytes from which WaitForCapacity blocks.
 	queueCapacity = 256 << 10
 	// idleTimeout is how long a connection stays open while neither side needs it.
@@ -84,7 +84,7 @@ func openConnection(first, second *Node) *connection {
 	now := time.Now()
 	c.ends = [2]*link{{connection: c, local: first, remote: second}, {connection: c, local: second, remote: first}}
 	for _, end := range c.ends {
-		end.lastReceived, end.neededTime = [classCount]time.Time{now, now}, now
+		end.lastReceived, end.neededTime = [classCount]time.Time{now, now, now}, now
 		for class := range end.queues {
 			end.queues[class] = sendQueue{added: workqueue.NewSignal(), drained: make(chan struct{})}
 		}
@@ -173,6 +173,32 @@ func (l *link) Send(class transport.Class, message []byte) {
 	queue.messages = append(queue.messages, queuedMessage{message, firstByteTime, queue.idleTime.Add(conditions.Delay)})
 	queue.byteCount += len(message)
 	queue.added.Notify()
+}
+
+// SendContent sends the messages of a class in order, whatever their sizes. Its cancel has no effect.
+func (l *link) SendContent(message []byte, priority transport.Priority, onDone func()) (cancel func()) {
+	l.Send(priority.Class, message)
+	if onDone != nil {
+		l.mutex.Lock()
+		sentTime := l.queues[priority.Class].idleTime
+		l.mutex.Unlock()
+		go func() {
+			_ = timing.SleepUntil(l.ctx, sentTime) // onDone also runs after the link has closed.
+			onDone()
+		}()
+	}
+	return func() {}
+}
+
+// KeepAlive does nothing, because LastHeard needs no frames.
+func (l *link) KeepAlive() {}
+
+// LastHeard returns the current time while the link is open.
+func (l *link) LastHeard() time.Time {
+	if l.ctx.Err() != nil {
+		return l.LastReceived(transport.ClassControl)
+	}
+	return time.Now()
 }
 
 func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(class, message) }

@@ -31,6 +31,7 @@ const (
 
 	hostNameField = 1
 	reportedField = 2
+	profileField  = 3
 
 	signaturePrefix = "pmesh address record\x00"
 )
@@ -44,6 +45,7 @@ type Location struct {
 	HostName endpoint.Endpoint
 	// Reported is where a member last reached the device by hand.
 	Reported endpoint.Endpoint
+	Profile  Profile
 }
 
 // ListEndpoints returns those of HostName and Reported that are set.
@@ -67,7 +69,7 @@ func (l Location) ListTexts() (texts []string) {
 // Equal reports whether both locations have the same entries in the same order.
 func (l Location) Equal(other Location) bool {
 	return slices.Equal(l.Addresses, other.Addresses) && slices.Equal(l.Relays, other.Relays) &&
-		l.HostName == other.HostName && l.Reported == other.Reported
+		l.HostName == other.HostName && l.Reported == other.Reported && l.Profile == other.Profile
 }
 
 // record is a well-formed address record, whose signature may not have been checked yet.
@@ -75,6 +77,7 @@ type record struct {
 	data     []byte
 	sequence uint64
 	hash     uint64
+	profile  Profile
 	// isValid is meaningful once isChecked is set.
 	isChecked, isValid bool
 }
@@ -95,6 +98,9 @@ func signRecord(key ed25519.PrivateKey, sequence uint64, location Location) []by
 	}
 	if location.Reported.IsValid() {
 		data = codec.AppendField(data, reportedField, location.Reported.String())
+	}
+	if location.Profile != (Profile{}) {
+		data = codec.AppendField(data, profileField, string(location.Profile.encode()))
 	}
 	return append(data, ed25519.Sign(key, append([]byte(signaturePrefix), data...))...)
 }
@@ -125,12 +131,14 @@ func decodeRecord(data []byte) (*record, Location, error) {
 		switch number {
 		case hostNameField:
 			location.HostName, _ = endpoint.Parse(string(value))
+		case profileField:
+			location.Profile = decodeProfile(value)
 		case reportedField:
 			location.Reported, _ = endpoint.Parse(string(value))
 		}
 	})
 	decoder.ReadFixed(ed25519.SignatureSize)
-	return &record{data: data, sequence: sequence, hash: computeHash(data)}, location, decoder.Finish()
+	return &record{data: data, sequence: sequence, hash: computeHash(data), profile: location.Profile}, location, decoder.Finish()
 }
 
 func computeHash(data []byte) uint64 {

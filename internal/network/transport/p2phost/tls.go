@@ -22,17 +22,17 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 )
 
-// applicationProtocol is the ALPN value of protocol 6, which implies yamux.
-const applicationProtocol = "pmesh/6"
+// applicationProtocol is the ALPN value of protocol 7, which implies yamux.
+const applicationProtocol = "pmesh/7"
 
-// outdatedApplicationProtocols are those of protocols 5 to 1.
-var outdatedApplicationProtocols = []string{"pmesh/5", "pmesh/4", "pmesh/3", "pmesh/2", yamux.ID}
+// outdatedApplicationProtocols are those of protocols 6 to 1.
+var outdatedApplicationProtocols = []string{"pmesh/6", "pmesh/5", "pmesh/4", "pmesh/3", "pmesh/2", yamux.ID}
 
 // anyPeer is the expected id of a dial that accepts every device. libp2p refuses to dial an empty id.
 const anyPeer peer.ID = "any"
 
 // ErrOutdatedPeer means that the remote device runs a release with an earlier protocol.
-var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses an earlier pmesh protocol and this one protocol 6: upgrade pmesh on that device")
+var ErrOutdatedPeer = errcode.Unauthorized.Errorf("the device uses an earlier pmesh protocol and this one protocol 7: upgrade pmesh on that device")
 
 // newIdentity returns a certificate that is valid at every time. A peer of protocol 1 checks that, and must
 // accept it to learn why it is refused.

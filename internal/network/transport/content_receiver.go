@@ -1,0 +1,244 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
+)
+
+// contentReceiver assembles the messages of ClassEdit and ClassBulk from their blocks.
+type contentReceiver struct {
+	link      *Link
+	hasStream atomic.Bool
+	isBusy    atomic.Bool // The reading goroutine is not waiting for the network.
+
+	// The next four belong to the reading goroutine.
+	stream      io.Reader
+	partial     map[uint32]*partialMessage
+	partialCost int
+	// sourceEpoch is the last one in which the transport's sourceCounter counted this link.
+	sourceEpoch int64
+
+	mutex                  sync.Mutex
+	blockCount, ackedCount int64
+	blockTime              time.Time
+}
+
+type partialMessage struct {
+	data         []byte
+	receivedSize int
+}
+
+type blockHeader struct {
+	kind                uplink.BlockKind
+	class               Class
+	id                  uint32
+	length, messageSize int
+}
+
+func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
+	return blockHeader{
+		kind: uplink.BlockKind(data[0] >> 4), class: Class(data[0] & 0xf), length: int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
+		id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
+	}
+}
+
+func (t *Transport) acceptContentStream(stream network.Stream) {
+	link := t.links.findLinkOn(stream.Conn())
+	if link == nil || !link.tasks.Go(func() { link.contentReceiver.readStream(stream) }) {
+		_ = stream.Reset()
+	}
+}
+
+// readStream delivers the messages of stream until the link closes.
+func (r *contentReceiver) readStream(stream io.Reader) {
+	if r.hasStream.Swap(true) {
+		r.link.Close(errors.New("the remote device opened a second content stream"))
+		return
+	}
+	r.stream, r.partial = stream, map[uint32]*partialMessage{}
+	for header := new([blockHeaderSize]byte); r.link.isOpen(); {
+		if err := r.readBlock(header); err != nil {
+			r.link.Close(fmt.Errorf("receive: %w", err))
+		}
+	}
+}
+
+func (r *contentReceiver) readBlock(buffer *[blockHeaderSize]byte) error {
+	if err := r.readFull(ClassControl, buffer[:]); err != nil {
+		return err
+	}
+	header := decodeBlockHeader(buffer)
+	switch {
+	case header.kind == uplink.BlockData:
+		return r.readData(header)
+	case header.kind > uplink.BlockCancel || header.length > 0:
+		return fmt.Errorf("%w: block of kind %d with %d bytes", codec.ErrMalformed, header.kind, header.length)
+	case header.kind == uplink.BlockCancel:
+		r.removePartial(header.id)
+	}
+	r.acknowledgeBlock()
+	return nil
+}
+
+func (r *contentReceiver) readData(header blockHeader) error {
+	message, err := r.findMessage(header)
+	if err != nil {
+		return err
+	}
+	if header.length > len(message.data)-message.receivedSize {
+		return fmt.Errorf("%w: block of %d bytes exceeds its message of %d", codec.ErrMalformed, header.length, len(message.data))
+	}
+	if err := r.readFull(header.class, message.data[message.receivedSize:][:header.length]); err != nil {
+		return err
+	}
+	if header.class == ClassBulk && r.link.IsSlow() {
+		r.link.transport.sources.countLink(&r.sourceEpoch)
+	}
+	r.acknowledgeBlock()
+	if message.receivedSize += header.length; message.receivedSize < len(message.data) {
+		return nil
+	}
+	r.removePartial(header.id)
+	if err := r.link.checkRemote(); err != nil {
+		return err
+	}
+	return r.link.session.HandleMessages(header.class, [][]byte{message.data})
+}
+
+// findMessage returns the message that a block continues, or a new one.
+func (r *contentReceiver) findMessage(header blockHeader) (*partialMessage, error) {
+	if header.class != ClassEdit && header.class != ClassBulk {
+		return nil, fmt.Errorf("%w: block of class %d", codec.ErrMalformed, header.class)
+	}
+	if message := r.partial[header.id]; message != nil {
+		return message, nil
+	}
+	if err := checkMessageSize(uint64(header.messageSize)); err != nil {
+		return nil, err
+	}
+	if header.length >= header.messageSize {
+		return &partialMessage{data: AllocateMessage(header.messageSize)}, nil
+	}
+	if r.partialCost += uplink.GetPartialCost(header.messageSize); r.partialCost > uplink.MaxPartialSize {
+		return nil, fmt.Errorf("%w: unfinished messages exceed %d bytes", codec.ErrMalformed, uplink.MaxPartialSize)
+	}
+	r.partial[header.id] = &partialMessage{data: AllocateMessage(header.messageSize)}
+	return r.partial[header.id], nil
+}
+
+func (r *contentReceiver) removePartial(id uint32) {
+	if message := r.partial[id]; message != nil {
+		r.partialCost -= uplink.GetPartialCost(len(message.data))
+		delete(r.partial, id)
+	}
+}
+
+// readFull reads bytes of class, within the download limit. Block headers count as ClassControl.
+func (r *contentReceiver) readFull(class Class, buffer []byte) error {
+	for len(buffer) > 0 {
+		r.isBusy.Store(false)
+		count, err := r.stream.Read(buffer[:r.link.downloadLimit.GetSliceSize(len(buffer))])
+		r.isBusy.Store(true)
+		if count == 0 && err != nil {
+			return err
+		}
+		if r.link.recordArrival(); class != ClassControl {
+			r.link.recordReceivedBytes(class, count)
+		}
+		buffer = buffer[count:]
+	}
+	return nil
+}
+
+func (r *contentReceiver) acknowledgeBlock() {
+	r.mutex.Lock()
+	r.blockCount, r.blockTime = r.blockCount+1, time.Now()
+	r.mutex.Unlock()
+	r.link.control.enqueueFrames()
+}
+
+func (r *contentReceiver) getBlockTime() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.blockTime
+}
+
+// appendAck appends an acknowledgment of blocks if one is pending.
+func (r *contentReceiver) appendAck(frames []frame) []frame {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ackedCount == r.blockCount {
+		return frames
+	}
+	r.ackedCount = r.blockCount
+	var payload []byte
+	for _, value := range []int64{
+		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), r.link.transport.sources.getCount(),
+	} {
+		payload = binary.AppendUvarint(payload, uint64(value))
+	}
+	return append(frames, frame{kind: frameBlockAck, payload: payload})
+}
+
+func (l *Link) handleBlockAck(payload []byte) error {
+	const maxValue = 1 << 50
+	decoder := codec.NewDecoder(payload)
+	ack := uplink.Ack{
+		BlockCount:  decoder.ReadBounded(maxValue),
+		Clock:       time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
+		HoldTime:    time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
+		SourceCount: int(decoder.ReadBounded(1 << 20)),
+	}
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	return l.content.queue.HandleAck(ack)
+}
+
+// sourceEpochDuration is the period over which a sourceCounter counts.
+const sourceEpochDuration = 500 * time.Millisecond
+
+// sourceCounter counts the links outside the LAN that deliver bulk data. Their senders divide the growth of their
+// windows by that number, so together they load the downlink like one. The zero value is ready for use.
+type sourceCounter struct {
+	mutex                       sync.Mutex
+	epoch                       int64
+	currentCount, previousCount int64
+}
+
+// countLink counts a link once in each epoch. linkEpoch is the last one in which it did.
+func (c *sourceCounter) countLink(linkEpoch *int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.advanceLocked(); *linkEpoch != c.epoch {
+		*linkEpoch = c.epoch
+		c.currentCount++
+	}
+}
+
+func (c *sourceCounter) getCount() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceLocked()
+	return max(c.currentCount, c.previousCount)
+}
+
+func (c *sourceCounter) advanceLocked() {
+	switch epoch := time.Now().UnixNano() / int64(sourceEpochDuration); epoch {
+	case c.epoch:
+	case c.epoch + 1:
+		c.epoch, c.currentCount, c.previousCount = epoch, 0, c.currentCount
+	default:
+		c.epoch, c.currentCount, c.previousCount = epoch, 0, 0
+	}
+}

@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
+)
+
+const (
+	// blockHeaderSize holds the kind and class (1 byte), the block's length (3), and the message's id (4) and size (4).
+	blockHeaderSize = 12
+	// maxJoinedSize bounds the blocks that share one write, because the remote process reads none of a write before
+	// all of it has arrived.
+	maxJoinedSize = 16 << 10
+	// A block above maxCopiedSize is written apart from its header, which saves a copy.
+	maxCopiedSize = 128 << 10
+)
+
+// Priority ranks a message of ClassEdit or ClassBulk among all that this device sends.
+type Priority = uplink.Priority
+
+// SendContent queues a message and takes ownership of its buffer. It never blocks. The message is sent in blocks, between
+// which any message of a higher priority passes.
+//
+// onDone, unless nil, runs once on another goroutine: when the last block has been written, or the message was dropped
+// by cancel or by the end of the link. It must not block. After cancel, the receiver gets the message whole or not at all.
+func (l *Link) SendContent(message []byte, priority Priority, onDone func()) (cancel func()) {
+	return l.content.enqueueMessage(message, priority, func(isSent bool) {
+		if isSent {
+			ReleaseMessage(message)
+		}
+		if onDone != nil {
+			onDone()
+		}
+	})
+}
+
+// contentSender writes the blocks that the scheduler releases for a link. A goroutine exists only while there are some.
+type contentSender struct {
+	link  *Link
+	queue *uplink.Queue
+	// stream belongs to the writing goroutine, and is opened by the first block.
+	stream network.Stream
+}
+
+func (s *contentSender) enqueueMessage(data []byte, priority Priority, onDone func(isSent bool)) (cancel func()) {
+	if err := checkMessageSize(uint64(len(data))); err != nil {
+		s.link.Close(err)
+	}
+	if priority.Class == ClassEdit && len(data) > initialCongestionWindow {
+		s.link.extendHeartbeats()
+	}
+	priority.Class = cmp.Or(priority.Class, ClassEdit)
+	message := &uplink.Message{Data: data, Priority: priority, OnDone: onDone}
+	if !s.link.isOpen() || !s.queue.Enqueue(message) {
+		go onDone(false)
+		return func() {}
+	}
+	return func() {
+		if s.queue.Cancel(message) {
+			go onDone(false)
+		}
+	}
+}
+
+// startWriter leaves the blocks to dropMessages once the link has closed.
+func (s *contentSender) startWriter() {
+	s.link.tasks.Go(func() {
+		s.link.transport.sweeper.requestSweep()
+		for blocks := s.queue.TakeBlocks(); len(blocks) > 0; blocks = s.queue.TakeBlocks() {
+			err := s.writeBlocks(blocks)
+			if err != nil {
+				s.link.Close(fmt.Errorf("send: %w", err))
+			}
+			for _, block := range blocks {
+				if block.IsLast {
+					block.Message.OnDone(err == nil)
+				}
+			}
+		}
+	})
+}
+
+// dropMessages runs after the last writer has ended.
+func (s *contentSender) dropMessages() {
+	for _, message := range s.queue.Close() {
+		message.OnDone(false)
+	}
+}
+
+func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
+	if err := s.link.checkRemote(); err != nil {
+		return err
+	}
+	if s.stream == nil {
+		if s.stream, err = p2phost.OpenStream(s.link.ctx, s.link.conn, contentProtocol); err != nil {
+			return err
+		}
+	}
+	for len(blocks) > 0 {
+		count, size := 1, blockHeaderSize+len(blocks[0].Data)
+		for ; count < len(blocks) && size+blockHeaderSize+len(blocks[count].Data) <= maxJoinedSize; count++ {
+			size += blockHeaderSize + len(blocks[count].Data)
+		}
+		if err := s.writeJoined(blocks[:count], size); err != nil {
+			return err
+		}
+		blocks = blocks[count:]
+	}
+	return nil
+}
+
+// writeJoined writes blocks, which have size bytes with their headers.
+func (s *contentSender) writeJoined(blocks []uplink.Block, size int) error {
+	if len(blocks[0].Data) > maxCopiedSize {
+		if _, err := s.stream.Write(appendBlockHeader(nil, blocks[0])); err != nil {
+			return err
+		}
+		_, err := s.stream.Write(blocks[0].Data)
+		return err
+	}
+	buffer := pool.Get(size)[:0]
+	defer pool.Put(buffer)
+	for _, block := range blocks {
+		buffer = append(appendBlockHeader(buffer, block), block.Data...)
+	}
+	_, err := s.stream.Write(buffer)
+	return err
+}
+
+func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
+	message := block.Message
+	if message == nil {
+		message = &uplink.Message{}
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<28|uint32(message.Priority.Class)<<24|uint32(len(block.Data)))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
+}
+
+// updatePath tells the scheduler what the link has learned about its path.
+func (l *Link) updatePath() { l.content.queue.SetPath(l.describePath()) }
+
+func (l *Link) describePath() uplink.Path {
+	// The receiver's window is meant for receiveWindowDuration, to which the bytes on the wire add.
+	window := l.remoteReceiveWindow.Load()
+	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
+	return uplink.Path{
+		IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &l.transport.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window,
+	}
+}

@@ -1,0 +1,41 @@
+package uplink
+
+import (
+	"math"
+	"time"
+)
+
+// clockDriftDivisor bounds the relative drift of two clocks at 200 parts per million.
+const clockDriftDivisor = 5000
+
+// Ack is a receiver's report on the blocks of one link.
+type Ack struct {
+	// BlockCount is the number of blocks received so far.
+	BlockCount int64
+	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
+	Clock, HoldTime time.Duration
+	// SourceCount is the number of links outside the LAN on which the receiver gets bulk data.
+	SourceCount int
+}
+
+// delayEstimator derives the queue delay in the direction of the blocks. It is the excess of a round trip over the
+// shortest one, less the same excess of the acknowledgment's own one-way delay, in which the offset of the clocks cancels.
+type delayEstimator struct {
+	minRoundTrip time.Duration
+	// minReturnDelay includes the offset of the clocks. It rises as fast as they can drift.
+	minReturnDelay time.Duration
+	updateClock    time.Duration
+}
+
+func newDelayEstimator(roundTrip time.Duration) delayEstimator {
+	return delayEstimator{minRoundTrip: roundTrip, minReturnDelay: math.MaxInt64 / 2}
+}
+
+// measureQueueDelay takes an acknowledgment that arrived at the local time clock, elapsed after its last block left.
+func (e *delayEstimator) measureQueueDelay(ack Ack, clock, elapsed time.Duration) time.Duration {
+	roundTrip, returnDelay := max(elapsed-ack.HoldTime, time.Microsecond), clock-ack.Clock
+	e.minRoundTrip = min(e.minRoundTrip, roundTrip)
+	e.minReturnDelay = min(e.minReturnDelay+(clock-e.updateClock)/clockDriftDivisor, returnDelay)
+	e.updateClock = clock
+	return max(roundTrip-e.minRoundTrip-(returnDelay-e.minReturnDelay), 0)
+}

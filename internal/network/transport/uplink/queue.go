@@ -1,0 +1,364 @@
+package uplink
+
+import (
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// MaxPartialSize bounds the sum of GetPartialCost over the unfinished messages of one link.
+	MaxPartialSize = 80 << 20
+	minPartialCost = 64 << 10
+
+	// A block is a fraction of its window, within these sizes. minBlockSize fills two packets.
+	minBlockSize, minEditBlockSize = 2800, 16<<10 - 64
+	maxSharedBlockSize             = 128 << 10
+	blocksPerWindow                = 12
+	// localBlockSize is the size of the blocks on a link that does not share the uplink.
+	localBlockSize = 992 << 10
+
+	// Bulk blocks are spaced at pacingGain times the window's rate. pacingCredit makes up for timers that fire late.
+	pacingGain   = 1.25
+	pacingCredit = 8 * time.Millisecond
+	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
+	stallDelay = 150 * time.Millisecond
+	// peakHalfLife is the decay of Status.PeakRoundTrip.
+	peakHalfLife = 30 * time.Second
+)
+
+// GetPartialCost returns what an unfinished message of size bytes counts against MaxPartialSize.
+func GetPartialCost(size int) int { return max(size, minPartialCost) }
+
+// Path describes a link to the scheduler.
+type Path struct {
+	// IsShared is set if the link leaves the LAN, and IsLimited if the user's rate limit applies to it.
+	IsShared, IsLimited bool
+	// RoundTrip is the shortest one that the link has measured.
+	RoundTrip time.Duration
+	// MaxInFlight, unless 0, is a bound that the receiver has set.
+	MaxInFlight int64
+}
+
+// sentBlock is a released block that is not acknowledged yet.
+type sentBlock struct {
+	class    Class
+	size     int
+	sendTime time.Time
+	// deliveredBytes is the scheduler's total at sendTime.
+	deliveredBytes int64
+	// isInEditBurst is set if this device's edits filled the uplink at sendTime.
+	isInEditBurst bool
+}
+
+// Queue is the scheduler's state of one link. It is safe for concurrent use.
+type Queue struct {
+	scheduler *Scheduler
+	// startWriter makes the link call TakeBlocks. It runs under the scheduler's lock, which guards the other fields.
+	startWriter func()
+	path        Path
+	isClosed    bool
+	isActive    bool // The scheduler's active list has the queue.
+
+	messages    messageHeap
+	queuedBytes [ClassCount]int
+	// partial holds the messages that have started and not ended.
+	partial     []*Message
+	partialCost int
+	lastID      uint32
+	released    []Block
+	isWriting   bool
+	progress    chan struct{} // Closed when queuedBytes falls; nil without waiters.
+
+	sent          []sentBlock
+	ackedCount    int64
+	inFlight      [ClassCount]int
+	windows       [ClassCount]window
+	nextBulkTime  time.Time
+	lastSendTime  time.Time
+	sourceCount   int
+	delays        delayEstimator
+	queueDelay    time.Duration
+	sampleTime    time.Time
+	peakRoundTrip time.Duration
+	peakTime      time.Time
+}
+
+// SetPath replaces the description of the link.
+func (q *Queue) SetPath(path Path) {
+	s := q.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.setPathLocked(path)
+	s.dispatchLocked(time.Now())
+}
+
+func (q *Queue) setPathLocked(path Path) {
+	if path.IsShared != q.path.IsShared || q.windows[ClassBulk].size == 0 {
+		q.windows[ClassEdit], q.windows[ClassBulk] = newWindow(localSettings), newWindow(localSettings)
+		if path.IsShared {
+			q.windows[ClassEdit], q.windows[ClassBulk] = newWindow(linkEditSettings), newWindow(linkBulkSettings)
+		}
+	}
+	q.path, q.delays.minRoundTrip = path, min(q.delays.minRoundTrip, path.RoundTrip)
+}
+
+// Enqueue takes a message whose Data, Priority and OnDone are set. It returns false if the queue is closed.
+func (q *Queue) Enqueue(message *Message) bool {
+	s, now := q.scheduler, time.Now()
+	if message.Priority.Start.IsZero() {
+		message.Priority.Start = now
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if message.heapIndex = -1; q.isClosed {
+		return false
+	}
+	q.lastID++
+	s.lastSequence++
+	message.ID, message.sequence = q.lastID, s.lastSequence
+	message.deadline = message.Priority.Start.Sub(s.epoch) + convertSizeToDuration(message.Priority.Size)
+	heap.Push(&q.messages, message)
+	q.queuedBytes[message.Priority.Class] += len(message.Data)
+	s.activateLocked(q)
+	s.dispatchLocked(now)
+	return true
+}
+
+// Cancel drops the rest of a message. It returns false if all of it has been released, or was dropped before.
+func (q *Queue) Cancel(message *Message) bool {
+	s, now := q.scheduler, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if message.heapIndex < 0 {
+		return false
+	}
+	if message.sentSize > 0 {
+		q.releaseLocked(Block{Kind: BlockCancel, Message: message}, now)
+	}
+	q.queuedBytes[message.Priority.Class] -= len(message.Data) - message.sentSize
+	q.removeLocked(message)
+	q.signalProgressLocked()
+	s.dispatchLocked(now)
+	return true
+}
+
+// Close returns the messages whose last block TakeBlocks has not returned. The queue then takes no more.
+func (q *Queue) Close() (dropped []*Message) {
+	s := q.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, block := range q.released {
+		if block.IsLast {
+			dropped = append(dropped, block.Message)
+		}
+	}
+	for len(q.messages) > 0 {
+		dropped = append(dropped, heap.Pop(&q.messages).(*Message))
+	}
+	q.isClosed, q.released, q.partial, q.sent = true, nil, nil, nil
+	q.inFlight, q.queuedBytes = [ClassCount]int{}, [ClassCount]int{}
+	s.queues = slices.DeleteFunc(s.queues, func(other *Queue) bool { return other == q })
+	s.dispatchLocked(time.Now())
+	return dropped
+}
+
+// TakeBlocks returns the released blocks. After an empty result, the next release calls startWriter.
+func (q *Queue) TakeBlocks() []Block {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	blocks := q.released
+	q.released, q.isWriting = nil, len(blocks) > 0
+	return blocks
+}
+
+// SendProbe releases a BlockProbe, unless a block is unacknowledged or was sent within minInterval.
+func (q *Queue) SendProbe(minInterval time.Duration) {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	q.sendProbeLocked(minInterval, time.Now())
+}
+
+func (q *Queue) sendProbeLocked(minInterval time.Duration, now time.Time) bool {
+	isDue := !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && (len(q.sent) == 0 || !q.isStalled(now))
+	if isDue {
+		q.releaseLocked(Block{Kind: BlockProbe}, now)
+	}
+	return isDue
+}
+
+// HandleAck takes the receiver's report.
+func (q *Queue) HandleAck(ack Ack) error {
+	s, now := q.scheduler, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := ack.BlockCount - q.ackedCount
+	if count == 0 || q.isClosed {
+		return nil
+	}
+	if count < 0 || count > int64(len(q.sent)) {
+		return fmt.Errorf("acknowledgment of %d blocks is outside %d to %d", ack.BlockCount, q.ackedCount, q.ackedCount+int64(len(q.sent)))
+	}
+	acked := q.sent[:count]
+	last := acked[count-1]
+	q.sourceCount, q.sampleTime = ack.SourceCount, now
+	q.queueDelay = q.delays.measureQueueDelay(ack, now.Sub(s.epoch), now.Sub(last.sendTime))
+	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
+		q.peakRoundTrip, q.peakTime = roundTrip, now
+	}
+	var ackedBytes [ClassCount]int
+	for _, block := range acked {
+		ackedBytes[block.class] += block.size
+	}
+	s.adjustWindowsLocked(q, last, ackedBytes, now)
+	for class, size := range ackedBytes {
+		q.inFlight[class] -= size
+	}
+	q.sent, q.ackedCount = q.sent[count:], ack.BlockCount
+	s.dispatchLocked(now)
+	return nil
+}
+
+func (q *Queue) getPeakRoundTrip(now time.Time) time.Duration {
+	return q.peakRoundTrip >> min(now.Sub(q.peakTime)/peakHalfLife, 62)
+}
+
+// Status is a snapshot of a Queue.
+type Status struct {
+	QueuedBytes [ClassCount]int
+	// IsUnacknowledged is set while a released block has no acknowledgment.
+	IsUnacknowledged bool
+	// PeakRoundTrip is the longest recent time from a block's release to its acknowledgment.
+	PeakRoundTrip time.Duration
+}
+
+// GetStatus returns the current state.
+func (q *Queue) GetStatus() Status {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	return Status{QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PeakRoundTrip: q.getPeakRoundTrip(time.Now())}
+}
+
+// CheckCapacity returns nil if little of class is queued, and otherwise a channel that closes when that amount falls.
+func (q *Queue) CheckCapacity(class Class) <-chan struct{} {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	if q.hasCapacityLocked(class) {
+		return nil
+	}
+	if q.progress == nil {
+		q.progress = make(chan struct{})
+	}
+	return q.progress
+}
+
+func (q *Queue) hasCapacityLocked(class Class) bool {
+	const minCapacity, maxCapacity = 64 << 10, 1 << 20
+	return float64(q.queuedBytes[class]) <= min(max(q.windows[class].size/2, minCapacity), maxCapacity)
+}
+
+func (q *Queue) signalProgressLocked() {
+	if q.progress != nil {
+		close(q.progress)
+		q.progress = nil
+	}
+}
+
+// selectMessage returns the next message to send, or nil.
+func (q *Queue) selectMessage() *Message {
+	if len(q.messages) == 0 {
+		return nil
+	}
+	first := q.messages[0]
+	if first.sentSize > 0 || q.partialCost+GetPartialCost(len(first.Data)) <= MaxPartialSize {
+		return first
+	}
+	return q.partial[len(q.partial)-1]
+}
+
+// countInFlight returns the bytes that count against a window of class: its own, and those of edits.
+func (q *Queue) countInFlight(class Class) float64 {
+	if class == ClassEdit {
+		return float64(q.inFlight[ClassEdit])
+	}
+	return float64(q.inFlight[ClassEdit] + q.inFlight[ClassBulk])
+}
+
+// hasRoom applies the link's own limits to the next block of message.
+func (q *Queue) hasRoom(message *Message, now time.Time) bool {
+	class := message.Priority.Class
+	if q.path.MaxInFlight > 0 && q.countInFlight(class) >= float64(q.path.MaxInFlight) {
+		return false
+	}
+	return q.windows[class].hasRoom(q.countInFlight(class)*getLoadFactor(message), now)
+}
+
+// getStallTime returns when the link stops counting against the uplink's windows. It must have an unacknowledged block.
+func (q *Queue) getStallTime() time.Time {
+	return q.sent[0].sendTime.Add(2*q.delays.minRoundTrip + stallDelay)
+}
+
+func (q *Queue) isStalled(now time.Time) bool { return !now.Before(q.getStallTime()) }
+
+// getWeight converts the link's bytes in flight to the units of the uplink's windows. At one rate, a link with a
+// longer round trip has more bytes in flight.
+func (q *Queue) getWeight() float64 {
+	return float64(referenceRoundTrip+referenceQueueDelay) / float64(q.delays.minRoundTrip+referenceQueueDelay)
+}
+
+// releaseData releases up to maxSize bytes of message, and returns how many.
+func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
+	class, rest := message.Priority.Class, message.Data[message.sentSize:]
+	size := min(len(rest), maxSize)
+	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
+	if block.IsLast {
+		q.removeLocked(message)
+	} else {
+		if message.sentSize == 0 {
+			q.partial, q.partialCost = append(q.partial, message), q.partialCost+GetPartialCost(len(message.Data))
+		}
+		message.sentSize += size
+		message.deadline -= convertSizeToDuration(int64(size))
+		heap.Fix(&q.messages, message.heapIndex)
+	}
+	if q.queuedBytes[class] -= size; q.progress != nil && q.hasCapacityLocked(class) {
+		q.signalProgressLocked()
+	}
+	if class == ClassBulk && q.path.IsShared {
+		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.windows[class].size)
+		q.nextBulkTime = getLaterTime(q.nextBulkTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
+	}
+	q.releaseLocked(block, now)
+	return size
+}
+
+func (q *Queue) removeLocked(message *Message) {
+	heap.Remove(&q.messages, message.heapIndex)
+	if index := slices.Index(q.partial, message); index >= 0 {
+		q.partial, q.partialCost = slices.Delete(q.partial, index, index+1), q.partialCost-GetPartialCost(len(message.Data))
+	}
+}
+
+func (q *Queue) releaseLocked(block Block, now time.Time) {
+	s := q.scheduler
+	sent := sentBlock{size: len(block.Data), sendTime: now, deliveredBytes: s.meter.deliveredBytes}
+	if block.Kind == BlockData {
+		sent.class = block.Message.Priority.Class
+	}
+	sent.isInEditBurst = now.Before(s.editBurstEnd)
+	q.inFlight[sent.class] += sent.size
+	q.sent, q.released, q.lastSendTime = append(q.sent, sent), append(q.released, block), now
+	s.activateLocked(q)
+	if !q.isWriting {
+		q.isWriting = true
+		q.startWriter()
+	}
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}

@@ -1,0 +1,277 @@
+// Package uplink decides when each block of content leaves a device. It sends by priority across all links, and keeps
+// the queues of the routers on the way short. It opens no sockets.
+//
+// Each link has a window for edits and one for bulk data, which follow the one-way queue delay of its whole path: the
+// send buffer, this uplink, a relay and the receiver's downlink. The links outside the LAN also share two such
+// windows, which follow the delay that all of them see. Those put the backlog in the scheduler, where it has an order.
+package uplink
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxWindowSize = 16 << 20
+	// The uplink's windows count bytes as if each link had referenceRoundTrip, and a queue of referenceQueueDelay.
+	referenceRoundTrip, referenceQueueDelay = 40 * time.Millisecond, 20 * time.Millisecond
+	// An edit of up to smallEditSize may fill twice a window, so it does not wait for the acknowledgments of a large one.
+	smallEditSize = 32 << 10
+
+	// The uplink's delay is the least of the links' last samples within sampleLifetime. While it may have a queue,
+	// another link is probed in each probeInterval.
+	sampleLifetime = 150 * time.Millisecond
+	probeInterval  = 100 * time.Millisecond
+	// editBurstDuration is how long the delay is attributed to this device's edits after they have filled the uplink.
+	editBurstDuration = 50 * time.Millisecond
+)
+
+// The uplink's targets are lower than a link's, so that its windows are the limit when it is the bottleneck. The
+// windows of edits rest at a large size, so only a queue that has been measured holds an edit back.
+var (
+	uplinkBulkSettings = windowSettings{
+		targetDelay: 20 * time.Millisecond, roundTripDivisor: 10,
+		minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
+	}
+	uplinkEditSettings = windowSettings{
+		targetDelay: 50 * time.Millisecond, roundTripDivisor: 8,
+		minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
+	}
+	linkBulkSettings = windowSettings{
+		targetDelay: 28 * time.Millisecond, roundTripDivisor: 8,
+		minSize: 1 << 10, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
+	}
+	linkEditSettings = windowSettings{
+		targetDelay: 70 * time.Millisecond, roundTripDivisor: 4,
+		minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
+	}
+	localSettings = windowSettings{
+		targetDelay: 60 * time.Millisecond, roundTripDivisor: 1,
+		minSize: 2 << 20, restSize: 2 << 20, maxSize: maxWindowSize, halfLife: 2 * time.Second,
+	}
+)
+
+// Limiter is the user's upload limit.
+type Limiter interface {
+	// GetSliceSize returns how many of byteCount bytes to send at once.
+	GetSliceSize(byteCount int) int
+	// ReserveBytes counts sent bytes, and returns how long to wait before more.
+	ReserveBytes(byteCount int) time.Duration
+}
+
+// Scheduler releases the blocks of all links of one device. It is safe for concurrent use.
+type Scheduler struct {
+	limiter Limiter
+	epoch   time.Time
+	timer   *time.Timer
+
+	mutex  sync.Mutex
+	queues []*Queue
+	// active holds the queues that have messages, unacknowledged blocks or a recent sample.
+	active       []*Queue
+	lastSequence uint64
+	windows      [ClassCount]window
+	meter        rateMeter
+	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
+	resumeTime, wakeTime time.Time
+	editBurstEnd         time.Time
+	probeTime            time.Time
+	probeIndex           int
+}
+
+// NewScheduler returns a scheduler without links. It has a timer only while a message waits.
+func NewScheduler(limiter Limiter) *Scheduler {
+	s := &Scheduler{limiter: limiter, epoch: time.Now()}
+	s.windows[ClassEdit], s.windows[ClassBulk] = newWindow(uplinkEditSettings), newWindow(uplinkBulkSettings)
+	s.timer = time.AfterFunc(time.Hour, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.wakeTime = time.Time{}
+		s.dispatchLocked(time.Now())
+	})
+	s.timer.Stop()
+	return s
+}
+
+// AddQueue returns the queue of a new link. startWriter must not block or call the scheduler.
+func (s *Scheduler) AddQueue(path Path, startWriter func()) *Queue {
+	q := &Queue{scheduler: s, startWriter: startWriter, delays: newDelayEstimator(path.RoundTrip)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.setPathLocked(path)
+	s.queues = append(s.queues, q)
+	return q
+}
+
+func (s *Scheduler) activateLocked(q *Queue) {
+	if !q.isActive {
+		q.isActive, s.active = true, append(s.active, q)
+	}
+}
+
+func getLoadFactor(message *Message) float64 {
+	if message.Priority.Class == ClassEdit && max(message.Priority.Size, int64(len(message.Data))) <= smallEditSize {
+		return 0.5
+	}
+	return 1
+}
+
+// dispatchLocked releases every block that the windows admit, in the order of priority.
+func (s *Scheduler) dispatchLocked(now time.Time) {
+	s.active = slices.DeleteFunc(s.active, func(q *Queue) bool {
+		q.isActive = len(q.messages) > 0 || len(q.sent) > 0 || now.Sub(q.sampleTime) < sampleLifetime
+		return !q.isActive
+	})
+	load, stallTime := s.measureLoadLocked(now)
+	for isUplinkFull := false; ; {
+		q, message := s.selectQueueLocked(isUplinkFull, now)
+		if q == nil {
+			return
+		}
+		class := message.Priority.Class
+		if q.path.IsShared && !s.windows[class].hasRoom(load[class]*getLoadFactor(message), now) {
+			isUplinkFull = true
+			s.scheduleWakeLocked(stallTime, now)
+			continue
+		}
+		size := q.releaseData(message, s.chooseBlockSizeLocked(q, class), now)
+		if q.path.IsLimited {
+			s.resumeTime = now.Add(s.limiter.ReserveBytes(size))
+		}
+		if !q.path.IsShared {
+			continue
+		}
+		if load[ClassBulk] += float64(size) * q.getWeight(); class == ClassEdit {
+			load[ClassEdit] += float64(size) * q.getWeight()
+		}
+		if stallTime.IsZero() {
+			stallTime = q.getStallTime()
+		}
+		if load[ClassEdit] > max(s.windows[ClassBulk].size/2, smallEditSize) {
+			s.editBurstEnd = now.Add(editBurstDuration)
+		}
+	}
+}
+
+// measureLoadLocked returns the use of the uplink's windows, and when the first link that counts will have stalled.
+func (s *Scheduler) measureLoadLocked(now time.Time) (load [ClassCount]float64, stallTime time.Time) {
+	for _, q := range s.active {
+		if !q.path.IsShared || len(q.sent) == 0 || q.isStalled(now) {
+			continue
+		}
+		load[ClassEdit] += q.countInFlight(ClassEdit) * q.getWeight()
+		load[ClassBulk] += q.countInFlight(ClassBulk) * q.getWeight()
+		if stallTime.IsZero() || q.getStallTime().Before(stallTime) {
+			stallTime = q.getStallTime()
+		}
+	}
+	return load, stallTime
+}
+
+// selectQueueLocked returns the first message in the order of priority that its own link admits.
+func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selected *Queue, first *Message) {
+	for _, q := range s.active {
+		message := q.selectMessage()
+		switch {
+		case message == nil || (isUplinkFull && q.path.IsShared) || (first != nil && first.precedes(message)):
+		case !q.hasRoom(message, now):
+		case q.path.IsLimited && now.Before(s.resumeTime):
+			s.scheduleWakeLocked(s.resumeTime, now)
+		case message.Priority.Class == ClassBulk && now.Before(q.nextBulkTime):
+			q.windows[ClassBulk].markLimited(now)
+			s.scheduleWakeLocked(q.nextBulkTime, now)
+		default:
+			selected, first = q, message
+		}
+	}
+	return selected, first
+}
+
+func (s *Scheduler) chooseBlockSizeLocked(q *Queue, class Class) int {
+	size := localBlockSize
+	if q.path.IsShared {
+		windowSize := min(q.windows[class].size, s.windows[class].size/q.getWeight())
+		size = min(max(int(windowSize/blocksPerWindow), minBlockSize), maxSharedBlockSize)
+		if class == ClassEdit {
+			size = max(size/2, minEditBlockSize)
+		}
+	}
+	if q.path.MaxInFlight > 0 {
+		size = min(size, max(int(q.path.MaxInFlight/4), minBlockSize))
+	}
+	if q.path.IsLimited {
+		size = s.limiter.GetSliceSize(size)
+	}
+	return size
+}
+
+func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
+	if !wakeTime.IsZero() && (s.wakeTime.IsZero() || wakeTime.Before(s.wakeTime)) {
+		s.wakeTime = wakeTime
+		s.timer.Reset(wakeTime.Sub(now))
+	}
+}
+
+// adjustWindowsLocked gives the acknowledgment of q's blocks up to last to the link's windows and the uplink's.
+func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes [ClassCount]int, now time.Time) {
+	sample := delaySample{now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip}
+	sample.shareCount = max(q.sourceCount, s.countBulkLinksLocked(), 1)
+	addSample := func(windows *[ClassCount]window, load [ClassCount]float64, weight float64, isAttributed bool) {
+		sample.ackedSize = float64(ackedBytes[ClassEdit]) * weight
+		sample.canDecrease = isAttributed && load[ClassEdit] > windows[ClassEdit].minSize
+		windows[ClassEdit].addSample(sample, load[ClassEdit])
+		sample.ackedSize += float64(ackedBytes[ClassBulk]) * weight
+		sample.canDecrease = isAttributed && load[ClassBulk] > load[ClassEdit] && !last.isInEditBurst
+		windows[ClassBulk].addSample(sample, load[ClassBulk])
+	}
+	addSample(&q.windows, [ClassCount]float64{ClassEdit: q.countInFlight(ClassEdit), ClassBulk: q.countInFlight(ClassBulk)}, 1, true)
+	if !q.path.IsShared {
+		return
+	}
+	s.meter.recordDelivery(ackedBytes[ClassEdit]+ackedBytes[ClassBulk], last, now)
+	load, _ := s.measureLoadLocked(now)
+	var linkCount int
+	sample.queueDelay, linkCount = s.measureUplinkDelayLocked(now)
+	sample.shareCount = 1
+	addSample(&s.windows, load, q.getWeight(), linkCount > 1)
+	if load[ClassBulk] > 0 && sample.queueDelay > uplinkBulkSettings.targetDelay/2 {
+		s.probeOtherLinkLocked(now)
+	}
+}
+
+func (s *Scheduler) countBulkLinksLocked() (count int) {
+	for _, q := range s.active {
+		if q.path.IsShared && q.inFlight[ClassBulk] > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// measureUplinkDelayLocked returns the least recent delay, and the number of links that have one. The delay of a
+// single link may arise anywhere on its path.
+func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration, linkCount int) {
+	for _, q := range s.active {
+		if q.path.IsShared && now.Sub(q.sampleTime) < sampleLifetime {
+			if linkCount++; linkCount == 1 || q.queueDelay < delay {
+				delay = q.queueDelay
+			}
+		}
+	}
+	return delay, linkCount
+}
+
+// probeOtherLinkLocked probes the idle links in turn, which tells a queue on the uplink from those of the receivers.
+func (s *Scheduler) probeOtherLinkLocked(now time.Time) {
+	if now.Sub(s.probeTime) < probeInterval {
+		return
+	}
+	s.probeTime = now
+	for range s.queues {
+		s.probeIndex = (s.probeIndex + 1) % len(s.queues)
+		if q := s.queues[s.probeIndex]; q.path.IsShared && q.sendProbeLocked(probeInterval/2, now) {
+			return
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package uplink
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// windowIncrement is the additive increase in each round trip, which the links of one bottleneck divide.
+	windowIncrement = 8 << 10
+	// After quietRoundCount round trips without a queue, the window grows by minGrowthRatio in a round trip. That
+	// ratio doubles in every growthRoundCount further ones, up to 1.
+	quietRoundCount, growthRoundCount = 4, 2
+	minGrowthRatio                    = 0.125
+	minDecreaseRatio                  = 0.5
+	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
+	minQueueDuration = 20 * time.Millisecond
+)
+
+// windowSettings are the constants of one use of a window.
+type windowSettings struct {
+	// The target of the queue delay is targetDelay plus the round trip divided by roundTripDivisor.
+	targetDelay      time.Duration
+	roundTripDivisor time.Duration
+	minSize, maxSize float64
+	// An unused window returns to restSize, by a factor of two in each halfLife.
+	restSize float64
+	halfLife time.Duration
+}
+
+// delaySample is what one acknowledgment says about a path.
+type delaySample struct {
+	now, sendTime time.Time
+	// queueDelay is the one-way delay less that of the empty path, whose round trip is baseRoundTrip.
+	queueDelay, baseRoundTrip time.Duration
+	// ackedSize is in the window's units.
+	ackedSize float64
+	// shareCount is the number of windows that grow into the same bottleneck.
+	shareCount int
+	// canDecrease is unset if the delay may have a cause that this window does not control.
+	canDecrease bool
+}
+
+// window bounds the bytes in flight, by additive increase and multiplicative decrease on the queue delay.
+// journal/link-controller.md has the alternatives.
+type window struct {
+	windowSettings
+	size float64
+
+	// limitTime is when the window last held a block back, and restTime when size last moved towards restSize.
+	limitTime, restTime time.Time
+	// queueTime is when a sample last exceeded half of the target.
+	queueTime    time.Time
+	decreaseTime time.Time
+	// Every sample since excessStart has been at least minExcessDelay, which exceeds the target.
+	excessStart    time.Time
+	minExcessDelay time.Duration
+}
+
+func newWindow(settings windowSettings) window {
+	return window{windowSettings: settings, size: settings.restSize}
+}
+
+// hasRoom reports whether another block may start, and records that the window is the limit if not.
+func (w *window) hasRoom(inFlight float64, now time.Time) bool {
+	w.applyRest(now)
+	if inFlight >= w.size/2 && w.size > w.restSize {
+		w.restTime = now
+	}
+	if inFlight >= w.size {
+		w.markLimited(now)
+	}
+	return inFlight < w.size
+}
+
+func (w *window) markLimited(now time.Time) { w.limitTime, w.restTime = now, now }
+
+// applyRest moves size towards restSize for the time in which the window was not in use, because its estimate of
+// the path ages.
+func (w *window) applyRest(now time.Time) {
+	elapsed := now.Sub(w.restTime)
+	if elapsed < w.halfLife {
+		return
+	}
+	factor := math.Exp2(min(float64(elapsed/w.halfLife), 32))
+	w.size, w.restTime = min(max(w.restSize, w.size/factor), w.size*factor), now
+}
+
+func (w *window) getTarget(baseRoundTrip time.Duration) time.Duration {
+	return w.targetDelay + baseRoundTrip/w.roundTripDivisor
+}
+
+// addSample adjusts the window. inFlight is its use before the acknowledgment.
+func (w *window) addSample(sample delaySample, inFlight float64) {
+	target := w.getTarget(sample.baseRoundTrip)
+	if sample.queueDelay > target/2 && sample.canDecrease {
+		w.queueTime = sample.now
+	}
+	if sample.queueDelay <= target {
+		w.excessStart = time.Time{}
+		w.increase(sample)
+	} else if sample.canDecrease && sample.sendTime.After(w.decreaseTime) {
+		w.decrease(sample, inFlight)
+	}
+}
+
+func (w *window) increase(sample delaySample) {
+	if w.limitTime.Before(sample.sendTime) {
+		return
+	}
+	increment := windowIncrement / float64(sample.shareCount)
+	roundTrip := sample.baseRoundTrip + w.targetDelay/2
+	if roundCount := float64(sample.now.Sub(w.queueTime))/float64(roundTrip) - quietRoundCount; roundCount > 0 {
+		increment = max(increment, w.size*min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1))
+	}
+	w.size = min(w.size+increment*min(sample.ackedSize/w.size, 1), w.maxSize)
+}
+
+// decrease leaves a queue of half of the target, if all windows of the bottleneck do the same.
+func (w *window) decrease(sample delaySample, inFlight float64) {
+	if w.excessStart.IsZero() {
+		w.excessStart, w.minExcessDelay = sample.now, sample.queueDelay
+	}
+	w.minExcessDelay = min(w.minExcessDelay, sample.queueDelay)
+	if sample.now.Sub(w.excessStart) < minQueueDuration {
+		return
+	}
+	remaining := sample.baseRoundTrip + w.getTarget(sample.baseRoundTrip)/2
+	ratio := max(float64(remaining)/float64(sample.baseRoundTrip+w.minExcessDelay), minDecreaseRatio)
+	w.size = max(min(w.size, 2*inFlight)*ratio, w.minSize)
+	w.decreaseTime, w.restTime, w.excessStart = sample.now, sample.now, time.Time{}
+}
