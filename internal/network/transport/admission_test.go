@@ -134,7 +134,7 @@ func TestMalformedFrameClosesOnlyItsLink(t *testing.T) {
 		expected error
 	}{
 		"oversized message":     {binary.AppendUvarint(nil, (MaxMessageSize+1)<<frameKindBits), errcode.TooLarge},
-		"ack of unsent bytes":   {encodeFrame(frameAck, 0, 100), codec.ErrMalformed},
+		"ack of unsent bytes":   {encodeFrame(frameAck, 100), codec.ErrMalformed},
 		"short ping":            {encodeFrame(framePing, 1), codec.ErrMalformed},
 		"truncated record":      {encodeFrame(frameAddressRecords, 2, 1, 1), codec.ErrMalformed},
 		"unknown exchange step": {encodeFrame(frameAddressExchange, 9), codec.ErrMalformed},
@@ -145,7 +145,7 @@ func TestMalformedFrameClosesOnlyItsLink(t *testing.T) {
 		faulty := startPeer(t, 2)
 		link := faulty.connectTo(t, peer)
 		remoteLink := peer.waitForLink(t, faulty)
-		_, err := link.senders[ClassControl].stream.Write(test.data)
+		_, err := link.control.stream.Write(test.data)
 		testutil.RequireNoError(t, err)
 		waitUntilClosed(t, remoteLink)
 		testutil.RequireIdentical(t, name, true, errors.Is(remoteLink.Err(), test.expected))

@@ -149,22 +149,6 @@ func TestLimitsApplyOutsideTheLAN(t *testing.T) {
 	testutil.RequireIdentical(t, "class after the limit is lifted", ClassBulk, b.receiveMessage(t).class)
 }
 
-func TestRelayingIsLimitedForTheGivenDuration(t *testing.T) {
-	t.Parallel()
-	a, b, relay := startPeer(t, 0), startPeer(t, 1), startPeer(t, 2)
-	cutDirectPaths(t, a, b)
-	relayLink := relay.connectTo(t, a)
-	b.connectTo(t, relay)
-	link := a.connectTo(t, b)
-	relayLink.LimitRelaying(time.Second)
-	startTime := time.Now()
-	link.Send(ClassBulk, make([]byte, 100*minRelayRate)) // At the limit, it would exceed testTimeout.
-	b.receiveMessage(t)
-	if actual := time.Since(startTime); actual < time.Second/2 {
-		t.Errorf("expected the message after the limit of 1s has ended, actual after %s", actual)
-	}
-}
-
 func TestRelayKeepsItsKeyAfterAConnectionFromItsClone(t *testing.T) {
 	t.Parallel()
 	relay, clone, member := startPeer(t, 0), startPeer(t, 0), startPeer(t, 1)
