@@ -4,12 +4,12 @@ package apitype
 // at or below the path.
 type Copies struct {
 	// CopyCount is the lowest number of devices, this one included, that hold any one of the files.
-	// It is 0 if there are no files.
+	// Devices that share a physical disk count once. It is 0 if there are no files.
 	CopyCount int `json:"copy_count"`
 	// Minimum is the request's minimum, or else the peer's min_copies.
 	Minimum int `json:"minimum"`
 	// MaxCopyCount is the number of devices that can hold a copy: this one, the other keepers, as many hosts as
-	// the project has copies, and the followers that confirmed one.
+	// the project has copies, and the followers that confirmed one. Those that are known to share a disk count once.
 	MaxCopyCount int `json:"max_copy_count"`
 	// Verified reports that every counted copy was read and hashed for this request.
 	Verified  bool  `json:"verified"`
@@ -55,7 +55,8 @@ type VersionCopiesRequest struct {
 	Devices []string `json:"devices,omitempty"`
 }
 
-// VersionCopies names the devices, this one included, that confirmed one version.
+// VersionCopies names the devices, this one included, that confirmed one version. They can be more than
+// CopyCount, which counts each disk once.
 type VersionCopies struct {
 	CopyCount int      `json:"copy_count"`
 	DeviceIDs []string `json:"device_ids"`
@@ -91,7 +92,9 @@ const (
 	CauseDiskFull      CopyCause = "disk_full"
 	CauseCatchingUp    CopyCause = "catching_up"
 	CauseNotSubscribed CopyCause = "not_subscribed"
-	CauseUnreachable   CopyCause = "unreachable"
+	// CauseSameDisk means that the device has a version, on a physical disk whose copy is counted already.
+	CauseSameDisk    CopyCause = "same_disk"
+	CauseUnreachable CopyCause = "unreachable"
 )
 
 // FileCopies is the number of devices that hold the file at the remote path Path.

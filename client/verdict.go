@@ -92,6 +92,12 @@ func (c *Client) WaitForVerdict(ctx context.Context, id string, verify bool, rep
 }
 
 func newTooFewKeepersError(copies apitype.Copies) error {
+	for _, device := range copies.Devices {
+		if device.Cause == apitype.CauseSameDisk {
+			return errcode.Incomplete.Errorf(`%d copies need keepers on more disks: at most %d can exist, because %q %s`,
+				copies.Minimum, copies.MaxCopyCount, device.Name, device.Reason)
+		}
+	}
 	return errcode.Incomplete.Errorf(`%d copies need more keepers: at most %d can exist until other devices run "pmesh project keep"`,
 		copies.Minimum, copies.MaxCopyCount)
 }

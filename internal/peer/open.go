@@ -39,6 +39,8 @@ type Options struct {
 	FS vfs.FS
 	// ClockOffset is added to the peer's clock. It is 0 except in tests.
 	ClockOffset time.Duration
+	// HasOwnDisk makes the directory count as a physical disk of its own. It is for tests and demos on one machine.
+	HasOwnDisk bool
 	// isStopped opens only the store and the catalog, and starts neither links nor background tasks.
 	isStopped bool
 	// readOnlyCause, if set, is why the directory cannot be written.
@@ -78,7 +80,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		func() error { return p.openStore(options.FS) }, p.openReplica, p.finishMigration,
 	}
 	if !options.isStopped {
-		steps = append(steps, p.startReplication)
+		steps = append(steps, func() error { return p.identifyDisks(options) }, p.startReplication)
 	}
 	for _, runStep := range steps {
 		if err := runStep(); err != nil {

@@ -31,6 +31,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
@@ -43,6 +44,7 @@ type Peer struct {
 	config       config.Config
 	logger       *slog.Logger
 	clockOffset  time.Duration
+	diskIdentity disk.Identity
 
 	bus          event.Bus
 	catchUp      *catchup.Tracker

@@ -35,7 +35,7 @@ func (p *Peer) newRetentionPolicy() *retention.Policy {
 func (p *Peer) startRetention() {
 	p.copies = copies.New(copies.Options{
 		Self: p.DeviceID(), MinCopies: p.config.MinCopies, Catalog: p.catalog, Content: p.content, Holdings: p.fetchPlanner, Namespace: p.namespace,
-		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport, CatchUp: p.CatchUp(),
+		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport, CatchUp: p.CatchUp(), GetDiskIdentity: p.DiskIdentity,
 	})
 	p.retention = retention.Start(retention.Options{
 		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,

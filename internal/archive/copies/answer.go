@@ -55,6 +55,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 // answerQuery reads the incarnation first, so a verification is never attributed to a later one.
 func (s *Service) answerQuery(ctx context.Context, q query) (response answer, err error) {
 	response.incarnation = s.options.CatchUp.Incarnation()
+	response.disks = s.options.GetDiskIdentity()
 	response.statuses, err = s.computeStatuses(ctx, q)
 	return response, err
 }

@@ -22,7 +22,7 @@ func TestQueryIsRepeatedAfterItsLinkCloses(t *testing.T) {
 	f.replicateFile("clip", []byte("footage"))
 	remote := f.nodes[1].Transport()
 	var hasClosedLinks atomic.Bool
-	remote.HandleCalls("copies/2", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+	remote.HandleCalls("copies/3", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
 		if len(request) == 0 {
 			return nil, nil
 		}
@@ -60,7 +60,7 @@ func TestProbeThatIsQueuedBehindALargeQueryDoesNotTimeOut(t *testing.T) {
 	f.replicateFile("clip", []byte("footage"))
 	// The query and the probes arrive after the 5 s in which a device must answer.
 	arrivalTime := time.Now().Add(7 * time.Second)
-	f.nodes[1].Transport().HandleCalls("copies/2", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
+	f.nodes[1].Transport().HandleCalls("copies/3", func(ctx context.Context, _ claim.DeviceID, request []byte) ([]byte, error) {
 		if err := timing.Sleep(ctx, time.Until(arrivalTime)); len(request) == 0 || err != nil {
 			return nil, err
 		}

@@ -31,8 +31,8 @@ func (s *Service) NewConfirmer(project claim.ProjectID) *Confirmer {
 	return &Confirmer{replicaQuery: s.newReplicaQuery(project, replicaQueryOptions{needsRequired: true}), project: project, cancelDigest: s.options.Catalog.ComputeCancelDigest(project)}
 }
 
-// CountStored returns, for up to MaxQueryVersions versions, how many other devices have a required copy in their
-// index. It stops asking at target. The result only saves verifications that cannot succeed.
+// CountStored returns, for up to MaxQueryVersions versions, how many other devices, each on a disk of its own, have a
+// required copy in their index. It stops asking at target. The result only saves verifications that cannot succeed.
 func (c *Confirmer) CountStored(ctx context.Context, versions []Version, target int) ([]int, error) {
 	if len(versions) == 0 {
 		return nil, nil
@@ -60,9 +60,9 @@ func (c *Confirmer) countCopies(ctx context.Context, q query, target int) ([]int
 	if len(q.versions) == 0 {
 		return nil, nil
 	}
-	counts := make([]int, len(q.versions))
+	counted := newTally(q)
 	q.fingerprint = c.cancelDigest
-	return counts, c.replicaQuery.addCopies(ctx, q, counts, target)
+	return counted.counts, c.replicaQuery.addCopies(ctx, q, counted, target)
 }
 
 // HasSeenIntent reports whether a device withheld a confirmation because it is trying to free the same bytes.

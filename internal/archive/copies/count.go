@@ -100,9 +100,13 @@ func indexRoots(source *claim.Claim) map[blob.Ref]tree.Root {
 	return roots
 }
 
+func (s *Service) newOwnHolder() *holder {
+	return &holder{id: s.options.Self, disks: s.options.GetDiskIdentity()}
+}
+
 func (s *Service) newCounter(devices *replicaQuery, project claim.ProjectID, options CountOptions) *counter {
 	c := &counter{
-		replicaQuery: devices, self: &holder{id: s.options.Self}, target: cmp.Or(options.Minimum, math.MaxInt), batch: query{project: project},
+		replicaQuery: devices, self: s.newOwnHolder(), target: cmp.Or(options.Minimum, math.MaxInt), batch: query{project: project},
 		report: apitype.Copies{Minimum: cmp.Or(options.Minimum, s.options.MinCopies), Verified: options.NeedsVerification, BelowMinimum: []apitype.FileCopies{}},
 	}
 	if options.NeedsVerification {
@@ -177,16 +181,13 @@ func (c *counter) finishReport(ctx context.Context, err error) (apitype.Copies, 
 	}
 	s := c.replicaQuery.service
 	copyCount, _ := s.options.Catalog.GetCopyCount(c.batch.project)
-	c.report.MaxCopyCount = min(copyCount, c.replicaQuery.hostCount)
+	c.report.MaxCopyCount = countPossibleCopies(c.self, c.replicaQuery.devices, copyCount)
 	if project, _ := s.options.Catalog.GetProject(c.batch.project); project.IsHosted {
 		c.self.isHost = true
 	}
 	for _, device := range append([]*holder{c.self}, c.replicaQuery.devices...) {
 		if device != c.self && !device.isRelevant() {
 			continue
-		}
-		if device == c.self || device.isKeeper || !device.isHost {
-			c.report.MaxCopyCount++
 		}
 		if device == c.self || device.hasAnswered || device.hasFailed {
 			if device.isReleasing {

@@ -9,12 +9,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
 	// serviceName ends in the version of the message formats. An empty request is a liveness probe.
-	serviceName = "copies/2"
+	serviceName = "copies/3"
 	// MaxQueryVersions is the maximum number of versions in one query.
 	MaxQueryVersions = 4096
 )
@@ -138,19 +139,26 @@ func (s Status) describeShortfall() shortfall {
 	}[s]
 }
 
-// answer is the response to a query: the incarnation of the device's store, and then the statuses.
+// answer is the response to a query: the incarnation of the device's store, its disks, and then the statuses.
 type answer struct {
 	incarnation catchup.Incarnation
+	disks       disk.Identity
 	statuses    []Status
 }
 
-func (a answer) encode() []byte { return append(a.incarnation[:], encodeStatuses(a.statuses)...) }
+func (a answer) encode() []byte {
+	return append(disk.AppendIdentity(a.incarnation[:], a.disks), encodeStatuses(a.statuses)...)
+}
 
 func decodeAnswer(data []byte, expectedCount int) (decoded answer, err error) {
 	if len(data) < len(decoded.incarnation) {
 		return answer{}, fmt.Errorf("response of %d bytes has no incarnation", len(data))
 	}
-	decoded.statuses, err = decodeStatuses(data[copy(decoded.incarnation[:], data):], expectedCount)
+	decoder := codec.NewDecoder(data[copy(decoded.incarnation[:], data):])
+	if decoded.disks = disk.ReadIdentity(decoder); decoder.Err() != nil {
+		return answer{}, fmt.Errorf("disks of the response: %w", decoder.Err())
+	}
+	decoded.statuses, err = decodeStatuses(data[len(data)-decoder.Len():], expectedCount)
 	return decoded, err
 }
 

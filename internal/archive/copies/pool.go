@@ -48,12 +48,13 @@ func (s *Service) FindSources(ctx context.Context, project claim.ProjectID, vers
 	v := s.newReplicaQuery(project, replicaQueryOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
 	sources := make([][]claim.DeviceID, len(versions))
 	v.recordCopy = func(device *holder, index int) { sources[index] = append(sources[index], device.id) }
-	return sources, v.addCopies(ctx, query{kind: querySource, project: project, versions: versions}, make([]int, len(versions)), 1)
+	q := query{kind: querySource, project: project, versions: versions}
+	return sources, v.addCopies(ctx, q, newTally(q), 1)
 }
 
 // ReleaseRule says which confirmations a host needs before it frees a copy.
 type ReleaseRule struct {
-	// CopyCount other devices must confirm, and belong to at least MemberCount members.
+	// CopyCount other devices, on different disks, must confirm and belong to at least MemberCount members.
 	CopyCount, MemberCount int
 	// NeedsHosts counts only the copies that are held for the pool.
 	NeedsHosts bool

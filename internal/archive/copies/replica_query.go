@@ -3,12 +3,15 @@ package copies
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 )
 
 // A query queries minRoundSize devices at once, and then four times as many in each round.
@@ -25,6 +28,8 @@ type holder struct {
 	versionCount, byteCount                 int64
 	// incarnation is that of the first answer.
 	incarnation catchup.Incarnation
+	// disks is that of the last answer.
+	disks disk.Identity
 	// shortfall says why the device last failed to confirm a version.
 	shortfall
 	// hasFailed is set once a query to the device has failed. It gets no further ones.
@@ -62,7 +67,7 @@ type replicaQuery struct {
 	keeperCount, hostCount int
 	// hasSeen records the statuses of all answers.
 	hasSeen [maxStatus + 1]bool
-	// recordCopy gets each confirmation, with the index of its version.
+	// recordCopy gets each confirmation, also one that adds no disk, with the index of its version.
 	recordCopy func(device *holder, index int)
 	// recordReleasing, if not nil, gets the index of the version of each StatusReleasing.
 	recordReleasing func(index int)
@@ -108,39 +113,39 @@ func (v *replicaQuery) listUsableDevices(q query) []*holder {
 	return slices.DeleteFunc(slices.Clone(v.devices), func(device *holder) bool { return device.hasFailed || (q.kind == queryProject && !device.isKeeper) })
 }
 
-// addCopies adds the other devices' confirmations to counts, which has an element for each status of
+// addCopies adds the other devices' confirmations to counted, which is a tally of
 // q. It stops once every count has reached target.
-func (v *replicaQuery) addCopies(ctx context.Context, q query, counts []int, target int) error {
-	if slices.Min(counts) >= target {
+func (v *replicaQuery) addCopies(ctx context.Context, q query, counted *tally, target int) error {
+	if counted.getLeastCount() >= target {
 		return ctx.Err()
 	}
 	devices := v.selectHosts(ctx, q, v.listUsableDevices(q))
 	if preferredCount := min(countPreferred(devices), maxRoundSize); v.asksPreferredAlone {
-		v.runRound(ctx, devices[:preferredCount], q, counts, target)
+		v.runRound(ctx, devices[:preferredCount], q, counted, target)
 		devices = devices[preferredCount:]
 	}
-	if len(devices) > minRoundSize && target-slices.Min(counts) >= len(devices) {
+	if len(devices) > minRoundSize && target-counted.getLeastCount() >= len(devices) {
 		devices = v.connectDevices(ctx, devices)
 	}
-	for roundSize := minRoundSize; len(devices) > 0 && slices.Min(counts) < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
+	for roundSize := minRoundSize; len(devices) > 0 && counted.getLeastCount() < target && ctx.Err() == nil; roundSize = min(4*roundSize, maxRoundSize) {
 		deviceCount := min(roundSize, len(devices))
 		if q.kind == queryVerified {
 			// No more devices read their disks than can be of use.
-			deviceCount = min(deviceCount, target-slices.Min(counts))
+			deviceCount = min(deviceCount, target-counted.getLeastCount())
 		}
-		v.runRound(ctx, devices[:deviceCount], q, counts, target)
+		v.runRound(ctx, devices[:deviceCount], q, counted, target)
 		devices = devices[deviceCount:]
 	}
 	return ctx.Err()
 }
 
 // runRound queries devices in parallel about the versions whose count is below target.
-func (v *replicaQuery) runRound(ctx context.Context, devices []*holder, q query, counts []int, target int) {
+func (v *replicaQuery) runRound(ctx context.Context, devices []*holder, q query, counted *tally, target int) {
 	var pendingIndexes []int
 	pending := q
 	pending.versions = nil
-	for index := range counts {
-		if counts[index] >= target {
+	for index, count := range counted.counts {
+		if count >= target {
 			continue
 		}
 		if pendingIndexes = append(pendingIndexes, index); q.kind != queryProject {
@@ -162,8 +167,8 @@ func (v *replicaQuery) runRound(ctx context.Context, devices []*holder, q query,
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			v.recordStatuses(device, pending, response, counts, func(position int) int { return pendingIndexes[position] })
-			if slices.Min(counts) >= target {
+			v.recordStatuses(device, pending, response, counted, func(position int) int { return pendingIndexes[position] })
+			if counted.getLeastCount() >= target {
 				cancel()
 			}
 		})
@@ -171,9 +176,10 @@ func (v *replicaQuery) runRound(ctx context.Context, devices []*holder, q query,
 	calls.Wait()
 }
 
-// recordStatuses adds the answer of device to counts. getIndex maps a position in response to one in counts.
-func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, counts []int, getIndex func(position int) int) {
+// recordStatuses adds the answer of device to counted. getIndex maps a position in response to one in counted.
+func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, counted *tally, getIndex func(position int) int) {
 	device.hasAnswered, device.incarnation = true, cmp.Or(device.incarnation, response.incarnation)
+	device.disks = response.disks
 	for position, status := range response.statuses {
 		if status == StatusReleasing && v.recordReleasing != nil {
 			device.isReleasing = true
@@ -183,10 +189,14 @@ func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, 
 			device.shortfall = status.describeShortfall()
 			continue
 		}
-		if v.acceptCopy != nil && !v.acceptCopy(device, getIndex(position), status) {
+		switch sharer := counted.findSharer(device, getIndex(position)); {
+		case sharer != nil: // The device has the version, but adds no copy.
+			device.shortfall = shortfall{apitype.CauseSameDisk, fmt.Sprintf("is on the same disk as %q", v.service.getDeviceName(sharer.id))}
+		case v.acceptCopy != nil && !v.acceptCopy(device, getIndex(position), status):
 			continue
+		default:
+			counted.addCopy(device, getIndex(position))
 		}
-		counts[getIndex(position)]++
 		v.recordCopy(device, getIndex(position))
 		if q.kind != queryProject {
 			device.versionCount++
@@ -201,9 +211,9 @@ func (v *replicaQuery) countCopies(ctx context.Context, self *holder, q query, t
 	if err != nil {
 		return nil, err
 	}
-	counts := make([]int, q.countStatuses())
+	counted := newTally(q)
 	if !slices.Contains(v.excluded, v.service.options.Self) {
-		v.recordStatuses(self, q, response, counts, func(position int) int { return position })
+		v.recordStatuses(self, q, response, counted, func(position int) int { return position })
 	}
-	return counts, v.addCopies(ctx, q, counts, target)
+	return counted.counts, v.addCopies(ctx, q, counted, target)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -36,15 +37,17 @@ type Options struct {
 	Self claim.DeviceID
 	// MinCopies is the number of copies below which a count warns.
 	MinCopies int
-	Catalog   *catalog.Catalog
-	CatchUp   *catchup.Tracker
-	Content   *completeness.Tracker
-	Holdings  Holdings
-	Namespace *namespace.Namespace
-	Replica   *replica.Replica
-	Sets      *reconcile.Sets
-	Syncer    namespace.Syncer
-	Transport *transport.Transport
+	// GetDiskIdentity returns the disks of this device's store.
+	GetDiskIdentity func() disk.Identity
+	Catalog         *catalog.Catalog
+	CatchUp         *catchup.Tracker
+	Content         *completeness.Tracker
+	Holdings        Holdings
+	Namespace       *namespace.Namespace
+	Replica         *replica.Replica
+	Sets            *reconcile.Sets
+	Syncer          namespace.Syncer
+	Transport       *transport.Transport
 }
 
 // Service sends the copy queries of one peer and answers those of others. It is safe for concurrent use.

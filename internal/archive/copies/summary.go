@@ -116,7 +116,7 @@ func (s *Service) countFullCopies(ctx context.Context, devices *replicaQuery, pr
 	if claims.Count == 0 || err != nil {
 		return 0, cmp.Or(err, errNoClaims)
 	}
-	counts, err := devices.countCopies(ctx, &holder{}, query{kind: queryProject, project: project.ID, fingerprint: claims.Fingerprint}, s.options.MinCopies)
+	counts, err := devices.countCopies(ctx, s.newOwnHolder(), query{kind: queryProject, project: project.ID, fingerprint: claims.Fingerprint}, s.options.MinCopies)
 	if len(counts) == 0 {
 		return 0, err
 	}

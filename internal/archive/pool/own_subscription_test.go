@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/peer"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -93,20 +94,20 @@ func TestLeavingHostGoesOnFollowingAProjectWithAPin(t *testing.T) {
 // holder reads no content until resume is called, and confirms every version.
 func (f *fixture) startBlockedDownload(mode apitype.Mode) (host *apitest.Server, resume func()) {
 	f.subscribe(f.writer, apitype.ModeFollow)
-	author, disk := replaceDisk(f.addSubscriber("author", apitype.ModeKeep), ample)
+	author, fileSystem := replaceDisk(f.addSubscriber("author", apitype.ModeKeep), ample)
 	f.files["clip0"] = author.Node.PutFile(f.project, "clip0", testutil.GenerateBytes(1, 4<<20))
 	root := f.files["clip0"].Content.Root
 	node, err := author.Node.Store().Read(root.Ref)
 	testutil.RequireNoError(f.t, err)
 	isResumed, resume := context.WithCancel(f.t.Context())
-	disk.SetInjector(func(operation faultfs.Operation) error {
+	fileSystem.SetInjector(func(operation faultfs.Operation) error {
 		if operation.Kind == faultfs.OperationRead && strings.Contains(operation.Path, "-bulk-") {
 			<-isResumed.Done()
 		}
 		return nil
 	})
-	author.Node.Transport().HandleCalls("copies/2", func(context.Context, claim.DeviceID, []byte) ([]byte, error) {
-		return append(make([]byte, len(catchup.Incarnation{})), byte(copies.StatusRequired)), nil
+	author.Node.Transport().HandleCalls("copies/3", func(context.Context, claim.DeviceID, []byte) ([]byte, error) {
+		return append(disk.AppendIdentity(make([]byte, len(catchup.Incarnation{})), disk.Simulate("author")), byte(copies.StatusRequired)), nil
 	})
 	host = f.addDevice("a")
 	_, err = host.Subscribe(f.t.Context(), apitype.SubscriptionRequest{Projects: []string{apitest.Project}, Mode: mode})

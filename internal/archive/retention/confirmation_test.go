@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -19,7 +20,7 @@ import (
 // encodeAnswer returns a copies response for one version.
 func encodeAnswer(status copies.Status) []byte {
 	incarnation := catchup.Incarnation{1}
-	return append(incarnation[:], byte(status))
+	return append(disk.AppendIdentity(incarnation[:], disk.Simulate("confirmer")), byte(status))
 }
 
 // pauseConfirmations makes confirmer hold back its answers to asker until resume, and then confirm one version.
@@ -27,7 +28,7 @@ func encodeAnswer(status copies.Status) []byte {
 func pauseConfirmations(confirmer, asker *device) (isAsked <-chan struct{}, resume func()) {
 	asked, resumed, askerID := make(chan struct{}), make(chan struct{}), asker.Node.DeviceID()
 	reportQuery := sync.OnceFunc(func() { close(asked) })
-	confirmer.Node.Transport().HandleCalls("copies/2", func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
+	confirmer.Node.Transport().HandleCalls("copies/3", func(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 		if len(request) == 0 || remote != askerID {
 			return encodeAnswer(copies.StatusEvicted), nil
 		}

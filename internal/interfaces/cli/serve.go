@@ -55,6 +55,10 @@ func newServeCommand(app *application) *cobra.Command {
 
 // runPeer serves until ctx ends. If the index fails, it opens the peer again, which rebuilds the index.
 func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
+	hasOwnDisk, err := parseDiskIdentity(os.Getenv(diskIdentityVariable))
+	if err != nil {
+		return err
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}
@@ -65,7 +69,7 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 	defer background.Close()
 	background.Go(func() { releaseMemoryWhenIdle(background.Context()) })
 	for {
-		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger, Release: readBuildInfo().Version})
+		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger, Release: readBuildInfo().Version, HasOwnDisk: hasOwnDisk})
 		if err != nil {
 			return err
 		}

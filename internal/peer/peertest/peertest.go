@@ -105,7 +105,7 @@ func (m *Mesh) CreateProject(name string, keepers ...*Node) claim.ProjectID {
 // NewNode returns a stopped node whose directory does not exist yet. label prefixes its log lines.
 func NewNode(t testing.TB, label string) *Node {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("peer", label)
-	node := &Node{Options: peer.Options{Directory: filepath.Join(t.TempDir(), label), Logger: logger}, t: t}
+	node := &Node{Options: peer.Options{Directory: filepath.Join(t.TempDir(), label), Logger: logger, HasOwnDisk: true}, t: t}
 	t.Cleanup(node.Stop)
 	return node
 }

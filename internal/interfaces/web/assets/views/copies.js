@@ -18,6 +18,7 @@ const transientCauses = [undefined, 'missing', 'catching_up'];
 const adviceByCause = {
   disk_full: (name) => `The disk of ${name} is full: free some space there.`,
   evicted: (name) => `${name} has evicted files from here, and does not get them again until someone fetches them there.`,
+  same_disk: (name) => `${name} shares a disk with another of these devices, so they are one copy.`,
   unreachable: (name) => `${name} is out of reach: turn it on or connect it.`,
 };
 
