@@ -139,7 +139,7 @@ func (t *Tracker) resolveReferences(ctx context.Context, project claim.ProjectID
 		if hasRootRow[reference] && reference.Root.Depth == 0 {
 			continue // The content set is pruned, so the chunk is stored.
 		}
-		switch isComplete, err := t.resolveTree(ctx, project, reference.Root); {
+		switch isComplete, err := t.resolveTree(ctx, project, reference.Root, t.commitTransaction); {
 		case errors.Is(err, errcode.Invalid):
 		case err != nil:
 			return nil, nil, err

@@ -27,7 +27,7 @@ var errEpochChanged = errors.New("a blob was removed from the store during the w
 // A malformed tree gives errcode.Invalid. No blob can change that verdict, so its rows are removed
 // too, without events.
 func (t *Tracker) Resolve(project claim.ProjectID, root tree.Root) (isComplete bool, err error) {
-	return t.resolveTree(t.resolver.Context(), project, root)
+	return t.resolveTree(t.resolver.Context(), project, root, t.commitTransaction)
 }
 
 // ResolveChunks is Resolve for many distinct one-chunk files, in one transaction. It reports a malformed one as
@@ -47,7 +47,7 @@ func (t *Tracker) ResolveChunks(project claim.ProjectID, chunks []tree.Root) (is
 		}
 	}
 	slices.SortFunc(roots, func(left, right tree.Root) int { return left.Ref.Compare(right.Ref) })
-	update := &setUpdate{checker: checker}
+	update := &setUpdate{checker: checker, commit: t.commitTransaction}
 	if err := update.commitRoots(roots...); !errors.Is(err, errEpochChanged) {
 		return isComplete, err
 	}
@@ -56,7 +56,7 @@ func (t *Tracker) ResolveChunks(project claim.ProjectID, chunks []tree.Root) (is
 
 // resolveTree waits for a running walk of a large tree, whose node states then shorten its own. The writer,
 // the resolve queue and the fetcher all resolve a new local file at once.
-func (t *Tracker) resolveTree(ctx context.Context, project claim.ProjectID, root tree.Root) (bool, error) {
+func (t *Tracker) resolveTree(ctx context.Context, project claim.ProjectID, root tree.Root, commit commitFunc) (bool, error) {
 	if root.Depth > 1 {
 		key, finished := string(encodeTreeKey(tableCompleteness, project, root)), make(chan struct{})
 		if running, isRunning := t.runningWalks.LoadOrStore(key, finished); isRunning {
@@ -66,10 +66,10 @@ func (t *Tracker) resolveTree(ctx context.Context, project claim.ProjectID, root
 			defer t.runningWalks.Delete(key)
 		}
 	}
-	return t.walkAndResolve(ctx, project, root)
+	return t.walkAndResolve(ctx, project, root, commit)
 }
 
-func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, root tree.Root) (bool, error) {
+func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, root tree.Root, commit commitFunc) (bool, error) {
 	for !root.IsEmpty() {
 		checker, err := t.newChecker(project)
 		if err != nil {
@@ -85,7 +85,7 @@ func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, r
 		if !isStored {
 			return false, errors.Join(err, checker.saveNodeStates())
 		}
-		update := &setUpdate{checker: checker}
+		update := &setUpdate{checker: checker, commit: commit}
 		if err := update.commitTree(ctx, root); !errors.Is(err, errEpochChanged) {
 			return err == nil, err
 		}
@@ -97,7 +97,8 @@ func (t *Tracker) walkAndResolve(ctx context.Context, project claim.ProjectID, r
 // prefix of its batches leaves only true node states.
 type setUpdate struct {
 	*checker
-	rows []parentRow
+	commit commitFunc
+	rows   []parentRow
 	// nodes get a resolved node state in the batch of rows.
 	nodes map[tree.Root]bool
 }
@@ -118,7 +119,7 @@ func (u *setUpdate) commitTree(ctx context.Context, root tree.Root) error {
 func (u *setUpdate) commitRoots(roots ...tree.Root) error {
 	t := u.tracker
 	// completeTree reads its own changes.
-	return t.commitTransaction(t.index.NewIndexedBatch(), func(tx *transaction) error {
+	return u.commit(t.index.NewIndexedBatch(), func(tx *transaction) error {
 		for _, root := range roots {
 			wasMissing, err := t.completeTree(tx, u.project, root)
 			if wasResolved := root.Depth > 0 && !u.nodes[root]; !wasMissing && !wasResolved && err == nil {
@@ -158,7 +159,7 @@ func (u *setUpdate) addDescendants(ctx context.Context, root tree.Root) (wasReso
 func (u *setUpdate) addChild(ctx context.Context, child, parent tree.Root) error {
 	wasResolved, err := u.addDescendants(ctx, child)
 	if len(u.rows) == maxBatchBlobs && err == nil {
-		err = u.tracker.commitTransaction(u.tracker.index.NewBatch(), u.writeRows)
+		err = u.commit(u.tracker.index.NewBatch(), u.writeRows)
 	}
 	if u.rows = append(u.rows, encodeParentRow(child.Ref, parent.Ref)); !wasResolved {
 		u.addNodeState(child)

@@ -77,7 +77,7 @@ func (t *Tracker) ResolveQueuedTrees(ctx context.Context) (lastErr error) {
 	defer t.resolveMutex.Unlock()
 	for project, roots := range t.resolveQueue.takeTrees() {
 		resolve := func(missing MissingTree) bool {
-			if _, err := t.resolveTree(ctx, project, missing.Root); err != nil && !errors.Is(err, errcode.Invalid) {
+			if _, err := t.resolveTree(ctx, project, missing.Root, t.commitTransaction); err != nil && !errors.Is(err, errcode.Invalid) {
 				t.resolveQueue.addTree(project, missing.Root)
 				lastErr = err
 			}

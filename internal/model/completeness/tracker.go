@@ -48,6 +48,9 @@ type Tracker struct {
 
 	// commitMutex serializes transactions. No holder waits for an fsync.
 	commitMutex sync.Mutex
+	// backgroundMutex precedes commitMutex in commitTransaction. The indexer and saves then wait for one
+	// transaction of the downloads, not for all that are queued.
+	backgroundMutex sync.Mutex
 	// indexerDepth counts the open transactions of the store's indexer, which share commitMutex.
 	indexerDepth int
 
@@ -164,7 +167,7 @@ func (t *Tracker) resolveIfMissing(project claim.ProjectID, root tree.Root) erro
 	}
 	isMissing, err := indexrow.Exists(t.index, encodeTreeKey(tableMissing, project, root))
 	if isMissing {
-		_, err = t.Resolve(project, root)
+		_, err = t.resolveTree(t.resolver.Context(), project, root, t.commitForSave)
 	}
 	return err
 }

@@ -46,6 +46,16 @@ func (tx *transaction) buildBatch(build func(*transaction) error) error {
 
 // commitTransaction commits what build adds to batch, and closes batch.
 func (t *Tracker) commitTransaction(batch *pebble.Batch, build func(*transaction) error) error {
+	t.backgroundMutex.Lock()
+	defer t.backgroundMutex.Unlock()
+	return t.commitForSave(batch, build)
+}
+
+// commitFunc is commitTransaction or commitForSave.
+type commitFunc func(batch *pebble.Batch, build func(*transaction) error) error
+
+// commitForSave is commitTransaction ahead of the transactions that are waiting.
+func (t *Tracker) commitForSave(batch *pebble.Batch, build func(*transaction) error) error {
 	t.commitMutex.Lock()
 	defer t.commitMutex.Unlock()
 	return t.commitTransactionLocked(batch, build)

@@ -97,7 +97,7 @@ func (f *fixture) receiveBatch(batch []receivedClaim) {
 	testutil.RequireNoError(f.t, err)
 	testutil.RequireEqual(f.t, 0, len(isStored))
 	result := make(chan error, 1)
-	f.SubmitReceived(claims, records, 0, func(err error) { result <- err })
+	f.SubmitReceived(Received{Claims: claims, Content: records}, func(err error) { result <- err })
 	testutil.RequireNoError(f.t, <-result)
 }
 

@@ -119,11 +119,23 @@ func (r *Replica) writeLocalClaims(ctx context.Context, claims []*claim.Claim, c
 	return err
 }
 
-// SubmitReceived stores verified claims and content from another peer and calls done, which must not
-// block, once they are durable and visible. Their fsync may wait up to maxDelay for another write.
-func (r *Replica) SubmitReceived(claims []*claim.Claim, content []store.Record, maxDelay time.Duration, done func(error)) {
+// Received is verified claims of one project from another peer.
+type Received struct {
+	Claims []*claim.Claim
+	// Content came with the claims.
+	Content []store.Record
+	// MaxDelay is how long their fsync may wait for another write.
+	MaxDelay time.Duration
+	// IsLive is set for pushed claims, whose fsync also waits while the disk is busy.
+	IsLive bool
+}
+
+// SubmitReceived stores claims and calls done, which must not block, once they are durable and visible.
+func (r *Replica) SubmitReceived(received Received, done func(error)) {
+	claims := received.Claims
 	request := r.prepareWrite(claims, false)
-	request.Records, request.MaxDelay, request.YieldsToLocal = slices.Concat(content, request.Records), maxDelay, true
+	request.Records, request.MayUseReserve = slices.Concat(received.Content, request.Records), true
+	request.MaxDelay, request.IsPaced = received.MaxDelay, received.IsLive
 	r.options.Store.Submit(request, func(err error) {
 		r.finishWrite(claims)
 		done(err)
@@ -136,6 +148,7 @@ func (r *Replica) prepareWrite(claims []*claim.Claim, isLocal bool) store.WriteR
 	defer r.submittedMutex.Unlock()
 	for index, signed := range claims {
 		request.Records[index] = store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data}
+		request.Project, request.OperationCount = store.ClaimScope(signed.Project), request.OperationCount+signed.CountWork()
 		r.submitted[signed.Ref] = submittedClaim{claim: signed, isLocal: isLocal}
 	}
 	return request

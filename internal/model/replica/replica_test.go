@@ -163,7 +163,7 @@ func TestReceivedClaimIsStoredWithItsContentAndNotPushed(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for range 2 {
 		chunk := store.Record{Kind: store.KindContent, Ref: blob.ComputeRef(data), Data: data}
-		f.SubmitReceived([]*claim.Claim{received}, []store.Record{chunk}, time.Millisecond, func(err error) { results <- err })
+		f.SubmitReceived(Received{Claims: []*claim.Claim{received}, Content: []store.Record{chunk}, MaxDelay: time.Millisecond}, func(err error) { results <- err })
 		testutil.RequireNoError(t, <-results)
 		f.requireStored(true, received)
 		testutil.RequireEqual(t, 0, f.options.Content.CountMissing(f.project))

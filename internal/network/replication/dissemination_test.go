@@ -40,12 +40,13 @@ func TestEditOvertakesTheBatchedClaimsOfAnImport(t *testing.T) {
 		author, keeper, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
 		author.PutFile(project, "cut", []byte("first"))
 		keeper.WaitForFile(time.Second, project, "cut", []byte("first"))
-		for index := range 40 {
+		for index := range 100 {
 			author.PutFile(project, fmt.Sprint("frame-", index), []byte("frame"))
+			mesh.Advance(time.Millisecond)
 		}
 		author.PutFile(project, "cut", []byte("second"))
 		testutil.RequireEqual(t, simtest.DefaultDelay, keeper.WaitForFile(time.Second, project, "cut", []byte("second")))
-		if actual := keeper.WaitForFile(time.Second, project, "frame-39", []byte("frame")); actual == 0 {
+		if actual := keeper.WaitForFile(time.Second, project, "frame-99", []byte("frame")); actual == 0 {
 			t.Fatal("expected the last frame to wait for its batch, actual no delay")
 		}
 	})
@@ -56,6 +57,7 @@ func TestDigestRepairsALostPush(t *testing.T) {
 		author, receiver, project := mesh.Nodes[0], mesh.Nodes[1], mesh.CreateProject("film")
 		mesh.SetConditions(author, receiver, dropMessages(typeClaims))
 		author.PutFile(project, "note", []byte("text"))
+		mesh.Advance(time.Millisecond) // The push follows the save.
 		mesh.SetConditions(author, receiver, simtest.Conditions{Delay: simtest.DefaultDelay})
 		if elapsed := receiver.WaitForFile(41*time.Second, project, "note", []byte("text")); elapsed < time.Second {
 			t.Fatalf("the claim arrived after %v, so its push was not lost", elapsed)
@@ -123,6 +125,7 @@ func TestAuthorOfAnImportSendsFewCopiesOfItsClaimOnSlowLinks(t *testing.T) {
 	simtest.Run(t, 7, func(t *testing.T, mesh *simtest.Mesh) {
 		author, project := mesh.Nodes[0], mesh.CreateProject("film")
 		author.PutFile(project, "empty", nil)
+		mesh.Advance(time.Second)
 		var copyCount atomic.Int64
 		for _, source := range mesh.Nodes {
 			for _, destination := range mesh.Nodes {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/batching"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -50,6 +51,10 @@ type Engine struct {
 	fetcher        *fetch.Fetcher
 	topology       *topology
 	reconcileBytes atomic.Int64
+	processorProbe *batching.ProcessorProbe
+	outbox         outbox
+	// afterCommit runs what follows a commit and needs a lock, for which the store, and with it every save, must not wait.
+	afterCommit *workqueue.Queue
 	// holderFinder is nil until SetHolderFinder.
 	holderFinder atomic.Pointer[HolderFinder]
 	// rememberedDevices lists some members that this device knew before it started.
@@ -89,6 +94,8 @@ func New(options Options) (*Engine, error) {
 		readinessChanged: workqueue.NewSignal(),
 		projects:         map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
 	}
+	e.processorProbe, e.afterCommit = batching.NewProcessorProbe(), e.group.NewQueue()
+	e.outbox.queues = map[claim.ProjectID]pushQueues[*claim.Claim]{}
 	if err := e.detectOldStore(); err != nil {
 		return nil, err
 	}
@@ -96,14 +103,16 @@ func New(options Options) (*Engine, error) {
 	e.topology = newTopology(e)
 	e.fetcher = fetch.New(fetch.Options{Self: options.Self, Store: options.Store, Content: options.Content, Fold: options.Fold, Topology: e.topology, Logger: options.Logger})
 	// The handlers precede the first scans, so no tree that becomes missing meanwhile is overlooked.
-	options.Content.SetNewMissingTreeHandler(e.fetcher.FetchMissingTrees)
+	options.Content.SetNewMissingTreeHandler(func(id claim.ProjectID, trees []completeness.MissingTree) {
+		e.afterCommit.Submit(0, func() { e.fetcher.FetchMissingTrees(id, trees) })
+	})
 	options.Content.SetMissingHandler(e.fetcher.ScanProject)
 	if err := e.applySubscriptions(); err != nil {
 		// The projects that were dropped are forgotten again at each start, until that has been saved.
 		options.Logger.Warn("recording the subscriptions failed", "error", err)
 	}
 	e.catalog = e.projects[options.Catalog.ProjectID()]
-	options.Replica.SetPushHandler(e.pushLocalClaims)
+	options.Replica.SetPushHandler(e.queueLocalClaims)
 	options.Catalog.AddChangeHandler(e.topology.handleCatalogChanges)
 	return e, nil
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxInboundBytes is the memory of received claims above which links are not read.
-	maxInboundBytes = 6 << 20
+	// maxInboundBytes is the memory of received claims above which links are not read. Flow control normally keeps it lower.
+	maxInboundBytes = 16 << 20
 	// claimOverheadBytes estimates the memory of a decoded claim beyond its encoding.
 	claimOverheadBytes = 768
 	// maxRequestedCount bounds the claims that one remote is asked for at a time.
@@ -67,6 +67,7 @@ func (e *Engine) releaseClaimsLocked(subscribed *project, entries []*inboundClai
 	for _, entry := range entries {
 		delete(subscribed.inbound, entry.rank.Ref)
 		e.inboundBytes -= entry.memorySize
+		subscribed.inboundBytes -= entry.memorySize
 		entry.setSender(nil, time.Time{})
 		if isStored {
 			e.recent.addClaim(entry.rank.Ref)
@@ -82,6 +83,7 @@ func (e *Engine) releaseClaimsLocked(subscribed *project, entries []*inboundClai
 	if len(subscribed.inbound) == 0 && len(entries) > 64 {
 		subscribed.inbound = map[blob.Ref]*inboundClaim{} // A map does not shrink.
 	}
+	e.resumeRepliesLocked(subscribed)
 	e.inboundReleased.Broadcast()
 }
 

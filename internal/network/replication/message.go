@@ -21,6 +21,7 @@ const (
 	typeDigest         byte = 0x09
 	typeDecline        byte = 0x0b
 	typeStoreFailure   byte = 0x0c
+	typeCredit         byte = 0x0d
 	// The types from minFeatureType on belong to optional features. A device ignores those that it does not know.
 	minFeatureType byte = 0x20
 )

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/batching"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -32,13 +33,13 @@ type project struct {
 	inbound          map[blob.Ref]*inboundClaim
 	requests         []*claimRequest
 	isSweepScheduled bool
-	// verificationQueue holds the received claims that wait for verification.
-	verificationQueue []*inboundClaim
-	isQueueActive     bool
-	// batchTimer is not nil during the pause before a batch.
-	batchTimer *time.Timer
-	pacer      batchPacer
-	classifier lowRateClassifier
+	// inboundBytes is the project's part of Engine.inboundBytes.
+	inboundBytes int
+	// throttledSessions are owed credit for requested claims, which they get once the project has room.
+	throttledSessions map[*session]bool
+	// pushedQueues and requestedQueue hold the received claims that wait for verification. They are immutable.
+	pushedQueues   pushQueues[*inboundClaim]
+	requestedQueue *batching.Queue[*inboundClaim]
 	// deferred holds the received claims whose author the catalog does not list yet.
 	deferred      []*inboundClaim
 	deferredBytes int
@@ -112,8 +113,10 @@ func (e *Engine) applySubscriptions() error {
 func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
 	added := &project{
 		id: id, mode: mode, keeperLinkExpiry: time.Now().Add(keeperLinkDuration),
-		inbound: map[blob.Ref]*inboundClaim{},
+		inbound: map[blob.Ref]*inboundClaim{}, throttledSessions: map[*session]bool{},
 	}
+	processBatch := func(batch []*inboundClaim) { e.processBatch(added, batch) }
+	added.pushedQueues, added.requestedQueue = newPushQueues(e, processBatch), newClaimQueue(e, processBatch)
 	if e.catalog != nil { // Otherwise the engine is starting.
 		e.options.CatchUp.MarkSubscribed(id)
 	}

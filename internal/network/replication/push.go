@@ -21,13 +21,10 @@ const (
 	minImportSize  = 8 << 10
 	importRate     = 128 << 10
 	maxImportDelay = time.Second
-	// claimMessageSize is the size from which requested claims continue in another message.
-	claimMessageSize = 256 << 10
 )
 
 func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
 	e.fetcher.OfferStoredTrees(claims)
-	e.recordStoredClaims(claims, true)
 	if len(claims) <= fetch.MaxLiveReferenceCount && slices.ContainsFunc(claims, fetch.MayHaveDelta) {
 		e.group.Go(func() { e.pushWithContent(claims, true) }) // The writer does not wait for the encoding.
 	} else {

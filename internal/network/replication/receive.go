@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/batching"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -11,8 +12,7 @@ import (
 // The path of a received claim:
 //
 //  1. handleClaims drops the claims that are stored or already on this path, and decodes the others.
-//  2. acceptClaims bounds their memory. A low-rate claim goes on at once; the others wait in the project's
-//     verification queue until batchPacer starts a batch.
+//  2. acceptClaims bounds their memory. They go on at once, unless their flow is busy enough to form batches.
 //  3. processBatch verifies the signatures, starts the downloads and forwards the claims to the neighbors.
 //  4. Replica.SubmitReceived appends them to a pack. After the fsync, the replica's indexer adds them to the claim set,
 //     the fold and the completeness tracker in one index batch, which makes them visible.
@@ -101,6 +101,13 @@ func (s *session) handleClaims(decoder *codec.Decoder) error {
 	if err != nil {
 		return err
 	}
+	if !isLive && len(announced) > 0 {
+		byteCount := 0
+		for _, item := range announced {
+			byteCount += estimateMemory(len(item.data), len(item.content))
+		}
+		defer s.recordReply(id, byteCount)
+	}
 	channel, announced, err := s.filterAnnounced(id, announced)
 	if len(announced) == 0 || err != nil {
 		return err
@@ -116,12 +123,8 @@ func (s *session) handleClaims(decoder *codec.Decoder) error {
 			return err
 		}
 	}
-	lowRate, isQueueDue := channel.acceptClaims(announced, claims, isLive)
-	if len(lowRate) > 0 {
-		s.engine.processBatch(channel.project, lowRate, false)
-	}
-	if isQueueDue {
-		s.engine.processQueue(channel.project)
+	for _, queue := range channel.acceptClaims(announced, claims, isLive) {
+		queue.Run()
 	}
 	return nil
 }
@@ -138,9 +141,8 @@ func readClaims(decoder *codec.Decoder) (id claim.ProjectID, announced []announc
 	return id, announced, decoder.Finish()
 }
 
-// acceptClaims returns the claims that bypass the pacer and adds the others to the project's verification queue.
-// The caller has to process lowRate, and also the verification queue if isQueueDue.
-func (c *channel) acceptClaims(announced []announcedClaim, claims []*claim.Claim, isLive bool) (lowRate []*inboundClaim, isQueueDue bool) {
+// acceptClaims adds claims to the queues of their project, and returns the queues that the caller has to run.
+func (c *channel) acceptClaims(announced []announcedClaim, claims []*claim.Claim, isLive bool) []*batching.Queue[*inboundClaim] {
 	e := c.session.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -149,26 +151,20 @@ func (c *channel) acceptClaims(announced []announcedClaim, claims []*claim.Claim
 		e.inboundReleased.Wait()
 		c.session.isBlocked, c.session.progressTime = false, time.Now()
 	}
-	now := time.Now()
+	now, accepted := time.Now(), make([]*inboundClaim, 0, len(claims))
 	for index, received := range claims {
 		if entry := c.trackClaimLocked(received.Rank()); entry.claim == nil {
 			entry.setSender(nil, now)
 			entry.rank, entry.claim, entry.sender, entry.isLive = received.Rank(), received, c, isLive
 			entry.content = slices.Clone(announced[index].content)
-			entry.memorySize = len(received.Data) + len(entry.content) + claimOverheadBytes
+			entry.memorySize = estimateMemory(len(received.Data), len(entry.content))
 			e.inboundBytes += entry.memorySize
-			if c.project.classifier.recordClaim(received, now) && isLive {
-				lowRate = append(lowRate, entry)
-			} else {
-				c.project.verificationQueue = append(c.project.verificationQueue, entry)
-			}
+			c.project.inboundBytes += entry.memorySize
+			accepted = append(accepted, entry)
 		}
-	}
-	if len(lowRate) > 0 {
-		c.project.pacer.lastBypass = now
 	}
 	if !isLive {
 		c.session.progressTime = now
 	}
-	return lowRate, e.activateQueueLocked(c.project, isLive)
+	return e.queueReceivedLocked(c.project, accepted)
 }

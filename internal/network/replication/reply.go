@@ -8,6 +8,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
+// replyMemorySize is the credit from which requested claims continue in another message.
+const replyMemorySize = 256 << 10
+
 func (s *session) handleClaimRequest(decoder *codec.Decoder) error {
 	id, refs := claim.ProjectID(decoder.ReadRef()), readRefs(decoder)
 	if err := decoder.Finish(); err != nil {
@@ -16,13 +19,14 @@ func (s *session) handleClaimRequest(decoder *codec.Decoder) error {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	if subscribed := s.findSharedProjectLocked(id); subscribed != nil {
-		s.submitTaskLocked(subscribed, len(refs)*blob.RefSize, func() error { return s.sendRequestedClaims(subscribed, refs) })
+		stream := s.getReplyStreamLocked(id)
+		s.submitToQueueLocked(stream.queue, 0, (1+len(refs))*blob.RefSize, func() error { return s.sendRequestedClaims(subscribed, stream, refs) })
 	}
 	return nil
 }
 
 // sendRequestedClaims sends claims in their order of arrival here, which is nearly causal.
-func (s *session) sendRequestedClaims(subscribed *project, refs []blob.Ref) error {
+func (s *session) sendRequestedClaims(subscribed *project, stream *replyStream, refs []blob.Ref) error {
 	var unstored []*inboundClaim
 	s.engine.mutex.Lock()
 	refs = slices.DeleteFunc(refs, func(ref blob.Ref) bool {
@@ -32,7 +36,7 @@ func (s *session) sendRequestedClaims(subscribed *project, refs []blob.Ref) erro
 		}
 		return entry != nil && entry.isVerified
 	})
-	sender := claimSender{session: s, omitsContent: subscribed.isHostOnly[s.link.Remote()]}
+	sender := claimSender{session: s, stream: stream, omitsContent: subscribed.isHostOnly[s.link.Remote()]}
 	s.engine.mutex.Unlock()
 	// The store reports a damaged claim, and the requester turns to another neighbor.
 	err := s.engine.options.Store.ReadByArrival(refs, func(ref blob.Ref, data []byte) bool {
@@ -52,7 +56,10 @@ func (s *session) sendRequestedClaims(subscribed *project, refs []blob.Ref) erro
 // claimSender packs claims into messages and sends them at the pace of the link.
 type claimSender struct {
 	session *session
+	stream  *replyStream
 	message []byte
+	// memorySize is the credit that message takes.
+	memorySize int
 	// omitsContent is set for a host, which takes few of the files.
 	omitsContent bool
 }
@@ -65,16 +72,19 @@ func (c *claimSender) addClaim(data, content []byte) bool {
 	if c.message == nil {
 		c.message = startClaims(false, 0)
 	}
-	if c.message = appendClaim(c.message, data, content); len(c.message) < claimMessageSize {
-		return true
-	}
-	c.flushMessage()
-	return c.session.waitForCapacity() == nil
+	c.message, c.memorySize = appendClaim(c.message, data, content), c.memorySize+estimateMemory(len(data), len(content))
+	return c.memorySize < replyMemorySize || (c.flushMessage() && c.session.waitForCapacity() == nil)
 }
 
-func (c *claimSender) flushMessage() {
-	if c.message != nil {
-		c.session.sendMessage(c.message)
-		c.message = nil
+// flushMessage reports whether the link is still open.
+func (c *claimSender) flushMessage() bool {
+	message, memorySize := c.message, c.memorySize
+	if c.message, c.memorySize = nil, 0; message == nil {
+		return true
 	}
+	if c.session.takeCredit(c.stream, memorySize) != nil {
+		return false
+	}
+	c.session.sendMessage(message)
+	return true
 }

@@ -66,7 +66,7 @@ func (e *Engine) sweepInbound(subscribed *project) {
 		isActive := silence <= claimRetryDelay+4*remote.link.RoundTrip() && !request.isWithheld(now)
 		// The answer of another holder would share the download limit.
 		isThrottled := remote.link.IsThrottled() && time.Since(remote.link.LastBacklogProgress()) < claimTimeout
-		if !remote.isClosed && (remote.isBlocked || isThrottled || isActive) {
+		if !remote.isClosed && (remote.isBlocked || subscribed.throttledSessions[remote] || isThrottled || isActive) {
 			// Replies are nearly in order, so this costs little however long the request is.
 			for len(request.entries) > 0 && !request.isAwaited(request.entries[0]) {
 				request.entries[0], request.entries = nil, request.entries[1:]

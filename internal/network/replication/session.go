@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -42,6 +43,12 @@ type session struct {
 	isBlocked bool
 	// progressTime is when the remote last sent a requested claim or a step of an exchange.
 	progressTime time.Time
+
+	replyStreams     map[claim.ProjectID]*replyStream
+	usedSharedCredit int
+	creditReturned   *sync.Cond
+	// owedCredit is what the remote has sent in replies and not got back as credit.
+	owedCredit map[claim.ProjectID]int
 }
 
 // AttachLink starts the protocol on a new link.
@@ -50,6 +57,7 @@ func (e *Engine) AttachLink(link Link) transport.Session {
 		engine: e, link: link, source: e.fetcher.NewSource(link), openTime: time.Now(), queue: e.group.NewQueue(),
 		localSelections: map[claim.ProjectID]bool{}, remoteSelections: map[claim.ProjectID]bool{},
 		channels: map[claim.ProjectID]*channel{}, exchanges: map[exchangeID]*exchange{},
+		replyStreams: map[claim.ProjectID]*replyStream{}, owedCredit: map[claim.ProjectID]int{}, creditReturned: sync.NewCond(&e.mutex),
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -74,6 +82,7 @@ func (s *session) Close() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	s.isClosed = true
+	s.creditReturned.Broadcast()
 	for _, channel := range s.channels {
 		channel.closeLocked()
 	}
@@ -133,6 +142,8 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return s.handleDecline(decoder)
 	case typeStoreFailure:
 		return s.handleStoreFailure(decoder)
+	case typeCredit:
+		return s.handleCredit(decoder)
 	default:
 		return fmt.Errorf("unknown message type %#x", messageType)
 	}
@@ -153,8 +164,12 @@ func (s *session) submitTaskLocked(project *project, retainedBytes int, task fun
 	if project == s.engine.catalog {
 		priority = 0
 	}
+	s.submitToQueueLocked(s.queue, priority, retainedBytes, task)
+}
+
+func (s *session) submitToQueueLocked(queue *workqueue.Queue, priority, retainedBytes int, task func() error) {
 	s.queuedTaskBytes += retainedBytes
-	taskCount := s.queue.Submit(priority, func() {
+	taskCount := queue.Submit(priority, func() {
 		err := s.waitForCapacity()
 		if err == nil {
 			err = task()

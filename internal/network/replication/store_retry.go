@@ -5,6 +5,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -70,20 +71,24 @@ func (e *Engine) scheduleStoreRetry(subscribed *project, failure *storeFailure, 
 		e.mutex.Lock()
 		claims := failure.claims
 		e.mutex.Unlock()
-		e.options.Replica.SubmitReceived(claims, nil, 0, func(err error) {
+		e.options.Replica.SubmitReceived(replica.Received{Claims: claims}, func(err error) {
 			if err != nil {
 				e.scheduleStoreRetry(subscribed, failure, min(2*delay, maxStoreRetryDelay))
 				return
 			}
 			e.recordStoredClaims(claims, false)
-			e.mutex.Lock()
-			defer e.mutex.Unlock()
-			subscribed.storeFailure = nil
-			for _, channel := range subscribed.channels {
-				channel.requestExchangeLocked(0)
-			}
+			e.afterCommit.Submit(0, func() { e.endStoreFailure(subscribed) })
 		})
 	})
+}
+
+func (e *Engine) endStoreFailure(subscribed *project) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	subscribed.storeFailure = nil
+	for _, channel := range subscribed.channels {
+		channel.requestExchangeLocked(0)
+	}
 }
 
 // reportStoreFailureLocked tells the neighbor if this device cannot store, and so cannot pass on, the project's claims.

@@ -5,13 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/batching"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 const (
-	// fullQueueLength is the number of claims that are worth processing without a pause.
-	fullQueueLength = 1024
+	// maxRequestOperationCount bounds one request to the store, so that other projects' requests can come between two.
+	maxRequestOperationCount = 256
+	// inlineSpaceMargin is the free space that content needs to be stored with its claims, which it must not make fail.
+	inlineSpaceMargin = 6 << 20
 	// contentWaitDelay is how long the fsync of a live edit waits to be shared with its content, beyond the round trip
 	// of the request. maxContentWaitDelay bounds their sum.
 	contentWaitDelay    = 30 * time.Millisecond
@@ -20,96 +24,76 @@ const (
 	maxDeferredBytes = 2 << 20
 )
 
-// activateQueueLocked arranges for the verification queue to be processed. If mayRunInline, it returns true
-// when the caller has to do that now, which saves a goroutine switch on the path of a live edit.
-func (e *Engine) activateQueueLocked(subscribed *project, mayRunInline bool) bool {
-	isDue := len(subscribed.verificationQueue) >= fullQueueLength || subscribed.endsCatchUp()
-	if isDue && subscribed.batchTimer != nil && subscribed.batchTimer.Stop() {
-		subscribed.isQueueActive = false
-	}
-	if subscribed.isQueueActive || len(subscribed.verificationQueue) == 0 {
-		return false
-	}
-	subscribed.isQueueActive = true
-	var delay time.Duration
-	if !isDue {
-		delay = subscribed.pacer.reserveBatch(time.Now())
-		if subscribed.isHostOnly[e.options.Self] {
-			delay = max(delay, hostBatchInterval)
+// processBatch verifies received claims, forwards them and submits them to the store. They are forwarded
+// before they are durable, but become visible only afterwards. The batches of different queues run concurrently.
+func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim) {
+	verified, unknown, forged := e.verifyBatch(batch)
+	if verified = e.refuseUnsupported(subscribed, verified); len(verified) > 0 {
+		// A download must exist before a neighbor that gets the claim from us asks for the content.
+		commits := e.prepareCommits(subscribed, verified)
+		e.mutex.Lock()
+		subscribed.pushClaimsLocked(verified)
+		for _, entry := range verified {
+			entry.isVerified = true
+		}
+		e.mutex.Unlock()
+		for _, commit := range commits {
+			e.submitCommit(subscribed, commit)
 		}
 	}
-	if delay == 0 && mayRunInline {
-		return true
+	if len(forged) > 0 || len(unknown) > 0 {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.releaseClaimsLocked(subscribed, forged, false)
+		e.deferClaimsLocked(subscribed, unknown)
 	}
-	subscribed.batchTimer = e.group.RunAfter(delay, func() { e.processQueue(subscribed) })
-	return false
 }
 
-// endsCatchUp reports whether the newest claim of the verification queue is the last reply that an exchange
-// awaits. A pause would add nothing to such a batch.
-func (p *project) endsCatchUp() bool {
-	if len(p.verificationQueue) == 0 {
-		return false
-	}
-	newest := p.verificationQueue[len(p.verificationQueue)-1]
-	return !newest.isLive && len(newest.exchanges) > 0 && newest.sender.session.requestedCount == 0
+// receivedCommit is one request to the store.
+type receivedCommit struct {
+	replica.Received
+	entries []*inboundClaim
 }
 
-// processQueue processes the verification queue of a project as one batch, and schedules the next.
-func (e *Engine) processQueue(subscribed *project) {
-	e.mutex.Lock()
-	batch := subscribed.verificationQueue
-	subscribed.verificationQueue, subscribed.batchTimer = nil, nil
-	e.mutex.Unlock()
-	e.processBatch(subscribed, batch, true)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	subscribed.isQueueActive = false
-	e.activateQueueLocked(subscribed, false)
-}
-
-// processBatch verifies received claims, forwards them and submits them to the store. They are forwarded
-// before they are durable, but become visible only afterwards. Batches that are not paced may run concurrently.
-func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim, isPaced bool) {
+// prepareCommits starts the downloads of verified claims, and divides them into requests.
+func (e *Engine) prepareCommits(subscribed *project, verified []*inboundClaim) (commits []receivedCommit) {
 	e.mutex.Lock()
 	isKept := e.options.Retention.FetchesAll(subscribed.id, subscribed.mode) && subscribed != e.catalog
 	e.mutex.Unlock()
-	startTime := time.Now()
-
-	verified, unknown, forged := e.verifyBatch(batch)
-	verified = e.refuseUnsupported(subscribed, verified)
-	claims, syncDelay := make([]*claim.Claim, len(verified)), time.Duration(0)
-	maxSyncDelay := maxContentWaitDelay
-	var content []store.Record
-	hasSpace := sync.OnceValue(func() bool { return e.options.Store.HasSpace(maxInboundBytes) })
-	for index, entry := range verified {
-		claims[index] = entry.claim
-		// The download must exist before a neighbor that gets the claim from us asks for the content.
-		records, isWriteExpected := e.prefetchContent(entry, isKept, hasSpace)
-		if content = append(content, records...); isWriteExpected {
-			syncDelay = max(syncDelay, contentWaitDelay+entry.sender.session.link.RoundTrip())
-		} else {
-			maxSyncDelay = contentWaitDelay // The wait delays this edit.
+	hasSpace := sync.OnceValue(func() bool {
+		return e.options.Store.HasSpaceForEdit(store.ClaimScope(subscribed.id), inlineSpaceMargin)
+	})
+	for len(verified) > 0 {
+		commit, maxSyncDelay := receivedCommit{Received: replica.Received{IsLive: true}}, maxContentWaitDelay
+		for operationCount := 0; len(verified) > 0 && operationCount < maxRequestOperationCount; verified = verified[1:] {
+			entry := verified[0]
+			operationCount += entry.claim.CountWork()
+			commit.entries, commit.Claims = append(commit.entries, entry), append(commit.Claims, entry.claim)
+			commit.IsLive = commit.IsLive && entry.isLive
+			records, isWriteExpected := e.prefetchContent(entry, isKept, hasSpace)
+			if commit.Content = append(commit.Content, records...); isWriteExpected {
+				commit.MaxDelay = max(commit.MaxDelay, contentWaitDelay+entry.sender.session.link.RoundTrip())
+			} else {
+				maxSyncDelay = contentWaitDelay // The wait delays this edit.
+			}
 		}
+		commit.MaxDelay = min(commit.MaxDelay, maxSyncDelay)
+		commits = append(commits, commit)
 	}
-	syncDelay = min(syncDelay, maxSyncDelay)
-	e.mutex.Lock()
-	subscribed.pushClaimsLocked(verified)
-	for _, entry := range verified {
-		entry.isVerified = true
+	// The first request would otherwise start a group of its own.
+	for index := range len(commits) - 1 {
+		commits[index].MaxDelay = max(commits[index].MaxDelay, contentWaitDelay)
 	}
-	e.mutex.Unlock()
-	if len(verified) > 0 {
-		e.options.Replica.SubmitReceived(claims, content, syncDelay, func(err error) {
-			e.fetcher.OfferStoredTrees(claims)
-			e.finishCommit(subscribed, verified, claims, isPaced, time.Since(startTime), err)
-		})
-	}
+	return commits
+}
 
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.releaseClaimsLocked(subscribed, forged, false)
-	e.deferClaimsLocked(subscribed, unknown)
+func (e *Engine) submitCommit(subscribed *project, commit receivedCommit) {
+	e.options.Replica.SubmitReceived(commit.Received, func(err error) {
+		if err == nil {
+			e.recordStoredClaims(commit.Claims, false)
+		}
+		e.afterCommit.Submit(0, func() { e.finishCommit(subscribed, commit, err) })
+	})
 }
 
 // verifyBatch classifies claims, and closes the link of each sender of a bad signature.
@@ -137,22 +121,18 @@ func (e *Engine) verifyBatch(batch []*inboundClaim) (verified, unknown, forged [
 	return verified, unknown, forged
 }
 
-func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, claims []*claim.Claim, isPaced bool, duration time.Duration, err error) {
-	if err == nil {
-		e.recordStoredClaims(claims, false)
-	} else if subscribed == e.catalog {
-		e.storeMembershipClaims(claims)
-		e.options.Catalog.Apply(claims)
+func (e *Engine) finishCommit(subscribed *project, commit receivedCommit, err error) {
+	e.fetcher.OfferStoredTrees(commit.Claims)
+	if err != nil && subscribed == e.catalog {
+		e.storeMembershipClaims(commit.Claims)
+		e.options.Catalog.Apply(commit.Claims)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if err != nil {
-		e.recordStoreFailureLocked(subscribed, claims, err)
+		e.recordStoreFailureLocked(subscribed, commit.Claims, err)
 	}
-	if isPaced {
-		subscribed.pacer.recordBatch(len(entries), duration)
-	}
-	e.releaseClaimsLocked(subscribed, entries, err == nil)
+	e.releaseClaimsLocked(subscribed, commit.entries, err == nil)
 	if subscribed == e.catalog {
 		for _, waiting := range e.projects {
 			e.retryDeferredLocked(waiting)
@@ -163,7 +143,7 @@ func (e *Engine) finishCommit(subscribed *project, entries []*inboundClaim, clai
 // deferClaimsLocked keeps claims of unknown authors until the catalog has synced, within bounds.
 func (e *Engine) deferClaimsLocked(subscribed *project, entries []*inboundClaim) {
 	dropped := slices.DeleteFunc(entries, func(entry *inboundClaim) bool {
-		isFull := subscribed.deferredBytes > maxDeferredBytes || e.inboundBytes > maxInboundBytes/2
+		isFull := subscribed.deferredBytes > maxDeferredBytes || e.inboundBytes > throttledInboundBytes
 		if isFull || time.Since(entry.startTime) > claimTimeout {
 			return false
 		}
@@ -176,9 +156,9 @@ func (e *Engine) deferClaimsLocked(subscribed *project, entries []*inboundClaim)
 }
 
 func (e *Engine) retryDeferredLocked(subscribed *project) {
-	if len(subscribed.deferred) > 0 {
-		subscribed.verificationQueue = append(subscribed.deferred, subscribed.verificationQueue...) //nolint:gocritic // deferred is reset below.
-		subscribed.deferred, subscribed.deferredBytes = nil, 0
-		e.activateQueueLocked(subscribed, false)
+	deferred, size := subscribed.deferred, subscribed.deferredBytes
+	subscribed.deferred, subscribed.deferredBytes = nil, 0
+	if subscribed.requestedQueue.Add(deferred, batching.Arrival{Size: size}) {
+		e.group.Go(subscribed.requestedQueue.Run)
 	}
 }

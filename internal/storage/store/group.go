@@ -54,6 +54,7 @@ type group struct {
 	blobs       []groupBlob     // parallel to keys
 	blobIndexes map[blobKey]int // like keys, immutable once the group is registered
 	entries     []entry         // the records to append
+	times       groupTimes
 
 	needsSecondLookup atomic.Bool
 	// removalEpoch precedes the lookup. It also changes when a quarantined blob is indexed again.
@@ -133,6 +134,9 @@ func (s *Store) selectEntries(g *group) error {
 				byteCount += getEncodedSize(record)
 				floor = max(floor, s.space.getFloor(&write.WriteRequest, record.Kind))
 			}
+		}
+		if write.MayUseReserve && floor == s.space.reserve && s.reserveShares.take(write.Project, byteCount, freeBytes, floor) {
+			floor = s.space.editFloor
 		}
 		if freeBytes-byteCount < floor {
 			write.err = errcode.DiskFull.Errorf("disk is full: the write needs %d bytes, %d are free and %d must stay free", byteCount, freeBytes, floor)

@@ -4,15 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
-)
 
-const (
-	// maxGroupBytes and maxGroupRecordCount are the sizes after which a group takes no further request.
-	maxGroupBytes       = 32 << 20
-	maxGroupRecordCount = 64 << 10
-	// A local request shares its group with at most maxSharedRecordCount earlier records that could yield to it.
-	// Indexing more takes longer than a second fsync.
-	maxSharedRecordCount = 32
+	"github.com/permanode-mesh/pmesh/internal/base/batching"
 )
 
 type pendingWrite struct {
@@ -20,37 +13,71 @@ type pendingWrite struct {
 	byteCount int64
 	done      func(error)
 	err       error // the result, set by commitQueue.commit
+	// deadline is when MaxDelay ends. It is zero without one.
+	deadline time.Time
 }
 
-// commitQueue forms the groups of one pack class. At most one goroutine, the leader, commits at a time;
-// requests that arrive meanwhile form the next group. An empty queue has no goroutine and no timer.
+// diskPolicy spaces the groups of paced requests once they would keep the disk busy for a fifth of the time. With
+// fsyncs of 1 ms that is at 200 requests a second, and on a hard disk at about 15.
+var diskPolicy = batching.Policy{FreeLoad: 0.2, CostFactor: 8, MaxInterval: 500 * time.Millisecond}
+
+// groupTimes is what the commit of one group took. It is zero if the group wrote nothing.
+type groupTimes struct {
+	// disk is the time of the append and the fsync, and index that of the index batch.
+	disk, index time.Duration
+}
+
+// commitQueue decides when the groups of one pack class start. At most one goroutine, the leader, commits at a time;
+// requests that arrive meanwhile wait for the next group. An empty queue has no goroutine and no timer.
 type commitQueue struct {
-	maxGroupBytes int64
-	commit        func([]*pendingWrite)
+	commit func([]*pendingWrite) groupTimes
 
 	mutex     sync.Mutex
-	writes    []*pendingWrite
-	deadline  time.Time // when the earliest queued request must start; valid if writes is not empty
+	writes    []*pendingWrite // in the order of submission
+	selector  groupSelector
+	pacer     batching.Pacer
 	timer     *time.Timer
 	hasLeader bool
 	isClosing bool
-	// hasYielded is set if the last group overtook requests. The next one then takes them, so they never starve.
-	hasYielded bool
+}
+
+func newCommitQueue(maxGroupBytes int64, commit func([]*pendingWrite) groupTimes) *commitQueue {
+	return &commitQueue{commit: commit, selector: newGroupSelector(maxGroupBytes), pacer: batching.NewPacer(diskPolicy)}
 }
 
 // enqueue adds write and reports whether the caller became the leader, which must call commitAll or commitOnce.
 func (q *commitQueue) enqueue(write *pendingWrite) (isLeader bool) {
-	var deadline time.Time
+	now := time.Now()
 	if write.MaxDelay > 0 {
-		deadline = time.Now().Add(write.MaxDelay)
+		write.deadline = now.Add(write.MaxDelay)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.writes) == 0 || deadline.Before(q.deadline) {
-		q.deadline = deadline
+	if write.IsPaced {
+		q.pacer.RecordArrival(now)
 	}
 	q.writes = append(q.writes, write)
 	return q.electLeaderLocked()
+}
+
+// getDelayLocked returns the time until the next group is due, which is not positive if it is due now.
+func (q *commitQueue) getDelayLocked() time.Duration {
+	now, pacedTime := time.Now(), q.pacer.GetDueTime(q.selector.diskTime.Value())
+	var earliest time.Time
+	var queued groupSize
+	for index, write := range q.writes {
+		dueTime := write.deadline
+		if write.IsPaced && pacedTime.After(dueTime) {
+			dueTime = pacedTime
+		}
+		if queued.add(write); !dueTime.After(now) || q.selector.isFull(queued) || q.isClosing {
+			return 0
+		}
+		if index == 0 || dueTime.Before(earliest) {
+			earliest = dueTime
+		}
+	}
+	return earliest.Sub(now)
 }
 
 // electLeaderLocked makes the caller the leader if there is none and a group is due. If the group is
@@ -59,7 +86,7 @@ func (q *commitQueue) electLeaderLocked() bool {
 	if q.hasLeader || len(q.writes) == 0 {
 		return false
 	}
-	if delay := time.Until(q.deadline); delay > 0 && !q.isClosing {
+	if delay := q.getDelayLocked(); delay > 0 {
 		if q.timer == nil {
 			q.timer = time.AfterFunc(delay, q.commitIfDue)
 		} else {
@@ -92,7 +119,10 @@ func (q *commitQueue) commitAll() {
 // commitOnce commits one group and reports whether the caller is still the leader.
 func (q *commitQueue) commitOnce() (isLeader bool) {
 	group := q.takeGroup()
-	q.commit(group)
+	times := q.commit(group)
+	q.mutex.Lock()
+	q.selector.recordTimes(group, times)
+	q.mutex.Unlock()
 	for _, write := range group {
 		write.done(write.err)
 	}
@@ -102,39 +132,12 @@ func (q *commitQueue) commitOnce() (isLeader bool) {
 	return q.electLeaderLocked()
 }
 
-func (q *commitQueue) takeGroup() []*pendingWrite {
+func (q *commitQueue) takeGroup() (group []*pendingWrite) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count, recordCount, maxCount := 0, 0, q.promoteLocalWritesLocked()
-	for byteCount := int64(0); count < maxCount && byteCount < q.maxGroupBytes && recordCount < maxGroupRecordCount; count++ {
-		recordCount += len(q.writes[count].Records)
-		byteCount += q.writes[count].byteCount
-	}
-	group := q.writes[:count]
-	q.writes = append([]*pendingWrite(nil), q.writes[count:]...) // a copy, so that the queue does not retain the group
+	q.pacer.RecordStart(time.Now())
+	group, q.writes = q.selector.selectGroup(q.writes)
 	return group
-}
-
-// promoteLocalWritesLocked moves local requests before the requests that yield to them, if those are long. It
-// returns the number of leading requests that may form the next group.
-func (q *commitQueue) promoteLocalWritesLocked() int {
-	var local, yielding []*pendingWrite
-	recordCount := 0
-	for _, write := range q.writes {
-		if write.YieldsToLocal {
-			yielding, recordCount = append(yielding, write), recordCount+len(write.Records)
-			continue
-		}
-		if !write.IsLocal || slices.ContainsFunc(write.Records, func(record Record) bool { return record.Kind == KindDecision }) {
-			break // The meaning of a decision depends on the records before it.
-		}
-		local = append(local, write)
-	}
-	if q.hasYielded = !q.hasYielded && len(local) > 0 && recordCount > maxSharedRecordCount; !q.hasYielded {
-		return len(q.writes)
-	}
-	copy(q.writes, slices.Concat(local, yielding))
-	return len(local)
 }
 
 // cancel removes write and reports whether it was still queued.

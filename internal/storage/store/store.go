@@ -64,8 +64,15 @@ type WriteRequest struct {
 	Records   []Record
 	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
 	IsLocal bool
-	// YieldsToLocal lets later local requests without decisions complete first.
-	YieldsToLocal bool
+	// Project is that of the records, or zero. Projects share the store's time equally, and so do the local and the
+	// received requests of each.
+	Project ClaimScope
+	// OperationCount is the work of the Indexer for the claims among Records. It bounds the duration of a group.
+	OperationCount int
+	// IsPaced lets a small request for which no program waits share a later fsync while the disk is busy.
+	IsPaced bool
+	// MayUseReserve lets received content, of a current file of up to 1 MiB, use its Project's share of the free-space reserve.
+	MayUseReserve bool
 	// UsesBallast treats the records like decisions on a full disk. It is for the few bytes that freeing space needs.
 	UsesBallast bool
 	// BypassesCache is a hint that the records are large and will not be read soon, so they need no page cache.
@@ -146,6 +153,7 @@ type sharedState struct {
 	packCheck     packCheck
 	driveFaults   driveFaults
 	space         spacePolicy
+	reserveShares reserveShares
 	index         *index
 	locations     *locationTable
 	handles       *handleCache
@@ -216,10 +224,9 @@ func (s *Store) open(options Options) (err error) {
 	}
 	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
 	for packClass := range packClassCount {
-		s.queues[packClass] = &commitQueue{
-			maxGroupBytes: min(maxGroupBytes, s.space.packSize),
-			commit:        func(writes []*pendingWrite) { s.commitGroup(packClass, writes) },
-		}
+		s.queues[packClass] = newCommitQueue(min(maxGroupBytes, s.space.packSize), func(writes []*pendingWrite) groupTimes {
+			return s.commitGroup(packClass, writes)
+		})
 	}
 	if s.manifest, err = readManifest(s.directory); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -51,7 +52,7 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests on one pack class complete in the order of submission, except for YieldsToLocal.
+// block. Valid requests without decisions that have the same PackClass, Project and IsLocal complete in the order of submission.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
@@ -108,7 +109,7 @@ func getEncodedSize(record Record) int64 {
 }
 
 // commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
-func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
+func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) groupTimes {
 	group := newGroup(writes)
 	s.activeGroups.register(packClass, group)
 	defer s.activeGroups.register(packClass, nil)
@@ -136,6 +137,7 @@ func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) {
 			write.err = classifyError(err)
 		}
 	}
+	return group.times
 }
 
 func (s *Store) appendGroup(packClass PackClass, group *group) error {
@@ -153,7 +155,7 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
 	}
-	previousLength := writer.durableLength
+	previousLength, startTime := writer.durableLength, time.Now()
 	if err = writer.checkLinked(s.directory); err == nil { // An append would hide a truncation.
 		err = writer.extendPadding(sumEncodedSizes(group.entries), s.space)
 	}
@@ -164,9 +166,11 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 		err = writer.checkLinked(s.directory)
 	}
 	if err == nil {
+		group.times.disk = time.Since(startTime)
 		err = s.indexEntries(group.entries, position{writer.pack.id, writer.durableLength}, func() bool {
 			return group.needsSecondLookup.Load() || s.RemovalEpoch() != group.removalEpoch
 		})
+		group.times.index = time.Since(startTime) - group.times.disk
 	}
 	if err != nil {
 		// After a failed fsync the page cache can hold bytes that will never reach the disk, so no replay
