@@ -59,6 +59,8 @@ type Entry struct {
 	Availability Availability `json:"availability,omitempty"`
 	// Pinned reports that the entry is at or below a pinned path.
 	Pinned bool `json:"pinned,omitempty"`
+	// Lock is set if the entry is, or is in, a locked file or bundle.
+	Lock *Lock `json:"lock,omitempty"`
 	// Deleted is set in a listing of deleted entries.
 	Deleted bool `json:"deleted,omitempty"`
 	// Bundle marks a directory that is saved as one version. It has Ref, Size, ModTime, Claim and Author, like a file.

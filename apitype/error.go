@@ -14,6 +14,7 @@ const (
 	CodeUnauthorized    = errcode.Unauthorized
 	CodeNotFound        = errcode.NotFound
 	CodeConflict        = errcode.Conflict
+	CodeLocked          = errcode.Locked
 	CodeNotSubscribed   = errcode.NotSubscribed
 	CodeTooLarge        = errcode.TooLarge
 	CodeIncomplete      = errcode.Incomplete

@@ -21,8 +21,10 @@ const (
 	ChangeTag   ChangeKind = "tag"
 	ChangeUntag ChangeKind = "untag"
 	// ChangeSet and ChangeUnset change an attribute.
-	ChangeSet   ChangeKind = "set"
-	ChangeUnset ChangeKind = "unset"
+	ChangeSet    ChangeKind = "set"
+	ChangeUnset  ChangeKind = "unset"
+	ChangeLock   ChangeKind = "lock"
+	ChangeUnlock ChangeKind = "unlock"
 	// ChangeRevert is the revert of a device. Its effects are changes of their own.
 	ChangeRevert ChangeKind = "revert"
 	// ChangePurge and ChangePrune precede all other changes until this device has carried them out, whatever their time.
@@ -52,7 +54,8 @@ type Change struct {
 	Value     *string `json:"value,omitempty"`
 	// StaleSave is set for a ChangeEdit that probably came from an editor with older text open.
 	StaleSave *StaleSave `json:"stale_save,omitempty"`
-	// Device is the name of the device of a ChangeRevert, or of one whose change a ChangeKeep discards.
+	// Device is the name of the device of a ChangeRevert, of one whose change a ChangeKeep discards, or of the
+	// holder whose lock a forced ChangeUnlock ends.
 	Device string `json:"device,omitempty"`
 	// Purge has the state of a ChangePurge or a ChangePrune on this device.
 	Purge *Purge `json:"purge,omitempty"`

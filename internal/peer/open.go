@@ -94,7 +94,8 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	listing := p.newPurgeListing()
 	p.namespace = namespace.New(namespace.Options{
 		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
-		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
+		DescribeDevice: p.formatMemberDevice,
+		IsRevoked:      func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		ListProjects: func() (ids []claim.ProjectID) {
 			for _, project := range p.catalog.ListProjects() {
 				ids = append(ids, project.ID)
@@ -106,6 +107,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.startRetention()
 	p.startPool(options.Release)
 	p.startMerger()
+	p.startLocking()
 	p.startPurges(listing)
 	p.startScrubber()
 	p.startMaintenance()

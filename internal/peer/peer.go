@@ -27,6 +27,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/network/locking"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
@@ -56,6 +57,7 @@ type Peer struct {
 	transport    *transport.Transport
 	replication  *replication.Engine
 	namespace    *namespace.Namespace
+	locking      *locking.Service
 	copies       *copies.Service
 	fetchPlanner *retention.FetchPlanner
 	retention    *retention.Service

@@ -15,6 +15,7 @@ const (
 	Unauthorized    Code = "unauthorized"
 	NotFound        Code = "not_found"
 	Conflict        Code = "conflict"
+	Locked          Code = "locked"
 	NotSubscribed   Code = "not_subscribed"
 	TooLarge        Code = "too_large"
 	Incomplete      Code = "incomplete"

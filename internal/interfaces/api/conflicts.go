@@ -23,7 +23,7 @@ func (s *Server) listConflicts(call *call, emit func(apitype.Conflict) error) er
 				return nil
 			}
 			described := apitype.Conflict{
-				Entry: describeEntryWithPath(scope.project, entry), Kind: conflict.Kind, RealPath: formatRemotePath(scope.project, realPath),
+				Entry: s.describeEntryWithPath(scope.project, entry), Kind: conflict.Kind, RealPath: formatRemotePath(scope.project, realPath),
 				Resolutions: append([]apitype.Resolution{}, conflict.Resolutions...), Attribute: conflict.Attribute, Tag: conflict.Tag, Change: conflict.Change,
 				OtherValues: describeAttributeValues(entry.AttributeConflicts[conflict.Attribute], s.getDeviceName),
 			}

@@ -30,7 +30,7 @@ func describeMutation(claimRef blob.Ref, err error) (apitype.Mutation, error) {
 	return apitype.Mutation{Claim: formatRef(claimRef)}, err
 }
 
-func describeEntry(entry namespace.Entry) apitype.Entry {
+func (s *Server) describeEntry(entry namespace.Entry) apitype.Entry {
 	described := apitype.Entry{
 		Name:       entry.Name,
 		Type:       entry.Type,
@@ -41,6 +41,7 @@ func describeEntry(entry namespace.Entry) apitype.Entry {
 		Merged:     entry.IsMerged,
 		Complete:   entry.IsComplete,
 		Deleted:    entry.IsDeleted,
+		Lock:       s.describeLock(entry.Lock),
 	}
 	for name, values := range entry.AttributeConflicts {
 		if described.AttributeConflicts == nil {
@@ -74,7 +75,7 @@ func (s *Server) getEntry(call *call) (apitype.Entry, error) {
 	if query.err != nil {
 		return apitype.Entry{}, query.err
 	}
-	describe := describeEntry
+	describe := s.describeEntry
 	page, err := readWhenCaughtUp(s, call, deadline, func(target location) (namespace.Page, error) {
 		describe = s.newLocalDescriber(target.project.ID)
 		return s.bundles.ListEntries(call.ctx, target.project.ID, target.path, options)

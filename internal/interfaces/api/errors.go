@@ -37,6 +37,8 @@ func selectStatus(code errcode.Code) int {
 		return http.StatusNotFound
 	case errcode.Conflict, errcode.NotSubscribed:
 		return http.StatusConflict
+	case errcode.Locked:
+		return http.StatusLocked
 	case errcode.TooLarge:
 		return http.StatusRequestEntityTooLarge
 	case errcode.Incomplete, errcode.CatchingUp:

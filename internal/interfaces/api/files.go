@@ -48,7 +48,7 @@ func (s *Server) putFile(call *call) (apitype.Entry, error) {
 	}
 	entry, err := s.bundles.PutFile(call.ctx, target.project.ID, target.path, content, options)
 	call.writer.Header().Set("ETag", formatEntityTag(entry.Content.Root.Ref))
-	return describeEntry(entry), err
+	return s.describeEntry(entry), err
 }
 
 func checkFileSize(path string, size int64) error {

@@ -33,7 +33,7 @@ func (s *Server) describeOutcome(ctx context.Context, target location, claimRef 
 	}
 	mutation := apitype.Mutation{Claim: formatRef(claimRef)}
 	if entry, err := s.peer.Namespace().GetEntry(ctx, target.project.ID, target.path); err == nil {
-		mutation.Entry = new(describeEntryWithPath(target.project, entry))
+		mutation.Entry = new(s.describeEntryWithPath(target.project, entry))
 	}
 	return mutation, nil
 }

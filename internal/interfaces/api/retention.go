@@ -114,7 +114,7 @@ func (s *Server) listPins(*call) (apitype.PinList, error) { return s.peer.Retent
 func (s *Server) newLocalDescriber(project claim.ProjectID) func(namespace.Entry) apitype.Entry {
 	pinnedPaths, _ := s.peer.Retention().ListPinnedPaths(project)
 	return func(entry namespace.Entry) apitype.Entry {
-		described := describeEntry(entry)
+		described := s.describeEntry(entry)
 		if described.Pinned = !entry.IsDeleted && pinnedPaths.Contains(entry.Path); !entry.IsComplete && !entry.Claim.IsZero() {
 			described.Availability, _ = s.peer.Retention().GetAvailability(project, entry.Claim, entry.Content.Root)
 		}

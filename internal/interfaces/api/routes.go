@@ -49,6 +49,10 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/conflicts/", streamJSON("conflicts", s.listConflicts)},
 		{http.MethodPost, "/v1/resolve", exchangeJSON(s.resolveConflict)},
 
+		{http.MethodGet, "/v1/locks/", streamJSON("locks", s.listLocks)},
+		{http.MethodPut, "/v1/locks/", respondJSON(s.lockFile)},
+		{http.MethodDelete, "/v1/locks/", respondJSON(s.unlockFile).withQuery("force")},
+
 		{http.MethodGet, "/v1/projects", respondJSON(s.listProjects)},
 		{http.MethodPost, "/v1/projects", exchangeJSON(s.createProjects)},
 		{http.MethodGet, "/v1/projects/", respondJSON(s.getProject)},

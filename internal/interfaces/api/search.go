@@ -40,8 +40,8 @@ func formatRemotePath(project catalog.Project, path string) string {
 	return strings.TrimSuffix(slashpath.Join(project.Name, path), "/")
 }
 
-func describeEntryWithPath(project catalog.Project, entry namespace.Entry) apitype.Entry {
-	described := describeEntry(entry)
+func (s *Server) describeEntryWithPath(project catalog.Project, entry namespace.Entry) apitype.Entry {
+	described := s.describeEntry(entry)
 	described.Path = formatRemotePath(project, entry.Path)
 	return described
 }

@@ -52,6 +52,9 @@ func addCommands(root *cobra.Command, app *application) {
 		newRemoveCommand(app),
 		newTagCommand(app),
 		newAttributeCommand(app),
+		newLockCommand(app),
+		newUnlockCommand(app),
+		newLocksCommand(app),
 	)
 	addGroup(root, "Versions",
 		newLogCommand(app),

@@ -62,6 +62,9 @@ func (f *entryFormat) formatLine(entry apitype.Entry) string {
 	if entry.Conflict {
 		line += "  (conflict)"
 	}
+	if entry.Lock != nil {
+		line += "  (locked by " + formatHolder(entry.Lock.Holder) + ")"
+	}
 	if !entry.Complete {
 		line = strings.TrimRight(line+"  (incomplete)  "+string(entry.Availability), " ")
 	}
@@ -119,6 +122,9 @@ func addEntryRows(rows table, entry apitype.Entry) {
 		if entry.Availability != "" {
 			rows.addRow("availability", string(entry.Availability))
 		}
+	}
+	if entry.Lock != nil {
+		rows.addRow("lock", describeLock(*entry.Lock))
 	}
 	for _, tag := range entry.Tags {
 		rows.addRow("tag", tag)

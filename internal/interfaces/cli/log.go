@@ -90,6 +90,8 @@ func formatChange(change apitype.Change) string {
 		subject = cmp.Or(change.From, "?") + " -> " + change.To
 	case change.Kind == apitype.ChangeKeep && change.Device != "":
 		subject += "  discarding the change by " + change.Device
+	case change.Kind == apitype.ChangeUnlock && change.Device != "":
+		subject += "  forced, ending the lock of " + change.Device
 	case change.StaleSave != nil:
 		subject += ": " + formatStaleSave(*change.StaleSave)
 	case change.Size != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -22,6 +23,8 @@ type statusReport struct {
 	Folders  []apitype.Folder         `json:"folders"`
 	// ConflictCount omits the projects that cannot answer.
 	ConflictCount int `json:"conflict_count"`
+	// Locks omits them too.
+	Locks []apitype.FileLock `json:"locks"`
 	apitype.CopiesSummary
 }
 
@@ -54,29 +57,33 @@ func fetchStatusReport(ctx context.Context, api *client.Client) (report statusRe
 	if report.Folders, err = api.ListFolders(ctx); err != nil {
 		return report, err
 	}
-	if report.ConflictCount, err = countConflicts(ctx, api, report.Projects); err != nil {
+	if err = visitItems(ctx, report.Projects, api.ListConflicts, func(apitype.Conflict) { report.ConflictCount++ }); err != nil {
+		return report, err
+	}
+	report.Locks = []apitype.FileLock{}
+	if err = visitItems(ctx, report.Projects, api.ListLocks, func(lock apitype.FileLock) { report.Locks = append(report.Locks, lock) }); err != nil {
 		return report, err
 	}
 	report.Pending, err = api.ListPending(ctx)
 	return report, err
 }
 
-// countConflicts does not ask a project that is catching up, because that request would wait.
-func countConflicts(ctx context.Context, api *client.Client, projects []apitype.Project) (count int, _ error) {
+// visitItems calls visit for what list yields for each project. It does not ask one that is catching up, because that request would wait.
+func visitItems[Item any](ctx context.Context, projects []apitype.Project, list func(context.Context, string) iter.Seq2[Item, error], visit func(Item)) error {
 	for _, project := range projects {
 		if project.State == apitype.StateCatchingUp || project.State == apitype.StateUpgradeRequired {
 			continue
 		}
-		for _, err := range api.ListConflicts(ctx, project.Name) {
+		for item, err := range list(ctx, project.Name) {
 			// The project's state may have changed since it was listed.
 			if err == nil {
-				count++
+				visit(item)
 			} else if !errors.Is(err, errcode.CatchingUp) && !errors.Is(err, errcode.UpgradeRequired) && !errors.Is(err, errcode.NotSubscribed) {
-				return 0, err
+				return err
 			}
 		}
 	}
-	return count, nil
+	return nil
 }
 
 func (r statusReport) addRows(rows table) {
@@ -90,6 +97,7 @@ func (r statusReport) addRows(rows table) {
 	if r.ConflictCount > 0 {
 		rows.addRow("Conflicts", formatCount(r.ConflictCount)+` open; see "pmesh conflicts"`)
 	}
+	addLockRows(rows, r.Locks, r.DeviceID)
 	addWarningRows(rows, r.Warnings)
 	if r.DiskFull {
 		rows.addRow("Warning", "disk full: no content is fetched until space is freed")

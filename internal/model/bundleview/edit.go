@@ -229,6 +229,9 @@ func (v *View) PutFile(ctx context.Context, project claim.ProjectID, path string
 	case at.memberPath == "":
 		return namespace.Entry{}, newIsDirectoryError(at.getPath())
 	}
+	if err := v.namespace.CheckUnlocked(at.bundle); err != nil {
+		return namespace.Entry{}, err
+	}
 	writer := v.content.NewWriter(project)
 	defer writer.Close()
 	member, err := writeMember(ctx, writer, at.memberPath, source, options)

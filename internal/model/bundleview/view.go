@@ -203,6 +203,7 @@ func describeMember(owner namespace.Entry, member bundle.Member) namespace.Entry
 	}
 	entry := namespace.Entry{
 		Path: slashpath.Join(owner.Path, member.Path), Type: apitype.TypeDirectory, BundlePath: owner.Path, IsComplete: owner.IsComplete || member.IsDirectory,
+		Lock: owner.Lock,
 	}
 	_, entry.Name = slashpath.Split(member.Path)
 	identity := owner.Permanode[:]

@@ -23,6 +23,7 @@ const (
 	fieldBundle       protowire.Number = 1
 	fieldMerged       protowire.Number = 2
 	fieldMergeBarrier protowire.Number = 4
+	fieldLockLevel    protowire.Number = 6
 )
 
 // MarkMerged appends to an encoded Content the field that labels it as the result of a merge. The field is no
@@ -41,28 +42,53 @@ func IsMarkedMerged(value []byte) bool {
 // SetMergeBarrier returns an encoded Content with or without the field that restricts the merges of an edit to the
 // versions that descend from it. Like that of MarkMerged, the field is no part of Content. An unsupported value is returned unchanged.
 func SetMergeBarrier(value []byte, isBarrier bool) []byte {
-	if _, err := DecodeContent(value); err != nil {
-		return value
-	}
-	decoder := codec.NewDecoder(value)
-	readFixedFields(decoder)
-	offset := len(value) - decoder.Len()
-	result := bytes.Clone(value[:offset])
-	for offset < len(value) {
-		number, _, length := protowire.ConsumeField(value[offset:])
-		if number != fieldMergeBarrier {
-			result = append(result, value[offset:offset+length]...)
-		}
-		offset += length
-	}
-	if isBarrier {
-		return protowire.AppendVarint(protowire.AppendTag(result, fieldMergeBarrier, protowire.VarintType), 1)
-	}
-	return result
+	return replaceVarintField(value, fieldMergeBarrier, protowire.EncodeBool(isBarrier))
 }
 
 // HasMergeBarrier reports whether value has the field of SetMergeBarrier.
-func HasMergeBarrier(value []byte) bool { return len(SetMergeBarrier(value, false)) < len(value) }
+func HasMergeBarrier(value []byte) bool { return findVarintField(value, fieldMergeBarrier) != 0 }
+
+// splitFields separates the fixed fields of an encoded Content from the later ones, of which an unsupported value has none.
+func splitFields(value []byte) (fixed, later []byte, isSupported bool) {
+	decoder := codec.NewDecoder(value)
+	content := readFixedFields(decoder)
+	later = decoder.ReadFixed(decoder.Len())
+	if decoder.Err() != nil || content.decodeFields(later) != nil {
+		return value, nil, false
+	}
+	return value[:len(value)-len(later)], later, true
+}
+
+// replaceVarintField returns a copy of value in which the field number is last, or absent if varint is 0.
+func replaceVarintField(value []byte, number protowire.Number, varint uint64) []byte {
+	fixed, later, isSupported := splitFields(value)
+	result := bytes.Clone(fixed)
+	for len(later) > 0 {
+		other, _, length := protowire.ConsumeField(later)
+		if other != number {
+			result = append(result, later[:length]...)
+		}
+		later = later[length:]
+	}
+	if varint == 0 || !isSupported {
+		return result
+	}
+	return protowire.AppendVarint(protowire.AppendTag(result, number, protowire.VarintType), varint)
+}
+
+// findVarintField returns 0 if value lacks the field number.
+func findVarintField(value []byte, number protowire.Number) uint64 {
+	for _, later, _ := splitFields(value); len(later) > 0; {
+		other, wireType, length := protowire.ConsumeField(later)
+		if other == number && wireType == protowire.VarintType {
+			_, _, tagLength := protowire.ConsumeTag(later)
+			varint, _ := protowire.ConsumeVarint(later[tagLength:])
+			return varint
+		}
+		later = later[length:]
+	}
+	return 0
+}
 
 // Content is the value of a KeyContent, KeyMovedContent or KeyMerge register.
 type Content struct {

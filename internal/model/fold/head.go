@@ -17,6 +17,8 @@ type Head struct {
 	Timestamp, WriteTime int64
 	// Rank is that of the claim, unless the operation repeats an earlier version.
 	Rank claim.Rank
+	// LockLevel is that of a content value, and 0 for any other.
+	LockLevel claim.LockLevel
 	// Value is nil for a tombstone, which occurs only in a history.
 	Value []byte
 	// IsRepeat reports that the operation repeats earlier ones.
@@ -27,9 +29,12 @@ type Head struct {
 	ancestry []byte
 }
 
-// Compare orders heads by rank, then by claim. The greatest head of a register is its primary.
+// Precedence returns the part of the order of heads that a repeat keeps.
+func (h *Head) Precedence() Precedence { return Precedence{LockLevel: h.LockLevel, Rank: h.Rank} }
+
+// Compare orders heads by precedence, then by claim. The greatest head of a register is its primary.
 func (h *Head) Compare(other *Head) int {
-	if order := h.Rank.Compare(other.Rank); order != 0 {
+	if order := h.Precedence().Compare(other.Precedence()); order != 0 {
 		return order
 	}
 	return h.Claim.Compare(other.Claim)
@@ -62,6 +67,7 @@ const (
 	headHasAncestry
 	headHasInputs
 	headIsRepeat
+	headHasLockLevel
 )
 
 const minHeadSize = 1 + 2*blob.RefSize + 8
@@ -82,7 +88,7 @@ func appendHeadBody(buffer []byte, head *Head) []byte {
 	hasRank := head.Rank != claim.Rank{Timestamp: head.Timestamp, Ref: head.Claim}
 	buffer = append(buffer, selectFlag(headHasRank, hasRank)|selectFlag(headHasValue, head.Value != nil)|
 		selectFlag(headHasWriteTime, head.WriteTime != head.Timestamp)|selectFlag(headHasAncestry, head.ancestry != nil)|
-		selectFlag(headHasInputs, head.IsMerge())|selectFlag(headIsRepeat, head.IsRepeat))
+		selectFlag(headHasInputs, head.IsMerge())|selectFlag(headIsRepeat, head.IsRepeat)|selectFlag(headHasLockLevel, head.LockLevel != 0))
 	buffer = append(buffer, head.Author[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(head.Timestamp))
 	if head.WriteTime != head.Timestamp {
@@ -118,6 +124,9 @@ func readHeadBody(decoder *codec.Decoder, claimRef blob.Ref) Head {
 	}
 	if flags&headHasValue != 0 {
 		head.Value = decoder.ReadBytes()
+	}
+	if flags&headHasLockLevel != 0 {
+		head.LockLevel = claim.GetLockLevel(head.Value)
 	}
 	if flags&headHasAncestry != 0 {
 		head.ancestry = decoder.ReadBytes()

@@ -16,7 +16,7 @@ const (
 	tableNodes                                 // permanode: node
 	tableMetadata                              // permanode, key: tag or attribute register
 	tableRecords                               // permanode, key, claim: operation record
-	tableOverflow                              // permanode, key, inverted rank and claim: head without its claim
+	tableOverflow                              // permanode, key, inverted precedence and claim: head without its claim
 	tableChildren                              // parent, name, NUL, permanode if secondary: child
 	tableDeletedChildren                       // parent, name, NUL, permanode: child
 	tableMetadataIndex                         // key, value checksum, permanode: (empty)
@@ -28,6 +28,8 @@ const (
 	tableAncestry                              // permanode, key, claim: a long ancestry; parent, keyFormerChild, permanode: (empty)
 	tableAuthors                               // author, write time, claim: (empty)
 	tablePurges                                // see purge.go
+	tableLocks                                 // permanode: lock register
+	tableLockedNodes                           // permanode, while its lock register has a head: (empty)
 )
 
 // startKey returns the project's prefix in table. It reuses one buffer, so the key that is built on

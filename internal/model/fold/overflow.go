@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
-	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -112,11 +111,11 @@ func (r *reader) buildOverflowKey(id registerID, head *Head) []byte {
 	return appendHeadOrder(r.buildRegisterPrefix(tableOverflow, id), head)
 }
 
-// appendHeadOrder appends bytes that sort greater heads first: the inverse of the rank, of how the
+// appendHeadOrder appends bytes that sort greater heads first: the inverse of the precedence, of how the
 // claim compares with the rank's ref, and of the claim if it differs.
 func appendHeadOrder(key []byte, head *Head) []byte {
 	start, order := len(key), head.Claim.Compare(head.Rank.Ref)
-	if key = append(claim.AppendRank(key, head.Rank), byte(1+order)); order != 0 {
+	if key = append(AppendPrecedence(key, head.Precedence()), byte(1+order)); order != 0 {
 		key = append(key, head.Claim[:]...)
 	}
 	invertBytes(key[start:])
@@ -126,8 +125,7 @@ func appendHeadOrder(key []byte, head *Head) []byte {
 // decodeOrderedClaim returns the claim in the result of appendHeadOrder.
 func (r *reader) decodeOrderedClaim(encoded []byte) blob.Ref {
 	decoder := codec.NewDecoder(encoded)
-	decoder.ReadUint64()
-	claimRef := decoder.ReadRef()
+	claimRef := ReadPrecedence(decoder).Rank.Ref
 	if decoder.ReadUint8(); decoder.Len() > 0 {
 		claimRef = decoder.ReadRef()
 	}

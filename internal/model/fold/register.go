@@ -46,6 +46,8 @@ type register struct {
 	hasSeveralRemovals bool
 	// supersedesInitialState is set once an operation has superseded the zero ref. See ListLostRemovals.
 	supersedesInitialState bool
+	// hasLockLevels is set once a value has had a lock level other than 0.
+	hasLockLevels bool
 }
 
 const (
@@ -54,6 +56,7 @@ const (
 	registerHasRemovals
 	registerHasSeveralRemovals
 	registerSupersedesInitialState
+	registerHasLockLevels
 )
 
 func (r *register) hasHeads() bool { return len(r.inline) > 0 }
@@ -79,7 +82,8 @@ func (r *register) findInline(claimRef blob.Ref) int {
 
 func appendRegister(buffer []byte, r *register) []byte {
 	buffer = append(buffer, selectFlag(registerHasRecords, r.hasRecords)|selectFlag(registerLacksRecords, r.lacksRecords)|selectFlag(registerHasRemovals, r.hasRemovals)|
-		selectFlag(registerHasSeveralRemovals, r.hasSeveralRemovals)|selectFlag(registerSupersedesInitialState, r.supersedesInitialState))
+		selectFlag(registerHasSeveralRemovals, r.hasSeveralRemovals)|selectFlag(registerSupersedesInitialState, r.supersedesInitialState)|
+		selectFlag(registerHasLockLevels, r.hasLockLevels))
 	buffer = binary.AppendUvarint(buffer, uint64(r.overflowCount))
 	buffer = append(buffer, byte(len(r.inline)))
 	for index := range r.inline {
@@ -93,6 +97,7 @@ func readRegisterHeader(decoder *codec.Decoder) (register, int) {
 	flags := decoder.ReadUint8()
 	r := register{hasRecords: flags&registerHasRecords != 0, lacksRecords: flags&registerLacksRecords != 0, hasRemovals: flags&registerHasRemovals != 0}
 	r.hasSeveralRemovals, r.supersedesInitialState = flags&registerHasSeveralRemovals != 0, flags&registerSupersedesInitialState != 0
+	r.hasLockLevels = flags&registerHasLockLevels != 0
 	r.overflowCount = int(decoder.ReadBounded(math.MaxInt32))
 	return r, decoder.ReadCount(minHeadSize)
 }
@@ -141,6 +146,10 @@ func (t *transaction) assignRegister(id registerID, r *register, c *claim.Claim,
 	head := &Head{Claim: c.Ref, Author: c.Author, Timestamp: c.Timestamp, WriteTime: c.WriteTime(), Rank: c.Rank(), Value: operation.Value}
 	if operation.Rank != nil {
 		head.Rank = *operation.Rank
+	}
+	if id.key.HasContentValue() && head.Value != nil {
+		head.LockLevel = claim.GetLockLevel(head.Value)
+		r.hasLockLevels = r.hasLockLevels || head.LockLevel != 0
 	}
 	if id.key == claim.KeyMerge && head.Value != nil {
 		head.Inputs = operation.Repeats

@@ -33,6 +33,7 @@ type transaction struct {
 	hasher    keyHasher
 	nodes     map[blob.Ref]*node
 	metadata  map[registerID]*metadataRegister
+	locks     map[blob.Ref]*register
 	overflows map[registerID]*overflowChanges
 	// dirtyNodes is in the order of first change.
 	dirtyNodes      []*node
@@ -95,6 +96,7 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 		}
 	}
 	t.writeMetadata()
+	t.writeLocks()
 	err := t.writeRows(batch)
 	t.coverage.isCached = t.lookupCount*claimsPerCachedLookup < len(claims)
 	return err
@@ -112,6 +114,10 @@ func (t *transaction) applyOperation(c *claim.Claim, operation *claim.Operation)
 	id := registerID{permanode: operation.Permanode, key: operation.Key}
 	if isValidMetadataOperation(operation) {
 		t.assignRegister(id, &t.loadMetadata(id).register, c, operation)
+		return
+	}
+	if operation.Key == claim.KeyLock {
+		t.applyLock(c, operation)
 		return
 	}
 	if operation.Key == claim.KeyPurgeDeleted {

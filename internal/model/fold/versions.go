@@ -22,15 +22,15 @@ type derivedVersions struct {
 // ApplyMerges returns the versions that content heads and merge records give, primary first. heads is sorted
 // likewise, and is returned itself if no record applies.
 //
-// A record applies if all of its inputs are among heads and it has the rank of the greatest. Applicable
+// A record applies if all of its inputs are among heads and it has the precedence of the greatest. Applicable
 // records are taken in the order of CompareMerges, and one that shares an input with a taken one is skipped.
 func ApplyMerges(heads, records []Head) []Head {
 	if len(heads) < 2 || len(records) == 0 {
 		return heads
 	}
-	unmerged := make(map[blob.Ref]claim.Rank, len(heads))
+	unmerged := make(map[blob.Ref]Precedence, len(heads))
 	for index := range heads {
-		unmerged[heads[index].Claim] = heads[index].Rank
+		unmerged[heads[index].Claim] = heads[index].Precedence()
 	}
 	var versions []Head
 	for _, record := range slices.SortedFunc(slices.Values(records), CompareMerges) {
@@ -75,22 +75,22 @@ func ListClaims(heads ...Head) (claims []blob.Ref) {
 	return claims
 }
 
-func isApplicable(record *Head, headRanks map[blob.Ref]claim.Rank) (hasEqualRank bool) {
+func isApplicable(record *Head, heads map[blob.Ref]Precedence) (hasEqualPrecedence bool) {
 	for _, input := range record.Inputs {
-		rank, isHead := headRanks[input]
-		if !isHead || rank.Compare(record.Rank) > 0 {
+		precedence, isHead := heads[input]
+		if !isHead || precedence.Compare(record.Precedence()) > 0 {
 			return false
 		}
-		hasEqualRank = hasEqualRank || rank == record.Rank
+		hasEqualPrecedence = hasEqualPrecedence || precedence == record.Precedence()
 	}
-	return hasEqualRank
+	return hasEqualPrecedence
 }
 
-// listHeadsFrom returns the heads of a register whose rank is at least minRank, primary first. changes
+// listHeadsFrom returns the heads of a register whose precedence is at least minimum, primary first. changes
 // holds a transaction's unwritten changes of the overflow heads, and may be nil.
-func (r *reader) listHeadsFrom(id registerID, source *register, changes *overflowChanges, minRank claim.Rank) []Head {
+func (r *reader) listHeadsFrom(id registerID, source *register, changes *overflowChanges, minimum Precedence) []Head {
 	heads := slices.Clone(source.inline)
-	isBelow := func(head Head) bool { return head.Rank.Compare(minRank) < 0 }
+	isBelow := func(head Head) bool { return head.Precedence().Compare(minimum) < 0 }
 	var removed map[blob.Ref]struct{}
 	if changes != nil {
 		removed = changes.removed
@@ -116,12 +116,12 @@ func (r *reader) listHeadsFrom(id registerID, source *register, changes *overflo
 // listContentVersions returns the content heads of n with its merge records applied. overflows is nil in a view.
 func (r *reader) listContentVersions(n *node, overflows map[registerID]*overflowChanges) []Head {
 	contentID, mergeID := registerID{permanode: n.ref, key: claim.KeyContent}, registerID{permanode: n.ref, key: claim.KeyMerge}
-	heads := r.listHeadsFrom(contentID, &n.content, overflows[contentID], claim.Rank{Timestamp: math.MinInt64})
+	heads := r.listHeadsFrom(contentID, &n.content, overflows[contentID], GetLowestPrecedence())
 	if len(heads) < 2 {
 		return heads
 	}
 	// An applicable record outranks at least one head, so the records of earlier merges are not read.
-	return ApplyMerges(heads, r.listHeadsFrom(mergeID, &n.merge, overflows[mergeID], heads[len(heads)-2].Rank))
+	return ApplyMerges(heads, r.listHeadsFrom(mergeID, &n.merge, overflows[mergeID], heads[len(heads)-2].Precedence()))
 }
 
 // deriveVersions updates node.derived once for each node whose versions the transaction has changed.
@@ -196,7 +196,7 @@ func (v *View) FindMerge(permanode blob.Ref, value []byte) (first Head, isFound 
 // WouldApplyMerge reports whether a new merge record of inputs, primary first, would be listed even if it
 // lost every tie with the present records.
 func (v *View) WouldApplyMerge(permanode blob.Ref, inputs []Head) bool {
-	record := Head{Rank: inputs[0].Rank}
+	record := Head{Rank: inputs[0].Rank, LockLevel: inputs[0].LockLevel}
 	invertBytes(record.Claim[:])
 	for index := range inputs {
 		record.Inputs = append(record.Inputs, inputs[index].Claim)

@@ -34,6 +34,8 @@ type View struct {
 	reader
 	nodes map[blob.Ref]*node
 	links map[blob.Ref]parentLink
+
+	lockIndex lockIndex
 }
 
 // Err returns the first index error.
@@ -62,6 +64,9 @@ func (v *View) loadNode(permanode blob.Ref) *node {
 func (v *View) loadRegister(id registerID) register {
 	if isMetadataKey(id.key) {
 		return v.decodeRegister(v.readRow(v.buildMetadataKey(id)))
+	}
+	if id.key == claim.KeyLock {
+		return v.readLock(id.permanode)
 	}
 	if r := v.loadNode(id.permanode).findRegister(id.key); r != nil {
 		return *r

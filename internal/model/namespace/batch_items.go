@@ -24,6 +24,9 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 			if err == nil {
 				err = checkCondition(options.Condition, current) // This saves the upload; planPut decides.
 			}
+			if err == nil && b.options.WriteUnchanged {
+				err = g.start.checkUnlocked(current)
+			}
 			if indexErr := g.start.view.Err(); indexErr != nil || (err != nil && b.refusesCatchUpWrite) {
 				return nil, cmp.Or(indexErr, err)
 			}

@@ -94,7 +94,7 @@ const noPrimary = math.MinInt64
 func (p *plan) createPermanode(path string, key claim.Key, value []byte) blob.Ref {
 	nonce := claim.NewNonce()
 	permanode := claim.ComputePermanodeRef(nonce)
-	p.addOperations(newOperation(permanode, claim.KeyLocation, p.createLocation(path), nil), newOperation(permanode, key, value, nil))
+	p.appendOperations(newOperation(permanode, claim.KeyLocation, p.createLocation(path), nil), newOperation(permanode, key, value, nil))
 	p.body.Permanodes = append(p.body.Permanodes, nonce)
 	return permanode
 }

@@ -31,6 +31,9 @@ func (p *plan) deletePath(path string, options DeleteOptions) error {
 	if err := p.checkExpected(path, current, options.Expected); err != nil {
 		return err
 	}
+	if err := p.checkLockPolicy(current); err != nil {
+		return err
+	}
 	absentErr := newNotFoundError(path)
 	if current != nil && current.isDirectory() {
 		if options.Base.Claim.IsZero() {

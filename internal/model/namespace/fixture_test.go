@@ -69,7 +69,7 @@ func openPeer(t testing.TB, name byte, storeOptions store.Options) *testPeer {
 	options := Options{Self: p.device, Store: packs, Sets: reconcile.NewSets(packs.Index()), Fold: fold.New(packs.Index()), Committer: p, Syncer: p}
 	options.Now = func() time.Time { return time.Unix(0, p.clock) }
 	options.IsRevoked = func(device claim.DeviceID) bool { return slices.Contains(p.revoked, device) }
-	options.Retention = p
+	options.Retention, options.DescribeDevice = p, claim.DeviceID.String
 	options.Content, err = completeness.New(completeness.Options{Store: packs, Sets: options.Sets, Bus: &event.Bus{}, ChunkSize: 2 << 20})
 	testutil.RequireErrorIs(t, nil, err)
 	p.replica, _, err = replica.Open(replica.Options{

@@ -44,15 +44,15 @@ type position struct {
 
 // copyOrder descends along the conflict copies of a name. Equal ranks are those of one claim in several files.
 type copyOrder struct {
-	rank      claim.Rank
-	permanode blob.Ref
+	precedence fold.Precedence
+	permanode  blob.Ref
 }
 
 func (i *item) getCopyOrder() copyOrder {
 	if i.isDirectory() {
-		return copyOrder{rank: claim.Rank{Timestamp: math.MinInt64}}
+		return copyOrder{precedence: fold.GetLowestPrecedence()}
 	}
-	return copyOrder{rank: i.head.Rank, permanode: i.members[0].Permanode}
+	return copyOrder{precedence: i.head.Precedence(), permanode: i.members[0].Permanode}
 }
 
 // followsItem reports whether conflictCopy is before p in a listing.
@@ -61,13 +61,13 @@ func (p position) followsItem(conflictCopy *item) bool {
 		return false
 	}
 	other := conflictCopy.getCopyOrder()
-	return cmp.Or(other.rank.Compare(p.order.rank), other.permanode.Compare(p.order.permanode)) > 0
+	return cmp.Or(other.precedence.Compare(p.order.precedence), other.permanode.Compare(p.order.permanode)) > 0
 }
 
 func (p position) encodeCursor() string {
 	encoded := codec.AppendBytes(binary.AppendUvarint(nil, uint64(p.index)), p.realName)
 	if p.index > 0 {
-		encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(p.order.rank.Timestamp)), p.order.rank.Ref[:]...), p.order.permanode[:]...)
+		encoded = append(fold.AppendPrecedence(encoded, p.order.precedence), p.order.permanode[:]...)
 	}
 	return base64.RawURLEncoding.EncodeToString(encoded)
 }
@@ -80,7 +80,7 @@ func decodeCursor(cursor string) (position, error) {
 	decoder := codec.NewDecoder(encoded)
 	start := position{index: int(decoder.ReadBounded(math.MaxInt32)), realName: string(decoder.ReadBytes())}
 	if start.index > 0 {
-		start.order = copyOrder{rank: claim.Rank{Timestamp: int64(decoder.ReadUint64()), Ref: decoder.ReadRef()}, permanode: decoder.ReadRef()}
+		start.order = copyOrder{precedence: fold.ReadPrecedence(decoder), permanode: decoder.ReadRef()}
 	}
 	if err != nil || decoder.Finish() != nil {
 		return position{}, errcode.Invalid.Errorf("cursor %.80q is not the next_cursor of a listing", cursor)

@@ -130,7 +130,7 @@ func (s *logScan) scanClaims(first claim.Rank) iter.Seq[claim.Rank] {
 // scanSubtrees yields the operations that the log can show for children and their descendants. It returns false if yield did.
 func (s *logScan) scanSubtrees(children []fold.Child, depth int, yield func(fold.Head) bool) bool {
 	for _, child := range children {
-		keys := append(s.view.ListMetadataKeys(child.Permanode), claim.KeyLocation, claim.KeyContent, claim.KeyDirectory, claim.KeyMerge, fold.KeyMovedTo)
+		keys := append(s.view.ListMetadataKeys(child.Permanode), claim.KeyLocation, claim.KeyContent, claim.KeyDirectory, claim.KeyMerge, claim.KeyLock, fold.KeyMovedTo)
 		for _, key := range keys {
 			for head := range s.view.ScanHistory(child.Permanode, key) {
 				if !yield(head) {
@@ -183,6 +183,8 @@ func (s *logScan) locateRecord(record *LogRecord, source *claim.Claim) bool {
 		if save, isStale := source.FindStaleSave(operation.Permanode); isStale {
 			record.StaleSave = &save
 		}
+	case apitype.ChangeUnlock:
+		record.OtherDevice = source.FindForcedUnlock(operation.Permanode)
 	case apitype.ChangeKeep:
 		if index := slices.IndexFunc(operation.Supersedes, func(ref blob.Ref) bool { return !slices.Contains(operation.ListRepeated(), ref) }); index >= 0 {
 			discarded, isFound := s.view.GetOperation(operation.Permanode, operation.Key, operation.Supersedes[index])

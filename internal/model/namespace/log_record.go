@@ -67,6 +67,10 @@ func describeOperation(operation *claim.Operation, isCreated bool) (record LogRe
 		}
 	case operation.Key == claim.KeyContent, operation.Key == claim.KeyDirectory:
 		record.Kind, record.IsDirectory = getExistenceChange(operation, isCreated), operation.Key == claim.KeyDirectory
+	case operation.Key == claim.KeyLock:
+		if record.Kind = apitype.ChangeUnlock; hasValue {
+			record.Kind = apitype.ChangeLock
+		}
 	case operation.Key == claim.KeyMerge && hasValue:
 		record.Kind = apitype.ChangeMerge
 	case operation.Key == claim.KeyLocation && hasValue && !isCreated:

@@ -35,7 +35,10 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 
 // RecordMergedValue is RecordMerge on a ready project, for a value whose tree is stored or is that of an input.
 func (n *Namespace) RecordMergedValue(ctx context.Context, project claim.ProjectID, permanode blob.Ref, inputs []fold.Head, value claim.Content) error {
-	record := claim.Operation{Permanode: permanode, Key: claim.KeyMerge, Value: claim.MarkMerged(value.Encode()), Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...)}
+	record := claim.Operation{
+		Permanode: permanode, Key: claim.KeyMerge, Value: claim.SetLockLevel(claim.MarkMerged(value.Encode()), inputs[0].LockLevel),
+		Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...),
+	}
 	slices.SortFunc(record.Repeats, blob.Ref.Compare)
 	// A record supersedes nothing, so it needs no lock: after a concurrent command it merely does not apply.
 	return n.readSnapshot(project, func(r *resolver) error {

@@ -96,7 +96,8 @@ func (n *Namespace) PublishChanges(ctx context.Context, project claim.ProjectID,
 		}
 	}
 	writeTime := cmp.Or(options.WriteTime, n.options.Now().UnixNano())
-	_, err := n.runLocked(ctx, project, paths, commandOptions{timestamp: writeTime, folderMark: options.FolderMark}, func(p *plan) error {
+	planOptions := commandOptions{timestamp: writeTime, folderMark: options.FolderMark, lockPolicy: recordAgainstLock}
+	_, err := n.runLocked(ctx, project, paths, planOptions, func(p *plan) error {
 		for first, index := 0, 0; index < len(changes); index++ {
 			results[index].Entry, results[index].Err = p.planIndependentChange(changes[index])
 			// Half of a claim is left for the next change, so that the plan commits none by itself.
@@ -178,6 +179,9 @@ func (p *plan) putMirrored(change Change, current *item) (*Entry, error) {
 			return nil, ErrStale
 		}
 		change.Base = Base{IsNone: true}
+	}
+	if change.IsConcurrent && p.findItemLock(current) != nil {
+		return p.createFile(change.Path, claim.SetLockLevel(change.Content.Encode(), p.selectAddLevel(current)), change.Template, noPrimary), nil
 	}
 	if current != nil && (current.isDirectory() || change.IsConcurrent) {
 		current = nil

@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -63,7 +65,11 @@ func (r *resolver) findMoveTarget(source *item, destination string, isExclusive 
 	if target := r.findItem(destination); target != nil && (isExclusive || !canReplace(source, target)) {
 		return nil, errcode.Conflict.Errorf("destination %.200q already exists", destination)
 	}
-	return r.findPutTarget(destination)
+	target, err := r.findPutTarget(destination)
+	if target != nil {
+		err = r.checkUnlocked(target)
+	}
+	return target, err
 }
 
 // canReplace is false for a directory. A bundle neither replaces nor is replaced, except by a conflict copy of its name.
@@ -87,7 +93,7 @@ func (p *plan) movePath(sourcePath, destination string, options MoveOptions) (*E
 			return nil, err
 		}
 	}
-	if err := p.checkMoveDepth(source, destination); err != nil {
+	if err := cmp.Or(p.checkMoveLock(source, target), p.checkMoveDepth(source, destination)); err != nil {
 		return nil, err
 	}
 	moved, err := p.buildEntry(source)
@@ -128,6 +134,11 @@ func (p *plan) moveFile(source *item, moved Entry) *Entry {
 		result = p.createFile(moved.Path, source.head.Value, moved, source.head.Rank.Timestamp)
 		p.removeVersions(&splitOff)
 	}
+	others := slices.DeleteFunc(slices.Clone(source.siblings), func(sibling fold.Child) bool {
+		_, isMember := source.findMember(sibling.Permanode)
+		return isMember
+	})
+	p.carryLock(source, result, append(others, splitOff.members...))
 	return result
 }
 

@@ -62,6 +62,8 @@ type Options struct {
 	Retention Retention
 	// IsRevoked, if set, reports whether a device is no longer a member.
 	IsRevoked func(claim.DeviceID) bool
+	// DescribeDevice names a device and its member in an error message.
+	DescribeDevice func(claim.DeviceID) string
 	// ListAccomplices, if set, returns the devices whose changes are conflicts until they have been reverted.
 	ListAccomplices func() []claim.DeviceID
 	// ListProjects, if set, returns all projects of the mesh.

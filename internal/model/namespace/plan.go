@@ -60,6 +60,7 @@ type registerID struct {
 
 type commandOptions struct {
 	isCatchingUp bool
+	lockPolicy   lockPolicy
 	// confirmsUnchanged is BatchOptions.ConfirmUnchanged.
 	confirmsUnchanged bool
 	// timestamp is the write time of each claim, and its rank unless one of its operations needs a greater one.
@@ -144,13 +145,21 @@ func (p *plan) commitClaim() {
 		entry.Claim, entry.Author, entry.Timestamp = signed.Ref, signed.Author, signed.Timestamp
 	}
 	for _, operation := range excess {
-		p.addOperations(operation)
+		p.appendOperations(operation)
 		p.commitClaim()
 	}
 }
 
 // addOperations adds operations to one claim.
 func (p *plan) addOperations(operations ...claim.Operation) {
+	for index := range operations {
+		p.applyLockRules(&operations[index])
+	}
+	p.appendOperations(operations...)
+}
+
+// appendOperations is addOperations for a new permanode, which has no lock.
+func (p *plan) appendOperations(operations ...claim.Operation) {
 	var excess []claim.Operation
 	size, isRepeated := 0, false
 	for index := range operations {

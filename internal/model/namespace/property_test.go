@@ -38,24 +38,34 @@ func TestRandomHistories(t *testing.T) {
 	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
-			h := randomHistory{t: t, random: rand.New(rand.NewPCG(seed, 0)), isWritten: map[string]bool{}, isRemoved: map[string]bool{}}
-			h.peers = []*testPeer{newPeer(t, 'a', 0), newPeer(t, 'b', 0), newPeer(t, 'c', 0)}
+			h := newRandomHistory(t, rand.New(rand.NewPCG(seed, 0)))
 			for step := range 70 {
 				h.runStep(chooseItem(h.random, h.peers...), fmt.Sprint("v", step))
 			}
-			mergePeers(h.peers...)
-			listed := slices.Collect(maps.Values(h.peers[0].listFiles()))
-			for data := range h.isWritten {
-				if !h.isRemoved[data] && !slices.Contains(listed, data) {
-					t.Errorf("content %s was lost", data)
-				}
-			}
-			for _, peer := range h.peers {
-				peer.expectReferenceListing()
-				testutil.RequireEqual(t, h.peers[0].collectEntries(), peer.collectEntries())
-				testutil.RequireEqual(t, slices.Sorted(maps.Keys(h.peers[0].collectConflicts())), slices.Sorted(maps.Keys(peer.collectConflicts())))
-			}
+			h.expectConvergence()
 		})
+	}
+}
+
+func newRandomHistory(t *testing.T, random *rand.Rand) *randomHistory {
+	peers := []*testPeer{newPeer(t, 'a', 0), newPeer(t, 'b', 0), newPeer(t, 'c', 0)}
+	return &randomHistory{t: t, random: random, peers: peers, isWritten: map[string]bool{}, isRemoved: map[string]bool{}}
+}
+
+// expectConvergence delivers all claims, and checks that no content is lost and all peers list the same.
+func (h *randomHistory) expectConvergence() {
+	t := h.t
+	mergePeers(h.peers...)
+	listed := slices.Collect(maps.Values(h.peers[0].listFiles()))
+	for data := range h.isWritten {
+		if !h.isRemoved[data] && !slices.Contains(listed, data) {
+			t.Errorf("content %s was lost", data)
+		}
+	}
+	for _, peer := range h.peers {
+		peer.expectReferenceListing()
+		testutil.RequireEqual(t, h.peers[0].collectEntries(), peer.collectEntries())
+		testutil.RequireEqual(t, slices.Sorted(maps.Keys(h.peers[0].collectConflicts())), slices.Sorted(maps.Keys(peer.collectConflicts())))
 	}
 }
 
@@ -212,7 +222,9 @@ func (h *randomHistory) runCommand(peer *testPeer, before fileMap, data string) 
 		}
 	case "delete":
 		target = listed
-		_, err = peer.Delete(peer.ctx, peer.project, target, DeleteOptions{IsRecursive: true})
+		if _, err = peer.Delete(peer.ctx, peer.project, target, DeleteOptions{IsRecursive: true}); errcode.Classify(err) == errcode.Locked {
+			return nil, err
+		}
 		for path := range peer.listFiles() {
 			testutil.RequireEqual(h.t, false, strings.HasPrefix(path, target+"/"))
 		}

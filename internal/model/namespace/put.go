@@ -106,14 +106,17 @@ func (v *version) includesHead(head fold.Head) bool {
 	if v.deleter != nil && head.Author != *v.deleter && head.IsRepeat && head.Timestamp > v.head.Timestamp {
 		return false
 	}
-	return slices.Contains(v.sharedInputs, head.Claim) || (head.Rank.Compare(v.head.Rank) <= 0 && getContentID(&head) == getContentID(&v.head))
+	return slices.Contains(v.sharedInputs, head.Claim) || (head.Precedence().Compare(v.head.Precedence()) <= 0 && getContentID(&head) == getContentID(&v.head))
 }
 
 // putFile plans a put on the result of findPutTarget. A new file gets the metadata of template.
 func (p *plan) putFile(path string, current *item, value []byte, base Base, template Entry) (*Entry, error) {
 	replaced, err := p.resolveBase(path, current, base)
-	if err != nil {
+	if err = cmp.Or(err, p.checkLockPolicy(current)); err != nil {
 		return nil, err
+	}
+	if p.isLockedWithoutContentHead(current) {
+		replaced = nil
 	}
 	primaryTimestamp := int64(noPrimary)
 	if current != nil {
@@ -126,10 +129,13 @@ func (p *plan) putFile(path string, current *item, value []byte, base Base, temp
 		// The edit follows a move, but an edit of a former conflict copy must not replace the primary.
 		realPath, _ := p.view.GetPath(replaced.members[0].Permanode)
 		if realPath == path || (realPath != "" && trimConflictMarkers(path) == path) {
+			if err := p.checkLockPolicy(p.findLockedItem(replaced.members[0].Permanode)); err != nil {
+				return nil, err
+			}
 			return p.overwriteItem(&item{version: *replaced, path: realPath, primaryTimestamp: primaryTimestamp}, value), nil
 		}
 	}
-	return p.createFile(path, value, template, primaryTimestamp), nil
+	return p.createFile(path, claim.SetLockLevel(value, p.selectAddLevel(current)), template, primaryTimestamp), nil
 }
 
 // overwriteItem replaces the version of target by value, and removes the versions in removed. Editing

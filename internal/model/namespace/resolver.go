@@ -28,6 +28,7 @@ type resolver struct {
 	ancestors map[string]*item
 	// revertRecords caches listRevertRecords.
 	revertRecords *[]revertRecord
+	lockedItems   lockedItemIndex
 }
 
 func (n *Namespace) newResolver(project claim.ProjectID, view *fold.View) *resolver {
@@ -145,6 +146,7 @@ func (r *resolver) describeItem(source *item) Entry {
 	if !source.isDirectory() {
 		entry.setVersion(&source.head)
 		entry.VersionOwner = r.findHeadOwner(&source.version).Permanode
+		entry.Lock = r.findItemLock(source)
 	}
 	return entry
 }

@@ -45,6 +45,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 		requested.since = math.MinInt64
 	}
 	return n.runCommand(ctx, project, []string{""}, func(p *plan) error {
+		p.lockPolicy = overrideLock
 		records := p.selectRevertRecords(requested)
 		r := reversion{resolver: p.resolver, windows: append(listWindows(records), requested)}
 		for _, record := range p.readRevertRecords() {

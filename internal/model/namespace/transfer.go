@@ -56,7 +56,7 @@ func (n *Namespace) transferEntry(ctx context.Context, r *resolver, sourcePath s
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := r.checkTransferConflicts(ctx, source); err != nil {
+	if err := cmp.Or(r.checkUnlocked(source), r.checkTransferConflicts(ctx, source)); err != nil {
 		return Summary{}, err
 	}
 	copies, err := n.copySubtree(ctx, r, source, target)

@@ -33,6 +33,9 @@ type Entry struct {
 	// VersionOwner is the permanode to which Claim gave the version. For a member of a bundle it is that of the bundle.
 	VersionOwner blob.Ref
 
+	// Lock is nil unless the entry is, or is in, a locked file or bundle. A conflict copy has none.
+	Lock *Lock
+
 	// IsMerged reports that the version is the result of a text merge. Claim is then the merge record, or a repeat of its value.
 	IsMerged   bool
 	IsConflict bool

@@ -13,6 +13,7 @@ import (
 
 // Head is a value that no operation supersedes.
 type Head struct {
+	Level claim.LockLevel
 	Rank  claim.Rank
 	Claim blob.Ref
 	Value []byte
@@ -20,7 +21,9 @@ type Head struct {
 	Repeats []blob.Ref
 }
 
-func compareHeads(a, b Head) int { return cmp.Or(a.Rank.Compare(b.Rank), a.Claim.Compare(b.Claim)) }
+func compareHeads(a, b Head) int {
+	return cmp.Or(cmp.Compare(a.Level, b.Level), a.Rank.Compare(b.Rank), a.Claim.Compare(b.Claim))
+}
 
 // State maps a permanode and a key to the heads of that register, primary first.
 type State map[blob.Ref]map[claim.Key][]Head
@@ -54,6 +57,9 @@ func (s State) addHead(operation claim.Operation, head Head) {
 	if s[operation.Permanode] == nil {
 		s[operation.Permanode] = map[claim.Key][]Head{}
 	}
+	if operation.Key.HasContentValue() {
+		head.Level = claim.GetLockLevel(head.Value)
+	}
 	registers := s[operation.Permanode]
 	registers[operation.Key] = append(registers[operation.Key], head)
 	slices.SortFunc(registers[operation.Key], func(a, b Head) int { return compareHeads(b, a) })
@@ -70,7 +76,10 @@ func (s State) ListVersions(permanode blob.Ref) []Head {
 	for _, record := range records {
 		isInput := func(head Head) bool { return slices.Contains(record.Repeats, head.Claim) }
 		others := slices.DeleteFunc(slices.Clone(versions), isInput)
-		if len(versions)-len(others) == len(record.Repeats) && versions[slices.IndexFunc(versions, isInput)].Rank == record.Rank {
+		if len(versions)-len(others) != len(record.Repeats) {
+			continue
+		}
+		if greatest := versions[slices.IndexFunc(versions, isInput)]; greatest.Rank == record.Rank && greatest.Level == record.Level {
 			versions, applied = others, append(applied, record)
 		}
 	}

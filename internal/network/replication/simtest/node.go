@@ -134,7 +134,8 @@ func (n *Node) Start() {
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)
 	n.Namespace = namespace.New(namespace.Options{
-		Fold: registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Retention: planner, Now: time.Now,
+		DescribeDevice: claim.DeviceID.String,
+		Fold:           registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Retention: planner, Now: time.Now,
 	})
 	planner.SetSources(n.Namespace, n.Engine)
 	n.updateReachability(func() { n.isRunning = true })
