@@ -7,6 +7,8 @@ type Status struct {
 	LinkCount   int    `json:"link_count"`
 	BlobCount   int64  `json:"blob_count"`
 	StoredBytes int64  `json:"stored_bytes"`
+	// ChunkSize is the mesh's mean chunk size in bytes, from which a client can compute the ref of a local file.
+	ChunkSize int `json:"chunk_size"`
 	// DiskFull reports that fetching has stopped at the free-space reserve.
 	DiskFull bool `json:"disk_full"`
 	// ReadOnly reports that the peer cannot write to its disk, and only serves what it holds.

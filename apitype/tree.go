@@ -11,6 +11,8 @@ const HeaderUnavailableCount = "Pmesh-Unavailable-Count"
 
 // ImportResult is the response of PUT /v1/trees.
 type ImportResult struct {
+	// SkippedCount is set by "pmesh put --evict". FileCount and ByteCount include those files.
+	SkippedCount int64 `json:"skipped_count,omitempty"`
 	Mutation
 	// FileCount includes symlinks, and DirectoryCount the destination.
 	FileCount      int64 `json:"file_count"`

@@ -32,6 +32,10 @@ type ImportOptions struct {
 	IsBundle bool
 	// IsPartial continues past the entries that the peer refuses, and lists them in the result.
 	IsPartial bool
+	// Evicts makes the peer free the earlier files of the archive when it needs space, and wait for their confirmations.
+	Evicts bool
+	// CopyCount keeps the peer from freeing a file by itself until that many other devices confirm it.
+	CopyCount int
 }
 
 // ImportTree is PutTree with options.
@@ -40,6 +44,8 @@ func (c *Client) ImportTree(ctx context.Context, remotePath string, archive io.R
 	setOption(query, "exclusive", options.IsExclusive)
 	setOption(query, "bundle", options.IsBundle)
 	setOption(query, "partial", options.IsPartial)
+	setOption(query, "evict", options.Evicts)
+	setOption(query, "copies", options.CopyCount)
 	setOption(query, "versions", options.ListsVersions)
 	return callRoute[apitype.ImportResult](ctx, c, http.MethodPut, "/v1/trees/"+remotePath, query, archive)
 }

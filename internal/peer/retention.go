@@ -38,7 +38,7 @@ func (p *Peer) startRetention() {
 		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport, CatchUp: p.CatchUp(), GetDiskIdentity: p.DiskIdentity,
 	})
 	p.retention = retention.Start(retention.Options{
-		MinCopies: p.config.MinCopies, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
+		MinCopies: p.config.MinCopies, CacheBytes: p.config.CacheBytes, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
 		MayHaveLostClaims: p.replication.MayHaveLostClaims,
 		SetModeIf:         p.setModeIf,

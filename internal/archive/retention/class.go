@@ -29,7 +29,7 @@ type reason uint8
 const (
 	// reasonKept applies to the versions of a kept project.
 	reasonKept reason = 1 << iota
-	// reasonWritten applies to the versions that this device wrote.
+	// reasonWritten applies to the versions that this device wrote, until actionDemote.
 	reasonWritten
 	// reasonRecorded applies to what a follower had as a keeper, or has saved again without a new version.
 	reasonRecorded
@@ -105,12 +105,12 @@ func (c *classifier) classifyVersion(version completeness.Version, isMove bool) 
 	case isKept:
 		return holding{reasons: reasonKept}, nil
 	}
-	if version.Author == c.policy.options.Self && !isMove {
-		result.reasons |= reasonWritten
-	}
 	hold, err := c.state.readHold(c.policy.index, newVersionKey(version))
 	if err != nil {
 		return result, err
+	}
+	if version.Author == c.policy.options.Self && !isMove && hold&holdDemoted == 0 {
+		result.reasons |= reasonWritten
 	}
 	var whileCurrent reason
 	if hold&ClassRequired != 0 {

@@ -51,7 +51,7 @@ func (s *Service) FetchPath(ctx context.Context, project claim.ProjectID, path s
 }
 
 // holdVersions ends the evictions of the versions that walk visits. On a follower it also applies effect, which is
-// actionRetain or actionPinVersions, to the listed ones, unless it wrote them and still fetches them for that reason.
+// actionRetain or actionPinVersions, to the listed ones.
 func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, effect action, walk func(hold func(fileVersion) error) error) error {
 	if err := s.options.Syncer.WaitUntilReady(ctx, project); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (s *Service) holdVersions(ctx context.Context, project claim.ProjectID, eff
 		switch result, err := c.classifyVersion(item.Version, item.isMove); {
 		case err != nil:
 			return err
-		case effect != actionRetain && !isKept && item.isListed && (result.reasons&(reasonWritten|reasonFetched) == 0 || !c.isFetched(item.Root, result)):
+		case effect != actionRetain && !isKept && item.isListed && result.reasons&reasonFetched == 0:
 			return held.addVersion(ctx, item.Version)
 		case result.isEvicted:
 			return retained.addVersion(ctx, item.Version)

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -21,8 +22,8 @@ const (
 	tableEvictedRoots = 0x24 // root -> ; the evictions of storage format 1, until they are converted
 	tableDropped      = 0x25 // -> project id
 	tableEvicted      = 0x2a // version key, or the move key of an evicted version -> nothing, or one byte after actionEvictUnpinned
-	tableHolds        = 0x2b // version key -> the union of ClassPinned and ClassRequired, as bits
-	tableSettings     = 0x2c // settingCaching or settingHostedDrop -> ; or settingPin, owner, path -> pin
+	tableHolds        = 0x2b // version key -> the union of ClassPinned, ClassRequired and holdDemoted, as bits
+	tableSettings     = 0x2c // settingCaching or settingHostedDrop -> ; settingPin, owner, path -> pin; or settingCopyCount, ref -> count
 	tableReadTimes    = 0x2d // root -> Unix time of the last read in nanoseconds
 	tableVersionSets  = 0x2e // set number, root, permanode, claim -> author
 	tableErasures     = 0x2f // see erasure.go
@@ -34,7 +35,11 @@ const (
 	settingCaching = iota
 	settingPin
 	settingHostedDrop
+	settingCopyCount
 )
+
+// holdDemoted is the bit of tableHolds that ends reasonWritten.
+const holdDemoted Class = 4
 
 func encodePrefix(table byte, project claim.ProjectID) []byte {
 	return project.AppendIndexPrefix(make([]byte, 0, 96), table)
@@ -73,7 +78,10 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 	if err != nil {
 		return err
 	}
-	update.OnCommit(func() { p.reloadSettings(state) })
+	update.OnCommit(func() {
+		p.reloadSettings(state)
+		p.changeCount.Add(1)
+	})
 	batch, project := update.Batch(), decision.project
 	switch decision.action {
 	case actionDropProject:
@@ -93,6 +101,11 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 		return batch.Delete(encodeSettingKey(project, settingCaching), nil)
 	case actionHoldPooled, actionReleasePooled:
 		return state.indexPooled(batch, decision)
+	case actionRequestCopies:
+		for _, version := range decision.versions {
+			err = errors.Join(err, batch.Set(encodeCopyCountKey(project, version.root.Ref), binary.AppendUvarint(nil, uint64(decision.copyCount)), nil))
+		}
+		return err
 	case actionAddPin:
 		return batch.Set(decision.pin.encodeKey(project), decision.pin.appendTo(nil), nil)
 	case actionRemovePin:
@@ -120,10 +133,10 @@ func (s *projectState) indexPooled(batch *pebble.Batch, decision record) (err er
 // endFetchedHolds spares the required versions. The eviction before it has ended the holds of those that were confirmed.
 func (s *projectState) endFetchedHolds(batch *pebble.Batch) (err error) {
 	scanErr := indexrow.Scan(batch, encodePrefix(tableHolds, s.id), func(key, value []byte) bool {
-		if Class(value[0])&ClassRequired == 0 {
+		if hold := Class(value[0]) &^ ClassPinned; hold == 0 {
 			err = batch.Delete(key, nil)
 		} else {
-			err = batch.Set(key, []byte{byte(ClassRequired)}, nil)
+			err = batch.Set(key, []byte{byte(hold)}, nil)
 		}
 		return err == nil
 	})
@@ -150,6 +163,8 @@ func (s *projectState) indexVersion(batch *pebble.Batch, effect action, version 
 		return errors.Join(batch.Set(evictedKey, value, nil), batch.Set(moveKey, value, nil), batch.Delete(holdKey, nil))
 	case actionRelease:
 		return batch.Delete(holdKey, nil)
+	case actionDemote:
+		return s.updateHold(batch, version, holdDemoted, ClassRequired|ClassPinned)
 	case actionUnpinVersions:
 		return s.updateHold(batch, version, 0, ClassPinned)
 	case actionRequire:
@@ -203,7 +218,10 @@ func (p *Policy) IndexMissing(update completeness.Update, project claim.ProjectI
 		return nil
 	}
 	if version.Author == p.options.Self && state.settings.Load().isCaching {
-		err = state.updateHold(update.Batch(), newVersionKey(version), ClassRequired, 0)
+		var hold Class
+		if hold, err = state.readHold(update.Batch(), newVersionKey(version)); hold&holdDemoted == 0 && err == nil {
+			err = state.updateHold(update.Batch(), newVersionKey(version), ClassRequired, 0)
+		}
 	}
 	return errors.Join(err, p.recordLoss(update))
 }

@@ -106,7 +106,7 @@ func (w *pinWatch) scanMissingVersions(ctx context.Context, c *classifier) (err 
 				return false
 			}
 			var hold Class
-			if hold, err = w.state.readHold(w.planner.index, newVersionKey(version)); hold != 0 || version.Author == w.planner.options.Self {
+			if hold, err = w.state.readHold(w.planner.index, newVersionKey(version)); hold != holdDemoted && (hold != 0 || version.Author == w.planner.options.Self) {
 				page = append(page, fileVersion{Version: version, isMove: isMove})
 			}
 			return err == nil && ctx.Err() == nil

@@ -37,6 +37,7 @@ type Downloads interface {
 	AbortDownload(claim.ProjectID, tree.Root)
 	// IsWriting reports whether a download, which may have been aborted, can still store blobs of the tree.
 	IsWriting(claim.ProjectID, tree.Root) bool
+	FetchStats() fetch.Stats
 	IsDiskFull() bool
 	RetryAfterFreeing()
 }

@@ -208,12 +208,12 @@ func (s *Service) FreeCached(ctx context.Context, project claim.ProjectID, versi
 		return err
 	}
 	defer s.cache.lock.Release(1)
-	pass := &cachePass{Service: s, scope: scopeCached, confirmers: map[claim.ProjectID]*copies.Confirmer{}}
 	entries := make([]cacheEntry, len(versions))
 	for index, version := range versions {
-		entries[index] = cacheEntry{project: project, Version: version}
+		entries[index] = cacheEntry{project: project, Version: version, target: cacheConfirmations}
 	}
-	return pass.freeEntries(ctx, entries)
+	_, err := s.newPass(scopeCached).freeEntries(ctx, entries)
+	return err
 }
 
 // excludePooled removes the versions of pooled trees from versions. The caller holds poolMutex until it has freed the others.

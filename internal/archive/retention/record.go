@@ -56,7 +56,12 @@ const (
 	// actionDropHosted follows the eviction of a project that a host has dropped. It ends the pins, and marks the project for actionRetainProject.
 	actionDropHosted
 
-	lastAction = actionDropHosted
+	// actionDemote makes versions cached on a follower, also those that it wrote. It replaces actionRelease.
+	actionDemote
+	// actionRequestCopies raises the number of confirmations without which the device does not free trees by itself.
+	actionRequestCopies
+
+	lastAction = actionRequestCopies
 )
 
 const (
@@ -96,6 +101,8 @@ type record struct {
 	versions []versionKey
 	// pin is set for actionAddPin and actionRemovePin.
 	pin pin
+	// copyCount is set for actionRequestCopies, whose versions have only refs.
+	copyCount int
 }
 
 func (a action) hasOnlyRoots() bool {
@@ -113,7 +120,7 @@ func (a action) getMagic() string {
 
 // protectsData reports whether the loss of a record would let the device hold less.
 func (a action) protectsData() bool {
-	return slices.Contains([]action{actionRetainProject, actionEndRootEvictions, actionRetain, actionRequire, actionPinVersions, actionStopCaching, actionAddPin, actionHoldPooled}, a)
+	return slices.Contains([]action{actionRetainProject, actionEndRootEvictions, actionRetain, actionRequire, actionPinVersions, actionStopCaching, actionAddPin, actionHoldPooled, actionRequestCopies}, a)
 }
 
 func (r record) encode() []byte {
@@ -121,7 +128,14 @@ func (r record) encode() []byte {
 	if r.action.hasPin() {
 		return r.pin.appendTo(data)
 	}
+	if r.action == actionRequestCopies {
+		data = binary.AppendUvarint(data, uint64(r.copyCount))
+	}
 	for _, version := range r.versions {
+		if r.action == actionRequestCopies {
+			data = append(data, version.root.Ref[:]...)
+			continue
+		}
 		if r.action.hasOnlyRoots() {
 			data = tree.AppendRoot(data, version.root)
 		} else {
@@ -140,6 +154,11 @@ func decodeRecord(data []byte) (record, error) {
 	}
 	if decoded.action.hasPin() {
 		decoded.pin = readPin(decoder)
+	}
+	if decoded.action == actionRequestCopies {
+		for decoded.copyCount = int(decoder.ReadBounded(maxRequestedCopies)); decoder.Len() > 0; {
+			decoded.versions = append(decoded.versions, versionKey{root: tree.Root{Ref: decoder.ReadRef()}})
+		}
 	}
 	for !decoded.action.hasPin() && decoder.Len() > 0 {
 		version := versionKey{root: tree.ReadRoot(decoder)}

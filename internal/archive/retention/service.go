@@ -21,13 +21,15 @@ import (
 type Options struct {
 	// MinCopies is the number of other devices that must confirm a required or pinned copy before this one frees it.
 	MinCopies int
-	Planner   *FetchPlanner
-	Catalog   *catalog.Catalog
-	Copies    *copies.Service
-	Namespace *namespace.Namespace
-	Sets      *reconcile.Sets
-	Syncer    namespace.Syncer
-	Downloads Downloads
+	// CacheBytes bounds the size of the cached versions. 0 means no bound.
+	CacheBytes int64
+	Planner    *FetchPlanner
+	Catalog    *catalog.Catalog
+	Copies     *copies.Service
+	Namespace  *namespace.Namespace
+	Sets       *reconcile.Sets
+	Syncer     namespace.Syncer
+	Downloads  Downloads
 	// FollowAfterDrop durably follows a project that has no subscription.
 	FollowAfterDrop func(ctx context.Context, project catalog.Project) error
 	// SetModeIf durably changes this device's subscription to the project with the given name, unless check fails.
@@ -77,6 +79,7 @@ func Start(options Options) *Service {
 		planner.options.Logger.Warn("cannot record whether the store has lost content", "error", err)
 	}
 	s.cache = newCacheCleaner(s)
+	s.cleaner.Store(s.cache)
 	planner.startsWatches.Store(true)
 	planner.SetSources(options.Namespace, options.Downloads)
 	return s

@@ -25,6 +25,8 @@ type fileVersion struct {
 	isMove bool
 	// isListed is set for a current version. isEntry is set for exactly one version of each listed name.
 	isListed, isEntry bool
+	// timestamp is that of the claim. Only visitReferences sets it.
+	timestamp int64
 }
 
 func newHeadVersion(permanode blob.Ref, head *fold.Head) completeness.Version {
@@ -127,7 +129,7 @@ func (f *FetchPlanner) scanVersions(ctx context.Context, project claim.ProjectID
 
 func visitReferences(source *claim.Claim, visit func(fileVersion) error) (err error) {
 	for references := source.ListReferences(); len(references) > 0 && err == nil; references = references[1:] {
-		err = visit(fileVersion{Version: completeness.NewVersion(source, references[0]), isMove: references[0].IsMove})
+		err = visit(fileVersion{Version: completeness.NewVersion(source, references[0]), isMove: references[0].IsMove, timestamp: source.Timestamp})
 	}
 	return err
 }

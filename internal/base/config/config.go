@@ -36,6 +36,8 @@ type Config struct {
 	PurgeDelay time.Duration
 	// ReserveBytes is the free space at which fetching stops.
 	ReserveBytes int64
+	// CacheBytes bounds the size of the cached versions. 0 means no bound.
+	CacheBytes int64
 	// ScrubRate is the read rate of the background scrub in bytes per second. 0 disables the scrub.
 	ScrubRate int64
 	// UploadLimit and DownloadLimit are in bytes per second. 0 means no limit.

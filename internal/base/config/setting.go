@@ -32,6 +32,7 @@ func (c *Config) listSettings() []setting {
 		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseDelay, formatDays),
 		bindString("purge_delay", "Running time between the arrival of a purge and the deletion of its bytes.", &c.PurgeDelay, parsePurgeDelay, formatDays),
 		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
+		bindString("cache_size", `Bound on the files that were only read here, such as "200 GB", or "off".`, &c.CacheBytes, parseCacheSize, formatCacheSize),
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
 		bindString("upload_limit", `Upload rate outside the LAN, such as "10 Mbit/s", or "off".`, &c.UploadLimit, ParseLimit, formatRate),
 		bindString("download_limit", `Download rate outside the LAN, or "off".`, &c.DownloadLimit, ParseLimit, formatRate),
@@ -101,4 +102,22 @@ func parseMinCopies(text string) (int, error) {
 		return 0, fmt.Errorf("value %.80q is not an integer from 1 to %d", text, maxMinCopies)
 	}
 	return value, nil
+}
+
+func parseCacheSize(text string) (int64, error) {
+	if strings.EqualFold(strings.TrimSpace(text), "off") {
+		return 0, nil
+	}
+	value, err := units.ParseSize(text)
+	if err == nil && value == 0 {
+		err = fmt.Errorf(`value %.80q is zero; write a positive size, or "off" for no bound`, text)
+	}
+	return value, err
+}
+
+func formatCacheSize(value int64) string {
+	if value == 0 {
+		return "off"
+	}
+	return formatSize(value)
 }

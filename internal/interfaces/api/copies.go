@@ -27,19 +27,42 @@ func (s *Server) countCopies(call *call) (apitype.Copies, error) {
 }
 
 func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesRequest) (report apitype.Copies, err error) {
-	if len(request.Versions) > apitype.MaxRequestVersions {
-		return report, errcode.TooLarge.Errorf("field versions has %d elements, and the limit is %d", len(request.Versions), apitype.MaxRequestVersions)
-	}
 	if request.Minimum < 0 {
 		return report, errcode.Invalid.Errorf("field minimum is %d, which is negative", request.Minimum)
 	}
-	options, versions := copies.CountOptions{Minimum: request.Minimum, NeedsVerification: request.Verify}, make([]copies.SavedVersion, len(request.Versions))
+	options := copies.CountOptions{Minimum: request.Minimum, NeedsVerification: request.Verify}
+	versions, err := s.parseSavedVersions(request.Versions)
+	if err != nil {
+		return report, err
+	}
+	for _, text := range request.Devices {
+		id, err := blob.ParseRef(text)
+		if err != nil {
+			return report, errcode.Invalid.Errorf("field devices: %w", err)
+		}
+		options.PreferredDevices = append(options.PreferredDevices, claim.DeviceID(id))
+	}
+	project, err := s.resolveProject(call.ctx, request.Project)
+	if err == nil {
+		err = s.peer.Retention().RequestCopies(call.ctx, project.ID, versions, request.Minimum)
+	}
+	if err != nil {
+		return report, err
+	}
+	return s.peer.Copies().CountVersionCopies(call.ctx, project.ID, versions, options)
+}
+
+func (s *Server) parseSavedVersions(requested []apitype.SavedVersion) ([]copies.SavedVersion, error) {
+	if len(requested) > apitype.MaxRequestVersions {
+		return nil, errcode.TooLarge.Errorf("field versions has %d elements, and the limit is %d", len(requested), apitype.MaxRequestVersions)
+	}
+	versions := make([]copies.SavedVersion, len(requested))
 	sources := map[blob.Ref]*claim.Claim{}
-	for index, version := range request.Versions {
+	for index, version := range requested {
 		claimRef, claimErr := blob.ParseRef(version.Claim)
 		ref, err := blob.ParseRef(version.Ref)
 		if err := cmp.Or(claimErr, err); err != nil {
-			return report, errcode.Invalid.Errorf("element %d of field versions: %w", index, err)
+			return nil, errcode.Invalid.Errorf("element %d of field versions: %w", index, err)
 		}
 		if _, isRead := sources[claimRef]; !isRead {
 			sources[claimRef] = s.readBundleClaim(claimRef)
@@ -52,18 +75,7 @@ func (s *Server) countVersionCopies(call *call, request apitype.VersionCopiesReq
 		}
 		versions[index] = copies.SavedVersion{Path: version.Path, Claim: claimRef, Ref: ref}
 	}
-	for _, text := range request.Devices {
-		id, err := blob.ParseRef(text)
-		if err != nil {
-			return report, errcode.Invalid.Errorf("field devices: %w", err)
-		}
-		options.PreferredDevices = append(options.PreferredDevices, claim.DeviceID(id))
-	}
-	project, err := s.resolveProject(call.ctx, request.Project)
-	if err != nil {
-		return report, err
-	}
-	return s.peer.Copies().CountVersionCopies(call.ctx, project.ID, versions, options)
+	return versions, nil
 }
 
 // readBundleClaim returns the claim if it saves one tree, as that of a change of a member does, or else nil.

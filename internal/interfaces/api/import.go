@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
@@ -24,6 +25,9 @@ const (
 	importBatchBytes  = 64 << 20
 )
 
+// An import checks the free space after every importCheckBytes, of which each file has importBytesPerFile beside its content.
+const importCheckBytes, importBytesPerFile = 1 << 20, 1 << 10
+
 // treeImport saves a tar stream in batches. One batch is filled while the previous one is fsynced and folded,
 // because the two steps take about the same time. See journal/bulk-transfer.md.
 type treeImport struct {
@@ -35,10 +39,17 @@ type treeImport struct {
 	bundles *bundleview.Import
 	// isExclusive refuses to replace a file that has other content.
 	isExclusive bool
-	// versionsMutex guards result.Versions, which the open batch and the committing one extend.
+	// versionsMutex guards result.Versions and unrecorded, which the open batch and the committing one extend.
 	versionsMutex sync.Mutex
-	// onSaved is nil unless the result lists the versions.
-	onSaved func(namespace.Entry)
+	// onSaved is nil unless one of the next three fields needs the saved versions.
+	onSaved       func(namespace.Entry)
+	listsVersions bool
+	// evicts makes the import free its earlier files when it needs space. copyCount is as in retention.Service.RequestCopies.
+	evicts    bool
+	copyCount int
+	// unrecorded has the versions that finishCommit has yet to see, and unreleased those that evicts has yet to free.
+	unrecorded, unreleased []copies.SavedVersion
+	uncheckedBytes         int64
 	// refusals is nil unless the import continues past the entries that it cannot save.
 	refusals *refusalList
 
@@ -47,6 +58,8 @@ type treeImport struct {
 	batchItems  *[]importedItem
 	batchLength int
 	batchBytes  int64
+	// committingBytes is batchBytes of the previous batch.
+	committingBytes int64
 	// commits runs at most one commit, which sets result.Claim.
 	commits errgroup.Group
 }
@@ -57,12 +70,15 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	listsVersions := parseOption(query, "versions", units.ParseBool)
 	isBundle := parseOption(query, "bundle", units.ParseBool)
 	isPartial := parseOption(query, "partial", units.ParseBool)
+	evicts := parseOption(query, "evict", units.ParseBool)
+	copyCount := parseOption(query, "copies", parseLimit)
 	root, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.ImportResult{}, err
 	}
 	importer := &treeImport{namespace: s.peer.Namespace(), retention: s.peer.Retention(), root: root, isExclusive: isExclusive}
-	if listsVersions {
+	importer.listsVersions, importer.evicts, importer.copyCount = listsVersions, evicts, copyCount
+	if listsVersions || evicts || copyCount > 0 {
 		importer.onSaved = importer.recordVersion
 	}
 	if isPartial {
@@ -90,7 +106,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 		err = importer.refusals.applyTo(&importer.result)
 	}
 	if err == nil && importer.bundles != nil {
-		err = importer.commitBundles(call.ctx)
+		err = cmp.Or(importer.commitBundles(call.ctx), importer.finishCommit(call.ctx))
 	}
 	return importer.result, err
 }
@@ -146,6 +162,9 @@ func (i *treeImport) openBatch(ctx context.Context) (err error) {
 }
 
 func (i *treeImport) addMember(ctx context.Context, member tarstream.Member) error {
+	if err := i.makeRoom(ctx, member.Size); err != nil {
+		return err
+	}
 	if i.batch == nil {
 		if err := i.openBatch(ctx); err != nil {
 			return err
@@ -189,7 +208,6 @@ func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.
 	if err := checkFileSize(path, member.Size); err != nil {
 		return false, err
 	}
-	i.retention.MakeRoom(ctx, member.Size)
 	content, err := prepareUpload(path, member.Content, member.IsSymlink)
 	if err != nil {
 		return false, err
@@ -209,14 +227,26 @@ func (i *treeImport) startCommit(ctx context.Context) error {
 		return err
 	}
 	batch := i.batch
-	i.batch, i.batchLength, i.batchBytes = nil, 0, 0
+	i.batch, i.batchLength, i.batchBytes, i.committingBytes = nil, 0, 0, i.batchBytes
 	i.commits.Go(func() error {
 		defer batch.Close()
 		summary, err := batch.Commit(ctx)
 		i.result.Claim = cmp.Or(formatRef(summary.Claim), i.result.Claim)
-		return err
+		return cmp.Or(err, i.finishCommit(ctx))
 	})
 	return nil
+}
+
+// finishCommit passes on the versions that were saved since its last call.
+func (i *treeImport) finishCommit(ctx context.Context) error {
+	i.versionsMutex.Lock()
+	saved := i.unrecorded
+	i.unrecorded = nil
+	i.versionsMutex.Unlock()
+	if i.evicts {
+		i.unreleased = append(i.unreleased, saved...)
+	}
+	return i.retention.RequestCopies(ctx, i.root.project.ID, saved, i.copyCount)
 }
 
 func (i *treeImport) recordVersion(entry namespace.Entry) {
@@ -225,7 +255,9 @@ func (i *treeImport) recordVersion(entry namespace.Entry) {
 	}
 	i.versionsMutex.Lock()
 	defer i.versionsMutex.Unlock()
-	i.result.Versions = append(i.result.Versions, apitype.SavedVersion{
-		Path: slashpath.Join(i.root.project.Name, entry.Path), Claim: entry.Claim.String(), Ref: entry.Content.Root.Ref.String(),
-	})
+	path := slashpath.Join(i.root.project.Name, entry.Path)
+	i.unrecorded = append(i.unrecorded, copies.SavedVersion{Path: path, Claim: entry.Claim, Ref: entry.Content.Root.Ref})
+	if i.listsVersions {
+		i.result.Versions = append(i.result.Versions, apitype.SavedVersion{Path: path, Claim: entry.Claim.String(), Ref: entry.Content.Root.Ref.String()})
+	}
 }

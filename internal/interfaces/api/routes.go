@@ -31,7 +31,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPut, "/v1/directories/", respondJSON(s.createDirectory).withPreconditions()},
 		{http.MethodPost, "/v1/move", exchangeJSON(s.moveEntry)},
 		{http.MethodGet, "/v1/trees/", respond(s.getTree).withQuery("wait", "previous", "version", "partial").withRepeatable("include")},
-		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle", "partial").withBody()},
+		{http.MethodPut, "/v1/trees/", respondJSON(s.putTree).withQuery("exclusive", "versions", "bundle", "partial", "evict", "copies").withBody()},
 		{http.MethodGet, "/v1/find/", streamJSON("entries", s.findEntries).
 			withQuery("name", "text", "type", "min_size", "max_size", "after", "before", "author", "limit").withRepeatable("tag", "attribute")},
 
@@ -76,6 +76,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/copies", exchangeJSON(s.countVersionCopies)},
 		{http.MethodGet, "/v1/copies/", respondJSON(s.countCopies).withQuery("minimum", "verify")},
 		{http.MethodPost, "/v1/evict", exchangeJSON(s.evictPath)},
+		{http.MethodPost, "/v1/release", exchangeJSON(s.releaseVersions)},
+		{http.MethodPost, "/v1/check", respondJSON(s.checkContents).withBody()},
 		{http.MethodPost, "/v1/fetch", exchangeJSON(s.fetchPath)},
 		{http.MethodPost, "/v1/pin", exchangeJSON(s.pinPath)},
 		{http.MethodPost, "/v1/unpin", exchangeJSON(s.unpinPath)},

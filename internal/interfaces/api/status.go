@@ -20,6 +20,7 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 		LinkCount:            len(s.peer.Transport().ListLinks()),
 		BlobCount:            storeStats.BlobCount,
 		StoredBytes:          storeStats.StoredBytes,
+		ChunkSize:            s.peer.Catalog().Mesh().ChunkSize,
 		DiskFull:             s.isDiskFull(),
 		Catalog:              catalogProject,
 		ReconcileBytes:       s.peer.Replication().ReconcileBytes(),

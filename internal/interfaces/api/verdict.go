@@ -16,7 +16,7 @@ const maxDeclarationSize = 64 << 20
 func openUploads(node *peer.Peer, logger *slog.Logger) *upload.Registry {
 	return upload.Open(upload.Options{
 		Directory: node.Directory(), Catalog: node.Catalog(), Namespace: node.Namespace(), Syncer: node.Replication(), Copies: node.Copies(),
-		Now: node.Now, Logger: logger,
+		RequestCopies: node.Retention().RequestCopies, Now: node.Now, Logger: logger,
 	})
 }
 

@@ -73,6 +73,7 @@ func addCommands(root *cobra.Command, app *application) {
 		newVerifyCommand(app),
 		newCompareCommand(app),
 		newCopiesCommand(app),
+		newCheckCommand(app),
 		newDiskUsageCommand(app),
 		newPinCommand(app),
 		newUnpinCommand(app),

@@ -107,7 +107,7 @@ type copiesRequirement struct {
 
 func (r *copiesRequirement) addFlags(command *cobra.Command) {
 	addCopyCountFlag(command, &r.count, "copies", "return only once this many devices, this one included, hold every file")
-	addDurationFlag(command, &r.timeout, "timeout", "stop waiting for --copies after this long and exit with code 4 (default: no limit)")
+	addDurationFlag(command, &r.timeout, "timeout", "stop waiting for --copies or --evict after this long and exit with code 4 (default: no limit)")
 }
 
 func (r *copiesRequirement) waitForCopies(ctx context.Context, app *application, api *client.Client, remotePath string, versions []apitype.SavedVersion) error {

@@ -27,6 +27,7 @@ const standardStreamPath = "-"
 
 func newPutCommand(app *application) *cobra.Command {
 	var base string
+	var evicts bool
 	var copies copiesRequirement
 	command := &cobra.Command{
 		Use:   "put LOCAL REMOTE",
@@ -38,7 +39,10 @@ inside it if REMOTE is a directory or ends with a slash. A bundle, such as .git 
 NAME.fcpbundle, is saved as one version, and so is a SQLite database with its log.
 
 Entries that cannot be read or saved are named, the rest is saved, and the command fails.
-Peer directories are skipped, because they hold secret keys.`,
+Peer directories are skipped, because they hold secret keys.
+
+With --evict, a tree can be larger than the free space. Repeat the command after an
+interruption: it skips the files that have the same bytes and enough copies already.`,
 		Example:           "  pmesh put ./day1 documentary/footage/day1\n  pmesh put cut.xml documentary/edits/",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeArguments(completeLocalPath, app.completeRemotePath),
@@ -47,7 +51,7 @@ Peer directories are skipped, because they hold secret keys.`,
 			if err != nil {
 				return err
 			}
-			transfer := upload{app: app, api: api, localPath: localPath, remotePath: arguments[1], base: base, listsVersions: copies.count > 0}
+			transfer := upload{app: app, api: api, localPath: localPath, remotePath: arguments[1], base: base, copyCount: copies.count, evicts: evicts}
 			transfer.failures.app = app
 			if err := transfer.saveLocalPath(ctx); err != nil {
 				return err
@@ -58,10 +62,14 @@ Peer directories are skipped, because they hold secret keys.`,
 			if err := transfer.failures.buildError("saved"); err != nil {
 				return err
 			}
+			if evicts {
+				return transfer.waitForRelease(ctx, copies)
+			}
 			return copies.waitForCopies(ctx, app, api, transfer.remotePath, transfer.versions)
 		}),
 	}
 	copies.addFlags(command)
+	command.Flags().BoolVar(&evicts, "evict", false, "free each file here once other devices confirm it, and wait for room instead of failing")
 	addClaimFlag(command, &base, "base", "the version that the file was made from; a newer one is kept as a conflict copy")
 	return command
 }
@@ -74,11 +82,15 @@ type upload struct {
 	// remotePath is the path of the saved entry once saveLocalPath has returned.
 	remotePath string
 	base       string
-	// versions holds what was saved. For a tree it needs listsVersions.
-	versions      []apitype.SavedVersion
-	listsVersions bool
-	databases     databaseSet
-	failures      failureList
+	// versions holds what was saved. For a tree it needs copyCount or evicts.
+	versions  []apitype.SavedVersion
+	copyCount int
+	evicts    bool
+	// isSkipped has the relative names of the files that evicts need not save again, and skippedBytes their size.
+	isSkipped    map[string]bool
+	skippedBytes int64
+	databases    databaseSet
+	failures     failureList
 }
 
 func (u *upload) saveLocalPath(ctx context.Context) error {
@@ -103,6 +115,13 @@ func (u *upload) saveLocalPath(ctx context.Context) error {
 	if _, hasSuffix := sqlitefile.CutSuffix(u.remotePath); hasSuffix && member.Size > 0 && localtree.IsSidecarOfPresentDatabase(u.localPath) {
 		databasePath, _ := sqlitefile.CutSuffix(u.localPath)
 		return newUsageError("%q is part of the database %q; put that, which saves both as one file", u.localPath, databasePath)
+	}
+	if u.evicts && u.base == "" && !member.ModTime.IsZero() {
+		if entry, isSkipped, err := u.findSavedFile(ctx, member.Size); err != nil {
+			return err
+		} else if isSkipped {
+			return printResult(u.app, entry, func(rows table) { rows.addRow("Skipped " + u.remotePath + ", which has the same bytes") })
+		}
 	}
 	if isDatabase && supersedesListedVersion(ctx, u.api, u.remotePath, u.base) {
 		u.databases.addPath(u.remotePath)
@@ -175,9 +194,18 @@ func (u *upload) saveTree(ctx context.Context) error {
 	if u.base != "" {
 		return newUsageError("--base needs a file, but %q is a directory", u.localPath)
 	}
+	if u.evicts {
+		listed, err := u.listRemoteFiles(ctx)
+		if err == nil {
+			err = u.skipSavedFiles(ctx, listed)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	bar := u.app.startProgress(ctx, func(ctx context.Context) int64 {
 		byteCount, _ := localtree.MeasureDirectory(ctx, u.localPath) // The upload meets the same error.
-		return byteCount
+		return byteCount - u.skippedBytes
 	})
 	result, err := u.streamTree(ctx, bar)
 	bar.stop()
@@ -195,8 +223,13 @@ func (u *upload) saveTree(ctx context.Context) error {
 	}
 	u.databases.removeUnsaved(u.remotePath, u.failures.names, result.SkippedBundles)
 	u.versions, result.Versions = result.Versions, nil
+	result.SkippedCount = int64(len(u.isSkipped))
+	result.FileCount, result.ByteCount = result.FileCount+result.SkippedCount, result.ByteCount+u.skippedBytes
 	return printResult(u.app, result, func(rows table) {
 		rows.addRow("Saved " + u.remotePath + ": " + english.Plural(int(result.FileCount), "file", "") + ", " + formatSize(result.ByteCount))
+		if result.SkippedCount > 0 {
+			rows.addRow("Skipped " + english.Plural(int(result.SkippedCount), "file", "") + " of them with the same bytes and enough copies")
+		}
 	})
 }
 
@@ -215,11 +248,14 @@ func (u *upload) streamTree(ctx context.Context, bar *progressBar) (apitype.Impo
 			IsBundle:       isBundle,
 			FindBundleName: newBundleFinder(ctx, u.api, u.remotePath, patterns),
 			ReportDatabase: func(name string) { u.databases.addPath(u.remotePath + "/" + name) },
+			SkipsFile:      func(name string) bool { return u.isSkipped[name] },
 			AddProgress:    bar.addBytes,
 			ReportSkipped:  func(path, reason string) { u.app.printNotice("skipped %q: %s", path, reason) },
 			ReportFailure:  u.failures.addFailure,
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{ListsVersions: u.listsVersions, IsBundle: isWhole, IsPartial: true})
+		return u.api.ImportTree(ctx, u.remotePath, archive, client.ImportOptions{
+			ListsVersions: u.copyCount > 0 || u.evicts, IsBundle: isWhole, IsPartial: true, Evicts: u.evicts, CopyCount: u.copyCount,
+		})
 	})
 }

@@ -35,6 +35,8 @@ type ArchiveOptions struct {
 	ReportFailure func(*tarstream.Failure)
 	// ReportDatabase receives the name of each SQLite database, possibly twice and from several goroutines.
 	ReportDatabase func(name string)
+	// SkipsFile, if set, selects files and symlinks to omit. It does not get the members of bundles.
+	SkipsFile func(name string) bool
 	// Patterns selects the subdirectories that must not change while they are read. IsBundle selects the directory itself.
 	Patterns bundle.Patterns
 	IsBundle bool
@@ -54,6 +56,9 @@ func WriteArchive(ctx context.Context, output io.Writer, directory string, optio
 			return a.submitBundle(directory, "", bundleName)
 		}
 		return walkEntries(directory, "", func(path, name string, entry fs.DirEntry) error {
+			if !entry.IsDir() && options.SkipsFile != nil && options.SkipsFile(name) {
+				return nil
+			}
 			err := a.submitEntry(path, name, entry)
 			if err != nil || !entry.IsDir() {
 				return err

@@ -8,6 +8,7 @@ package upload
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -23,6 +24,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/atomicfile"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
@@ -40,8 +42,10 @@ type Options struct {
 	Namespace *namespace.Namespace
 	Syncer    namespace.Syncer
 	Copies    *copies.Service
-	Now       func() time.Time
-	Logger    *slog.Logger
+	// RequestCopies keeps this device from freeing versions by itself until copyCount others confirm them.
+	RequestCopies func(ctx context.Context, project claim.ProjectID, versions []copies.SavedVersion, copyCount int) error
+	Now           func() time.Time
+	Logger        *slog.Logger
 }
 
 // Registry has the uploads of one peer. It is safe for concurrent use.

@@ -85,6 +85,9 @@ func (r *Registry) computeVerdict(ctx context.Context, upload *record) (apitype.
 	if err != nil || verdict.State != "" {
 		return verdict, err
 	}
+	if err := r.options.RequestCopies(ctx, upload.getProject(), versions, upload.CopyCount); err != nil {
+		return verdict, err
+	}
 	verified := upload.getVerification().report
 	options := copies.CountOptions{Minimum: upload.CopyCount, PreferredDevices: listConfirmingDevices(verified)}
 	report, err := r.options.Copies.CountVersionCopies(ctx, upload.getProject(), versions, options)

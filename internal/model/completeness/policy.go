@@ -1,6 +1,7 @@
 package completeness
 
 import (
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,8 @@ type Policy interface {
 	IndexDecision(update Update, record store.Record) error
 	// BeginRead is called when a reader is opened, and its result whenever that is closed.
 	BeginRead(project claim.ProjectID, root tree.Root) (endRead func())
+	// WaitForSpace precedes the write of each full request of a writer. It may block until byteCount bytes fit on the disk.
+	WaitForSpace(ctx context.Context, byteCount int64)
 }
 
 type noPolicy struct{}
@@ -37,6 +40,7 @@ func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Refer
 func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
+func (noPolicy) WaitForSpace(context.Context, int64)                       {}
 func (noPolicy) IndexClaim(Update, *claim.Claim) error                     { return nil }
 func (noPolicy) IndexMissing(Update, claim.ProjectID, Version, bool) error { return nil }
 func (noPolicy) IndexDecision(Update, store.Record) error                  { return nil }

@@ -140,13 +140,15 @@ func (t *Tracker) Close() {
 // NewWriter returns a writer for one command. Its Close resolves the trees that a claim references by then,
 // so that a command's files are in the content set when it returns, and those of an aborted command never are.
 func (t *Tracker) NewWriter(project claim.ProjectID) *content.Writer {
-	return t.OpenWriter(func(roots []tree.Root) {
+	writer := t.OpenWriter(func(roots []tree.Root) {
 		for _, root := range roots {
 			if err := t.resolveIfMissing(project, root); err != nil && !errors.Is(err, context.Canceled) {
 				t.logger.Warn("cannot resolve a written tree", "root", root.Ref, "error", err)
 			}
 		}
 	}, func(roots []tree.Root) { t.ReportWrittenTrees(project, roots...) })
+	writer.WaitForSpace = t.policy.WaitForSpace
+	return writer
 }
 
 // ReportWrittenTrees is called once a writer or a download has stopped adding blobs of roots to the store.

@@ -26,6 +26,9 @@ const (
 // node pins its subtree. The pins are the finished roots, each unfinished file's subtrees that have
 // no parent yet, and the children of the nodes that are not durable yet.
 type Writer struct {
+	// WaitForSpace, if set before the first write, precedes each full request. It may block until byteCount bytes fit on the disk.
+	WaitForSpace func(ctx context.Context, byteCount int64)
+
 	manager *Manager
 	// beforeClose gets the finished roots while they are still pinned, and afterClose once they are not.
 	beforeClose, afterClose func([]tree.Root)
@@ -169,6 +172,10 @@ func (w *Writer) addBlob(ctx context.Context, file *fileWriter, root tree.Root, 
 	}
 	w.mutex.Unlock()
 	if isFull {
+		if w.WaitForSpace != nil {
+			// The requests in flight take their space first.
+			w.WaitForSpace(ctx, int64(request.size*(1+len(w.manager.writeSlots[request.PackClass]))))
+		}
 		w.submitFullRequest(request)
 		return cmp.Or(err, ctx.Err())
 	}
