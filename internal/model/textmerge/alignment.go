@@ -38,6 +38,8 @@ type alignment struct {
 	edits              []edit
 	lines              []alignedLine
 	revisions          revisionIndex
+	// dataEnd is the index after the last row of a table that has a value.
+	dataEnd int
 }
 
 func newAlignment(base, side *document, baseCounts []int32) *alignment {
@@ -59,6 +61,8 @@ func checkAlignments(format Format, first, second *alignment) error {
 		other.classifyLines(format)
 		if format == FormatLines {
 			other.markNeighborsOfMovedLines()
+		} else {
+			other.dataEnd = other.base.findDataEnd()
 		}
 		other.revisions = revisionIndex{alignment: other}
 		for _, current := range own.edits {
@@ -146,7 +150,7 @@ func (a *alignment) getEdit(index int) edit { return a.edits[a.lines[index].edit
 
 // hasCertainPosition reports whether e, an edit of author, has only one plausible position in the side of a.
 func (a *alignment) hasCertainPosition(format Format, e edit, author *alignment) bool {
-	if format != FormatLines && e.isInsertion() && e.from.end == len(a.lines) {
+	if format != FormatLines && e.isInsertion() && (e.from.end == len(a.lines) || e.from.end == a.dataEnd) {
 		return true // An appended row belongs to no other row.
 	}
 	hasDistinctLine, hasRepeatedLine := false, false

@@ -168,6 +168,7 @@ func TestContradictoryChangesConflictInEverySpelling(t *testing.T) {
 func TestAppendedGroupsOfRowsConflictOrStayWhole(t *testing.T) {
 	for name, texts := range map[string][3]string{
 		"headings with dates":     {"scene,set,pages\nDay 1,Mon 4 May,\n11,hall,1\n", "Day 2,Tue 5 May,\n21,beach,1\n", "Day 3,Wed 6 May,\n31,pier,2\n"},
+		"headings above words":    {"shot,time,place,cast\nDay 1,Mon,harbor,\nOpening,8,dock,Lead\n", "Sunset,18,dock,Lead\n", "Day 2,Tue,pier,\nMarket,9,pier,Lead\n"},
 		"two columns":             {"item,cost\nCamera,\nlens,20\nSound,\nboom,5\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
 		"first headings":          {"item,cost\nlens,20\n", "Catering,\nlunch,9\n", "Travel,\nfuel,7\n"},
 		"unfilled row in a group": {"item,count,cost\nCamera,,\nlens,1,20\nfilter,,\n", "Catering,,\nlunch,1,9\n", "Travel,,\nfuel,1,7\n"},
@@ -207,6 +208,19 @@ func TestOrdinaryEditsThatResembleHeadingsOrHeadersMerge(t *testing.T) {
 		edited := strings.NewReplacer(c.replacements...).Replace(c.base)
 		if actual, err := Merge(FormatTable, []byte(c.base), []byte(edited), []byte(c.base+c.row)); err != nil || string(actual) != edited+c.row {
 			t.Errorf("expected %q, actual %q, error %v", edited+c.row, actual, err)
+		}
+	}
+}
+
+func TestRowsAddedAboveEmptyLastRowsMerge(t *testing.T) {
+	const rows = "scene,set,pages\n11,hall,1\n"
+	for _, empty := range []string{"\n", ",,\n"} {
+		for count := range 4 {
+			end := strings.Repeat(empty, count)
+			actual, err := Merge(FormatTable, []byte(rows+end), []byte(rows+"12,pier,2\n"+end), []byte(rows+"13,inn,3\n"+end))
+			if expected := rows + "12,pier,2\n13,inn,3\n" + end; err != nil || string(actual) != expected {
+				t.Errorf("expected %q, actual %q, error %v", expected, actual, err)
+			}
 		}
 	}
 }

@@ -75,11 +75,9 @@ func TestRowsStayUnderHeadingsThatLookLikePartlyFilledRows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			group := headings[0] + "21,beach,1,sun\n"
 			merged, err := Merge(FormatTable, []byte(base), []byte(base+group), []byte(base+headings[1]+"31,yard,2,fog\n"))
-			var violation error
 			if err == nil && !strings.Contains(string(merged), group) {
-				violation = fmt.Errorf("expected a conflict or the whole group, actual %q", merged)
+				t.Errorf("expected a conflict or the whole group, actual %q", merged)
 			}
-			testutil.ExpectFailure(t, violation)
 		})
 	}
 }

@@ -50,6 +50,8 @@ type grouping struct {
 	dataValueCount int
 	// hasLoneHeadings reports that a row with one value is a heading, even if its first field is like those of the full rows.
 	hasLoneHeadings bool
+	// mayBeHeading has the result of findHeadingShapes.
+	mayBeHeading map[rowShape]bool
 }
 
 // groupedRow is a row with hashes of its relocated headings, and of the values that it inherits from relocated rows.
@@ -72,6 +74,7 @@ func hasRegroupedRow(first, second *alignment, result *document, headerIndex int
 		return false
 	}
 	g.hasLoneHeadings = hasLoneHeadings(first.base, headerIndex) || haveBothInsertedGroups(first, second)
+	g.mayBeHeading = findHeadingShapes(headerIndex, first.base, first.side, second.side)
 	for _, fields := range result.listRows() {
 		if valueCount := countValues(fields); valueCount >= g.dataValueCount {
 			g.dataForm, g.dataValueCount = getKeyForm(fields[0]), valueCount
@@ -105,6 +108,45 @@ func hasLoneHeadings(table *document, headerIndex int) (hasHeading bool) {
 	return hasHeading && !followsHeading
 }
 
+// rowShape is the form of a row's first field, and a hash of the columns that it fills.
+type rowShape struct {
+	form        keyForm
+	columnsHash uint64
+}
+
+func getRowShape(fields []string) rowShape {
+	shape := rowShape{form: getKeyForm(fields[0])}
+	for column, value := range fields {
+		if value != "" {
+			shape.columnsHash = bits.RotateLeft64(shape.columnsHash, 7) ^ uint64(column+1)
+		}
+	}
+	return shape
+}
+
+// findHeadingShapes maps to true each shape whose rows, unless they end a table, are always followed by a fuller
+// row with another form of first field. Nothing then shows that they are data, so a merge keeps rows from moving below one.
+func findHeadingShapes(headerIndex int, tables ...*document) map[rowShape]bool {
+	mayBeHeading := map[rowShape]bool{}
+	for _, table := range tables {
+		var previous rowShape
+		previousCount := 0
+		for index, fields := range table.listRows() {
+			valueCount := countValues(fields)
+			if index <= headerIndex || valueCount == 0 {
+				continue
+			}
+			if wasCandidate, isSeen := mayBeHeading[previous]; previousCount > 0 && (wasCandidate || !isSeen) {
+				mayBeHeading[previous] = valueCount > previousCount && getKeyForm(fields[0]) != previous.form
+			}
+			if previous, previousCount = getRowShape(fields), valueCount; fields[0] == "" {
+				previousCount = 0 // It inherits its leading fields.
+			}
+		}
+	}
+	return mayBeHeading
+}
+
 // haveBothInsertedGroups reports whether each side has inserted, at one index, a row with one value and a fuller row after it.
 func haveBothInsertedGroups(first, second *alignment) bool {
 	insertsGroup := func(e edit) bool {
@@ -127,6 +169,8 @@ func (g *grouping) isHeading(fields []string) bool {
 	switch {
 	case valueCount >= g.dataValueCount:
 		return false
+	case g.mayBeHeading[getRowShape(fields)]:
+		return true
 	case fields[0] == "":
 		return valueCount == 1 && g.hasLoneHeadings && g.dataValueCount >= minCenteredValueCount
 	case form == g.dataForm:

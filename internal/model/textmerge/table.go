@@ -64,6 +64,15 @@ func (d *document) getFields(index int) []string {
 	return d.dialect.appendFields(nil, d.getLine(index).text)
 }
 
+// findDataEnd returns the index after the last record that has a value.
+func (d *document) findDataEnd() int {
+	end := len(d.ids)
+	for end > 0 && (d.isBlank(end-1) || countValues(d.getFields(end-1)) == 0) {
+		end--
+	}
+	return end
+}
+
 // listRows yields the index and the fields of each non-blank record. The fields are valid until the next one.
 func (d *document) listRows() iter.Seq2[int, []string] {
 	return func(yield func(int, []string) bool) {
