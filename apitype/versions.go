@@ -21,6 +21,8 @@ type RestoreRequest struct {
 
 // ChangeSummary is the response to a command that may change many entries.
 type ChangeSummary struct {
+	// DerivedPaths are the files and bundles that a revert left, because another device has edited the reverted version.
+	DerivedPaths []string `json:"derived_paths,omitempty"`
 	// Claim is the last claim written. It is empty if there was nothing to change.
 	Claim        string `json:"claim"`
 	ChangedCount int    `json:"changed_count"`

@@ -76,6 +76,9 @@ func (s *Server) revertDevice(call *call, request apitype.RevertRequest) (total 
 		total.Claim = cmp.Or(formatRef(summary.Claim), total.Claim)
 		total.ChangedCount += summary.ChangedCount
 		total.PurgedCount += summary.PurgedCount
+		for _, path := range summary.DerivedPaths {
+			total.DerivedPaths = append(total.DerivedPaths, formatRemotePath(project, path))
+		}
 	}
 	if len(request.Projects) == 0 {
 		failures = append(failures, s.checkAllSubscribed())

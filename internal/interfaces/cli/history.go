@@ -149,6 +149,12 @@ func (a *application) printChangeSummary(summary apitype.ChangeSummary, err erro
 		if summary.OmittedCount > 0 {
 			rows.addRow("Skipped " + english.Plural(summary.OmittedCount, "entry", "") + ` that other commands deleted; see "pmesh ls --deleted", or restore with --at`)
 		}
+		if len(summary.DerivedPaths) > 0 {
+			rows.addRow(`Others have edited these since, so they may still have that device's changes; see "pmesh history":`)
+		}
+		for _, path := range summary.DerivedPaths {
+			rows.addRow("  " + path)
+		}
 		if summary.CanceledPurgeCount > 0 {
 			rows.addRow("Canceled " + english.Plural(summary.CanceledPurgeCount, "purge", ""))
 		}

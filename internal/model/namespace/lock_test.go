@@ -48,7 +48,7 @@ func (p *testPeer) publishAsFolder(path, data string, base Base) {
 		testutil.RequireNoError(p.t, writer.Flush(p.ctx))
 		change.Kind, change.Content = ChangePut, claim.Content{Root: root}
 	}
-	options := PublishOptions{BeforeCommit: func(int64, int, []ChangeResult) error { return nil }}
+	options := PublishOptions{FolderMark: []byte("folder"), BeforeCommit: func(int64, int, []ChangeResult) error { return nil }}
 	results, err := p.PublishChanges(p.ctx, p.project, []Change{change}, options)
 	testutil.RequireNoError(p.t, err)
 	testutil.RequireNoError(p.t, results[0].Err)

@@ -14,7 +14,7 @@ import (
 )
 
 // reversion gives registers the heads that they would have without the reverted operations. An operation
-// is reverted if a window covers it, if it only repeats reverted operations, or if it repeats a merge with a
+// is reverted if a window covers it, if it only repeats reverted operations or changes their mtime or mode, or if it repeats a merge with a
 // reverted input. Another device's undelete, and a version that its upload confirmed, are that device's own saves.
 // The windows include those of earlier reverts, so the order in which devices
 // are reverted does not matter.
@@ -28,6 +28,8 @@ type reversion struct {
 	prunedFiles map[blob.Ref]bool
 	// isKept has the writes that a window covers, and that stay because they have the bytes of such files.
 	isKept map[writeID]bool
+	// derivedFiles has the files of which another device's edit of a reverted version stays listed.
+	derivedFiles []blob.Ref
 	// hasHiddenVersions is set once a register had a version that a purge hides.
 	hasHiddenVersions bool
 }
@@ -64,6 +66,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 			p.summary.ChangedCount += len(isCounted)
 			return p.err
 		})
+		p.summary.DerivedPaths = r.listDerivedPaths()
 		if p.summary.PurgedCount = len(r.prunedFiles); err == nil {
 			p.recordRevert(requested, n.isRevoked(device), r.hasHiddenVersions, records)
 		}
@@ -141,6 +144,9 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	} else {
 		r.prunedFiles[id.permanode] = true
 		return registerChange{registerID: id}
+	}
+	if id.key == claim.KeyContent && r.hasDerivedVersion(id, expected, isReverted) {
+		r.derivedFiles = append(r.derivedFiles, id.permanode)
 	}
 	change, isHead := registerChange{registerID: id}, map[blob.Ref]bool{}
 	for _, head := range r.view.ListHeads(id.permanode, id.key) {
@@ -278,15 +284,24 @@ func findUndeletes(operations []fold.Operation) map[blob.Ref]bool {
 	return isUndelete
 }
 
+// indexContentHistory returns nil unless the register id lists versions.
+func (r *reversion) indexContentHistory(id registerID) ContentHistory {
+	if !id.key.HasContentValue() {
+		return nil
+	}
+	return NewContentHistory(r.view.ListOperations(id.permanode, claim.KeyContent))
+}
+
 func (r *reversion) findRevertedClaims(id registerID, operations []fold.Operation) map[blob.Ref]bool {
 	isConfirmed, isUndelete := r.findConfirmedClaims(id), findUndeletes(operations)
 	isReverted, repeaters, unrevertedCounts := map[blob.Ref]bool{}, map[blob.Ref][]blob.Ref{}, map[blob.Ref]int{}
 	var pending []blob.Ref
+	history := r.indexContentHistory(id)
 	for _, operation := range operations {
 		if r.isCovered(&operation.Head) && !r.isKept[getWriteID(id.permanode, &operation.Head)] {
 			pending = append(pending, operation.Claim)
 		}
-		for _, source := range operation.Repeats {
+		for _, source := range slices.Concat(operation.Repeats, history.ListMetadataOrigins(operation.Claim, r.namespace.ReadClaim)) {
 			repeaters[source] = append(repeaters[source], operation.Claim)
 			unrevertedCounts[operation.Claim]++
 		}

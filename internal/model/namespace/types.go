@@ -201,6 +201,8 @@ type ItemResult struct {
 type Summary struct {
 	// PurgedCount counts the files that a restore or revert left unchanged, because their version of that time is purged.
 	PurgedCount int
+	// DerivedPaths are the files that a revert left, because another device has edited the reverted version.
+	DerivedPaths []string
 	// OmittedCount counts the entries of an undeleted directory that stay deleted, because other commands deleted them.
 	OmittedCount int
 	// Claim is the last claim written. It is zero if there was nothing to change.
