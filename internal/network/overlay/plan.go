@@ -92,6 +92,9 @@ func (b *planBuilder) addRing(ring ring) {
 	firstDialBudget := 1
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
+		case member.isConnected: // It is silent, and may only be slow.
+			b.Neighbors[Neighbor{Project: ring.project, Device: member.device}] = true
+			firstDialBudget++
 		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)
 			b.dueDials = append(b.dueDials, dueDial{member, min(rank, nearRank-1)})

@@ -25,9 +25,11 @@ type candidate struct {
 	// dialStart is when the last dial began.
 	dialStart   time.Time
 	isConnected bool
-	isDialing   bool
-	isHinted    bool
-	isHub       bool
+	// isSilent is set while a connected device is overdue with an answer.
+	isSilent  bool
+	isDialing bool
+	isHinted  bool
+	isHub     bool
 	// isRecent is set while Selector.recent lists the device.
 	isRecent bool
 }
@@ -100,7 +102,12 @@ func (s *Selector) MarkConnected(device claim.DeviceID) {
 			}
 		}
 	}
-	member.isConnected, member.isHinted, member.attempts = true, false, nil
+	member.isConnected, member.isSilent, member.isHinted, member.attempts = true, false, false, nil
+}
+
+// SetSilent makes the rings also select the successors of a connected device, or ends that.
+func (s *Selector) SetSilent(device claim.DeviceID, isSilent bool) {
+	s.getCandidate(device).isSilent = isSilent
 }
 
 // MarkDisconnected records that the last link to device has closed. After a failure the device is
@@ -157,9 +164,9 @@ func (s *Selector) ListUnreachable() []claim.DeviceID {
 	return slices.Compact(devices)
 }
 
-// findFirstConnected returns the index of the first connected successor, or the successor count.
+// findFirstConnected returns the index of the first connected successor that is not silent, or the successor count.
 func (r ring) findFirstConnected() int {
-	if index := slices.IndexFunc(r.successors, func(member *candidate) bool { return member.isConnected }); index >= 0 {
+	if index := slices.IndexFunc(r.successors, func(member *candidate) bool { return member.isConnected && !member.isSilent }); index >= 0 {
 		return index
 	}
 	return len(r.successors)

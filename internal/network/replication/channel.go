@@ -60,7 +60,9 @@ func (s *session) selectProjectLocked(id claim.ProjectID, isSelected bool) {
 		setSelection(s.localSelections, id, isSelected)
 		s.link.SetNeeded(len(s.localSelections) > 0)
 		s.sendMessage(encodeProjectFlag(typeSelect, id, isSelected))
-		s.updateChannelLocked(id, true)
+		if s.updateChannelLocked(id, true); isSelected {
+			s.engine.silence.expectAnswerLocked(s)
+		}
 	}
 }
 

@@ -77,6 +77,7 @@ type Engine struct {
 	catalog  *project
 	sessions map[claim.DeviceID][]*session
 	recent   recentClaims
+	silence  silenceDetector
 	// catalogSyncTime is when the catalog last became ready through a neighbor.
 	catalogSyncTime time.Time
 	// hasUnreconciledDevices is set if the catalog's wait has not had an exchange with every other device.
@@ -95,6 +96,7 @@ func New(options Options) (*Engine, error) {
 		projects:         map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
 	}
 	e.processorProbe, e.afterCommit = batching.NewProcessorProbe(), e.group.NewQueue()
+	e.silence = silenceDetector{engine: e, pings: map[*session]*ping{}}
 	e.outbox.queues = map[claim.ProjectID]pushQueues[*claim.Claim]{}
 	if err := e.detectOldStore(); err != nil {
 		return nil, err

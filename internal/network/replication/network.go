@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
@@ -12,6 +13,8 @@ import (
 type Link interface {
 	fetch.Link
 	CheckControlBacklog() error
+	Ping()
+	LastHeard() time.Time
 	SetGossip(isEnabled bool)
 	SetNeeded(isNeeded bool)
 }

@@ -92,6 +92,9 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 			}
 			channel.session.sendMessage(message)
 		}
+		if len(unknown) > 0 && channel.session.localSelections[p.id] {
+			channel.session.engine.silence.expectAnswerLocked(channel.session)
+		}
 	}
 }
 

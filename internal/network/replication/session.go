@@ -90,6 +90,7 @@ func (s *session) Close() {
 		exchange.endLocked(false)
 	}
 	s.source.Close()
+	e.silence.forgetSessionLocked(s)
 	e.sessions[remote] = slices.DeleteFunc(e.sessions[remote], func(other *session) bool { return other == s })
 	if len(e.sessions[remote]) == 0 {
 		delete(e.sessions, remote)

@@ -98,6 +98,10 @@ func (t *topology) markDisconnected(device claim.DeviceID, isFailure bool) {
 	t.updateSelector(func() { t.selector.MarkDisconnected(device, isFailure, time.Now()) })
 }
 
+func (t *topology) setSilent(device claim.DeviceID, isSilent bool) {
+	t.updateSelector(func() { t.selector.SetSilent(device, isSilent) })
+}
+
 func (t *topology) leaseLinks(project claim.ProjectID, devices ...claim.DeviceID) {
 	t.updateSelector(func() {
 		for _, device := range devices {

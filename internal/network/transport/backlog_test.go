@@ -52,7 +52,7 @@ func TestControlMessagesStayWithinTheDownloadLimit(t *testing.T) {
 	if maxBytes := int64(limit * (time.Since(startTime) + 2*controlAdvance).Seconds()); receivedBytes-initialBytes > maxBytes {
 		t.Errorf("expected at most %d received bytes, actual %d", maxBytes, receivedBytes-initialBytes)
 	}
-	link.sendPing()
+	link.Ping()
 	waitUntil(t, "a ping to overtake the messages", func() bool { return link.hasAnsweredPingAfter(startTime) })
 	b.SetLimits(0, 0)
 	for range messageCount {

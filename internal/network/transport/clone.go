@@ -45,9 +45,9 @@ func (c *cloneDetector) checkLink(link *Link) {
 	switch {
 	case sibling == nil:
 	case !link.hasAnsweredPingAfter(sibling.openTime):
-		link.sendPing()
+		link.Ping()
 	case !sibling.hasAnsweredPingAfter(link.openTime):
-		sibling.sendPing()
+		sibling.Ping()
 	default:
 		c.recordReport(link.remote)
 		link.sendFrame(frameClone, link.remote[:])

@@ -41,7 +41,7 @@ func TestRestartedPeerThatAnswersAPingIsNotAClone(t *testing.T) {
 	outboundLink := after.connectTo(t, neighbor)
 	link := neighbor.waitForLink(t, after)
 	probeTime := link.getProbeTime()
-	link.sendPing()
+	link.Ping()
 	waitUntil(t, "the pong", func() bool { return link.getProbeTime().After(probeTime) })
 	requireDelivery(t, outboundLink, neighbor)
 	testutil.RequireIdentical(t, "whether the stale link is open", true, staleLink.isOpen())

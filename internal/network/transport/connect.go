@@ -106,7 +106,7 @@ func (t *Transport) connectAddresses(ctx context.Context, addresses []netip.Addr
 	if err != nil {
 		return nil, err
 	}
-	link.sendPing()
+	link.Ping()
 	record, err := link.callOrDetectClose(ctx, reportService, []byte(target.String()))
 	if err != nil {
 		return nil, err

@@ -154,7 +154,7 @@ func (t *Transport) handleNewLink(link *Link) {
 	link.announceReceiveWindow()
 	for _, other := range t.links.listLinksOf(link.remote) {
 		if other != link {
-			other.sendPing() // Only a clone answers. After a restart the link is dead.
+			other.Ping() // Only a clone answers. After a restart the link is dead.
 		}
 	}
 	switch link.path {

@@ -54,7 +54,7 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	// Calls have no acknowledgments, so pings watch the link while one waits.
 	isCalling := l.callCount.Load() > 0
 	if time.Since(l.getProbeTime()) >= probeSweepCount*interval || (isCalling && newBytes == 0) {
-		l.sendPing()
+		l.Ping()
 	}
 	isWaiting := l.checkSilence(interval, newBytes > 0 || isControlBusy, isOnTime)
 	return l.checkNeed() || isWaiting || isActive || isCalling || hasTraffic

@@ -142,7 +142,7 @@ func TestClockOffset(t *testing.T) {
 	b := startPeer(t, 1, func(options *Options) { options.Now = func() time.Time { return time.Now().Add(offset) } })
 	link := a.connectTo(t, b)
 	testutil.RequireIdentical(t, "offset from the handshake", offset, link.ClockOffset().Round(time.Hour))
-	link.sendPing()
+	link.Ping()
 	requireDelivery(t, link, b)
 	testutil.RequireIdentical(t, "offset from a ping", -offset, b.waitForLink(t, a).ClockOffset().Round(time.Hour))
 }

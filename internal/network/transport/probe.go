@@ -20,8 +20,8 @@ func (l *Link) hasAnsweredPingAfter(start time.Time) bool {
 	return l.answeredPingTime.After(start)
 }
 
-// sendPing probes the link, unless a ping is unanswered.
-func (l *Link) sendPing() {
+// Ping probes the link, unless a ping is unanswered.
+func (l *Link) Ping() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.pingTime.IsZero() {

@@ -271,7 +271,7 @@ func (t *Transport) reportReachability(device claim.DeviceID) {
 // handleNetworkChange finds the links that a sleep or a new address broke, and triggers dials.
 func (t *Transport) handleNetworkChange() {
 	for _, link := range t.ListLinks() {
-		link.sendPing()
+		link.Ping()
 	}
 	t.reportReachability(claim.DeviceID{})
 }

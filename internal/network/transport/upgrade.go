@@ -36,7 +36,7 @@ func (t *Transport) upgradeLink(link *Link) {
 		_ = waitForSignalOrDelay(link.ctx, link.upgradeSignal, backoff)
 	}
 	if relayLink := t.links.findLink(link.Relay(), (*Link).isOpen); relayLink != nil {
-		relayLink.sendPing() // The relay's death may be what closed the link.
+		relayLink.Ping() // The relay's death may be what closed the link.
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 	// queueCapacity is the queue length in bytes from which WaitForCapacity blocks.
 	queueCapacity = 256 << 10
 	// idleTimeout is how long a connection stays open while neither side needs it.
-	idleTimeout = 10 * time.Second
+	idleTimeout       = 10 * time.Second
+	keepAliveDuration = 30 * time.Second
 )
 
 // Conditions describe the path from one node to another.
@@ -57,6 +58,8 @@ type link struct {
 	lastReceived  [classCount]time.Time
 	isNeeded      bool
 	neededTime    time.Time
+	// keepAliveTime is that of the last KeepAlive, and pongTime is when the last Ping is answered.
+	keepAliveTime, pongTime time.Time
 }
 
 type sendQueue struct {
@@ -154,7 +157,7 @@ func (l *link) Send(class transport.Class, message []byte) {
 	if message = slices.Clone(message); conditions.Filter != nil {
 		message = conditions.Filter(message)
 	}
-	if message == nil {
+	if message == nil || l.local.isAsleep.Load() || l.remote.isAsleep.Load() {
 		return
 	}
 	l.mutex.Lock()
@@ -190,15 +193,38 @@ func (l *link) SendContent(message []byte, priority transport.Priority, onDone f
 	return func() {}
 }
 
-// KeepAlive does nothing, because LastHeard needs no frames.
-func (l *link) KeepAlive() {}
+func (l *link) KeepAlive() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.keepAliveTime = time.Now()
+}
 
-// LastHeard returns the current time while the link is open.
-func (l *link) LastHeard() time.Time {
-	if l.ctx.Err() != nil {
-		return l.LastReceived(transport.ClassControl)
+// Ping gets an answer after a round trip, unless the remote is asleep.
+func (l *link) Ping() {
+	if !l.remote.isAsleep.Load() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.pongTime = time.Now().Add(l.RoundTrip())
 	}
-	return time.Now()
+}
+
+// LastHeard returns when a message or the answer to a ping last arrived. With KeepAlive it is the current time while
+// the link is open and the remote awake.
+func (l *link) LastHeard() (heardTime time.Time) {
+	for class := range transport.Class(classCount) {
+		if received := l.LastReceived(class); received.After(heardTime) {
+			heardTime = received
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.keepAliveTime) < keepAliveDuration && l.ctx.Err() == nil && !l.remote.isAsleep.Load() {
+		return time.Now()
+	}
+	if l.pongTime.After(heardTime) && !l.pongTime.After(time.Now()) {
+		return l.pongTime
+	}
+	return heardTime
 }
 
 func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(class, message) }

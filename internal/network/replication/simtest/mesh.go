@@ -140,7 +140,10 @@ func (m *Mesh) getConditions(source, destination *Node) Conditions {
 // SetOffline closes the node's links and makes dials from and to it time out, or ends that state.
 func (n *Node) SetOffline(isOffline bool) { n.updateReachability(func() { n.isOffline = isOffline }) }
 
-func (n *Node) isReachableLocked() bool { return n.isRunning && !n.isOffline }
+// FallAsleep makes the node silent for good. Its links drop all messages and stay open, and dials to it time out.
+func (n *Node) FallAsleep() { n.isAsleep.Store(true) }
+
+func (n *Node) isReachableLocked() bool { return n.isRunning && !n.isOffline && !n.isAsleep.Load() }
 
 func (n *Node) updateReachability(update func()) {
 	n.mesh.connectionMutex.Lock()

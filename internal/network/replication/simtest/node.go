@@ -52,6 +52,7 @@ type Node struct {
 	credentials              catalog.Credentials
 	isRunning, isOffline     bool
 	receivedBytes, linkCount atomic.Int64
+	isAsleep                 atomic.Bool
 	reachabilityHandler      func(claim.DeviceID)
 }
 
