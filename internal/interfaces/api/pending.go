@@ -22,6 +22,9 @@ func (s *Server) getState(project catalog.Project) apitype.State {
 	if state == apitype.StateSynced && s.peer.IsRevoked() { // Its neighbors are revoked too, or have not heard of it.
 		return apitype.StateOffline
 	}
+	if state == apitype.StateSynced && len(s.listOutdatedSubscribers(project)) > 0 {
+		return apitype.StateSyncing
+	}
 	return state
 }
 
@@ -46,7 +49,7 @@ func (s *Server) describePending(ctx context.Context, project catalog.Project, t
 	pending = apitype.PendingProject{Project: project.Name, State: s.getState(project)}
 	err = s.addPendingFiles(ctx, project, transfers, &pending)
 	missingVersions := english.Plural(int(pending.MissingCount), "file version", "")
-	storeErr := s.peer.Replication().GetStoreError(project.ID)
+	storeErr, outdated := s.peer.Replication().GetStoreError(project.ID), s.listOutdatedSubscribers(project)
 	switch {
 	case pending.State == apitype.StateUpgradeRequired:
 		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
@@ -58,6 +61,8 @@ func (s *Server) describePending(ctx context.Context, project catalog.Project, t
 		pending.Reason = "disk full, waiting for space for received changes"
 	case storeErr != nil:
 		pending.Reason = "cannot store received changes: " + storeErr.Error()
+	case len(outdated) > 0 && len(pending.Files) == 0:
+		pending.Reason, pending.Devices = "waiting for the upgrade of devices that run an earlier release", s.describeAwaitedDevices(outdated)
 	case pending.State == apitype.StateCatchingUp:
 		pending.Reason, pending.Devices = "catching up, waiting for claims", s.listOtherSubscribers(project)
 	case pending.State == apitype.StateOffline:

@@ -59,6 +59,9 @@ func (t *Transport) Connect(ctx context.Context, device claim.DeviceID) (link *L
 		if !errors.Is(err, context.Canceled) {
 			entry.dialError = err
 		}
+		if errors.Is(err, p2phost.ErrOutdatedPeer) {
+			t.links.outdatedTimes[device] = time.Now()
+		}
 	})
 	return link, err
 }
@@ -68,7 +71,7 @@ func (t *Transport) GetDialError(device claim.DeviceID) error {
 	t.links.mutex.Lock()
 	defer t.links.mutex.Unlock()
 	entry := t.links.getNeighborLocked(device)
-	if entry.isOutdated {
+	if !t.links.outdatedTimes[device].IsZero() { // That explains more than a failed dial.
 		return cmp.Or(t.checkNotPaused(), p2phost.ErrOutdatedPeer)
 	}
 	return cmp.Or(t.checkNotPaused(), entry.dialError)

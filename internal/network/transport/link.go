@@ -134,7 +134,7 @@ func (t *Transport) startLink(h *handshake) *Link {
 	link.session = t.handler.OpenSession(link)
 	t.links.updateNeighbor(link.remote, func(entry *neighbor) {
 		entry.links, entry.dialError, entry.search = append(entry.links, link), nil, relaySearch{}
-		entry.isOutdated = false
+		delete(t.links.outdatedTimes, link.remote)
 	})
 	// A revocation or a pause during the handshake did not see the link.
 	if err := cmp.Or(t.checkMember(link.remote), t.checkNotPaused()); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
@@ -27,6 +28,8 @@ type linkTable struct {
 	mutex     sync.Mutex
 	neighbors map[claim.DeviceID]*neighbor
 	sequence  uint64
+	// outdatedTimes has when each device last ran an earlier protocol, until a link to it opens.
+	outdatedTimes map[claim.DeviceID]time.Time
 }
 
 type dialMode int
@@ -42,13 +45,12 @@ type neighbor struct {
 	isHandshaking bool    // An outbound handshake is running.
 	acceptCount   int     // Inbound handshakes that wait for the remote decision.
 	dialError     error
-	isOutdated    bool // The device has dialed with an earlier protocol, which explains more than a failed dial to it.
 	search        relaySearch
 	changed       chan struct{} // Closed by the next change; nil without waiters.
 }
 
 func newLinkTable(self claim.DeviceID) *linkTable {
-	return &linkTable{self: self, neighbors: map[claim.DeviceID]*neighbor{}}
+	return &linkTable{self: self, neighbors: map[claim.DeviceID]*neighbor{}, outdatedTimes: map[claim.DeviceID]time.Time{}}
 }
 
 // findLink returns the newest open link that isMatch accepts, or nil.
