@@ -31,7 +31,7 @@ func TestEditOnQuietLinksOpensNoLink(t *testing.T) {
 		project := mesh.CreateProject("film")
 		countLinks := func() (count int64) {
 			for _, node := range mesh.Nodes {
-				count += int64(node.LinkCount())
+				count += node.LinkCount()
 			}
 			return count
 		}
