@@ -32,23 +32,23 @@ const (
 var (
 	uplinkBulkSettings = windowSettings{
 		targetDelay: 20 * time.Millisecond, roundTripDivisor: 10,
-		minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
+		increment: 8 << 10, canCompete: true, minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
 	}
 	uplinkEditSettings = windowSettings{
 		targetDelay: 50 * time.Millisecond, roundTripDivisor: 8,
-		minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
+		increment: 32 << 10, minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
 	}
 	linkBulkSettings = windowSettings{
 		targetDelay: 28 * time.Millisecond, roundTripDivisor: 8,
-		minSize: 1 << 10, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
+		increment: 8 << 10, canCompete: true, minSize: 512, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
 	}
 	linkEditSettings = windowSettings{
 		targetDelay: 70 * time.Millisecond, roundTripDivisor: 4,
-		minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
+		increment: 32 << 10, minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
 	}
 	localSettings = windowSettings{
 		targetDelay: 60 * time.Millisecond, roundTripDivisor: 1,
-		minSize: 2 << 20, restSize: 2 << 20, maxSize: maxWindowSize, halfLife: 2 * time.Second,
+		increment: 256 << 10, minSize: 2 << 20, restSize: 2 << 20, maxSize: maxWindowSize, halfLife: 2 * time.Second,
 	}
 )
 
@@ -148,7 +148,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		if stallTime.IsZero() {
 			stallTime = q.getStallTime()
 		}
-		if load[ClassEdit] > max(s.windows[ClassBulk].size/2, smallEditSize) {
+		if load[ClassEdit] > max(s.windows[ClassBulk].size, smallEditSize) {
 			s.editBurstEnd = now.Add(editBurstDuration)
 		}
 	}
@@ -216,16 +216,15 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 // adjustWindowsLocked gives the acknowledgment of q's blocks up to last to the link's windows and the uplink's.
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes [ClassCount]int, now time.Time) {
 	sample := delaySample{now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip}
-	sample.shareCount = max(q.sourceCount, s.countBulkLinksLocked(), 1)
-	addSample := func(windows *[ClassCount]window, load [ClassCount]float64, weight float64, isAttributed bool) {
-		sample.ackedSize = float64(ackedBytes[ClassEdit]) * weight
+	addSample := func(windows *[ClassCount]window, load [ClassCount]float64, weight float64, shareCount int, isAttributed bool) {
+		sample.ackedSize, sample.shareCount = float64(ackedBytes[ClassEdit])*weight, 1
 		sample.canDecrease = isAttributed && load[ClassEdit] > windows[ClassEdit].minSize
 		windows[ClassEdit].addSample(sample, load[ClassEdit])
-		sample.ackedSize += float64(ackedBytes[ClassBulk]) * weight
+		sample.ackedSize, sample.shareCount = sample.ackedSize+float64(ackedBytes[ClassBulk])*weight, shareCount
 		sample.canDecrease = isAttributed && load[ClassBulk] > load[ClassEdit] && !last.isInEditBurst
 		windows[ClassBulk].addSample(sample, load[ClassBulk])
 	}
-	addSample(&q.windows, [ClassCount]float64{ClassEdit: q.countInFlight(ClassEdit), ClassBulk: q.countInFlight(ClassBulk)}, 1, true)
+	addSample(&q.windows, [ClassCount]float64{ClassEdit: q.countInFlight(ClassEdit), ClassBulk: q.countInFlight(ClassBulk)}, 1, max(q.sourceCount, s.countBulkLinksLocked(), 1), true)
 	if !q.path.IsShared {
 		return
 	}
@@ -233,8 +232,7 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes [Cl
 	load, _ := s.measureLoadLocked(now)
 	var linkCount int
 	sample.queueDelay, linkCount = s.measureUplinkDelayLocked(now)
-	sample.shareCount = 1
-	addSample(&s.windows, load, q.getWeight(), linkCount > 1)
+	addSample(&s.windows, load, q.getWeight(), 1, linkCount > 1)
 	if load[ClassBulk] > 0 && sample.queueDelay > uplinkBulkSettings.targetDelay/2 {
 		s.probeOtherLinkLocked(now)
 	}

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// windowIncrement is the additive increase in each round trip, which the links of one bottleneck divide.
-	windowIncrement = 8 << 10
 	// After quietRoundCount round trips without a queue, the window grows by minGrowthRatio in a round trip. That
 	// ratio doubles in every growthRoundCount further ones, up to 1.
 	quietRoundCount, growthRoundCount = 4, 2
@@ -15,6 +13,14 @@ const (
 	minDecreaseRatio                  = 0.5
 	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
 	minQueueDuration = 20 * time.Millisecond
+	// lossDecreaseRatio applies when a router's buffer is too short for the target, and drops packets instead.
+	lossDecreaseRatio = 0.75
+
+	// A delay that stays above the target for foreignQueueDuration while a window is at its minimum is another program's
+	// queue. The window then admits competingRate, in bytes per second, until the delay falls or the wall clock reaches
+	// a multiple of competingPeriod. At that time all devices of the link yield together, to see whose queue it is.
+	foreignQueueDuration, competingPeriod = 3 * time.Second, 20 * time.Second
+	competingRate, maxCompetingSize       = 256 << 10, 256 << 10
 )
 
 // windowSettings are the constants of one use of a window.
@@ -23,9 +29,12 @@ type windowSettings struct {
 	targetDelay      time.Duration
 	roundTripDivisor time.Duration
 	minSize, maxSize float64
+	// increment is the additive increase in each round trip, which the windows of one bottleneck divide.
+	increment float64
 	// An unused window returns to restSize, by a factor of two in each halfLife.
-	restSize float64
-	halfLife time.Duration
+	restSize   float64
+	halfLife   time.Duration
+	canCompete bool
 }
 
 // delaySample is what one acknowledgment says about a path.
@@ -55,6 +64,9 @@ type window struct {
 	// Every sample since excessStart has been at least minExcessDelay, which exceeds the target.
 	excessStart    time.Time
 	minExcessDelay time.Duration
+	lastDelay      time.Duration
+	// yieldTime is when the window began to yield to the present queue. It competes until competeEnd.
+	yieldTime, competeEnd time.Time
 }
 
 func newWindow(settings windowSettings) window {
@@ -96,19 +108,47 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 	if sample.queueDelay > target/2 && sample.canDecrease {
 		w.queueTime = sample.now
 	}
-	if sample.queueDelay <= target {
-		w.excessStart = time.Time{}
+	previousDelay := w.lastDelay
+	w.lastDelay = sample.queueDelay
+	switch {
+	case sample.queueDelay <= target:
+		w.excessStart, w.yieldTime, w.competeEnd = time.Time{}, time.Time{}, time.Time{}
 		w.increase(sample)
-	} else if sample.canDecrease && sample.sendTime.After(w.decreaseTime) {
+	case w.canCompete && w.compete(sample):
+	case !sample.canDecrease || !sample.sendTime.After(w.decreaseTime):
+	case w.canCompete && previousDelay > target/4 && previousDelay <= target && sample.queueDelay-previousDelay > sample.baseRoundTrip:
+		// A retransmission takes a round trip. After a delay near zero, the loss would not be from a full buffer.
+		w.size, w.decreaseTime = max(w.size*lossDecreaseRatio, w.minSize), sample.now
+	default:
 		w.decrease(sample, inFlight)
 	}
+}
+
+// compete takes a sample above the target, and reports whether the window keeps a share beside another program.
+func (w *window) compete(sample delaySample) bool {
+	if w.yieldTime.IsZero() {
+		w.yieldTime = sample.now
+	}
+	if !w.competeEnd.IsZero() && sample.now.After(w.competeEnd) {
+		w.size, w.yieldTime, w.competeEnd = w.minSize, sample.now, time.Time{}
+	}
+	roundTrip := sample.baseRoundTrip + sample.queueDelay
+	size := min(competingRate*roundTrip.Seconds(), maxCompetingSize) / float64(sample.shareCount)
+	if w.competeEnd.IsZero() && sample.now.Sub(w.yieldTime) > foreignQueueDuration && w.size < size/2 {
+		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
+		w.competeEnd = sample.now.Add(competingPeriod - sample.now.Sub(sample.now.Truncate(competingPeriod)))
+	}
+	if !w.competeEnd.IsZero() {
+		w.size = max(size, w.minSize)
+	}
+	return !w.competeEnd.IsZero()
 }
 
 func (w *window) increase(sample delaySample) {
 	if w.limitTime.Before(sample.sendTime) {
 		return
 	}
-	increment := windowIncrement / float64(sample.shareCount)
+	increment := w.increment / float64(sample.shareCount)
 	roundTrip := sample.baseRoundTrip + w.targetDelay/2
 	if roundCount := float64(sample.now.Sub(w.queueTime))/float64(roundTrip) - quietRoundCount; roundCount > 0 {
 		increment = max(increment, w.size*min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1))

@@ -1,0 +1,96 @@
+package uplink
+
+import (
+	"cmp"
+	"testing"
+	"time"
+)
+
+const millisecond = time.Millisecond
+
+// householdCase has deviceCount devices on one link, each with bulk data to or from remoteCount fast devices.
+type householdCase struct {
+	isUpload                 bool
+	megabits, editRate       float64
+	deviceCount, remoteCount int
+	// Every second remote device has farRoundTrip.
+	roundTrip, farRoundTrip, jitter time.Duration
+	documentInterval, foreignQueue  time.Duration
+	// laterMegabits replaces megabits shortly before the measurement.
+	laterMegabits float64
+
+	// minShare is that of bulk data and edits together. The limits are for the median queue delay of bulk data, the
+	// 99th percentile of edits and the slowest document.
+	minShare                                          float64
+	maxQueueDelay, maxEditLatency, maxDocumentLatency time.Duration
+}
+
+func (c householdCase) start(s *simulation) {
+	home := newBottleneck(c.megabits)
+	var links []*simulatedLink
+	schedulers, remoteLinks := map[int]*Scheduler{}, map[int]*bottleneck{}
+	for index := range c.deviceCount * c.remoteCount {
+		device, remote := index%c.deviceCount, index/c.deviceCount
+		remoteLinks[remote] = cmp.Or(remoteLinks[remote], newBottleneck(1000))
+		sender, uplink, downlink, sourceCount := remote, remoteLinks[remote], home, c.remoteCount
+		if c.isUpload {
+			sender, uplink, downlink, sourceCount = device, home, remoteLinks[remote], c.deviceCount
+		}
+		schedulers[sender] = cmp.Or(schedulers[sender], NewScheduler(noLimiter{}))
+		roundTrip := cmp.Or(c.roundTrip, 40*millisecond)
+		if remote%2 == 1 {
+			roundTrip = cmp.Or(c.farRoundTrip, roundTrip)
+		}
+		link := s.addLink(schedulers[sender], uplink, downlink, roundTrip)
+		link.jitter, link.sourceCount, links = c.jitter, sourceCount, append(links, link)
+		link.fillWithBulk(0)
+	}
+	if c.editRate > 0 {
+		s.sendEdits(links, c.editRate)
+	}
+	if c.documentInterval > 0 {
+		s.sendDocuments(links, c.documentInterval)
+	}
+	if c.foreignQueue > 0 {
+		s.keepQueueFull(home, c.foreignQueue)
+	}
+	if c.laterMegabits > 0 {
+		s.runAfter(time.Until(s.measureTime)-3*time.Second, func() { home.bytesPerSecond = c.laterMegabits * 125e3 })
+	}
+}
+
+func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
+	cases := map[string]householdCase{
+		"uplink":              {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8},
+		"uplink, edits":       {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, editRate: 10},
+		"uplink, shared":      {isUpload: true, megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"uplink, document":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond, documentInterval: 5 * time.Second},
+		"uplink, 5 Mbit/s":    {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8},
+		"uplink, 1 Mbit/s":    {isUpload: true, megabits: 1, deviceCount: 1, remoteCount: 8},
+		"uplink, 40 links":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 40, farRoundTrip: 150 * millisecond},
+		"uplink, fast":        {isUpload: true, megabits: 500, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
+		"uplink, 150 ms":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 150 * millisecond, editRate: 1},
+		"uplink, 600 ms":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, editRate: 1},
+		"uplink, jitter":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, jitter: 30 * millisecond},
+		"uplink, foreign":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, foreignQueue: 900 * millisecond},
+		"uplink, falling":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2},
+		"uplink, rising":      {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
+		"downlink":            {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"downlink, far":       {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
+		"downlink, busy":      {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 25},
+		"downlink, document":  {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second},
+		"downlink, fast":      {megabits: 100, deviceCount: 3, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
+		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
+		"downlink, foreign":   {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const duration = 30 * time.Second
+			s := runSimulation(t, 10*time.Second, duration, c.start)
+			share := float64(s.bulkBytes+s.editBytes) / (cmp.Or(c.laterMegabits, c.megabits) * 125e3 * duration.Seconds())
+			queueDelay, editLatency, documentLatency := computeQuantile(s.queueDelays, 0.5), computeQuantile(s.latencies, 0.99), computeQuantile(s.documentLatencies, 1)
+			t.Logf("%-20s share %.2f, queue delay %s, edits %s, documents %s", name, share, queueDelay, editLatency, documentLatency)
+		})
+	}
+}

@@ -1,0 +1,182 @@
+package uplink
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// testData backs all simulated messages.
+var testData = make([]byte, 16<<20)
+
+type noLimiter struct{}
+
+func (noLimiter) GetSliceSize(byteCount int) int { return byteCount }
+func (noLimiter) ReserveBytes(int) time.Duration { return 0 }
+
+// bottleneck is a first-in, first-out queue without a limit.
+type bottleneck struct {
+	bytesPerSecond float64
+	idleTime       time.Time
+}
+
+func newBottleneck(megabits float64) *bottleneck {
+	return &bottleneck{bytesPerSecond: megabits * 125e3}
+}
+
+// addBytes returns how long from now it takes until byteCount more bytes have passed.
+func (b *bottleneck) addBytes(byteCount int) time.Duration {
+	b.idleTime = getLaterTime(b.idleTime, time.Now()).Add(time.Duration(float64(byteCount) / b.bytesPerSecond * float64(time.Second)))
+	return time.Until(b.idleTime)
+}
+
+// simulation runs schedulers on paths without loss or TCP, in a synctest bubble. mutex orders its events.
+type simulation struct {
+	mutex                sync.Mutex
+	random               *rand.Rand
+	measureTime, endTime time.Time
+	bulkBytes, editBytes int
+	// latencies has those of edits up to 300 kB, and documentLatencies those of larger ones.
+	latencies, documentLatencies, queueDelays []time.Duration
+}
+
+type simulatedLink struct {
+	simulation       *simulation
+	queue            *Queue
+	uplink, downlink *bottleneck
+	delay, jitter    time.Duration
+	sourceCount      int
+	isCut            bool
+	// pending holds the blocks on the path, which arrive in order.
+	pending      []Block
+	blockCount   int64
+	lastArrival  time.Time
+	messageCount int
+}
+
+func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
+	synctest.Test(t, func(*testing.T) {
+		s = &simulation{random: rand.New(rand.NewPCG(1, 2)), measureTime: time.Now().Add(warmUp), endTime: time.Now().Add(warmUp + duration)}
+		s.runAfter(0, func() { start(s) })
+		time.Sleep(warmUp + duration + time.Second)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	})
+	return s
+}
+
+func (s *simulation) runAfter(delay time.Duration, event func()) {
+	if time.Now().Add(delay).Before(s.endTime) {
+		time.AfterFunc(delay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			event()
+		})
+	}
+}
+
+func (s *simulation) addLink(scheduler *Scheduler, uplink, downlink *bottleneck, roundTrip time.Duration) *simulatedLink {
+	l := &simulatedLink{simulation: s, uplink: uplink, downlink: downlink, delay: roundTrip / 2, sourceCount: 1}
+	l.queue = scheduler.AddQueue(Path{IsShared: true, RoundTrip: roundTrip}, func() { s.runAfter(0, l.writeBlocks) })
+	return l
+}
+
+func (l *simulatedLink) writeBlocks() {
+	s := l.simulation
+	for blocks := l.queue.TakeBlocks(); len(blocks) > 0; blocks = l.queue.TakeBlocks() {
+		for _, block := range blocks {
+			if block.IsLast && block.Message.OnDone != nil {
+				block.Message.OnDone(true)
+			}
+			if l.isCut {
+				continue
+			}
+			size, sendTime := len(block.Data)+100, time.Now()
+			l.pending = append(l.pending, block)
+			delay := l.uplink.addBytes(size) + l.delay + time.Duration(s.random.Int64N(int64(l.jitter)+1))
+			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
+			s.runAfter(time.Until(l.lastArrival), func() {
+				s.runAfter(l.downlink.addBytes(size), func() { l.receiveBlock(sendTime) })
+			})
+		}
+	}
+}
+
+func (l *simulatedLink) receiveBlock(sendTime time.Time) {
+	s, block := l.simulation, l.pending[0]
+	l.pending, l.blockCount = l.pending[1:], l.blockCount+1
+	if block.IsLast {
+		l.messageCount++
+	}
+	if block.Kind == BlockData && time.Now().After(s.measureTime) {
+		s.recordBlock(block, time.Since(sendTime)-l.delay)
+	}
+	ack := Ack{BlockCount: l.blockCount, Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount}
+	s.runAfter(l.delay, func() {
+		if err := l.queue.HandleAck(ack); err != nil {
+			panic(err)
+		}
+	})
+}
+
+func (s *simulation) recordBlock(block Block, queueDelay time.Duration) {
+	priority := block.Message.Priority
+	if priority.Class == ClassBulk {
+		s.bulkBytes, s.queueDelays = s.bulkBytes+len(block.Data), append(s.queueDelays, queueDelay)
+		return
+	}
+	if s.editBytes += len(block.Data); block.IsLast && priority.Size > 300_000 {
+		s.documentLatencies = append(s.documentLatencies, time.Since(priority.Start))
+	} else if block.IsLast {
+		s.latencies = append(s.latencies, time.Since(priority.Start))
+	}
+}
+
+func (l *simulatedLink) sendEdit(size int) {
+	l.queue.Enqueue(&Message{Data: testData[:size], Priority: Priority{Class: ClassEdit, Size: int64(size)}})
+}
+
+// fillWithBulk keeps two chunks queued.
+func (l *simulatedLink) fillWithBulk(size int64) {
+	var sendChunk func(bool)
+	sendChunk = func(bool) {
+		l.queue.Enqueue(&Message{Data: testData[:2<<20], Priority: Priority{Class: ClassBulk, Size: size}, OnDone: sendChunk})
+	}
+	sendChunk(true)
+	sendChunk(true)
+}
+
+// sendEdits sends rate edits of 4 to 300 kB per second on random links.
+func (s *simulation) sendEdits(links []*simulatedLink, rate float64) {
+	s.runAfter(time.Duration(s.random.ExpFloat64()/rate*float64(time.Second)), func() {
+		links[s.random.IntN(len(links))].sendEdit(int(4000 * math.Pow(75, s.random.Float64())))
+		s.sendEdits(links, rate)
+	})
+}
+
+// sendDocuments sends 3 MB in each interval on a random link.
+func (s *simulation) sendDocuments(links []*simulatedLink, interval time.Duration) {
+	s.runAfter(interval, func() {
+		links[s.random.IntN(len(links))].sendEdit(3_000_000)
+		s.sendDocuments(links, interval)
+	})
+}
+
+// keepQueueFull is another program that tops a queue up to queueDelay.
+func (s *simulation) keepQueueFull(target *bottleneck, queueDelay time.Duration) {
+	if missing := queueDelay - target.addBytes(0); missing > 0 {
+		target.addBytes(int(missing.Seconds() * target.bytesPerSecond))
+	}
+	s.runAfter(5*time.Millisecond, func() { s.keepQueueFull(target, queueDelay) })
+}
+
+func computeQuantile(values []time.Duration, fraction float64) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[int(fraction*float64(len(values)-1))].Round(time.Millisecond)
+}
