@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -81,7 +82,11 @@ func (r *contentReceiver) readBlock(buffer *[blockHeaderSize]byte) error {
 	switch {
 	case header.kind == uplink.BlockData:
 		return r.readData(header)
-	case header.kind > uplink.BlockCancel || header.length > 0:
+	case header.kind == uplink.BlockPadding:
+		if err := r.discardPadding(header.length); err != nil {
+			return err
+		}
+	case header.kind > uplink.BlockPadding || header.length > 0:
 		return fmt.Errorf("%w: block of kind %d with %d bytes", codec.ErrMalformed, header.kind, header.length)
 	case header.kind == uplink.BlockCancel:
 		r.removePartial(header.id)
@@ -115,6 +120,12 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	return r.link.session.HandleMessages(header.class, [][]byte{message.data})
 }
 
+func (r *contentReceiver) discardPadding(length int) error {
+	buffer := pool.Get(length)
+	defer pool.Put(buffer)
+	return r.readFull(ClassControl, buffer)
+}
+
 // findMessage returns the message that a block continues, or a new one.
 func (r *contentReceiver) findMessage(header blockHeader) (*partialMessage, error) {
 	if header.class != ClassEdit && header.class != ClassBulk {
@@ -143,7 +154,7 @@ func (r *contentReceiver) removePartial(id uint32) {
 	}
 }
 
-// readFull reads bytes of class, within the download limit. Block headers count as ClassControl.
+// readFull reads bytes of class, within the download limit. Block headers and padding count as ClassControl.
 func (r *contentReceiver) readFull(class Class, buffer []byte) error {
 	for len(buffer) > 0 {
 		r.isBusy.Store(false)

@@ -88,12 +88,15 @@ func (t *Transport) connectNonMember(device claim.DeviceID) {
 	})
 }
 
-// ListLANDevices returns, in ascending order, the devices that mDNS has found on the current network. The reachability
-// handler is called after a member was added, and after the network changed.
+// ListLANDevices returns, in ascending order, the devices that mDNS has found on the current network, and those whose
+// records name this household. The reachability handler is called after a member was added, and after the network changed.
 func (t *Transport) ListLANDevices() []claim.DeviceID {
+	devices := t.listHouseholdMembers()
 	t.discovered.mutex.Lock()
 	defer t.discovered.mutex.Unlock()
-	return slices.SortedFunc(maps.Keys(t.discovered.addresses), claim.DeviceID.Compare)
+	devices = slices.AppendSeq(devices, maps.Keys(t.discovered.addresses))
+	slices.SortFunc(devices, claim.DeviceID.Compare)
+	return slices.Compact(devices)
 }
 
 // discoveredAddresses holds the results of mDNS. They are not signed, so they are only dialed,

@@ -49,10 +49,13 @@ func (b *Book) LookupProfile(device claim.DeviceID) Profile {
 
 // ListHousehold returns the members whose records name household.
 func (b *Book) ListHousehold(household HouseholdID) (devices []claim.DeviceID) {
+	if household == 0 {
+		return nil
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for device, current := range b.records {
-		if household != 0 && current.profile.Household == household && current.pool == poolMember {
+		if current.profile.Household == household && current.pool == poolMember {
 			devices = append(devices, device)
 		}
 	}

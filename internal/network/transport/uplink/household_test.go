@@ -19,10 +19,10 @@ type householdCase struct {
 	// laterMegabits replaces megabits shortly before the measurement.
 	laterMegabits float64
 
-	// minShare is that of bulk data and edits together. The limits are for the median queue delay of bulk data, the
-	// 99th percentile of edits and the slowest document.
-	minShare                                          float64
-	maxQueueDelay, maxEditLatency, maxDocumentLatency time.Duration
+	// minShare is that of bulk data and edits together. The limits are for the median queue delay of bulk data and
+	// the 99th percentile of edits. All three have defaults.
+	minShare                      float64
+	maxQueueDelay, maxEditLatency time.Duration
 }
 
 func (c householdCase) start(s *simulation) {
@@ -61,27 +61,35 @@ func (c householdCase) start(s *simulation) {
 
 func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 	cases := map[string]householdCase{
-		"uplink":              {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8},
-		"uplink, edits":       {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, editRate: 10},
-		"uplink, shared":      {isUpload: true, megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
-		"uplink, document":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond, documentInterval: 5 * time.Second},
-		"uplink, 5 Mbit/s":    {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8},
-		"uplink, 1 Mbit/s":    {isUpload: true, megabits: 1, deviceCount: 1, remoteCount: 8},
-		"uplink, 40 links":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 40, farRoundTrip: 150 * millisecond},
-		"uplink, fast":        {isUpload: true, megabits: 500, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
-		"uplink, 150 ms":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 150 * millisecond, editRate: 1},
-		"uplink, 600 ms":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, editRate: 1},
-		"uplink, jitter":      {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, jitter: 30 * millisecond},
-		"uplink, foreign":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, foreignQueue: 900 * millisecond},
-		"uplink, falling":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2},
-		"uplink, rising":      {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
-		"downlink":            {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
-		"downlink, far":       {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
-		"downlink, busy":      {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 25},
-		"downlink, document":  {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second},
+		"uplink":         {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8},
+		"uplink, edits":  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, editRate: 10},
+		"uplink, shared": {isUpload: true, megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"uplink, document": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond, documentInterval: 5 * time.Second,
+			maxEditLatency: 900 * millisecond},
+		"uplink, 5 Mbit/s": {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8},
+		"uplink, 1 Mbit/s": {isUpload: true, megabits: 1, deviceCount: 1, remoteCount: 8,
+			minShare: 0.88, maxQueueDelay: 160 * millisecond},
+		"uplink, 40 links": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 40, farRoundTrip: 150 * millisecond},
+		"uplink, fast":     {isUpload: true, megabits: 500, deviceCount: 1, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
+		"uplink, 150 ms":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 150 * millisecond, editRate: 1},
+		"uplink, 600 ms": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, editRate: 1,
+			maxQueueDelay: 120 * millisecond, maxEditLatency: 700 * millisecond, minShare: 0.88},
+		"uplink, jitter": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, jitter: 30 * millisecond},
+		"uplink, foreign": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, foreignQueue: 900 * millisecond,
+			minShare: 0.08},
+		"uplink, falling": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2,
+			maxQueueDelay: 110 * millisecond},
+		"uplink, rising": {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
+		"downlink":       {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"downlink, far":  {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
+		"downlink, busy": {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 20,
+			maxEditLatency: 1100 * millisecond, maxQueueDelay: 55 * millisecond},
+		"downlink, document": {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second,
+			maxEditLatency: 800 * millisecond},
 		"downlink, fast":      {megabits: 100, deviceCount: 3, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
 		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
-		"downlink, foreign":   {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond},
+		"downlink, foreign": {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond,
+			minShare: 0.08},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -90,7 +98,11 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			s := runSimulation(t, 10*time.Second, duration, c.start)
 			share := float64(s.bulkBytes+s.editBytes) / (cmp.Or(c.laterMegabits, c.megabits) * 125e3 * duration.Seconds())
 			queueDelay, editLatency, documentLatency := computeQuantile(s.queueDelays, 0.5), computeQuantile(s.latencies, 0.99), computeQuantile(s.documentLatencies, 1)
-			t.Logf("%-20s share %.2f, queue delay %s, edits %s, documents %s", name, share, queueDelay, editLatency, documentLatency)
+			t.Logf("share %.2f, queue delay %s, edits %s, documents %s", share, queueDelay, editLatency, documentLatency)
+			isQueueShort := queueDelay <= cmp.Or(c.maxQueueDelay, c.foreignQueue+45*millisecond)
+			if share < cmp.Or(c.minShare, 0.92) || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 3500*millisecond {
+				t.Errorf("expected the limits of %+v", c)
+			}
 		})
 	}
 }

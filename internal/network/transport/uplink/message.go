@@ -36,6 +36,8 @@ type Message struct {
 	ID       uint32
 	Data     []byte
 	Priority Priority
+	// IsPadding makes the receiver discard the message.
+	IsPadding bool
 	// OnDone belongs to the caller.
 	OnDone func(isSent bool)
 
@@ -94,6 +96,8 @@ const (
 	BlockData
 	// BlockCancel discards the earlier blocks of its message.
 	BlockCancel
+	// BlockPadding is BlockData of a message that only loads the path.
+	BlockPadding
 )
 
 // Block is the unit that the scheduler releases to a link. The receiver acknowledges each one.

@@ -312,6 +312,9 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	class, rest := message.Priority.Class, message.Data[message.sentSize:]
 	size := min(len(rest), maxSize)
 	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
+	if message.IsPadding {
+		block.Kind = BlockPadding
+	}
 	if block.IsLast {
 		q.removeLocked(message)
 	} else {
@@ -343,7 +346,7 @@ func (q *Queue) removeLocked(message *Message) {
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
 	sent := sentBlock{size: len(block.Data), sendTime: now, deliveredBytes: s.meter.deliveredBytes}
-	if block.Kind == BlockData {
+	if len(block.Data) > 0 {
 		sent.class = block.Message.Priority.Class
 	}
 	sent.isInEditBurst = now.Before(s.editBurstEnd)

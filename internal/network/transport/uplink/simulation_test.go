@@ -37,7 +37,7 @@ func (b *bottleneck) addBytes(byteCount int) time.Duration {
 // simulation runs schedulers on paths without loss or TCP, in a synctest bubble. mutex orders its events.
 type simulation struct {
 	mutex                sync.Mutex
-	random               *rand.Rand
+	random, jitterRandom *rand.Rand
 	measureTime, endTime time.Time
 	bulkBytes, editBytes int
 	// latencies has those of edits up to 300 kB, and documentLatencies those of larger ones.
@@ -61,6 +61,7 @@ type simulatedLink struct {
 func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
 	synctest.Test(t, func(*testing.T) {
 		s = &simulation{random: rand.New(rand.NewPCG(1, 2)), measureTime: time.Now().Add(warmUp), endTime: time.Now().Add(warmUp + duration)}
+		s.jitterRandom = rand.New(rand.NewPCG(3, 4))
 		s.runAfter(0, func() { start(s) })
 		time.Sleep(warmUp + duration + time.Second)
 		s.mutex.Lock()
@@ -71,7 +72,8 @@ func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*sim
 
 func (s *simulation) runAfter(delay time.Duration, event func()) {
 	if time.Now().Add(delay).Before(s.endTime) {
-		time.AfterFunc(delay, func() {
+		// The race detector fails on timers of a bubble that are due at once.
+		time.AfterFunc(max(delay, 1), func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			event()
@@ -97,7 +99,7 @@ func (l *simulatedLink) writeBlocks() {
 			}
 			size, sendTime := len(block.Data)+100, time.Now()
 			l.pending = append(l.pending, block)
-			delay := l.uplink.addBytes(size) + l.delay + time.Duration(s.random.Int64N(int64(l.jitter)+1))
+			delay := l.uplink.addBytes(size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
 			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
 			s.runAfter(time.Until(l.lastArrival), func() {
 				s.runAfter(l.downlink.addBytes(size), func() { l.receiveBlock(sendTime) })

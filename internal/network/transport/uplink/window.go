@@ -10,7 +10,9 @@ const (
 	// ratio doubles in every growthRoundCount further ones, up to 1.
 	quietRoundCount, growthRoundCount = 4, 2
 	minGrowthRatio                    = 0.125
-	minDecreaseRatio                  = 0.5
+	// maxOvershoot bounds the queue that one round trip of growth can add, once a window has found its limit.
+	maxOvershoot     = 80 * time.Millisecond
+	minDecreaseRatio = 0.5
 	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
 	minQueueDuration = 20 * time.Millisecond
 	// lossDecreaseRatio applies when a router's buffer is too short for the target, and drops packets instead.
@@ -151,7 +153,11 @@ func (w *window) increase(sample delaySample) {
 	increment := w.increment / float64(sample.shareCount)
 	roundTrip := sample.baseRoundTrip + w.targetDelay/2
 	if roundCount := float64(sample.now.Sub(w.queueTime))/float64(roundTrip) - quietRoundCount; roundCount > 0 {
-		increment = max(increment, w.size*min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1))
+		ratio := min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1)
+		if !w.decreaseTime.IsZero() {
+			ratio = min(ratio, float64(maxOvershoot)/float64(roundTrip))
+		}
+		increment = max(increment, w.size*ratio)
 	}
 	w.size = min(w.size+increment*min(sample.ackedSize/w.size, 1), w.maxSize)
 }
