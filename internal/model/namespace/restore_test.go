@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"maps"
-	"reflect"
 	"testing"
 	"time"
 
@@ -131,7 +130,7 @@ func TestRevertDevice(t *testing.T) {
 	for _, isFirstRun := range []bool{true, false} {
 		summary, err := a.RevertDevice(a.ctx, a.project, stolen.device, time.Unix(0, 100))
 		testutil.RequireErrorIs(t, nil, err)
-		testutil.RequireEqual(t, isFirstRun, !reflect.DeepEqual(summary, Summary{}))
+		testutil.RequireEqual(t, isFirstRun, !summary.Claim.IsZero() || summary.ChangedCount > 0)
 		expectMerged(a, stolen, expected)
 	}
 	testutil.RequireEqual(t, []string{"select"}, a.requireEntry("edited").Tags)
