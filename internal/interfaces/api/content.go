@@ -45,6 +45,7 @@ func (s *Server) parseContentRequest(call *call) (request contentRequest, err er
 	}
 	request.IdleTimeout = parseOption(query, "idle_timeout", units.ParseDuration)
 	request.isStreaming = parseOption(query, "stream", units.ParseBool)
+	request.SkipsRest = request.isStreaming
 	if query.err != nil {
 		return request, query.err
 	}
@@ -81,7 +82,7 @@ func (s *Server) getContent(call *call) error {
 		return err
 	}
 	if request.isStreaming && !isComplete {
-		return s.streamRange(call, reader, request.RangeRequest, 0)
+		return s.streamRange(call, reader, request.RangeRequest, s.sequences.addRange(request.RangeRequest))
 	}
 	_, err = reader.WriteRange(call, request.Length)
 	return err

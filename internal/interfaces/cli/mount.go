@@ -16,7 +16,7 @@ func newMountCommand(app *application) *cobra.Command {
 		Use:   "mount LOCAL",
 		Short: "Show all subscribed projects as a read-only file system",
 		Long: `Mount all subscribed projects, read-only, on the empty directory LOCAL until Ctrl-C. Programs read
-from the peer's store, so nothing is stored twice. A file that this device lacks is fetched when it is opened.`,
+from the peer's store, so nothing is stored twice. Of a file that this device lacks, only what is read is fetched.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, paths []string) error {
 			if options.Timeout <= 0 {
@@ -33,7 +33,7 @@ from the peer's store, so nothing is stored twice. A file that this device lacks
 			return mount.Serve(ctx, localPath, options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
 		}),
 	}
-	command.Flags().BoolVar(&options.IsStreaming, "stream", false, "open incomplete files at once, and fetch the ranges that are read first")
+	command.Flags().BoolVar(&options.IsStreaming, "stream", true, "fetch only the ranges that are read; with --stream=false, open waits for the whole file")
 	addDurationFlag(command, &options.Timeout, "timeout", "fail a read after the peer was down, or no content arrived, for this long (default 30s)")
 	return command
 }

@@ -46,6 +46,9 @@ func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, u
 	if errno == 0 {
 		errno = f.rejectStaleOpen(request, isCurrent)
 	}
+	if errno == 0 && isCurrent {
+		f.system.prefetchSequence(f.remotePath, current)
+	}
 	if isComplete := isCurrent && current.Complete; errno == 0 && !isComplete && !f.system.options.IsStreaming {
 		errno = f.system.runRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
 			return api.FetchContent(ctx, apitype.GetProjectName(f.remotePath), f.entry, f.system.options.Timeout)

@@ -180,17 +180,43 @@ func TestStreamReadsRangesOfIncompleteFile(t *testing.T) {
 	testutil.RequireEqual(t, false, isClipComplete(t, follower))
 }
 
-func TestStreamFetchesTheRestInTheBackground(t *testing.T) {
+func TestStreamFetchesOnlyTheRangeThatIsRead(t *testing.T) {
 	content := apitest.GenerateContent(1, 8<<20)
-	_, follower := startFollower(t, content)
+	keeper, follower := startFollower(t, content)
 	film, _ := startMount(t, follower, mount.Options{Timeout: longTimeout, IsStreaming: true})
 	requireRange(t, content, openFile(t, film+"/clip"), 4<<20, 1)
+	// A transfer of the rest would be queued before this one.
+	keeper.WriteFile("film/later", apitest.GenerateContent(2, 1<<20))
+	follower.SyncProjects()
+	follower.ReadFile("film/later")
+	testutil.RequireEqual(t, 0, len(follower.Node.Replication().ListTransfers()))
+	if actual := follower.Node.Replication().FetchStats().ReceivedBytes; actual > 3<<20 {
+		t.Fatalf("expected at most 3 MiB for one block and a file of 1 MiB, actual %d received bytes", actual)
+	}
+}
+
+func TestImageSequenceIsReadAhead(t *testing.T) {
+	keeper, follower := startFollower(t, "clip")
+	for number := range byte(40) {
+		keeper.WriteFile(fmt.Sprintf("film/shot.%04d.exr", number), apitest.GenerateContent(number, 100<<10))
+	}
+	follower.SyncProjects()
+	film, _ := startMount(t, follower, mount.Options{Timeout: longTimeout, IsStreaming: true})
+	isFrameComplete := func(number int) bool {
+		entry, err := follower.GetEntry(t.Context(), fmt.Sprintf("film/shot.%04d.exr", number), client.ListOptions{})
+		testutil.RequireNoError(t, err)
+		return entry.Complete
+	}
+	for _, number := range []byte{20, 8, 9, 10} {
+		requireContent(t, apitest.GenerateContent(number, 100<<10), openFile(t, fmt.Sprintf("%s/shot.%04d.exr", film, number)))
+	}
 	testutil.WaitUntil(t, func() error {
-		if !isClipComplete(t, follower) {
-			return errors.New("film/clip is incomplete")
+		if !isFrameComplete(11) || !isFrameComplete(18) {
+			return errors.New("the frames after 10 are incomplete")
 		}
 		return nil
 	})
+	testutil.RequireEqual(t, false, isFrameComplete(19) || isFrameComplete(21))
 }
 
 func TestFFmpegSeeksAndDecodes(t *testing.T) {

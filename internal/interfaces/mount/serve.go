@@ -35,6 +35,7 @@ type fileSystem struct {
 	buffers sync.Pool // of *[blockSize]byte
 	// staleOpens holds the opens that returned ESTALE and that the kernel has not repeated yet.
 	staleOpens *lru.Cache[openKey, struct{}]
+	sequences  *lru.Cache[sequenceKey, *sequence]
 
 	clientMutex sync.Mutex
 	// client is nil after a connection has failed.
@@ -51,11 +52,12 @@ func Serve(ctx context.Context, mountPoint string, options Options, onMounted fu
 	blocks, blocksErr := lru.New[blockKey, *block](maxCachedBlockCount)
 	listed, listedErr := newEntryCache()
 	observations, observationsErr := lru.New[string, observation](maxDirectoryTimeCount)
+	sequences, sequencesErr := lru.New[sequenceKey, *sequence](maxSequenceCount)
 	staleOpens, err := lru.New[openKey, struct{}](maxStaleOpenCount)
-	if err := errors.Join(blocksErr, listedErr, observationsErr, err); err != nil {
+	if err := errors.Join(blocksErr, listedErr, observationsErr, sequencesErr, err); err != nil {
 		return err
 	}
-	system := &fileSystem{options: options, startTime: time.Now(), tasks: workqueue.NewGroup(), blocks: blocks, listed: listed, staleOpens: staleOpens}
+	system := &fileSystem{options: options, startTime: time.Now(), tasks: workqueue.NewGroup(), blocks: blocks, listed: listed, staleOpens: staleOpens, sequences: sequences}
 	system.directoryTimes.observations = observations
 	defer system.disconnectClient()
 	system.tasks.Go(system.watchChanges)
