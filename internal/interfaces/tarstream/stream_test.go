@@ -3,6 +3,7 @@ package tarstream
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -52,4 +53,25 @@ func TestStreamMustEndWithItsMarkerAndZeros(t *testing.T) {
 	testutil.RequireErrorIs(t, errcode.Invalid, readStream(slices.Concat(stream.Bytes(), stream.Bytes())))
 	testutil.RequireNoError(t, readStream(stream.Bytes()))
 	testutil.RequireNoError(t, readStream(slices.Concat(stream.Bytes(), make([]byte, 8192))))
+}
+
+// streamedContent can only be copied through WriteTo, which fails after the first byte.
+type streamedContent struct{ io.ReadCloser }
+
+func (streamedContent) WriteTo(output io.Writer) (int64, error) {
+	count, err := output.Write([]byte{1})
+	return int64(count), cmp.Or[error](err, errcode.Incomplete)
+}
+
+func TestContentIsCopiedThroughWriteToAndMayFailThere(t *testing.T) {
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, WritePartial(t.Context(), &stream, func(int64) {}, func(*Failure) {}, func(submit func(string, Opener) error) error {
+		return submit("clip", func() (Member, error) {
+			return Member{Name: "clip", Size: 2 * SmallFileSize, Content: streamedContent{io.NopCloser(iotest.ErrReader(io.ErrNoProgress))}}, nil
+		})
+	}))
+	testutil.RequireErrorIs(t, errcode.Incomplete, Read(&stream, func(member Member) error {
+		_, err := io.ReadAll(member.Content)
+		return err
+	}))
 }
