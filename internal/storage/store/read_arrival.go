@@ -42,10 +42,15 @@ func sortByPosition(found []location) []int {
 	return order
 }
 
+// isNear reports whether next, which follows l, is worth including in a read of l.
+func (l location) isNear(next location) bool {
+	return next.pack == l.pack && next.offset <= l.getEnd()+maxSkippedBytes
+}
+
 // countNearbyRecords returns the length of the longest prefix of order that is worth reading sequentially.
 func countNearbyRecords(found []location, order []int) int {
 	for count := 1; count < len(order); count++ {
-		if previous, next := found[order[count-1]], found[order[count]]; next.pack != previous.pack || next.offset > previous.getEnd()+maxSkippedBytes {
+		if !found[order[count-1]].isNear(found[order[count]]) {
 			return count
 		}
 	}

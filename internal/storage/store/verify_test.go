@@ -50,3 +50,16 @@ func TestVerificationReadsTheMediumUnderThePageCache(t *testing.T) {
 		})
 	}
 }
+
+func TestVerifyBlobsFindsEachDamagedRecordAmongSeveralReads(t *testing.T) {
+	fs := faultfs.New()
+	f := openTestStore(t, fs)
+	records := slices.Concat(makeRecords(KindContent, 0, 30, mediumReadAheadSize/10), makeRecords(KindContent, 30, 2, mediumReadAheadSize+1))
+	testutil.RequireNoError(t, f.writeLocal(PackClassBulk, records...))
+	damaged := slices.Concat(records[:2], records[8:10], records[29:30], records[31:])
+	for _, record := range damaged {
+		f.flipRecordBit(t, fs, record, recordHeaderSize+int64(len(record.Data))-1)
+	}
+	f.requireFailedVerification(t, records, damaged...)
+	f.requireStored(t, records[2:8]...)
+}
