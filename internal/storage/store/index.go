@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 )
@@ -263,19 +262,4 @@ func (x *index) flush() error {
 func (x *index) close() error {
 	x.fs.isClosing.Store(true)
 	return x.db.Close()
-}
-
-// removeIndex deletes the index at path. The rename makes that atomic.
-func removeIndex(fs vfs.FS, path string) error {
-	obsoletePath := path + ".obsolete"
-	if err := fs.RemoveAll(obsoletePath); err != nil {
-		return err
-	}
-	if err := fs.Rename(path, obsoletePath); err != nil {
-		return err
-	}
-	if err := syncDirectory(fs, fs.PathDir(path)); err != nil {
-		return err
-	}
-	return fs.RemoveAll(obsoletePath)
 }

@@ -200,7 +200,7 @@ func (s *Store) resetIndex(path string, cause error) error {
 	}
 	s.logger.Log(context.Background(), level, "rebuilding the index from the packs", "reason", cause)
 	s.discardIndex()
-	if err := removeIndex(s.directory.fs, path); err != nil {
+	if err := clearIndex(s.directory.fs, path); err != nil {
 		return fmt.Errorf("remove index: %w", err)
 	}
 	return s.loadIndex(path)
