@@ -70,7 +70,7 @@ func (s *Store) hasIndexedRecords(row packRow) bool {
 }
 
 // hasDiverged reports whether a small pack was continued with other records than the indexed ones, which happens to
-// two copies of one directory. A bulk pack cannot diverge, because only the process that created it appends to it.
+// two copies of one directory. A bulk pack cannot diverge, because only the process that created it appends blobs to it.
 func (s *Store) hasDiverged(row packRow) bool {
 	last := row.lastRecord
 	if row.name.packClass != PackClassSmall || last.offset == 0 {

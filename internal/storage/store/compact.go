@@ -163,8 +163,7 @@ func (s *Store) compactPacks(ctx context.Context, maxCopyRatio int64) (report Co
 
 func (s *Store) listPacksToCompact(maxCopyRatio int64) []packRow {
 	rows := slices.DeleteFunc(s.locations.listPacks(), func(row packRow) bool {
-		unusedBytes := row.cursor - packHeaderSize - row.getLiveBytes()
-		return s.unreadablePacks[row.name] || (unusedBytes <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
+		return s.unreadablePacks[row.name] || (row.getUnusedBytes() <= row.getLiveBytes()/maxCopyRatio && !s.manifest.getEntry(row.name).isClosed)
 	})
 	slices.SortStableFunc(rows, func(left, right packRow) int {
 		return cmp.Or(cmp.Compare(left.getLiveBytes(), right.getLiveBytes()), cmp.Compare(right.cursor, left.cursor))
@@ -193,6 +192,7 @@ type packCopy struct {
 	keys          []blobKey
 	offsets       []int64 // parallel to keys, in the new pack
 	decisionBytes int64
+	tableOffset   int64
 }
 
 func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int64, err error) {
@@ -214,6 +214,9 @@ func (s *Store) compactPack(ctx context.Context, pack packName) (freedBytes int6
 	}
 	replacement := &packCopy{source: pack, sourceSize: freedBytes}
 	if err = s.copyLiveRecords(ctx, replacement, row); err == nil {
+		err = s.sealCopy(replacement)
+	}
+	if err == nil {
 		err = s.switchToCopy(ctx, replacement)
 	}
 	if writer := replacement.writer; writer != nil {
@@ -250,7 +253,7 @@ func (s *Store) checkAllRecordsIndexed(ctx context.Context, row packRow) error {
 	for _, scanned := range unindexed {
 		window := s.openWindow(row.name, min(scanned.end, size))
 		err := window.scanSpans(scanned.start, func(current *span) error {
-			if current.isIntact() {
+			if current.header.kind != kindTable && current.isIntact() {
 				return errPackNeeded
 			}
 			return nil
@@ -272,7 +275,7 @@ func (s *Store) copyLiveRecords(ctx context.Context, replacement *packCopy, row 
 	var byteCount int64
 	window, reader := s.openSalvageWindow(row.name, min(row.cursor, replacement.sourceSize))
 	err := window.scanSpans(packHeaderSize, func(current *span) error {
-		if !current.isIntact() {
+		if current.header.kind == kindTable || !current.isIntact() {
 			return nil
 		}
 		entries = append(entries, entry{Record: current.cloneRecord(), location: current.getLocation(replacement.source.id), needsReadBack: current.isVerifiable()})
@@ -359,7 +362,7 @@ func (c *packCopy) moveLocations(update *locationUpdate) error {
 	}
 	if c.writer != nil {
 		row := update.editRow(c.writer.pack.id)
-		row.cursor, row.decisionBytes = c.writer.durableLength, c.decisionBytes
+		row.cursor, row.decisionBytes, row.tableOffset = c.writer.durableLength, c.decisionBytes, c.tableOffset
 	}
 	row := update.editRow(c.source.id)
 	if row.blobCount != 0 {

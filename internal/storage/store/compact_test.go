@@ -59,7 +59,7 @@ func TestCompactKeepsClaimsAndDecisionsInOrder(t *testing.T) {
 
 func TestCompactFreesFullDisk(t *testing.T) {
 	fs := faultfs.New()
-	f := openTestStore(t, fs)
+	f := openFixture(t, buildOptionsWithoutTables(fs))
 	records := makeRecords(KindContent, 0, 12, minPackSize/4)
 	f.writeEach(t, PackClassBulk, records...)
 	f.requireStored(t, records...) // opens handles, which would keep the space allocated
@@ -84,7 +84,7 @@ func TestCompactFreesFullDisk(t *testing.T) {
 
 func TestCompactHandlesDamagedLiveRecords(t *testing.T) {
 	fs := faultfs.New()
-	f := openTestStore(t, fs)
+	f := openFixture(t, buildOptionsWithoutTables(fs))
 	records := makeRecords(KindContent, 0, 4, 1000)
 	f.writeEach(t, PackClassBulk, records...)
 	f.dropRecords(t, records[0])

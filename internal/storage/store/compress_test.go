@@ -129,7 +129,7 @@ func TestDamageToCompressedBlobIsFoundAndRepaired(t *testing.T) {
 		for _, payloadOffset := range []int64{0, 3, 4, 500} {
 			t.Run(fmt.Sprint(name, "/", payloadOffset), func(t *testing.T) {
 				fs := faultfs.New()
-				f := openTestStore(t, fs)
+				f := openFixture(t, buildOptionsWithoutTables(fs))
 				f.writeEach(t, PackClassBulk, text, dropped)
 				f.flipRecordBit(t, fs, text, recordHeaderSize+payloadOffset)
 				f = findDamage(t, f, fs)

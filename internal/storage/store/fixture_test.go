@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -43,7 +44,14 @@ type fixture struct {
 }
 
 func buildTestOptions(fs *faultfs.FS) Options {
-	return Options{FS: fs, Directory: testDirectory, ReserveBytes: testReserve, packSize: minPackSize}
+	return Options{FS: fs, Directory: testDirectory, ReserveBytes: testReserve, packSize: minPackSize, minSealedSize: 1}
+}
+
+// buildOptionsWithoutTables gives packs that have only the records of the test.
+func buildOptionsWithoutTables(fs *faultfs.FS) Options {
+	options := buildTestOptions(fs)
+	options.minSealedSize = math.MaxInt64
+	return options
 }
 
 func tryOpenFixture(original Options) (_ *fixture, err error) {

@@ -18,7 +18,7 @@ import (
 
 func TestBallastLetsStoreStartAndFreeSpaceWithoutFreeByte(t *testing.T) {
 	fs := faultfs.New()
-	options := buildTestOptions(fs)
+	options := buildOptionsWithoutTables(fs)
 	options.KeepsBallast = true
 	f := openFixture(t, options)
 	records := makeRecords(KindContent, 0, 400, minPackSize/4)

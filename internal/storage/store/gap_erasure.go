@@ -41,7 +41,7 @@ func (s *Store) eraseUnusedGaps(ctx context.Context, pack packName) error {
 // listErasableGaps returns the readable bytes of the gaps of a pack that belong to blobs which the index has or had.
 func (s *Store) listErasableGaps(ctx context.Context, row packRow) (gaps []byteRange, err error) {
 	var decisionBytes int64
-	window, reader := s.openSalvageWindow(row.name, row.cursor)
+	window, reader := s.openSalvageWindow(row.name, cmp.Or(row.tableOffset, row.cursor))
 	err = window.scanSpans(packHeaderSize, func(current *span) error {
 		payloadStart := current.start + recordHeaderSize
 		if !current.isGap {

@@ -77,7 +77,7 @@ func TestErasureKeepsADecisionWhoseHeaderIsInABadSector(t *testing.T) {
 // The rebuilt index cannot tell the rest of a freed blob from that of a last copy whose sector will be readable again.
 func TestErasureCoversARecordThatARebuildCouldNotIdentify(t *testing.T) {
 	fs, records := faultfs.New(), makeRecords(KindContent, 0, 3, 4*sectorSize)
-	f := openTestStore(t, fs)
+	f := openFixture(t, buildOptionsWithoutTables(fs))
 	f.writeEach(t, PackClassBulk, records...)
 	path, offset := f.locateRecord(t, records[1])
 	fs.SetInjector(failSector(path, offset))

@@ -121,6 +121,9 @@ func (c *handleCache) runWhileClosed(pack packName, operation func() error) erro
 // removePack closes the handles of a pack and deletes it. Windows cannot delete an open file, and
 // elsewhere a handle would keep the space allocated.
 func (s *Store) removePack(pack packName) error {
+	s.tables.mutex.Lock()
+	defer s.tables.mutex.Unlock()
+	delete(s.tables.isErased, pack)
 	err := s.mediumHandles.runWhileClosed(pack, func() error {
 		return s.handles.runWhileClosed(pack, func() error { return s.directory.unlinkPack(pack) })
 	})

@@ -210,8 +210,10 @@ func erasePayload(file vfs.File, payload byteRange) (holeBytes int64, err error)
 	return holeBytes, errors.Join(startErr, endErr)
 }
 
-// recordHoles makes the drops of the blobs in pack durable. If the flush may not fit, it creates the marker, which needs no block.
+// recordHoles erases the table of pack, and makes the drops of its blobs durable. If the flush may not fit, it creates the
+// marker, which needs no block.
 func (s *Store) recordHoles(pack packName) error {
+	s.eraseTable(pack.id)
 	if s.space.getFreeBytes() > s.space.editFloor {
 		if err := s.index.flush(); !platform.IsDiskFull(err) {
 			return err

@@ -14,7 +14,7 @@ func (f *fixture) listOpaqueRecords(t *testing.T) (entries []entry) {
 	t.Helper()
 	for _, row := range f.locations.listPacks() {
 		testutil.RequireNoError(t, f.openWindow(row.name, row.cursor).scanSpans(packHeaderSize, func(current *span) error {
-			if header := current.header; header.isOpaque() {
+			if header := current.header; header.isOpaque() && header.kind != kindTable {
 				entries = append(entries, entry{Record: current.cloneRecord(), location: location{encoding: header.encoding}})
 			}
 			return nil

@@ -36,6 +36,8 @@ type packWriter struct {
 	hasher        blob.Hasher
 	codec         *compression.Codec
 	paddedLength  int64 // the end of the zeros that this writer has written after the records
+	// table lists the records of a bulk pack.
+	table []byte
 	// identity is that of file, or nil for a simulated file system.
 	identity fs.FileInfo
 }
@@ -174,6 +176,7 @@ func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []b
 		header.encoding = encodingZstd
 	}
 	entry.location = header.getLocation(position{w.pack.id, offset}, entry.Data)
+	w.listRecord(entry.Ref, entry.location)
 	return appendRecordHeader(buffer, header, w.pack.salt, offset)
 }
 

@@ -90,7 +90,7 @@ func TestTransientReadFailureLosesNoRecord(t *testing.T) {
 func TestRecordsThatAReplayCouldNotReadSurviveCompaction(t *testing.T) {
 	runForEachPackClass(t, func(t *testing.T, packClass PackClass, kind Kind) {
 		fs, records := faultfs.New(), makeRecords(kind, 0, 3, 4*sectorSize)
-		f := openTestStore(t, fs)
+		f := openFixture(t, buildOptionsWithoutTables(fs))
 		f.writeEach(t, packClass, records...)
 		fs.SetInjector(failSector(f.locateRecord(t, records[1])))
 		f = f.reopenWithoutIndex(t, fs)

@@ -212,6 +212,7 @@ func (s *Store) dropDamagedBlob(ref blob.Ref, damaged location) (isDropped bool,
 	if lostCount > 0 && lostCount <= maxEagerlySavedClaims {
 		_ = s.lost.save() // After a failure, the next compaction and Close save it.
 	}
+	s.eraseTable(damaged.pack)
 	s.logger.Warn("dropped a damaged blob", "ref", ref, "pack", damaged.pack.sequence, "offset", damaged.offset)
 	s.notifyDamageHandler(Damage{ref, damaged.kind, damaged.scope})
 	return true, nil

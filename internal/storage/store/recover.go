@@ -34,7 +34,7 @@ type RecoveryReport struct {
 	IsRebuilt bool
 	// Damaged lists the durable records that were skipped because their payload is damaged.
 	Damaged []Damage
-	// ReplayedBytes is the length of the pack data that the index did not cover.
+	// ReplayedBytes is the length of the pack data that neither the index nor a table of contents covered.
 	ReplayedBytes int64
 	// RebuiltOwners names the owners that received the indexed claims and decisions again.
 	RebuiltOwners []string
@@ -243,6 +243,9 @@ func (s *Store) replayContent(row packRow, acceptedRanges []byteRange) (end int6
 		if err := s.prepareReplay(row.name); err != nil {
 			return 0, err
 		}
+	}
+	if isReplayed, err := s.replayTable(row, size); isReplayed || err != nil {
+		return size, err
 	}
 	tail := newTailAnalysis(start, listed.intactLength)
 	tail.acceptedRanges = acceptedRanges

@@ -165,6 +165,8 @@ type packRow struct {
 	quarantinedCount int64
 	// skippedRanges holds the durable bytes in which a replay found no intact record.
 	skippedRanges []byteRange
+	// tableOffset is that of the table of contents, which ends at cursor, or 0.
+	tableOffset int64
 	// isDeleted makes an update delete the row.
 	isDeleted bool
 }
@@ -180,12 +182,17 @@ func identifyRecord(ref blob.Ref, offset int64) recordIdentity {
 }
 
 func (r packRow) hasOptionalFields() bool {
-	return r.lastRecord != recordIdentity{} || r.quarantinedCount > 0 || len(r.skippedRanges) > 0
+	return r.lastRecord != recordIdentity{} || r.quarantinedCount > 0 || len(r.skippedRanges) > 0 || r.tableOffset > 0
 }
 
 // getLiveBytes returns the length of the records that compaction would keep.
 func (r packRow) getLiveBytes() int64 {
 	return r.blobBytes + r.blobCount*recordHeaderSize + r.decisionBytes
+}
+
+// getUnusedBytes returns the length of the records that compaction would free.
+func (r packRow) getUnusedBytes() int64 {
+	return cmp.Or(r.tableOffset, r.cursor) - packHeaderSize - r.getLiveBytes()
 }
 
 func appendPackKey(buffer []byte, pack packName) []byte {
@@ -201,6 +208,9 @@ func appendPackRow(buffer []byte, row packRow) []byte {
 	for _, skipped := range row.skippedRanges {
 		buffer = appendIntegers(buffer, skipped.start, skipped.end)
 	}
+	if row.tableOffset > 0 {
+		buffer = appendIntegers(buffer, row.tableOffset)
+	}
 	return buffer
 }
 
@@ -214,7 +224,11 @@ func decodePackRow(key, value []byte) (packRow, error) {
 	if decoder.Len() > 0 {
 		row.lastRecord.refPrefix, row.lastRecord.offset, row.quarantinedCount = decoder.ReadUint64(), readInteger(decoder), readInteger(decoder)
 		for decoder.Len() > 0 {
-			row.skippedRanges = append(row.skippedRanges, readByteRange(decoder))
+			if value := readInteger(decoder); decoder.Len() > 0 {
+				row.skippedRanges = append(row.skippedRanges, byteRange{value, readInteger(decoder)})
+			} else if row.tableOffset = value; value == 0 { // It is the one value without a pair.
+				decoder.Fail("pack row has a table at offset 0")
+			}
 		}
 		if !row.hasOptionalFields() {
 			decoder.Fail("pack row has optional fields that are all zero")

@@ -164,7 +164,7 @@ func TestDamageAndQuarantineConcernOneScope(t *testing.T) {
 func TestDamagedScopeMovesNoBlobIntoAnotherScope(t *testing.T) {
 	for _, headerOffset := range []int64{3, int64(recordFieldsSize)} {
 		fs := faultfs.New()
-		f, records := openTestStore(t, fs), withScope(Scope{1}, makeRecords(KindContent, 0, 2, 900)...)
+		f, records := openFixture(t, buildOptionsWithoutTables(fs)), withScope(Scope{1}, makeRecords(KindContent, 0, 2, 900)...)
 		f.writeEach(t, PackClassBulk, records...)
 		f.flipRecordBit(t, fs, records[0], headerOffset)
 		testutil.RequireNoError(t, errors.Join(f.Close(), fs.RemoveAll(testIndexPath)))

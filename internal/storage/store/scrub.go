@@ -40,7 +40,7 @@ type ScrubReport struct {
 
 // Scrub reads the packs from the medium, past the page cache, up to their lengths at the time of the call. It
 // drops damaged blobs and reports them like Read, and rewrites an intact blob whose record header is damaged.
-// It begins with RestoreQuarantined.
+// It begins with RestoreQuarantined, and adds a table of contents to each intact bulk pack of an earlier run that lacks one.
 func (s *Store) Scrub(ctx context.Context, options ScrubOptions) (report ScrubReport, err error) {
 	if err := s.operations.begin(); err != nil {
 		return report, err
@@ -109,10 +109,20 @@ func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) er
 	p.store.closeHandles(row.name) // a cached handle would hide the deletion of the file
 	defer p.store.mediumHandles.closePack(row.name)
 	hasGap := false
+	var sealer *packWriter
+	if offset == packHeaderSize {
+		sealer = p.store.beginLateSeal(row)
+	}
 	err := p.store.openMediumWindow(row.name, row.cursor).scanSpans(offset, func(current *span) error {
+		isIntact := current.isIntact()
+		if !isIntact {
+			sealer = nil
+		} else if sealer != nil {
+			sealer.listRecord(current.header.ref, current.getLocation(row.name.id))
+		}
 		if current.isGap {
 			hasGap = true
-		} else if err := p.verifySpan(row.name.id, current); err != nil {
+		} else if err := p.verifySpan(row.name.id, current, isIntact); err != nil {
 			return err
 		}
 		if p.pendingBytes += current.end - current.start; p.pendingBytes < scrubStepSize {
@@ -125,6 +135,9 @@ func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) er
 		}
 		return p.waitForLimiter(ctx)
 	})
+	if err == nil && sealer != nil {
+		p.store.finishLateSeal(sealer)
+	}
 	if (err == nil && hasGap) || isDamage(err) || platform.IsMediumError(err) {
 		return p.verifyByIndex(ctx, row.name.id)
 	} else if errors.Is(err, fs.ErrPermission) { // Only the operator can correct this cause.
@@ -133,19 +146,19 @@ func (p *scrubPass) scrubPack(ctx context.Context, row packRow, offset int64) er
 	return err
 }
 
-func (p *scrubPass) verifySpan(pack packID, record *span) error {
+func (p *scrubPass) verifySpan(pack packID, record *span, isIntact bool) error {
 	if record.header.isOpaque() {
 		return nil
 	}
 	if record.header.kind == KindDecision {
-		if !record.isIntact() {
+		if !isIntact {
 			p.reportDamagedDecision(record.header.ref)
 		}
 		return nil
 	}
 	p.report.BlobCount++
 	p.report.ByteCount += record.header.size
-	if record.isIntact() {
+	if isIntact {
 		return nil
 	}
 	_, err := p.repairBlob(record.header.ref, record.getLocation(pack))

@@ -117,7 +117,8 @@ type Options struct {
 	// IsClaim, which may be nil, reports whether data is a claim. With it, a replay identifies a record whose header is damaged.
 	IsClaim func(data []byte) bool
 
-	packSize int64 // overrides spacePolicy.packSize in tests
+	packSize      int64 // overrides spacePolicy.packSize in tests
+	minSealedSize int64 // overrides defaultMinSealedSize in tests
 }
 
 // Stats counts the indexed blobs and the sum of their sizes as stored, after compression.
@@ -129,7 +130,7 @@ type Stats struct {
 // ErrClosed is returned by operations that start after Close.
 var ErrClosed = errors.New("store is closed")
 
-// Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, locationTable.mutex.
+// Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, packTables.mutex, locationTable.mutex.
 type Store struct {
 	*sharedState
 	scope Scope // see InScope
@@ -151,6 +152,7 @@ type sharedState struct {
 	manifest      *manifest
 	lost          *lostClaims
 	packCheck     packCheck
+	tables        packTables
 	driveFaults   driveFaults
 	space         spacePolicy
 	reserveShares reserveShares
@@ -222,6 +224,7 @@ func (s *Store) open(options Options) (err error) {
 		s.space.ballast.enable()
 		s.space.ballast.release(metadataBytes)
 	}
+	s.tables.minSealedSize, s.tables.isErased = cmp.Or(options.minSealedSize, defaultMinSealedSize), map[packName]bool{}
 	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
 	for packClass := range packClassCount {
 		s.queues[packClass] = newCommitQueue(min(maxGroupBytes, s.space.packSize), func(writes []*pendingWrite) groupTimes {
@@ -234,7 +237,9 @@ func (s *Store) open(options Options) (err error) {
 	if s.lost, err = readLostClaims(s.directory); err != nil {
 		return err
 	}
-	return s.planRecovery(fs.PathJoin(cmp.Or(options.ScratchDirectory, options.Directory), "index"))
+	err = s.planRecovery(fs.PathJoin(cmp.Or(options.ScratchDirectory, options.Directory), "index"))
+	s.tables.lastEarlierSequence = s.directory.lastSequence.Load()
+	return err
 }
 
 // Index returns the shared database. Keys that start with 0x01 to 0x0f belong to the store. Commit
@@ -270,6 +275,7 @@ func (s *Store) Close() error {
 	s.writes.running.Wait()
 	s.operations.refuseNew()
 	s.operations.running.Wait()
+	s.sealOpenPack(PackClassBulk)
 	var err error
 	if writer := s.writers[PackClassSmall]; writer != nil {
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: writer.durableLength})

@@ -27,7 +27,7 @@ func TestBadSectorDuringRebuildCostsOnlyItsRecord(t *testing.T) {
 	for packClass, kind := range map[PackClass]Kind{PackClassSmall: KindClaim, PackClassBulk: KindContent} {
 		for _, lostIndex := range []int{1, 2} {
 			fs := faultfs.New()
-			f := openTestStore(t, fs)
+			f := openFixture(t, buildOptionsWithoutTables(fs))
 			records := makeRecords(kind, 0, 3, 4*sectorSize)
 			f.writeEach(t, packClass, records...)
 			path, offset := f.locateRecord(t, records[lostIndex])

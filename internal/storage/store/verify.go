@@ -93,9 +93,10 @@ func (s *Store) hashFromMedium(ctx context.Context, pack packName, entries []*en
 	isIntact = make([]bool, len(entries))
 	var hashers errgroup.Group
 	hashers.SetLimit(mediumHasherCount)
-	for start, end := 0, 0; start < len(entries) && ctx.Err() == nil; start = end {
-		end = start + countEntriesOfOneRead(entries[start:])
+	for start := 0; start < len(entries) && ctx.Err() == nil; {
+		end := start + countEntriesOfOneRead(entries[start:])
 		part, results := entries[start:end], isIntact[start:end]
+		start = end
 		offset, window := part[0].location.offset, s.openMediumWindow(pack, part[len(part)-1].location.getEnd())
 		if _, err := window.peek(offset, window.end-offset); err != nil {
 			continue

@@ -155,6 +155,14 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 	if err != nil {
 		return fmt.Errorf("create pack: %w", err)
 	}
+	if err = s.appendAndIndex(writer, group); err != nil {
+		s.writers[packClass] = nil
+	}
+	return err
+}
+
+// appendAndIndex closes the pack and the file of writer after a failure.
+func (s *Store) appendAndIndex(writer *packWriter, group *group) (err error) {
 	previousLength, startTime := writer.durableLength, time.Now()
 	if err = writer.checkLinked(s.directory); err == nil { // An append would hide a truncation.
 		err = writer.extendPadding(sumEncodedSizes(group.entries), s.space)
@@ -176,7 +184,6 @@ func (s *Store) appendGroup(packClass PackClass, group *group) error {
 		// After a failed fsync the page cache can hold bytes that will never reach the disk, so no replay
 		// may trust them. If the manifest cannot be saved now, getWriter saves it before the next write.
 		s.manifest.setEntry(writer.pack, manifestEntry{intactLength: previousLength, isClosed: true, closedLength: previousLength})
-		s.writers[packClass] = nil
 		s.logger.Error("closed a pack after a failed write", "pack", writer.pack, "error", errors.Join(err, writer.file.Close(), s.manifest.save()))
 		return fmt.Errorf("write pack %s: %w", writer.pack, err)
 	}
@@ -192,6 +199,7 @@ func (s *Store) getWriter(packClass PackClass) (*packWriter, error) {
 	if s.canAppend(packClass) {
 		return s.writers[packClass], nil
 	}
+	s.sealOpenPack(packClass)
 	if err := s.closeWriter(packClass); err != nil {
 		return nil, err
 	}
@@ -296,6 +304,8 @@ func addEntries(update *locationUpdate, entries []entry, needsLookup bool) error
 	update.changes = slices.Grow(update.changes, len(entries))
 	for _, entry := range sorted {
 		switch {
+		case entry.Kind == kindTable:
+			update.editRow(entry.location.pack).tableOffset = entry.location.offset
 		case !entry.isBlob():
 			update.editRow(entry.location.pack).decisionBytes += recordHeaderSize + entry.location.getCountedSize()
 		case entry.Kind == KindClaim || entry.previous.kind != KindClaim:
