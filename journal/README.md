@@ -73,6 +73,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Memory of stalled transfers, large files in folders, and waiting files (T17, T18, T23)](transfer-costs.md)
 - [Devices that share a LAN (T33)](lan-rings.md)
 - [Sixty peers on a mixed network](mixed-network.md)
+- [The main job at full size](households.md)
 
 ## Transport
 

@@ -27,6 +27,7 @@ const (
 	inviteFileName = "invite.txt"
 	readyFileName  = "ready"
 	startFileName  = "start-time.txt"
+	stopFileName   = "stop"
 )
 
 // hostFlags describe this machine's part of a run on several machines.
@@ -119,7 +120,7 @@ func (f *hostFlags) removeStaleFiles(outputDirectory string) error {
 	if !f.isEnabled() {
 		return nil
 	}
-	err := os.RemoveAll(filepath.Join(outputDirectory, readyFileName))
+	err := errors.Join(os.RemoveAll(filepath.Join(outputDirectory, readyFileName)), os.RemoveAll(filepath.Join(outputDirectory, stopFileName)))
 	if f.hostIndex == 0 {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(outputDirectory, inviteFileName)))
 	}
@@ -136,6 +137,10 @@ func (f *hostFlags) configureShard(options *runner.Options, outputDirectory stri
 			}
 			options.Cluster.Logger.Info("waiting for the start time", "path", filepath.Join(outputDirectory, startFileName))
 			return waitForStartFile(ctx, outputDirectory)
+		},
+		IsStopRequested: func() bool {
+			_, err := os.Stat(filepath.Join(outputDirectory, stopFileName))
+			return err == nil
 		},
 		PublishInvite: func(invite string) error {
 			options.Cluster.Logger.Info("writing the invite for the other machines", "path", invitePath)

@@ -35,7 +35,7 @@ type subscription struct {
 // waitForConvergence polls the local subscribers that faults leaves running until each project has
 // converged. Claim sets only grow and nothing is being written, so after the first round it polls only
 // the peers that provably lag. In the load phase it records the observations, and a shard polls every
-// peer until ctx ends.
+// peer until ctx ends or a stop is requested.
 func (r *runner) waitForConvergence(ctx context.Context, faults *schedule.FaultState, phase history.Phase) error {
 	projects := r.listSubscriptions(faults)
 	isRecorded := phase == history.PhaseLoad
@@ -47,6 +47,7 @@ func (r *runner) waitForConvergence(ctx context.Context, faults *schedule.FaultS
 	}
 	for lastProgress := time.Now(); ; {
 		roundStart := time.Now()
+		isLastRound := pollsUntilTimeout && r.options.Shard.IsStopRequested()
 		err := launcher.RunParallel(ctx, pending, func(ctx context.Context, subscription *subscription) error {
 			subscription.pollState(ctx, isRecorded)
 			return nil
@@ -67,6 +68,9 @@ func (r *runner) waitForConvergence(ctx context.Context, faults *schedule.FaultS
 				lastProgress = time.Now()
 				r.logger.Info("not converged yet", "reason", describeLag(pending))
 			}
+		}
+		if isLastRound {
+			return nil
 		}
 		if err == nil {
 			err = timing.SleepUntil(ctx, roundStart.Add(max(minInterval, time.Duration(len(pending))*pollSpacing)))

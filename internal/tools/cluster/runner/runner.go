@@ -53,7 +53,7 @@ type Options struct {
 }
 
 // Shard is one machine's part of a run. A runner cannot see whether the other machines have converged,
-// so it observes its peers for the whole timeout.
+// so it observes its peers until the timeout or until IsStopRequested.
 type Shard struct {
 	Peers []int
 	// WaitForStartTime is called after the setup and returns the agreed time of time_ms 0.
@@ -61,6 +61,8 @@ type Shard struct {
 	// PublishInvite receives the invite for the other machines, on the machine that founds the mesh. With households,
 	// it receives one line for each of them.
 	PublishInvite func(invite string) error
+	// IsStopRequested is polled during the wait for convergence.
+	IsStopRequested func() bool
 }
 
 type runner struct {
