@@ -66,6 +66,7 @@ func TestUsageErrors(t *testing.T) {
 		"generate weekend":                    `unknown workload "weekend"`,
 		"generate shoot-week --peers 2":       "peer count is 2",
 		"generate shoot-week --duration soon": "--duration",
+		"generate faults --no-hosts":          "do not apply",
 		"up --peers 0":                        "--peers is 0",
 		"run testdata/every-operation.jsonl":  "--output",
 		"demo --env GOGC":                     `--env "GOGC"`,

@@ -29,6 +29,8 @@ func (l *Lab) addDelayLine(name string, node *Node, uplink Uplink) error {
 }
 
 type tunnelOptions struct {
+	// isPolled makes a read fail instead of waiting for a packet.
+	isPolled bool
 	// hasOffloadHeader puts offloadHeaderSize bytes before each packet. hasSegmentOffload, which needs it, lets
 	// one packet stand for several TCP segments.
 	hasOffloadHeader, hasSegmentOffload bool

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -69,7 +70,7 @@ func NewEmulatedHouseholds(ctx context.Context, header schedule.Header, options 
 		return nil, errors.New("emulated households need a process started by network.RunInNamespace")
 	}
 	n := newHouseholdNetwork(header, options)
-	n.internet = &emulatedInternet{header: header, options: options, links: make([]*accessLink, len(header.Households))}
+	n.internet = &emulatedInternet{lossRate: options.LossRate, links: make([]*accessLink, len(header.Households))}
 	var households []int
 	for household := range header.Households {
 		households, n.wireIPs = append(households, household), append(n.wireIPs, getHouseholdIP(household))
@@ -81,9 +82,8 @@ func NewEmulatedHouseholds(ctx context.Context, header schedule.Header, options 
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, household := range households {
-		n.lab.tasks.Go(func() { n.internet.carryUploads(household) })
-		n.lab.tasks.Go(func() { n.internet.carryDownloads(n.lab.ctx, household) })
+	for links := range slices.Chunk(n.internet.links, linksPerPoller) {
+		n.lab.tasks.Go(func() { n.internet.carryPackets(n.lab.ctx, links) })
 	}
 	return n, nil
 }
@@ -94,11 +94,11 @@ func (n *HouseholdNetwork) addEmulatedHousehold(household int) error {
 		return err
 	}
 	// Offloads cut the cost of each byte. They would turn one random loss into that of many segments.
-	tunnel, err := router.addTunnel("uplink", tunnelOptions{hasOffloadHeader: true, hasSegmentOffload: n.options.LossRate == 0})
+	tunnel, err := router.addTunnel("uplink", tunnelOptions{isPolled: true, hasOffloadHeader: true, hasSegmentOffload: n.options.LossRate == 0})
 	if err != nil {
 		return err
 	}
-	n.internet.links[household] = &accessLink{Household: n.header.Households[household], tunnel: tunnel, wake: make(chan struct{}, 1)}
+	n.internet.links[household] = newAccessLink(n.header, household, tunnel, n.options.QueueDelay)
 	address := getHouseholdIP(household)
 	if err := cmp.Or(router.configureUplink(netip.PrefixFrom(address, 30), address.Prev()), router.blockInbound()); err != nil {
 		return err
@@ -110,6 +110,11 @@ func (n *HouseholdNetwork) addEmulatedHousehold(household int) error {
 // household's machine, and the network between those sets the rates and delays. It needs root. It turns on IP
 // forwarding, and adds a bridge and an nftables table until Close.
 func NewMachineHousehold(header schedule.Header, options HouseholdOptions, machineIPs []netip.Addr, household int) (*HouseholdNetwork, error) {
+	return newMachineHousehold(header, options, machineIPs, household, nil)
+}
+
+// newMachineHousehold takes the machine's namespace, or nil for that of this process.
+func newMachineHousehold(header schedule.Header, options HouseholdOptions, machineIPs []netip.Addr, household int, namespace *os.File) (*HouseholdNetwork, error) {
 	if err := checkPrograms(); err != nil {
 		return nil, err
 	}
@@ -121,7 +126,7 @@ func NewMachineHousehold(header schedule.Header, options HouseholdOptions, machi
 		toPublic = append(toPublic, fmt.Sprintf("%s : %s", machineIP, getHouseholdIP(index)))
 	}
 	lastPort := int(options.BasePort) + len(n.householdPeers[household]) - 1
-	machine := &Node{lab: n.lab}
+	machine := &Node{lab: n.lab, namespace: namespace}
 	removeRouter(machine)
 	err := n.addHousehold(household, machine, []string{
 		fmt.Sprintf("add rule %s prerouting iifname %s dnat to ip daddr map { %s }", householdTable, lanInterface, strings.Join(toMachine, ", ")),
@@ -251,7 +256,7 @@ func (n *HouseholdNetwork) DescribeEmulation() string { return n.internet.String
 // Close implements network.Network.
 func (n *HouseholdNetwork) Close() error {
 	if n.internet == nil {
-		removeRouter(&Node{})
+		removeRouter(n.routers[n.listLocalHouseholds()[0]])
 	}
 	return n.Network.Close()
 }

@@ -20,6 +20,9 @@ const (
 	// offloadHeaderSize is the size of struct virtio_net_hdr, which precedes each packet of a tunnel with offloads.
 	offloadHeaderSize = 10
 	minIPv4HeaderSize = 20
+	pollInterval      = time.Millisecond
+	// linksPerPoller keeps the packets of one goroutine within the capacity of a core.
+	linksPerPoller = 10
 	// lateThreshold separates the timers' usual delay from a shortage of CPU time.
 	lateThreshold = 10 * time.Millisecond
 )
@@ -28,9 +31,8 @@ const (
 // first-in, first-out queue of its sender's uplink, travels for the one-way delay, and waits in that of its
 // receiver's downlink. It works on kernels without netem.
 type emulatedInternet struct {
-	header  schedule.Header
-	options HouseholdOptions
-	links   []*accessLink
+	lossRate float64
+	links    []*accessLink
 
 	deliveredCount, droppedCount, lateCount atomic.Int64
 }
@@ -38,13 +40,26 @@ type emulatedInternet struct {
 // accessLink is one household's connection.
 type accessLink struct {
 	schedule.Household
+	// tunnel fails a read instead of waiting for a packet.
 	tunnel *os.File
-	// wake has an element after a packet has become the first of inFlight.
-	wake chan struct{}
+	// delays has the one-way delay to each household.
+	delays           []time.Duration
+	uplink, downlink linkQueue
+	// queued holds the packets in downlink.
+	queued []timedPacket
 
 	mutex sync.Mutex
 	// inFlight holds the packets that have yet to reach the downlink's queue.
 	inFlight packetHeap
+}
+
+func newAccessLink(header schedule.Header, household int, tunnel *os.File, queueDelay time.Duration) *accessLink {
+	queue := linkQueue{maxDelay: queueDelay}
+	link := &accessLink{Household: header.Households[household], tunnel: tunnel, uplink: queue, downlink: queue}
+	for destination := range header.Households {
+		link.delays = append(link.delays, header.GetOneWayDelay(household, destination))
+	}
+	return link
 }
 
 type timedPacket struct {
@@ -108,84 +123,66 @@ func (e *emulatedInternet) findDestination(data []byte) (household int, isFound 
 	return household, household < len(e.links) && netip.AddrFrom4(destination) == getHouseholdIP(household)
 }
 
-// carryUploads returns when the household's tunnel is closed.
-func (e *emulatedInternet) carryUploads(household int) {
-	source, uplink := e.links[household], linkQueue{maxDelay: e.options.QueueDelay}
-	delays := make([]time.Duration, len(e.links))
-	for destination := range delays {
-		delays[destination] = e.header.GetOneWayDelay(household, destination)
-	}
+// carryPackets serves links once in every pollInterval until ctx ends. A wake-up for each packet costs several
+// times as much CPU time.
+func (e *emulatedInternet) carryPackets(ctx context.Context, links []*accessLink) {
 	buffer := make([]byte, offloadHeaderSize+1<<16)
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		for _, link := range links {
+			e.readUploads(link, buffer)
+			e.writeDownloads(link)
+		}
+	}
+}
+
+func (e *emulatedInternet) readUploads(source *accessLink, buffer []byte) {
 	for size, err := source.tunnel.Read(buffer); err == nil; size, err = source.tunnel.Read(buffer) {
 		data := buffer[:size]
 		destination, isFound := e.findDestination(data)
 		if !isFound {
 			continue
 		}
-		sentTime, isAccepted := uplink.addPacket(time.Now(), source.GetUploadTime(getWireSize(data)))
-		if !isAccepted || rand.Float64() < e.options.LossRate {
+		sentTime, isAccepted := source.uplink.addPacket(time.Now(), source.GetUploadTime(getWireSize(data)))
+		if !isAccepted || rand.Float64() < e.lossRate {
 			e.droppedCount.Add(1)
 			continue
 		}
-		e.links[destination].addPacket(timedPacket{data: slices.Clone(data), dueTime: sentTime.Add(delays[destination])})
+		// On average, a packet waits for half of pollInterval at each end.
+		dueTime := sentTime.Add(source.delays[destination] - pollInterval)
+		e.links[destination].addPacket(timedPacket{data: slices.Clone(data), dueTime: dueTime})
 	}
 }
 
 func (l *accessLink) addPacket(packet timedPacket) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.inFlight) == 0 || packet.dueTime.Before(l.inFlight[0].dueTime) {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
 	heap.Push(&l.inFlight, packet)
 }
 
-// takeArrivals appends the packets that have arrived by now to arrivals, and returns the time of the next arrival.
-func (l *accessLink) takeArrivals(arrivals []timedPacket, now time.Time) (_ []timedPacket, nextTime time.Time) {
+// takeArrival returns the next packet that has reached the downlink by now.
+func (l *accessLink) takeArrival(now time.Time) (packet timedPacket, exists bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.inFlight) > 0 {
-		if l.inFlight[0].dueTime.After(now) {
-			return arrivals, l.inFlight[0].dueTime
-		}
-		arrivals = append(arrivals, heap.Pop(&l.inFlight).(timedPacket))
+	if len(l.inFlight) == 0 || l.inFlight[0].dueTime.After(now) {
+		return timedPacket{}, false
 	}
-	return arrivals, now.Add(time.Hour)
+	return heap.Pop(&l.inFlight).(timedPacket), true
 }
 
-// carryDownloads returns when ctx ends.
-func (e *emulatedInternet) carryDownloads(ctx context.Context, household int) {
-	link, downlink := e.links[household], linkQueue{maxDelay: e.options.QueueDelay}
-	var arrivals, queued []timedPacket
-	for timer := time.NewTimer(0); ctx.Err() == nil; {
-		var wakeTime time.Time
-		now := time.Now()
-		arrivals, wakeTime = link.takeArrivals(arrivals[:0], now)
-		for _, packet := range arrivals {
-			if sentTime, isAccepted := downlink.addPacket(packet.dueTime, link.GetDownloadTime(getWireSize(packet.data))); isAccepted {
-				queued = append(queued, timedPacket{data: packet.data, dueTime: sentTime})
-			} else {
-				e.droppedCount.Add(1)
-			}
+func (e *emulatedInternet) writeDownloads(link *accessLink) {
+	now := time.Now()
+	for packet, exists := link.takeArrival(now); exists; packet, exists = link.takeArrival(now) {
+		if sentTime, isAccepted := link.downlink.addPacket(packet.dueTime, link.GetDownloadTime(getWireSize(packet.data))); isAccepted {
+			link.queued = append(link.queued, timedPacket{data: packet.data, dueTime: sentTime})
+		} else {
+			e.droppedCount.Add(1)
 		}
-		for ; len(queued) > 0 && !queued[0].dueTime.After(now); queued = queued[1:] {
-			if e.deliveredCount.Add(1); time.Since(queued[0].dueTime) > lateThreshold {
-				e.lateCount.Add(1)
-			}
-			_, _ = link.tunnel.Write(queued[0].data) // A failure is a lost packet.
+	}
+	for ; len(link.queued) > 0 && !link.queued[0].dueTime.After(now); link.queued = link.queued[1:] {
+		if e.deliveredCount.Add(1); time.Since(link.queued[0].dueTime) > lateThreshold {
+			e.lateCount.Add(1)
 		}
-		if len(queued) > 0 && queued[0].dueTime.Before(wakeTime) {
-			wakeTime = queued[0].dueTime
-		}
-		timer.Reset(time.Until(wakeTime))
-		select {
-		case <-timer.C:
-		case <-link.wake:
-		case <-ctx.Done():
-		}
+		_, _ = link.tunnel.Write(link.queued[0].data) // A failure is a lost packet.
 	}
 }
 

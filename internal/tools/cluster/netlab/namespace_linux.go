@@ -62,7 +62,7 @@ func openTunnel(name string, options tunnelOptions) (*os.File, error) {
 	if options.hasOffloadHeader {
 		request.SetUint16(request.Uint16() | unix.IFF_VNET_HDR)
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
@@ -73,7 +73,13 @@ func openTunnel(name string, options tunnelOptions) (*os.File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create TUN interface %s: %w", name, err), unix.Close(descriptor))
 	}
-	return os.NewFile(uintptr(descriptor), name), nil
+	// NewFile adds only a non-blocking descriptor to the runtime's poller, which would wake a thread for each packet.
+	err = unix.SetNonblock(descriptor, !options.isPolled)
+	tunnel := os.NewFile(uintptr(descriptor), name)
+	if err := errors.Join(err, unix.SetNonblock(descriptor, true)); err != nil {
+		return nil, errors.Join(err, tunnel.Close())
+	}
+	return tunnel, nil
 }
 
 // readInterfaceBytes returns the counters of an interface in the calling thread's namespace.

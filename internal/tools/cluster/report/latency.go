@@ -103,15 +103,22 @@ func (a *analysis) measureLatencies() {
 	report.WorstSamples = samples.worst[:min(len(samples.worst), maxListedItems)]
 }
 
+func getDelayMS(start, end history.Time) float64 {
+	if end == history.Never {
+		return NeverEnded
+	}
+	// The clocks of two machines can differ by more than a delay.
+	return max(0, float64(end-start)/1000)
+}
+
+// isExcluded reports whether a fault excludes the sample of write on keeper, which lasts until end.
+func (a *analysis) isExcluded(write *history.Request, keeper int, end history.Time) bool {
+	return a.outages.wereDisconnected(write.Peer, keeper, interval{write.Scheduled.Add(-recoveryTime), end})
+}
+
 // sampleWrite returns the samples of write on the other keepers, and counts them and the excluded pairs.
 func (a *analysis) sampleWrite(write *history.Request, row eventRow) (readable, applied []float64, worst Sample) {
-	getDelay := func(end history.Time) float64 {
-		if end == history.Never {
-			return NeverEnded
-		}
-		// The clocks of two machines can differ by more than a delay.
-		return max(0, float64(end-write.Scheduled)/1000)
-	}
+	getDelay := func(end history.Time) float64 { return getDelayMS(write.Scheduled, end) }
 	worst = Sample{
 		TimeMS: write.TimeMS, Operation: write.Operation, Project: write.Project, Path: write.Path, Claim: write.Claim,
 		Writer: write.Peer, QueuedMS: getDelay(write.Start), AcknowledgedMS: getDelay(write.End),
@@ -122,7 +129,7 @@ func (a *analysis) sampleWrite(write *history.Request, row eventRow) (readable, 
 			continue
 		}
 		end := row.getTime(keeper)
-		if a.outages.wereDisconnected(write.Peer, keeper, interval{write.Scheduled.Add(-recoveryTime), end}) {
+		if a.isExcluded(write, keeper, end) {
 			a.report.ExcludedPairCount++
 			continue
 		}

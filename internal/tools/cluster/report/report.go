@@ -50,6 +50,7 @@ type Report struct {
 	Confirmations Confirmations `json:"confirmations"`
 	Audit         Audit         `json:"audit"`
 	Idle          *Idle         `json:"idle,omitempty"`
+	Households    *Households   `json:"households,omitempty"`
 	// Latencies maps a name such as "small_edit_readable" to its distribution in milliseconds.
 	Latencies    map[string]Distribution `json:"latency_ms"`
 	Divergences  []Divergence            `json:"divergences,omitempty"`
@@ -121,6 +122,7 @@ func Build(h *history.History) (*Report, error) {
 	a.measureConvergence()
 	a.measureUsage()
 	a.measureTransfer()
+	a.measureHouseholds()
 	return a.report, nil
 }
 

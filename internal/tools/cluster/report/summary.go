@@ -27,6 +27,9 @@ func (r *Report) FormatSummary() string {
 	fmt.Fprintf(&text, "transfer      %.0f new chunks/s, %.2f bytes received per missing byte\n", r.NewChunksPerSecond, r.ReceivedBytesPerMissingByte)
 	fmt.Fprintf(&text, "peers         %d, with %.1f links on average and at most %s RSS\n", r.PeerCount, r.MeanLinkCount, humanize.IBytes(uint64(r.MaxRSSBytes)))
 	fmt.Fprintf(&text, "CPU time      peers %.1f s, runner %.1f s\n", r.PeerCPUSeconds, r.RunnerCPUSeconds)
+	if r.Households != nil {
+		r.Households.writeSummary(&text)
+	}
 	fmt.Fprintf(&text, "violations    %d\n", r.ViolationCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "  %s: %q\n", violation.Promise, violation.Message)
