@@ -218,10 +218,10 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes [Cl
 	sample := delaySample{now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip}
 	addSample := func(windows *[ClassCount]window, load [ClassCount]float64, weight float64, shareCount int, isAttributed bool) {
 		sample.ackedSize, sample.shareCount = float64(ackedBytes[ClassEdit])*weight, 1
-		sample.canDecrease = isAttributed && load[ClassEdit] > windows[ClassEdit].minSize
+		sample.canDecrease = isAttributed && load[ClassEdit] > max(windows[ClassEdit].minSize, load[ClassBulk]/2)
 		windows[ClassEdit].addSample(sample, load[ClassEdit])
 		sample.ackedSize, sample.shareCount = sample.ackedSize+float64(ackedBytes[ClassBulk])*weight, shareCount
-		sample.canDecrease = isAttributed && load[ClassBulk] > load[ClassEdit] && !last.isInEditBurst
+		sample.canDecrease = isAttributed && ackedBytes[ClassBulk] > 0 && !last.isInEditBurst
 		windows[ClassBulk].addSample(sample, load[ClassBulk])
 	}
 	addSample(&q.windows, [ClassCount]float64{ClassEdit: q.countInFlight(ClassEdit), ClassBulk: q.countInFlight(ClassBulk)}, 1, max(q.sourceCount, s.countBulkLinksLocked(), 1), true)
