@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -33,13 +34,11 @@ func TestStalledRewriteInPlaceIsNotPublished(t *testing.T) {
 	file := a.openForWriting("clip")
 	_, err := file.WriteString("new")
 	a.requireNoError(err)
-	syncDevices(a, b)
+	a.waitForStatus(apitype.FolderSyncing, "clip", "open for writing")
+	a.WriteFile("later", "v1")
+	b.waitForFiles(snapshot{"clip": "old old", "later": "v1"})
 	_, err = file.WriteString(" new")
 	a.requireNoError(errors.Join(err, file.Close()))
-	expectFiles(snapshot{"clip": "new new"}, a, b)
-	var violation error
-	if history := a.listHistory("clip"); slices.Contains(history, "new old") {
-		violation = fmt.Errorf("the history %q has a half-written version", history)
-	}
-	testutil.ExpectFailure(t, violation)
+	expectFiles(snapshot{"clip": "new new", "later": "v1"}, a, b)
+	testutil.RequireEqual(t, []string{"new new", "old old"}, a.listHistory("clip"))
 }

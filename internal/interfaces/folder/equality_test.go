@@ -14,7 +14,7 @@ import (
 )
 
 func TestStalledCopyIsNotPublishedWhileItIsOpen(t *testing.T) {
-	a, b := startPair(t, linux, snapshot{"held": "v1", "truncated": "whole"})
+	a, b := startPair(t, linux, snapshot{"truncated": "whole"})
 	truncated := a.openForWriting("truncated")
 	a.requireNoError(truncated.Truncate(2))
 	a.WriteFile("../clip", "")
@@ -22,19 +22,13 @@ func TestStalledCopyIsNotPublishedWhileItIsOpen(t *testing.T) {
 	_, err := stalled.WriteString("first half")
 	a.requireNoError(err)
 	a.RenamePath("../clip", "clip")
-	// A file that is updated in place is published while it is open, after the longest delay for its size.
-	held := a.openForWriting("held")
-	defer held.Close()
 	a.WriteFile("later", "v2")
-	b.node.WaitForFile(b.project, "later", []byte("v2"))
-	_, err = held.WriteString("v3")
-	a.requireNoError(err)
-	b.waitForFiles(snapshot{"held": "v3", "later": "v2", "truncated": "whole"})
+	b.waitForFiles(snapshot{"later": "v2", "truncated": "whole"})
 	a.waitForStatus(apitype.FolderSyncing, "clip", "open for writing")
 
 	_, err = stalled.WriteString(" and second")
 	a.requireNoError(errors.Join(err, stalled.Close(), truncated.Close()))
-	expectFiles(snapshot{"held": "v3", "later": "v2", "truncated": "wh", "clip": "first half and second"}, a, b)
+	expectFiles(snapshot{"later": "v2", "truncated": "wh", "clip": "first half and second"}, a, b)
 	testutil.RequireEqual(t, []string{"first half and second"}, b.listHistory("clip"))
 }
 
