@@ -155,7 +155,7 @@ func addFolderRows(rows table, folders []apitype.Folder, maxProblems int) {
 
 func formatStaleSave(save apitype.StaleSave) string {
 	arguments := quoteArgument(save.Path) + " --version " + save.Replaced
-	return fmt.Sprintf("the save of %s removed changes by %s, probably because the editor had older text open; see them with `pmesh diff %s`, and bring them back with `pmesh restore %[3]s`",
+	return fmt.Sprintf("the save of %s may have removed changes by %s, because the editor had an older version open; see them with `pmesh diff %s`, and bring them back with `pmesh restore %[3]s`",
 		formatTime(save.Time), strings.Join(save.Members, ", "), arguments)
 }
 

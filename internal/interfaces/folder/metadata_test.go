@@ -73,7 +73,7 @@ func TestIncomingMetadataReplacesAHardLinkOrAFileOfAnotherUser(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"first": "v1", "foreign": "v2"})
 	a.requireNoError(os.Link(a.GetPath("first"), a.GetPath("second")))
 	syncDevices(a, b)
-	a.failOperation("SetModTime", "foreign", syscall.EPERM)
+	a.failOperation("SetTimes", "foreign", syscall.EPERM)
 	modTime := time.Unix(1_600_000_000, 0)
 	b.requireNoError(errors.Join(os.Chmod(b.GetPath("first"), 0o755), os.Chtimes(b.GetPath("foreign"), time.Time{}, modTime)))
 	expectFiles(snapshot{"first": foldertest.ExecutablePrefix + "v1", "second": "v1", "foreign": "v2"}, b, a)

@@ -106,6 +106,15 @@ func (p *peerProject) OpenTree(root tree.Root) (leaf.Reader, error) {
 	return p.peer.Content().OpenTree(p.id, root)
 }
 
+func (p *peerProject) ReadTreeAt(root tree.Root, buffer []byte, offset int64) (int, error) {
+	reader, err := p.peer.Content().OpenTree(p.id, root)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	return reader.ReadAt(buffer, offset)
+}
+
 func (p *peerProject) IsComplete(root tree.Root) (bool, error) {
 	return p.peer.Content().IsComplete(p.id, root)
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	maxStaleSaveCount = 100
 )
 
-// StaleSave is a save in the folder that probably removed other devices' changes by accident.
+// StaleSave is a save that may have removed changes by accident: this device's of other devices' changes, or the reverse.
 type StaleSave struct {
 	claim.StaleSave
 	// Path is relative to the project's root.
@@ -31,7 +32,7 @@ func (f *Folder) publishChanges(ctx context.Context, changes []namespace.Change,
 	err := f.peer.Fold().Read(f.Project, func(view *fold.View) error {
 		for index := range changes {
 			if change := &changes[index]; change.Kind == namespace.ChangePut && !change.Base.IsNone {
-				change.StaleSave = f.peer.Merger().DetectStaleSave(f.Project, view, change.Base, change.Content)
+				change.StaleSave = cmp.Or(f.peer.Merger().DetectStaleSave(f.Project, view, change.Base, change.Content), change.StaleSave)
 			}
 		}
 		return nil
@@ -42,13 +43,16 @@ func (f *Folder) publishChanges(ctx context.Context, changes []namespace.Change,
 	results, err := f.peer.Namespace().PublishChanges(ctx, f.Project, changes, options)
 	for index := range changes {
 		if save := changes[index].StaleSave; save != nil && err == nil && results[index].Err == nil {
-			f.runLocked(func() {
-				f.staleSaves = append(f.staleSaves[max(0, len(f.staleSaves)+1-maxStaleSaveCount):],
-					StaleSave{StaleSave: *save, Time: time.Now(), permanode: changes[index].Base.Permanode})
-			})
+			f.addStaleSave(changes[index].Base.Permanode, *save)
 		}
 	}
 	return results, err
+}
+
+func (f *Folder) addStaleSave(permanode blob.Ref, save claim.StaleSave) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.staleSaves = append(f.staleSaves[max(0, len(f.staleSaves)+1-maxStaleSaveCount):], StaleSave{StaleSave: save, Time: time.Now(), permanode: permanode})
 }
 
 // ListStaleSaves returns the recent stale saves of listed files whose replaced version has not been restored, oldest first.

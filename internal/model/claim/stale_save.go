@@ -10,13 +10,23 @@ import (
 // KeyStaleSave is not a register. Its operation has a StaleSave that describes the claim's put on the same permanode.
 const KeyStaleSave Key = "stale_save"
 
-// StaleSave says that a put is nearer to an earlier version than to its base, as after a save by an editor
-// that had not reloaded the file.
+// maxStaleAuthorCount bounds StaleSave.Authors.
+const maxStaleAuthorCount = 16
+
+// StaleSave says that a put may come from an editor that had not reloaded the file: it is nearer to an earlier
+// version than to its base, or it has followed the arrival of its base on a disk that does not show reads.
 type StaleSave struct {
 	// Replaced is the claim of the base, which has the removed changes. It can be a merge record.
 	Replaced blob.Ref
 	// Authors made the changes between the earlier version and the base.
 	Authors []DeviceID
+}
+
+// AddAuthor does nothing if Authors has author or is full.
+func (s *StaleSave) AddAuthor(author DeviceID) {
+	if !slices.Contains(s.Authors, author) && len(s.Authors) < maxStaleAuthorCount {
+		s.Authors = append(s.Authors, author)
+	}
 }
 
 // Encode returns the operation's value.

@@ -12,12 +12,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
-const (
-	// maxComparedSize bounds the bytes of earlier versions that one save is compared with.
-	maxComparedSize = 32 << 20
-	// maxStaleAuthorCount bounds claim.StaleSave.Authors.
-	maxStaleAuthorCount = 16
-)
+// maxComparedSize bounds the bytes of earlier versions that one save is compared with.
+const maxComparedSize = 32 << 20
 
 // DetectStaleSave returns a description of the put of saved on base if base came from another device, and
 // saved is nearer, in lines, to an earlier version than to base. Otherwise, and after any error, it returns nil.
@@ -31,8 +27,8 @@ func (s *Service) DetectStaleSave(project claim.ProjectID, view *fold.View, base
 	nearest := s.findNearestVersion(project, saved, append([]fold.Head{replaced}, s.sampleVersions(graph.ListEarlierVersions(replaced))...))
 	save := &claim.StaleSave{Replaced: replaced.Claim}
 	for _, edit := range graph.ListEditsBetween(nearest, replaced) {
-		if !s.isOwnEdit(edit) && !slices.Contains(save.Authors, edit.Author) && len(save.Authors) < maxStaleAuthorCount {
-			save.Authors = append(save.Authors, edit.Author)
+		if !s.isOwnEdit(edit) {
+			save.AddAuthor(edit.Author)
 		}
 	}
 	if len(save.Authors) == 0 {

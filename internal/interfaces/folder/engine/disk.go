@@ -27,6 +27,9 @@ type diskResult struct {
 	after  localfs.Info
 	// isAttempted reports that the visible entry may have changed, whatever err is.
 	isAttempted bool
+	// loaded is the state.Record.Loaded after an install, and readWatch is then that of the staged file.
+	loaded    *state.Loaded
+	readWatch localfs.ReadWatch
 }
 
 func (t *task) getSource() leaf.Location {
@@ -127,7 +130,7 @@ func (r *round) changeDisk() error {
 		return err
 	}
 	for _, next := range r.diskTasks {
-		next.intent = buildDiskIntent(next)
+		next.intent = r.buildDiskIntent(next)
 		r.state.SetRecord(next.Node.ID, next.intent)
 	}
 	installs := interleaveDirectories(r.diskTasks)
@@ -177,7 +180,7 @@ func (r *round) listOpenDirectories() (nodes []*plan.Node) {
 	return plan.SortNodes(nodes)
 }
 
-func buildDiskIntent(planned *task) *state.Record {
+func (r *round) buildDiskIntent(planned *task) *state.Record {
 	node := planned.Node
 	if node.Synced == nil {
 		record := &state.Record{
@@ -193,7 +196,7 @@ func buildDiskIntent(planned *task) *state.Record {
 	case planned.Kind == plan.KindRename && record.StatSignature.Inode != 0:
 		record.Doubt = state.DoubtPresence
 	case planned.Kind == plan.KindInstall:
-		record.Intended = new(node.Remote.Version)
+		record.Intended, record.Loaded = new(node.Remote.Version), cmp.Or(r.selectLoaded(planned), record.Loaded)
 	}
 	return &record
 }
@@ -314,6 +317,10 @@ func (r *round) runTask(next *task) (err error) {
 	case next.Kind == plan.KindInstall && node.Local == nil:
 		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, nil)
 	case next.Kind == plan.KindInstall:
+		// A program may have read the file since the intent was saved.
+		if next.loaded = r.selectLoaded(next); next.loaded != nil {
+			next.readWatch = next.destination.WatchReads(next.temporaryName, next.localName)
+		}
 		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, &node.Local.StatSignature)
 	case next.Kind == plan.KindSetMetadata:
 		err = r.setMetadata(next)
@@ -351,7 +358,8 @@ func (r *round) setMetadata(next *task) error {
 	if err := r.options.Leaves.CheckIdle(next.getSource(), local.StatSignature); err != nil {
 		return err
 	}
-	if actual, err := next.source.Stat(local.LocalName); err != nil || actual.HasHardLinks {
+	before, err := next.source.Stat(local.LocalName)
+	if err != nil || before.HasHardLinks {
 		return cmp.Or(err, errSharedInode)
 	}
 	if next.before = local.StatSignature; value.IsExecutable != synced.IsExecutable {
@@ -367,7 +375,7 @@ func (r *round) setMetadata(next *task) error {
 		return nil
 	}
 	next.before = localfs.StatSignature{}
-	return next.source.SetModTime(local.LocalName, time.Unix(0, value.ModTime))
+	return next.source.SetTimes(local.LocalName, time.Unix(0, before.AccessTime), time.Unix(0, value.ModTime))
 }
 
 func (r *round) finishDiskTask(done *task) {
@@ -375,6 +383,9 @@ func (r *round) finishDiskTask(done *task) {
 	if r.markReserved(done); done.err != nil {
 		r.abortDiskTask(done)
 		return
+	}
+	if done.Kind == plan.KindInstall {
+		r.readWatches.setWatch(node.ID, done.readWatch)
 	}
 	if w := r.scheduler.openWork(node); w.job != nil {
 		delete(r.jobs.isOwnedName, w.job.temporaryName)
@@ -418,7 +429,7 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
 		if record.SetVersion(node.Remote.Version); done.Kind == plan.KindInstall {
-			record.AppliedSidecar = node.Remote.Sidecar.Content.Root.Ref
+			record.AppliedSidecar, record.Loaded = node.Remote.Sidecar.Content.Root.Ref, done.loaded
 		}
 		record.Ancestry = cmp.Or(record.Ancestry, r.findInstalledAncestry(node))
 		record.StatSignature = cmp.Or(done.before, local.StatSignature)
@@ -439,7 +450,11 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 // abortDiskTask leaves the doubt in the record if the outcome is unknown.
 func (r *round) abortDiskTask(failed *task) {
 	node := failed.Node
+	if failed.readWatch != nil {
+		failed.readWatch.Close()
+	}
 	if failed.isAttempted {
+		r.readWatches.setWatch(node.ID, nil) // The next scan watches whichever file has the name.
 		r.setSynced(node, failed.intent)
 		r.scanner.markNode(node)
 		r.scanner.markLocal(failed.getLocation().Parent, failed.localName, hintNone)

@@ -30,6 +30,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -63,6 +64,8 @@ type Options struct {
 	IsMergePending func(mirror *namespace.Mirror, permanode blob.Ref) bool
 	// VerifyLeaf, if set, receives each leaf on a disk without a ctime that the first scan does not read. A write event follows if its bytes differ.
 	VerifyLeaf func(unit.UnreadLeaf)
+	// ReportStaleSave, if set, receives each incoming save that may have removed a change of this device.
+	ReportStaleSave func(permanode blob.Ref, save claim.StaleSave)
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.
@@ -95,13 +98,14 @@ type Engine struct {
 	rules           atomic.Pointer[ignore.Rules]
 	ruleFile        ruleFile
 
-	scanner   scanner
-	scheduler *scheduler
-	absences  absenceTracker
-	removals  removalBurst
-	jobs      jobTable
-	limiter   roundLimiter
-	rollback  rollbackDetector
+	scanner     scanner
+	scheduler   *scheduler
+	absences    absenceTracker
+	removals    removalBurst
+	jobs        jobTable
+	limiter     roundLimiter
+	rollback    rollbackDetector
+	readWatches readTracker
 	// laterClaims caches the result of isLaterClaim during a recovery.
 	laterClaims map[blob.Ref]bool
 	// isOwnSequence has the sequence numbers that this session has used while it could mistake them for a replay's.
@@ -133,6 +137,7 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
 	e.laterClaims, e.formerRules, e.images = map[blob.Ref]bool{}, map[string]*ignore.Rules{}, map[storedImage]bool{}
 	e.isOwnSequence, e.awaitedDeletes = map[int64]bool{}, map[blob.Ref]state.Intent{}
+	e.readWatches = readTracker{}
 	return e, e.identifyRoot()
 }
 
@@ -143,6 +148,9 @@ func (e *Engine) Close() error {
 	}
 	for _, w := range e.scheduler.works {
 		w.pin.release()
+	}
+	for id := range e.readWatches {
+		e.readWatches.setWatch(id, nil)
 	}
 	return e.retirePreviousMarker()
 }
@@ -271,6 +279,7 @@ func (e *Engine) setSynced(node *plan.Node, record *state.Record) {
 		e.forgetIgnoredChildren(node)
 	}
 	e.trees.SetSynced(node, record)
+	e.readWatches.followRecord(node)
 	node.GrowthTime = time.Time{}
 	if node.IsMissing() {
 		e.absences.addNode(node, e.now)

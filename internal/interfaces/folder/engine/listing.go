@@ -44,6 +44,7 @@ func (e *Engine) listDifferences(opened *directory, names []string, verifiesTwin
 	}
 	isSyncedEntry, isSyncedName := make([]bool, len(differences.entries)), make([]bool, len(names))
 	for index, record := range records {
+		e.readWatches.resumeWatch(opened, record)
 		entryIndex, hasEntry := entryIndexes[record.Name]
 		if !isUnchanged[index] || !hasEntry || e.trees.GetNode(record.ID) != nil || !e.isRemoteUnchanged(opened.node, record, &differences.entries[entryIndex]) {
 			e.trees.LoadRecord(record)

@@ -44,6 +44,8 @@ type Claims interface {
 type Content interface {
 	NewWriter() Writer
 	OpenTree(root tree.Root) (leaf.Reader, error)
+	// ReadTreeAt is io.ReaderAt for a complete tree.
+	ReadTreeAt(root tree.Root, buffer []byte, offset int64) (int, error)
 	IsComplete(root tree.Root) (bool, error)
 	// NeedsRepair reports whether the store lacks content that it is meant to hold.
 	NeedsRepair(version state.Version) (bool, error)

@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -128,11 +129,7 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 		}
 	case plan.KindPublishContent:
 		p.keepsRecordedLocation = hasStoredSidecar(node)
-		base := r.selectEditBase(node)
-		// A version that has left the folder is not superseded: the edit becomes a new file.
-		if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
-			p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, r.extendAncestry(node, base)
-		}
+		r.setEditBase(p)
 	default:
 		if node.IsDirectory {
 			p.change.Kind = namespace.ChangeCreateDirectory
@@ -142,6 +139,24 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 		}
 	}
 	return p
+}
+
+// setEditBase supersedes no version that has left the folder: the edit becomes a new file.
+func (r *round) setEditBase(p *publication) {
+	node, base, verdict := p.Node, r.selectEditBase(p.Node), r.classifySave(p.task)
+	ancestry := r.extendAncestry(node, base)
+	switch verdict {
+	case saverule.VerdictStale:
+		base = node.Synced.Loaded.Version
+		ancestry = state.Ancestry{Base: base.Claim, Timestamp: max(ancestry.Timestamp, node.Synced.Timestamp)}
+	case saverule.VerdictDoubtful:
+		p.change.StaleSave = r.describeDoubtfulSave(node.Synced)
+	}
+	if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
+		p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, ancestry
+	} else if verdict == saverule.VerdictStale {
+		p.change.Origin = nil // It would supersede the unread version.
+	}
 }
 
 // selectEditBase returns the version that an edit supersedes. If the store has lost the recorded one, that is

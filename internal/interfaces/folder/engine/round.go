@@ -124,6 +124,7 @@ func (r *round) finishChanges() error {
 		return err
 	}
 	r.removeAbandonedLeaves()
+	r.reportIncomingStaleSaves()
 	return nil
 }
 

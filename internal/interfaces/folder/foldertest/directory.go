@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // invalidOnWindows is written independently of the product's rule, which it tests.
@@ -117,8 +118,12 @@ func (d *directory) CreateSymlink(name, target string) error {
 	return d.runUnlessWindows("CreateSymlink", name, func(realName string) error { return d.Directory.CreateSymlink(realName, target) })
 }
 
-func (d *directory) SetModTime(name string, modTime time.Time) error {
-	return d.runOperation("SetModTime", name, func(realName string) error { return d.Directory.SetModTime(realName, modTime) })
+func (d *directory) SetTimes(name string, accessTime, modTime time.Time) error {
+	return d.runOperation("SetTimes", name, func(realName string) error { return d.Directory.SetTimes(realName, accessTime, modTime) })
+}
+
+func (d *directory) GetUsage(name string) saverule.Usage {
+	return d.Directory.GetUsage(d.resolveName(name))
 }
 
 func (d *directory) Rename(name string, destination localfs.Directory, newName string) error {

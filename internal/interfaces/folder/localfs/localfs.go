@@ -51,6 +51,7 @@ type Info struct {
 	Device, FileID uint64
 	// BirthTime is zero if the file system does not report it.
 	BirthTime    int64
+	AccessTime   int64
 	HasHardLinks bool
 	// IsMountRoot is set where the system reports it, which includes a bind mount of the parent's device.
 	IsMountRoot bool
@@ -68,12 +69,13 @@ type Info struct {
 type Directory interface {
 	io.Closer
 	UnitDirectory
+	ReadDirectory
 	// ListNames returns the names of the entries as the disk spells them.
 	ListNames() ([]string, error)
 	// Stat describes the entry called name, or the directory itself for ".".
 	Stat(name string) (Info, error)
 	OpenDirectory(name string) (Directory, error)
-	// OpenFile opens a regular file for reading. Other programs can still write, rename and delete it.
+	// OpenFile opens a regular file for reading. Other programs can still write, rename and delete it. No ReadWatch counts the read.
 	OpenFile(name string) (File, error)
 	ReadSymlink(name string) (string, error)
 
@@ -81,7 +83,7 @@ type Directory interface {
 	CreateFile(name string, isExecutable bool) (File, error)
 	CreateDirectory(name string) error
 	CreateSymlink(name, target string) error
-	SetModTime(name string, modTime time.Time) error
+	SetTimes(name string, accessTime, modTime time.Time) error
 	SetExecutable(name string, isExecutable bool) error
 	// CopyMetadata gives name the read and write permissions, the group and the extended attributes of source.
 	CopyMetadata(name, source string) error

@@ -35,6 +35,24 @@ type osDirectory struct {
 type osFile struct {
 	*os.File
 	hasStableInodes bool
+	// endAccess is nil unless the file has a ReadWatch.
+	endAccess func()
+}
+
+func (f osFile) Close() error {
+	if f.endAccess != nil {
+		defer f.endAccess()
+	}
+	return f.File.Close()
+}
+
+// openUnobserved opens name for reading, which no ReadWatch counts.
+func (d *osDirectory) openUnobserved(name string) (file osFile, err error) {
+	file = osFile{hasStableInodes: d.hasStableInodes, endAccess: d.beginOwnAccess(name)}
+	if file.File, err = d.openForReading(name); err != nil && file.endAccess != nil {
+		file.endAccess()
+	}
+	return file, err
 }
 
 // setFileID also sets Inode if the file system keeps that number for the life of the entry.
@@ -103,11 +121,10 @@ func (d *osDirectory) OpenDirectory(name string) (Directory, error) {
 }
 
 func (d *osDirectory) OpenFile(name string) (File, error) {
-	opened, err := d.openForReading(name)
+	file, err := d.openUnobserved(name)
 	if err != nil {
 		return nil, err
 	}
-	file := osFile{opened, d.hasStableInodes}
 	if info, err := file.Stat(); err != nil || info.Kind != KindFile {
 		return nil, errors.Join(cmp.Or(err, ErrChanged), file.Close())
 	}
@@ -122,7 +139,7 @@ func (d *osDirectory) CreateFile(name string, isExecutable bool) (File, error) {
 	d.createMutex.Lock()
 	defer d.createMutex.Unlock()
 	file, err := d.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
-	return osFile{file, d.hasStableInodes}, err
+	return osFile{File: file, hasStableInodes: d.hasStableInodes}, err
 }
 
 func (d *osDirectory) CopyMetadata(name, source string) error {
@@ -170,8 +187,8 @@ func (d *osDirectory) CreateSymlink(name, target string) error {
 	return err
 }
 
-func (d *osDirectory) SetModTime(name string, modTime time.Time) error {
-	return d.root.Chtimes(name, time.Now(), modTime) // exfat-fuse ignores a call that omits the access time.
+func (d *osDirectory) SetTimes(name string, accessTime, modTime time.Time) error {
+	return d.root.Chtimes(name, accessTime, modTime)
 }
 
 func (d *osDirectory) GetFreeBytes() (int64, error) {

@@ -1,14 +1,17 @@
 package localfs
 
 import (
+	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	renameNoReplace = unix.RENAME_EXCL
-	renameExchange  = unix.RENAME_SWAP
+	renameNoReplace  = unix.RENAME_EXCL
+	renameExchange   = unix.RENAME_SWAP
+	openNoAccessTime = 0
 )
 
 func hasStableInodes(directory *os.File) bool {
@@ -29,3 +32,5 @@ func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
 func renameWithFlags(from int, name string, to int, newName string, flags uint32) error {
 	return unix.RenameatxNp(from, name, to, newName, flags)
 }
+
+func getAccessTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Atimespec.Nano() }

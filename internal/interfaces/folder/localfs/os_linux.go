@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	renameNoReplace = unix.RENAME_NOREPLACE
-	renameExchange  = unix.RENAME_EXCHANGE
+	renameNoReplace  = unix.RENAME_NOREPLACE
+	renameExchange   = unix.RENAME_EXCHANGE
+	openNoAccessTime = unix.O_NOATIME
 )
 
 // hasStableInodes is false for the file systems that derive inode numbers from the order of
@@ -41,7 +42,7 @@ func statEntry(directory int, name string, hasStableInodes bool) (Info, error) {
 		StatSignature: StatSignature{Size: int64(stat.Size), ModTime: convertTime(stat.Mtime), ChangeTime: convertTime(stat.Ctime)},
 		Device:        unix.Mkdev(stat.Dev_major, stat.Dev_minor), HasHardLinks: stat.Nlink > 1, IsMountRoot: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}
-	if stat.Mask&unix.STATX_BTIME != 0 {
+	if info.AccessTime = convertTime(stat.Atime); stat.Mask&unix.STATX_BTIME != 0 {
 		info.BirthTime = convertTime(stat.Btime)
 	}
 	info.setMode(uint32(stat.Mode))

@@ -55,6 +55,7 @@ func (s *StatSignature) setMode(mode uint32) {
 //nolint:unconvert // The sizes of the fields differ between systems.
 func convertStat(stat *unix.Stat_t, hasStableInodes bool) Info {
 	info := Info{StatSignature: StatSignature{Size: stat.Size, ModTime: units.ConvertToUnixNano(time.Unix(stat.Mtim.Unix())), ChangeTime: stat.Ctim.Nano()}, Device: uint64(stat.Dev), HasHardLinks: stat.Nlink > 1}
+	info.AccessTime = units.ConvertToUnixNano(time.Unix(stat.Atim.Unix()))
 	info.setMode(uint32(stat.Mode))
 	info.setFileID(stat.Ino, hasStableInodes)
 	return info
@@ -72,12 +73,12 @@ func (d *osDirectory) Stat(name string) (info Info, err error) {
 
 // copyGroupAndAttributes copies what it can, and returns the errors of the rest.
 func (d *osDirectory) copyGroupAndAttributes(name, source string) error {
-	template, err := d.openForReading(source)
+	template, err := d.openUnobserved(source)
 	if err != nil {
 		return err
 	}
 	defer template.Close()
-	file, err := d.openForReading(name)
+	file, err := d.openUnobserved(name)
 	if err != nil {
 		return err
 	}
@@ -117,7 +118,11 @@ func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
 // openForReading does not block if name has become a pipe.
 func (d *osDirectory) openForReading(name string) (file *os.File, err error) {
 	err = retryInterrupted(func() error {
-		descriptor, err := unix.Openat(d.getDescriptor(), name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		const flags = unix.O_RDONLY | unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
+		descriptor, err := unix.Openat(d.getDescriptor(), name, flags|openNoAccessTime, 0)
+		if errors.Is(err, unix.EPERM) { // Only its owner may keep the access time of a file.
+			descriptor, err = unix.Openat(d.getDescriptor(), name, flags, 0)
+		}
 		if err == nil {
 			file = os.NewFile(uintptr(descriptor), name)
 		}

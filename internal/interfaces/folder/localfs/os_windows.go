@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -47,7 +48,7 @@ func (d *osDirectory) Stat(name string) (Info, error) {
 		return Info{}, err
 	}
 	defer file.Close()
-	return osFile{file, d.hasStableInodes}.Stat()
+	return osFile{File: file, hasStableInodes: d.hasStableInodes}.Stat()
 }
 
 func (f osFile) Stat() (Info, error) {
@@ -67,6 +68,7 @@ func (f osFile) Stat() (Info, error) {
 		signature.Kind = KindDirectory
 	}
 	result := Info{StatSignature: signature, Device: uint64(info.VolumeSerialNumber), BirthTime: info.CreationTime.Nanoseconds(), HasHardLinks: info.NumberOfLinks > 1}
+	result.AccessTime = convertTime(info.LastAccessTime)
 	result.setFileID(uint64(info.FileIndexHigh)<<32|uint64(info.FileIndexLow), f.hasStableInodes)
 	return result, wrapError("stat", f.Name(), err)
 }
@@ -156,3 +158,7 @@ func GetDescriptorLimit() int { return 1 << 24 }
 func isOnNetworkDrive(*os.File) bool { return false }
 
 func (*osDirectory) hidesLocalWriters(string) bool { return false }
+
+func getAccessTime(info fs.FileInfo) int64 {
+	return convertTime(windows.Filetime(info.Sys().(*syscall.Win32FileAttributeData).LastAccessTime))
+}

@@ -46,7 +46,7 @@ func (d *osDirectory) OpenWritable(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := osFile{opened, d.hasStableInodes}
+	file := osFile{File: opened, hasStableInodes: d.hasStableInodes}
 	if actual, err := file.Stat(); err != nil || actual.FileID != expected.FileID {
 		return nil, errors.Join(cmp.Or(err, ErrChanged), file.Close())
 	}

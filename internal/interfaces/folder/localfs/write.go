@@ -41,7 +41,7 @@ func WriteFile(directory Directory, name string, options WriteOptions, produce f
 	defer func() {
 		// Windows may update the mtime when the writing handle is closed.
 		if err = errors.Join(err, file.Close()); err == nil && runtime.GOOS == "windows" {
-			err = directory.SetModTime(name, options.ModTime)
+			err = directory.SetTimes(name, getUnreadAccessTime(options.ModTime), options.ModTime)
 		}
 	}()
 	writer := &sparseWriter{directory: directory, file: file, options: options}
@@ -60,7 +60,7 @@ func WriteFile(directory Directory, name string, options WriteOptions, produce f
 			return err
 		}
 	}
-	if err := directory.SetModTime(name, options.ModTime); err != nil {
+	if err := directory.SetTimes(name, getUnreadAccessTime(options.ModTime), options.ModTime); err != nil {
 		return err
 	}
 	if options.WaitForBatch != nil {

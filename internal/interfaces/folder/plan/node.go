@@ -262,6 +262,10 @@ func (n *Node) BuildRecord(version state.Version) *state.Record {
 	}
 	if n.Synced != nil && HasEqualBytes(n.Synced.Content, version.Content) {
 		record.AppliedSidecar = n.Synced.AppliedSidecar
+		// A program that has written the same bytes as a new file has them in memory.
+		if local.Inode == n.Synced.StatSignature.Inode {
+			record.Loaded = n.Synced.Loaded
+		}
 	}
 	return record
 }

@@ -48,6 +48,8 @@ type causes struct {
 	// isTouched has the contents that the user has removed or moved, which the folder may therefore supersede.
 	isTouched            map[*content]bool
 	hasMoved, hasCrashed bool
+	// hasStaleSave reports a save without a read, whose base may be a version that the disk no longer has.
+	hasStaleSave bool
 	// hasSuperseded reports that the folder has published an edit, move or delete of a stored version.
 	hasSuperseded bool
 	// movedPermanodes are those whose move the folder has published.
@@ -179,6 +181,9 @@ func (d *device) checkClaim(signed *claim.Claim) {
 	for _, change := range changes {
 		put, base := d.contents[change.Content.Root], d.findVersion(change.Base)
 		d.logEvent("%s publishes %s", d.name, describeChange(change, put, base))
+		if put != nil && base != nil && (base.isLive || !d.causes.isTouched[base]) {
+			d.noteStaleBase(base)
+		}
 		// A move survives a concurrent delete. An edit of a conflict copy leaves its version alone once that has become the primary one.
 		if base != nil && (change.Kind == namespace.ChangeMove || (change.Kind == namespace.ChangePut && strings.Contains(change.Path, fold.ConflictMarker))) {
 			base.isRepeated = true
@@ -202,6 +207,7 @@ func (d *device) checkClaim(signed *claim.Claim) {
 		default:
 			d.causes.putCounts[put]--
 			put.isPublished = true
+			d.checkStaleSave(put, base)
 		}
 	}
 	for _, reference := range signed.ListReferences() {

@@ -53,6 +53,9 @@ type inode struct {
 	isSuccessor bool
 	// openCount keeps the file id of a removed directory from being reused.
 	openCount int
+	// isUnread marks a file that the folder has written and no user has read.
+	isUnread  bool
+	readWatch *readWatch
 }
 
 func (n *inode) listNames() []string { return slices.Sorted(maps.Keys(n.children)) }
@@ -69,6 +72,8 @@ type disk struct {
 	// writes has the changes that a power cut may undo.
 	writes     []write
 	renameLock inode
+	// hadData has all that the files have contained.
+	hadData map[string]bool
 
 	events map[watch.Event]struct{}
 	// dropsEvents loses events without notice, and hasOverflowed reports a loss.
@@ -76,7 +81,7 @@ type disk struct {
 }
 
 func newDisk(rules fileSystem, clock *time.Time) *disk {
-	d := &disk{fileSystem: rules, clock: clock, beforeAccess: func() {}, events: map[watch.Event]struct{}{}}
+	d := &disk{fileSystem: rules, clock: clock, beforeAccess: func() {}, events: map[watch.Event]struct{}{}, hadData: map[string]bool{}}
 	d.root = d.newInode(true)
 	return d
 }
@@ -210,7 +215,7 @@ func (d *disk) createEntry(parent *inode, name string, isDirectory bool) (*inode
 func (d *disk) writeData(parent *inode, name string, file *inode, data string) {
 	d.logWrite(file)
 	file.data, file.modTime, file.hasUnsyncedData = data, d.getTime(), true
-	file.changeTime = file.modTime
+	file.changeTime, d.hadData[data] = file.modTime, true
 	d.raiseEvent(parent, name, true)
 }
 
@@ -336,6 +341,9 @@ func (o *openDirectory) OpenFile(name string) (localfs.File, error) {
 func (o *openDirectory) CreateFile(name string, _ bool) (localfs.File, error) {
 	o.disk.beforeAccess()
 	created, err := o.disk.createEntry(o.node, name, false)
+	if err == nil {
+		created.isUnread = true
+	}
 	return &openFile{disk: o.disk, node: created}, err
 }
 
@@ -345,7 +353,7 @@ func (o *openDirectory) CreateDirectory(name string) error {
 	return err
 }
 
-func (o *openDirectory) SetModTime(name string, modTime time.Time) error {
+func (o *openDirectory) SetTimes(name string, _, modTime time.Time) error {
 	name, found, err := o.lookUp(name)
 	if err == nil {
 		o.disk.logWrite(found)
@@ -441,9 +449,14 @@ func (f *openFile) Read(buffer []byte) (int, error) {
 	return length, nil
 }
 
+func (f *openFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return strings.NewReader(f.node.data).ReadAt(buffer, offset)
+}
+
 func (f *openFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.beforeAccess()
 	f.disk.logWrite(f.node)
 	f.node.data, f.node.modTime, f.node.hasUnsyncedData = f.node.data[:offset]+string(data), f.disk.getTime(), true
+	f.disk.hadData[f.node.data] = true
 	return len(data), nil
 }

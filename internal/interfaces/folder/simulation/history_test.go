@@ -74,6 +74,8 @@ type history struct {
 	seed        uint64
 	fileSystems []fileSystem
 	actions     []action
+	// hasStaleEditors lets users save files without reading them.
+	hasStaleEditors bool
 	// script, if set, runs before the actions.
 	script func(*world)
 }
@@ -255,14 +257,19 @@ func (d *device) runUserAction(kind actionKind, random *rand.Rand) {
 	second := d.chooseEntry(random, func(other entry) bool {
 		return first.node != nil && !containsInode(first.node, other.node) && !containsInode(other.node, first.node)
 	})
+	if kind != actionEdit && kind != actionSaveByRename {
+		d.readFiles()
+	}
 	switch {
 	case kind == actionCreateFile && free.parent != nil:
 		d.saveFile(free, random)
 	case kind == actionCreateDirectory && free.parent != nil:
 		d.createDirectory(free)
 	case kind == actionEdit && file.node != nil:
+		d.prepareSave(file.node, random)
 		d.saveFile(file, random)
 	case kind == actionSaveByRename && file.node != nil:
+		d.prepareSave(file.node, random)
 		d.deleteEntry(file)
 		d.saveFile(entry{parent: file.parent, name: file.name, path: file.path}, random)
 	case kind == actionRename && first.node != nil && free.parent != nil:

@@ -208,6 +208,10 @@ func (r *replica) OpenTree(root tree.Root) (leaf.Reader, error) {
 	return treeReader{strings.NewReader(r.contents[root])}, nil
 }
 
+func (r *replica) ReadTreeAt(root tree.Root, buffer []byte, offset int64) (int, error) {
+	return strings.NewReader(r.contents[root]).ReadAt(buffer, offset)
+}
+
 func (r *replica) IsComplete(root tree.Root) (bool, error) { return r.contents[root] != "", nil }
 func (r *replica) IsHidden(state.Version) (bool, error)    { return false, nil }
 func (r *replica) IsErased(state.Version) (bool, error)    { return false, nil }

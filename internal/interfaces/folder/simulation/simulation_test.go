@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	defaultSeeds   = "1-2000"
 	maxDeviceCount = 3
 	maxStepCount   = 2000
 	// convergenceTimeout is simulated time. It exceeds the longest wait, that of an orphan.
@@ -56,8 +55,11 @@ type world struct {
 	isMoved map[blob.Ref]bool
 	// convergedClaims are those that every store had then.
 	convergedClaims []*claim.Claim
-	log             []string
-	violation       error
+	hasStaleEditors bool
+	// staleSaves has the small one of the two possible contents of each save as its key.
+	staleSaves map[string]staleSave
+	log        []string
+	violation  error
 }
 
 func (w *world) logEvent(format string, arguments ...any) {
@@ -70,6 +72,7 @@ func (w *world) reportViolation(format string, arguments ...any) {
 
 func (r *runner) runHistory(played history) *world {
 	w := &world{t: r.t, seed: played.seed, clock: time.Unix(1_800_000_000, 1), contents: map[tree.Root]*content{}, isMoved: map[blob.Ref]bool{}}
+	w.hasStaleEditors, w.staleSaves = played.hasStaleEditors, map[string]staleSave{}
 	for number, rules := range played.fileSystems {
 		d := &device{world: w, folderID: "FOLDER", name: fmt.Sprintf("%c(%s)", 'A'+number, rules.name), disk: newDisk(rules, &w.clock), causes: newCauses()}
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize))
@@ -184,14 +187,16 @@ func (d *device) describeFiles() (description string) {
 	return description
 }
 
-func TestHistoriesKeepThePromises(t *testing.T) {
+func TestHistoriesKeepThePromises(t *testing.T) { runSeeds(t, "1-2000", generateHistory) }
+
+func runSeeds(t *testing.T, defaultSeeds string, generate func(seed uint64) history) {
 	var first, last uint64
 	_, err := fmt.Sscanf(cmp.Or(os.Getenv("PMESH_SIMULATION_SEEDS"), defaultSeeds), "%d-%d", &first, &last)
 	testutil.RequireNoError(t, err)
 	r := &runner{t: t, stateDirectory: t.TempDir()}
 	defer r.closeIndexes()
 	for seed, failureCount := first, 0; seed <= last && failureCount < maxFailureCount; seed++ {
-		if generated := generateHistory(seed); r.runHistory(generated).violation != nil {
+		if generated := generate(seed); r.runHistory(generated).violation != nil {
 			failureCount++
 			t.Errorf("seed %d:\n%s", seed, r.runHistory(r.shrinkHistory(generated)).describe())
 		}

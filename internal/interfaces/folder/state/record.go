@@ -85,6 +85,14 @@ type Record struct {
 	Intended *Version
 	// AppliedSidecar is the root of the stored log or journal with which the folder has written the database, or zero.
 	AppliedSidecar blob.Ref
+	// Loaded is set if the folder has written this version over one that a program may still have in memory.
+	Loaded *Loaded
+}
+
+// Loaded is the last version of a file that a program on this device had read or written when the recorded one arrived.
+type Loaded struct {
+	Version
+	ArrivalTime int64
 }
 
 // The last flags of an encoded Record. Format 2 has only the first.
@@ -92,6 +100,7 @@ const (
 	recordHasIntended = 1 << iota
 	recordHasFormerPath
 	recordHasSidecar
+	recordHasLoaded
 )
 
 // DescendsFrom reports whether the ancestry of the record includes version, which is one of the same file.
@@ -219,6 +228,10 @@ func appendRecord(data []byte, record *Record) []byte {
 	if record.Intended != nil {
 		data = appendVersion(data, record.Intended)
 	}
+	if record.Loaded != nil {
+		data[flagsIndex] |= recordHasLoaded
+		data = binary.BigEndian.AppendUint64(appendVersion(data, &record.Loaded.Version), uint64(record.Loaded.ArrivalTime))
+	}
 	return data
 }
 
@@ -248,6 +261,9 @@ func readRecord(decoder *codec.Decoder, record *Record) {
 	}
 	if flags&recordHasIntended != 0 {
 		record.Intended = new(readVersion(decoder))
+	}
+	if flags&recordHasLoaded != 0 {
+		record.Loaded = &Loaded{Version: readVersion(decoder), ArrivalTime: int64(decoder.ReadUint64())}
 	}
 }
 
