@@ -17,6 +17,10 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [One owner for what a device holds](retention.md)
 - [Verifying the medium](verifying-the-medium.md)
 - [Compressing blobs once](compression.md)
+- [Scopes of blobs, and storage format 4](blob-scopes.md)
+- [Counting copies by physical disk](copies-by-disk.md)
+- [Tables of contents in packs](pack-tables.md)
+- [Several disks for one peer: a design](several-disks.md)
 - [Holding records, placement and repair in the pool](pool.md)
 - [One fsync for a small put](shared-fsync.md)
 - [The pool on real processes and machines](pool-on-real-processes.md)
