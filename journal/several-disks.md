@@ -7,7 +7,7 @@ store as of format 4, and has no measurements.
 
 Placing packs on other disks is the small part. The store takes a missing pack for a loss: the start removes its locations, the versions are fetched again, and a returned
 pack is indexed from scratch. With an unplugged 8 TB disk that fills the others, and a purge could finish while that disk still has the bytes.
-Those two need changes in completeness, fetching and purges, and `disk add` without them would break promises that hold today.
+Both need changes in completeness, fetching and purges, and `disk add` without them would break promises that hold today.
 
 ## Layout
 
@@ -34,6 +34,9 @@ A disk that leaves or returns raises the removal epoch and the loss epoch, so co
 ## Changes elsewhere
 
 - A version whose missing blobs are all on an absent disk is deferred until `repair_after` or `disk remove --lost`. It neither counts nor confirms meanwhile.
+  `Policy.IsDeferred` is not enough for that: it means evicted or not wanted, and such a project reports `synced`.
+- The reindex prunes the content sets, so a version with a tree node on the absent disk stops protecting its chunks on the others. Writing nodes to the small class would avoid that.
+  A return needs the scan that `handleRestore` requests.
 - `CompactAll` already fails while a pack is skipped, which keeps a purge waiting. Absent disks must count as skipped. `reclaim` must keep unreferenced blobs, as it does for lost claims.
 - `status`, `health` and the page name the disk.
 
