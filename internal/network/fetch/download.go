@@ -2,261 +2,441 @@ package fetch
 
 import (
 	"container/list"
-	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// errStalled means that no connected source holds what a download still needs.
+// errStalled ends a download that is aborted, or dropped because no source holds what it still needs.
 var errStalled = errcode.Incomplete.Errorf("no connected peer holds the missing content")
 
-// downloadJob describes a tree to download.
-type downloadJob struct {
+// wholeReadDelay ranks the reads of whole files after those of ranges, for which a player waits.
+const wholeReadDelay = time.Minute
+
+// job describes a tree to download.
+type job struct {
 	key      treeKey
 	priority priority
 	// author is zero if unknown.
 	author claim.DeviceID
-	// sender is the source of the claim, or nil.
-	sender *Source
-	// base is a complete version of the same file, against which the tree is requested as a delta, or zero.
+	// likelyHolders are asked for a small tree before any has offered it.
+	likelyHolders []claim.DeviceID
+	// base is a complete version of the same file, against which the tree is requested, or zero.
 	base tree.Root
-	// inlineDelta is the unverified delta that came with the claim, or nil.
-	inlineDelta []byte
-	// hasWrongStripes is set once a striped reply has failed its verification.
-	hasWrongStripes bool
+	// inlineDelta is the unverified delta that came with the claim from inlineSender, or nil.
+	inlineDelta  []byte
+	inlineSender Link
+	// permanode and claimRef are set for a live edit. pushDelay is how long to wait for the first block of its push.
+	permanode, claimRef blob.Ref
+	pushDelay           time.Duration
+	// isCharged is set once an edit has been counted against its author's budget.
+	isCharged bool
+	// fileRoot is the root of the file if the tree is a part of a range.
+	fileRoot tree.Root
+	// isNodeOnly limits the download to the root blob.
+	isNodeOnly bool
 	// wasDropped is set if an earlier download of the tree found no holder, so that this one starts as unavailable.
 	wasDropped bool
+	onChange   func()
 }
 
-func (j downloadJob) hasDelta() bool { return j.base.Size > 0 || j.inlineDelta != nil }
-
-// usesOneRequest reports whether the tree is requested whole or as a delta, rather than level by level.
-func (j downloadJob) usesOneRequest() bool {
-	return isSmall(j.key.root) || j.hasDelta() || (j.priority == priorityLiveEdit && fitsOneReply(j.key.root))
-}
-
-// isUrgent reports whether replies for the download travel with the claims rather than with bulk content.
-func (j downloadJob) isUrgent() bool { return j.priority <= priorityReader && j.usesOneRequest() }
-
-type downloadState uint8
-
-const (
-	stateQueued downloadState = iota
-	// stateBatched downloads are new and wait for a batch. No download returns to this state.
-	stateBatched
-	stateRunning
-	// stateStalled downloads have no goroutine. They keep their watches, and an offer queues them again.
-	stateStalled
-	stateFinished
-)
-
-// download is the state of one tree that outlasts its transfers.
+// download is the state of one tree. It alternates between a plan, which reads the store and yields units or subtrees,
+// and their transfer, until a plan finds the tree complete.
 type download struct {
-	downloadJob
-	state               downloadState
-	hasSlot, isPromoted bool
-	// wasLiveEdit is set if the download is not urgent only because it has no short delta.
-	wasLiveEdit bool
-	// tieBreaker is random, so that peers ask one source for different trees of equal priority. For a subtree
-	// of a range it is the file offset of its end.
-	tieBreaker uint64
-	// changed is notified when a transfer could make progress.
-	changed workqueue.Signal
-	cancel  context.CancelFunc
+	job
+	downloader *Downloader
+	project    *projectState
+	startTime  time.Time
 	// done is closed after err is set.
-	done        chan struct{}
-	err         error
-	readerCount int
-	// needsResolve is set by each request for the tree, and cleared before each Resolve. While it is
-	// set the download must not finish: the tree may have been recorded as missing after that Resolve.
-	needsResolve atomic.Bool
-	// parents are the downloads of deep trees that wait for this subtree.
-	parents []*download
-	// children are the downloads of the subtrees for which the last run has stalled.
-	children []*download
+	done       chan struct{}
+	err        error
+	isFinished bool
 
-	stallElement *list.Element
-	stallTime    time.Time
-	// retryStartTime is when the delay before the next retry began.
-	retryStartTime time.Time
-	// retryCount counts the retry rounds since the last progress.
-	retryCount int
-	isDiskFull bool
+	// A plan is queued or running while isPlanning is set. needsPlan makes another one follow: the tree may have been
+	// stored, or recorded as missing, after the running one read the store.
+	isPlanning, needsPlan bool
+	planQueue             *planQueue
+	// units holds the unfinished units of the last plan in order of preference.
+	units          []*unit
+	remainingBytes int64
+	// usesLevels is set once a request for the whole tree has not completed it.
+	usesLevels bool
+	// announcedCount is the size of the last announcement of stored parts.
+	announcedCount int
+	// parents are the downloads of deep trees that wait for this subtree, and children the reverse.
+	parents, children []*download
+
+	readerCount int
+	// nodeReaders is closed, and then nil, once the root blob is stored.
+	nodeReaders     chan struct{}
+	nodeReaderCount int
+	// rangeDeadline is set for a subtree of a range.
+	rangeDeadline time.Time
+
+	// isReplaced is set once the claim of a later version of the file has arrived.
+	isReplaced bool
 
 	isWatching bool
 	holders    []*holder
-	// uploadedParts holds the parts that a source reported sending to other peers.
-	uploadedParts partSet
-	// reservedParts holds the parts that this peer is fetching for its LAN.
-	reservedParts []int
-	receivedBytes int64
-	// activityTime is when bytes last arrived for the download, or ahead of its requests.
-	activityTime time.Time
-	// announcedCount is the size of the last announceProgress.
-	announcedCount int
+	// isAwaitingPush withholds all requests until timer fires.
+	isAwaitingPush bool
+	timer          *time.Timer
 
-	// waitingCalls are requests for this tree, and replyBody is their answer once it is verified.
-	// If it is a delta, it answers only those whose base is replyBase.
-	waitingCalls []waitingCall
-	replyBody    []byte
-	replyBase    tree.Root
+	// stallElement is set while no source is expected to deliver. retryCount counts the retries since the last progress.
+	stallElement              *list.Element
+	stallTime, retryStartTime time.Time
+	retryCount                int
+	isDiskFull                bool
+	receivedBytes             int64
+	progressTime              time.Time
 }
 
-// trackJobLocked returns the download of job, which it creates or raises to the job's priority.
-func (f *Fetcher) trackJobLocked(job downloadJob) *download {
-	tracked := f.downloads[job.key]
-	if tracked == nil {
-		tracked = &download{downloadJob: job, tieBreaker: rand.Uint64(), changed: workqueue.NewSignal(), done: make(chan struct{})}
-		if f.downloads[job.key] = tracked; job.wasDropped {
-			tracked.retryCount = watchRepeatRetryCount
-		}
-		f.getPool(isSmall(job.key.root)).tracked[job.priority]++
-		if !f.addToBatchLocked(tracked) {
-			f.queueDownloadLocked(tracked)
-		}
-		return tracked
-	}
-	tracked.renewRequestLocked(job.author)
-	if job.priority == priorityLiveEdit && tracked.state != stateRunning {
-		tracked.sender, tracked.base, tracked.inlineDelta = job.sender, job.base, job.inlineDelta
-	}
-	// Only a tree that takes one request can be urgent.
-	if job.priority < tracked.priority && (job.priority != priorityLiveEdit || tracked.hasDelta() || fitsOneReply(job.key.root)) {
-		f.setPriorityLocked(tracked, job.priority)
-	}
-	return tracked
+// unit is the content of one request: the body of a tree, the nodes of one level, or one part.
+type unit struct {
+	download  *download
+	partIndex int
+	// blobs is nil for the body of a tree.
+	blobs []tree.Root
+	// size is an upper bound of the content bytes.
+	size int
+	// call is the open request for the unit. blocker is one that fetches its blobs for another tree.
+	call, blocker *call
+	// refusers replied without some of the blobs. slowSource lost the last of moveCount requests to another source.
+	refusers   []*source
+	slowSource *source
+	moveCount  int
 }
 
-// renewRequestLocked records a further request for the tree. author is zero if unknown.
-func (d *download) renewRequestLocked(author claim.DeviceID) {
-	d.needsResolve.Store(true)
+// trackJobLocked returns the download of a job, which it creates or extends.
+func (q *Downloader) trackJobLocked(added job) *download {
+	d := q.downloads[added.key]
+	if d == nil {
+		d = &download{
+			job: added, downloader: q, project: q.getProjectLocked(added.key.project), startTime: time.Now(), done: make(chan struct{}),
+			remainingBytes: added.key.root.Size,
+		}
+		if q.downloads[added.key] = d; added.wasDropped {
+			d.retryCount = watchRepeatRetryCount
+		}
+		d.getPool().trackedCount++
+		d.awaitPushLocked(added.pushDelay)
+		d.requestPlanLocked()
+		return d
+	}
+	d.renewLocked(added.author)
+	if added.onChange != nil {
+		d.onChange = added.onChange
+	}
+	if d.isNodeOnly && !added.isNodeOnly {
+		d.isNodeOnly = false
+		d.requestPlanLocked()
+	}
+	if added.priority == priorityEdit && d.priority != priorityEdit {
+		d.base, d.inlineDelta, d.inlineSender, d.isCharged = added.base, added.inlineDelta, added.inlineSender, added.isCharged
+		d.requestPlanLocked()
+	}
+	if added.priority < d.priority {
+		d.setPriorityLocked(added.priority)
+	}
+	return d
+}
+
+// renewLocked records a further request for the tree. author is zero if unknown.
+func (d *download) renewLocked(author claim.DeviceID) {
+	d.needsPlan = d.needsPlan || d.isPlanning
 	if author != (claim.DeviceID{}) && author != d.author {
 		d.author, d.retryCount = author, 0
 	}
 }
 
-func (f *Fetcher) startDownloadLocked(pool *pool, download *download) {
-	ctx, cancel := context.WithCancel(f.group.Context())
-	download.state, download.cancel = stateRunning, cancel
-	download.changed.Reset()
-	f.setSlotLocked(download, true)
-	endWrites := f.beginWritesLocked(download)
-	f.group.Go(func() {
-		defer cancel()
-		err := f.runDownload(ctx, download)
-		endWrites()
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.setSlotLocked(download, false)
-		switch {
-		case err != nil && ctx.Err() == nil && !errors.Is(err, errcode.Invalid):
-			f.stallDownloadLocked(pool, download, err)
-		case download.needsResolve.Load():
-			f.queueDownloadLocked(download)
-		case errors.Is(err, context.Canceled):
-			f.finishDownloadLocked(download, errStalled)
-		default:
-			f.finishDownloadLocked(download, err)
-		}
-	})
+// getPriority is that of the job, unless a reader or a deep tree above this one needs more.
+func (d *download) getPriority() priority {
+	result := d.priority
+	if d.readerCount > 0 || d.nodeReaders != nil {
+		result = min(result, priorityRead)
+	}
+	for _, parent := range d.parents {
+		result = min(result, parent.getPriority())
+	}
+	return result
 }
 
-func (f *Fetcher) stallDownloadLocked(pool *pool, download *download, cause error) {
-	download.isDiskFull = errors.Is(cause, errcode.DiskFull)
-	f.mayBeDiskFull = f.mayBeDiskFull || download.isDiskFull
-	if errors.Is(cause, errStalled) && download.changed.Reset() {
-		f.queueDownloadLocked(download)
+func (d *download) getRank() rank {
+	switch current := d.getPriority(); {
+	case len(d.parents) > 0 && d.readerCount == 0 && current == d.parents[0].getPriority():
+		return d.parents[0].getRank()
+	case current == priorityRead && (d.nodeReaders != nil || !d.rangeDeadline.IsZero()):
+		return rank{current, d.rangeDeadline}
+	case current == priorityRead:
+		return newRank(current, d.startTime.Add(wholeReadDelay), d.remainingBytes)
+	default:
+		return newRank(current, d.startTime, d.remainingBytes)
+	}
+}
+
+// hasReader reports whether a read waits for the tree or for a deep tree above it.
+func (d *download) hasReader() bool {
+	return d.readerCount+d.nodeReaderCount > 0 || slices.ContainsFunc(d.parents, (*download).hasReader)
+}
+
+func (d *download) addReadersLocked(count int) {
+	d.changePriorityLocked(func() { d.readerCount += count })
+}
+
+func (d *download) setPriorityLocked(updated priority) {
+	if d.isFinished || updated == d.priority {
 		return
 	}
-	if !errors.Is(cause, errStalled) && !download.isDiskFull {
-		f.options.Logger.Warn("download failed and will be retried", "root", download.key.root.Ref, "error", cause)
-	}
-	download.state, download.stallTime, download.replyBody = stateStalled, time.Now(), nil
-	download.retryStartTime = download.stallTime
-	download.stallElement = pool.stalled.PushBack(download)
-	f.releaseWaitingCallsLocked(download)
-	f.scheduleRetryLocked(download.getRetryTime())
+	d.changePriorityLocked(func() {
+		d.clearStallLocked()
+		d.getPool().releaseLocked()
+		d.priority = updated
+		d.getPool().trackedCount++
+	})
+	d.refreshLocked()
 }
 
-// wakeDownloadLocked makes download look for sources again.
-func (f *Fetcher) wakeDownloadLocked(download *download) {
-	download.changed.Notify()
-	if download.state == stateStalled {
-		f.getPool(isSmall(download.key.root)).stalled.Remove(download.stallElement)
-		f.queueDownloadLocked(download)
-	}
-}
-
-func (f *Fetcher) abortDownloadLocked(download *download) {
-	if download.state == stateRunning {
-		download.needsResolve.Store(false)
-		download.cancel()
-	} else {
-		f.finishDownloadLocked(download, errStalled)
+// changePriorityLocked applies the effect of change on getPriority to the plan, the watches and the requests.
+func (d *download) changePriorityLocked(change func()) {
+	previous := d.getPriority()
+	if change(); d.getPriority() != previous {
+		d.applyPriorityLocked(previous)
 	}
 }
 
-func (f *Fetcher) finishDownloadLocked(download *download, err error) {
-	pool := f.getPool(isSmall(download.key.root))
-	if download.state == stateStalled {
-		pool.stalled.Remove(download.stallElement)
+func (d *download) applyPriorityLocked(previous priority) {
+	current := d.getPriority()
+	if d.isFinished {
+		return
 	}
-	pool.tracked[download.priority]--
-	delete(f.downloads, download.key)
-	download.state, download.err, download.children = stateFinished, err, nil
-	close(download.done)
-	for _, holder := range slices.Clone(download.holders) {
-		holder.removeLocked()
+	if current.isUrgent() && d.planQueue == &d.downloader.backlogPlans {
+		d.downloader.queuePlanLocked(d)
 	}
-	f.releaseWaitingCallsLocked(download)
+	for _, h := range d.holders {
+		h.updateWatchLocked()
+	}
+	for _, pending := range d.units {
+		// Such a request may wait at its source for as long as that has other work.
+		if sent := pending.call; sent != nil && len(sent.units) == 1 && current < previous && sent.request.priority > priorityCurrent {
+			sent.cancelLocked()
+		}
+	}
+	for _, child := range d.children {
+		child.applyPriorityLocked(previous)
+	}
+	d.refreshLocked()
+}
+
+// refreshLocked follows any change that may allow a request, or that may leave the download without a source.
+func (d *download) refreshLocked() {
+	if d.isFinished {
+		return
+	}
+	hasPresumedHolder := len(d.holders) > 0 && !d.isWatching
+	if len(d.units) > 0 && !d.isAwaitingPush && !hasPresumedHolder {
+		d.startWatchesLocked()
+	}
+	for _, h := range d.holders {
+		h.markReadyLocked()
+	}
+	d.updateStallLocked()
+}
+
+// hasSupply reports whether the download is expected to advance without a new source.
+func (d *download) hasSupply() bool {
+	return d.isAwaitingPush || slices.ContainsFunc(d.children, func(child *download) bool { return !child.isFinished }) ||
+		slices.ContainsFunc(d.units, func(pending *unit) bool {
+			return (pending.call != nil && !pending.call.isOverdue) || slices.ContainsFunc(d.holders, func(h *holder) bool { return h.hasUnit(pending) })
+		})
+}
+
+// updateStallLocked leaves the state unchanged during a plan, whose outcome decides.
+func (d *download) updateStallLocked() {
+	switch {
+	case d.hasSupply():
+		d.clearStallLocked()
+	case d.stallElement == nil && !d.isPlanning:
+		d.stallTime, d.retryStartTime = time.Now(), time.Now()
+		d.stallElement = d.getPool().stalled.PushBack(d)
+		d.getPool().notifyLocked()
+		d.downloader.scheduleRetryLocked(d.getRetryTime())
+	}
+}
+
+func (d *download) clearStallLocked() {
+	if d.stallElement != nil {
+		d.getPool().stalled.Remove(d.stallElement)
+		d.stallElement = nil
+	}
+}
+
+func (d *download) setDiskFullLocked(isDiskFull bool) {
+	if isDiskFull && !d.isDiskFull {
+		d.downloader.diskFullCount++
+		d.reportChangeLocked()
+	} else if !isDiskFull && d.isDiskFull {
+		d.downloader.diskFullCount--
+	}
+	d.isDiskFull = isDiskFull
+}
+
+// reportChangeLocked calls Request.OnChange of the download and of the deep trees above it.
+func (d *download) reportChangeLocked() {
+	if d.onChange != nil {
+		d.downloader.group.Go(d.onChange)
+	}
+	for _, parent := range d.parents {
+		parent.reportChangeLocked()
+	}
+}
+
+// failLocked stops the transfer until the next retry.
+func (d *download) failLocked(cause error) {
+	if d.isFinished {
+		return
+	}
+	isDiskFull := errors.Is(cause, errcode.DiskFull)
+	if !isDiskFull && len(d.units)+len(d.holders) > 0 {
+		d.downloader.Logger.Warn("download failed and will be retried", "root", d.key.root.Ref, "error", cause)
+	}
+	d.setDiskFullLocked(isDiskFull)
+	d.dropUnitsLocked()
+	d.isAwaitingPush = false
+	d.updateStallLocked()
+}
+
+func (d *download) dropUnitsLocked() {
+	dropped := d.units
+	d.units = nil
+	cancelCallsLocked(dropped)
+}
+
+// cancelCallsLocked spares a batch, which also fetches other trees.
+func cancelCallsLocked(units []*unit) {
+	for _, pending := range units {
+		if pending.call != nil && len(pending.call.units) == 1 {
+			pending.call.cancelLocked()
+		}
+	}
+}
+
+func (d *download) abortUnreadLocked() {
+	if d.hasReader() || d.isFinished {
+		return
+	}
+	children := d.children
+	d.finishLocked(errStalled)
+	for _, child := range children {
+		if len(child.parents) == 0 {
+			child.abortUnreadLocked()
+		}
+	}
+}
+
+func (d *download) finishLocked(err error) {
+	q := d.downloader
+	if d.isFinished {
+		return
+	}
+	d.isFinished, d.err = true, err
+	close(d.done)
+	delete(q.downloads, d.key)
+	if file := (fileKey{d.key.project, d.permanode}); q.edits[file] == d {
+		delete(q.edits, file)
+	}
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	d.setDiskFullLocked(false)
+	d.clearStallLocked()
+	d.getPool().releaseLocked()
+	d.dropUnitsLocked()
+	if err == nil && !d.isNodeOnly {
+		// A device on this LAN must get the offer before the end of the watch, or it would fetch from outside.
+		q.server.announce(d.key, offer{kind: offerComplete})
+		if d.priority != priorityEdit {
+			d.project.sourceEpoch++
+		}
+	}
+	for _, h := range slices.Clone(d.holders) {
+		h.removeLocked()
+	}
 	if errors.Is(err, errcode.Invalid) {
-		f.options.Logger.Warn("refusing a malformed tree", "root", download.key.root.Ref, "author", download.author, "error", err)
+		q.Logger.Warn("refusing a malformed tree", "root", d.key.root.Ref, "author", d.author, "error", err)
 	}
-	if err == nil {
-		download.recordActivityLocked(time.Now())
-		if download.priority != priorityLiveEdit {
-			f.getProjectLocked(download.key.project).sourceEpoch++
-		}
-		f.notifyWatchersLocked(download.key, offer{kind: offerComplete}, nil)
-		for _, parent := range download.parents {
-			parent.retryCount = 0
-			f.wakeDownloadLocked(parent)
+	if d.onChange != nil {
+		q.group.Go(d.onChange)
+	}
+	d.setChildrenLocked(nil)
+	for _, parent := range d.parents {
+		if errors.Is(err, errStalled) {
+			parent.retryCount = max(parent.retryCount, d.retryCount)
+			parent.updateStallLocked()
+		} else {
+			parent.requestPlanLocked()
 		}
 	}
 }
 
-// recordProgressLocked counts received content for the download and the deep trees above it.
+func (d *download) setChildrenLocked(children []*download) {
+	for _, child := range d.children {
+		child.parents = slices.DeleteFunc(slices.Clone(child.parents), func(parent *download) bool { return parent == d })
+	}
+	d.children = children
+	for _, child := range children {
+		child.parents = append(child.parents, d)
+	}
+}
+
+// recordProgressLocked counts stored content for the download and the deep trees above it.
 func (d *download) recordProgressLocked(byteCount int) {
-	d.receivedBytes += int64(byteCount)
-	d.retryCount, d.isDiskFull, d.activityTime = 0, false, time.Now()
+	d.receivedBytes, d.progressTime = d.receivedBytes+int64(byteCount), time.Now()
+	d.setRetryCountLocked(0)
+	d.setDiskFullLocked(false)
+	if d.priority != priorityEdit {
+		d.project.progressTimes[d.author] = time.Now()
+	}
 	for _, parent := range d.parents {
 		parent.recordProgressLocked(byteCount)
 	}
 }
 
-func (d *download) recordActivityLocked(activityTime time.Time) {
-	if activityTime.After(d.activityTime) {
-		d.activityTime = activityTime
-		for _, parent := range d.parents {
-			parent.recordActivityLocked(activityTime)
+// newWriteRequest returns the request, without records, that stores content of the download.
+func (d *download) newWriteRequest() store.WriteRequest {
+	const maxReserveFileSize = 1 << 20
+	size := d.key.root.Size
+	request := store.WriteRequest{Project: store.ClaimScope(d.key.project), PackClass: store.PackClassBulk}
+	if size <= maxWholeTreeSize && d.getFileRoot() == d.key.root {
+		request.PackClass, request.IsPaced = store.PackClassSmall, d.priority == priorityEdit && !d.hasReader()
+	}
+	request.MayUseReserve = (d.priority == priorityEdit || d.priority == priorityCurrent) && size <= maxReserveFileSize && d.getFileRoot() == d.key.root
+	return request
+}
+
+// beginWriteLocked records that blobs of downloads, and so of the deep trees above them, may be stored until the
+// call of endWrite, which takes the mutex.
+func (q *Downloader) beginWriteLocked(downloads ...*download) (endWrite func()) {
+	project := downloads[0].key.project
+	var roots []tree.Root
+	for downloads = slices.Clone(downloads); len(downloads) > 0; downloads = append(downloads[1:], downloads[0].parents...) {
+		roots = append(roots, downloads[0].key.root)
+		q.writerCounts[downloads[0].key]++
+	}
+	return func() {
+		q.Content.ReportWrittenTrees(project, roots...)
+		q.mutex.Lock()
+		defer q.unlock()
+		for _, root := range roots {
+			key := treeKey{project, root}
+			if q.writerCounts[key]--; q.writerCounts[key] == 0 {
+				delete(q.writerCounts, key)
+			}
 		}
 	}
-}
-
-// isDelegated reports whether the download only waits for those of its subtrees, which seek their own holders.
-func (d *download) isDelegated() bool {
-	return slices.ContainsFunc(d.children, func(child *download) bool { return child.state != stateFinished })
-}
-
-// hasReader reports whether a read waits for the tree or for a deep tree above it.
-func (d *download) hasReader() bool {
-	return d.readerCount > 0 || slices.ContainsFunc(d.parents, (*download).hasReader)
 }

@@ -1,42 +1,60 @@
-// Package fetch transfers content: it downloads the missing trees of kept projects from neighbors,
-// and serves their requests.
+// Package fetch transfers content between peers. Three types with separate locks do the work:
 //
-// A small or urgent tree, or a delta, takes one request, to the neighbor that sent its claim. Any other tree is watched on
-// all neighbors, which offer the parts that they hold, and each part is requested from one of them.
-// All state here is a bounded cache of the durable list of missing trees.
+//   - The pusher sends each edit down a standing tree of the project's keepers, block by block.
+//   - The Downloader is the one queue of all trees that this device lacks. It watches a tree on its neighbors, and
+//     requests each part from one that has offered it. That is also the repair of a push that did not arrive.
+//   - The server answers watches and requests. It lets each part of a new file leave its author's household once.
+//
+// The Downloader may call the other two while it holds its mutex, and they never call it while they hold theirs. No
+// mutex is held during disk access. All state is a bounded cache of the durable list of missing trees.
 package fetch
 
 import (
-	"context"
+	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/recent"
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
-	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/content"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// Topology adds sources beyond the ring neighbors. It is called without any lock of the fetcher.
+// Link is the part of transport.Link that the content protocol uses, with the same contracts.
+type Link interface {
+	Remote() claim.DeviceID
+	Relay() claim.DeviceID
+	RoundTrip() time.Duration
+	MinRoundTrip() time.Duration
+	IsSlow() bool
+	IsLAN() bool
+	IsThrottled() bool
+	LastReceived(class transport.Class) time.Time
+	LastBacklogProgress() time.Time
+	LastHeard() time.Time
+	KeepAlive()
+	Send(class transport.Class, message []byte)
+	SendContent(message []byte, priority transport.Priority, onDone func()) (cancel func())
+	Close(cause error)
+}
+
+// Topology describes the other devices, and adds links beyond the rings. Only GetProfile is called under a mutex.
 type Topology interface {
-	// FindHolders links to authors for project, and to further subscribers as scope says.
-	FindHolders(project claim.ProjectID, authors []claim.DeviceID, scope SearchScope)
-	// LinkKeepers links to all keepers of project for about ten seconds, if it has only a few.
-	LinkKeepers(project claim.ProjectID)
-	// RetainHolder keeps a link of FindHolders open because device is delivering content.
+	GetProfile(claim.DeviceID) transport.Profile
+	ListSubscribers(claim.ProjectID) []catalog.Subscriber
+	ListLANDevices() []claim.DeviceID
+	// LinkDevices makes devices neighbors in project for about ten seconds.
+	LinkDevices(project claim.ProjectID, devices ...claim.DeviceID)
+	// RetainHolder extends that time if device is such a neighbor.
 	RetainHolder(project claim.ProjectID, device claim.DeviceID)
+	// FindHolders links to devices that may hold the trees of search.
+	FindHolders(project claim.ProjectID, search Search)
 }
 
 // Options holds the dependencies of a Fetcher.
@@ -46,230 +64,157 @@ type Options struct {
 	Content  *completeness.Tracker
 	Fold     *fold.Fold
 	Topology Topology
-	Logger   *slog.Logger
+	// CheckAccess is asked for each request, offer and pushed block.
+	CheckAccess catalog.AccessCheck
+	Logger      *slog.Logger
 }
 
-// Fetcher downloads and serves content. It is safe for concurrent use.
-type Fetcher struct {
-	options      Options
-	group        *workqueue.Group
-	hasher       blob.Hasher
-	deltas       *deltaState
-	uploadMemory *semaphore.Weighted
+// Stats counts the content of replies and pushes since start, duplicates included.
+type Stats struct {
+	ReceivedBlobs, ReceivedBytes, SentBytes int64
+}
+
+// environment holds what the parts of a Fetcher share. It has no mutex.
+type environment struct {
+	Options
+	group *workqueue.Group
+	blobs *blobStore
 
 	receivedBlobCount, receivedBytes, sentBytes atomic.Int64
-
-	// mutex guards the fields below and the mutable fields of every Source, download and transfer.
-	// It is never held during disk access.
-	mutex                sync.Mutex
-	projects             map[claim.ProjectID]*projectState
-	downloads            map[treeKey]*download
-	smallPool, largePool pool
-	batchQueues          map[batchKey]*batchQueue
-	watchers             map[treeKey][]watcher
-	retry                retryState
-	// reservations holds the download that is fetching each requested blob of a large tree.
-	reservations map[blob.Ref]*download
-	// nodeDownloads holds the downloads of FetchRange that transfer one node without its subtree.
-	nodeDownloads map[treeKey]*download
-	// writerCounts counts the runs and batches that may store blobs of each tree.
-	writerCounts map[treeKey]int
-	// mayBeDiskFull is false while no download waits for space, which saves IsDiskFull its scan.
-	mayBeDiskFull bool
-	// bufferedBytes counts content that is requested and not yet durable.
-	bufferedBytes int
-	// awaitedSources holds the sources that have waiters.
-	awaitedSources map[*Source]struct{}
-	// uploadedParts holds the parts of each watched tree that were requested from this peer.
-	uploadedParts map[treeKey][]int
-	// externalParts holds the parts of each watched tree that have left this LAN.
-	externalParts map[treeKey]partSet
-	exports       map[treeKey][]*export
-	// overloadTimes holds when each overloaded tree became so. uplinkFullTime is when one last filled the uplink.
-	overloadTimes  map[treeKey]time.Time
-	uplinkFullTime time.Time
-	// receivedTrees has the latest trees of which a part came from outside the LAN, so that they have another holder.
-	receivedTrees recent.Map[treeKey, struct{}]
-	// urgentBudget limits the new files of each author, and rewriteBudget the rewritten files sent to each neighbor.
-	urgentBudget, rewriteBudget urgentBudget
-	// stripedReplies holds those that are being received, and the complete ones until they expire.
-	stripedReplies map[uint64]*stripedReply
 }
 
-// minSourceAbsence is the time after which a returning source counts as new. The search for holders links to the
-// same devices more often, and must not start itself again.
-const minSourceAbsence = 2 * time.Minute
-
-type projectState struct {
-	sources     []*Source
-	isKept      bool
-	sourceEpoch uint64
-	// removalTimes holds when devices recently stopped being sources.
-	removalTimes map[claim.DeviceID]time.Time
-	// keeperLinkTime is that of the last Topology.LinkKeepers.
-	keeperLinkTime time.Time
-	// hasUntrackedTrees is set when a stalled download was dropped from memory.
-	hasUntrackedTrees    bool
-	rescan               rescanState
-	smallScan, largeScan scanState
+// Fetcher joins the three parts of the content protocol. It is safe for concurrent use.
+type Fetcher struct {
+	*Downloader
+	// localBudget limits the edits that this device pushes.
+	localBudget editBudget
 }
 
-// New returns a fetcher without projects or sources.
+// New returns a fetcher without projects or links.
 func New(options Options) *Fetcher {
-	return &Fetcher{
-		options:        options,
-		group:          workqueue.NewGroup(),
-		projects:       map[claim.ProjectID]*projectState{},
-		downloads:      map[treeKey]*download{},
-		smallPool:      pool{maxTrackedCount: 4096, maxSlotCount: 512},
-		largePool:      pool{maxTrackedCount: 1024, maxSlotCount: 128},
-		batchQueues:    map[batchKey]*batchQueue{},
-		watchers:       map[treeKey][]watcher{},
-		awaitedSources: map[*Source]struct{}{},
-		uploadedParts:  map[treeKey][]int{},
-		exports:        map[treeKey][]*export{},
-		overloadTimes:  map[treeKey]time.Time{},
-		externalParts:  map[treeKey]partSet{},
-		urgentBudget:   urgentBudget{},
-		stripedReplies: map[uint64]*stripedReply{},
-		uploadMemory:   semaphore.NewWeighted(content.UploadMemory),
-		rewriteBudget:  urgentBudget{},
-		deltas:         newDeltaState(),
-		writerCounts:   map[treeKey]int{},
-		nodeDownloads:  map[treeKey]*download{},
-		reservations:   map[blob.Ref]*download{},
-	}
+	shared := &environment{Options: options, group: workqueue.NewGroup(), blobs: newBlobStore(options.Store, options.Content)}
+	f := &Fetcher{}
+	f.Downloader = newDownloader(shared, newServer(shared), newPusher(shared, func(key treeKey) { f.handlePushChange(key) }))
+	return f
 }
 
 // Close stops all transfers and waits for them.
 func (f *Fetcher) Close() { f.group.Close() }
 
-func (f *Fetcher) getProjectLocked(project claim.ProjectID) *projectState {
-	state := f.projects[project]
-	if state == nil {
-		state = &projectState{removalTimes: map[claim.DeviceID]time.Time{}, rescan: rescanState{sourceAdded: workqueue.NewSignal()}}
-		f.projects[project] = state
-	}
-	return state
+// Stats returns the counters.
+func (f *Fetcher) Stats() Stats {
+	return Stats{ReceivedBlobs: f.receivedBlobCount.Load(), ReceivedBytes: f.receivedBytes.Load(), SentBytes: f.sentBytes.Load()}
 }
 
-// SetKept starts or stops fetching all missing content of project. The downloads of waiting readers continue.
+// SetKept serves project, and starts or stops fetching all its missing content. Downloads with waiting readers continue.
 func (f *Fetcher) SetKept(project claim.ProjectID, isKept bool) {
-	f.mutex.Lock()
-	f.getProjectLocked(project).isKept = isKept
-	for key, download := range f.downloads {
-		if !isKept && key.project == project && !download.hasReader() {
-			f.abortDownloadLocked(download)
-		}
-	}
-	f.mutex.Unlock()
-	f.ScanProject(project)
+	f.server.addProject(project)
+	f.pusher.refreshRanking(project)
+	f.setKept(project, isKept)
 }
 
-// AbortProject stops all downloads of project. Their readers get errcode.Incomplete.
-func (f *Fetcher) AbortProject(project claim.ProjectID) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for key, download := range f.downloads {
-		if key.project == project {
-			f.abortDownloadLocked(download)
-		}
-	}
-}
-
-// AddSource makes source a candidate holder of the content of project.
-func (f *Fetcher) AddSource(project claim.ProjectID, source *Source) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	state := f.getProjectLocked(project)
-	state.sources = append(state.sources, source)
-	state.rescan.sourceAdded.Notify()
-	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
-	if state.removalTimes[source.link.Remote()].IsZero() {
-		state.sourceEpoch++
-	}
-	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
-		for key, download := range downloads {
-			if key.project == project && download.isWatching {
-				source.startWatchLocked(download)
-			}
-		}
-	}
-}
-
-// RemoveSource undoes AddSource.
-func (f *Fetcher) RemoveSource(project claim.ProjectID, source *Source) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	state := f.getProjectLocked(project)
-	state.sources = slices.DeleteFunc(state.sources, func(other *Source) bool { return other == source })
-	state.removalTimes[source.link.Remote()] = time.Now()
-	for _, holder := range source.holders {
-		if holder.download.key.project == project {
-			holder.removeLocked()
-		}
-	}
-}
-
-// OfferStoredTrees handles the trees that were stored without a download, by a local write or together
-// with the indexed claims. It wakes their downloads and notifies their watchers. It does not block.
+// OfferStoredTrees is OfferTree for the trees that claims reference. It does not block.
 func (f *Fetcher) OfferStoredTrees(claims []*claim.Claim) {
-	var watchedKeys []treeKey
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, stored := range claims {
-		for _, reference := range stored.ListReferences() {
-			key := treeKey{stored.Project, reference.Root}
-			if download := f.downloads[key]; download != nil && download.isWatching {
-				f.wakeDownloadLocked(download)
-			} else if download == nil && len(f.watchers[key]) > 0 {
-				watchedKeys = append(watchedKeys, key)
+	f.group.Go(func() {
+		for _, stored := range claims {
+			for _, reference := range stored.ListReferences() {
+				f.offerTree(treeKey{stored.Project, reference.Root})
 			}
 		}
+	})
+}
+
+// OfferTree ends the download of a tree that was stored in another way, and notifies the tree's watchers.
+func (f *Fetcher) OfferTree(project claim.ProjectID, root tree.Root) {
+	f.offerTree(treeKey{project, root})
+}
+
+func (f *Fetcher) offerTree(key treeKey) {
+	if !f.recheckTree(key) && f.server.isWatched(key) && f.blobs.isComplete(key) {
+		f.server.announce(key, offer{kind: offerComplete})
 	}
-	if len(watchedKeys) > 0 {
-		f.group.Go(func() {
-			for _, key := range watchedKeys {
-				f.offerUntrackedTree(key)
-			}
+}
+
+// IsRequested reports whether this device or a neighbor is waiting for the tree root.
+func (f *Fetcher) IsRequested(project claim.ProjectID, root tree.Root) bool {
+	key := treeKey{project, root}
+	return f.isTracked(key) || f.server.isWatched(key)
+}
+
+// Session is the content protocol on one link.
+type Session struct {
+	fetcher *Fetcher
+	source  *source
+	client  *client
+	edge    *edge
+}
+
+// NewSession returns the session of a new link. The caller closes it after the link.
+func (f *Fetcher) NewSession(link Link) *Session {
+	return &Session{fetcher: f, source: f.newSource(link), client: f.server.newClient(link), edge: newEdge(link)}
+}
+
+// AddProject makes the remote a neighbor in project.
+func (s *Session) AddProject(project claim.ProjectID) {
+	s.fetcher.server.addProject(project)
+	s.fetcher.addSource(project, s.source)
+	s.fetcher.pusher.addEdge(project, s.edge)
+}
+
+// RemoveProject undoes AddProject.
+func (s *Session) RemoveProject(project claim.ProjectID) {
+	s.fetcher.removeSource(project, s.source)
+	s.fetcher.pusher.removeEdge(project, s.edge)
+}
+
+// Close releases the state of the session. The caller has removed its projects.
+func (s *Session) Close() {
+	s.source.close()
+	s.fetcher.handleLANWatchChanges(s.client.link, s.client.close()...)
+}
+
+// HandleMessage processes a message whose first byte is at least MinMessageType. An error means
+// that the remote violated the protocol.
+func (s *Session) HandleMessage(message []byte) error {
+	decoder := codec.NewDecoder(message)
+	switch messageType, id := decoder.ReadUint8(), decoder.ReadUvarint(); messageType {
+	case typeRequestTree, typeRequestBlobs:
+		received := readRequest(messageType, decoder)
+		return runIfValid(decoder, func() error { return s.client.handleRequest(id, received) })
+	case typeReply:
+		body := decoder.ReadFixed(decoder.Len())
+		return runIfValid(decoder, func() error { return s.source.handleReply(id, message, body) })
+	case typeCancel:
+		return runIfValid(decoder, func() error { s.client.handleCancel(id); return nil })
+	case typeWatch:
+		received := readWatch(decoder)
+		return runIfValid(decoder, func() error {
+			defer s.fetcher.handleLANWatchChanges(s.client.link, received.key)
+			return s.client.handleWatch(id, received)
 		})
+	case typeUnwatch:
+		return runIfValid(decoder, func() error {
+			s.fetcher.handleLANWatchChanges(s.client.link, s.client.handleUnwatch(id)...)
+			return nil
+		})
+	case typeOffer:
+		received := readOffer(decoder)
+		return runIfValid(decoder, func() error { s.source.handleOffer(id, received); return nil })
+	case typeSubscribe:
+		project, isSubscribed := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
+		return runIfValid(decoder, func() error { return s.fetcher.pusher.handleSubscription(s.edge, project, isSubscribed) })
+	case typePush:
+		received := readBlock(decoder)
+		return runIfValid(decoder, func() error { s.fetcher.pusher.handleBlock(s.edge, received); return nil })
+	default:
+		return fmt.Errorf("unknown message type %#x", messageType)
 	}
 }
 
-// FetchTree downloads a tree or subtree ahead of background transfers and returns once it is
-// complete. If ctx ends first, the download continues unless it stalls in a full pool.
-func (f *Fetcher) FetchTree(ctx context.Context, project claim.ProjectID, root tree.Root) error {
-	job := downloadJob{key: treeKey{project, root}, priority: priorityReader}
-	if missing := f.listMissingTrees(project, root.Ref); len(missing) > 0 {
-		job.author, job.base = missing[0].Author, f.findBase(job.key, missing[0].Permanode, true)
+// runIfValid calls handle if decoder has read a whole message without an error.
+func runIfValid(decoder *codec.Decoder, handle func() error) error {
+	if err := decoder.Finish(); err != nil {
+		return err
 	}
-	f.mutex.Lock()
-	download := f.trackJobLocked(job)
-	download.readerCount++
-	f.mutex.Unlock()
-	defer func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		download.readerCount--
-	}()
-	select {
-	case <-download.done:
-		return download.err
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-f.group.Context().Done():
-		return errcode.Incomplete.Errorf("the peer stopped before tree %s was complete", root.Ref)
-	}
-}
-
-func (f *Fetcher) isComplete(key treeKey) bool {
-	isComplete, err := f.options.Content.IsComplete(key.project, key.root)
-	return isComplete && err == nil
-}
-
-func isSmall(root tree.Root) bool { return root.Size <= content.SmallFileSize }
-
-// fitsOneReply reports whether a tree request without a base may name root. The depth bounds the number of blobs.
-func fitsOneReply(root tree.Root) bool {
-	return isSmall(root) || (root.Size <= maxStripedTreeSize && root.Depth <= 1)
+	return handle()
 }

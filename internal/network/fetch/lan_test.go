@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -25,9 +24,9 @@ func createLAN(mesh *simtest.Mesh, lanCount int) *uplinkCounters {
 		for destinationIndex, destination := range mesh.Nodes {
 			isFromLAN, isToLAN := sourceIndex < lanCount, destinationIndex < lanCount
 			conditions := newSlowPath(func(message []byte) []byte {
-				if fetch.IsReply(message) && isFromLAN {
+				if isContent(message) && isFromLAN {
 					counters.outboundBytes.Add(int64(len(message)))
-				} else if fetch.IsReply(message) && isToLAN {
+				} else if isContent(message) && isToLAN {
 					counters.inboundBytes.Add(int64(len(message)))
 				}
 				return message
@@ -117,7 +116,7 @@ func TestKeepersAwaitPartsThatASlowAuthorIsStillSending(t *testing.T) {
 // checkUploadToManyWatchers returns an error if an author whose links need transferSeconds for a file sends over two copies.
 func checkUploadToManyWatchers(t *testing.T, transferSeconds int) (violation error) {
 	simtest.Run(t, 20, func(_ *testing.T, mesh *simtest.Mesh) {
-		const fileSize = 1 << 20
+		const fileSize = largeFileSize
 		createLAN(mesh, 0)
 		author, project := mesh.Nodes[0], mesh.CreateProject("film")
 		var sentBytes atomic.Int64
@@ -146,7 +145,7 @@ func TestSlowAuthorSendsFewPartsAtOnce(t *testing.T) {
 		var replyCount atomic.Int64
 		for _, keeper := range mesh.Nodes[1:] {
 			mesh.SetConditions(author, keeper, simtest.Conditions{Delay: 900 * time.Millisecond, BytesPerSecond: 1 << 20, Filter: func(message []byte) []byte {
-				if fetch.IsReply(message) && len(message) > 64<<10 {
+				if isContent(message) && len(message) > 64<<10 {
 					replyCount.Add(1)
 					return nil // The part is still on its way when the test ends.
 				}

@@ -5,27 +5,77 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
-	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
 	// MaxLiveReferenceCount is the most files that a claim can have and still count as a live edit.
 	MaxLiveReferenceCount = 8
-	// MaxInlineDeltaSize bounds a delta that travels with its claim.
-	MaxInlineDeltaSize = 4 << 10
-	// minPauseSize is the size from which urgent content pauses bulk data. Less fits into TCP's initial window.
-	minPauseSize = 16 << 10
-	// requestPauseDuration is how long an author pauses bulk data for the requests that follow its claim.
-	requestPauseDuration = 150 * time.Millisecond
+	// MaxInlineSize bounds a file or a delta that travels with its claim. A limit of 16 KiB doubles the traffic;
+	// see journal/claim-dissemination.md.
+	MaxInlineSize = 4 << 10
 )
+
+// MayHaveDelta reports whether a claim replaces the content of one file that is not small.
+func MayHaveDelta(local *claim.Claim) bool {
+	references := local.ListReferences()
+	return len(references) == 1 && !isSmall(references[0].Root.Size) && len(listSuperseded(local, references[0].Permanode)) > 0
+}
+
+// EncodeInlineDelta returns the delta to send with a claim for which MayHaveDelta holds, or nil.
+func (f *Fetcher) EncodeInlineDelta(local *claim.Claim) []byte {
+	reference := local.ListReferences()[0]
+	base, _ := f.findSupersededBase(local, reference)
+	if base.Size == 0 {
+		return nil
+	}
+	if body := f.blobs.getDelta(treeKey{local.Project, reference.Root}, base); body != nil && len(body) <= MaxInlineSize {
+		return body
+	}
+	return nil
+}
+
+// PushEdits sends the content of new local claims to the keepers, unless it travels with its claim or is bulk.
+// It does not block.
+func (f *Fetcher) PushEdits(claims []*claim.Claim) {
+	for _, local := range claims {
+		if references := local.ListReferences(); len(references) > 0 && len(references) <= MaxLiveReferenceCount {
+			f.group.Go(func() {
+				for _, reference := range references {
+					f.pushEdit(local, reference, len(references) == 1)
+				}
+			})
+		}
+	}
+}
+
+func (f *Fetcher) pushEdit(local *claim.Claim, reference claim.Reference, mayBeInline bool) {
+	key, size := treeKey{local.Project, reference.Root}, reference.Root.Size
+	if reference.IsMove || !f.pusher.recordLocalEdit(local.Project) || size == 0 || (mayBeInline && size <= MaxInlineSize) {
+		return
+	}
+	base, isUnchanged := f.findSupersededBase(local, reference)
+	isRewrite := len(listSuperseded(local, reference.Permanode)) > 0
+	if isUnchanged {
+		return
+	}
+	var body []byte
+	if base.Size > 0 || f.localBudget.reserveBytes(f.Self, size, isRewrite) {
+		body = f.blobs.appendVersion(nil, key, base, maxEditSize)
+	}
+	switch {
+	case len(body) == 0 && size >= minSharedTreeSize:
+		f.pusher.linkTransferPeers(local.Project) // The first hop of its parts should be a fast keeper.
+	case len(body) == 0 || len(body) > maxBodySize || (mayBeInline && IsDelta(body) && len(body) <= MaxInlineSize):
+	case base.Size == 0 || f.localBudget.reserveBytes(f.Self, min(int64(len(body)), maxEditSize), true):
+		f.pusher.pushBody(key, body)
+	}
+}
 
 // Arrival is a verified claim that is being stored.
 type Arrival struct {
-	Claim *claim.Claim
-	// Sender may be nil.
-	Sender *Source
+	Claim  *claim.Claim
+	Sender Link
 	// IsLive is set if the claim was pushed rather than requested.
 	IsLive bool
 	// Delta is the content that came with a claim of one file, if IsDelta holds for it.
@@ -34,146 +84,120 @@ type Arrival struct {
 	IsFetched func(permanode blob.Ref) bool
 }
 
-// PrefetchClaim starts fetching the small and the urgent trees of a claim. That only saves time: whatever is
+// PrefetchClaim starts fetching the edits and the small trees of a claim. That only saves time: whatever is
 // missing afterwards is fetched in the background. It reports whether content for store.PackClassSmall is under way.
-func (f *Fetcher) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
+func (q *Downloader) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) {
 	references := arrival.Claim.ListReferences()
 	isLive := arrival.IsLive && len(references) <= MaxLiveReferenceCount
+	var jobs []job
 	for _, reference := range references {
-		job := downloadJob{key: treeKey{arrival.Claim.Project, reference.Root}, priority: prioritySmallFile, author: arrival.Claim.Author, sender: arrival.Sender}
-		if ((!isLive || reference.IsMove) && !isSmall(reference.Root)) || (arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode)) || (isLive && f.isComplete(job.key)) {
+		if arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode) {
 			continue
 		}
-		if isLive {
-			job.priority, job.base, job.inlineDelta = priorityLiveEdit, f.findSupersededBase(arrival.Claim, reference), arrival.Delta
+		added := job{key: treeKey{arrival.Claim.Project, reference.Root}, priority: priorityCurrent, author: arrival.Claim.Author}
+		if isLive && q.blobs.isComplete(added.key) {
+			continue
 		}
-		f.mutex.Lock()
-		if isLive && job.inlineDelta == nil && reference.Root.Size >= minStripedSize {
-			job.sender = f.selectSeedLocked(job)
+		if isLive && !reference.IsMove && q.classifyEdit(&added, arrival, reference) {
+			jobs = append(jobs, added)
+		} else if isSmall(reference.Root.Size) {
+			added.likelyHolders = []claim.DeviceID{arrival.Sender.Remote()}
+			jobs = append(jobs, added)
 		}
-		isEligible := isSmall(reference.Root) || job.hasDelta() ||
-			(job.mayBeUrgent() && f.urgentBudget.reserveBytes(job.author, reference.Root.Size, time.Now()))
-		isAdmitted := isEligible && f.admitJobLocked(job)
-		f.mutex.Unlock()
-		if isEligible && !isAdmitted {
+	}
+	q.mutex.Lock()
+	defer q.unlock()
+	for _, added := range jobs {
+		d := q.admitJobLocked(added)
+		if d == nil {
 			break
 		}
-		isSmallWriteExpected = isSmallWriteExpected || (isAdmitted && isSmall(reference.Root))
+		if isSmallWriteExpected = isSmallWriteExpected || isSmall(added.key.root.Size); added.priority == priorityEdit {
+			d.replaceEditLocked(added, listSuperseded(arrival.Claim, added.permanode))
+		}
 	}
 	return isSmallWriteExpected
 }
 
-// mayBeUrgent reports whether the whole tree is short enough for the urgent path.
-func (j downloadJob) mayBeUrgent() bool {
-	return fitsOneReply(j.key.root) && (j.key.root.Size <= maxUrgentSize || (j.sender != nil && j.sender.link.IsSlow()))
-}
+// RecordInlineEdit keeps the push tree of project in repair after an edit that travelled with its claim.
+func (q *Downloader) RecordInlineEdit(project claim.ProjectID) { q.pusher.recordRemoteEdit(project) }
 
-// MayHaveDelta reports whether a claim replaces the content of one file that is not small.
-func MayHaveDelta(local *claim.Claim) bool {
-	references := local.ListReferences()
-	return len(references) == 1 && !isSmall(references[0].Root) && len(listSuperseded(local, references[0].Permanode)) > 0
-}
-
-// EncodeInlineDelta returns the delta to send with a claim for which MayHaveDelta holds, or nil. A longer delta
-// stays in the cache for the requests that follow.
-func (f *Fetcher) EncodeInlineDelta(local *claim.Claim) []byte {
-	reference := local.ListReferences()[0]
-	base := f.findSupersededBase(local, reference)
-	if base.Size == 0 {
-		return nil
+// classifyEdit makes added the job of an edit, unless it is bulk. How much a version with a base lacks is not known yet.
+func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.Reference) (isEdit bool) {
+	pushDelay := q.pusher.recordRemoteEdit(added.key.project)
+	base, isUnchanged := q.findSupersededBase(arrival.Claim, reference)
+	isRewrite := len(listSuperseded(arrival.Claim, reference.Permanode)) > 0
+	added.isCharged = base.Size == 0 && arrival.Delta == nil
+	if isUnchanged || (added.isCharged && !q.budget.reserveBytes(added.author, reference.Root.Size, isRewrite)) {
+		return false
 	}
-	if body := f.getDelta(reference.Root, base); body != nil && len(body) <= MaxInlineDeltaSize {
-		return body
+	added.priority, added.base, added.likelyHolders = priorityEdit, base, []claim.DeviceID{added.author}
+	added.permanode, added.claimRef = reference.Permanode, arrival.Claim.Ref
+	if added.inlineDelta, added.inlineSender = arrival.Delta, arrival.Sender; arrival.Delta == nil {
+		added.pushDelay = pushDelay
 	}
-	return nil
+	return true
 }
 
-// HasLongUrgentTree reports whether the neighbors will request content of a local claim that should pause bulk data.
-func HasLongUrgentTree(local *claim.Claim) bool {
-	references := local.ListReferences()
-	return len(references) <= MaxLiveReferenceCount && slices.ContainsFunc(references, func(reference claim.Reference) bool {
-		return !reference.IsMove && reference.Root.Size >= minPauseSize && fitsOneReply(reference.Root)
+// replaceEditLocked moves the download of the version that an edit replaces to the background, unless it is in
+// transfer. A reader keeps it in the foreground.
+func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
+	edits, file := d.downloader.edits, fileKey{edit.key.project, edit.permanode}
+	previous := edits[file]
+	if previous != nil && previous != d && slices.Contains(superseded, previous.claimRef) {
+		previous.isReplaced = true
+		previous.demoteIfReplacedLocked()
+	}
+	if d.isReplaced = false; d.permanode == (blob.Ref{}) || d.permanode == edit.permanode {
+		d.permanode, d.claimRef, edits[file] = edit.permanode, edit.claimRef, d
+	}
+}
+
+func (d *download) demoteIfReplacedLocked() {
+	isInTransfer := d.isAwaitingPush || d.receivedBytes > 0 || slices.ContainsFunc(d.units, func(pending *unit) bool { return pending.call != nil })
+	if d.isReplaced && !isInTransfer {
+		d.setPriorityLocked(priorityOld)
+	}
+}
+
+// awaitPushLocked withholds the download's requests for timeout, if that is positive, and then while blocks arrive.
+func (d *download) awaitPushLocked(timeout time.Duration) {
+	if d.isAwaitingPush = timeout > 0; d.isAwaitingPush {
+		d.setTimerLocked(timeout)
+	}
+}
+
+func (d *download) setTimerLocked(delay time.Duration) {
+	if d.timer != nil {
+		d.timer.Reset(delay)
+		return
+	}
+	d.timer = d.downloader.runLockedAfter(delay, func() {
+		if !d.isFinished {
+			d.followPushLocked()
+		}
 	})
 }
 
-// ExpectRequest empties the uplink's queue for an urgent request of the remote.
-func (s *Source) ExpectRequest() { time.AfterFunc(requestPauseDuration, s.link.PauseBulk()) }
-
-func listSuperseded(source *claim.Claim, permanode blob.Ref) []blob.Ref {
-	for _, operation := range source.Operations {
-		if operation.Permanode == permanode && operation.Key == claim.KeyContent {
-			return operation.Supersedes
-		}
+func (q *Downloader) handlePushChange(key treeKey) {
+	q.mutex.Lock()
+	defer q.unlock()
+	if d := q.downloads[key]; d != nil {
+		d.followPushLocked()
 	}
-	return nil
 }
 
-// The search for a base reads at most maxScannedVersionCount versions, and checks the completeness of maxBaseCandidateCount.
-const maxScannedVersionCount, maxBaseCandidateCount = 1024, 64
-
-// findSupersededBase is findBase for a reference of a claim. It prefers a version that the claim supersedes, so
-// that all peers choose the same one.
-func (f *Fetcher) findSupersededBase(source *claim.Claim, reference claim.Reference) tree.Root {
-	if isSmall(reference.Root) {
-		return tree.Root{}
+// followPushLocked stores a body that has arrived, waits for one that is arriving, and otherwise pulls the tree.
+func (d *download) followPushLocked() {
+	isComplete, timeout := d.downloader.pusher.getProgress(d.key)
+	if isComplete {
+		d.requestPlanLocked()
+		timeout = blockTimeout // The plan ends the wait.
 	}
-	key, superseded := treeKey{source.Project, reference.Root}, listSuperseded(source, reference.Permanode)
-	if len(superseded) == 0 {
-		return tree.Root{}
+	if d.awaitPushLocked(timeout); d.isAwaitingPush {
+		cancelCallsLocked(d.units)
+	} else {
+		d.demoteIfReplacedLocked()
+		d.refreshLocked()
 	}
-	isUnchanged := false
-	base := f.selectBase(key, func(view *fold.View) (versions []fold.Head) {
-		for _, ref := range superseded[:min(len(superseded), maxBaseCandidateCount)] {
-			if version, ok := view.GetOperation(reference.Permanode, claim.KeyContent, ref); ok {
-				versions, isUnchanged = append(versions, version), isUnchanged || version.Content().Root == key.root
-			}
-		}
-		return versions
-	})
-	if isUnchanged {
-		return tree.Root{} // The claim brings no new content, and this device may have evicted the old.
-	} else if base.Size == 0 {
-		return f.findBase(key, reference.Permanode, true)
-	}
-	return base
-}
-
-// findBase returns a complete version of permanode against which to request the tree of key, or the zero root.
-// For a current tree that is the latest one, and for an old tree a current one.
-func (f *Fetcher) findBase(key treeKey, permanode blob.Ref, isCurrent bool) tree.Root {
-	if isSmall(key.root) {
-		return tree.Root{}
-	}
-	return f.selectBase(key, func(view *fold.View) []fold.Head {
-		if !isCurrent {
-			return view.ListGreatestVersions(permanode, 1)
-		}
-		var versions []fold.Head
-		for version := range view.ScanHistory(permanode, claim.KeyContent) {
-			if versions = append(versions, version); len(versions) == maxScannedVersionCount {
-				break
-			}
-		}
-		slices.SortFunc(versions, func(left, right fold.Head) int { return right.Compare(&left) })
-		return versions
-	})
-}
-
-// selectBase returns the first complete tree among the versions, other than that of key.
-func (f *Fetcher) selectBase(key treeKey, listVersions func(*fold.View) []fold.Head) tree.Root {
-	var candidates []tree.Root
-	_ = f.options.Fold.Read(key.project, func(view *fold.View) error { // Without a base, the tree is fetched whole.
-		for _, version := range listVersions(view) {
-			if root := version.Content().Root; root != key.root && root.Size > 0 && len(candidates) < maxBaseCandidateCount {
-				candidates = append(candidates, root)
-			}
-		}
-		return nil
-	})
-	for _, candidate := range candidates {
-		if f.isComplete(treeKey{key.project, candidate}) {
-			return candidate
-		}
-	}
-	return tree.Root{}
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -23,41 +24,35 @@ const (
 	typeWatch        byte = 0x14
 	typeUnwatch      byte = 0x15
 	typeOffer        byte = 0x16
-
-	typeOfferStripes   byte = 0x17
-	typeRequestStripes byte = 0x18
-	typeStripe         byte = 0x19
-	typeHint           byte = 0x1a
-	typeExternalPart   byte = 0x1b
+	typeSubscribe    byte = 0x17
+	typePush         byte = 0x18
 )
 
 const (
-	// blobHeaderSize is the length of the big-endian size before each blob of a reply.
+	// blobHeaderSize is the length of the big-endian size before each blob of a body.
 	blobHeaderSize = 4
 	// compressedFlag is set in that size if the blob is in the format of package compression.
 	compressedFlag = 1 << 31
+	// maxBodyBlobCount holds any small file at the smallest chunk size.
+	maxBodyBlobCount = 4096
+	// maxOpenCallCount bounds the open requests, and the watches, in each direction of a link.
+	maxOpenCallCount = 1 << 15
+	// maxOwnCallCount is the bound that this peer keeps. The remote's queues may also hold canceled requests.
+	maxOwnCallCount = maxOpenCallCount / 2
 )
-
-func appendBlobHeader(message []byte, payload compression.Payload) []byte {
-	header := uint32(len(payload.Data))
-	if payload.IsCompressed {
-		header |= compressedFlag
-	}
-	return binary.BigEndian.AppendUint32(message, header)
-}
-
-func sumPlainSizes(payloads []compression.Payload) (total int64) {
-	for _, payload := range payloads {
-		total += int64(payload.PlainSize())
-	}
-	return total
-}
 
 // IsReply reports whether message answers a content request.
 func IsReply(message []byte) bool { return len(message) > 0 && message[0] == typeReply }
 
 func startMessage(messageType byte, id uint64, bodyCapacity int) []byte {
 	return binary.AppendUvarint(append(transport.AllocateMessage(1 + binary.MaxVarintLen64 + bodyCapacity)[:0], messageType), id)
+}
+
+func appendUvarints(message []byte, values ...int) []byte {
+	for _, value := range values {
+		message = binary.AppendUvarint(message, uint64(value))
+	}
+	return message
 }
 
 // treeKey identifies a tree or subtree of a project.
@@ -76,108 +71,140 @@ func readTreeKey(decoder *codec.Decoder) treeKey {
 	return treeKey{project: claim.ProjectID(decoder.ReadRef()), root: tree.ReadRoot(decoder)}
 }
 
-// replyMode says how a tree request may be answered. Each mode includes the lesser ones.
-type replyMode uint8
-
-const (
-	modeImmediate replyMode = iota
-	// modeWaiting lets a source that is fetching the tree itself reply when that ends.
-	modeWaiting
-	// modeStriped lets the body arrive as a stripedReply.
-	modeStriped
-)
-
-// treeRequest asks for every blob of a tree, or for those that it has beyond a base.
-type treeRequest struct {
-	key      treeKey
-	priority priority
-	mode     replyMode
-	// base is a tree that the requester has, or zero.
-	base tree.Root
-}
-
-func (r treeRequest) encode(id uint64) []byte {
-	message := appendTreeKey(startMessage(typeRequestTree, id, 2*maxTreeKeySize), r.key)
-	if message = append(message, byte(r.priority), byte(r.mode)); r.base.Size == 0 {
-		return message
-	}
-	return tree.AppendRoot(message, r.base)
-}
-
-func readTreeRequest(decoder *codec.Decoder) treeRequest {
-	request := treeRequest{key: readTreeKey(decoder), priority: readPriority(decoder), mode: replyMode(decoder.ReadBounded(int64(modeStriped)))}
-	if decoder.Len() > 0 {
-		if request.base = tree.ReadRoot(decoder); request.base.Size == 0 {
-			decoder.Fail("the base of a tree request is empty")
-		}
-	} else if !fitsOneReply(request.key.root) {
-		decoder.Fail("whole-tree request for a large tree")
-	}
-	return request
-}
-
 func readPriority(decoder *codec.Decoder) priority {
-	return priority(decoder.ReadBounded(int64(priorityOldVersion)))
+	return priority(decoder.ReadBounded(priorityCount - 1))
 }
 
-// noPart is the part index of a request for tree nodes.
+// noPart is the part index of a request for anything but the chunks of one part.
 const noPart = -1
 
-// blobRequest asks for nodes of a watched tree, or for chunks of one of its parts. Without a watch,
-// it asks for one-chunk files.
-type blobRequest struct {
+// request asks for the listed blobs, or if there are none, for the body of a tree.
+type request struct {
+	project  claim.ProjectID
+	priority priority
+	// slack is the time until the requester's deadline.
+	slack time.Duration
+
+	// base is a tree that the requester has, or zero.
+	root, base tree.Root
+
+	refs []blob.Ref
+	// maxSize bounds the total plain size of the listed blobs in the reply.
+	maxSize int
+	// watchID names the tree that has the part partIndex.
 	watchID   uint64
 	partIndex int
-	priority  priority
-	// maxSize bounds the total plain size of the blobs in the reply.
-	maxSize int
-	refs    []blob.Ref
-	// mayDefer lets the source refuse a part that has already left its LAN.
-	mayDefer bool
 }
 
-// isLong reports whether the request is for a part that consists of one large chunk.
-func (r blobRequest) isLong() bool { return r.partIndex != noPart && r.maxSize > partSize }
+func (r request) isForTree() bool { return len(r.refs) == 0 }
 
-func (r blobRequest) encode(id uint64) []byte {
-	message := startMessage(typeRequestBlobs, id, 24+len(r.refs)*blob.RefSize)
-	for _, field := range []uint64{r.watchID, uint64(r.partIndex + 1), uint64(r.priority), uint64(r.maxSize), uint64(len(r.refs))} {
-		message = binary.AppendUvarint(message, field)
+// estimateReplySize is exact only for chunks that are not compressed.
+func (r request) estimateReplySize() int {
+	if r.isForTree() {
+		return int(min(r.root.Size, maxWholeTreeSize))
 	}
+	return r.maxSize
+}
+
+func (r request) encode(id uint64) []byte {
+	if r.isForTree() {
+		message := appendTreeKey(startMessage(typeRequestTree, id, 2*maxTreeKeySize), treeKey{r.project, r.root})
+		if message = appendUvarints(message, int(r.priority), int(r.slack.Milliseconds())); r.base.Size == 0 {
+			return message
+		}
+		return tree.AppendRoot(message, r.base)
+	}
+	message := append(startMessage(typeRequestBlobs, id, (2+len(r.refs))*blob.RefSize), r.project[:]...)
+	message = binary.AppendUvarint(appendUvarints(message, int(r.priority), int(r.slack.Milliseconds())), r.watchID)
+	message = appendUvarints(message, r.partIndex+1, r.maxSize, len(r.refs))
 	for _, ref := range r.refs {
 		message = append(message, ref[:]...)
 	}
-	return codec.AppendBool(message, r.mayDefer)
+	return message
 }
 
-func readBlobRequest(decoder *codec.Decoder) blobRequest {
-	request := blobRequest{
-		watchID:   decoder.ReadUvarint(),
-		partIndex: int(decoder.ReadBounded(maxPartCount)) - 1,
-		priority:  readPriority(decoder),
-		maxSize:   int(decoder.ReadBounded(blob.MaxSize)),
-		refs:      make([]blob.Ref, decoder.ReadBounded(maxPartRefCount)),
+func readRequest(messageType byte, decoder *codec.Decoder) request {
+	r := request{project: claim.ProjectID(decoder.ReadRef()), partIndex: noPart}
+	if messageType == typeRequestTree {
+		r.root = tree.ReadRoot(decoder)
 	}
-	for index := range request.refs {
-		request.refs[index] = decoder.ReadRef()
+	r.priority, r.slack = readPriority(decoder), time.Duration(decoder.ReadBounded(maxSlack.Milliseconds()))*time.Millisecond
+	switch {
+	case messageType == typeRequestBlobs:
+		r.watchID, r.partIndex = decoder.ReadUvarint(), int(decoder.ReadBounded(maxPartCount))-1
+		r.maxSize, r.refs = int(decoder.ReadBounded(blob.MaxSize)), make([]blob.Ref, decoder.ReadBounded(maxPartRefCount))
+		for index := range r.refs {
+			r.refs[index] = decoder.ReadRef()
+		}
+		if len(r.refs) == 0 {
+			decoder.Fail("a blob request lists no blob")
+		}
+	case decoder.Len() > 0:
+		if r.base = tree.ReadRoot(decoder); r.base.Size == 0 {
+			decoder.Fail("the base of a tree request is empty")
+		}
+	case r.root.Size > maxWholeTreeSize:
+		decoder.Fail("a tree request without a base names a large tree")
 	}
-	request.mayDefer = decoder.ReadBool()
-	return request
+	return r
 }
 
-// readReplyBlobs splits the body of a reply. It decompresses nothing.
-func readReplyBlobs(body []byte) ([]compression.Payload, error) {
+func appendBlobHeader(message []byte, payload compression.Payload) []byte {
+	header := uint32(len(payload.Data))
+	if payload.IsCompressed {
+		header |= compressedFlag
+	}
+	return binary.BigEndian.AppendUint32(message, header)
+}
+
+// readBodyBlobs splits the body of a reply or a push. It decompresses nothing.
+func readBodyBlobs(body []byte) ([]compression.Payload, error) {
 	var blobs []compression.Payload
 	decoder := codec.NewDecoder(body)
 	for decoder.Len() > 0 {
-		if len(blobs) == maxReplyBlobCount {
-			decoder.Fail("too many blobs in a reply")
+		if len(blobs) == maxBodyBlobCount {
+			decoder.Fail("too many blobs in a body")
 		} else if header := decoder.ReadFixed(blobHeaderSize); header != nil {
 			field := binary.BigEndian.Uint32(header)
 			blobs = append(blobs, compression.Payload{Data: decoder.ReadFixed(int(field &^ compressedFlag)), IsCompressed: field&compressedFlag != 0})
 		}
 	}
 	return blobs, decoder.Finish()
+}
+
+func sumPlainSizes(payloads []compression.Payload) (total int64) {
+	for _, payload := range payloads {
+		total += int64(payload.PlainSize())
+	}
+	return total
+}
+
+// watch asks for offers of a tree, now and as its parts arrive.
+type watch struct {
+	key      treeKey
+	priority priority
+	// isFetchingForLAN tells a device on the same LAN that the watcher expects to get the tree from outside.
+	isFetchingForLAN bool
+	// author, if not zero, says that the watcher accepts to wait for the parts that other devices get from the author.
+	author claim.DeviceID
+}
+
+func (w watch) encode(id uint64) []byte {
+	message := appendTreeKey(startMessage(typeWatch, id, maxTreeKeySize+2+len(w.author)), w.key)
+	if message = codec.AppendBool(append(message, byte(w.priority)), w.isFetchingForLAN); w.author == (claim.DeviceID{}) {
+		return message
+	}
+	return append(message, w.author[:]...)
+}
+
+func readWatch(decoder *codec.Decoder) watch {
+	w := watch{key: readTreeKey(decoder), priority: readPriority(decoder), isFetchingForLAN: decoder.ReadBool()}
+	if decoder.Len() > 0 {
+		if w.author = claim.DeviceID(decoder.ReadRef()); w.author == (claim.DeviceID{}) {
+			decoder.Fail("the author of a watch is zero")
+		}
+	}
+	return w
 }
 
 // offerKind is what an offer says about a watched tree.
@@ -188,16 +215,14 @@ const (
 	offerParts offerKind = iota
 	// offerComplete means that the source has the whole tree.
 	offerComplete
-	// offerUploaded means that the source is sending the listed parts to other peers.
-	offerUploaded
-	// offerReserved means that a source on the same LAN is fetching the listed parts from outside, and offerReleased
-	// that it has stopped without getting them.
-	offerReserved
-	offerReleased
-	// offerExternal means that the listed parts have already left the source's LAN.
-	offerExternal
 	// offerIncomplete answers a repeated watch, and withdraws any offerComplete.
 	offerIncomplete
+	// offerTaken withholds the listed parts, which other devices are getting, until offerReleased lists them.
+	offerTaken
+	offerReleased
+	// offerPaused withholds all parts, which faster devices are getting, until offerResumed.
+	offerPaused
+	offerResumed
 )
 
 type offer struct {
@@ -206,17 +231,37 @@ type offer struct {
 }
 
 func (o offer) encode(watchID uint64) []byte {
-	message := append(startMessage(typeOffer, watchID, 1+2*len(o.partIndexes)), byte(o.kind))
-	for _, partIndex := range o.partIndexes {
-		message = binary.AppendUvarint(message, uint64(partIndex))
-	}
-	return message
+	return appendUvarints(append(startMessage(typeOffer, watchID, 1+2*len(o.partIndexes)), byte(o.kind)), o.partIndexes...)
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerIncomplete)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerResumed)))}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}
 	return result
+}
+
+// pushBlockSize is the length of each block of a pushed body but the last.
+const pushBlockSize = 16 << 10
+
+// block is one piece of the pushed body of a tree.
+type block struct {
+	key             treeKey
+	bodySize, index int
+	data            []byte
+}
+
+func (b block) encode() []byte {
+	message := appendTreeKey(startMessage(typePush, 0, maxTreeKeySize+8+len(b.data)), b.key)
+	return append(appendUvarints(message, b.bodySize, b.index), b.data...)
+}
+
+func readBlock(decoder *codec.Decoder) block {
+	b := block{key: readTreeKey(decoder), bodySize: int(decoder.ReadBounded(maxBodySize))}
+	b.index = int(decoder.ReadBounded(maxBodySize / pushBlockSize))
+	if b.data = decoder.ReadFixed(decoder.Len()); len(b.data) == 0 || len(b.data) != min(pushBlockSize, b.bodySize-b.index*pushBlockSize) {
+		decoder.Fail("a pushed block has the wrong length")
+	}
+	return b
 }

@@ -2,145 +2,104 @@ package fetch
 
 import (
 	"container/list"
+	"context"
 	"time"
 )
 
 // minStallDuration is how long a stalled download stays in memory at least, so that offers can arrive.
 const minStallDuration = 2 * time.Second
 
-// reserveDivisor gives the share of a pool's limits that each priority may use although later ones have filled the pool.
-const reserveDivisor = 8
+// There is a pool of small and one of large trees for urgent downloads, for current versions and for old ones.
+// So none of those kinds can keep another out of memory.
+const poolCount = 6
 
-// pool bounds and schedules either the small or the large downloads.
+var maxTrackedCounts = [poolCount]int{4096, 1024, 4096, 1024, 1024, 64}
+
+// pool bounds the downloads of one kind.
 type pool struct {
-	maxTrackedCount, maxSlotCount int
-	// tracked counts all downloads, and slots the running ones that have something to request or to receive.
-	tracked, slots priorityCounts
-	queue          agingQueue[*download]
+	trackedCount int
 	// stalled lists *download by ascending stallTime.
 	stalled list.List
+	// changed, if not nil, is closed when a download leaves the pool or stalls.
+	changed chan struct{}
 }
 
-func (f *Fetcher) getPool(isSmallPool bool) *pool {
-	if isSmallPool {
-		return &f.smallPool
+func (j *job) getPoolIndex() (index int) {
+	if j.priority == priorityOld {
+		index = 4
+	} else if !j.priority.isUrgent() {
+		index = 2
 	}
-	return &f.largePool
+	if !isSmall(j.key.root.Size) {
+		index++
+	}
+	return index
 }
 
-func (p *pool) hasRoom(priority priority) bool {
-	switch {
-	case priority <= priorityReader:
-		return p.tracked.countUpTo(priority) < 2*p.maxTrackedCount
-	case priority == priorityOldVersion:
-		return p.tracked[priorityOldVersion] < p.maxSlotCount/2
-	}
-	return p.tracked.countAll() < p.maxTrackedCount || p.tracked.countUpTo(priority) < p.maxTrackedCount/reserveDivisor
+func (d *download) getPool() *pool { return &d.downloader.pools[d.getPoolIndex()] }
+
+func (p *pool) releaseLocked() {
+	p.trackedCount--
+	p.notifyLocked()
 }
 
-func (p *pool) hasSlot(priority priority) bool {
-	switch priority {
-	case priorityLiveEdit:
-		return true
-	case priorityReader:
-		return p.slots[priorityReader] < p.maxSlotCount
+func (p *pool) notifyLocked() {
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
 	}
-	return p.slots.countAll() < p.maxSlotCount || p.slots.countUpTo(priority) < p.maxSlotCount/reserveDivisor
 }
 
-// mayDisplace reports whether a stalled download is dropped to make room for one of priority p.
-func (p priority) mayDisplace(stalled *download) bool {
-	switch {
-	case stalled.hasReader():
-		return false
-	case p <= priorityReader:
-		return stalled.priority <= priorityReader
-	}
-	return p != priorityOldVersion || stalled.priority == priorityOldVersion
-}
-
-// makeRoomLocked reports whether pool has room for a download, after dropping those that have been
-// stalled the longest if necessary. An old version also waits while many downloads are not stalled.
-func (f *Fetcher) makeRoomLocked(pool *pool, priority priority) bool {
-	if priority == priorityOldVersion && pool.tracked.countAll()-pool.stalled.Len() >= pool.maxSlotCount/2 {
-		return false
-	}
-	for element := pool.stalled.Front(); element != nil && !pool.hasRoom(priority); {
+// makeRoomLocked reports whether a pool has room for a download, after dropping those that have been stalled longest
+// if necessary. It drops none that a reader waits for.
+func (q *Downloader) makeRoomLocked(poolIndex int) bool {
+	p := &q.pools[poolIndex]
+	for element := p.stalled.Front(); element != nil && p.trackedCount >= maxTrackedCounts[poolIndex]; {
 		oldest := element.Value.(*download)
 		if time.Since(oldest.stallTime) < minStallDuration || oldest.hasUnsentWatch() {
 			break
 		}
-		element = element.Next()
-		if priority.mayDisplace(oldest) {
-			f.dropDownloadLocked(oldest)
+		if element = element.Next(); !oldest.hasReader() {
+			q.recordDropLocked(oldest.key.project)
+			oldest.finishLocked(errStalled)
 		}
 	}
-	return pool.hasRoom(priority)
+	return p.trackedCount < maxTrackedCounts[poolIndex]
 }
 
-// admitJobLocked tracks job unless its pool is full.
-func (f *Fetcher) admitJobLocked(job downloadJob) bool {
-	if f.downloads[job.key] == nil && !f.makeRoomLocked(f.getPool(isSmall(job.key.root)), job.priority) {
-		return false
+// admitJobLocked returns the download of a job, or nil if its pool is full.
+func (q *Downloader) admitJobLocked(added job) *download {
+	if q.downloads[added.key] == nil && !q.makeRoomLocked(added.getPoolIndex()) {
+		return nil
 	}
-	f.trackJobLocked(job)
-	return true
+	return q.trackJobLocked(added)
 }
 
-// setPriorityLocked changes the priority of a tracked download.
-func (f *Fetcher) setPriorityLocked(download *download, priority priority) {
-	pool, previous := f.getPool(isSmall(download.key.root)), download.priority
-	if download.priority = priority; priority == previous || download.state == stateFinished {
-		return
-	}
-	pool.tracked[previous]--
-	pool.tracked[priority]++
-	if download.hasSlot {
-		pool.slots[previous]--
-		pool.slots[priority]++
-	}
-	if priority < previous && (download.state == stateQueued || download.state == stateBatched) {
-		f.queueDownloadLocked(download)
-	}
-}
-
-// setSlotLocked counts a running download against its pool's slots, even beyond their limit, or frees its slot.
-func (f *Fetcher) setSlotLocked(download *download, hasSlot bool) {
-	pool := f.getPool(isSmall(download.key.root))
-	switch {
-	case download.hasSlot == hasSlot:
-	case hasSlot:
-		download.hasSlot = true
-		pool.slots[download.priority]++
-	default:
-		download.hasSlot = false
-		pool.slots[download.priority]--
-		f.startQueuedLocked(pool)
-	}
-}
-
-func (f *Fetcher) queueDownloadLocked(download *download) {
-	pool := f.getPool(isSmall(download.key.root))
-	if download.isPromoted {
-		f.startDownloadLocked(pool, download)
-		return
-	}
-	download.state = stateQueued
-	pool.queue.push(download.priority, download)
-	f.startQueuedLocked(pool)
-}
-
-func (f *Fetcher) startQueuedLocked(pool *pool) {
-	for pool.queue.length > 0 && pool.hasSlot(pool.queue.getFirstPriority()) {
-		var next *download
-		if pool.slots.countAll() < pool.maxSlotCount {
-			next = pool.queue.pop()
-		} else {
-			next = pool.queue.popFrom(pool.queue.getFirstPriority()) // It takes a slot that is reserved for its priority.
+// waitForAdmission tracks a job once its pool has room. It returns false once ctx ends or isObsoleteLocked is true.
+func (q *Downloader) waitForAdmission(ctx context.Context, added job, isObsoleteLocked func() bool) bool {
+	for {
+		q.mutex.Lock()
+		if isObsolete := isObsoleteLocked(); isObsolete || q.admitJobLocked(added) != nil {
+			q.unlock()
+			return !isObsolete
 		}
-		// A download whose priority was raised has a stale entry.
-		if next.state == stateQueued {
-			f.startDownloadLocked(pool, next)
+		p := &q.pools[added.getPoolIndex()]
+		if p.changed == nil {
+			p.changed = make(chan struct{})
+		}
+		changed, isDropPending := p.changed, p.stalled.Len() > 0
+		q.unlock()
+		var dropTime <-chan time.Time
+		if isDropPending {
+			dropTime = time.After(minStallDuration / 4)
+		}
+		select {
+		case <-changed:
+		case <-dropTime:
+		case <-ctx.Done():
+			return false
+		case <-q.group.Context().Done():
+			return false
 		}
 	}
 }

@@ -3,15 +3,20 @@ package fetch
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/base/timing"
-	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
+
+const nodeFetchConcurrency = 16
 
 // RangeRequest is the argument of FetchRange.
 type RangeRequest struct {
@@ -26,36 +31,37 @@ type RangeRequest struct {
 	SkipsRest bool
 }
 
-func (r RangeRequest) newJob(subtree tree.Root, priority priority) downloadJob {
-	return downloadJob{key: treeKey{r.Project, subtree}, priority: priority, author: r.Author}
-}
-
-func (r RangeRequest) newIdleError() error {
-	return errcode.Incomplete.Errorf("content %s is incomplete or damaged in the %d bytes at offset %d, and no peer sent any of them for %v",
-		r.Root.Ref, r.Length, r.Offset, r.IdleTimeout)
+// newJob has the priority that remains once the reader has left, so that the read-ahead from before a seek does not
+// delay the range after it.
+func (r RangeRequest) newJob(subtree tree.Root) job {
+	return job{key: treeKey{r.Project, subtree}, priority: priorityCurrent, author: r.Author, fileRoot: r.Root}
 }
 
 // FetchRange returns once the chunks of a byte range and the nodes above them are stored. It
 // transfers them ahead of background transfers, and then queues the rest of the tree as one of those,
 // unless request.SkipsRest is set.
-func (f *Fetcher) FetchRange(ctx context.Context, request RangeRequest) error {
-	defer f.options.Content.ReportWrittenTrees(request.Project, request.Root) // Its downloads report only subtrees.
-	subtrees, err := f.selectSubtrees(ctx, request, request.Root, 0)
+func (q *Downloader) FetchRange(ctx context.Context, request RangeRequest) error {
+	defer q.Content.ReportWrittenTrees(request.Project, request.Root) // Its downloads report only subtrees.
+	subtrees, err := q.selectSubtrees(ctx, request, request.Root, 0)
 	if err != nil {
 		return err
 	}
-	downloads := f.acquireDownloads(request, subtrees)
-	defer f.releaseDownloads(downloads)
-	if err := f.waitForDownloads(ctx, request, downloads); err != nil || request.Length == request.Root.Size {
-		return err
+	downloads := q.acquireDownloads(request, subtrees)
+	defer q.releaseDownloads(downloads)
+	for _, d := range downloads {
+		if err := q.waitWhileActive(ctx, request, downloads, d, nil); err != nil {
+			return err
+		}
 	}
 	// If the range was the last one missing, the job only resolves the tree.
-	if request.SkipsRest && !f.isComplete(treeKey{request.Project, request.Root}) {
+	if request.Length == request.Root.Size || (request.SkipsRest && !q.blobs.isComplete(treeKey{request.Project, request.Root})) {
 		return nil
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.admitJobLocked(request.newJob(request.Root, rankBySize(request.Root.Size)))
+	q.mutex.Lock()
+	defer q.unlock()
+	if d := q.admitJobLocked(request.newJob(request.Root)); d != nil && request.SkipsRest {
+		d.requestPlanLocked()
+	}
 	return nil
 }
 
@@ -67,9 +73,9 @@ type rangeSubtree struct {
 
 // selectSubtrees returns incomplete subtrees that cover the range's intersection with subtree, which
 // starts at the file offset start. It fetches the nodes that it has to descend into.
-func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subtree tree.Root, start int64) ([]rangeSubtree, error) {
+func (q *Downloader) selectSubtrees(ctx context.Context, request RangeRequest, subtree tree.Root, start int64) ([]rangeSubtree, error) {
 	overlap := min(start+subtree.Size, request.Offset+request.Length) - max(start, request.Offset)
-	if overlap <= 0 || f.isComplete(treeKey{request.Project, subtree}) {
+	if overlap <= 0 || q.blobs.isComplete(treeKey{request.Project, subtree}) {
 		return nil, nil
 	}
 	// One download of a subtree is cheaper than one for each of its chunks, so a little excess is accepted.
@@ -80,13 +86,13 @@ func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subt
 	if subtree.Depth == 0 || subtree.Size-overlap <= maxExcess {
 		return []rangeSubtree{{subtree, start + subtree.Size}}, nil
 	}
-	children, err := f.fetchChildren(ctx, request, subtree)
+	children, err := q.fetchChildren(ctx, request, subtree)
 	if err != nil {
 		return nil, err
 	}
 	var selected []rangeSubtree
 	for _, child := range children {
-		descendants, err := f.selectSubtrees(ctx, request, child, start)
+		descendants, err := q.selectSubtrees(ctx, request, child, start)
 		if err != nil {
 			return nil, err
 		}
@@ -96,146 +102,104 @@ func (f *Fetcher) selectSubtrees(ctx context.Context, request RangeRequest, subt
 }
 
 // fetchChildren decodes node, after fetching its blob if that is absent.
-func (f *Fetcher) fetchChildren(ctx context.Context, request RangeRequest, node tree.Root) ([]tree.Root, error) {
-	ctx, cancel := f.withIdleTimeout(ctx, request, func() []*download {
-		if running := f.nodeDownloads[treeKey{request.Project, node}]; running != nil {
-			return []*download{running}
-		}
-		return nil
-	})
-	defer cancel()
+func (q *Downloader) fetchChildren(ctx context.Context, request RangeRequest, node tree.Root) ([]tree.Root, error) {
 	for {
-		data, err := f.options.Store.Read(node.Ref)
-		if err == nil {
-			return tree.DecodeNode(node, data)
+		children, err := q.blobs.readNode(request.Project, node)
+		if !errors.Is(err, errcode.NotFound) {
+			return children, err
 		}
-		if errors.Is(err, errcode.NotFound) {
-			err = f.fetchNode(ctx, request.newJob(node, priorityReader))
-		}
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		} else if err != nil {
+		if err := q.fetchNode(ctx, request, node); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// fetchNode transfers the root blob of job in the caller's goroutine. If another caller is already
-// doing so, it waits for that one and returns nil whatever the outcome.
-func (f *Fetcher) fetchNode(ctx context.Context, job downloadJob) error {
-	created := &download{downloadJob: job, state: stateRunning, changed: workqueue.NewSignal(), done: make(chan struct{})}
-	f.mutex.Lock()
-	existing := f.nodeDownloads[job.key]
-	if existing == nil {
-		f.nodeDownloads[job.key] = created
+// fetchNode shares the download of the node's whole tree if there is one.
+func (q *Downloader) fetchNode(ctx context.Context, request RangeRequest, node tree.Root) error {
+	nodeJob := request.newJob(node)
+	nodeJob.isNodeOnly = true
+	q.mutex.Lock()
+	d := q.trackJobLocked(nodeJob)
+	if d.nodeReaderCount++; d.nodeReaders == nil {
+		d.changePriorityLocked(func() { d.nodeReaders = make(chan struct{}) })
+		d.requestPlanLocked()
 	}
-	f.mutex.Unlock()
-	if existing != nil {
-		select {
-		case <-existing.done:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
+	isStored := d.nodeReaders
+	q.unlock()
+	err := q.waitWhileActive(ctx, request, []*download{d}, d, isStored)
+	q.mutex.Lock()
+	defer q.unlock()
+	if d.nodeReaderCount--; d.nodeReaderCount == 0 && d.isNodeOnly {
+		d.finishLocked(errStalled)
+	} else if d.nodeReaderCount == 0 {
+		d.changePriorityLocked(func() { d.nodeReaders = nil })
 	}
-	err := f.transferNode(ctx, created)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, holder := range slices.Clone(created.holders) {
-		holder.removeLocked()
-	}
-	delete(f.nodeDownloads, job.key)
-	close(created.done)
 	return err
 }
 
-func (f *Fetcher) transferNode(ctx context.Context, download *download) error {
-	for delay := minRetryDelay; ; {
-		err := f.transferUnits(ctx, download, []*unit{{partIndex: noPart, blobs: []tree.Root{download.key.root}, size: maxNodeSize}})
-		if !errors.Is(err, errStalled) {
-			return err
-		}
-		select {
-		case <-download.changed:
-		case <-time.After(delay):
-			f.mutex.Lock()
-			search := holderSearch{}.addDownload(download)
-			download.retryCount++
-			download.repeatWatchesLocked() // The watch of a download of the node's whole tree may have replaced them.
-			f.mutex.Unlock()
-			f.options.Topology.FindHolders(download.key.project, search.authors, search.scope)
-			delay = min(2*delay, maxRetryDelay)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// acquireDownloads orders subtrees by their offsets, so that a read-ahead does not overtake the bytes before it. They
-// precede the reads of whole files, whose order is random.
-func (f *Fetcher) acquireDownloads(request RangeRequest, subtrees []rangeSubtree) []*download {
+// acquireDownloads ranks subtrees by their offsets, so that a read-ahead does not overtake the bytes before it.
+func (q *Downloader) acquireDownloads(request RangeRequest, subtrees []rangeSubtree) []*download {
 	downloads := make([]*download, len(subtrees))
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.unlock()
 	for index, subtree := range subtrees {
-		downloads[index] = f.trackJobLocked(request.newJob(subtree.root, priorityReader))
-		if downloads[index].readerCount++; request.Length < request.Root.Size {
-			downloads[index].tieBreaker = uint64(subtree.endOffset)
+		downloads[index] = q.trackJobLocked(request.newJob(subtree.root))
+		if request.Length < request.Root.Size && downloads[index].readerCount == 0 {
+			downloads[index].rangeDeadline = newRank(priorityRead, time.Now(), subtree.endOffset-request.Offset).deadline
 		}
+		downloads[index].addReadersLocked(1)
 	}
 	return downloads
 }
 
-// releaseDownloads lowers the priority of the downloads that have lost their last reader, so that
-// the read-ahead from before a seek does not delay the range after it.
-func (f *Fetcher) releaseDownloads(downloads []*download) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, download := range downloads {
-		if download.readerCount--; download.readerCount == 0 && download.priority == priorityReader {
-			f.setPriorityLocked(download, rankBySize(download.key.root.Size))
+// waitWhileActive waits until awaited ends or isStored is closed. It fails once none of downloads has had activity
+// for request.IdleTimeout.
+func (q *Downloader) waitWhileActive(ctx context.Context, request RangeRequest, downloads []*download, awaited *download, isStored <-chan struct{}) error {
+	for timeout := request.IdleTimeout; ; {
+		select {
+		case <-awaited.done:
+			return awaited.err
+		case <-isStored:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(timeout):
+		}
+		timeout = 0
+		q.mutex.Lock()
+		for _, d := range downloads {
+			timeout = max(timeout, time.Until(d.getActivityTime().Add(request.IdleTimeout)))
+		}
+		if q.unlock(); timeout == 0 {
+			return errcode.Incomplete.Errorf("content %s is incomplete or damaged in the %d bytes at offset %d, and no peer sent any of them for %v",
+				request.Root.Ref, request.Length, request.Offset, request.IdleTimeout)
 		}
 	}
 }
 
-func (f *Fetcher) waitForDownloads(ctx context.Context, request RangeRequest, downloads []*download) error {
-	ctx, cancel := f.withIdleTimeout(ctx, request, func() []*download { return downloads })
-	defer cancel()
-	for _, pending := range downloads {
-		select {
-		case <-pending.done:
-			if pending.err != nil {
-				return pending.err
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
+// FetchNodes stores the nodes of a tree, without its chunks.
+func (q *Downloader) FetchNodes(ctx context.Context, project claim.ProjectID, version completeness.Version) error {
+	request := RangeRequest{Project: project, Root: version.Root, Author: version.Author, Length: version.Root.Size, IdleTimeout: maxRetryDelay}
+	for level := []tree.Root{version.Root}; len(level) > 0 && level[0].Depth > 0; {
+		var mutex sync.Mutex
+		isNext := map[tree.Root]bool{}
+		fetches, ctx := errgroup.WithContext(ctx)
+		fetches.SetLimit(nodeFetchConcurrency)
+		for _, node := range level {
+			fetches.Go(func() error {
+				children, err := q.fetchChildren(ctx, request, node)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index := 0; index < len(children) && node.Depth > 1; index++ {
+					isNext[children[index]] = true
+				}
+				return err
+			})
 		}
+		if err := fetches.Wait(); err != nil {
+			return err
+		}
+		level = slices.Collect(maps.Keys(isNext))
 	}
 	return nil
-}
-
-// withIdleTimeout returns a context that ends once none of the listed downloads has had activity for request.IdleTimeout.
-// Content that arrives while one of them waits for a slot counts as activity.
-func (f *Fetcher) withIdleTimeout(ctx context.Context, request RangeRequest, listDownloadsLocked func() []*download) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		samples := map[*download]Progress{}
-		for deadline := time.Now().Add(request.IdleTimeout); ; {
-			f.mutex.Lock()
-			for _, listed := range listDownloadsLocked() {
-				sample, activityTime := f.sampleProgressLocked(listed), listed.activityTime
-				if sample.hasAdvancedInQueue(samples[listed]) {
-					activityTime = time.Now()
-				}
-				if samples[listed] = sample; activityTime.Add(request.IdleTimeout).After(deadline) {
-					deadline = activityTime.Add(request.IdleTimeout)
-				}
-			}
-			f.mutex.Unlock()
-			if remaining := time.Until(deadline); remaining <= 0 || timing.Sleep(ctx, remaining) != nil {
-				break
-			}
-		}
-		cancel(request.newIdleError())
-	}()
-	return ctx, func() { cancel(nil) }
 }

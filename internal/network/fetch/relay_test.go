@@ -8,7 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 )
 
-func TestRequestIsNotRepeatedThroughTheSameRelay(t *testing.T) {
+func TestRequestIsNotMovedWithinTheSameRelay(t *testing.T) {
 	for name, isShared := range map[string]bool{"one relay": true, "two relays": false} {
 		t.Run(name, func(t *testing.T) {
 			simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
@@ -19,11 +19,13 @@ func TestRequestIsNotRepeatedThroughTheSameRelay(t *testing.T) {
 				}
 				mesh.SetConditions(mesh.Nodes[0], receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: largeFileSize, Relay: fastRelay})
 				mesh.SetConditions(mesh.Nodes[1], receiver, simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: largeFileSize / 48, Relay: slowRelay})
+				previousBytes := mesh.Nodes[0].Engine.FetchStats().SentBytes
 				receiver.Start()
-				receiver.WaitForFile(30*time.Second, project, "clip", data)
-				mesh.Advance(10 * time.Second)
-				if isRepeated := receiver.ReceivedBytes() > largeFileSize*11/10; isRepeated == isShared {
-					t.Fatalf("received %d bytes for a file of %d", receiver.ReceivedBytes(), largeFileSize)
+				mesh.Advance(30 * time.Second) // A read would use every source.
+				receiver.WaitForFile(0, project, "clip", data)
+				fastBytes := mesh.Nodes[0].Engine.FetchStats().SentBytes - previousBytes
+				if isMoved := fastBytes >= largeFileSize; isMoved == isShared {
+					t.Fatalf("the fast source sent %d bytes of a file of %d", fastBytes, largeFileSize)
 				}
 			})
 		})

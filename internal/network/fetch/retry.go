@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,17 +14,72 @@ const (
 	// A stalled download is retried after minRetryDelay, doubled each time up to maxRetryDelay.
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 32 * time.Second
-	// From this retry on, about 7 s after the stall, each one repeats the download's watches.
+	// After unavailableRetryCount retries, about 3.5 s, a tree counts as unavailable. From the next one on, each
+	// repeats the download's watches.
+	unavailableRetryCount = 3
 	watchRepeatRetryCount = 4
 	// diskFullRetryDelay is the interval at which free space is checked while a download needs it.
 	diskFullRetryDelay = 3 * time.Second
-	// maxDormantRetryCount bounds the dormant downloads that one round runs again.
+	// maxDormantRetryCount bounds the dormant downloads whose watches one round repeats.
 	maxDormantRetryCount = 64
-	// maxAuthorsPerRetry bounds the authors that one round dials for one project.
-	maxAuthorsPerRetry = 8
-	// busySearchInterval separates the searches of a project that awaits content from more than maxAuthorsPerRetry authors.
+	// A version is probably queued on its author's uplink while other content of that author has arrived within
+	// authorProgressTimeout. Its first retry then waits, for at most maxQueueDelay.
+	authorProgressTimeout = 3 * time.Second
+	maxQueueDelay         = 30 * time.Second
+	// maxAuthorsPerSearch and maxRootsPerSearch bound one Search.
+	maxAuthorsPerSearch = 8
+	maxRootsPerSearch   = 1024
+	// busySearchInterval separates the searches of a project that awaits content from more than maxAuthorsPerSearch authors.
 	busySearchInterval = 8 * time.Second
 )
+
+// SearchScope says which subscribers are asked for content that no neighbor has offered.
+type SearchScope uint8
+
+const (
+	// SearchAuthors asks only the authors and the known holders.
+	SearchAuthors SearchScope = iota
+	// SearchKnownContent also asks the subscribers that have not been asked yet, while SearchState.IsSeeking is set.
+	SearchKnownContent
+	// SearchNewContent asks all subscribers again.
+	SearchNewContent
+)
+
+// Search describes stalled downloads of one project.
+type Search struct {
+	// Devices lists authors and likely holders.
+	Devices []claim.DeviceID
+	// Roots lists the trees that have just stalled.
+	Roots     []tree.Root
+	Scope     SearchScope
+	hasReader bool
+}
+
+func (s *Search) addDownload(d *download) {
+	switch s.hasReader = s.hasReader || d.hasReader(); {
+	case d.retryCount == 0 && len(s.Roots) < maxRootsPerSearch:
+		s.Roots = append(s.Roots, d.getFileRoot())
+	case d.retryCount == 1:
+		s.Scope = SearchNewContent
+	case d.retryCount > 1:
+		s.Scope = max(s.Scope, SearchKnownContent)
+	}
+	for _, device := range append([]claim.DeviceID{d.author}, d.likelyHolders...) {
+		if device != (claim.DeviceID{}) && len(s.Devices) < maxAuthorsPerSearch && !slices.Contains(s.Devices, device) {
+			s.Devices = append(s.Devices, device)
+		}
+	}
+}
+
+// getFileRoot returns the root of the file to which the tree belongs, as far as that is known.
+func (d *download) getFileRoot() tree.Root {
+	if len(d.parents) > 0 {
+		return d.parents[0].getFileRoot()
+	} else if d.fileRoot.Size > 0 {
+		return d.fileRoot
+	}
+	return d.key.root
+}
 
 // retryState is the one timer of all stalled downloads.
 type retryState struct {
@@ -42,31 +99,35 @@ type delayedSearch struct {
 	scope SearchScope
 }
 
-// admitSearch returns the search to run now, if any. authorCount counts the authors of the project's stalled downloads.
-func (l *searchLimiter) admitSearch(project claim.ProjectID, search holderSearch, authorCount int, now time.Time) (_ holderSearch, isAdmitted bool) {
+// admitSearch reports whether to run search now, and widens it. authorCount counts the authors of the project's
+// stalled downloads.
+func (l *searchLimiter) admitSearch(project claim.ProjectID, search *Search, authorCount int) bool {
 	if *l == nil {
 		*l = searchLimiter{}
 	}
 	delayed, isDelayed := (*l)[project]
 	if !isDelayed {
-		delayed.dueTime = now.Add(busySearchInterval)
+		delayed.dueTime = time.Now().Add(busySearchInterval)
 	}
-	search.scope = max(search.scope, delayed.scope)
-	if authorCount <= maxAuthorsPerRetry || search.hasReader || !now.Before(delayed.dueTime) {
+	search.Scope = max(search.Scope, delayed.scope)
+	if authorCount <= maxAuthorsPerSearch || search.hasReader || !time.Now().Before(delayed.dueTime) {
 		delete(*l, project)
-		return search, true
+		return true
 	}
-	(*l)[project] = delayedSearch{dueTime: delayed.dueTime, scope: search.scope}
-	return search, false
+	(*l)[project] = delayedSearch{dueTime: delayed.dueTime, scope: search.Scope}
+	return false
 }
 
 func (d *download) getRetryTime() time.Time {
 	if d.isDiskFull {
-		return d.stallTime.Add(diskFullRetryDelay)
+		return d.retryStartTime.Add(diskFullRetryDelay)
 	}
 	delay := min(minRetryDelay<<min(d.retryCount, 16), maxRetryDelay)
 	if d.isDormant() {
-		return d.retryStartTime.Add(delay - d.retryStartTime.Sub(d.retryStartTime.Truncate(delay))) // They share their rounds.
+		return d.retryStartTime.Truncate(delay).Add(delay) // They share their rounds.
+	}
+	if progressTime := d.project.progressTimes[d.author]; d.retryCount == 0 && !d.getPriority().isUrgent() && time.Since(progressTime) < authorProgressTimeout {
+		return d.retryStartTime.Add(min(max(progressTime.Add(authorProgressTimeout).Sub(d.retryStartTime), delay), maxQueueDelay))
 	}
 	return d.retryStartTime.Add(delay)
 }
@@ -74,144 +135,144 @@ func (d *download) getRetryTime() time.Time {
 // isDormant reports whether no source has offered the tree although its watches were repeated. An offer or a new
 // source wakes such a download, so a retry rarely finds anything.
 func (d *download) isDormant() bool {
-	return d.retryCount >= watchRepeatRetryCount && d.readerCount == 0 && !d.isDiskFull &&
-		!slices.ContainsFunc(d.holders, func(source *holder) bool { return source.hasRoot })
+	return d.retryCount >= watchRepeatRetryCount && !d.hasReader() && !d.isDiskFull &&
+		!slices.ContainsFunc(d.holders, func(h *holder) bool { return h.hasRoot })
 }
 
-func (f *Fetcher) scheduleRetryLocked(deadline time.Time) {
+func (d *download) setRetryCountLocked(count int) {
+	previous := d.retryCount
+	if d.retryCount = count; count == unavailableRetryCount {
+		d.reportChangeLocked()
+	}
+	if (count == 0) != (previous == 0) {
+		for _, h := range d.holders {
+			h.updateWatchLocked()
+		}
+	}
+}
+
+func (q *Downloader) scheduleRetryLocked(deadline time.Time) {
 	const granularity = 250 * time.Millisecond
-	if !f.retry.deadline.IsZero() && !deadline.Add(granularity).Before(f.retry.deadline) {
+	if !q.retry.deadline.IsZero() && !deadline.Add(granularity).Before(q.retry.deadline) {
 		return
 	}
 	delay := max(time.Until(deadline), granularity)
-	f.retry.deadline = time.Now().Add(delay)
-	if f.retry.timer == nil {
-		f.retry.timer = f.group.RunAfter(delay, f.retryStalledDownloads)
+	if q.retry.deadline = time.Now().Add(delay); q.retry.timer == nil {
+		q.retry.timer = q.runLockedAfter(delay, q.retryStalledLocked)
 	} else {
-		f.retry.timer.Reset(delay)
+		q.retry.timer.Reset(delay)
 	}
 }
 
-// SearchScope says which devices are asked for content that no neighbor has offered.
-type SearchScope uint8
-
-const (
-	// SearchAuthors asks only the authors.
-	SearchAuthors SearchScope = iota
-	// SearchKnownContent also asks the subscribers that have not been asked yet, while IsSeekingHolders is true.
-	SearchKnownContent
-	// SearchNewContent asks all subscribers again.
-	SearchNewContent
-)
-
-// IsSeekingHolders reports whether a download of project has found no source for about 7 s, or a dropped one is
-// still missing. A shorter stall is usually a busy or restarting neighbor.
-func (f *Fetcher) IsSeekingHolders(project claim.ProjectID) bool {
-	if len(f.ListSoughtTrees(project, 1)) > 0 {
-		return true
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.getProjectLocked(project).rescan.isSeekingHolders
-}
-
-// ListSoughtTrees returns the roots of up to maxCount such downloads, in random order.
-func (f *Fetcher) ListSoughtTrees(project claim.ProjectID, maxCount int) (roots []tree.Root) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
-		for key, download := range downloads {
-			if key.project == project && download.retryCount >= watchRepeatRetryCount && !download.isDiskFull && !download.isDelegated() {
-				if roots = append(roots, key.root); len(roots) == maxCount {
-					return roots
-				}
+func (q *Downloader) iterateStalledLocked(yield func(*download) bool) {
+	for index := range q.pools {
+		for element := q.pools[index].stalled.Front(); element != nil; element = element.Next() {
+			if !yield(element.Value.(*download)) {
+				return
 			}
 		}
 	}
-	return roots
 }
 
-// IsSeekingAlone reports whether a read waits for such a download, and no neighbor watches its tree.
-func (f *Fetcher) IsSeekingAlone(project claim.ProjectID) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, downloads := range []map[treeKey]*download{f.downloads, f.nodeDownloads} {
-		for key, download := range downloads {
-			isRead := download.hasReader() || f.nodeDownloads[key] == download
-			if key.project == project && download.retryCount >= watchRepeatRetryCount && isRead && !download.isDelegated() && len(f.watchers[key]) == 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// holderSearch is the argument list of one Topology.FindHolders call.
-type holderSearch struct {
-	authors []claim.DeviceID
-	scope   SearchScope
-	// hasReader reports that a read waits for one of the downloads.
-	hasReader bool
-}
-
-// retryStalledDownloads runs the due downloads again and widens the search for their holders: first
+// retryStalledLocked plans the due downloads again and widens the search for their holders: first
 // to the author, then to other subscribers.
-func (f *Fetcher) retryStalledDownloads() {
-	searches, authors := map[claim.ProjectID]holderSearch{}, map[claim.ProjectID][]claim.DeviceID{}
-	now, dormantCount := time.Now(), 0
-	f.mutex.Lock()
-	f.retry.deadline = time.Time{}
+func (q *Downloader) retryStalledLocked() {
+	q.retry.deadline = time.Time{}
 	// A read is tracked whether its pool has room or not, and its download outlasts it.
-	f.makeRoomLocked(&f.smallPool, priorityReader)
-	f.makeRoomLocked(&f.largePool, priorityReader)
-	for key, download := range f.downloads {
-		if download.state != stateStalled {
-			continue
-		}
-		if known := authors[key.project]; len(known) <= maxAuthorsPerRetry && !slices.Contains(known, download.author) {
-			authors[key.project] = append(known, download.author)
-		}
-		if deadline := download.getRetryTime(); now.Before(deadline) {
-			f.scheduleRetryLocked(deadline)
-			continue
-		}
-		if !download.isDiskFull {
-			if !download.isDelegated() {
-				searches[key.project] = searches[key.project].addDownload(download)
-			}
-			if download.isDormant() {
-				if dormantCount++; dormantCount > maxDormantRetryCount { // The order of a map is random.
-					download.retryCount, download.retryStartTime = download.retryCount+1, now
-					f.scheduleRetryLocked(download.getRetryTime())
-					continue
-				}
-			}
-			if download.retryCount++; download.retryCount >= watchRepeatRetryCount {
-				download.repeatWatchesLocked()
-			}
-		}
-		f.wakeDownloadLocked(download)
-	}
-	for project, search := range searches {
-		var isAdmitted bool
-		if searches[project], isAdmitted = f.retry.limiter.admitSearch(project, search, len(authors[project]), now); !isAdmitted {
-			delete(searches, project)
+	for index := range q.pools {
+		if q.pools[index].trackedCount > maxTrackedCounts[index] {
+			q.makeRoomLocked(index)
 		}
 	}
-	f.mutex.Unlock()
+	searches, authors := map[claim.ProjectID]*Search{}, map[claim.ProjectID][]claim.DeviceID{}
+	stalled, dormantCount := slices.Collect(q.iterateStalledLocked), 0
+	rand.Shuffle(len(stalled), func(i, j int) { stalled[i], stalled[j] = stalled[j], stalled[i] })
+	for _, d := range stalled {
+		project := d.key.project
+		if known := authors[project]; len(known) <= maxAuthorsPerSearch && !slices.Contains(known, d.author) {
+			authors[project] = append(known, d.author)
+		}
+		if !time.Now().Before(d.getRetryTime()) {
+			if searches[project] == nil && !d.isDiskFull {
+				searches[project] = &Search{}
+			}
+			if d.isDormant() {
+				dormantCount++
+			}
+			d.retryLocked(searches[project], d.isDormant() && dormantCount > maxDormantRetryCount)
+		}
+		q.scheduleRetryLocked(d.getRetryTime())
+	}
 	for project, search := range searches {
-		f.options.Topology.FindHolders(project, search.authors, search.scope)
+		if q.retry.limiter.admitSearch(project, search, len(authors[project])) {
+			q.group.Go(func() { q.Topology.FindHolders(project, *search) })
+		}
 	}
 }
 
-func (s holderSearch) addDownload(download *download) holderSearch {
-	if s.hasReader = s.hasReader || download.hasReader(); download.retryCount == 1 {
-		s.scope = SearchNewContent
-	} else if download.retryCount > 1 {
-		s.scope = max(s.scope, SearchKnownContent)
+func (d *download) retryLocked(search *Search, skipsWatches bool) {
+	if d.retryStartTime = time.Now(); !d.isDiskFull {
+		search.addDownload(d)
+		d.setRetryCountLocked(d.retryCount + 1)
 	}
-	if download.author != (claim.DeviceID{}) && len(s.authors) < maxAuthorsPerRetry && !slices.Contains(s.authors, download.author) {
-		s.authors = append(s.authors, download.author)
+	if skipsWatches {
+		return
 	}
-	return s
+	d.requestPlanLocked()
+	// This finds a tree that a source has stored without a claim or a download, and so without an offer, or has lost.
+	for _, h := range d.holders {
+		if d.retryCount >= watchRepeatRetryCount && !d.isDiskFull && !h.isPresumed {
+			h.queueWatchLocked()
+		} else {
+			h.updateWatchLocked()
+		}
+	}
+}
+
+// RetryAfterFreeing starts the downloads that wait for space again.
+func (q *Downloader) RetryAfterFreeing() {
+	q.mutex.Lock()
+	defer q.unlock()
+	for d := range q.iterateStalledLocked {
+		if d.isDiskFull {
+			d.setDiskFullLocked(false)
+			d.requestPlanLocked()
+		}
+	}
+}
+
+// iterateSoughtLocked yields the downloads of project that have found no source for about 7 s. A shorter stall is
+// usually a busy or restarting neighbor.
+func (q *Downloader) iterateSoughtLocked(project claim.ProjectID) iter.Seq[*download] {
+	return func(yield func(*download) bool) {
+		for d := range q.iterateStalledLocked {
+			if d.key.project == project && d.retryCount >= watchRepeatRetryCount && !d.isDiskFull && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// SearchState describes the downloads of one project that have found no source for about 7 s.
+type SearchState struct {
+	// IsSeeking is set if there is one, or if a dropped one is still missing.
+	IsSeeking bool
+	// IsAlone is set if a read waits for one whose tree no neighbor watches.
+	IsAlone bool
+	// Roots lists some of their files.
+	Roots []tree.Root
+}
+
+// GetSearchState tells the search for holders how to go on.
+func (q *Downloader) GetSearchState(project claim.ProjectID) SearchState {
+	q.mutex.Lock()
+	defer q.unlock()
+	state := SearchState{IsSeeking: q.getProjectLocked(project).scan.isSeekingHolders}
+	for d := range q.iterateSoughtLocked(project) {
+		state.IsSeeking, state.Roots = true, append(state.Roots, d.getFileRoot())
+		state.IsAlone = state.IsAlone || (d.hasReader() && !q.server.isWatched(d.key))
+	}
+	rand.Shuffle(len(state.Roots), func(i, j int) { state.Roots[i], state.Roots[j] = state.Roots[j], state.Roots[i] })
+	state.Roots = state.Roots[:min(len(state.Roots), maxRootsPerSearch)]
+	return state
 }

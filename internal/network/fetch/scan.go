@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -13,90 +14,103 @@ import (
 
 const (
 	scanPageSize = 512
-	// A scan whose pool is full checks again after a delay that doubles within these bounds.
-	minScanDelay = 2 * time.Millisecond
-	maxScanDelay = time.Second
+	// A rescan follows a new source, and otherwise runs after maxRescanDelay. It first waits rescanDelayFactor times
+	// the duration of the last one, within these bounds.
+	minRescanDelay    = time.Second
+	maxRescanDelay    = 30 * time.Second
+	rescanDelayFactor = 4
 )
 
-// scanState tracks the goroutine that moves a project's missing trees of one pool into memory.
+// scanState tracks the goroutines that move the missing trees of a kept project from the index into the queue.
+//
+// Small and large trees have a scan each, which waits for room in the queue. A full queue drops stalled downloads.
+// The reconciliation of content sets finds such a tree only if this peer lacks its root blob and a neighbor has it.
+// So a rescan tracks those whose root blob is stored again, and keeps the search for further neighbors running.
 type scanState struct {
-	isRunning, isRequested bool
+	small, large scanner
+	// hasUntrackedTrees is set when a stalled download was dropped. dropCount counts those.
+	hasUntrackedTrees              bool
+	dropCount                      uint64
+	isRescanning, isSeekingHolders bool
+	sourceAdded                    workqueue.Signal
 }
 
-// ScanProject fetches all missing trees of project, if it is kept.
-func (f *Fetcher) ScanProject(project claim.ProjectID) {
-	if f.options.Content.CountMissing(project) == 0 {
+type scanner struct{ isRunning, isRequested bool }
+
+func newScanState() scanState { return scanState{sourceAdded: workqueue.NewSignal()} }
+
+// ScanProject fetches all missing trees of project, if it is kept. It does not block.
+func (q *Downloader) ScanProject(project claim.ProjectID) {
+	q.group.Go(func() {
+		if q.Content.CountMissing(project) > 0 {
+			q.mutex.Lock()
+			defer q.unlock()
+			q.requestScanLocked(project, true)
+			q.requestScanLocked(project, false)
+		}
+	})
+}
+
+func (q *Downloader) requestScanLocked(project claim.ProjectID, isForSmall bool) {
+	state := q.getProjectLocked(project)
+	scan := &state.scan.large
+	if isForSmall {
+		scan = &state.scan.small
+	}
+	if scan.isRequested = true; scan.isRunning {
+		for index := range q.pools {
+			q.pools[index].notifyLocked() // The scan may wait for room for an old version.
+		}
 		return
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.requestScanLocked(project, true)
-	f.requestScanLocked(project, false)
-}
-
-func (f *Fetcher) requestScanLocked(project claim.ProjectID, isSmallPool bool) {
-	state := f.getProjectLocked(project)
-	scanner := scanner{fetcher: f, project: project, state: state, scan: &state.largeScan, isSmallPool: isSmallPool}
-	if isSmallPool {
-		scanner.scan = &state.smallScan
+	takeRequest := func() bool {
+		q.mutex.Lock()
+		defer q.unlock()
+		scan.isRunning, scan.isRequested = scan.isRequested && state.isKept, false
+		return scan.isRunning
 	}
-	scanner.scan.isRequested = true
-	if !scanner.scan.isRunning {
-		scanner.scan.isRunning = f.group.Go(scanner.runScans)
-	}
-}
-
-type scanner struct {
-	fetcher     *Fetcher
-	project     claim.ProjectID
-	state       *projectState
-	scan        *scanState
-	isSmallPool bool
-}
-
-func (s scanner) runScans() {
-	for s.takeRequest() {
-		hasOldVersions, err := s.runPass(true)
-		if hasOldVersions && err == nil {
-			_, err = s.runPass(false)
+	scan.isRunning = q.group.Go(func() {
+		for takeRequest() {
+			q.admitMissing(project, state, scan, func(missing completeness.MissingTree) bool { return isSmall(missing.Root.Size) == isForSmall })
 		}
-		if err != nil {
-			s.fetcher.options.Logger.Error("scan of missing trees failed", "project", s.project, "error", err)
-		}
-	}
-}
-
-func (s scanner) takeRequest() bool {
-	s.fetcher.mutex.Lock()
-	defer s.fetcher.mutex.Unlock()
-	s.scan.isRunning, s.scan.isRequested = s.scan.isRequested && s.state.isKept, false
-	return s.scan.isRunning
-}
-
-// runPass admits the missing trees of the scanner's pool, or only those of current versions.
-func (s scanner) runPass(isCurrentOnly bool) (hasSkipped bool, err error) {
-	isAborted := false
-	err = s.fetcher.scanMissingPages(s.project, func(missing completeness.MissingTree) bool {
-		if isSmall(missing.Root) != s.isSmallPool {
-			return true
-		}
-		if job := s.fetcher.newBackgroundJob(s.project, missing); isCurrentOnly && job.priority == priorityOldVersion {
-			hasSkipped = true
-		} else {
-			isAborted = !s.waitForAdmission(job)
-		}
-		return !isAborted
 	})
-	return hasSkipped && !isAborted, err
+}
+
+// admitMissing queues the missing trees that isSelected accepts, current versions first. scan is nil for a rescan.
+func (q *Downloader) admitMissing(project claim.ProjectID, state *projectState, scan *scanner, isSelected func(completeness.MissingTree) bool) {
+	hasOldVersions, isAborted := false, false
+	for _, admitsOld := range []bool{false, true} {
+		if isAborted || (admitsOld && !hasOldVersions) {
+			return
+		}
+		// A new request may be for current versions, and its scan reaches the old versions again.
+		isObsoleteLocked := func() bool { return !state.isKept || (admitsOld && scan != nil && scan.isRequested) }
+		err := q.scanMissingPages(project, func(missing completeness.MissingTree) bool {
+			if !isSelected(missing) {
+				return q.group.Context().Err() == nil
+			}
+			found := q.newBackgroundJob(project, missing)
+			if found.wasDropped = scan == nil; found.priority == priorityOld && !admitsOld {
+				hasOldVersions = true
+			} else {
+				isAborted = !q.waitForAdmission(q.group.Context(), found, isObsoleteLocked)
+			}
+			return !isAborted
+		})
+		if err != nil {
+			q.Logger.Error("scan of missing trees failed", "project", project, "error", err)
+			return
+		}
+	}
 }
 
 // scanMissingPages visits the missing trees of project until visit returns false. No iterator is open during a visit.
-func (f *Fetcher) scanMissingPages(project claim.ProjectID, visit func(completeness.MissingTree) bool) error {
+func (q *Downloader) scanMissingPages(project claim.ProjectID, visit func(completeness.MissingTree) bool) error {
 	var from blob.Ref
 	for hasMore := true; hasMore; {
 		var page []completeness.MissingTree
 		hasMore = false
-		err := f.options.Content.ScanMissing(project, from, func(missing completeness.MissingTree) bool {
+		err := q.Content.ScanMissing(project, from, func(missing completeness.MissingTree) bool {
 			if hasMore = len(page) >= scanPageSize && missing.Root.Ref != from; !hasMore {
 				page = append(page, missing)
 			}
@@ -115,116 +129,128 @@ func (f *Fetcher) scanMissingPages(project claim.ProjectID, visit func(completen
 	return nil
 }
 
-// waitForAdmission tracks job once its pool has room. It returns false if the pass should end.
-func (s scanner) waitForAdmission(job downloadJob) bool {
-	for delay := minScanDelay; ; delay = min(2*delay, maxScanDelay) {
-		s.fetcher.mutex.Lock()
-		// A new request may be for current versions, and its scan reaches the old versions again.
-		isObsolete := !s.state.isKept || (s.scan.isRequested && job.priority == priorityOldVersion)
-		isAdmitted := !isObsolete && s.fetcher.admitJobLocked(job)
-		s.fetcher.mutex.Unlock()
-		if isAdmitted || isObsolete {
-			return isAdmitted
-		}
-		if timing.Sleep(s.fetcher.group.Context(), delay) != nil {
-			return false
-		}
+func (q *Downloader) newBackgroundJob(project claim.ProjectID, missing completeness.MissingTree) job {
+	result := job{key: treeKey{project, missing.Root}, priority: priorityCurrent, author: missing.Author}
+	isCurrent, err := q.Fold.MayBeCurrent(project, missing.Permanode, missing.Root)
+	if result.base = q.findBase(result.key, missing.Permanode, isCurrent); err == nil && !isCurrent {
+		result.priority = priorityOld
 	}
+	return result
 }
 
-func (f *Fetcher) newBackgroundJob(project claim.ProjectID, missing completeness.MissingTree) downloadJob {
-	job := downloadJob{key: treeKey{project, missing.Root}, priority: rankBySize(missing.Root.Size), author: missing.Author}
-	isCurrent, err := f.options.Fold.MayBeCurrent(project, missing.Permanode, missing.Root)
-	if job.base = f.findBase(job.key, missing.Permanode, isCurrent); err == nil && !isCurrent {
-		job.priority = priorityOldVersion
-	} else if job.hasDelta() {
-		job.priority = prioritySmallFile
-	}
-	return job
-}
-
-// scanMissingTrees is completeness.Tracker.ScanMissing for callers that can only log an index error.
-func (f *Fetcher) scanMissingTrees(project claim.ProjectID, from blob.Ref, visit func(completeness.MissingTree) bool) {
-	if err := f.options.Content.ScanMissing(project, from, visit); err != nil {
-		f.options.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
-	}
-}
-
-func (f *Fetcher) listMissingTrees(project claim.ProjectID, refs ...blob.Ref) []completeness.MissingTree {
-	trees, err := f.options.Content.FindMissing(project, refs)
+func (q *Downloader) listMissingTrees(project claim.ProjectID, refs ...blob.Ref) []completeness.MissingTree {
+	trees, err := q.Content.FindMissing(project, refs)
 	if err != nil {
-		f.options.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
+		q.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
 	}
 	return trees
 }
 
 // FetchIfMissing starts fetching the missing trees of a kept project whose root blob is one of refs.
-func (f *Fetcher) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
-	f.admitMissingTrees(project, f.listMissingTrees(project, refs...))
+func (q *Downloader) FetchIfMissing(project claim.ProjectID, refs ...blob.Ref) {
+	q.admitMissingTrees(project, q.listMissingTrees(project, refs...))
 }
 
-// FetchMissingTrees starts fetching trees that were just recorded as missing, if project is kept. With
-// ScanProject, it gives every missing tree a download. It takes ownership of trees and does not block.
-func (f *Fetcher) FetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
-	f.group.Go(func() { f.fetchMissingTrees(project, trees) })
-}
-
-func (f *Fetcher) fetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if !f.getProjectLocked(project).isKept {
-		return
-	}
-	untracked := slices.DeleteFunc(trees, func(missing completeness.MissingTree) bool {
-		download := f.downloads[treeKey{project, missing.Root}]
-		if download != nil {
-			download.renewRequestLocked(missing.Author)
-		}
-		return download != nil && download.priority != priorityOldVersion
+// FetchMissingTrees starts fetching trees that were just recorded as missing, if project is kept. With ScanProject,
+// it gives every missing tree a download. It takes ownership of trees, and no mutex, since the commit path calls it.
+func (q *Downloader) FetchMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
+	q.group.Go(func() {
+		q.mutex.Lock()
+		untracked := slices.DeleteFunc(trees, func(missing completeness.MissingTree) bool {
+			d := q.downloads[treeKey{project, missing.Root}]
+			if d != nil {
+				d.renewLocked(missing.Author)
+			}
+			return !q.getProjectLocked(project).isKept || (d != nil && d.priority != priorityOld && !d.isNodeOnly)
+		})
+		q.unlock()
+		q.admitMissingTrees(project, untracked)
 	})
-	if len(untracked) > 0 {
-		f.group.Go(func() { f.admitMissingTrees(project, untracked) })
-	}
 }
 
 // admitMissingTrees tracks trees, and leaves those that find their pool full to a scan.
-func (f *Fetcher) admitMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
-	isLeftToScan := map[*pool]bool{}
+func (q *Downloader) admitMissingTrees(project claim.ProjectID, trees []completeness.MissingTree) {
+	isLeftToScan := map[bool]bool{}
 	for _, missing := range trees {
-		pool := f.getPool(isSmall(missing.Root))
-		if isLeftToScan[pool] {
+		isForSmall := isSmall(missing.Root.Size)
+		if isLeftToScan[isForSmall] {
 			continue
 		}
-		job := f.newBackgroundJob(project, missing)
-		f.mutex.Lock()
-		if f.getProjectLocked(project).isKept && !f.admitJobLocked(job) {
-			f.requestScanLocked(project, isSmall(missing.Root))
-			// The large pool may still have room for a tree that ranks higher.
-			isLeftToScan[pool] = job.priority == prioritySmallFile
+		found := q.newBackgroundJob(project, missing)
+		q.mutex.Lock()
+		if q.getProjectLocked(project).isKept && q.admitJobLocked(found) == nil {
+			q.requestScanLocked(project, isForSmall)
+			isLeftToScan[isForSmall] = found.priority != priorityOld
 		}
-		f.mutex.Unlock()
+		q.unlock()
+	}
+}
+
+func (q *Downloader) recordDropLocked(project claim.ProjectID) {
+	state := q.getProjectLocked(project)
+	state.scan.hasUntrackedTrees = true
+	if state.scan.dropCount++; state.isKept && !state.scan.isRescanning {
+		state.scan.sourceAdded.Reset()
+		state.scan.isRescanning = q.group.Go(func() { q.runRescans(project, state) })
+	}
+}
+
+// runRescans returns once every missing tree is tracked, or the project is not kept.
+func (q *Downloader) runRescans(project claim.ProjectID, state *projectState) {
+	ctx, scan := q.group.Context(), &state.scan
+	for delay := minRescanDelay; timing.Sleep(ctx, delay) == nil; {
+		select {
+		case <-scan.sourceAdded:
+			_ = timing.Sleep(ctx, minStallDuration) // The tracked trees get their offers before others displace them.
+		case <-time.After(maxRescanDelay - delay):
+		case <-ctx.Done():
+			return
+		}
+		q.mutex.Lock()
+		dropCount, startTime, hasUntracked := scan.dropCount, time.Now(), false
+		q.unlock()
+		q.admitMissing(project, state, nil, func(missing completeness.MissingTree) bool {
+			key := treeKey{project, missing.Root}
+			if q.isTracked(key) {
+				return false
+			}
+			hasRootBlob := q.blobs.hasRootBlob(key)
+			hasUntracked = hasUntracked || !hasRootBlob
+			return hasRootBlob
+		})
+		q.mutex.Lock()
+		hasUntracked = state.isKept && (hasUntracked || scan.dropCount != dropCount)
+		scan.hasUntrackedTrees, scan.isRescanning, scan.isSeekingHolders = hasUntracked, hasUntracked, hasUntracked
+		if q.unlock(); !hasUntracked {
+			return
+		}
+		q.Topology.FindHolders(project, Search{Scope: SearchKnownContent})
+		delay = min(max(rescanDelayFactor*time.Since(startTime), minRescanDelay), maxRescanDelay)
 	}
 }
 
 // HasUntrackedTrees reports whether project has missing trees that no source is watched for. Their
 // holders have to be found by reconciling content sets.
-func (f *Fetcher) HasUntrackedTrees(project claim.ProjectID) bool {
-	hasMissing := f.options.Content.CountMissing(project) > 0
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	state := f.getProjectLocked(project)
-	state.hasUntrackedTrees = state.hasUntrackedTrees && hasMissing
-	return state.hasUntrackedTrees && state.isKept
+func (q *Downloader) HasUntrackedTrees(project claim.ProjectID) bool {
+	hasMissing := q.Content.CountMissing(project) > 0
+	q.mutex.Lock()
+	defer q.unlock()
+	state := q.getProjectLocked(project)
+	state.scan.hasUntrackedTrees = state.scan.hasUntrackedTrees && hasMissing
+	return state.scan.hasUntrackedTrees && state.isKept
 }
 
 // HasMissingInRange reports whether a missing tree of project has its root ref in [lower, upper).
 // A nil upper is the end of the key space.
-func (f *Fetcher) HasMissingInRange(project claim.ProjectID, lower, upper []byte) (hasMissing bool) {
+func (q *Downloader) HasMissingInRange(project claim.ProjectID, lower, upper []byte) (hasMissing bool) {
 	var from blob.Ref
 	copy(from[:], lower)
-	f.scanMissingTrees(project, from, func(missing completeness.MissingTree) bool {
+	err := q.Content.ScanMissing(project, from, func(missing completeness.MissingTree) bool {
 		hasMissing = upper == nil || bytes.Compare(missing.Root.Ref[:], upper) < 0
 		return false
 	})
+	if err != nil {
+		q.Logger.Error("lookup of missing trees failed", "project", project, "error", err)
+	}
 	return hasMissing
 }

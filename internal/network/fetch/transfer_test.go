@@ -10,12 +10,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-const largeFileSize = 4 << 20
+const largeFileSize, partSize = 4 << 20, 512 << 10
 
-// filterReplies applies filter to the content replies of a path.
+func isContent(message []byte) bool { return fetch.IsReply(message) || message[0] == typePush }
+
+// filterReplies applies filter to the replies and the pushed blocks of a path.
 func filterReplies(filter func(reply []byte) []byte) simtest.Conditions {
 	return simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
-		if fetch.IsReply(message) {
+		if isContent(message) {
 			return filter(message)
 		}
 		return message
@@ -31,11 +33,11 @@ func storeOnTwoOfThree(mesh *simtest.Mesh) (project claim.ProjectID, data []byte
 	return project, data
 }
 
-func TestSmallTreeTakesOneRequest(t *testing.T) {
+func TestSmallTreeTakesOnePush(t *testing.T) {
 	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
 		project, data := mesh.CreateProject("film"), testutil.GenerateBytes(1, 60<<10)
 		mesh.Nodes[0].PutFile(project, "note", data)
-		testutil.RequireEqual(t, 3*simtest.DefaultDelay, mesh.Nodes[1].WaitForFile(time.Second, project, "note", data))
+		testutil.RequireEqual(t, simtest.DefaultDelay, mesh.Nodes[1].WaitForFile(time.Second, project, "note", data))
 	})
 }
 
@@ -84,7 +86,8 @@ func TestTransferResumesAfterARestart(t *testing.T) {
 		testutil.RequireEqual(t, 1, receiver.Content.CountMissing(project))
 		receiver.Restart()
 		receiver.WaitForFile(7*time.Second, project, "clip", data)
-		if actual := receiver.ReceivedBytes(); actual > largeFileSize*11/10 {
+		// The part that was in transit is lost.
+		if actual := receiver.ReceivedBytes(); actual > largeFileSize*103/100+partSize {
 			t.Fatalf("received %d bytes for a file of %d", actual, largeFileSize)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/delta"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/compression"
@@ -23,19 +24,21 @@ const (
 	// several times delta.MaxInputSize.
 	maxConcurrentDeltaCount = 2
 	maxCachedDeltaCount     = 32
+	// minDeltaLimit is the length up to which a delta is used however little it saves.
+	minDeltaLimit = 16 << 10
 	// A tree delta has one section for nodes and one for chunks.
 	nodeSection, chunkSection, sectionCount = 0, 1, 2
 )
 
 var (
-	// deltaMarker starts the body of a reply that holds a tree delta as its second item. It is an empty blob,
-	// which no tree has. By itself it says that the source has the root blob but offers no delta.
+	// deltaMarker starts a body that holds a tree delta as its second item. It is an empty blob, which no tree
+	// has. By itself it says that the source has the root blob but no body that is short enough.
 	deltaMarker = make([]byte, blobHeaderSize)
 
 	errNoDelta = errors.New("the tree is not available as a delta")
 )
 
-// IsDelta reports whether the body of a reply, or the content of a claim, is a delta rather than blobs.
+// IsDelta reports whether the body of a tree is a delta rather than blobs.
 func IsDelta(body []byte) bool { return bytes.HasPrefix(body, deltaMarker) }
 
 // deltaState bounds and shares the work on deltas.
@@ -52,19 +55,30 @@ func newDeltaState() *deltaState {
 	return &deltaState{encodeSemaphore: newSemaphore(), decodeSemaphore: newSemaphore(), urgentDecodeSemaphore: newSemaphore()}
 }
 
-type cachedDelta struct {
-	root, base tree.Root
-	getBody    func() ([]byte, error)
+// acquireDecoder waits for the turn to decode a delta. release may be called repeatedly.
+func (d *deltaState) acquireDecoder(isUrgent bool) (release func()) {
+	semaphore := d.decodeSemaphore
+	if isUrgent {
+		semaphore = d.urgentDecodeSemaphore
+	}
+	semaphore <- struct{}{}
+	return sync.OnceFunc(func() { <-semaphore })
 }
 
-// getDelta returns a reply's body with the blobs that root has beyond base, or nil. All requesters share one encoding.
-func (f *Fetcher) getDelta(root, base tree.Root) []byte {
-	d := f.deltas
+type cachedDelta struct {
+	key     treeKey
+	base    tree.Root
+	getBody func() ([]byte, error)
+}
+
+// getDelta returns a body with the blobs that a tree has beyond base, or nil. All requesters share one encoding.
+func (b *blobStore) getDelta(key treeKey, base tree.Root) []byte {
+	d := b.deltas
 	d.mutex.Lock()
-	index := slices.IndexFunc(d.recent, func(cached *cachedDelta) bool { return cached.root == root && cached.base == base })
+	index := slices.IndexFunc(d.recent, func(cached *cachedDelta) bool { return cached.key == key && cached.base == base })
 	if index < 0 {
-		getBody := sync.OnceValues(func() ([]byte, error) { return f.encodeTreeDelta(root, base) })
-		d.recent = append(slices.Delete(d.recent, 0, max(0, len(d.recent)+1-maxCachedDeltaCount)), &cachedDelta{root, base, getBody})
+		getBody := sync.OnceValues(func() ([]byte, error) { return b.encodeTreeDelta(key, base) })
+		d.recent = append(slices.Delete(d.recent, 0, max(0, len(d.recent)+1-maxCachedDeltaCount)), &cachedDelta{key, base, getBody})
 		index = len(d.recent) - 1
 	}
 	entry := d.recent[index]
@@ -83,7 +97,8 @@ func (f *Fetcher) getDelta(root, base tree.Root) []byte {
 type treeDifference struct{ added, replaced [sectionCount][]tree.Root }
 
 // compareTrees descends only into the subtrees that differ, so its cost follows the change and not the file's size.
-func (f *Fetcher) compareTrees(root, base tree.Root) (difference treeDifference, err error) {
+func (b *blobStore) compareTrees(key treeKey, base tree.Root) (difference treeDifference, err error) {
+	root := key.root
 	levels, results := [2][]tree.Root{{root}, {base}}, [2]*[sectionCount][]tree.Root{&difference.added, &difference.replaced}
 	for depth := int(max(root.Depth, base.Depth)); depth >= 0; depth-- {
 		levels = [2][]tree.Root{subtractRoots(levels[0], levels[1]), subtractRoots(levels[1], levels[0])}
@@ -103,7 +118,7 @@ func (f *Fetcher) compareTrees(root, base tree.Root) (difference treeDifference,
 			} else if depth == 0 {
 				continue
 			}
-			if levels[side], err = f.readChildren(level); err != nil {
+			if levels[side], err = b.readChildren(key.project, level); err != nil {
 				return difference, err
 			}
 		}
@@ -119,48 +134,43 @@ func subtractRoots(roots, others []tree.Root) []tree.Root {
 	return slices.DeleteFunc(slices.Clone(roots), func(root tree.Root) bool { return isOther[root] })
 }
 
-func sumSizes(roots []tree.Root) (total int64) {
-	for _, root := range roots {
-		total += root.Size
-	}
-	return total
-}
-
-// encodeTreeDelta returns delta.ErrTooLarge if the delta would exceed maxUrgentSize.
-func (f *Fetcher) encodeTreeDelta(root, base tree.Root) ([]byte, error) {
-	f.deltas.encodeSemaphore <- struct{}{}
-	defer func() { <-f.deltas.encodeSemaphore }()
-	difference, err := f.compareTrees(root, base)
+// encodeTreeDelta returns delta.ErrTooLarge if the delta would exceed maxWholeTreeSize, or would save too little to be worth
+// its dependence on the base.
+func (b *blobStore) encodeTreeDelta(key treeKey, base tree.Root) ([]byte, error) {
+	b.deltas.encodeSemaphore <- struct{}{}
+	defer func() { <-b.deltas.encodeSemaphore }()
+	difference, err := b.compareTrees(key, base)
 	if err != nil {
 		return nil, err
 	}
 	var item []byte
-	for index := range sectionCount {
+	maxChunkDeltaSize := int(min(max(sumSizes(difference.added[chunkSection])*3/4, minDeltaLimit), maxWholeTreeSize))
+	for index, maxSize := range [sectionCount]int{nodeSection: maxWholeTreeSize, chunkSection: maxChunkDeltaSize} {
 		section := deltaSection{baseRefs: tree.ListRefs(difference.replaced[index])}
-		baseData, _, err := f.concatenateBlobs(section.baseRefs)
+		baseData, _, err := b.concatenateBlobs(key.project, section.baseRefs)
 		if err != nil {
 			return nil, err
 		}
 		var targetData []byte
-		if targetData, section.sizes, err = f.concatenateBlobs(tree.ListRefs(difference.added[index])); err != nil {
+		if targetData, section.sizes, err = b.concatenateBlobs(key.project, tree.ListRefs(difference.added[index])); err != nil {
 			return nil, err
 		}
-		if section.encoded, err = delta.Encode(baseData, targetData, maxUrgentSize); err != nil {
+		if section.encoded, err = delta.Encode(baseData, targetData, maxSize); err != nil {
 			return nil, err
 		}
 		item = section.appendTo(item)
 	}
-	if len(item) > maxUrgentSize {
+	if len(item) > maxWholeTreeSize {
 		return nil, delta.ErrTooLarge
 	}
 	return append(binary.BigEndian.AppendUint32(slices.Clone(deltaMarker), uint32(len(item))), item...), nil
 }
 
 // concatenateBlobs reads stored blobs of at most delta.MaxInputSize bytes in all.
-func (f *Fetcher) concatenateBlobs(refs []blob.Ref) (data []byte, sizes []int, err error) {
+func (b *blobStore) concatenateBlobs(project claim.ProjectID, refs []blob.Ref) (data []byte, sizes []int, err error) {
 	parts, totalSize := make([][]byte, len(refs)), 0
 	for index, ref := range refs {
-		if parts[index], err = f.options.Store.Read(ref); err != nil {
+		if parts[index], err = b.selectStore(project).Read(ref); err != nil {
 			return nil, nil, err
 		}
 		if sizes, totalSize = append(sizes, len(parts[index])), totalSize+len(parts[index]); totalSize > delta.MaxInputSize {
@@ -209,21 +219,21 @@ func readDeltaSection(decoder *codec.Decoder, maxSize int64) deltaSection {
 
 // decodeTreeDelta returns the verified records of each section of a body for which IsDelta holds. The error is
 // errNoDelta if body has no delta or a blob of its base is absent, and otherwise errUnrequestedBytes.
-func (f *Fetcher) decodeTreeDelta(root tree.Root, body []byte) (records []store.Record, err error) {
-	items, err := readReplyBlobs(body)
+func (b *blobStore) decodeTreeDelta(key treeKey, body []byte) (records []store.Record, err error) {
+	items, err := readBodyBlobs(body)
 	if err == nil && len(items) == 1 {
 		return nil, errNoDelta
-	} else if err != nil || len(items) != 2 || items[1].IsCompressed || len(items[1].Data) > maxUrgentSize {
+	} else if err != nil || len(items) != 2 || items[1].IsCompressed || len(items[1].Data) > maxWholeTreeSize {
 		return nil, errUnrequestedBytes
 	}
 	decoder := codec.NewDecoder(items[1].Data)
-	sections := []deltaSection{readDeltaSection(decoder, maxDeltaBlobCount*maxNodeSize), readDeltaSection(decoder, min(root.Size, delta.MaxInputSize))}
+	sections := []deltaSection{readDeltaSection(decoder, maxDeltaBlobCount*maxNodeSize), readDeltaSection(decoder, min(key.root.Size, delta.MaxInputSize))}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnrequestedBytes, err)
 	}
 	var received []compression.Payload
 	for _, section := range sections {
-		baseData, _, err := f.concatenateBlobs(section.baseRefs)
+		baseData, _, err := b.concatenateBlobs(key.project, section.baseRefs)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errNoDelta, err)
 		}
@@ -239,33 +249,8 @@ func (f *Fetcher) decodeTreeDelta(root tree.Root, body []byte) (records []store.
 			received, target = append(received, compression.Payload{Data: target[:size:size]}), target[size:]
 		}
 	}
-	blobs, err := f.hashBlobs(received, 2*delta.MaxInputSize)
-	if err != nil {
-		return nil, err
-	}
-	return listReachableRecords(root, blobs)
-}
-
-// listReachableRecords returns the plain blobs, parents first. It fails unless they include root and each other one
-// is a child of one of them. It takes ownership of blobs.
-func listReachableRecords(root tree.Root, blobs map[blob.Ref]store.Record) (records []store.Record, err error) {
-	for pending := []tree.Root{root}; len(pending) > 0; pending = pending[1:] {
-		record, ok := blobs[pending[0].Ref]
-		if !ok {
-			continue
-		}
-		delete(blobs, pending[0].Ref)
-		if records = append(records, record); pending[0].Depth == 0 {
-			continue
-		}
-		children, err := tree.DecodeNode(pending[0], record.Data)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %v", errUnrequestedBytes, err) //nolint:errorlint // Its class would declare the tree malformed.
-		}
-		pending = append(pending, children...)
-	}
-	if len(records) == 0 || len(blobs) > 0 {
+	if records, _, err = b.verifyTreeBlobs(key.root, received, 2*delta.MaxInputSize); err == nil && len(records) == 0 {
 		return nil, errUnrequestedBytes
 	}
-	return records, nil
+	return records, err
 }

@@ -35,14 +35,14 @@ func FuzzDecodeTreeDelta(f *testing.F) {
 	first, second := testutil.GenerateBytes(1, 500), testutil.GenerateBytes(2, 500)
 	base, _ := storeTree(first, second)
 	root, expected := storeTree(first, slices.Concat([]byte("start"), second, []byte("end")))
-	fetcher := New(Options{Store: packs})
-	seed := fetcher.getDelta(root, base)
-	if records, err := fetcher.decodeTreeDelta(root, seed); len(records) != 2 || err != nil {
+	blobs, key := newBlobStore(packs, nil), treeKey{root: root}
+	seed := blobs.getDelta(key, base)
+	if records, err := blobs.decodeTreeDelta(key, seed); len(records) != 2 || err != nil {
 		f.Fatalf("expected a node and a chunk, actual %d records with error %v", len(records), err)
 	}
 	f.Add(seed[len(deltaMarker):])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		records, _ := fetcher.decodeTreeDelta(root, slices.Concat(deltaMarker, body))
+		records, _ := blobs.decodeTreeDelta(key, slices.Concat(deltaMarker, body))
 		for _, actual := range records {
 			if !slices.ContainsFunc(expected, func(record store.Record) bool {
 				return record.Ref == actual.Ref && bytes.Equal(record.Data, actual.Data)

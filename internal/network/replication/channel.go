@@ -95,7 +95,7 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	if subscribed == s.engine.catalog {
 		s.link.SetGossip(true)
 	} else {
-		s.engine.fetcher.AddSource(id, s.source)
+		s.content.AddProject(id)
 	}
 	opened.reportStoreFailureLocked()
 	if isLocalChange {
@@ -113,7 +113,7 @@ func (c *channel) closeLocked() {
 	if c.project == s.engine.catalog {
 		s.link.SetGossip(false)
 	} else {
-		s.engine.fetcher.RemoveSource(c.project.id, s.source)
+		s.content.RemoveProject(c.project.id)
 	}
 	for _, exchange := range slices.Clone(c.exchanges) {
 		s.sendMessage(exchange.id.startMessage(typeExchangeRefuse))

@@ -49,8 +49,12 @@ func (e *Engine) FetchInBackground(ctx context.Context, id claim.ProjectID, vers
 	if err := e.requestKeeperLinks(id); err != nil {
 		return err
 	}
-	e.findPoolHolders(id, version.Root)
 	return e.SubmitDownload(ctx, fetch.Request{Project: id, Version: version})
+}
+
+// GetProgress is fetch.Fetcher.GetProgress.
+func (e *Engine) GetProgress(id claim.ProjectID, root tree.Root) (progress fetch.Progress, isUnfinished bool) {
+	return e.fetcher.GetProgress(id, root)
 }
 
 // GetSourceEpoch is fetch.Fetcher.GetSourceEpoch.

@@ -103,7 +103,10 @@ func New(options Options) (*Engine, error) {
 	}
 	e.inboundReleased = sync.NewCond(&e.mutex)
 	e.topology = newTopology(e)
-	e.fetcher = fetch.New(fetch.Options{Self: options.Self, Store: options.Store, Content: options.Content, Fold: options.Fold, Topology: e.topology, Logger: options.Logger})
+	e.fetcher = fetch.New(fetch.Options{
+		Self: options.Self, Store: options.Store, Content: options.Content, Fold: options.Fold, Topology: e.topology,
+		CheckAccess: options.CheckAccess, Logger: options.Logger,
+	})
 	// The handlers precede the first scans, so no tree that becomes missing meanwhile is overlooked.
 	options.Content.SetNewMissingTreeHandler(func(id claim.ProjectID, trees []completeness.MissingTree) {
 		e.afterCommit.Submit(0, func() { e.fetcher.FetchMissingTrees(id, trees) })

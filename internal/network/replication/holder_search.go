@@ -9,6 +9,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/network/overlay"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
 const (
@@ -22,11 +24,56 @@ const (
 	// askAgainDelay is how long a subscriber is skipped after it offered nothing, unless more content is missing or the
 	// network changes.
 	askAgainDelay = 10 * time.Minute
-	// A host does not link to the keepers when it gets content, so the pool is asked for up to maxLocatedTreeCount trees
-	// in every poolRoundInterval rounds.
-	poolRoundInterval   = 45
-	maxLocatedTreeCount = 1024
+	// A host does not link to the keepers when it gets content, so the pool is asked again in every poolRoundInterval rounds.
+	poolRoundInterval = 45
 )
+
+// GetProfile implements fetch.Topology.
+func (t *topology) GetProfile(device claim.DeviceID) transport.Profile {
+	return t.engine.options.Transport.GetProfile(device)
+}
+
+// ListSubscribers implements fetch.Topology.
+func (t *topology) ListSubscribers(id claim.ProjectID) []catalog.Subscriber {
+	return t.engine.options.Catalog.ListSubscribers(id)
+}
+
+// ListLANDevices implements fetch.Topology.
+func (t *topology) ListLANDevices() []claim.DeviceID {
+	return t.engine.options.Transport.ListLANDevices()
+}
+
+// LinkDevices implements fetch.Topology. It selects no link on which either side has suspended the project.
+func (t *topology) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
+	t.updateSelector(func() {
+		for _, device := range devices {
+			neighbor := overlay.Neighbor{Project: id, Device: device}
+			if t.groupStates[id] != nil && !time.Now().Before(t.declined[neighbor]) {
+				t.selector.AddLease(neighbor, time.Now().Add(leaseDuration))
+			}
+		}
+	})
+}
+
+// RetainHolder implements fetch.Topology.
+func (t *topology) RetainHolder(project claim.ProjectID, device claim.DeviceID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.selector.RenewLease(overlay.Neighbor{Project: project, Device: device}, time.Now().Add(leaseDuration))
+}
+
+// FindHolders implements fetch.Topology. It is the one search for content that no neighbor has offered, whoever needs
+// that: first the authors and the hosts that the pool names, and then all subscribers.
+func (t *topology) FindHolders(id claim.ProjectID, search fetch.Search) {
+	e := t.engine
+	t.leaseLinks(id, slices.DeleteFunc(search.Devices, func(device claim.DeviceID) bool { return !e.options.Catalog.IsMember(device) })...)
+	for _, root := range search.Roots {
+		e.findPoolHolders(id, root)
+	}
+	if search.Scope != fetch.SearchAuthors {
+		t.holders.extendSearch(id, search.Scope)
+	}
+}
 
 // holderSearches links to all subscribers of each project that has content that no neighbor offers.
 type holderSearches struct {
@@ -67,19 +114,20 @@ func (h *holderSearches) extendSearch(id claim.ProjectID, scope fetch.SearchScop
 func (h *holderSearches) runRound(id claim.ProjectID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.engine.fetcher.IsSeekingHolders(id) {
+	state := h.engine.fetcher.GetSearchState(id)
+	if !state.IsSeeking {
 		delete(h.searches, id)
 		return
 	}
 	search := h.searches[id]
 	if search.roundCount++; search.roundCount%poolRoundInterval == 0 {
-		for _, root := range h.engine.fetcher.ListSoughtTrees(id, maxLocatedTreeCount) {
+		for _, root := range state.Roots {
 			h.engine.findPoolHolders(id, root)
 		}
 	}
 	h.refillPassLocked(id, search)
 	linkRate := float64(search.passSize) / passRoundCount
-	if !h.engine.fetcher.IsSeekingAlone(id) { // Keepers that have evicted a tree do not seek it.
+	if !state.IsAlone { // Keepers that have evicted a tree do not seek it.
 		linkRate /= max(1, h.estimateRunningKeepers(id)/maxFullRateKeeperCount)
 	}
 	search.credit += linkRate

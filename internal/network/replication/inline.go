@@ -10,17 +10,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
-// maxInlineSize is the file size up to which content travels with its claim. A limit of 16 KiB doubles the traffic;
-// see journal/claim-dissemination.md.
-const maxInlineSize = 4 << 10
-
 // readInlineContent returns the content to send with a claim of one small file, or nil.
 func (e *Engine) readInlineContent(stored *claim.Claim) []byte {
 	references := stored.ListReferences()
-	if len(references) != 1 || references[0].Root.Size == 0 || references[0].Root.Size > maxInlineSize {
+	if len(references) != 1 || references[0].Root.Size == 0 || references[0].Root.Size > fetch.MaxInlineSize {
 		return nil
 	}
-	if body, isWhole := e.fetcher.AppendSmallTree(nil, references[0].Root); isWhole {
+	if body, isWhole := e.fetcher.AppendSmallTree(nil, stored.Project, references[0].Root); isWhole {
 		return body
 	}
 	return nil
@@ -33,11 +29,11 @@ func (e *Engine) verifyInlineContent(entry *inboundClaim) []store.Record {
 		return nil
 	}
 	references := entry.claim.ListReferences()
-	if len(references) == 1 && fetch.IsDelta(entry.content) && len(entry.content) <= fetch.MaxInlineDeltaSize && references[0].Root.Size > content.SmallFileSize {
+	if len(references) == 1 && fetch.IsDelta(entry.content) && len(entry.content) <= fetch.MaxInlineSize && references[0].Root.Size > content.SmallFileSize {
 		return nil // The download decodes it, which may take a while and needs the previous version.
 	} else if len(references) == 1 {
-		if verified, err := e.fetcher.VerifySmallTree(references[0].Root, entry.content); err == nil && verified.IsWhole {
-			return verified.Records
+		if records, isWhole := e.fetcher.VerifySmallTree(references[0].Root, entry.content); isWhole {
+			return records
 		}
 	}
 	entry.content = nil
@@ -49,7 +45,7 @@ func (e *Engine) verifyInlineContent(entry *inboundClaim) []store.Record {
 // reports whether that content may share the claim's fsync. A project that is not kept gets only live, pinned files.
 func (e *Engine) prefetchContent(entry *inboundClaim, isKept bool, hasSpace func() bool) (records []store.Record, isWriteExpected bool) {
 	records = e.verifyInlineContent(entry)
-	arrival := fetch.Arrival{Claim: entry.claim, Sender: entry.sender.session.source, IsLive: entry.isLive}
+	arrival := fetch.Arrival{Claim: entry.claim, Sender: entry.sender.session.link, IsLive: entry.isLive}
 	if !isKept {
 		references := entry.claim.ListReferences()
 		if !entry.isLive || len(references) == 0 || len(references) > fetch.MaxLiveReferenceCount {
@@ -62,6 +58,9 @@ func (e *Engine) prefetchContent(entry *inboundClaim, isKept bool, hasSpace func
 	}
 	// Content that does not fit above the reserve would fail the write of the claims too.
 	if len(records) > 0 && hasSpace() {
+		if entry.isLive {
+			e.fetcher.RecordInlineEdit(entry.claim.Project)
+		}
 		return records, false
 	}
 	if fetch.IsDelta(entry.content) {

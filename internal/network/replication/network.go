@@ -12,6 +12,8 @@ import (
 // Link is the part of transport.Link that the engine uses, with the same contracts.
 type Link interface {
 	fetch.Link
+	QueuedBytes(class transport.Class) int
+	WaitForCapacity(ctx context.Context, class transport.Class) error
 	CheckControlBacklog() error
 	Ping()
 	LastHeard() time.Time
@@ -26,6 +28,7 @@ type Network interface {
 	Connect(ctx context.Context, device claim.DeviceID) (*transport.Link, error)
 	ListKnownDevices() []claim.DeviceID
 	ListLANDevices() []claim.DeviceID
+	GetProfile(device claim.DeviceID) transport.Profile
 	SetReachabilityHandler(handler func(claim.DeviceID))
 }
 

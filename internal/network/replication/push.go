@@ -24,6 +24,7 @@ const (
 )
 
 func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
+	e.fetcher.PushEdits(claims)
 	e.fetcher.OfferStoredTrees(claims)
 	if len(claims) <= fetch.MaxLiveReferenceCount && slices.ContainsFunc(claims, fetch.MayHaveDelta) {
 		e.group.Go(func() { e.pushWithContent(claims, true) }) // The writer does not wait for the encoding.
@@ -46,22 +47,7 @@ func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 	for id, batch := range batches {
 		if subscribed := e.projects[id]; subscribed != nil {
 			subscribed.pushClaimsLocked(batch)
-			subscribed.expectRequestsLocked(batch)
 			e.extendKeeperLinksLocked(subscribed)
-		}
-	}
-}
-
-// expectRequestsLocked lets the fetcher prepare for the requests that follow the push of local claims.
-func (p *project) expectRequestsLocked(batch []*inboundClaim) {
-	if len(batch) > fetch.MaxLiveReferenceCount || !slices.ContainsFunc(batch, func(entry *inboundClaim) bool {
-		return entry.content == nil && fetch.HasLongUrgentTree(entry.claim)
-	}) {
-		return
-	}
-	for _, channel := range p.channels {
-		if !channel.isToHostLocked() {
-			channel.session.source.ExpectRequest()
 		}
 	}
 }
@@ -83,7 +69,7 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		case len(unknown) == 0:
 		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
 			channel.requestExchangeLocked(0)
-		case batchSize > maxEagerBytes+maxInlineSize || channel.isAnnouncedLocked(unknown[0]):
+		case batchSize > maxEagerBytes+fetch.MaxInlineSize || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
 			message := startClaims(true, batchSize)

@@ -25,7 +25,7 @@ const (
 type session struct {
 	engine   *Engine
 	link     Link
-	source   *fetch.Source
+	content  *fetch.Session
 	openTime time.Time
 	// queue runs the tasks that read the disk or wait for the link, in the order of their messages.
 	queue *workqueue.Queue
@@ -54,7 +54,7 @@ type session struct {
 // AttachLink starts the protocol on a new link.
 func (e *Engine) AttachLink(link Link) transport.Session {
 	opened := &session{
-		engine: e, link: link, source: e.fetcher.NewSource(link), openTime: time.Now(), queue: e.group.NewQueue(),
+		engine: e, link: link, content: e.fetcher.NewSession(link), openTime: time.Now(), queue: e.group.NewQueue(),
 		localSelections: map[claim.ProjectID]bool{}, remoteSelections: map[claim.ProjectID]bool{},
 		channels: map[claim.ProjectID]*channel{}, exchanges: map[exchangeID]*exchange{},
 		replyStreams: map[claim.ProjectID]*replyStream{}, owedCredit: map[claim.ProjectID]int{}, creditReturned: sync.NewCond(&e.mutex),
@@ -89,7 +89,7 @@ func (s *session) Close() {
 	for _, exchange := range s.exchanges {
 		exchange.endLocked(false)
 	}
-	s.source.Close()
+	s.content.Close()
 	e.silence.forgetSessionLocked(s)
 	e.sessions[remote] = slices.DeleteFunc(e.sessions[remote], func(other *session) bool { return other == s })
 	if len(e.sessions[remote]) == 0 {
@@ -121,7 +121,7 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return errors.New("a bulk message is not a content reply")
 	}
 	if len(message) > 0 && message[0] >= fetch.MinMessageType {
-		return s.source.HandleMessage(message)
+		return s.content.HandleMessage(message)
 	}
 	decoder := codec.NewDecoder(message)
 	switch messageType := decoder.ReadUint8(); messageType {

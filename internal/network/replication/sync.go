@@ -81,7 +81,6 @@ func (e *Engine) FetchTree(ctx context.Context, id claim.ProjectID, root tree.Ro
 	if err := e.requestKeeperLinks(id); err != nil {
 		return err
 	}
-	e.findPoolHolders(id, root)
 	return e.fetcher.FetchTree(ctx, id, root)
 }
 
@@ -90,7 +89,6 @@ func (e *Engine) FetchRange(ctx context.Context, request fetch.RangeRequest) err
 	if err := e.requestKeeperLinks(request.Project); err != nil {
 		return err
 	}
-	e.findPoolHolders(request.Project, request.Root)
 	return e.fetcher.FetchRange(ctx, request)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 )
 
@@ -20,8 +19,6 @@ const (
 	leaseDuration = 10 * time.Second
 	// searchWidth is the number of further subscribers that one round of a search links to.
 	searchWidth = 3
-	// maxLinkedKeeperCount bounds LinkKeepers: each further link to an author slows every part that it sends.
-	maxLinkedKeeperCount = 16
 	// keeperLinkDuration is how long a follower links to keepers after it read or wrote content.
 	keeperLinkDuration = 5 * time.Minute
 	// expediteInterval keeps the scan of a project's rings out of most saves.
@@ -122,36 +119,6 @@ func (t *topology) isAwaitingNeighbor(project claim.ProjectID, isDone func(claim
 	defer t.mutex.Unlock()
 	state := t.groupStates[project]
 	return state == nil || state.isStale || state.isRebuilding || t.selector.HasPendingNeighbor(project, isDone)
-}
-
-// FindHolders implements fetch.Topology.
-func (t *topology) FindHolders(id claim.ProjectID, authors []claim.DeviceID, scope fetch.SearchScope) {
-	e := t.engine
-	t.leaseLinks(id, slices.DeleteFunc(authors, func(author claim.DeviceID) bool { return !e.options.Catalog.IsMember(author) })...)
-	if scope != fetch.SearchAuthors {
-		t.holders.extendSearch(id, scope)
-	}
-}
-
-// LinkKeepers implements fetch.Topology.
-func (t *topology) LinkKeepers(id claim.ProjectID) {
-	subscribers := t.engine.listOtherSubscribers(id)
-	if local := t.selectLANDevices(subscribers); len(local) > 0 && len(local) <= maxLinkedKeeperCount {
-		t.leaseLinks(id, local...) // Only neighbors see each other's reservations of parts.
-	}
-	keepers := slices.DeleteFunc(subscribers, func(device claim.DeviceID) bool {
-		return t.engine.options.Catalog.GetMode(device, id) != catalog.ModeKeep
-	})
-	if len(keepers) <= maxLinkedKeeperCount {
-		t.leaseLinks(id, keepers...)
-	}
-}
-
-// RetainHolder implements fetch.Topology.
-func (t *topology) RetainHolder(project claim.ProjectID, device claim.DeviceID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.selector.RenewLease(overlay.Neighbor{Project: project, Device: device}, time.Now().Add(leaseDuration))
 }
 
 func (t *topology) maintainLinks() {

@@ -23,7 +23,7 @@ func TestFilesThatNobodyHasDoNotDelayOtherTransfers(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	link := member.Connect(t)
 	link.Send(transport.ClassControl, wiretest.EncodePush(signed.Data))
-	member.WaitForMessages(wiretest.TypeRequestTree, 256)
+	member.WaitForMessages(wiretest.TypeWatch, 1100)
 	member.RequireReplication()
 	testutil.RequireNoError(t, link.Err())
 }

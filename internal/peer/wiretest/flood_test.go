@@ -78,10 +78,14 @@ func TestEndlessMessagesNeedBoundedMemory(t *testing.T) {
 			return wiretest.EncodeWithID(wiretest.TypeExchangeStart, uint64(2*index+1), make([]byte, 64))
 		},
 		"watches": func(project claim.ProjectID, index int) []byte {
-			return wiretest.EncodeWithID(wiretest.TypeWatch, uint64(index), wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}))
+			return wiretest.EncodeWithID(wiretest.TypeWatch, uint64(index), wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}), []byte{2, 0})
 		},
 		"watches of one tree": func(project claim.ProjectID, index int) []byte {
-			return wiretest.EncodeWithID(wiretest.TypeWatch, uint64(index%30_000), wiretest.EncodeTreeKey(project, tree.Root{Size: 1}))
+			return wiretest.EncodeWithID(wiretest.TypeWatch, uint64(index%30_000), wiretest.EncodeTreeKey(project, tree.Root{Size: 1}), []byte{2, 0})
+		},
+		"first blocks of pushes": func(project claim.ProjectID, index int) []byte {
+			key, sizeAndIndex := wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}), []byte{0x80, 0x80, 0x40, 0}
+			return wiretest.EncodeWithID(wiretest.TypePush, 0, key, sizeAndIndex, make([]byte, 16<<10))
 		},
 	}
 	for name, encode := range encoders {
@@ -175,5 +179,5 @@ func TestSecondWatchOfATreeReplacesTheFirst(t *testing.T) {
 }
 
 func sendWatch(link *transport.Link, watchID int, project claim.ProjectID, chunk []byte) {
-	link.Send(transport.ClassControl, wiretest.EncodeWithID(wiretest.TypeWatch, uint64(watchID), wiretest.EncodeTreeKey(project, tree.ComputeChunkRoot(chunk))))
+	link.Send(transport.ClassControl, wiretest.EncodeWithID(wiretest.TypeWatch, uint64(watchID), wiretest.EncodeTreeKey(project, tree.ComputeChunkRoot(chunk)), []byte{2, 0}))
 }

@@ -72,13 +72,13 @@ func FuzzFetchMessages(f *testing.F) {
 		root := tree.ComputeChunkRoot([]byte("text"))
 		return [][]byte{
 			wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, wiretest.EncodeTreeKey(project, root), []byte{0, 1}),
-			wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 2, []byte{3, 1, 3, 100, 1}, root.Ref[:]),
+			wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 2, project[:], []byte{2, 0, 3, 1, 100, 1}, root.Ref[:]),
 			wiretest.EncodeWithID(wiretest.TypeReply, 1, wiretest.EncodeBlobs([]byte("text"))),
 			wiretest.EncodeWithID(wiretest.TypeCancel, 2),
-			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root)),
+			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root), []byte{2, 0}),
 			wiretest.EncodeWithID(wiretest.TypeUnwatch, 3),
-			wiretest.EncodeWithID(wiretest.TypeOfferStripes, 7, []byte{0x80, 0x80, 4, 3}),
-			wiretest.EncodeWithID(wiretest.TypeHint, 0, wiretest.EncodeTreeKey(project, root)),
+			wiretest.EncodeWithID(wiretest.TypeSubscribe, 0, project[:], []byte{1}),
+			wiretest.EncodeWithID(wiretest.TypePush, 0, wiretest.EncodeTreeKey(project, root), []byte{8, 0}, wiretest.EncodeBlobs([]byte("text"))),
 			wiretest.EncodeWithID(wiretest.TypeOffer, 1, []byte{0, 1, 2}),
 		}
 	})

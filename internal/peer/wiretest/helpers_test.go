@@ -116,8 +116,8 @@ func (s blobSet) serveBlobs(member *wiretest.Member, alter func(correct [][]byte
 	})
 	member.SetHandler(wiretest.TypeRequestBlobs, func(link *transport.Link, decoder *codec.Decoder) {
 		var blobs [][]byte
-		id := decoder.ReadUvarint()
-		for range 5 { // The watch id, the part, the priority, the maximum size and the count.
+		id, _ := decoder.ReadUvarint(), decoder.ReadRef()
+		for range 6 { // The priority, the slack, the watch id, the part, the maximum size and the count.
 			decoder.ReadUvarint()
 		}
 		for decoder.Len() > 0 {

@@ -28,8 +28,8 @@ const (
 	TypeWatch          byte = 0x14
 	TypeUnwatch        byte = 0x15
 	TypeOffer          byte = 0x16
-	TypeOfferStripes   byte = 0x17
-	TypeHint           byte = 0x1a
+	TypeSubscribe      byte = 0x17
+	TypePush           byte = 0x18
 )
 
 // EncodeWithID returns a message that starts with the id of an exchange, a request or a watch.

@@ -26,7 +26,7 @@ const (
 type Conditions struct {
 	// Delay is the one-way latency. A dial takes four times the dialer's Delay.
 	Delay time.Duration
-	// BytesPerSecond limits each class of messages. 0 means no limit.
+	// BytesPerSecond limits the control messages, and apart from them the content. 0 means no limit.
 	BytesPerSecond int
 	// IsThrottled makes the destination see its own download limit as the cause of BytesPerSecond.
 	IsThrottled bool
@@ -60,6 +60,8 @@ type link struct {
 	neededTime    time.Time
 	// keepAliveTime is that of the last KeepAlive, and pongTime is when the last Ping is answered.
 	keepAliveTime, pongTime time.Time
+	// uplink sends the content of a node without a household.
+	uplink uplink
 }
 
 type sendQueue struct {
@@ -76,8 +78,10 @@ type sendQueue struct {
 	drained chan struct{}
 }
 
+// queuedMessage is a message, or a block of one. Only the last block has data.
 type queuedMessage struct {
 	data                       []byte
+	size                       int
 	firstByteTime, arrivalTime time.Time
 }
 
@@ -136,11 +140,14 @@ func (l *link) deliverMessages(class transport.Class, receiver *link) {
 				return
 			}
 			l.mutex.Lock()
-			queue.byteCount -= len(message.data)
+			queue.byteCount -= message.size
 			close(queue.drained)
 			queue.drained, queue.firstByteTime, receiver.lastReceived[class] = make(chan struct{}), time.Time{}, time.Now()
 			l.mutex.Unlock()
-			receiver.local.receivedBytes.Add(int64(len(message.data)))
+			receiver.local.receivedBytes.Add(int64(message.size))
+			if message.data == nil {
+				continue
+			}
 			if err := receiver.session.HandleMessages(class, [][]byte{message.data}); err != nil {
 				l.Close(err)
 			}
@@ -152,12 +159,31 @@ func (l *link) deliverMessages(class transport.Class, receiver *link) {
 	}
 }
 
+// filterMessage returns the copy of message to deliver, or nil.
+func (l *link) filterMessage(message []byte) []byte {
+	filter := l.local.mesh.getConditions(l.local, l.remote).Filter
+	if l.local.isAsleep.Load() || l.remote.isAsleep.Load() {
+		return nil
+	} else if filter != nil {
+		return filter(slices.Clone(message))
+	}
+	return slices.Clone(message)
+}
+
+func (l *link) enqueueMessage(class transport.Class, message queuedMessage) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queues[class].addMessage(message)
+}
+
+func (q *sendQueue) addMessage(message queuedMessage) {
+	q.messages, q.byteCount = append(q.messages, message), q.byteCount+message.size
+	q.added.Notify()
+}
+
 func (l *link) Send(class transport.Class, message []byte) {
 	conditions := l.local.mesh.getConditions(l.local, l.remote)
-	if message = slices.Clone(message); conditions.Filter != nil {
-		message = conditions.Filter(message)
-	}
-	if message == nil || l.local.isAsleep.Load() || l.remote.isAsleep.Load() {
+	if message = l.filterMessage(message); message == nil {
 		return
 	}
 	l.mutex.Lock()
@@ -173,24 +199,7 @@ func (l *link) Send(class transport.Class, message []byte) {
 	if time.Until(queue.idleTime) >= time.Second {
 		queue.backlogEndTime = queue.idleTime
 	}
-	queue.messages = append(queue.messages, queuedMessage{message, firstByteTime, queue.idleTime.Add(conditions.Delay)})
-	queue.byteCount += len(message)
-	queue.added.Notify()
-}
-
-// SendContent sends the messages of a class in order, whatever their sizes. Its cancel has no effect.
-func (l *link) SendContent(message []byte, priority transport.Priority, onDone func()) (cancel func()) {
-	l.Send(priority.Class, message)
-	if onDone != nil {
-		l.mutex.Lock()
-		sentTime := l.queues[priority.Class].idleTime
-		l.mutex.Unlock()
-		go func() {
-			_ = timing.SleepUntil(l.ctx, sentTime) // onDone also runs after the link has closed.
-			onDone()
-		}()
-	}
-	return func() {}
+	queue.addMessage(queuedMessage{message, len(message), firstByteTime, queue.idleTime.Add(conditions.Delay)})
 }
 
 func (l *link) KeepAlive() {
@@ -227,20 +236,12 @@ func (l *link) LastHeard() (heardTime time.Time) {
 	return heardTime
 }
 
-func (l *link) SendAndRelease(class transport.Class, message []byte) { l.Send(class, message) }
-
-func (l *link) SendUrgent(message []byte) { l.Send(transport.ClassControl, message) }
-
 // IsSlow reports whether the path from the remote has a rate limit.
-func (l *link) IsSlow() bool { return l.local.mesh.getConditions(l.remote, l.local).BytesPerSecond > 0 }
+func (l *link) IsSlow() bool {
+	return l.findHousehold() != nil || l.local.mesh.getConditions(l.remote, l.local).BytesPerSecond > 0
+}
 
 func (l *link) IsLAN() bool { return l.local.mesh.getConditions(l.remote, l.local).IsLAN }
-
-// PauseBulk does nothing, because the classes of a simulated link do not delay each other.
-func (l *link) PauseBulk() (resume func()) { return func() {} }
-
-// LimitRelaying does nothing, because simulated relays have no uplink.
-func (l *link) LimitRelaying(time.Duration) {}
 
 func (l *link) WaitForCapacity(ctx context.Context, class transport.Class) error {
 	for l.ctx.Err() == nil {
@@ -284,8 +285,11 @@ func (l *link) LastBacklogProgress() time.Time {
 }
 
 func (l *link) IsThrottled() bool {
-	return l.local.mesh.getConditions(l.remote, l.local).IsThrottled &&
-		min(time.Since(l.LastReceived(transport.ClassControl)), time.Since(l.LastReceived(transport.ClassBulk))) == 0
+	const recentDuration = 100 * time.Millisecond
+	isReceiving := slices.ContainsFunc([]transport.Class{transport.ClassControl, transport.ClassEdit, transport.ClassBulk}, func(class transport.Class) bool {
+		return time.Since(l.LastReceived(class)) < recentDuration
+	})
+	return isReceiving && l.local.mesh.getConditions(l.remote, l.local).IsThrottled
 }
 
 func (l *link) SetNeeded(isNeeded bool) {

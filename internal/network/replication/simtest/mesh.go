@@ -45,6 +45,8 @@ type Mesh struct {
 	connections     []*connection
 	conditionMutex  sync.Mutex
 	conditions      map[[2]*Node]Conditions
+	// profiles maps a claim.DeviceID to its transport.Profile.
+	profiles sync.Map
 }
 
 // Run calls test with nodeCount running nodes whose catalogs are synced, and then stops them.
@@ -236,6 +238,13 @@ func (n network) ListKnownDevices() (devices []claim.DeviceID) {
 		}
 	}
 	return devices
+}
+
+func (n network) GetProfile(device claim.DeviceID) transport.Profile {
+	if profile, isSet := n.node.mesh.profiles.Load(device); isSet {
+		return profile.(transport.Profile)
+	}
+	return transport.Profile{}
 }
 
 func (n network) SetReachabilityHandler(handler func(claim.DeviceID)) {

@@ -54,6 +54,7 @@ type Node struct {
 	receivedBytes, linkCount atomic.Int64
 	isAsleep                 atomic.Bool
 	reachabilityHandler      func(claim.DeviceID)
+	household                atomic.Pointer[Household]
 }
 
 // AddNode admits and starts one more node. The founder must be running.

@@ -1,0 +1,181 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxRarityScanCount bounds the units among which one request selects the rarest.
+	maxRarityScanCount = 64
+	// maxBatchCount bounds the open batches of a source, so that the files that arrive meanwhile share the next one.
+	maxBatchCount = 8
+	// maxEditLANWait is how long an edit is left to another device on this LAN, which may have gone to sleep.
+	maxEditLANWait = 1500 * time.Millisecond
+)
+
+// dispatchLocked sends requests in the order of their downloads until the source's window is full. A holder that yields
+// none leaves the queue, and returns with the next event of its download.
+func (s *source) dispatchLocked() {
+	for len(s.queue) > 0 && s.hasRoomLocked(s.queue[0].rank.priority) {
+		first := s.queue[0]
+		selected := first.selectUnitLocked()
+		switch {
+		case selected == nil:
+			s.queue.removeItem(first)
+		case !selected.isBatchable():
+			s.startCallLocked(first, []*unit{selected})
+			s.queue.putItem(first, first.download.getRank())
+		case s.batchCount < maxBatchCount || first.rank.priority.isUrgent():
+			s.startCallLocked(first, s.takeBatchLocked(first, selected))
+		default:
+			return
+		}
+	}
+}
+
+// isBatchable excludes a file that a batch has failed to deliver: its declared size may be wrong, which would
+// cut off the files after it again.
+func (u *unit) isBatchable() bool {
+	return u.blobs == nil && u.download.isBatchable() && u.moveCount == 0
+}
+
+// takeBatchLocked removes the holders of the next one-chunk files from the queue, and returns their units.
+func (s *source) takeBatchLocked(first *holder, selected *unit) []*unit {
+	units, size := []*unit{selected}, selected.size
+	for s.queue.removeItem(first); len(s.queue) > 0 && len(units) < maxBatchLength && size < partSize; {
+		next := s.queue[0]
+		if next.rank.priority != first.rank.priority || next.download.key.project != first.download.key.project || !next.download.isBatchable() {
+			break
+		}
+		pending := next.selectUnitLocked()
+		if pending != nil && !pending.isBatchable() {
+			break
+		}
+		if s.queue.removeItem(next); pending != nil {
+			units, size = append(units, pending), size+pending.size
+		}
+	}
+	return units
+}
+
+// selectUnitLocked returns the rarest unit that this holder should supply, or for a read the first one, or nil.
+func (h *holder) selectUnitLocked() (selected *unit) {
+	d := h.download
+	if d.isAwaitingPush || h.defersToLANLocked() {
+		return nil
+	}
+	lowestCount, scanCount, isRead := 0, 0, d.getPriority() == priorityRead
+	for _, pending := range d.units {
+		if pending.call != nil || pending.blocker != nil || !h.canSupply(pending) {
+			continue
+		}
+		if better := h.findBetterHolder(pending); better != nil {
+			better.markReadyLocked()
+			continue
+		}
+		copyCount := d.countCopies(pending)
+		if selected == nil || copyCount < lowestCount {
+			selected, lowestCount = pending, copyCount
+		}
+		if scanCount++; isRead || copyCount <= 1 || scanCount == maxRarityScanCount {
+			break
+		}
+	}
+	return selected
+}
+
+// defersToLANLocked reports whether the source is outside this LAN, and another device in it fetches the tree from
+// outside. So the tree enters the household once.
+func (h *holder) defersToLANLocked() bool {
+	d := h.download
+	current := d.getPriority()
+	if !h.source.link.IsSlow() || current == priorityRead || !d.downloader.server.hasLANFetcher(d.key, current) {
+		return false
+	}
+	if current != priorityEdit {
+		return true
+	}
+	remaining := maxEditLANWait - time.Since(d.startTime)
+	if remaining > 0 {
+		d.setTimerLocked(remaining)
+	}
+	return remaining > 0
+}
+
+// countCopies estimates how widespread a unit is. Complete holders count once together, since
+// they do not distinguish units.
+func (d *download) countCopies(pending *unit) (copyCount int) {
+	completeCount := 0
+	for _, h := range d.holders {
+		if h.exportedParts.contains(pending.partIndex) {
+			copyCount++
+		}
+		if h.isComplete {
+			completeCount = 1
+		} else if h.hasUnit(pending) {
+			copyCount++
+		}
+	}
+	return copyCount + completeCount
+}
+
+// sourceTier orders the holders of a unit. One is asked only if no lower tier has the unit.
+type sourceTier uint8
+
+const (
+	tierLAN sourceTier = iota
+	tierOutside
+	// tierSeeder has sent the part before, and has others that nobody else can send.
+	tierSeeder
+	tierStalled
+)
+
+func (h *holder) getTier(pending *unit) sourceTier {
+	switch {
+	case h.source == pending.slowSource || h.source.isStalled(h.download.getPriority().selectClass(pending.size)):
+		return tierStalled
+	case h.source.link.IsLAN():
+		return tierLAN
+	case h.exportedParts.contains(pending.partIndex):
+		return tierSeeder
+	}
+	return tierOutside
+}
+
+// findBetterHolder returns a holder to which a unit is left, or nil. The relation has no cycle.
+func (h *holder) findBetterHolder(pending *unit) *holder {
+	ownTier := h.getTier(pending)
+	index := slices.IndexFunc(h.download.holders, func(other *holder) bool {
+		if other == h || !other.canSupply(pending) || other.defersToLANLocked() {
+			return false
+		}
+		otherTier := other.getTier(pending)
+		return otherTier < ownTier || (otherTier == ownTier && other.isFasterThan(h, pending))
+	})
+	if index < 0 {
+		return nil
+	}
+	return h.download.holders[index]
+}
+
+// isFasterThan reports whether h would deliver a unit in half the time of other, even after all else that it may be
+// asked for. So fast links do the forwarding, and slow ones help with a backlog. A relay's uplink is spared altogether,
+// unless a read waits or the direct source is slower.
+func (h *holder) isFasterThan(other *holder, pending *unit) bool {
+	current := h.download.getPriority()
+	if h.source.isRelayed() != other.source.isRelayed() && current != priorityRead {
+		return other.source.isRelayed() && h.source.getRate() >= other.source.getRate()
+	}
+	limit := other.source.estimateDuration(current, pending.size) / 2
+	backlogBytes := max(len(h.source.queue), 1) * pending.size
+	if h.source.estimateDuration(current, backlogBytes) >= limit {
+		return false
+	}
+	for _, sibling := range h.download.units[:min(len(h.download.units), maxRarityScanCount)] {
+		if sibling != pending && sibling.call == nil && h.canSupply(sibling) {
+			backlogBytes += sibling.size
+		}
+	}
+	return h.source.estimateDuration(current, backlogBytes) < limit
+}

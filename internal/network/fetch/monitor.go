@@ -1,0 +1,160 @@
+package fetch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	// monitorInterval is the time between two checks of the open requests.
+	monitorInterval = 100 * time.Millisecond
+	// A request is overdue once its source has sent nothing in its class for this long and two round trips. The time
+	// doubles with each move of its unit, up to maxMoveCount times.
+	editStallTimeout, bulkStallTimeout = 200 * time.Millisecond, time.Second
+	maxMoveCount                       = 4
+	// After silenceTimeout an overdue request is canceled in any case. A source that does not answer that either,
+	// for as long again, loses its link.
+	silenceTimeout = 20 * time.Second
+	// A transfer links to further keepers once it has lasted for longTransferDuration, if it has minSharedTreeSize
+	// bytes, or if it crosses a slow link while minBacklogLength trees wait.
+	longTransferDuration = time.Second
+	minSharedTreeSize    = 8 << 20
+	minBacklogLength     = 16
+)
+
+// startMonitorLocked runs one timer for all requests, while there are any.
+func (q *Downloader) startMonitorLocked() {
+	if q.isMonitorRunning {
+		return
+	}
+	q.isMonitorRunning = true
+	q.runLockedAfter(monitorInterval, func() {
+		for s := range q.busySources {
+			if s.checkCallsLocked(); len(s.calls) == 0 {
+				delete(q.busySources, s)
+			}
+		}
+		if q.isMonitorRunning = false; len(q.busySources) > 0 {
+			q.startMonitorLocked()
+		}
+	})
+}
+
+// measureSilence returns the time since bytes of class last arrived, or since the link advanced through a backlog that
+// may hold a request.
+func (s *source) measureSilence(class transport.Class) time.Duration {
+	return min(time.Since(s.link.LastReceived(class)), time.Since(s.link.LastBacklogProgress()))
+}
+
+func (s *source) checkCallsLocked() {
+	editSilence, bulkSilence := s.measureSilence(transport.ClassEdit), s.measureSilence(transport.ClassBulk)
+	isThrottled, hasStalled := s.link.IsThrottled(), false
+	for _, c := range s.calls {
+		silence := min(bulkSilence, time.Since(c.sendTime))
+		if c.class == transport.ClassEdit {
+			silence = min(editSilence, time.Since(c.sendTime))
+		}
+		switch {
+		case c.state == callCanceled && silence > silenceTimeout:
+			s.link.Close(fmt.Errorf("request %d and its cancel message were not answered for %v each", c.id, silenceTimeout))
+		case c.state != callSent || isThrottled:
+		case silence > silenceTimeout:
+			c.cancelLocked()
+		default:
+			c.extendLinksLocked()
+			s.retainLocked(c.request.project)
+			wasOverdue := c.isOverdue
+			if c.isOverdue = silence > c.getStallTimeout(); c.isOverdue {
+				hasStalled = hasStalled || !s.isStalled(c.class)
+				*s.getStallTime(c.class) = time.Now()
+			}
+			c.moveIfSlowLocked(wasOverdue)
+		}
+	}
+	if hasStalled {
+		s.releaseDownloadsLocked()
+	}
+}
+
+func (c *call) getStallTimeout() time.Duration {
+	timeout := bulkStallTimeout
+	if c.class == transport.ClassEdit {
+		timeout = editStallTimeout
+	}
+	return (timeout + 2*c.source.link.RoundTrip()) << min(c.units[0].moveCount, maxMoveCount)
+}
+
+// releaseDownloadsLocked lets other sources take the units that were left to this one, which has stalled.
+func (s *source) releaseDownloadsLocked() {
+	for _, h := range s.holders {
+		if h.isPresumed {
+			h.download.startWatchesLocked()
+		}
+		h.download.refreshLocked()
+	}
+}
+
+// moveIfSlowLocked cancels the call if another source has offered its unit, and either this one has stalled, or the
+// other is idle and would finish in half the time. A unit is never requested twice at once.
+func (c *call) moveIfSlowLocked(wasOverdue bool) {
+	elapsed := time.Since(c.sendTime)
+	if elapsed <= c.getStallTimeout() {
+		return
+	}
+	if c.isOverdue && !wasOverdue {
+		c.unblockUnitsLocked()
+		for _, requested := range c.units {
+			requested.download.startWatchesLocked()
+			requested.download.updateStallLocked()
+		}
+	}
+	remaining := max(time.Until(c.expectedTime), elapsed)
+	for _, requested := range c.units {
+		for _, h := range requested.download.holders {
+			other := h.source
+			if other == c.source || !h.canSupply(requested) || other.isStalled(c.class) || other.sharesUplink(c.source) || h.defersToLANLocked() {
+				continue
+			}
+			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
+			isFaster := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0) &&
+				2*other.estimateDuration(c.request.priority, c.size) < remaining && h.getTier(requested) <= tierOutside
+			if c.isOverdue || isFaster {
+				c.moveUnitsLocked()
+				return
+			}
+		}
+	}
+}
+
+func (c *call) moveUnitsLocked() {
+	for _, requested := range c.units {
+		requested.slowSource = c.source
+		if len(c.units) == 1 {
+			requested.moveCount++
+		}
+	}
+	c.cancelLocked()
+}
+
+// extendLinksLocked links to further keepers during a long transfer.
+func (c *call) extendLinksLocked() {
+	q, d := c.source.downloader, c.units[0].download
+	if time.Since(d.startTime) < longTransferDuration || time.Since(d.project.transferLinkTime) < leaseInterval {
+		return
+	}
+	if d.key.root.Size >= minSharedTreeSize || (c.source.link.IsSlow() && !isSmall(d.key.root.Size) && d.getPool().trackedCount >= minBacklogLength) {
+		d.project.transferLinkTime = time.Now()
+		q.group.Go(func() { q.pusher.linkTransferPeers(d.key.project) })
+	}
+}
+
+// retainLocked keeps a link beyond the rings while requests for project use it.
+func (s *source) retainLocked(project claim.ProjectID) {
+	if time.Since(s.retainTimes[project]) >= leaseInterval/2 {
+		s.retainTimes[project] = time.Now()
+		s.downloader.group.Go(func() { s.downloader.Topology.RetainHolder(project, s.link.Remote()) })
+	}
+}

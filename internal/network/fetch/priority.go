@@ -1,0 +1,170 @@
+package fetch
+
+import (
+	"cmp"
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
+)
+
+const (
+	// maxEditSize bounds the missing bytes of an edit. A version that lacks more is bulk.
+	maxEditSize = 3 << 20
+	// maxWholeTreeSize bounds a tree, or a delta, that is requested with one message.
+	maxWholeTreeSize = 256 << 10
+	// A transfer that has waited for a second ranks as if it lacked this many fewer bytes.
+	editAgingRate, bulkAgingRate = 32 << 10, 512 << 10
+	// maxSlack bounds the distance of a deadline, and is less than priorityInterval.
+	maxSlack         = 6 * time.Hour
+	priorityInterval = 24 * time.Hour
+)
+
+func isSmall(size int64) bool { return size <= content.SmallFileSize }
+
+// priority is the class of a download and of its requests. A lower value goes first.
+type priority uint8
+
+const (
+	priorityEdit priority = iota
+	priorityRead
+	priorityCurrent
+	priorityHostCopy
+	priorityOld
+
+	priorityCount = 5
+)
+
+func (p priority) isUrgent() bool { return p <= priorityRead }
+
+// rank orders the downloads of all projects, their requests, and the replies on the source's uplink. Within a priority
+// the least remaining bytes go first. Expressing them as a deadline ages a transfer without changing its rank.
+type rank struct {
+	priority priority
+	deadline time.Time
+}
+
+func newRank(priority priority, startTime time.Time, remainingBytes int64) rank {
+	rate := float64(bulkAgingRate)
+	if priority == priorityEdit {
+		rate = editAgingRate
+	}
+	seconds := min(float64(remainingBytes)/rate, maxSlack.Seconds())
+	return rank{priority, startTime.Add(time.Duration(seconds * float64(time.Second)))}
+}
+
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(r.priority, other.priority), r.deadline.Compare(other.deadline))
+}
+
+// selectClass returns the class in which byteCount bytes of this priority travel.
+func (p priority) selectClass(byteCount int) transport.Class {
+	if p == priorityEdit || (p == priorityRead && byteCount <= maxWholeTreeSize) {
+		return transport.ClassEdit
+	}
+	return transport.ClassBulk
+}
+
+// toTransport returns an equivalent order for a message of class.
+func (r rank) toTransport(class transport.Class) transport.Priority {
+	if class == transport.ClassEdit {
+		return transport.Priority{Class: class, Start: r.deadline}
+	}
+	return transport.Priority{Class: class, Start: r.deadline.Add(time.Duration(int(r.priority)-int(priorityCurrent)) * priorityInterval)}
+}
+
+const (
+	// An author's new files are edits up to a burst of newFileBurstSize bytes and then newFileRate bytes a second, and
+	// its rewritten files likewise. More is an import.
+	newFileBurstSize, newFileRate = 4 << 20, 256 << 10
+	rewriteBurstSize, rewriteRate = 8 << 20, 1 << 20
+)
+
+// editBudget is a leaky bucket for each author and kind of file. The zero value is full. It is safe for concurrent use.
+type editBudget struct {
+	mutex sync.Mutex
+	// emptyTimes holds when each bucket has drained.
+	emptyTimes map[budgetKey]time.Time
+}
+
+// budgetKey separates large and new files, so that a series of photos leaves the budget of documents alone.
+type budgetKey struct {
+	author             claim.DeviceID
+	isLarge, isRewrite bool
+}
+
+// reserveBytes reports whether a version that lacks byteCount bytes is an edit. One that exceeds the budget counts
+// too, so that no file of a long import is an edit.
+func (b *editBudget) reserveBytes(author claim.DeviceID, byteCount int64, isRewrite bool) bool {
+	if byteCount > maxEditSize {
+		return false
+	}
+	rate, limit := time.Duration(newFileRate), newFileBurstSize*time.Second/newFileRate
+	if isRewrite {
+		rate, limit = rewriteRate, rewriteBurstSize*time.Second/rewriteRate
+	}
+	key, now := budgetKey{author, byteCount > maxWholeTreeSize, isRewrite}, time.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.emptyTimes == nil {
+		b.emptyTimes = map[budgetKey]time.Time{}
+	}
+	level := min(max(b.emptyTimes[key].Sub(now), 0)+time.Duration(byteCount)*time.Second/rate, limit*5/4)
+	b.emptyTimes[key] = now.Add(level)
+	return level <= limit
+}
+
+// ranked is the part of an item that rankHeap manages.
+type ranked struct {
+	rank rank
+	// position is the item's index in the heap plus one, or 0 while it is in none.
+	position int
+}
+
+func (r *ranked) getRanked() *ranked { return r }
+
+// rankHeap implements heap.Interface, with the lowest rank at index 0.
+type rankHeap[Item interface{ getRanked() *ranked }] []Item
+
+func (h rankHeap[Item]) Len() int { return len(h) }
+
+func (h rankHeap[Item]) Less(i, j int) bool {
+	return h[i].getRanked().rank.compare(h[j].getRanked().rank) < 0
+}
+
+func (h rankHeap[Item]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].getRanked().position, h[j].getRanked().position = i+1, j+1
+}
+
+func (h *rankHeap[Item]) Push(item any) {
+	*h = append(*h, item.(Item))
+	item.(Item).getRanked().position = len(*h)
+}
+
+func (h *rankHeap[Item]) Pop() any {
+	var zero Item
+	last := (*h)[len(*h)-1]
+	(*h)[len(*h)-1], *h, last.getRanked().position = zero, (*h)[:len(*h)-1], 0
+	return last
+}
+
+// putItem adds item with the given rank, or moves it there.
+func (h *rankHeap[Item]) putItem(item Item, itemRank rank) {
+	entry := item.getRanked()
+	if entry.rank = itemRank; entry.position == 0 {
+		heap.Push(h, item)
+	} else {
+		heap.Fix(h, entry.position-1)
+	}
+}
+
+// removeItem does nothing if item is in no heap.
+func (h *rankHeap[Item]) removeItem(item Item) {
+	if position := item.getRanked().position; position > 0 {
+		heap.Remove(h, position-1)
+	}
+}

@@ -1,0 +1,230 @@
+package fetch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	// maxPushMemory bounds the bodies that are arriving or wait for their claim, and maxPushCount the remembered pushes.
+	maxPushMemory = 32 << 20
+	maxPushCount  = 1 << 14
+	// pushLife is how long a push is remembered after its last block.
+	pushLife = 10 * time.Second
+	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
+	// it then pull, which leaves out the versions that have been replaced.
+	maxEdgeBacklog = maxBodySize + 1<<20
+	// A download waits for the first block for pushDelay and pushRoundTripCount round trips to the parent, and for each
+	// further block for blockTimeout and a round trip, or up to maxBlockTimeout while the sender delivers other edits.
+	pushDelay          = 150 * time.Millisecond
+	pushRoundTripCount = 2
+	blockTimeout       = 300 * time.Millisecond
+	maxBlockTimeout    = 3 * time.Second
+)
+
+// pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the Downloader takes
+// a whole body once it has the claim, and verifies it. So a wrong or missing block costs only the time of a pull.
+type pusher struct {
+	*environment
+	// onChange is called without the mutex when the first and when the last block of a push has arrived.
+	onChange func(treeKey)
+
+	// mutex guards the fields below and the mutable fields of every pushTree, edge and push.
+	mutex     sync.Mutex
+	trees     map[claim.ProjectID]*pushTree
+	pushes    map[treeKey]*push
+	bodyBytes int
+}
+
+// push is one body that passes this device. Further copies of it are ignored, which also ends any cycle of parents.
+type push struct {
+	// sender is nil for a local edit.
+	sender  *edge
+	targets []*edge
+	order   transport.Priority
+	// body is nil once it has been taken.
+	body         []byte
+	blocks       partSet
+	missingBytes int
+	blockTime    time.Time
+}
+
+func newPusher(shared *environment, onChange func(treeKey)) *pusher {
+	return &pusher{environment: shared, onChange: onChange, trees: map[claim.ProjectID]*pushTree{}, pushes: map[treeKey]*push{}}
+}
+
+// recordLocalEdit reports whether any device would get a push.
+func (p *pusher) recordLocalEdit(project claim.ProjectID) (hasTargets bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.getTreeLocked(project)
+	p.recordEditLocked(t)
+	return len(t.listTargetsLocked(nil, 0)) > 0
+}
+
+// recordRemoteEdit returns how long to wait for the first block of an edit whose claim has arrived.
+func (p *pusher) recordRemoteEdit(project claim.ProjectID) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.getTreeLocked(project)
+	if !t.isKeeper || p.recordEditLocked(t) {
+		return 0
+	}
+	targets := t.listTargetsLocked(nil, 0)
+	if len(targets) == 0 {
+		return 0
+	}
+	return pushDelay + pushRoundTripCount*targets[0].link.MinRoundTrip()
+}
+
+// listTargetsLocked returns the edges of the tree, the parent first, that have room for a body from sender.
+func (t *pushTree) listTargetsLocked(sender *edge, bodySize int) (targets []*edge) {
+	if t.parent != nil {
+		targets = append(targets, t.parent)
+	}
+	for _, other := range t.edges {
+		if other != t.parent && other.isChild[t.project] {
+			targets = append(targets, other)
+		}
+	}
+	limit := maxEdgeBacklog
+	if isSmall(int64(bodySize)) {
+		limit *= 2
+	}
+	return slices.DeleteFunc(targets, func(target *edge) bool { return target == sender || target.unsentBytes+bodySize > limit })
+}
+
+func (p *pusher) pushBody(key treeKey, body []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pushes[key] != nil {
+		return
+	}
+	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body))
+	for index := 0; index*pushBlockSize < len(body); index++ {
+		data := body[index*pushBlockSize : min((index+1)*pushBlockSize, len(body))]
+		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
+	}
+}
+
+func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize int) *push {
+	now := time.Now()
+	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), blockTime: now}
+	added.order = newRank(priorityEdit, now, int64(bodySize)).toTransport(transport.ClassEdit)
+	p.pushes[key] = added
+	p.scheduleExpiryLocked(key, added)
+	return added
+}
+
+func (p *pusher) scheduleExpiryLocked(key treeKey, expiring *push) {
+	p.group.RunAfter(max(pushLife-time.Since(expiring.blockTime), time.Second), func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if time.Since(expiring.blockTime) < pushLife || expiring.getTimeout() > 0 {
+			p.scheduleExpiryLocked(key, expiring)
+			return
+		}
+		p.bodyBytes -= len(expiring.body)
+		delete(p.pushes, key)
+	})
+}
+
+func (p *pusher) forwardBlockLocked(forwarded *push, sent block) {
+	byteCount := len(sent.data)
+	for _, target := range forwarded.targets {
+		if p.CheckAccess(target.link.Remote(), sent.key.project) != nil {
+			continue
+		}
+		target.unsentBytes += byteCount
+		p.sentBytes.Add(int64(byteCount))
+		target.link.SendContent(sent.encode(), forwarded.order, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			target.unsentBytes -= byteCount
+		})
+	}
+}
+
+func (p *pusher) handleBlock(sender *edge, received block) {
+	p.receivedBytes.Add(int64(len(received.data)))
+	if p.CheckAccess(sender.link.Remote(), received.key.project) == nil && p.addBlock(sender, received) {
+		p.onChange(received.key)
+	}
+}
+
+// addBlock reports whether received is the first or the last block of its push.
+func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t, current := p.trees[received.key.project], p.pushes[received.key]
+	if isFirstOrLast = current == nil; isFirstOrLast {
+		if t == nil || !t.isKeeper || p.bodyBytes+received.bodySize > maxPushMemory || len(p.pushes) >= maxPushCount {
+			return false
+		}
+		p.recordEditLocked(t)
+		current = p.addPushLocked(t, received.key, sender, received.bodySize)
+		current.body, current.missingBytes = make([]byte, received.bodySize), received.bodySize
+		p.bodyBytes += received.bodySize
+	}
+	if current.sender != sender || len(current.body) != received.bodySize || current.blocks.contains(received.index) {
+		return false
+	}
+	p.forwardBlockLocked(current, received)
+	copy(current.body[received.index*pushBlockSize:], received.data)
+	current.blocks.addParts(received.index)
+	current.missingBytes, current.blockTime = current.missingBytes-len(received.data), time.Now()
+	sender.blockTime = current.blockTime
+	return isFirstOrLast || current.missingBytes == 0
+}
+
+// takeBody returns the unverified body of a tree once, if all its blocks have arrived.
+func (p *pusher) takeBody(key treeKey) (body []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := p.pushes[key]; current != nil && current.missingBytes == 0 {
+		body, current.body = current.body, nil
+		p.bodyBytes -= len(body)
+	}
+	return body
+}
+
+// getProgress reports whether takeBody would succeed, or else how long to wait for the next block of a tree.
+func (p *pusher) getProgress(key treeKey) (isComplete bool, timeout time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := p.pushes[key]
+	if current == nil || current.missingBytes == 0 {
+		return current != nil && current.body != nil, 0
+	}
+	return false, current.getTimeout()
+}
+
+// getTimeout returns how much longer the next block may take. On a very slow link, one block takes many seconds.
+func (p *push) getTimeout() time.Duration {
+	if p.missingBytes == 0 {
+		return 0
+	}
+	link := p.sender.link
+	timeout := blockTimeout + link.RoundTrip() - time.Since(link.LastReceived(transport.ClassEdit))
+	if link.IsThrottled() {
+		timeout = max(timeout, blockTimeout)
+	}
+	if p.sender.blockTime.After(p.blockTime) {
+		return min(timeout, maxBlockTimeout-time.Since(p.blockTime))
+	}
+	return timeout
+}
+
+// getBlockTime returns when a block of a tree last arrived, or the zero time.
+func (p *pusher) getBlockTime(key treeKey) (blockTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := p.pushes[key]; current != nil {
+		return current.blockTime
+	}
+	return blockTime
+}

@@ -1,0 +1,282 @@
+package fetch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	// For activeDuration after an edit, a device dials its preferred parent. Otherwise it uses the links that it has.
+	activeDuration = 10 * time.Minute
+	// leaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
+	// in each searchInterval, up to maxDialedParentCount.
+	leaseInterval        = 4 * time.Second
+	searchInterval       = time.Second
+	maxDialedParentCount = 16
+	// A ranking is used for rankingLifePerDevice times its subscribers, within these bounds.
+	rankingLifePerDevice           = 10 * time.Millisecond
+	minRankingLife, maxRankingLife = 2 * time.Second, 30 * time.Second
+	// Each edit asks for heartbeats on the link to the parent, which last for over heartbeatDuration. Meanwhile the
+	// parent is skipped once it has been silent for heartbeatTimeout and a round trip.
+	heartbeatDuration = 25 * time.Second
+	heartbeatTimeout  = 600 * time.Millisecond
+	// maxSubscriptionCount bounds the projects of one link.
+	maxSubscriptionCount = 1 << 16
+	// A long transfer links to all keepers if there are at most maxLinkedKeeperCount, and otherwise to
+	// fastKeeperCount of the fastest.
+	maxLinkedKeeperCount, fastKeeperCount = 16, 4
+)
+
+// edge is the pusher's state of one link.
+type edge struct {
+	link Link
+	// isChild has the projects whose edits the remote has subscribed to.
+	isChild     map[claim.ProjectID]bool
+	unsentBytes int
+	// blockTime is when a pushed block last arrived.
+	blockTime time.Time
+	// The link has had heartbeats since heartbeatStartTime, and they were last requested at heartbeatTime.
+	heartbeatStartTime, heartbeatTime time.Time
+}
+
+func newEdge(link Link) *edge { return &edge{link: link, isChild: map[claim.ProjectID]bool{}} }
+
+func (e *edge) requestHeartbeats() {
+	age := time.Since(e.heartbeatTime)
+	if age < leaseInterval || (!e.link.IsSlow() && !e.link.IsLAN()) || e.isSilent() {
+		return
+	}
+	if e.heartbeatTime = time.Now(); age >= heartbeatDuration {
+		e.heartbeatStartTime = e.heartbeatTime
+	}
+	e.link.KeepAlive()
+}
+
+// isSilent reports whether requested heartbeats have stopped, as they do when the remote sleeps.
+func (e *edge) isSilent() bool {
+	lastHeard := e.link.LastHeard()
+	if lastHeard.Before(e.heartbeatStartTime) {
+		lastHeard = e.heartbeatStartTime
+	}
+	return lastHeard.Before(e.heartbeatTime.Add(heartbeatDuration)) && time.Since(lastHeard) > heartbeatTimeout+e.link.RoundTrip()
+}
+
+// pushTree is this device's place in the tree of one project. An edit crosses each of the tree's edges once, in either
+// direction, so it reaches all keepers from any author.
+type pushTree struct {
+	project claim.ProjectID
+	edges   map[claim.DeviceID]*edge
+	// parent is the first of candidates that has an edge and is not silent, or nil.
+	parent     *edge
+	candidates []claim.DeviceID
+	// isKeeper is false for a device that only sends its own edits to its parent. isSubscribed is what parent was told.
+	isKeeper, isSubscribed bool
+	// transferPeers are the devices to which a long transfer links.
+	transferPeers []claim.DeviceID
+	rankingExpiry time.Time
+	activityTime  time.Time
+	dialedCount   int
+	// updateTime is zero while no update is scheduled.
+	updateTime  time.Time
+	updateTimer *time.Timer
+}
+
+func (p *pusher) getTreeLocked(project claim.ProjectID) *pushTree {
+	if p.trees[project] == nil {
+		p.trees[project] = &pushTree{project: project, edges: map[claim.DeviceID]*edge{}, dialedCount: 1}
+	}
+	return p.trees[project]
+}
+
+func (p *pusher) addEdge(project claim.ProjectID, added *edge) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.getTreeLocked(project)
+	t.edges[added.link.Remote()] = added
+	t.selectParentLocked()
+	p.scheduleUpdateLocked(t, time.Until(t.rankingExpiry))
+}
+
+func (p *pusher) removeEdge(project claim.ProjectID, removed *edge) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.getTreeLocked(project)
+	if t.edges[removed.link.Remote()] == removed {
+		delete(t.edges, removed.link.Remote())
+	}
+	if t.parent == removed {
+		t.selectParentLocked()
+		p.scheduleUpdateLocked(t, 0)
+	}
+}
+
+func (p *pusher) handleSubscription(sender *edge, project claim.ProjectID, isSubscribed bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isSubscribed {
+		delete(sender.isChild, project)
+	} else if sender.isChild[project] = true; len(sender.isChild) > maxSubscriptionCount {
+		return fmt.Errorf("the remote subscribed to more than %d projects", maxSubscriptionCount)
+	}
+	return nil
+}
+
+// refreshRanking follows a change of this device's subscription.
+func (p *pusher) refreshRanking(project claim.ProjectID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if t := p.trees[project]; t != nil {
+		t.rankingExpiry = time.Time{}
+		p.scheduleUpdateLocked(t, 0)
+	}
+}
+
+func (t *pushTree) selectParentLocked() {
+	var selected *edge
+	for _, device := range t.candidates {
+		if candidate := t.edges[device]; candidate != nil && !candidate.isSilent() {
+			selected = candidate
+			break
+		}
+	}
+	if t.isSubscribed && (selected != t.parent || !t.isKeeper) {
+		t.sendSubscriptionLocked(false)
+	}
+	if t.parent = selected; selected != nil && t.isKeeper && !t.isSubscribed {
+		t.sendSubscriptionLocked(true)
+	}
+}
+
+func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
+	t.isSubscribed = isSubscribed
+	message := append(startMessage(typeSubscribe, 0, len(t.project)+1), t.project[:]...)
+	t.parent.link.Send(transport.ClassControl, codec.AppendBool(message, isSubscribed))
+}
+
+// recordEditLocked keeps the tree in repair while its project has edits. It reports whether the parent was silent.
+func (p *pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
+	if time.Since(t.activityTime) >= activeDuration {
+		p.scheduleUpdateLocked(t, 0)
+	}
+	t.activityTime = time.Now()
+	if wasParentSilent = t.parent != nil && t.parent.isSilent(); wasParentSilent {
+		t.selectParentLocked()
+		p.scheduleUpdateLocked(t, 0)
+	}
+	if t.parent != nil {
+		t.parent.requestHeartbeats()
+	}
+	return wasParentSilent
+}
+
+func (p *pusher) scheduleUpdateLocked(t *pushTree, delay time.Duration) {
+	delay = max(delay, 0)
+	if !t.updateTime.IsZero() && time.Until(t.updateTime) <= delay {
+		return
+	}
+	if t.updateTime = time.Now().Add(delay); t.updateTimer == nil {
+		t.updateTimer = p.group.RunAfter(delay, func() { p.updateTree(t) })
+	} else {
+		t.updateTimer.Reset(delay)
+	}
+}
+
+// updateTree selects the parent, and while the project is active, dials those that would be better.
+func (p *pusher) updateTree(t *pushTree) {
+	p.updateRanking(t)
+	p.mutex.Lock()
+	t.updateTime = time.Time{}
+	if t.selectParentLocked(); time.Since(t.activityTime) >= activeDuration {
+		t.dialedCount = 1
+		p.mutex.Unlock()
+		return
+	}
+	neededCount := min(len(t.candidates), maxDialedParentCount)
+	if t.parent != nil {
+		neededCount = min(neededCount, slices.Index(t.candidates, t.parent.link.Remote())+1)
+	}
+	dialed, delay := t.candidates[:min(t.dialedCount, neededCount)], leaseInterval
+	if t.dialedCount = max(1, min(2*t.dialedCount, neededCount)); len(dialed) < neededCount {
+		delay = searchInterval
+	}
+	p.scheduleUpdateLocked(t, delay)
+	p.mutex.Unlock()
+	if len(dialed) > 0 {
+		p.Topology.LinkDevices(t.project, dialed...)
+	}
+}
+
+func (p *pusher) updateRanking(t *pushTree) {
+	p.mutex.Lock()
+	isCurrent := time.Now().Before(t.rankingExpiry)
+	if p.mutex.Unlock(); isCurrent {
+		return
+	}
+	subscribers, lanDevices := p.Topology.ListSubscribers(t.project), p.Topology.ListLANDevices()
+	ownHousehold := p.Topology.GetProfile(p.Self).Household
+	isInOwnHousehold := func(device claim.DeviceID) bool {
+		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.Topology.GetProfile(device).Household == ownHousehold)
+	}
+	households := rankKeepers(t.project, subscribers, p.Topology.GetProfile)
+	candidates, isKeeper := households.listParents(p.Self, isInOwnHousehold)
+	transferPeers := households.selectTransferPeers()
+	for _, subscriber := range subscribers {
+		if len(transferPeers) < 2*maxLinkedKeeperCount && isInOwnHousehold(subscriber.Device) {
+			transferPeers = append(transferPeers, subscriber.Device)
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
+	t.rankingExpiry = time.Now().Add(min(max(time.Duration(len(subscribers))*rankingLifePerDevice, minRankingLife), maxRankingLife))
+	t.selectParentLocked()
+}
+
+// selectTransferPeers returns the keepers that are worth a link during a long transfer. On the rings alone, a keeper
+// without a link to the author has no part that the others lack, and its uplink stays idle.
+func (r ranking) selectTransferPeers() (devices []claim.DeviceID) {
+	for _, home := range r {
+		if devices = appendDevices(devices, home.keepers); len(devices) > maxLinkedKeeperCount+1 {
+			break
+		}
+	}
+	if len(devices) <= maxLinkedKeeperCount+1 {
+		return devices
+	}
+	devices = nil
+	for _, home := range r[:min(len(r), fastKeeperCount)] {
+		devices = append(devices, home.keepers[0].device)
+	}
+	return devices
+}
+
+// linkTransferPeers links to the fast keepers of project, and to its subscribers in this household.
+func (p *pusher) linkTransferPeers(project claim.ProjectID) {
+	p.mutex.Lock()
+	t := p.getTreeLocked(project)
+	p.mutex.Unlock()
+	p.updateRanking(t)
+	p.mutex.Lock()
+	devices := t.transferPeers
+	p.mutex.Unlock()
+	p.Topology.LinkDevices(project, devices...)
+}
+
+// selectLikelyHolder returns the parent, or else any neighbor, or the zero id.
+func (p *pusher) selectLikelyHolder(project claim.ProjectID) (device claim.DeviceID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.getTreeLocked(project)
+	if t.parent != nil {
+		return t.parent.link.Remote()
+	}
+	for device = range t.edges {
+		break
+	}
+	return device
+}

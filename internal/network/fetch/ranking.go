@@ -1,0 +1,125 @@
+package fetch
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
+)
+
+const (
+	// A household forwards edits to one other for each ratePerChild bytes a second of its uplink, within these bounds.
+	ratePerChild                 = 3 << 20
+	minChildCount, maxChildCount = 2, 16
+	// assumedChildCount applies to a household that has announced no rate.
+	assumedChildCount = 3
+)
+
+// household lists the keepers of one project that share an uplink, with the preferred forwarder first.
+type household struct {
+	keepers    []rankedKeeper
+	uploadRate int64
+}
+
+type rankedKeeper struct {
+	device claim.DeviceID
+	// isHost suggests a device that never sleeps.
+	isHost bool
+	// tieBreaker differs between projects, which spreads their forwarding over equal devices.
+	tieBreaker uint64
+}
+
+func (k rankedKeeper) compare(other rankedKeeper) int {
+	if k.isHost != other.isHost && k.isHost {
+		return -1
+	} else if k.isHost != other.isHost {
+		return 1
+	}
+	return cmp.Compare(k.tieBreaker, other.tieBreaker)
+}
+
+func (h *household) getChildCount() int {
+	if h.uploadRate == 0 {
+		return assumedChildCount
+	}
+	return int(min(max(h.uploadRate/ratePerChild, minChildCount), maxChildCount))
+}
+
+// ranking orders the households that keep a project, fastest first. It depends only on the catalog and on the
+// announced profiles, so all devices derive the same one without a message. Where they differ, pulling repairs it.
+type ranking []*household
+
+func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, getProfile func(claim.DeviceID) transport.Profile) (result ranking) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	households := map[transport.HouseholdID]*household{}
+	for _, subscriber := range subscribers {
+		if !subscriber.IsKeeper() {
+			continue
+		}
+		profile := getProfile(subscriber.Device)
+		home := households[profile.Household]
+		if home == nil || profile.Household == 0 {
+			home = &household{}
+			households[profile.Household], result = home, append(result, home)
+		}
+		tieBreaker := (binary.LittleEndian.Uint64(subscriber.Device[:]) ^ binary.LittleEndian.Uint64(project[:])) * oddMultiplier
+		home.keepers = append(home.keepers, rankedKeeper{subscriber.Device, subscriber.IsHost, tieBreaker})
+		home.uploadRate = max(home.uploadRate, profile.UploadRate)
+	}
+	for _, home := range result {
+		slices.SortFunc(home.keepers, rankedKeeper.compare)
+	}
+	slices.SortFunc(result, func(left, right *household) int {
+		return cmp.Or(cmp.Compare(right.uploadRate, left.uploadRate), left.keepers[0].compare(right.keepers[0]))
+	})
+	return result
+}
+
+// findParentIndex fills the tree level by level, so the fastest households have all the children that they can serve.
+func (r ranking) findParentIndex(index int) int {
+	lastChildIndex := 0
+	for parentIndex, parent := range r {
+		if lastChildIndex += parent.getChildCount(); index <= lastChildIndex {
+			return parentIndex
+		}
+	}
+	return len(r) - 1
+}
+
+// listParents returns the devices that may be the parent of self, best first: the preferred keepers of its own
+// household, then those of its parent household, then those of the parent that it would have without that one, and so on.
+// All rank before self, so the parents form no cycle, and the first running keeper is the root. A device that keeps
+// nothing ranks last.
+func (r ranking) listParents(self claim.DeviceID, isInOwnHousehold func(claim.DeviceID) bool) (parents []claim.DeviceID, isKeeper bool) {
+	var preceding ranking
+	for _, home := range r {
+		position := slices.IndexFunc(home.keepers, func(keeper rankedKeeper) bool { return keeper.device == self })
+		if isKeeper = position >= 0; isKeeper {
+			parents = appendDevices(parents, home.keepers[:position])
+			break
+		}
+		if slices.ContainsFunc(home.keepers, func(keeper rankedKeeper) bool { return isInOwnHousehold(keeper.device) }) {
+			parents = appendDevices(parents, home.keepers)
+		} else {
+			preceding = append(preceding, home)
+		}
+	}
+	for count := 0; len(preceding) > 0 && count < maxDialedParentCount; count++ {
+		index := preceding.findParentIndex(len(preceding))
+		parents, preceding = appendDevices(parents, preceding[index].keepers), slices.Delete(preceding, index, index+1)
+	}
+	for _, home := range preceding {
+		parents = appendDevices(parents, home.keepers)
+	}
+	return parents, isKeeper
+}
+
+func appendDevices(devices []claim.DeviceID, keepers []rankedKeeper) []claim.DeviceID {
+	for _, keeper := range keepers {
+		devices = append(devices, keeper.device)
+	}
+	return devices
+}

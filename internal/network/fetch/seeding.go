@@ -1,0 +1,219 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// The author of a file seeds it: it sends each part to one device outside its household, a fast one if it can, and
+// the others get the part from that device. The other devices of the author's household offer nothing meanwhile.
+// Each restriction ends by itself, so none can prevent a download. Reads are exempt from all.
+const (
+	// A part that has been sent is released after spreadFactor times the duration of one copy, within these bounds.
+	// It then has exportGrowthFactor times as many recipients.
+	spreadFactor                   = 4
+	minEditSpreadDelay             = 200 * time.Millisecond
+	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
+	exportGrowthFactor             = 3
+	// A device is faster than another if its announced rate is at least fasterRatio times as high.
+	fasterRatio = 3
+	// Slower watchers are paused until no faster one has taken a part for firstHopTimeout.
+	firstHopTimeout = 2 * time.Second
+	// assumedUploadRate, in bytes per second, stands for a rate that a device has not announced.
+	assumedUploadRate = 2 << 20
+)
+
+// export is the state of one seeded part.
+type export struct {
+	server    *server
+	tree      *watchedTree
+	partIndex int
+	// The part is withheld while recipientCount is at limit. openCount counts the recipients that still wait for it.
+	recipientCount, openCount, limit int
+	spreadDelay                      time.Duration
+}
+
+func (e *export) isTaken() bool { return e.recipientCount >= e.limit }
+
+func (s *environment) getUploadRate(device claim.DeviceID) int64 {
+	if rate := s.Topology.GetProfile(device).UploadRate; rate > 0 {
+		return rate
+	}
+	return assumedUploadRate
+}
+
+// isLeftToAuthorLocked reports whether the tree's author is on this LAN, and seeds it to the watcher or its neighbors.
+func (w *watcher) isLeftToAuthorLocked() bool {
+	return !w.priority.isUrgent() && slices.ContainsFunc(w.client.server.links[w.author], Link.IsLAN)
+}
+
+// replaceSeederLocked offers the trees of author, which has left this LAN.
+func (s *server) replaceSeederLocked(author claim.DeviceID) {
+	for _, watched := range s.trees {
+		for _, other := range watched.watchers {
+			if other.author == author {
+				other.queueOfferLocked(false)
+			}
+		}
+	}
+}
+
+// isSeededLocked reports whether this device sends the watcher only parts that nobody else is getting. It does not if
+// it is far faster than all watchers, which would then spread the parts more slowly.
+func (w *watcher) isSeededLocked() bool {
+	s := w.client.server
+	if w.author == (claim.DeviceID{}) {
+		return false
+	}
+	if household := s.Topology.GetProfile(s.Self).Household; w.author != s.Self && (household == 0 || s.Topology.GetProfile(w.author).Household != household) {
+		return false
+	}
+	ownRate := s.getUploadRate(s.Self)
+	return slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
+		return other.author == w.author && ownRate < 2*fasterRatio*s.getUploadRate(other.client.link.Remote())
+	})
+}
+
+// getFirstHopRate discounts a host, which only keeps a copy, and a device for which the version is old.
+func (w *watcher) getFirstHopRate() int64 {
+	rate := w.client.server.getUploadRate(w.client.link.Remote())
+	if w.priority > priorityCurrent {
+		return rate / (fasterRatio + 1)
+	}
+	return rate
+}
+
+// hasFasterPeerLocked reports whether a faster watcher of the tree is taking parts from this device, or is about to.
+func (w *watcher) hasFasterPeerLocked() bool {
+	ownRate := w.getFirstHopRate()
+	return !w.priority.isUrgent() && slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
+		isAdvancing := other.client.exportCount > 0 || min(time.Since(other.client.exportTime), time.Since(other.startTime)) < firstHopTimeout
+		return isAdvancing && other.author == w.author && other.getFirstHopRate() >= fasterRatio*ownRate
+	})
+}
+
+// admitExportLocked reports whether to serve a request. Otherwise the client has been sent the reason.
+func (c *client) admitExportLocked(opened *upload) bool {
+	s, w, partIndex := c.server, c.watchers[opened.request.watchID], opened.request.partIndex
+	if w == nil || partIndex == noPart || opened.request.priority == priorityRead || !w.isSeededLocked() {
+		return true
+	}
+	part := w.tree.exports[partIndex]
+	if part != nil && part.isTaken() {
+		w.sendOfferLocked(offer{kind: offerTaken, partIndexes: []int{partIndex}})
+		return false
+	}
+	if w.hasFasterPeerLocked() {
+		w.isPaused = true
+		w.sendOfferLocked(offer{kind: offerPaused})
+		w.tree.scheduleResumeLocked(s)
+		return false
+	}
+	if part == nil {
+		part = w.tree.addExportLocked(s, opened.request)
+	}
+	if part.limit == 1 {
+		s.firstCopyCount++
+	}
+	opened.export, c.exportCount = part, c.exportCount+1
+	part.recipientCount, part.openCount = part.recipientCount+1, part.openCount+1
+	if part.isTaken() {
+		part.announceLocked(offerTaken)
+	}
+	return true
+}
+
+func (t *watchedTree) addExportLocked(s *server, received request) *export {
+	minDelay := minSpreadDelay
+	if received.priority == priorityEdit {
+		minDelay = minEditSpreadDelay
+	}
+	delay := spreadFactor * time.Duration(received.maxSize) * time.Second / time.Duration(s.getUploadRate(s.Self))
+	added := &export{server: s, tree: t, partIndex: received.partIndex, limit: 1, spreadDelay: min(max(delay, minDelay), maxSpreadDelay)}
+	if t.exports == nil {
+		t.exports = map[int]*export{}
+	}
+	t.exports[received.partIndex] = added
+	return added
+}
+
+func (e *export) announceLocked(kind offerKind) {
+	for _, other := range e.tree.watchers {
+		if other.author != (claim.DeviceID{}) {
+			other.sendOfferLocked(offer{kind: kind, partIndexes: []int{e.partIndex}})
+		}
+	}
+}
+
+// sendExportsLocked tells a new watcher which parts are taken.
+func (w *watcher) sendExportsLocked() {
+	taken := offer{kind: offerTaken}
+	for partIndex, part := range w.tree.exports {
+		if part.isTaken() {
+			taken.partIndexes = append(taken.partIndexes, partIndex)
+		}
+	}
+	if len(taken.partIndexes) > 0 && w.author != (claim.DeviceID{}) {
+		w.sendOfferLocked(taken)
+	}
+}
+
+func (e *export) endUploadLocked(recipient *client, wasSent bool) {
+	if e.openCount--; e.limit == 1 {
+		e.server.firstCopyCount--
+	}
+	recipient.exportCount, recipient.exportTime = recipient.exportCount-1, time.Now()
+	switch wasTaken := e.isTaken(); {
+	case !wasSent:
+		if e.recipientCount--; wasTaken {
+			e.announceLocked(offerReleased)
+		}
+	case wasTaken && e.openCount == 0:
+		e.scheduleReleaseLocked(e.spreadDelay, time.Now().Add(maxSpreadDelay))
+	}
+}
+
+// scheduleReleaseLocked allows more recipients after delay. Until deadline it also waits for the first copies of other parts.
+func (e *export) scheduleReleaseLocked(delay time.Duration, deadline time.Time) {
+	s := e.server
+	s.group.RunAfter(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch {
+		case len(e.tree.watchers) == 0:
+		case s.firstCopyCount > 0 && e.spreadDelay >= minSpreadDelay && time.Now().Before(deadline):
+			e.scheduleReleaseLocked(e.spreadDelay, deadline)
+		default:
+			e.limit *= exportGrowthFactor
+			e.announceLocked(offerReleased)
+		}
+	})
+}
+
+func (t *watchedTree) scheduleResumeLocked(s *server) {
+	if t.isResumeScheduled {
+		return
+	}
+	t.isResumeScheduled = true
+	s.group.RunAfter(firstHopTimeout/2, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if t.isResumeScheduled = false; t.resumeWatchersLocked() {
+			t.scheduleResumeLocked(s)
+		}
+	})
+}
+
+// resumeWatchersLocked reports whether a watcher remains paused.
+func (t *watchedTree) resumeWatchersLocked() (hasPaused bool) {
+	for _, other := range t.watchers {
+		if other.isPaused && !other.hasFasterPeerLocked() {
+			other.isPaused = false
+			other.sendOfferLocked(offer{kind: offerResumed})
+		}
+		hasPaused = hasPaused || other.isPaused
+	}
+	return hasPaused
+}
