@@ -2,11 +2,17 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
 )
+
+// maxNamedProjectCount bounds the projects in the notice of find.
+const maxNamedProjectCount = 10
 
 func newFindCommand(app *application) *cobra.Command {
 	var query client.Query
@@ -22,12 +28,16 @@ func newFindCommand(app *application) *cobra.Command {
 			if maxSize >= 0 {
 				query.MaxSize = &maxSize
 			}
-			return printList(app, "entries", api.FindEntries(ctx, getOptionalArgument(arguments), query), format.formatLine)
+			err := printList(app, "entries", api.FindEntries(ctx, getOptionalArgument(arguments), query), format.formatLine)
+			if err != nil || len(arguments) > 0 {
+				return err
+			}
+			return app.printUnsearchedProjects(ctx, api)
 		}),
 	}
 	flags := command.Flags()
 	flags.StringVar(&query.Name, "name", "", "a part of the name, or a `pattern` with * ? or [; letter case and accents are ignored")
-	flags.StringVar(&query.Text, "text", "", "`words` that each occur in the name or in a tag")
+	flags.StringVar(&query.Text, "text", "", "`words` that each occur in the path, or in a tag or attribute value of the entry or a directory above it")
 	flags.StringArrayVar(&query.Tags, "tag", nil, "a `tag`; may be repeated")
 	flags.StringArrayVar(&query.Attributes, "attr", nil, "an attribute, as KEY or `KEY=VALUE`; may be repeated")
 	flags.StringVar((*string)(&query.Type), "type", "", "the `type`: file, directory or symlink")
@@ -39,4 +49,21 @@ func newFindCommand(app *application) *cobra.Command {
 	addTimeFlag(command, &query.Before, "before", "modified before this time")
 	format.addFlag(command)
 	return command
+}
+
+func (a *application) printUnsearchedProjects(ctx context.Context, api *client.Client) error {
+	projects, err := api.ListProjects(ctx)
+	var names []string
+	for _, project := range projects {
+		if project.Mode == apitype.ModeNone {
+			names = append(names, project.Name)
+		}
+	}
+	if len(names) > maxNamedProjectCount {
+		names = append(names[:maxNamedProjectCount], fmt.Sprintf("and %d more", len(names)-maxNamedProjectCount))
+	}
+	if len(names) > 0 {
+		a.printNotice(`not searched, because this device does not subscribe to them: %s; see "pmesh project follow"`, strings.Join(names, ", "))
+	}
+	return err
 }

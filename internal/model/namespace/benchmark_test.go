@@ -58,6 +58,7 @@ func BenchmarkMillionFiles(b *testing.B) {
 		"conflicts":    {0, func() int { return len(p.collectConflicts()) }},
 		"find-name":    {1, func() int { return len(p.findPaths(Query{Name: "123456"})) }},
 		"find-pattern": {100, func() int { return len(p.findPaths(Query{Name: "clip-*4321.mov"})) }},
+		"find-text":    {1, func() int { return len(p.findPaths(Query{Text: "card clip-123456"})) }},
 		"find-size":    {0, func() int { return len(p.findPaths(Query{MinSize: new(int64(41))})) }},
 		"find-tag":     {100, func() int { return len(p.findPaths(Query{Tags: []string{"select"}})) }},
 		"list-1000":    {1000, func() int { return len(p.listNames("card/day500", ListOptions{})) }},

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io/fs"
 	"iter"
@@ -33,17 +34,18 @@ type matcher struct {
 	// pattern is empty for a substring search. literal is a substring of every matching name.
 	pattern string
 	literal []byte
-	// name is the normalized Name, and words the normalized Text.
-	name  []byte
-	words []string
+	// name is the normalized Name.
+	name []byte
+	// text is set once the query has its snapshot.
+	text *wordMatcher
 	// metadata has the required registers. A nil value accepts every value.
 	metadata map[claim.Key][]byte
 	// needsFile is set if the query has a size, time or author field.
 	needsFile bool
 }
 
-// Find calls visit for each entry that matches query, in no particular order, until visit returns an
-// error or fs.SkipAll.
+// Find calls visit for each entry that matches query, until visit returns an error or fs.SkipAll. In a search
+// of a whole project by Text alone, the entries that only inherit the longest word come last.
 func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Query, visit func(Entry) error) error {
 	m, err := newMatcher(query)
 	if err != nil {
@@ -54,12 +56,13 @@ func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Que
 		if err != nil {
 			return err
 		}
+		m.text = r.newWordMatcher(query.Text)
 		visitCandidate := func(candidate *item) error {
 			if (candidate.path == topPath && top.isDirectory() && !m.mayMatchRoot(candidate)) || !slashpath.Contains(topPath, candidate.path) || !m.matchItem(candidate) {
 				return nil
 			}
 			entry, err := r.buildEntry(candidate)
-			if err != nil || !m.matchMetadata(&entry) || !m.matchWords(&entry) {
+			if err != nil || !m.matchMetadata(&entry) || !m.text.matchEntry(&entry) {
 				return err
 			}
 			return visit(entry)
@@ -68,7 +71,7 @@ func (n *Namespace) Find(ctx context.Context, project claim.ProjectID, query Que
 			if err := visitCandidate(r.root); err != nil {
 				return err
 			}
-			return r.visitPermanodes(ctx, candidates, visitCandidate)
+			return cmp.Or(r.visitPermanodes(ctx, candidates, visitCandidate), ctx.Err())
 		}
 		return r.walkItems(ctx, top, visitCandidate)
 	})
@@ -82,7 +85,7 @@ func newMatcher(query Query) (m *matcher, err error) {
 	if size := max(len(name), len(query.Text)); size > MaxNameSize {
 		return nil, errcode.TooLarge.Errorf("name pattern or text of %d bytes exceeds the limit of %d bytes", size, MaxNameSize)
 	}
-	m = &matcher{Query: query, name: []byte(name), literal: []byte(name), words: strings.Fields(fold.NormalizeSearchText(query.Text))}
+	m = &matcher{Query: query, name: []byte(name), literal: []byte(name)}
 	// A malformed pattern is a plain substring.
 	if _, err := path.Match(name, ""); err == nil && strings.ContainsAny(name, "*?[") {
 		m.pattern, m.literal = name, []byte(findLiteral(name))
@@ -108,15 +111,16 @@ func findLiteral(pattern string) (longest string) {
 
 // selectCandidates returns the result of searchIndex, or nil if a walk of top is likely to cost less.
 func (m *matcher) selectCandidates(ctx context.Context, r *resolver, top *item) iter.Seq[blob.Ref] {
-	isSelective := m.Name != "" || len(m.words) > 0 || len(m.metadata) > 0 || m.needsFile || m.Type == apitype.TypeDirectory || m.Type == apitype.TypeSymlink
+	words := m.text.listMissingWords(top.path)
+	isSelective := m.Name != "" || len(words) > 0 || len(m.metadata) > 0 || m.needsFile || m.Type == apitype.TypeDirectory || m.Type == apitype.TypeSymlink
 	switch {
-	case !isSelective || r.isSmallSubtree(ctx, top):
+	case !isSelective || (len(words) == 0 || top.path != "") && r.isSmallSubtree(ctx, top):
 		return nil
 	case top.path == "":
-		return m.searchIndex(r.view)
+		return m.searchIndex(ctx, r, words)
 	}
 	var candidates []blob.Ref
-	for permanode := range m.searchIndex(r.view) {
+	for permanode := range m.searchIndex(ctx, r, words) {
 		if candidates = append(candidates, permanode); len(candidates) > maxCountedCandidates {
 			return nil // Most of them may be outside top.
 		}
@@ -136,10 +140,11 @@ func (r *resolver) isSmallSubtree(ctx context.Context, top *item) bool {
 
 // searchIndex yields the permanodes of a superset of the matches. Of several tags and attributes it
 // uses the rarest, as far as a bounded count can tell.
-func (m *matcher) searchIndex(view *fold.View) iter.Seq[blob.Ref] {
+func (m *matcher) searchIndex(ctx context.Context, r *resolver, words []string) iter.Seq[blob.Ref] {
+	view := r.view
 	candidates, lowestCount := view.Search(m.computeBounds(), m.matchRow), math.MaxInt
-	if len(m.words) > 0 && m.Name == "" {
-		candidates = searchWord(view, slices.MaxFunc(m.words, func(a, b string) int { return len(a) - len(b) }))
+	if len(words) > 0 && m.Name == "" {
+		candidates = r.searchWord(ctx, slices.MaxFunc(words, func(a, b string) int { return len(a) - len(b) }))
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.metadata)) {
 		permanodes, count := view.SearchMetadata(key, m.metadata[key]), 0
@@ -153,29 +158,6 @@ func (m *matcher) searchIndex(view *fold.View) iter.Seq[blob.Ref] {
 		}
 	}
 	return candidates
-}
-
-// searchWord yields, once each, the permanodes that have word in their name or in a tag.
-func searchWord(view *fold.View, word string) iter.Seq[blob.Ref] {
-	return func(yield func(blob.Ref) bool) {
-		isTagged := map[blob.Ref]bool{}
-		for key := range view.ScanMetadataKeys() {
-			if tag, isTag := strings.CutPrefix(string(key), string(claim.KeyPrefixTag)); isTag && strings.Contains(fold.NormalizeSearchText(tag), word) {
-				for permanode := range view.SearchMetadata(key, nil) {
-					if !isTagged[permanode] && !yield(permanode) {
-						return
-					}
-					isTagged[permanode] = true
-				}
-			}
-		}
-		part := []byte(word)
-		for permanode := range view.Search(fold.SearchBounds{NamePart: part}, func(row *fold.SearchRow) bool { return bytes.Contains(row.LowerName, part) }) {
-			if !isTagged[permanode] && !yield(permanode) {
-				return
-			}
-		}
-	}
 }
 
 // computeBounds returns conditions that every row that matchRow accepts meets.
@@ -262,15 +244,7 @@ func (m *matcher) matchVersion(row *fold.SearchRow) bool {
 
 // mayMatchRoot reports whether candidate is the root, and the query can select it by a tag or an attribute.
 func (m *matcher) mayMatchRoot(candidate *item) bool {
-	return candidate.path == "" && len(m.metadata)+len(m.words) > 0
-}
-
-func (m *matcher) matchWords(entry *Entry) bool {
-	if len(m.words) == 0 {
-		return true
-	}
-	text := fold.NormalizeSearchText(entry.RealName + " " + strings.Join(entry.Tags, " "))
-	return !slices.ContainsFunc(m.words, func(word string) bool { return !strings.Contains(text, word) })
+	return candidate.path == "" && len(m.metadata)+len(m.text.words) > 0
 }
 
 func (m *matcher) matchMetadata(entry *Entry) bool {

@@ -161,7 +161,8 @@ func TestFind(t *testing.T) {
 			{Query{Name: "cut", Path: "card"}, nil},
 			{Query{MaxSize: new(int64(10)), Path: "card"}, []string{"card/Take2.wav"}},
 			{Query{Tags: []string{"select"}}, []string{"", "card", "card/Take2.wav"}},
-			{Query{Text: "SELE"}, []string{"", "card", "card/Take2.wav"}},
+			{Query{Text: "SELE", Type: apitype.TypeDirectory, Name: "ca"}, []string{"card"}},
+			{Query{Text: "SELE clip-3.mov"}, []string{"card/day0/Clip-3.mov"}},
 			{Query{Text: "tâke soun"}, []string{"card/Take2.wav"}},
 			{Query{Text: "take2"}, []string{"card/Take2.wav"}},
 			{Query{Text: "take absent"}, nil},
@@ -178,6 +179,29 @@ func TestFind(t *testing.T) {
 			testutil.RequireEqual(t, testCase.expected, a.findPaths(testCase.query))
 		}
 	}
+}
+
+func TestFindMatchesInheritedWordsAndListsOwnersFirst(t *testing.T) {
+	a, _, copyName := newConflictPair(t)
+	const marta, clip = "Interviews/Marta Kowal", "Interviews/Marta Kowal/CLIP/C0042.MP4"
+	a.putFiles(fileMap{clip: "1", marta + "/CLIP/marta.xml": "2", "Interviews/Jan/C0001.MP4": "3"})
+	a.addTags(marta, "harbor")
+	a.addTags("", "project")
+	a.changeMetadata(clip, MetadataUpdate{Attributes: map[string]*string{"description": new("the Ferry sinking")}})
+	below := []string{marta, marta + "/CLIP", clip, marta + "/CLIP/marta.xml"}
+	for text, expected := range map[string][]string{
+		"interview marta": below, "harbor": below, "ferry": {clip}, "ferry kowal": {clip}, "jan harbor": nil, "project": {""}, "cut": {copyName, "cut.mov"},
+	} {
+		testutil.RequireEqual(t, expected, a.findPaths(Query{Text: text}))
+	}
+	testutil.RequireEqual(t, below[2:], a.findPaths(Query{Text: "harbor", Path: marta + "/CLIP"}))
+
+	var ordered []string
+	testutil.RequireNoError(t, a.Find(a.ctx, a.project, Query{Text: "marta"}, func(entry Entry) error {
+		ordered = append(ordered, entry.Path)
+		return nil
+	}))
+	testutil.RequireEqual(t, []string{marta + "/CLIP", clip}, ordered[2:])
 }
 
 func TestUnsupportedContentReplacesThePreviousVersion(t *testing.T) {

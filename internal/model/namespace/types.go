@@ -217,7 +217,8 @@ type Query struct {
 	// Name is a substring of the real name or, if it has one of *?[, a pattern for the whole name.
 	// A name that contains the pattern itself also matches. Letter case and accents are ignored.
 	Name string
-	// Text is words, each of which is a substring of the real name or of a tag, apart from letter case and accents.
+	// Text is words, each of which is a substring of the real name, a tag or an attribute value of the entry or of a
+	// directory above it, apart from letter case and accents.
 	Text string
 	Tags []string
 	// Attributes maps a name to the required value. A nil value accepts every value.

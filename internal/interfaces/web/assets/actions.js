@@ -61,14 +61,16 @@ export function createIconButton(icon, label, action, attributes) {
 }
 
 /**
- * Shows a modal form. submit, which is optional, gets the fields' values; the dialog stays open if it throws.
+ * Shows a modal form. submit, which is optional, gets the fields' values and a signal that closing the dialog aborts.
+ * The dialog stays open if it throws.
  * Each of alternatives is a further { label, submit }.
  */
 export function showDialog({ title, content, submitLabel, submit, isDestructive, alternatives = [], isWide }) {
   const errorContainer = html.div();
+  const closed = new AbortController();
   const submitForm = (button, action) => {
     const submitValues = async () => {
-      await action(Object.fromEntries(new FormData(form)));
+      await action(Object.fromEntries(new FormData(form)), closed.signal);
       dialog.close();
     };
     runAction(button, submitValues, (error) => replaceContent(errorContainer, renderError(error)));
@@ -85,6 +87,7 @@ export function showDialog({ title, content, submitLabel, submit, isDestructive,
   ];
   const form = html.form({ class: 'stack', onsubmit: handleSubmit }, html.h2(title), content, errorContainer, renderActions(buttons));
   const dialog = html.dialog({ class: isWide && 'wide', 'aria-label': title, onclose: () => dialog.remove() }, form);
+  dialog.addEventListener('close', () => closed.abort());
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -1,10 +1,10 @@
 // The live view of links, transfers, copies and storage.
 
 import { commitChange, createButton } from '../actions.js';
-import { getJson, sendJson } from '../api.js';
+import { getJson, getMeshJson, sendJson } from '../api.js';
 import { renderBadge, renderCard, renderHeading, renderHint, renderListItem, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { formatCopies, formatRate, formatSize } from '../format.js';
+import { formatCopies, formatCount, formatRate, formatSize } from '../format.js';
 import { describeUnsentChanges } from '../messages.js';
 import { renderBars, renderPlot } from '../plot.js';
 import { createRegion } from '../region.js';
@@ -54,7 +54,17 @@ function renderPeers({ links, unreachable }) {
   ];
 }
 
-function renderCopiesSummary({ risks, minimum }) {
+/** The pool counts the copies on a host that is out of reach until that is declared absent. */
+function renderRecordedCopies({ minimum, hosts }) {
+  const renderProject = (name) => renderListItem(html.a({ class: 'link', href: formatRoute('files', { path: name, item: name }) }, name), 'Count its copies in reach');
+  return [
+    renderNotice('warning', `On record, every file has at least ${formatCopies(minimum)}, but only ${hosts.onlineCount} of ${formatCount(hosts.count, 'host')} are in reach.`),
+    html.ul({ class: 'list' }, hosts.projectNames.map(renderProject)),
+  ];
+}
+
+function renderCopiesSummary({ risks, minimum, hosts }) {
+  if (risks.length === 0 && hosts && hosts.onlineCount < hosts.count) return renderRecordedCopies({ minimum, hosts });
   if (risks.length === 0) return renderNotice('success', `Every file of the projects on this device has at least ${formatCopies(minimum)}.`);
   const renderProject = ({ name, tone, label, advice }) =>
     renderListItem(html.a({ class: 'link', href: formatRoute('files', { path: name, item: name }) }, name), advice, renderBadge(tone, label));
@@ -66,7 +76,15 @@ async function loadRisks(signal) {
   const projects = state.projects.filter((project) => project.mode !== 'none' || project.keeper_count === 0);
   const minimum = Math.min(summary.min_copies, ...projects.filter(isPooled).map((project) => project.copies));
   const risks = projects.map((project) => ({ name: project.name, ...assessRisk(project, summary) }));
-  return { risks: risks.filter((risk) => risk.label), minimum };
+  const projectNames = projects.filter(isPooled).map((project) => project.name);
+  return { risks: risks.filter((risk) => risk.label), minimum, hosts: projectNames.length > 0 && (await countHosts(projectNames, signal)) };
+}
+
+/** Counts the hosts that accept one of the named projects, and whose copies count. */
+async function countHosts(projectNames, signal) {
+  const isRelevant = (host) => host.state !== 'absent' && (!host.projects?.length || host.projects.some((name) => projectNames.includes(name)));
+  const hosts = (await getMeshJson('/v1/pool', signal)).hosts.filter(isRelevant);
+  return { projectNames, count: hosts.length, onlineCount: hosts.filter((host) => host.state === 'online').length };
 }
 
 function renderSavings(usage) {

@@ -13,6 +13,7 @@ import { renderCopies } from './copies.js';
 import { downloadEntries, pinEntries, showDeleteDialog, showMoveDialog, showRenameDialog, updateTag } from './edit.js';
 import { renderMissingFiles, renderRouteLink, renderTagLink } from './entries.js';
 import { renderHistory } from './history.js';
+import { renderLock } from './lock.js';
 import { renderPreview } from './preview.js';
 import { renderPathVerdict } from './verdict.js';
 
@@ -80,6 +81,7 @@ function renderEntry(entry) {
     entry.bundle_path
       ? renderHint('Its copies, tags and history are those of the bundle ', renderRouteLink({ item: `${getProjectName(path)}/${entry.bundle_path}` }, { class: 'link' }, getBaseName(entry.bundle_path)), '.')
       : [
+          entry.claim && !entry.conflict && renderSection('Lock', renderLock(entry)),
           renderPinning(entry),
           renderSection('Copies', [renderPathVerdict(path), renderCopies(path)]),
           renderSection('Tags', renderMetadata(entry)),
@@ -89,10 +91,10 @@ function renderEntry(entry) {
 }
 
 export function renderDetails(path) {
-  // Without these fields, a new tag or pin does not restart a video that is playing.
+  // Without these fields, a new tag, pin or lock does not restart a video that is playing.
   const loadEntry = async (signal) => {
     const entry = await findEntry(path, signal);
-    return entry && { ...entry, tags: undefined, attributes: undefined, attribute_conflicts: undefined, pinned: undefined };
+    return entry && { ...entry, tags: undefined, attributes: undefined, attribute_conflicts: undefined, pinned: undefined, lock: undefined };
   };
   const renderAbsentEntry = () => [renderNotice('neutral', 'This item has been deleted or moved.'), renderSection('History', renderHistory(path))];
   return [

@@ -36,12 +36,14 @@ const selectTopEntries = (entries) => entries.filter((entry) => !entries.some((o
 /**
  * Calls changeEntry for each of entries, and reports the outcome as verb, in the past tense, the entries and getComplement().
  * changeEntry may return a remark on a result that is not the expected one. If no entry succeeds, the first error is thrown.
+ * It stops before the next entry once signal, which is optional, is aborted.
  */
-async function changeEntries(entries, changeEntry, verb, getComplement = () => '') {
+async function changeEntries(entries, changeEntry, verb, { getComplement = () => '', signal } = {}) {
   const changed = [];
   const errors = [];
   const remarks = [];
   for (const entry of entries) {
+    if (signal?.aborted) break;
     try {
       const remark = await changeEntry(entry);
       if (remark) remarks.push(remark);
@@ -52,13 +54,15 @@ async function changeEntries(entries, changeEntry, verb, getComplement = () => '
   }
   await announceMutation();
   if (errors.length === entries.length) throw errors[0];
+  const skippedCount = entries.length - changed.length - remarks.length - errors.length;
   const sentences = [
     changed.length > 0 && `${verb} ${formatEntries(changed)}${getComplement()}.`,
     remarks[0],
     remarks.length > 1 && `The same is true of ${formatCount(remarks.length - 1, 'other item')}.`,
+    skippedCount > 0 && `Canceled before ${formatCount(skippedCount, 'item')}.`,
     errors.length > 0 && `${formatCount(errors.length, 'item')} failed: ${describeError(errors[0])}`,
   ];
-  const tone = remarks.length > 0 ? 'warning' : 'success';
+  const tone = remarks.length + skippedCount > 0 ? 'warning' : 'success';
   showToast(sentences.filter(Boolean).join(' '), errors.length > 0 ? 'danger' : tone);
 }
 
@@ -99,7 +103,7 @@ export function showRenameDialog(entry, { title = 'Rename', hint } = {}) {
 export function showMoveDialog(selectedEntries) {
   const entries = selectTopEntries(selectedEntries);
   const picker = createDirectoryPicker(getParentPath(entries[0].path), (path) => entries.some((entry) => entry.path === path));
-  const moveEntries = ({ subdirectory }) => {
+  const moveEntries = ({ subdirectory }, signal) => {
     if (!picker.getPath()) throw new Error('choose a project first');
     const directory = subdirectory.trim() ? `${picker.getPath()}/${parseName(subdirectory)}` : picker.getPath();
     const parentPath = picker.getPath();
@@ -108,7 +112,7 @@ export function showMoveDialog(selectedEntries) {
       await requireDirectory(parentPath);
       return moveEntry(entry, `${directory}/${entry.name}`);
     };
-    return changeEntries(entries, moveIntoDirectory, 'Moved', () => ` to “${directory}”`);
+    return changeEntries(entries, moveIntoDirectory, 'Moved', { getComplement: () => ` to “${directory}”`, signal });
   };
   showDialog({
     title: `Move ${formatEntries(entries)}`,
@@ -146,12 +150,12 @@ export async function showDeleteDialog(selectedEntries) {
     content: html.p(`This deletes ${entries.length === 1 ? 'it' : 'them'}${contents} for every member. “Deleted files” can restore ${entries.length === 1 ? 'it' : 'them'}.`),
     submitLabel: 'Delete',
     isDestructive: true,
-    submit: () => changeEntries(entries, (entry) => deleteEntry(entry, preconditions.get(entry)), 'Deleted'),
+    submit: (_, signal) => changeEntries(entries, (entry) => deleteEntry(entry, preconditions.get(entry)), 'Deleted', { signal }),
   });
 }
 
 /** Tags belong to an entry, not to one of its versions, so only its permanode is a precondition. */
-export function updateTag(entries, tag, isAdded) {
+export function updateTag(entries, tag, isAdded, signal) {
   const updateEntry = async (entry) => {
     // The peer writes a claim even for the removal of an absent tag.
     if (!isAdded && entry.tags?.includes(tag.normalize()) === false) return `“${entry.name}” does not have the tag “${tag}”.`;
@@ -159,16 +163,16 @@ export function updateTag(entries, tag, isAdded) {
     const { claim } = await sendJson('PATCH', buildUrl('entries', entry.path), update).catch(explainStaleEntry(entry));
     if (!claim) return `“${entry.name}” already has the tag “${tag}”.`;
   };
-  return changeEntries(entries, updateEntry, isAdded ? `Added the tag “${tag}” to` : `Removed the tag “${tag}” from`);
+  return changeEntries(entries, updateEntry, isAdded ? `Added the tag “${tag}” to` : `Removed the tag “${tag}” from`, { signal });
 }
 
 export function showTagDialog(entries) {
   showDialog({
     title: `Tag ${formatEntries(entries)}`,
     content: renderField('Tag', html.input({ name: 'tag', required: true, autocomplete: 'off' })),
-    alternatives: [{ label: 'Remove tag', submit: ({ tag }) => updateTag(entries, tag.trim(), false) }],
+    alternatives: [{ label: 'Remove tag', submit: ({ tag }, signal) => updateTag(entries, tag.trim(), false, signal) }],
     submitLabel: 'Add tag',
-    submit: ({ tag }) => updateTag(entries, tag.trim(), true),
+    submit: ({ tag }, signal) => updateTag(entries, tag.trim(), true, signal),
   });
 }
 
@@ -178,7 +182,7 @@ export function pinEntries(selectedEntries) {
   const pinEntry = async (entry) => {
     missingBytes += (await sendJson('POST', '/v1/pin', { path: entry.path })).missing_bytes;
   };
-  return changeEntries(entries, pinEntry, 'Pinned', () => (missingBytes > 0 ? `; ${formatSize(missingBytes)} must still arrive for offline use` : ''));
+  return changeEntries(entries, pinEntry, 'Pinned', { getComplement: () => (missingBytes > 0 ? `; ${formatSize(missingBytes)} must still arrive for offline use` : '') });
 }
 
 /** Downloads one file or bundle as the version that entry describes, and anything else as one tar file for each project. */

@@ -10,6 +10,7 @@ import { getEntryKind } from '../media.js';
 import { describeAvailability } from '../messages.js';
 import { createRegion } from '../region.js';
 import { formatChangedRoute, formatDetailsRoute, formatRoute, parseRoute } from '../router.js';
+import { renderLockBadge } from './lock.js';
 
 const maxListedTags = 4;
 const limitSubtreeRequests = createLimiter(1);
@@ -51,6 +52,7 @@ function renderName(entry, showsLocation) {
       html.a({ class: 'entry-name', href }, entry.name),
       entry.bundle && renderBadge('neutral', 'Bundle'),
       entry.conflict && renderBadge('warning', 'Conflict'),
+      entry.lock && renderLockBadge(entry.lock),
       entry.pinned && [renderBadge('info', 'Pinned'), renderMissingFiles(entry)],
       availability && renderBadge(availability.tone, availability.label),
       entry.tags.slice(0, maxListedTags).map(renderTagLink),

@@ -6,7 +6,7 @@ import { renderEmptyState } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, formatFiles, getBaseName, getParentPath } from '../format.js';
 import { createRegion } from '../region.js';
-import { formatChangedRoute, parseRoute } from '../router.js';
+import { formatChangedRoute, formatRoute, parseRoute } from '../router.js';
 import { findProject, state } from '../state.js';
 import { parseOrder, renderDetailsLink, renderEntries, renderRouteLink } from './entries.js';
 import { Selection } from './selection.js';
@@ -15,11 +15,18 @@ const pageSize = 100;
 // The peer sorts the whole directory for each page, so a large one is read again only after a change, or at this age.
 const maxPageAgeMs = 10_000;
 
+function describeRestore(entry, { claim, omitted_count: omittedCount }) {
+  if (!claim) return [`“${entry.name}” was already restored.`, 'info'];
+  if (!omittedCount) return `Restored “${entry.name}”.`;
+  const link = html.a({ class: 'link', href: formatRoute('files', { path: entry.path, deleted: true }) }, 'Show them');
+  return [html.span(`Restored “${entry.name}”, without ${formatCount(omittedCount, 'item')} that had been deleted separately. `, link), 'warning'];
+}
+
 function createRestoreButton(entry) {
   const restoreEntry = () => {
     const request = sendJson('POST', '/v1/restore', { path: entry.path, permanode: entry.permanode, deleted: true });
     const messages = { conflict: `The name “${entry.name}” is in use again. Rename that item first.`, not_found: `“${entry.name}” is no longer among the deleted files.` };
-    return commitChange(request.catch(explainErrors(messages)), ({ claim }) => (claim ? `Restored “${entry.name}”.` : [`“${entry.name}” was already restored.`, 'info']));
+    return commitChange(request.catch(explainErrors(messages)), (summary) => describeRestore(entry, summary));
   };
   return createButton('Restore', restoreEntry, { icon: 'restore', 'aria-label': `Restore ${entry.name}`, 'data-key': entry.permanode });
 }

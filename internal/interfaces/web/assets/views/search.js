@@ -22,7 +22,7 @@ function renderForm(path, filters) {
   };
   return html.form(
     { class: 'card search-form', onsubmit: submitSearch },
-    renderField('Name or tag', renderInput('name', { placeholder: 'interview or *.mov' })),
+    renderField('Words of the path, tags or attributes', renderInput('name', { placeholder: 'interview or *.mov' })),
     renderField('Exact tag', renderInput('tag')),
     renderField('Type', renderSelect('type', { '': 'Anything', file: 'Files', directory: 'Folders' }, filters.type)),
     renderField('At least', renderInput('min_size', { placeholder: '500 MB' })),
@@ -63,6 +63,6 @@ export function renderSearch({ path, name, tag, type, min_size: minSize, after }
     renderHeading('Search', path ? `In ${path}` : 'In every project that this device keeps or follows.'),
     renderForm(path, filters),
     !path && renderOmittedProjects(),
-    Object.values(filters).some(Boolean) ? createResults(path, filters) : renderEmptyState('search', 'What are you looking for?', 'Enter part of a name or tag, or another filter.'),
+    Object.values(filters).some(Boolean) ? createResults(path, filters) : renderEmptyState('search', 'What are you looking for?', 'Enter words of a path, a tag or an attribute, or another filter.'),
   ];
 }

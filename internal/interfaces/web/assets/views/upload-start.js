@@ -7,6 +7,7 @@ import { html } from '../dom.js';
 import { formatCount, getStemLength } from '../format.js';
 import { describeError } from '../messages.js';
 import { splitSecretItems } from '../peer-directory.js';
+import { forgetRefusal, recordRefusal } from '../refused-selections.js';
 import { parseRoute } from '../router.js';
 import { announceMutation } from '../state.js';
 import { getModTime } from '../tar.js';
@@ -40,6 +41,7 @@ async function declarePlaceholder(directory, items, names = listTopNames(items),
     // The peer refuses the name, an mtime or the length of the listing.
     return sendPlaceholder(directory, items.slice(0, maxFallbackListingLength).map(({ path, file }) => ({ path, size: file?.size })));
   });
+  forgetRefusal(names);
   await announceMutation();
   return id;
 }
@@ -155,6 +157,8 @@ async function uploadItems(directory, items, chosenItems, placeholderId) {
 async function uploadSelection(directory, chosenItems) {
   // The verdict of the previous upload must not appear to describe this selection.
   uploadQueue.clearFinishedUploads();
+  recordRefusal(listTopNames(chosenItems).map((name) => name.normalize()));
+  if (!directory) throw new Error('open a folder first, then drop the files there');
   if (chosenItems.length === 0) throw new Error('the selection has no files');
   const destination = await requireDirectory(directory);
   if (destination.bundle || destination.bundle_path) throw new Error('this folder is part of a bundle, which is only valid as a whole; change it in a synced folder');
@@ -174,7 +178,10 @@ const getChosenPath = ({ webkitRelativePath, name }) => webkitRelativePath.slice
 /** Other systems allow names that are not valid UTF-8, which Chromium's directory picker omits without any sign. */
 const hasUnicodeFileNames = () => /^(Mac|iP|Win)/.test(navigator.platform);
 
-const reportFailure = (error) => showToast(`Nothing was uploaded. ${describeError(error)}`, 'danger');
+function reportFailure(error) {
+  showToast(`Nothing was uploaded. ${describeError(error)}`, 'danger');
+  return announceMutation();
+}
 
 export function createUploadButtons(directory) {
   const handleSelection = ({ target }) => {
@@ -221,7 +228,6 @@ function getDropDirectory() {
 
 async function uploadDrop(dataTransfer) {
   const directory = getDropDirectory();
-  if (!directory) throw new Error('open a folder first, then drop the files there');
   // dataTransfer is readable only until the first await.
   const entries = [...dataTransfer.items].filter((item) => item.kind === 'file').map((item) => item.webkitGetAsEntry() ?? item.getAsFile());
   const items = [];

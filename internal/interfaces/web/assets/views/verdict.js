@@ -7,6 +7,7 @@ import { html } from '../dom.js';
 import { formatCopies, formatCount, formatFiles, formatTime } from '../format.js';
 import { createLimiter } from '../limiter.js';
 import { formatSentence } from '../messages.js';
+import { forgetRefusal, listRefusedNames } from '../refused-selections.js';
 import { createRegion } from '../region.js';
 import { announceMutation } from '../state.js';
 import { adviseOnCopies, hasUnreachableDevice, recommendedCopyCount } from './copies.js';
@@ -60,7 +61,21 @@ function adviseOnVerdict(verdict) {
   return state === 'unverified' ? 'Verify the copies before you erase the original.' : '';
 }
 
-function renderSummary({ safe_to_erase: isSafe, reason, uploads }) {
+function renderRefusal(names) {
+  const dismissRefusal = () => {
+    forgetRefusal(names);
+    return announceMutation();
+  };
+  return renderNotice(
+    'warning',
+    html.strong(unsafeTitle),
+    html.p(`“${names.join('”, “')}” was chosen again later, and that upload did not start. If it is a different card, upload it.`),
+    renderActions(createButton('It was the same card', dismissRefusal)),
+  );
+}
+
+function renderSummary({ safe_to_erase: isSafe, reason, uploads, refusedNames }) {
+  if (isSafe && refusedNames.length > 0) return renderRefusal(refusedNames);
   if (isSafe) {
     const [oldest] = uploads.toSorted((left, right) => new Date(left.verified_at) - new Date(right.verified_at));
     const sources = uploads.length === 1 ? `“${oldest.source}”` : `the ${uploads.length} uploads below`;
@@ -149,5 +164,5 @@ export function renderUploadVerdict(id) {
 
 /** Drops the counts that are not shown. They name whichever devices answered first, and each change would render again. */
 function simplifyVerdicts(list) {
-  return { ...list, uploads: list.uploads.map((verdict) => ({ ...verdict, copies: verdict.state === 'too_few_copies' ? verdict.copies : undefined })) };
+  return { ...list, refusedNames: listRefusedNames(list.uploads), uploads: list.uploads.map((verdict) => ({ ...verdict, copies: verdict.state === 'too_few_copies' ? verdict.copies : undefined })) };
 }
