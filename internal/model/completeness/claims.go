@@ -81,8 +81,12 @@ func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim, resolvedRefs 
 			return nil, err
 		}
 	}
-	for _, reference := range references {
-		isResolved, err := checker.resolveWithoutWalk(tx, source.Ref, reference)
+	isChunkStored, err := t.findStoredChunks(references)
+	if err != nil {
+		return nil, err
+	}
+	for index, reference := range references {
+		isResolved, err := checker.resolveWithoutWalk(tx, source.Ref, reference, isChunkStored[index])
 		if err != nil {
 			return nil, err
 		}
@@ -109,16 +113,18 @@ func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim, resolvedRefs 
 
 // resolveWithoutWalk reports whether the tree of reference is a marked node or a stored chunk, and adds
 // its root row if so. It reads no pack.
-func (c *checker) resolveWithoutWalk(tx *transaction, claimRef blob.Ref, reference claim.Reference) (bool, error) {
+func (c *checker) resolveWithoutWalk(tx *transaction, claimRef blob.Ref, reference claim.Reference, isChunkStored bool) (bool, error) {
 	root := reference.Root
 	c.tracker.Observer().QueueTree(root)
 	if err := tx.registerProject(c.project, c.epoch); err != nil || root.IsEmpty() {
 		return err == nil, err
 	}
-	if root.Depth > 0 || !c.tracker.store.IsCommitting(root.Ref, root.Size) {
+	if root.Depth > 0 {
 		if isResolved, err := c.isResolved(root); !isResolved {
 			return false, err
 		}
+	} else if !isChunkStored {
+		return false, nil
 	}
 	return true, c.tracker.addRootRow(tx, c.project, claimRef, reference)
 }
@@ -132,6 +138,30 @@ func (c *checker) isResolved(root tree.Root) (bool, error) {
 	isStored, err := c.tracker.checkChunk(root)
 	if errors.Is(err, errcode.Invalid) {
 		return false, nil
+	}
+	return isStored, err
+}
+
+// findStoredChunks reports for each reference whether it is one chunk that the store has or is committing. One sorted
+// lookup costs a fraction of as many single ones.
+func (t *Tracker) findStoredChunks(references []claim.Reference) (isStored []bool, err error) {
+	var indexes []int
+	var refs []blob.Ref
+	isStored = make([]bool, len(references))
+	for index, reference := range references {
+		if root := reference.Root; root.Depth == 0 && !root.IsEmpty() {
+			if isStored[index] = t.store.IsCommitting(root.Ref, root.Size); !isStored[index] {
+				indexes, refs = append(indexes, index), append(refs, root.Ref)
+			}
+		}
+	}
+	if len(refs) == 0 {
+		return isStored, nil
+	}
+	located, err := t.store.LocateBlobs(refs)
+	for position, found := range located {
+		index := indexes[position]
+		isStored[index] = found.IsPresent() && int64(found.Size()) == references[index].Root.Size
 	}
 	return isStored, err
 }
@@ -167,9 +197,17 @@ func listDistinctReferences(source *claim.Claim) []claim.Reference {
 // claims, and queues the other trees whose root blob is stored. It returns the trees that stay missing.
 func (t *Tracker) recheckMissingLocked(trees []projectTree) (remaining []projectTree) {
 	err := t.commitTransactionLocked(t.index.NewIndexedBatch(), func(tx *transaction) error {
-		for _, missing := range trees {
-			size, isPresent, err := t.store.Stat(missing.Root.Ref)
-			if isPresent && missing.Root.Depth == 0 && missing.Root.Size == int64(size) {
+		refs := make([]blob.Ref, len(trees))
+		for index, missing := range trees {
+			refs[index] = missing.Root.Ref
+		}
+		located, err := t.store.LocateBlobs(refs)
+		if err != nil {
+			return err
+		}
+		for index, missing := range trees {
+			isPresent := located[index].IsPresent()
+			if isPresent && missing.Root.Depth == 0 && missing.Root.Size == int64(located[index].Size()) {
 				_, err = t.completeTree(tx, missing.project, missing.Root)
 			} else if remaining = append(remaining, missing); isPresent {
 				t.resolveQueue.addTree(missing.project.id, missing.Root)

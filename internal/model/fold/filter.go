@@ -2,6 +2,7 @@ package fold
 
 import (
 	"iter"
+	"math"
 
 	"github.com/permanode-mesh/pmesh/internal/base/bloom"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -13,6 +14,8 @@ const (
 	maxFilterKeyCount = bloom.MaxKeysPerWord * filterWordCount
 	// scanKeysPerMiss is about how many keys a scan reads in the time of one lookup.
 	scanKeysPerMiss = 16
+	// maxScanKeyCount bounds a scan, for which a commit waits.
+	maxScanKeyCount = 64 << 10
 	// minScanMissCount keeps a peer with little traffic from allocating the filter.
 	minScanMissCount = 512
 )
@@ -59,7 +62,10 @@ func (f *keyFilter) prepareProject(index *reader) *filterCoverage {
 	}
 	if !coverage.isCovered && coverage.missCount >= coverage.nextScanCount {
 		coverage.nextScanCount = 2 * coverage.missCount
-		coverage.isCovered = f.loadKeys(index, min(scanKeysPerMiss*coverage.missCount, maxFilterKeyCount/2))
+		limit := min(scanKeysPerMiss*coverage.missCount, maxScanKeyCount)
+		if coverage.isCovered = f.loadKeys(index, limit); limit == maxScanKeyCount {
+			coverage.nextScanCount = math.MaxInt
+		}
 	}
 	return coverage
 }

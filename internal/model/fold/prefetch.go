@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// minPrefetchCount is the number of claims from which a transaction prefetches its rows.
+	// minPrefetchCount is the number of operations from which a transaction prefetches its rows.
 	minPrefetchCount = 128
-	// claimsPerCachedLookup is about how many claims prefetching examines in the time of one lookup.
-	claimsPerCachedLookup = 4
+	// operationsPerCachedLookup is about how many operations prefetching examines in the time of one lookup.
+	operationsPerCachedLookup = 4
 )
 
 // prefetchRows looks up, in key order and in parallel, most of the rows that applying claims would

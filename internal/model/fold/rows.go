@@ -25,11 +25,15 @@ type rowBuffers struct {
 	arena         []byte
 }
 
-func (f *Fold) acquireBuffers(claims []*claim.Claim) *rowBuffers {
-	claimCount, operationCount := len(claims), 0
+func countOperations(claims []*claim.Claim) (count int) {
 	for _, c := range claims {
-		operationCount += len(c.Operations)
+		count += len(c.Operations)
 	}
+	return count
+}
+
+func (f *Fold) acquireBuffers(claims []*claim.Claim) *rowBuffers {
+	claimCount, operationCount := len(claims), countOperations(claims)
 	buffers := f.buffers.Value()
 	if buffers == nil {
 		buffers = &rowBuffers{}
@@ -37,7 +41,7 @@ func (f *Fold) acquireBuffers(claims []*claim.Claim) *rowBuffers {
 	}
 	*buffers = rowBuffers{
 		queuedRows: slices.Grow(buffers.queuedRows[:0], claimCount+rowsPerOperation*operationCount), queuedIndexes: make(map[fingerprint]int, claimCount),
-		arena: slices.Grow(buffers.arena[:0], min(256*claimCount, maxArenaBlockSize)),
+		arena: slices.Grow(buffers.arena[:0], min(256*operationCount, maxArenaBlockSize)),
 	}
 	return buffers
 }

@@ -82,7 +82,8 @@ func (f *Fold) startTransaction(project claim.ProjectID, claims []*claim.Claim, 
 
 func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims []*claim.Claim, movedCycleRoots MovedCycleRoots) error {
 	t := f.startTransaction(project, claims, movedCycleRoots)
-	if len(claims) >= minPrefetchCount && !t.coverage.isCached {
+	operationCount := countOperations(claims)
+	if operationCount >= minPrefetchCount && !t.coverage.isCached {
 		t.prefetchRows(claims)
 	}
 	for _, c := range claims {
@@ -98,7 +99,7 @@ func (f *Fold) applyClaims(batch *pebble.Batch, project claim.ProjectID, claims 
 	t.writeMetadata()
 	t.writeLocks()
 	err := t.writeRows(batch)
-	t.coverage.isCached = t.lookupCount*claimsPerCachedLookup < len(claims)
+	t.coverage.isCached = t.lookupCount*operationsPerCachedLookup < operationCount
 	return err
 }
 

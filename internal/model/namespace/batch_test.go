@@ -51,7 +51,7 @@ func TestLargeCommandsAreSplit(t *testing.T) {
 	testutil.RequireEqual(t, fileCount+fileCount/1000+2, entryCount)
 	a.clock++
 	a.deleteTree("card")
-	testutil.RequireEqual(t, claimCount+2, len(a.claims))
+	testutil.RequireEqual(t, claimCount+1+fileCount/maxOperationCount, len(a.claims))
 	testutil.RequireEqual(t, 1, len(a.collectEntries()))
 	a.restorePath("card", RestoreOptions{})
 	testutil.RequireEqual(t, entryCount, len(a.collectEntries()))

@@ -2,7 +2,7 @@
 //
 // A path is relative to its project's root, which has the empty path. Every method normalizes its
 // paths with NormalizePath. A query reads one snapshot. A command plans its operations on one
-// snapshot and writes one claim, or several if they exceed claim.MaxSize, additions first.
+// snapshot and writes one claim, or several if they are many or exceed claim.MaxSize, additions first.
 package namespace
 
 import (

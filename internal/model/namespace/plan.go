@@ -17,6 +17,8 @@ import (
 const (
 	// maxOperationsSize leaves room in a claim for its header, its signature and an early-write token.
 	maxOperationsSize = claim.MaxSize - 1024
+	// maxOperationCount bounds the time for which a claim occupies the commit loop of each subscriber, to tens of milliseconds.
+	maxOperationCount = 2048
 	// maxSupersededCount lets the two operations of a file move or delete fit in a claim.
 	maxSupersededCount = 10_000
 )
@@ -171,7 +173,8 @@ func (p *plan) appendOperations(operations ...claim.Operation) {
 		size += claim.EstimateSize(*operation)
 		isRepeated = isRepeated || p.isAssigned[registerID{permanode: operation.Permanode, key: operation.Key}]
 	}
-	if isRepeated || p.bodySize+size > maxOperationsSize {
+	isFull := p.bodySize+size > maxOperationsSize || len(p.body.Operations)+len(operations) > maxOperationCount
+	if isRepeated || isFull {
 		p.commitClaim()
 	}
 	for _, operation := range operations {

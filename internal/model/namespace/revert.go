@@ -32,6 +32,7 @@ type reversion struct {
 	derivedFiles []blob.Ref
 	// hasHiddenVersions is set once a register had a version that a purge hides.
 	hasHiddenVersions bool
+	history           historyCache
 }
 
 // RevertDevice writes claims that undo the edits, adds, deletes, moves and metadata changes whose
@@ -85,7 +86,7 @@ func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
 
 // visitRevertedRegisters calls visit, for each claim in windows, with the changes that its registers still need.
 func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, windows []revertWindow, visit func([]registerChange) error) error {
-	isVisited := map[registerID]bool{}
+	visited := newRegisterSet()
 	for claimRef := range scanWindows(r.view, windows) {
 		if r.isKept == nil {
 			r.prunedFiles = map[blob.Ref]bool{}
@@ -105,12 +106,13 @@ func (n *Namespace) visitRevertedRegisters(ctx context.Context, r *reversion, wi
 			if operation.Key == claim.KeyContent || operation.Key == claim.KeyMovedContent || operation.Key == claim.KeyPurge {
 				keys = []claim.Key{claim.KeyContent, claim.KeyMovedContent}
 			}
+			// Those two keys are visited together, so the first stands for both.
+			if operation.Permanode == getRecordsPermanode() || !visited.add(registerID{permanode: operation.Permanode, key: keys[0]}) {
+				continue
+			}
 			for _, key := range keys {
-				if id := (registerID{permanode: operation.Permanode, key: key}); !isVisited[id] && id.permanode != getRecordsPermanode() {
-					isVisited[id] = true
-					if change := r.computeChange(id); len(change.repeated)+len(change.superseded) > 0 {
-						changes = append(changes, change)
-					}
+				if change := r.computeChange(registerID{permanode: operation.Permanode, key: key}); len(change.repeated)+len(change.superseded) > 0 {
+					changes = append(changes, change)
 				}
 			}
 		}
@@ -135,7 +137,7 @@ func (r *reversion) computeChange(id registerID) registerChange {
 	if id.key == claim.KeyMerge {
 		return r.computeMergeChange(id)
 	}
-	r.hasHiddenVersions = r.hasHiddenVersions || slices.ContainsFunc(r.view.ListOperations(id.permanode, id.key), func(operation fold.Operation) bool {
+	r.hasHiddenVersions = r.hasHiddenVersions || slices.ContainsFunc(r.listOperations(id.permanode, id.key), func(operation fold.Operation) bool {
 		return r.view.IsHidden(id.permanode, id.key, &operation.Head)
 	})
 	expected, isReverted := r.listExpectedHeads(id)
@@ -192,10 +194,10 @@ func (r *reversion) listExpectedHeads(id registerID) (expected []fold.Head, isRe
 }
 
 func (r *reversion) listUnrevertedHeads(id registerID) (heads []fold.Head, isReverted map[blob.Ref]bool) {
-	operations := r.view.ListOperations(id.permanode, id.key)
+	operations := r.listOperations(id.permanode, id.key)
 	sources := operations
 	if id.key == claim.KeyMovedContent && len(operations) > 0 {
-		sources = slices.Concat(operations, r.view.ListOperations(id.permanode, claim.KeyContent))
+		sources = slices.Concat(operations, r.listOperations(id.permanode, claim.KeyContent))
 	}
 	isReverted = r.findRevertedClaims(id, sources)
 	isObsolete := r.findObsoleteRepeats(operations, isReverted)
@@ -289,7 +291,7 @@ func (r *reversion) indexContentHistory(id registerID) ContentHistory {
 	if !id.key.HasContentValue() {
 		return nil
 	}
-	return NewContentHistory(r.view.ListOperations(id.permanode, claim.KeyContent))
+	return NewContentHistory(r.listOperations(id.permanode, claim.KeyContent))
 }
 
 func (r *reversion) findRevertedClaims(id registerID, operations []fold.Operation) map[blob.Ref]bool {
