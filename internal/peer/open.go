@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/permanode-mesh/pmesh/internal/archive/pool"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
@@ -172,6 +173,9 @@ func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.sets, p.fold = reconcile.NewSets(p.store.Index()), fold.New(p.store.Index())
+	if p.poolQueue, err = pool.OpenQueue(p.store.Index()); err != nil {
+		return err
+	}
 	policy := p.newRetentionPolicy()
 	p.content, err = completeness.New(completeness.Options{
 		Store: p.store, Sets: p.sets, Bus: &p.bus, Policy: policy, ChunkSize: p.catalog.Mesh().ChunkSize, Logger: p.logger,

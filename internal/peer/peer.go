@@ -62,6 +62,7 @@ type Peer struct {
 	fetchPlanner *retention.FetchPlanner
 	retention    *retention.Service
 	pool         *pool.Service
+	poolQueue    *pool.Queue
 	merger       atomic.Pointer[merger.Service]
 	purges       *purge.Service
 	scrubber     *scrub.Scrubber

@@ -77,7 +77,7 @@ func (i identity) copySubscriptions(source *catalog.Catalog, previous claim.Devi
 	for mode, names := range namesByMode {
 		bodies = append(bodies, i.catalog.BuildProvisionalSubscriptions(names, mode, now)...)
 	}
-	if hosting := source.GetHosting(previous); !hosting.Served.IsEmpty() {
+	if hosting := source.GetHosting(previous); hosting.IsHost() {
 		bodies = append(bodies, i.catalog.BuildHosting(hosting, now))
 	}
 	signed, err := claim.SignBodies(i.key, bodies...)

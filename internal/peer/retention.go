@@ -19,7 +19,7 @@ func (p *Peer) Retention() *retention.Service { return p.retention }
 func (p *Peer) newRetentionPolicy() *retention.Policy {
 	self := p.DeviceID()
 	return retention.NewPolicy(retention.PolicyOptions{
-		Self: self, Store: p.store, Fold: p.fold, Now: p.Now, Logger: p.logger,
+		Self: self, Store: p.store, Fold: p.fold, Now: p.Now, Logger: p.logger, PoolQueue: p.poolQueue,
 		IsHosted: func(id claim.ProjectID) bool {
 			project, _ := p.catalog.GetProject(id)
 			return project.IsHosted && p.catalog.GetHosting(self).Accepted.Contains(project.Name)
@@ -34,7 +34,8 @@ func (p *Peer) newRetentionPolicy() *retention.Policy {
 
 func (p *Peer) startRetention() {
 	p.copies = copies.New(copies.Options{
-		Self: p.DeviceID(), MinCopies: p.config.MinCopies, Catalog: p.catalog, Content: p.content, Holdings: p.fetchPlanner, Namespace: p.namespace,
+		ExpediteHosts: p.replication.ExpediteHosts,
+		Self:          p.DeviceID(), MinCopies: p.config.MinCopies, Catalog: p.catalog, Content: p.content, Holdings: p.fetchPlanner, Namespace: p.namespace,
 		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport, CatchUp: p.CatchUp(), GetDiskIdentity: p.DiskIdentity,
 	})
 	p.retention = retention.Start(retention.Options{

@@ -19,6 +19,9 @@ func (s *Service) SetLocator(locator Locator) { s.locator.Store(&locator) }
 // selectHosts removes from devices the hosts that neither hold a version of q nor have an open link, and moves the
 // holders to the front. It changes nothing if one round can ask all hosts.
 func (v *replicaQuery) selectHosts(ctx context.Context, q query, devices []*holder) []*holder {
+	if q.kind != querySource && q.kind != queryProject {
+		v.service.options.ExpediteHosts(q.project) // A command waits for their copies.
+	}
 	locator := v.service.locator.Load()
 	if v.hostCount <= minRoundSize || locator == nil || q.kind == queryProject {
 		return devices

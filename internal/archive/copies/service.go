@@ -47,7 +47,9 @@ type Options struct {
 	Replica         *replica.Replica
 	Sets            *reconcile.Sets
 	Syncer          namespace.Syncer
-	Transport       *transport.Transport
+	// ExpediteHosts makes the claims of a project reach its hosts at once. It does not block.
+	ExpediteHosts func(claim.ProjectID)
+	Transport     *transport.Transport
 }
 
 // Service sends the copy queries of one peer and answers those of others. It is safe for concurrent use.

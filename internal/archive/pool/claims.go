@@ -106,10 +106,10 @@ func (s *Service) fetchDeviceClaims(ctx context.Context, project claim.ProjectID
 }
 
 // answerClaims returns the fingerprint of the claims of a project.
-func (s *Service) answerClaims(decoder *codec.Decoder) ([]byte, error) {
+func (s *Service) answerClaims(remote claim.DeviceID, decoder *codec.Decoder) ([]byte, error) {
 	project := claim.ProjectID(decoder.ReadRef())
-	if err := decoder.Finish(); err != nil {
-		return nil, errcode.Invalid.Errorf("pool request: %w", err)
+	if err := s.finishRequest(decoder, remote, project); err != nil {
+		return nil, err
 	}
 	if s.options.Catalog.GetMode(s.self, project) == catalog.ModeNone {
 		return nil, errcode.NotSubscribed

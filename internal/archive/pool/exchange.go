@@ -8,36 +8,56 @@ import (
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
-// Records spread on the links of the hosts' rings. A host tells its successors which logs have grown, and each pulls
-// what it lacks, so it receives a record once. It also pulls all logs from each new successor, and now and then again.
+// The records of a project spread on the links of its group. A host subscribes to the neighbors that it selects, with
+// the ends of its logs, and now and then again. From then on both tell each other which logs have grown, and include the
+// new records if they are small. Each pulls what it still lacks, so it receives a large record once.
 
 const (
 	maxPullSize = 256 << 10
-	pullTimeout = 10 * time.Second
-	// notifyDelay batches the notifications. It grows by as much for each hostsPerProbeDelay hosts, up to maxNotifyDelay.
+	// maxInlineSize bounds the records of one log in a notification.
+	maxInlineSize = 2 << 10
+	pullTimeout   = 10 * time.Second
+	// notifyDelay spaces the notifications. It grows with the number of known hosts, up to maxNotifyDelay.
 	notifyDelay      = 50 * time.Millisecond
 	maxNotifyDelay   = 500 * time.Millisecond
 	fullPullInterval = 10 * time.Minute
+	retryDelay       = time.Second
 )
 
-// successor is the exchange with one ring neighbor, for the life of one link.
-type successor struct {
-	link *transport.Link
-	// notifiedRevision is the revision of the ledger that it has been told about.
-	notifiedRevision uint64
-	nextPullTime     time.Time
-	// hasPulled is set once the first pull has ended, in any way.
-	hasPulled, isPulling, isNotifying bool
+// neighbor is the exchange with one linked host.
+type neighbor struct {
+	// selected has the projects for which this host selected the other on link, and subscribed those for which the other
+	// selected this one. pulled has those of selected whose first pull has ended, in any way.
+	selected, subscribed, pulled map[projectKey]bool
+	link                         *transport.Link
+	nextPullTime                 time.Time
+	// known has the positions that the other has, or has been told of. grown has the logs that may be beyond them.
+	known positions
+	grown map[logKey]bool
+	// notifyTime is zero unless a notification is scheduled.
+	notifyTime, lastNotifyTime time.Time
+	isPulling, isNotifying     bool
+}
+
+func (n *neighbor) sharesProject(key projectKey) bool { return n.selected[key] || n.subscribed[key] }
+
+func (n *neighbor) addKnown(ends positions) {
+	for key, end := range ends {
+		if end.compare(n.known[key]) > 0 {
+			n.known[key] = end
+		}
+	}
+}
+
+func (n *neighbor) addGrown(key logKey, dueTime time.Time) {
+	n.grown[key], n.notifyTime = true, timing.SelectEarliest(n.notifyTime, dueTime)
 }
 
 // exchange is the state of the spreading of records.
@@ -46,197 +66,287 @@ type exchange struct {
 	pullMutex sync.Mutex
 	offered   workqueue.Signal
 
-	mutex      sync.Mutex
-	successors map[claim.DeviceID]*successor
-	// linkedHosts is the input from which successors was selected.
+	// mutex is acquired before that of the ledger.
+	mutex     sync.Mutex
+	neighbors map[claim.DeviceID]*neighbor
+	// linkedHosts is the input from which the neighbors were selected.
 	linkedHosts map[claim.DeviceID]*transport.Link
-	// offers holds the notifications that have not been acted on.
+	// offers holds the ends of the neighbors that this host has not reached.
 	offers map[claim.DeviceID]positions
 }
 
-// updateSuccessors selects the successors among the linked hosts of each project, starts the pulls that are due, and
-// reports whether there is a new successor.
-func (h *host) updateSuccessors(links []*transport.Link, projects []catalog.Project, hasCatalogChanged bool) (hasNew bool) {
-	x, linkedHosts, hostings := &h.exchange, map[claim.DeviceID]*transport.Link{}, map[claim.DeviceID]catalog.Hosting{}
-	for _, link := range links {
-		if log, isHost := h.ledger.getLog(computeHostKey(link.Remote())); isHost && log.ID != h.self {
-			linkedHosts[log.ID], hostings[log.ID] = link, log.Hosting
-		}
+func newExchange() *exchange {
+	return &exchange{offered: workqueue.NewSignal(), neighbors: map[claim.DeviceID]*neighbor{}, offers: map[claim.DeviceID]positions{}}
+}
+
+func (x *exchange) ensureNeighborLocked(device claim.DeviceID) *neighbor {
+	if x.neighbors[device] == nil {
+		x.neighbors[device] = &neighbor{known: positions{}, grown: map[logKey]bool{}}
 	}
+	return x.neighbors[device]
+}
+
+// updateNeighbors selects the neighbors among the linked hosts of each group, starts the subscriptions that are due, and
+// reports whether there is a new neighbor.
+func (h *host) updateNeighbors(groups map[projectKey]*projectPlan, hasGroupChanged bool) (hasNew bool) {
+	x := h.exchange
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if hasCatalogChanged || !maps.Equal(linkedHosts, x.linkedHosts) {
-		previous := x.successors
-		x.linkedHosts, x.successors = linkedHosts, map[claim.DeviceID]*successor{}
-		for _, device := range selectSuccessors(h.self, hostings, projects) {
-			if x.successors[device] = previous[device]; previous[device] == nil || previous[device].link != linkedHosts[device] {
-				x.successors[device], hasNew = &successor{link: linkedHosts[device]}, true
-			}
+	links := h.options.Transport.ListLinks() // A subscription that is recorded by now has its link in the list.
+	linkedHosts, isLinked := map[claim.DeviceID]*transport.Link{}, indexLinks(links)
+	for _, link := range links {
+		remote := link.Remote()
+		if _, isKnown := h.ledger.getHost(computeHostKey(remote)); isKnown && (linkedHosts[remote] == nil || link == x.linkedHosts[remote]) {
+			linkedHosts[remote] = link
 		}
-		h.ledger.appended.Notify()
 	}
-	for device, neighbor := range x.successors {
-		if !neighbor.isPulling && time.Now().After(neighbor.nextPullTime) {
-			neighbor.isPulling = h.tasks.Go(func() { h.pullFromSuccessor(device, neighbor) })
-			neighbor.nextPullTime = time.Now().Add(fullPullInterval + rand.N(fullPullInterval))
+	maps.DeleteFunc(x.neighbors, func(device claim.DeviceID, _ *neighbor) bool { return !isLinked[device] })
+	if hasGroupChanged || !maps.Equal(linkedHosts, x.linkedHosts) {
+		x.linkedHosts = linkedHosts
+		hasNew = x.selectNeighborsLocked(groups, hasGroupChanged)
+	}
+	for device, n := range x.neighbors {
+		if n.link != nil && !n.isPulling && time.Now().After(n.nextPullTime) {
+			selected := n.selected
+			n.isPulling = h.tasks.Go(func() { h.subscribeToNeighbor(device, n, selected) })
+			n.nextPullTime = time.Now().Add(fullPullInterval + rand.N(fullPullInterval))
 		}
 	}
 	return hasNew
 }
 
-func selectSuccessors(self claim.DeviceID, hostings map[claim.DeviceID]catalog.Hosting, projects []catalog.Project) (successors []claim.DeviceID) {
-	linked := slices.Collect(maps.Keys(hostings))
-	successors = overlay.SelectSuccessors(self, linked)
-	for _, project := range projects {
-		devices := slices.DeleteFunc(slices.Clone(linked), func(device claim.DeviceID) bool { return !hostings[device].Served.Contains(project.Name) })
-		if len(devices) < len(linked) {
-			successors = append(successors, overlay.SelectSuccessors(self, devices)...)
+// selectNeighborsLocked selects the hosts to which package replication links, as far as those links are open.
+func (x *exchange) selectNeighborsLocked(groups map[projectKey]*projectPlan, hasGroupChanged bool) (hasNew bool) {
+	selections := map[claim.DeviceID]map[projectKey]bool{}
+	for key, plan := range groups {
+		for _, chord := range plan.chords {
+			index := slices.IndexFunc(chord, func(device claim.DeviceID) bool { return x.linkedHosts[device] != nil })
+			if index < 0 {
+				continue
+			}
+			if selections[chord[index]] == nil {
+				selections[chord[index]] = map[projectKey]bool{}
+				x.ensureNeighborLocked(chord[index])
+			}
+			selections[chord[index]][key] = true
 		}
 	}
-	slices.SortFunc(successors, claim.DeviceID.Compare)
-	return slices.Compact(successors)
-}
-
-// requestPulls makes the next update pull from all successors.
-func (x *exchange) requestPulls() {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for _, neighbor := range x.successors {
-		neighbor.nextPullTime = time.Time{}
+	for device, n := range x.neighbors {
+		selected, link := selections[device], x.linkedHosts[device]
+		if len(selected)+len(n.selected) == 0 {
+			continue
+		}
+		if hasGroupChanged || link != n.link || !maps.Equal(selected, n.selected) {
+			n.nextPullTime = time.Time{} // An empty selection ends the subscription.
+		}
+		if link != n.link {
+			n.pulled, hasNew = nil, hasNew || len(selected) > 0
+		}
+		n.selected, n.link = selected, link
 	}
+	return hasNew
 }
 
-func (x *exchange) listSuccessors() []claim.DeviceID {
+// listNeighbors returns the hosts with which this one exchanges the records of any project.
+func (x *exchange) listNeighbors() (devices []claim.DeviceID) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return slices.Collect(maps.Keys(x.successors))
-}
-
-// getProgress returns the number of successors, and whether the first pull from each has ended.
-func (x *exchange) getProgress() (successorCount int, hasPulledAll bool) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	hasPulledAll = true
-	for _, neighbor := range x.successors {
-		hasPulledAll = hasPulledAll && neighbor.hasPulled
+	for device, n := range x.neighbors {
+		if len(n.selected)+len(n.subscribed) > 0 {
+			devices = append(devices, device)
+		}
 	}
-	return len(x.successors), hasPulledAll
+	return devices
 }
 
-func (h *host) pullFromSuccessor(device claim.DeviceID, neighbor *successor) {
-	x := &h.exchange
+// getProgress maps each project with a selected neighbor to whether the first pull from each of those has ended.
+func (x *exchange) getProgress() (hasPulled map[projectKey]bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	hasPulled = map[projectKey]bool{}
+	for _, n := range x.neighbors {
+		for key := range n.selected {
+			hasPulledOthers, hasOthers := hasPulled[key]
+			hasPulled[key] = n.pulled[key] && (hasPulledOthers || !hasOthers)
+		}
+	}
+	return hasPulled
+}
+
+func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected map[projectKey]bool) {
+	x := h.exchange
 	x.pullMutex.Lock()
-	_, err := h.pullRecords(h.tasks.Context(), device, func(placement.HostKey, *hostLog) bool { return true })
+	starts := h.listSharedEnds(device, func(key projectKey) bool { return selected[key] })
+	_, err := h.pullRecords(h.tasks.Context(), device, starts, requestSubscribe)
 	x.pullMutex.Unlock()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if neighbor.isPulling, neighbor.hasPulled = false, true; err != nil {
-		neighbor.nextPullTime = time.Now().Add(time.Second)
+	if n.isPulling, n.pulled = false, selected; err != nil {
+		n.nextPullTime = time.Now().Add(retryDelay)
+		h.tasks.RunAfter(retryDelay, h.ledger.changed.Notify)
+	} else {
+		n.addKnown(starts)
+	}
+	if err == nil && len(selected)+len(n.selected) == 0 {
+		n.link = nil
 	}
 	h.ledger.changed.Notify()
 }
 
-// pullRecords fetches from device the rest of the logs that accept selects.
-func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, accept func(placement.HostKey, *hostLog) bool) (hasAnswered bool, err error) {
-	for {
-		starts, _ := h.ledger.listPositions(accept)
-		if len(starts) == 0 {
-			return hasAnswered, nil
-		}
+// listSharedEnds is listEnds without the projects to which device has no access.
+func (h *host) listSharedEnds(device claim.DeviceID, accept func(projectKey) bool) positions {
+	ends := h.ledger.listEnds(accept)
+	h.removeRefusedLogs(device, ends)
+	return ends
+}
+
+func (h *host) removeRefusedLogs(device claim.DeviceID, ends positions) {
+	ids := h.ledger.listProjectIDs()
+	maps.DeleteFunc(ends, func(key logKey, _ position) bool {
+		id, isServed := ids[key.project]
+		return key.project != summaryProject && (!isServed || h.options.Catalog.CheckAccess(device, id) != nil)
+	})
+}
+
+// pullRecords fetches from device the rest of the logs in starts. The first request has the type firstRequest.
+func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, starts positions, firstRequest byte) (hasAnswered bool, err error) {
+	for request := firstRequest; ; request = requestRecords {
 		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
-		response, err := h.options.Transport.Call(callCtx, device, serviceName, starts.appendTo([]byte{requestRecords}))
+		response, err := h.options.Transport.Call(callCtx, device, serviceName, starts.appendTo([]byte{request}))
 		if cancel(); err != nil {
 			return hasAnswered, err
 		}
 		hasAnswered = true
-		hasProgress, decoder := false, codec.NewDecoder(response)
-		for decoder.Len() > 0 {
-			silence := readAge(decoder)
-			isApplied, err := h.ledger.applyRecord(decoder.ReadBytes(), silence, false)
-			if hasProgress = hasProgress || isApplied; err != nil {
-				h.options.Logger.Warn("refusing a holding record", "sender", device, "error", err)
-				return true, err
-			}
+		hasProgress, err := h.applyRecords(device, codec.NewDecoder(response), true)
+		previous := starts
+		starts = h.ledger.refreshEnds(previous)
+		hasDiscarded := false
+		for key, start := range starts {
+			hasDiscarded = hasDiscarded || start.compare(previous[key]) < 0
 		}
-		if !hasProgress || len(response) < maxPullSize {
-			return true, nil
+		if err != nil || !hasProgress || (len(response) < maxPullSize && !hasDiscarded) {
+			return true, err
 		}
 	}
 }
 
-func (h *host) handleNotification(remote claim.DeviceID, ends positions) {
-	x := &h.exchange
-	maps.DeleteFunc(ends, func(key placement.HostKey, end position) bool {
-		log, isHost := h.ledger.getLog(key)
-		return !isHost || end.compare(log.position) <= 0
-	})
-	if len(ends) == 0 {
+func (h *host) applyRecords(sender claim.DeviceID, decoder *codec.Decoder, isPulled bool) (hasProgress bool, err error) {
+	for decoder.Len() > 0 {
+		received := receivedRecord{silence: readAge(decoder), data: decoder.ReadBytes(), isPulled: isPulled}
+		h.recordSenderHas(sender, received.data)
+		isApplied, err := h.ledger.applyRecord(received)
+		if hasProgress = hasProgress || isApplied; err != nil {
+			h.options.Logger.Warn("refusing a holding record", "sender", sender, "error", err)
+			return hasProgress, err
+		}
+	}
+	return hasProgress, nil
+}
+
+// recordSenderHas keeps a record from being sent back.
+func (h *host) recordSenderHas(sender claim.DeviceID, data []byte) {
+	key, at := peekRecord(data)
+	x := h.exchange
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if _, isKnown := h.ledger.getLog(key); isKnown && x.neighbors[sender] != nil {
+		x.neighbors[sender].addKnown(positions{key: at})
+	}
+}
+
+// answerPull returns the records that follow starts.
+func (h *host) answerPull(remote claim.DeviceID, starts positions) (response []byte, err error) {
+	starts = maps.Clone(starts)
+	h.removeRefusedLogs(remote, starts)
+	for key, start := range starts {
+		if response, _, err = h.ledger.appendRecordsAfter(response, key, start, maxPullSize); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// answerSubscription replaces the projects for which remote has selected this host.
+func (h *host) answerSubscription(remote claim.DeviceID, starts positions) ([]byte, error) {
+	subscribed := map[projectKey]bool{}
+	for key := range starts {
+		subscribed[key.project] = true
+	}
+	delete(subscribed, summaryProject)
+	x := h.exchange
+	x.mutex.Lock()
+	n := x.ensureNeighborLocked(remote)
+	n.subscribed = subscribed
+	maps.Copy(n.known, starts) // They are lower than before if remote has lost records.
+	x.mutex.Unlock()
+	h.addOffers(remote, starts)
+	return h.answerPull(remote, starts)
+}
+
+func (h *host) handleNotification(remote claim.DeviceID, decoder *codec.Decoder) error {
+	ends := readPositions(decoder)
+	x := h.exchange
+	x.mutex.Lock()
+	if n := x.neighbors[remote]; n != nil {
+		n.addKnown(ends)
+	}
+	x.mutex.Unlock()
+	_, err := h.applyRecords(remote, decoder, false)
+	h.addOffers(remote, ends)
+	return err
+}
+
+func (h *host) addOffers(remote claim.DeviceID, ends positions) {
+	lagging := h.ledger.listLagging(ends)
+	if len(lagging) == 0 {
 		return
 	}
+	x := h.exchange
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.offers[remote] == nil {
 		x.offers[remote] = positions{}
 	}
-	maps.Copy(x.offers[remote], ends)
+	for key := range lagging {
+		if ends[key].compare(x.offers[remote][key]) > 0 {
+			x.offers[remote][key] = ends[key]
+		}
+	}
 	x.offered.Notify()
 }
 
 func (h *host) pullOffers(ctx context.Context) {
-	x := &h.exchange
-	for waitForSignal(ctx, x.offered) {
+	for x := h.exchange; waitForSignal(ctx, x.offered); {
 		x.mutex.Lock()
 		offers := x.offers
 		x.offers = map[claim.DeviceID]positions{}
 		x.mutex.Unlock()
 		for device, ends := range offers {
+			var err error
 			x.pullMutex.Lock()
-			_, err := h.pullRecords(ctx, device, func(key placement.HostKey, log *hostLog) bool { return ends[key].compare(log.position) > 0 })
+			if starts := h.ledger.listLagging(ends); len(starts) > 0 {
+				_, err = h.pullRecords(ctx, device, starts, requestRecords)
+			}
 			if x.pullMutex.Unlock(); err != nil {
-				x.requestPulls()
+				h.tasks.RunAfter(retryDelay, func() { h.repeatOffers(device, ends) })
 			}
 		}
 	}
 }
 
-func (h *host) notifySuccessors(ctx context.Context) {
-	x := &h.exchange
-	for waitForSignal(ctx, h.ledger.appended) {
-		x.mutex.Lock()
-		for device, neighbor := range x.successors {
-			ends, revision := h.ledger.listPositions(func(_ placement.HostKey, log *hostLog) bool {
-				return log.epoch > 0 && (log.revision > neighbor.notifiedRevision || neighbor.notifiedRevision == 0)
-			})
-			if len(ends) > 0 && !neighbor.isNotifying {
-				neighbor.isNotifying = h.tasks.Go(func() { h.notifySuccessor(ctx, device, neighbor, ends, revision) })
-			}
-		}
-		x.mutex.Unlock()
-		_ = timing.Sleep(ctx, min(h.ledger.scaleDelay(notifyDelay), maxNotifyDelay))
+// repeatOffers follows a failed pull. The sender counts ends as known, and so does not name them again on this link.
+func (h *host) repeatOffers(device claim.DeviceID, ends positions) {
+	if slices.Contains(h.exchange.listNeighbors(), device) {
+		h.addOffers(device, ends)
+	} else {
+		h.exchange.requestSubscriptions() // Other neighbors may have made the same offers, which were not acted on.
 	}
 }
 
-func (h *host) notifySuccessor(ctx context.Context, device claim.DeviceID, neighbor *successor, ends positions, revision uint64) {
-	callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
-	defer cancel()
-	_, err := h.options.Transport.Call(callCtx, device, serviceName, ends.appendTo([]byte{requestNotify}))
-	if err != nil {
-		_ = timing.Sleep(ctx, time.Second)
-	}
-	h.exchange.mutex.Lock()
-	defer h.exchange.mutex.Unlock()
-	if neighbor.isNotifying = false; err == nil {
-		neighbor.notifiedRevision = revision
-	}
-	h.ledger.appended.Notify()
-}
-
-// waitForSignal returns false if ctx ends first.
-func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
+func (x *exchange) requestSubscriptions() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, n := range x.neighbors {
+		n.nextPullTime = time.Time{}
 	}
 }

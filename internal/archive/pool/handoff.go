@@ -119,9 +119,8 @@ func (p *planner) reserveStuckTrees() error {
 			}
 			continue
 		}
-		s.targets, availableBytes = append(s.targets, p.trackDownload(target)), availableBytes-item.Size
+		s.targets, availableBytes = append(s.targets, p.reserveTree(target, item.own)), availableBytes-item.Size
 		s.targets[len(s.targets)-1].isWaiting = true
-		p.setState(item.key, item.Size, item.own, placement.Reserved)
 	}
 	p.searchSources(unsourced)
 	s.electionTime, s.failureCount = time.Now().Add(p.ledger.getProbeDelay()/4), 0
@@ -195,7 +194,7 @@ func (p *planner) finishHandoff() {
 	s.targets = nil
 }
 
-// cancelHandoff precedes a snapshot, which announces the victims as held again.
+// cancelHandoff precedes a snapshot or a reset, which announces the victims as held again.
 func (p *planner) cancelHandoff() {
 	p.handoff.victims = nil
 	p.finishHandoff()

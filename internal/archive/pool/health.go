@@ -60,8 +60,8 @@ func (s *Service) answerHealth(ctx context.Context, remote claim.DeviceID, decod
 	for decoder.Len() >= blob.RefSize {
 		q.without = append(q.without, claim.DeviceID(decoder.ReadRef()))
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, errcode.Invalid.Errorf("pool request: %w", err)
+	if err := s.finishRequest(decoder, remote, q.project); err != nil {
+		return nil, err
 	}
 	if q.claimCount > 0 && !q.isSummary {
 		// The asker may have fewer claims than this device, and yet unsent ones. One that is catching up never counts as synced.

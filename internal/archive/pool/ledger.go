@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"slices"
+	"math"
 	"sync"
 	"time"
 
@@ -14,271 +14,246 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 )
 
-// maxChangedCount bounds the changed trees that are remembered. Beyond it, the planner scans all rows.
+// maxChangedCount bounds the changed trees that are remembered. Beyond it, the planner scans the open rows.
 const maxChangedCount = 1 << 14
 
-// hostLog is what this host knows about the log of one host, which may be itself.
-type hostLog struct {
-	position
-	// completeEpoch is the last epoch whose snapshot has ended. The entries of earlier ones are void.
-	completeEpoch uint64
+// hostState is what this host knows about one with which it shares a group, or about itself.
+type hostState struct {
 	summary
+	// summaryPosition has the epoch and the revision of summary.
+	summaryPosition position
 	// silence is this host's connected time since the last news, at lastSeen.
 	silence  time.Duration
 	lastSeen time.Time
 
 	// The remaining fields are not stored.
 	catalog.Host
-	// revision is that of the ledger at the last record.
-	revision uint64
 	probeState
 }
 
-func (l *hostLog) encode() []byte {
-	value := binary.AppendUvarint(l.summary.appendTo(binary.AppendUvarint(l.position.appendTo(nil), l.completeEpoch)), uint64(l.silence))
-	return binary.AppendUvarint(value, uint64(max(0, l.lastSeen.UnixMilli())))
+func (s *hostState) encode() []byte {
+	value := binary.AppendUvarint(s.summaryPosition.appendTo(s.appendTo(nil)), uint64(s.silence))
+	return binary.AppendUvarint(value, uint64(max(0, s.lastSeen.UnixMilli())))
 }
 
-func decodeLog(value []byte) *hostLog {
+func decodeHostState(value []byte) *hostState {
 	decoder := codec.NewDecoder(value)
-	log := &hostLog{position: readPosition(decoder), completeEpoch: decoder.ReadUvarint(), summary: readSummary(decoder), silence: time.Duration(decoder.ReadUvarint())}
+	state := &hostState{summary: readSummary(decoder), summaryPosition: readPosition(decoder)}
+	state.readPresence(decoder)
+	return state
+}
+
+func (s *hostState) readPresence(decoder *codec.Decoder) {
+	s.silence = time.Duration(decoder.ReadUvarint())
 	if milliseconds := decoder.ReadUvarint(); milliseconds > 0 {
-		log.lastSeen = time.UnixMilli(int64(milliseconds))
+		s.lastSeen = time.UnixMilli(int64(milliseconds))
 	}
-	return log
+}
+
+func encodeHostKey(host placement.HostKey) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tableHosts}, uint64(host))
+}
+
+// group is the hosts that serve one project, according to the catalog.
+type group struct {
+	id        claim.ProjectID
+	copyCount int
+	// isLeaving has a key for each host.
+	isLeaving map[placement.HostKey]bool
+}
+
+// projectState is a served project, or summaryProject. A change needs both mutexes of the ledger.
+type projectState struct {
+	group
+	// logs has an entry for each host of the group.
+	logs       map[placement.HostKey]*holdingLog
+	counts     treeCounts
+	classifier *classifier
 }
 
 // changes is what has happened since the planner last looked.
 type changes struct {
-	// trees maps each changed tree to whether a claim has just named it for the first time.
+	// trees maps each changed open tree to whether a claim has just named it for the first time.
 	trees map[treeKey]bool
-	// needsScan is set if any tree may have changed, and hasRecords if some host's room may have.
-	needsScan, hasRecords bool
+	// unlistedBytes has a key for each project with changed trees that did not fit, and the size of the new ones.
+	unlistedBytes map[claim.ProjectID]int64
+	// hasHostChange is set if the takers of any open tree may have changed.
+	hasHostChange, hasRecords bool
+	// leastRoomBytes is the least room that a host had before or after a change of its room.
+	leastRoomBytes int64
 }
 
-// ledger holds the logs of all hosts and the rows that follow from them. It is safe for concurrent use.
+func newChanges() changes {
+	return changes{trees: map[treeKey]bool{}, unlistedBytes: map[claim.ProjectID]int64{}, leastRoomBytes: math.MaxInt64}
+}
+
+func (c *changes) addTree(item changedTree) {
+	if isNew, isListed := c.trees[item.key]; isListed || len(c.trees) < maxChangedCount {
+		c.trees[item.key] = isNew || item.newBytes > 0
+	} else {
+		c.unlistedBytes[item.key.project] += item.newBytes
+	}
+}
+
+// ledger holds the logs of this host's groups and the rows that follow from them. It is safe for concurrent use.
 type ledger struct {
 	index *pebble.DB
 	self  placement.HostKey
 	// changed and appended are notified for the planner and for the exchange of records.
 	changed, appended workqueue.Signal
-	// writeMutex serializes the changes of rows. It is acquired before mutex.
+	// writeMutex serializes the changes of rows and logs. It is acquired before mutex.
 	writeMutex sync.Mutex
 
-	mutex sync.Mutex
-	// logs has the current hosts.
-	logs map[placement.HostKey]*hostLog
-	// revision rises with each change of a row or a log.
-	revision uint64
-	changes  changes
-	// foreignEpoch is the greatest epoch of a record under this host's key that it did not write in this run.
-	foreignEpoch uint64
+	mutex    sync.Mutex
+	hosts    map[placement.HostKey]*hostState
+	projects map[projectKey]*projectState
+	// poolSize counts all hosts of the mesh.
+	poolSize int
+	// revision rises with each change of a row or a log, and coverageRevision whenever a classifier may be outdated.
+	revision, coverageRevision uint64
+	changes                    changes
+	// appendedLogs maps each log that has grown since takeAppendedLogs to whether all of its new records are routine.
+	appendedLogs map[logKey]bool
 }
 
 func newLedger(index *pebble.DB, self placement.HostKey) *ledger {
-	return &ledger{index: index, self: self, logs: map[placement.HostKey]*hostLog{}, changed: workqueue.NewSignal(), appended: workqueue.NewSignal()}
+	return &ledger{
+		index: index, self: self, changed: workqueue.NewSignal(), appended: workqueue.NewSignal(),
+		changes: newChanges(), appendedLogs: map[logKey]bool{},
+	}
 }
 
-// setHosts replaces the set of hosts. The stored log of a former host stays, in case it is reinstated.
-func (l *ledger) setHosts(hosts []catalog.Host) (hasNewHost bool, err error) {
+// setGroups replaces the served projects, and reports whether their groups have changed. pool has all hosts of the mesh.
+// The stored log of a former host stays, in case it is reinstated.
+func (l *ledger) setGroups(pool []catalog.Host, groups []group) (hasChanged bool, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	logs := make(map[placement.HostKey]*hostLog, len(hosts))
-	for _, host := range hosts {
-		key := computeHostKey(host.ID)
-		if logs[key] = l.logs[key]; logs[key] == nil {
-			value, _, err := indexrow.Read(l.index, encodeHostKey(tableLogs, key))
-			if err != nil {
-				return false, err
-			}
-			logs[key], hasNewHost = decodeLog(value), true
+	known := group{isLeaving: map[placement.HostKey]bool{l.self: false}}
+	for _, served := range groups {
+		for key := range served.isLeaving {
+			known.isLeaving[key] = false
 		}
-		logs[key].Host = host
 	}
-	l.logs = logs
-	l.requestScanLocked()
-	return hasNewHost, nil
+	hosts, projects := map[placement.HostKey]*hostState{}, map[projectKey]*projectState{}
+	hasHostChange := false
+	for _, listed := range pool {
+		key := computeHostKey(listed.ID)
+		if _, isKnown := known.isLeaving[key]; !isKnown {
+			continue
+		}
+		if hosts[key] = l.hosts[key]; hosts[key] == nil {
+			value, _, readErr := indexrow.Read(l.index, encodeHostKey(key))
+			hosts[key], err = decodeHostState(value), errors.Join(err, readErr)
+		}
+		hasHostChange = hasHostChange || hosts[key].CapacityBytes != listed.CapacityBytes || hosts[key].MemberName != listed.MemberName
+		hosts[key].Host = listed
+	}
+	for _, served := range append([]group{known}, groups...) {
+		key := computeProjectKey(served.id)
+		if previous := l.projects[key]; previous != nil && previous.copyCount == served.copyCount && maps.Equal(previous.isLeaving, served.isLeaving) {
+			projects[key] = previous
+			continue
+		}
+		loaded, loadErr := l.loadProjectLocked(served)
+		projects[key], hasChanged, err = loaded, true, errors.Join(err, loadErr)
+	}
+	if err != nil {
+		return false, err
+	}
+	if hasChanged = hasChanged || len(projects) != len(l.projects); hasChanged || hasHostChange {
+		l.recordHostChangeLocked()
+	}
+	l.hosts, l.projects, l.poolSize = hosts, projects, len(pool)
+	return hasChanged, nil
 }
 
-func (l *ledger) requestScanLocked() {
+func (l *ledger) loadProjectLocked(served group) (*projectState, error) {
+	key := computeProjectKey(served.id)
+	counts, _, countsErr := indexrow.Read(l.index, encodeProjectRowKey(served.id, projectRowCounts))
+	encoded, _, err := indexrow.Read(l.index, encodeProjectRowKey(served.id, projectRowClassifier))
+	state := &projectState{group: served, logs: map[placement.HostKey]*holdingLog{}, counts: decodeCounts(counts), classifier: decodeClassifier(encoded)}
+	for host := range served.isLeaving {
+		if state.logs[host] = l.findLogLocked(logKey{key, host}); state.logs[host] == nil {
+			value, _, readErr := indexrow.Read(l.index, logKey{key, host}.encode(tableLogs))
+			state.logs[host], err = decodeLog(value), errors.Join(err, readErr)
+		}
+	}
+	return state, errors.Join(err, countsErr)
+}
+
+// recordHostChangeLocked follows any change of a host that placement depends on, other than of its room.
+func (l *ledger) recordHostChangeLocked() {
 	l.revision++
-	l.changes.needsScan = true
+	l.coverageRevision++
+	l.changes.hasHostChange = true
 	l.changed.Notify()
-}
-
-func (l *ledger) addChangedLocked(key treeKey, isNew bool) {
-	if l.changes.trees == nil {
-		l.changes.trees = map[treeKey]bool{}
-	}
-	if len(l.changes.trees) == maxChangedCount {
-		l.changes.needsScan = true
-	} else {
-		l.changes.trees[key] = l.changes.trees[key] || isNew
-	}
 }
 
 func (l *ledger) takeChanges() (taken changes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	taken, l.changes = l.changes, changes{}
+	taken, l.changes = l.changes, newChanges()
 	return taken
 }
 
-// getLog returns a copy of the log of a current host.
-func (l *ledger) getLog(host placement.HostKey) (log hostLog, isHost bool) {
+// getHost returns a copy of the state of a host.
+func (l *ledger) getHost(key placement.HostKey) (state hostState, isKnown bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.logs[host] == nil {
-		return hostLog{}, false
+	if l.hosts[key] == nil {
+		return hostState{}, false
 	}
-	return *l.logs[host], true
+	return *l.hosts[key], true
 }
 
-// applyRecord appends a signed record if it is the next one of a current host, and reports whether it did. silence is
-// that of the host at the record's sender, so that a newcomer does not take the last records of a lost host for news.
-func (l *ledger) applyRecord(data []byte, silence time.Duration, isOwn bool) (isApplied bool, err error) {
-	r, err := decodeRecord(data)
-	if err != nil {
-		return false, err
+// getProject returns a copy of the state of a served project, without its logs.
+func (l *ledger) getProject(id claim.ProjectID) (state projectState, isServed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := l.projects[computeProjectKey(id)]
+	if current == nil || current.id != id {
+		return projectState{}, false
 	}
+	return projectState{group: current.group, counts: current.counts, classifier: current.classifier}, true
+}
+
+func (l *ledger) listProjectIDs() map[projectKey]claim.ProjectID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ids := make(map[projectKey]claim.ProjectID, len(l.projects))
+	for key, project := range l.projects {
+		ids[key] = project.id
+	}
+	return ids
+}
+
+// updateRows calls update with a batch, which it has to commit, unless the project is no longer served.
+func (l *ledger) updateRows(id claim.ProjectID, update func(*rowBatch) error) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	host := computeHostKey(r.host)
-	log, isHost := l.getLog(host)
-	isForeign := host == l.self && !isOwn && r.compare(log.position) > 0
-	if !isHost || log.ID != r.host || (!isForeign && !log.isFollowedBy(r.position)) {
-		return false, nil
+	project := l.projects[computeProjectKey(id)]
+	if project == nil {
+		return nil
 	}
-	if !isOwn {
-		if err := verifySignature(r.host, data); err != nil {
-			return false, err
-		}
-	}
-	if isForeign {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.foreignEpoch = max(l.foreignEpoch, r.epoch)
-		l.changed.Notify()
-		return true, nil
-	}
-	isFirstEpoch := log.completeEpoch == 0
-	if r.endsSnapshot {
-		log.completeEpoch = r.epoch
-	}
-	log.position, log.summary, log.silence, log.lastSeen = r.position, r.summary, silence, time.Now().Add(-silence)
-	if err := l.writeRecord(r, data, &log); err != nil {
-		return false, err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.revision++
-	current := l.logs[host]
-	current.position, current.completeEpoch, current.summary, current.revision = log.position, log.completeEpoch, log.summary, l.revision
-	if silence < baseProbeDelay {
-		l.recordNewsLocked(current)
-	} else {
-		current.silence, current.lastSeen = log.silence, log.lastSeen
-	}
-	for _, item := range r.entries {
-		l.addChangedLocked(item.treeKey, false)
-	}
-	l.changes.hasRecords, l.changes.needsScan = true, l.changes.needsScan || (r.endsSnapshot && !isFirstEpoch)
-	l.changed.Notify()
-	l.appended.Notify()
-	return true, nil
-}
-
-func (l *ledger) writeRecord(r record, data []byte, log *hostLog) (err error) {
-	batch, host := l.index.NewIndexedBatch(), computeHostKey(r.host)
+	batch := l.newRowBatch(project)
 	defer batch.Close()
-	if r.sequence == 1 {
-		err = indexrow.DeletePrefix(batch, encodeHostKey(tableRecords, host))
-	}
-	for index := 0; index < len(r.entries) && err == nil; index++ {
-		item := r.entries[index]
-		var row treeRow
-		if row, err = readRow(batch, item.treeKey); err == nil {
-			row.setHolding(epochHolding{placement.Holding{Host: host, State: item.state}, r.epoch})
-			err = writeRow(batch, item.treeKey, row)
-		}
-	}
-	if err := errors.Join(err, batch.Set(encodeRecordKey(host, r.sequence), data, nil), batch.Set(encodeHostKey(tableLogs, host), log.encode(), nil)); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
+	return update(batch)
 }
 
-// saveLogs stores the silences, which change without a record.
-func (l *ledger) saveLogs() (err error) {
+// saveHosts stores the silences, which change without a record.
+func (l *ledger) saveHosts() (err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for host, log := range l.logs {
-		err = errors.Join(err, l.index.Set(encodeHostKey(tableLogs, host), log.encode(), pebble.NoSync))
+	for key, state := range l.hosts {
+		err = errors.Join(err, l.index.Set(encodeHostKey(key), state.encode(), pebble.NoSync))
 	}
 	return err
-}
-
-// positions maps hosts to places in their logs.
-type positions map[placement.HostKey]position
-
-func (p positions) appendTo(buffer []byte) []byte {
-	for _, host := range slices.Sorted(maps.Keys(p)) {
-		buffer = p[host].appendTo(binary.BigEndian.AppendUint64(buffer, uint64(host)))
-	}
-	return buffer
-}
-
-func readPositions(decoder *codec.Decoder) positions {
-	decoded := positions{}
-	for decoder.Len() > 0 {
-		host := placement.HostKey(decoder.ReadUint64())
-		decoded[host] = readPosition(decoder)
-	}
-	return decoded
-}
-
-// listPositions returns the ends of the logs that accept selects. That of this host's own is past any foreign epoch.
-func (l *ledger) listPositions(accept func(placement.HostKey, *hostLog) bool) (ends positions, revision uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	ends = positions{}
-	for host, log := range l.logs {
-		if !accept(host, log) {
-			continue
-		}
-		if ends[host] = log.position; host == l.self && l.foreignEpoch >= log.epoch {
-			ends[host] = position{epoch: l.foreignEpoch + 1}
-		}
-	}
-	return ends, l.revision
-}
-
-// appendRecordsAfter appends the records that follow starts, each with its host's silence and its length, until buffer has maxSize bytes.
-func (l *ledger) appendRecordsAfter(buffer []byte, starts positions, maxSize int) ([]byte, error) {
-	l.writeMutex.Lock() // A new epoch must not replace a log while it is read.
-	defer l.writeMutex.Unlock()
-	for host, start := range starts {
-		log, _ := l.getLog(host)
-		if start.compare(log.position) >= 0 {
-			continue
-		}
-		if start.epoch < log.epoch {
-			start.sequence = 0
-		}
-		for sequence := start.sequence + 1; sequence <= log.sequence && len(buffer) < maxSize; sequence++ {
-			data, _, err := indexrow.Read(l.index, encodeRecordKey(host, sequence))
-			if err != nil {
-				return nil, err
-			}
-			buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(log.silence.Milliseconds())), data)
-		}
-	}
-	return buffer, nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -33,7 +32,7 @@ func (s *Service) locateTrees(ctx context.Context, project claim.ProjectID, root
 		ids[index] = computeTreeID(root)
 		request = append(request, ids[index][:]...)
 	}
-	if h := s.host.Load(); h != nil && h.isInformed.Load() {
+	if h := s.host.Load(); h != nil && h.isInformed(project) {
 		return h.countHeldTrees(project, ids)
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
@@ -47,16 +46,16 @@ func (s *Service) locateTrees(ctx context.Context, project claim.ProjectID, root
 	return heldCounts, cmp.Or(err, decoder.Finish())
 }
 
-func (h *host) answerLocate(decoder *codec.Decoder) (response []byte, err error) {
+func (s *Service) answerLocate(h *host, remote claim.DeviceID, decoder *codec.Decoder) (response []byte, err error) {
 	project := claim.ProjectID(decoder.ReadRef())
 	var ids []treeID
 	for decoder.Len() > 0 && len(ids) < copies.MaxQueryVersions {
 		ids = append(ids, readTreeID(decoder))
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, errcode.Invalid.Errorf("pool request: %w", err)
+	if err := s.finishRequest(decoder, remote, project); err != nil {
+		return nil, err
 	}
-	if !h.isInformed.Load() {
+	if !h.isInformed(project) {
 		return nil, errUninformed
 	}
 	heldCounts, err := h.countHeldTrees(project, ids)
@@ -66,15 +65,25 @@ func (h *host) answerLocate(decoder *codec.Decoder) (response []byte, err error)
 	return response, err
 }
 
-// countHeldTrees returns for each reachable host how many of ids it has or is fetching.
+// countHeldTrees returns for each reachable host how many of ids it has, is fetching or is about to take. The
+// last two are what a command that waits for copies has to ask, and their records may be late.
 func (h *host) countHeldTrees(project claim.ProjectID, ids []treeID) (map[claim.DeviceID]int, error) {
 	hosts, heldCounts := h.takeSnapshot(nil), map[claim.DeviceID]int{}
 	for _, id := range ids {
-		row, err := readRow(h.ledger.index, treeKey{project, id})
+		key := treeKey{project, id}
+		row, err := readRow(h.ledger.index, key)
 		if err != nil {
 			return nil, err
 		}
-		for _, device := range hosts.listDevices(hosts.listHoldings(row), func(state placement.State) bool { return state != placement.Declined }) {
+		described := hosts.describeTree(key, row)
+		if row.isClaimed() {
+			for _, taker := range hosts.getView(project).Assess(described).Takers {
+				if described.GetState(taker) == placement.None {
+					described.Holdings = append(described.Holdings, placement.Holding{Host: taker, State: placement.Reserved})
+				}
+			}
+		}
+		for _, device := range hosts.listDevices(described.Holdings, func(state placement.State) bool { return state != placement.Declined }) {
 			heldCounts[device]++
 		}
 	}
@@ -133,9 +142,10 @@ func (s *Service) linkHolders(ctx context.Context, project claim.ProjectID) {
 		}
 		holders := s.listHosts(project)
 		if len(holders) > maxUnlocatedHolders {
-			// After a failure the fetcher's own search still asks every subscriber.
-			heldCounts, _ := s.locateTrees(ctx, project, roots)
-			holders = slices.SortedFunc(maps.Keys(heldCounts), func(a, b claim.DeviceID) int { return cmp.Compare(heldCounts[b], heldCounts[a]) })
+			// If no host answers, any of them may be a holder that has just returned.
+			if heldCounts, err := s.locateTrees(ctx, project, roots); err == nil {
+				holders = slices.SortedFunc(maps.Keys(heldCounts), func(a, b claim.DeviceID) int { return cmp.Compare(heldCounts[b], heldCounts[a]) })
+			}
 		}
 		s.options.Engine.LinkDevices(project, holders[:min(len(holders), maxLinkedHolders)]...)
 	}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,9 +21,14 @@ const (
 	// hosts, because all of them may be waiting for the same ones.
 	baseProbeDelay     = 2 * time.Second
 	hostsPerProbeDelay = 16
+	// A routine record waits routineDelayStep for each placement.MaxUngroupedCount hosts of the pool, up to maxRoutineDelay,
+	// on each of the at most maxHopCount hops of a group.
+	routineDelayStep = 250 * time.Millisecond
+	maxRoutineDelay  = 2 * time.Second
+	maxHopCount      = 5
 	// reportProbeTimeout is how long a report waits for its probes.
 	reportProbeTimeout = 700 * time.Millisecond
-	logSaveInterval    = time.Minute
+	hostSaveInterval   = time.Minute
 )
 
 type probeState struct {
@@ -33,45 +39,68 @@ type probeState struct {
 	awaitedSince time.Time
 }
 
-func (l *hostLog) isAbsent(repairAfter time.Duration) bool {
-	return l.isUnreachable && l.silence >= repairAfter
+func (s *hostState) isAbsent(repairAfter time.Duration) bool {
+	return s.isUnreachable && s.silence >= repairAfter
 }
 
 // isOverdue is isAbsent by the clock, for reports. The silence of a host grows only while this one has a link.
-func (l *hostLog) isOverdue(repairAfter time.Duration) bool {
-	return l.isSilent() && !l.lastSeen.IsZero() && time.Since(l.lastSeen) >= repairAfter
+func (s *hostState) isOverdue(repairAfter time.Duration) bool {
+	return s.isSilent() && !s.lastSeen.IsZero() && time.Since(s.lastSeen) >= repairAfter
 }
 
 // isSilent also covers a probe that has outlasted the wait of a report.
-func (l *hostLog) isSilent() bool {
-	return l.isUnreachable || (l.isProbing && time.Since(l.probeTime) >= reportProbeTimeout)
+func (s *hostState) isSilent() bool {
+	return s.isUnreachable || (s.isProbing && time.Since(s.probeTime) >= reportProbeTimeout)
 }
 
-func (l *ledger) recordNewsLocked(log *hostLog) {
-	if log.isUnreachable {
-		l.requestScanLocked()
+func (l *ledger) recordNewsLocked(state *hostState) {
+	if state.isUnreachable {
+		l.recordHostChangeLocked()
 	}
-	log.silence, log.lastSeen, log.isUnreachable, log.awaitedSince = 0, time.Now(), false, time.Time{}
+	state.silence, state.lastSeen, state.isUnreachable, state.awaitedSince = 0, time.Now(), false, time.Time{}
 }
 
-func (l *ledger) getProbeDelay() time.Duration { return l.scaleDelay(baseProbeDelay) }
+func (l *ledger) getProbeDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getProbeDelayLocked()
+}
 
-// scaleDelay adds base for each hostsPerProbeDelay hosts. Every host processes the records of all, so a large pool needs larger batches.
+func (l *ledger) getProbeDelayLocked() time.Duration {
+	return l.scaleDelayLocked(baseProbeDelay) + maxHopCount*l.getRoutineDelayLocked()
+}
+
+// getRoutineDelay returns how long a routine record waits on each hop. In a small pool it does not wait.
+func (l *ledger) getRoutineDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getRoutineDelayLocked()
+}
+
+func (l *ledger) getRoutineDelayLocked() time.Duration {
+	return min(routineDelayStep*time.Duration(max(0, l.poolSize-1)/placement.MaxUngroupedCount), maxRoutineDelay)
+}
+
+// scaleDelay adds base for each hostsPerProbeDelay hosts whose records this one processes, since more need larger batches.
 func (l *ledger) scaleDelay(base time.Duration) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return base * time.Duration(1+len(l.logs)/hostsPerProbeDelay)
+	return l.scaleDelayLocked(base)
+}
+
+func (l *ledger) scaleDelayLocked(base time.Duration) time.Duration {
+	return base * time.Duration(1+len(l.hosts)/hostsPerProbeDelay)
 }
 
 // markAwaited notes hosts that something is waiting for. With isComplete, nothing waits for the others.
 func (l *ledger) markAwaited(hosts map[placement.HostKey]bool, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for host, log := range l.logs {
-		if hosts[host] && log.awaitedSince.IsZero() {
-			log.awaitedSince = time.Now()
+	for host, state := range l.hosts {
+		if hosts[host] && state.awaitedSince.IsZero() {
+			state.awaitedSince = time.Now()
 		} else if !hosts[host] && isComplete {
-			log.awaitedSince = time.Time{}
+			state.awaitedSince = time.Time{}
 		}
 	}
 }
@@ -87,67 +116,83 @@ func indexLinks(links []*transport.Link) (isLinked map[claim.DeviceID]bool) {
 // updatePresence adds elapsed to the silences if this device has any link, and starts the probes that are due.
 func (h *host) updatePresence(elapsed time.Duration, isLinked map[claim.DeviceID]bool) {
 	l, repairAfter := h.ledger, h.options.RepairAfter
-	probeDelay := l.getProbeDelay()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for key, log := range l.logs {
-		if key == l.self || isLinked[log.ID] {
-			l.recordNewsLocked(log)
+	probeDelay, isUnknown := l.getProbeDelayLocked(), l.listUnknownHostsLocked()
+	for key, state := range l.hosts {
+		if key == l.self || isLinked[state.ID] {
+			l.recordNewsLocked(state)
 			continue
 		}
 		if len(isLinked) == 0 {
 			continue
 		}
-		wasAbsent := log.isAbsent(repairAfter)
-		if log.silence += elapsed; log.isAbsent(repairAfter) && !wasAbsent {
-			h.options.Logger.Warn("a host is absent, so its copies are replaced", "name", log.Name, "device", log.ID, "silence", log.silence.Round(time.Second))
-			l.requestScanLocked()
+		wasAbsent := state.isAbsent(repairAfter)
+		if state.silence += elapsed; state.isAbsent(repairAfter) && !wasAbsent {
+			h.options.Logger.Warn("a host is absent, so its copies are replaced", "name", state.Name, "device", state.ID, "silence", state.silence.Round(time.Second))
+			l.recordHostChangeLocked()
 		}
-		isAwaited := !log.awaitedSince.IsZero() && time.Since(log.awaitedSince) >= probeDelay
-		isDue := log.silence >= repairAfter*3/4 || isAwaited || (log.completeEpoch == 0 && log.silence >= probeDelay)
-		if log.isUnreachable {
-			isDue = time.Since(log.probeTime) >= max(2*probeDelay, log.silence/16)+rand.N(probeDelay)
+		isAwaited := !state.awaitedSince.IsZero() && time.Since(state.awaitedSince) >= probeDelay
+		isDue := state.silence >= repairAfter*3/4 || isAwaited || (isUnknown[key] && state.silence >= l.scaleDelayLocked(baseProbeDelay))
+		if state.isUnreachable {
+			isDue = time.Since(state.probeTime) >= max(2*probeDelay, state.silence/16)+rand.N(probeDelay)
 		}
-		if isDue && time.Since(log.probeTime) >= min(probeDelay, repairAfter/4) {
-			h.startProbeLocked(log, func() {})
+		if isDue && time.Since(state.probeTime) >= min(probeDelay, repairAfter/4) {
+			h.startProbeLocked(state, func() {})
 		}
 	}
 }
 
+// listUnknownHostsLocked returns the hosts of which some log has no complete snapshot here.
+func (l *ledger) listUnknownHostsLocked() (isUnknown map[placement.HostKey]bool) {
+	isUnknown = map[placement.HostKey]bool{}
+	for key, project := range l.projects {
+		for host, log := range project.logs {
+			if key != summaryProject && log.completeGeneration == 0 {
+				isUnknown[host] = true
+			}
+		}
+	}
+	return isUnknown
+}
+
 // startProbeLocked asks a host for its own new records, and calls done afterwards.
-func (h *host) startProbeLocked(log *hostLog, done func()) {
-	device := log.ID
-	isStarted := !log.isProbing && h.tasks.Go(func() {
+func (h *host) startProbeLocked(state *hostState, done func()) {
+	device := state.ID
+	isStarted := !state.isProbing && h.tasks.Go(func() {
 		defer done()
 		ctx, cancel := context.WithTimeout(h.tasks.Context(), probeTimeout)
 		defer cancel()
-		hasAnswered, _ := h.pullRecords(ctx, device, func(key placement.HostKey, _ *hostLog) bool { return key == computeHostKey(device) })
+		starts := h.listSharedEnds(device, func(projectKey) bool { return true })
+		maps.DeleteFunc(starts, func(key logKey, _ position) bool { return key.host != computeHostKey(device) })
+		hasAnswered, _ := h.pullRecords(ctx, device, starts, requestRecords)
 		h.ledger.mutex.Lock()
 		defer h.ledger.mutex.Unlock()
-		if log.isProbing, log.probeTime = false, time.Now(); hasAnswered {
-			h.ledger.recordNewsLocked(log)
-		} else if !log.isUnreachable {
-			log.isUnreachable = true
-			h.ledger.requestScanLocked()
+		if state.isProbing, state.probeTime = false, time.Now(); hasAnswered {
+			h.ledger.recordNewsLocked(state)
+		} else if !state.isUnreachable {
+			state.isUnreachable = true
+			h.ledger.recordHostChangeLocked()
 		}
 	})
 	if isStarted {
-		log.isProbing, log.probeTime = true, time.Now()
+		state.isProbing, state.probeTime = true, time.Now()
 	} else {
 		done()
 	}
 }
 
-// probeHosts probes the hosts without a link, and waits briefly for the results.
-func (h *host) probeHosts(ctx context.Context) {
+// probeHosts probes those hosts of the group of project that have no link, and waits briefly for the results.
+// For summaryProject it probes the hosts of all of this host's groups.
+func (h *host) probeHosts(ctx context.Context, project projectKey) {
 	const maxAge = time.Second
 	var probes sync.WaitGroup
 	isLinked := indexLinks(h.options.Transport.ListLinks())
 	h.ledger.mutex.Lock()
-	for key, log := range h.ledger.logs {
-		if key != h.ledger.self && !isLinked[log.ID] && time.Since(log.probeTime) > maxAge {
+	for key, state := range h.ledger.hosts {
+		if key != h.ledger.self && h.ledger.findLogLocked(logKey{project, key}) != nil && !isLinked[state.ID] && time.Since(state.probeTime) > maxAge {
 			probes.Add(1)
-			h.startProbeLocked(log, probes.Done)
+			h.startProbeLocked(state, probes.Done)
 		}
 	}
 	h.ledger.mutex.Unlock()

@@ -4,19 +4,11 @@ import (
 	"math"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
-	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// A purged version is repaired like any other until this device erases it. Package retention then ends the pool's hold and
-// frees the bytes. The host removes the version from the rows, and its next snapshot retracts the record.
-
-// handleErasure does not block.
-func (h *host) handleErasure(id claim.ProjectID) {
-	h.ingester.requestRescan(id)
-	h.hasErased.Store(true)
-	h.ledger.changed.Notify()
-}
+// A purged version is repaired like any other until this device erases it. Package retention then ends the pool's hold,
+// frees the bytes and queues the tree. The host removes the version from the rows, and retracts its record.
 
 // isErased reports whether this device has erased all versions of a candidate's tree, even if the rows still have them.
 func (h *host) isErased(c *candidate) (bool, error) {

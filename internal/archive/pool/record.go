@@ -17,10 +17,8 @@ import (
 
 const (
 	// recordMagic starts a holding record. Its last byte is the format version.
-	recordMagic      = "PMH\x01"
+	recordMagic      = "PMH\x02"
 	maxRecordEntries = 4096
-	// maxPausedProjects bounds summary.pausedProjects. A host with more announces no room.
-	maxPausedProjects = 64
 )
 
 // treeID names a tree in records and rows. It starts with the root's ref, so ids have the order of refs, and ends with
@@ -49,16 +47,28 @@ func computeHostKey(device claim.DeviceID) placement.HostKey {
 	return placement.HostKey(binary.BigEndian.Uint64(device[:]))
 }
 
-// position is a place in a host's log. A new epoch starts with a snapshot that replaces all earlier ones. Its first record
-// has sequence 1.
+// projectKey is the first eight bytes of a project's id.
+type projectKey uint64
+
+// summaryProject stands for the log in which a host replaces its summary. That log consists of its last record.
+const summaryProject projectKey = 0
+
+func computeProjectKey(id claim.ProjectID) projectKey {
+	return projectKey(binary.BigEndian.Uint64(id[:]))
+}
+
+// logKey names the log that a host writes for the group of one project.
+type logKey struct {
+	project projectKey
+	host    placement.HostKey
+}
+
+// position identifies a record, and with it all earlier ones of its log. The sequence starts at 1 with each snapshot.
+// A host writes with a greater epoch after each start, so it never reuses the position of a record that it has lost.
 type position struct{ epoch, sequence uint64 }
 
 func (p position) compare(other position) int {
 	return cmp.Or(cmp.Compare(p.epoch, other.epoch), cmp.Compare(p.sequence, other.sequence))
-}
-
-func (p position) isFollowedBy(next position) bool {
-	return next == position{p.epoch, p.sequence + 1} || (next.epoch > p.epoch && next.sequence == 1)
 }
 
 func (p position) appendTo(buffer []byte) []byte {
@@ -69,19 +79,15 @@ func readPosition(decoder *codec.Decoder) position {
 	return position{uint64(decoder.ReadBounded(math.MaxInt64)), decoder.ReadUvarint()}
 }
 
-// summary is the part of a record that replaces that of the previous one.
+// summary describes a host as a whole. Every record has one, and that with the greatest epoch and revision counts.
 type summary struct {
 	roomBytes, usedBytes, reservedBytes, treeCount int64
-	// pausedProjects has the first eight bytes of the ids of the projects of which the host cannot take copies now.
-	pausedProjects []uint64
+	link                                           placement.LinkClass
 }
 
 func (s summary) appendTo(buffer []byte) []byte {
-	for _, value := range []int64{s.roomBytes, s.usedBytes, s.reservedBytes, s.treeCount, int64(len(s.pausedProjects))} {
+	for _, value := range []int64{s.roomBytes, s.usedBytes, s.reservedBytes, s.treeCount, int64(s.link)} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
-	}
-	for _, project := range s.pausedProjects {
-		buffer = binary.BigEndian.AppendUint64(buffer, project)
 	}
 	return buffer
 }
@@ -90,40 +96,53 @@ func readSummary(decoder *codec.Decoder) (s summary) {
 	for _, field := range []*int64{&s.roomBytes, &s.usedBytes, &s.reservedBytes, &s.treeCount} {
 		*field = decoder.ReadBounded(catalog.MaxCapacityBytes)
 	}
-	for range decoder.ReadBounded(maxPausedProjects) {
-		s.pausedProjects = append(s.pausedProjects, decoder.ReadUint64())
-	}
+	s.link = placement.LinkClass(decoder.ReadBounded(int64(placement.LinkSlow)))
 	return s
 }
 
+// recordFlags is a set of bits. The values are stored and sent.
+type recordFlags uint8
+
+const (
+	// flagPaused and flagSurplus are the fields of placement.Role.
+	flagPaused recordFlags = 1 << iota
+	flagSurplus
+	// flagEndsSnapshot voids the log's entries from before the record with sequence 1.
+	flagEndsSnapshot
+	// flagRoutine marks a record for which no decision of another host waits, so that it can travel in slow batches.
+	flagRoutine
+
+	roleFlags = flagPaused | flagSurplus
+	allFlags  = roleFlags | flagEndsSnapshot | flagRoutine
+)
+
+func (f recordFlags) has(flag recordFlags) bool { return f&flag != 0 }
+
 // entry replaces the state of its record's host for one tree.
 type entry struct {
-	treeKey
+	id    treeID
 	state placement.State
 }
 
-// record is one signed element of a host's log. One without entries is a heartbeat.
+// record is one signed element of a log.
 type record struct {
-	host claim.DeviceID
+	logKey
 	position
-	// endsSnapshot voids the host's entries of earlier epochs.
-	endsSnapshot bool
+	// parentEpoch is that of the record with the previous sequence.
+	parentEpoch uint64
+	flags       recordFlags
+	// revision orders the summaries of one epoch.
+	revision uint64
 	summary
 	entries []entry
 }
 
-// newProjectFlag is added to the state of an entry that is followed by its project's id, because that differs from the previous one's.
-const newProjectFlag = 0x80
-
 func (r record) sign(key ed25519.PrivateKey) []byte {
-	data := r.summary.appendTo(codec.AppendBool(r.position.appendTo(append([]byte(recordMagic), r.host[:]...)), r.endsSnapshot))
-	for index, item := range r.entries {
-		if index > 0 && item.project == r.entries[index-1].project {
-			data = append(data, byte(item.state))
-		} else {
-			data = append(append(data, byte(item.state)|newProjectFlag), item.project[:]...)
-		}
-		data = append(data, item.id[:]...)
+	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(recordMagic), uint64(r.host)), uint64(r.project))
+	data = binary.AppendUvarint(r.position.appendTo(data), r.epoch-r.parentEpoch)
+	data = r.summary.appendTo(binary.AppendUvarint(append(data, byte(r.flags)), r.revision))
+	for _, item := range r.entries {
+		data = append(append(data, byte(item.state)), item.id[:]...)
 	}
 	return append(data, ed25519.Sign(key, data)...)
 }
@@ -134,19 +153,25 @@ func decodeRecord(data []byte) (r record, err error) {
 	if string(decoder.ReadFixed(len(recordMagic))) != recordMagic {
 		decoder.Fail("unknown holding record header")
 	}
-	r = record{host: claim.DeviceID(decoder.ReadRef()), position: readPosition(decoder), endsSnapshot: decoder.ReadBool(), summary: readSummary(decoder)}
-	var project claim.ProjectID
-	for decoder.Len() > 0 && len(r.entries) < maxRecordEntries {
-		state := decoder.ReadUint8()
-		if state&newProjectFlag != 0 {
-			project = claim.ProjectID(decoder.ReadRef())
-		}
-		if state &^= newProjectFlag; placement.State(state) > placement.Declined {
-			decoder.Fail("unknown holding state")
-		}
-		r.entries = append(r.entries, entry{treeKey{project, readTreeID(decoder)}, placement.State(state)})
+	r.host, r.project, r.position = placement.HostKey(decoder.ReadUint64()), projectKey(decoder.ReadUint64()), readPosition(decoder)
+	r.parentEpoch = r.epoch - uint64(decoder.ReadBounded(int64(r.epoch)))
+	r.flags, r.revision, r.summary = recordFlags(decoder.ReadBounded(int64(allFlags))), decoder.ReadUvarint(), readSummary(decoder)
+	for decoder.Len() > 0 && len(r.entries) < maxRecordEntries && r.project != summaryProject {
+		state := placement.State(decoder.ReadBounded(int64(placement.Declined)))
+		r.entries = append(r.entries, entry{readTreeID(decoder), state})
+	}
+	if r.sequence == 0 {
+		decoder.Fail("a holding record has sequence 0")
 	}
 	return r, decoder.Finish()
+}
+
+// peekRecord returns the log and the position of an encoded record. It checks nothing.
+func peekRecord(data []byte) (key logKey, at position) {
+	decoder := codec.NewDecoder(data)
+	decoder.ReadFixed(len(recordMagic))
+	key.host, key.project = placement.HostKey(decoder.ReadUint64()), projectKey(decoder.ReadUint64())
+	return key, readPosition(decoder)
 }
 
 // verifySignature checks the signature that ends data.

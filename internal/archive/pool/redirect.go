@@ -39,8 +39,8 @@ func (p *planner) redirectNeighbors() {
 
 func (s *Service) handleRedirect(remote claim.DeviceID, decoder *codec.Decoder) error {
 	id := claim.ProjectID(decoder.ReadRef())
-	if err := decoder.Finish(); err != nil {
-		return errcode.Invalid.Errorf("pool request: %w", err)
+	if err := s.finishRequest(decoder, remote, id); err != nil {
+		return err
 	}
 	if s.options.Catalog.GetMode(s.self, id) == catalog.ModeNone {
 		return errcode.NotSubscribed

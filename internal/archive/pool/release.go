@@ -157,7 +157,7 @@ func (p *planner) runRelease(ctx context.Context, batch *releaseBatch) (apply fu
 		} else {
 			p.recordReleaseFailure(batch, len(released), reason)
 		}
-		return p.retractTrees(batch.project, released)
+		return nil // applyHoldChanges retracts the released trees.
 	}
 }
 
@@ -186,18 +186,4 @@ func (p *planner) recordReleaseFailure(batch *releaseBatch, releasedCount int, r
 	if batch.rule.NeedsHosts {
 		p.handoff.failureCount++
 	}
-}
-
-func (p *planner) retractTrees(project claim.ProjectID, released []tree.Root) error {
-	for _, root := range released {
-		key := treeKey{project, computeTreeID(root)}
-		row, err := readRow(p.ledger.index, key)
-		if err != nil {
-			return err
-		}
-		if p.taking.downloads[key] == nil {
-			p.setState(key, root.Size, p.hosts.describeTree(key, row).GetState(p.key), placement.None)
-		}
-	}
-	return p.publishEntries()
 }

@@ -16,12 +16,15 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
 	// catchUpTimeout is how long a report waits for the claims and records that this host lacks.
-	catchUpTimeout = time.Second
+	// A summary also waits for the next batch of claims, since it does not fetch those of its asker.
+	catchUpTimeout        = time.Second
+	summaryCatchUpTimeout = catchUpTimeout + replication.HostBatchInterval
 	// maxListedHosts bounds the unreachable hosts that a report names.
 	maxListedHosts = 8
 	// reportIdleRatio times the duration of a count is how long summaries reuse it.
@@ -61,15 +64,15 @@ type projectCounter struct {
 
 // reportProject counts the copies of a pooled project by the records.
 func (h *host) reportProject(ctx context.Context, project catalog.Project, query healthQuery) (apitype.ProjectHealth, error) {
-	if err := h.waitUntilCurrent(ctx, project.ID, query.claimCount); err != nil {
+	if err := h.waitUntilCurrent(ctx, project.ID, query); err != nil {
 		return apitype.ProjectHealth{}, err
 	}
 	if !query.isSummary {
-		h.probeHosts(ctx)
+		h.probeHosts(ctx, computeProjectKey(project.ID))
 	}
 	startTime, hosts := time.Now(), h.takeSnapshot(query.without)
 	for _, known := range hosts.hosts {
-		known.IsAbsent = known.IsAbsent || known.log.isOverdue(h.options.RepairAfter)
+		known.IsAbsent = known.IsAbsent || known.state.isOverdue(h.options.RepairAfter)
 	}
 	h.reportMutex.Lock()
 	cached, isCached := h.reports[project.ID]
@@ -78,15 +81,14 @@ func (h *host) reportProject(ctx context.Context, project catalog.Project, query
 		return cached.health, nil
 	}
 	c := projectCounter{host: h, hosts: hosts, view: hosts.getView(project.ID), causeCounts: map[apitype.HealthCause]int{}, isHypothetical: len(query.without) > 0}
-	c.health = apitype.ProjectHealth{
-		Pooled: true, Copies: c.view.CopyCount, LeastCopyCount: c.view.CopyCount, HostCount: c.view.HostCount, MemberCount: c.view.MemberCount,
-	}
+	c.health = apitype.ProjectHealth{Pooled: true, Copies: c.view.CopyCount, LeastCopyCount: c.view.CopyCount}
+	c.countHosts(project, query.without)
 	err := h.options.Fold.Read(project.ID, func(view *fold.View) error {
 		c.hasPurges = len(view.ListAppliedPurges()) > 0
 		return nil
 	})
 	if err == nil {
-		err = scanRows(h.ledger.index, project.ID, func(key treeKey, row treeRow) error { return cmp.Or(ctx.Err(), c.addTree(key, row)) })
+		err = c.addTrees(ctx, project.ID)
 	}
 	if err == nil {
 		err = c.finishReport(project)
@@ -99,21 +101,61 @@ func (h *host) reportProject(ctx context.Context, project catalog.Project, query
 	return c.health, err
 }
 
-// waitUntilCurrent fails unless this host soon has the other hosts' records, and rows for at least claimCount claims of a project.
-func (h *host) waitUntilCurrent(ctx context.Context, id claim.ProjectID, claimCount int64) error {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+// waitUntilCurrent fails unless this host soon has the other hosts' records, and rows for as many claims as the asker has.
+func (h *host) waitUntilCurrent(ctx context.Context, id claim.ProjectID, query healthQuery) error {
+	timeout := catchUpTimeout
+	if query.isSummary {
+		timeout = summaryCatchUpTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := timing.PollUntil(ctx, ingestDelay, busyInterval, func() bool {
 		claims, err := h.options.Sets.GetClaimSet(id).Summarize()
-		if err != nil || claims.Count < claimCount || !h.isInformed.Load() || !h.isReady(id) || !h.ingester.hasScanned(id) {
-			return false
-		}
-		return h.ingester.waitForRun(ctx) && h.ingester.hasScanned(id)
+		return err == nil && claims.Count >= query.claimCount && h.isInformed(id) && h.isReady(id)
 	})
-	if err != nil {
+	if err != nil || timing.PollUntil(ctx, time.Millisecond, ingestDelay, h.options.Queue.newIngestTest(id)) != nil {
 		return errUninformed
 	}
 	return nil
+}
+
+// countHosts counts the staying hosts of the group, and those that would join it.
+func (c *projectCounter) countHosts(project catalog.Project, without []claim.DeviceID) {
+	members := map[string]bool{}
+	for _, listed := range c.options.Catalog.ListHosts() {
+		role, isServing := c.view.FindRole(computeHostKey(listed.ID))
+		isAvailable := !isServing && isAccepting(c.options.Catalog, listed.ID, listed.Hosting, project) && !slices.Contains(without, listed.ID)
+		if isAvailable || (isServing && role.IsStaying()) {
+			c.health.HostCount, members[listed.MemberName] = c.health.HostCount+1, true
+		}
+	}
+	c.health.MemberCount = len(members)
+}
+
+// addTrees reads only the open rows, unless a covered one may be short in this view or have no holder that answers.
+func (c *projectCounter) addTrees(ctx context.Context, id claim.ProjectID) error {
+	c.ledger.writeMutex.Lock()
+	state, _ := c.ledger.getProject(id)
+	rows := c.ledger.index.NewSnapshot()
+	c.ledger.writeMutex.Unlock()
+	defer rows.Close()
+	visit := func(key treeKey, row treeRow) error { return cmp.Or(ctx.Err(), c.addTree(key, row)) }
+	current, silentCount := c.hosts.buildClassifier(id), 0
+	for key := range current.Holders {
+		if c.hosts.hosts[key].state.isSilent() {
+			silentCount++
+		}
+	}
+	if stored := state.classifier; stored == nil || stored.pendingScope == scopeAllRows || !stored.implies(&current) || silentCount >= current.CopyCount {
+		return scanRows(rows, treeKey{project: id}, visit)
+	}
+	if c.health.VersionCount, c.health.ByteCount = state.counts.coveredCount, state.counts.coveredBytes; current.MemberCount < current.CopyCount {
+		c.health.SharedMemberCount = state.counts.coveredCount
+	}
+	if state.counts.openCount == 0 {
+		return nil
+	}
+	return scanOpenRows(rows, treeKey{project: id}, visit)
 }
 
 func (c *projectCounter) addTree(key treeKey, row treeRow) error {
@@ -156,7 +198,7 @@ func (c *projectCounter) addTree(key treeKey, row treeRow) error {
 
 func (c *projectCounter) isAnsweringHolder(holding placement.Holding) bool {
 	known := c.hosts.hosts[holding.Host]
-	return holding.State.HasBytes() && !known.IsAbsent && !known.log.isSilent()
+	return holding.State.HasBytes() && !known.IsAbsent && !known.state.isSilent()
 }
 
 func (c *projectCounter) addCauses(described placement.Tree, a placement.Assessment) {
@@ -245,11 +287,11 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 func (c *projectCounter) addSilentHosts() {
 	var reasons []string
 	for _, role := range c.view.Roles {
-		switch log := c.hosts.hosts[role.Key].log; {
-		case log.isAbsent(c.options.RepairAfter), log.isOverdue(c.options.RepairAfter):
-			reasons = append(reasons, fmt.Sprintf("host %q is absent, so its copies do not count", log.Name))
-		case log.isSilent() && !role.IsAbsent:
-			reasons = append(reasons, fmt.Sprintf("host %q does not answer; its copies count until repair_after", log.Name))
+		switch state := c.hosts.hosts[role.Key].state; {
+		case state.isAbsent(c.options.RepairAfter), state.isOverdue(c.options.RepairAfter):
+			reasons = append(reasons, fmt.Sprintf("host %q is absent, so its copies do not count", state.Name))
+		case state.isSilent() && !role.IsAbsent:
+			reasons = append(reasons, fmt.Sprintf("host %q does not answer; its copies count until repair_after", state.Name))
 		}
 	}
 	if slices.Sort(reasons); len(reasons) > maxListedHosts {

@@ -1,12 +1,13 @@
 // Package pool spreads the versions of projects over the hosts, repairs lost copies, and reports the health of the copies.
 // docs/pool.md has the rules.
 //
-// Each host signs a log of what it holds, and has the logs of all others. From them it chooses, by the pure functions of
-// package placement, what it takes and what it gives up. The logs never justify a free: that needs the live confirmation
-// of package retention. A device that is no host keeps no records, and asks a host.
+// Each project has a group of hosts. Each signs a log of what it holds of the project, and has the logs of the others.
+// From them it chooses, by the pure functions of package placement, what it takes and what it gives up. The logs never
+// justify a free: that needs the live confirmation of package retention. Other devices keep no records, and ask a host.
 package pool
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -39,7 +41,7 @@ import (
 )
 
 // serviceName ends in the version of the message formats.
-const serviceName = "pool/1"
+const serviceName = "pool/2"
 
 // Each request starts with its type. docs/pool.md has the layouts.
 const (
@@ -52,6 +54,8 @@ const (
 	requestRedirect
 	requestSummary
 	requestClaims
+	requestSubscribe
+	requestJoin
 )
 
 // hedgeDelay is how long one device has to answer before the next one is asked too.
@@ -68,6 +72,7 @@ type Options struct {
 	Copies    *copies.Service
 	Engine    *replication.Engine
 	Fold      *fold.Fold
+	Queue     *Queue
 	Replica   *replica.Replica
 	Retention *retention.Service
 	Sets      *reconcile.Sets
@@ -96,23 +101,21 @@ type Service struct {
 	// dropNotices says which projects stayed subscribed after they were released.
 	dropNotices []string
 
-	finder   holderFinder
-	summary  summaryCache
-	statuses statusTable
+	groups    groupRequests
+	recruiter *recruiter
+	finder    holderFinder
+	summary   summaryCache
+	statuses  statusTable
 }
 
 // Start returns a service that runs a host whenever the catalog says that this device is one.
 func Start(options Options) *Service {
 	s := &Service{options: options, self: claim.GetDeviceID(options.Key), tasks: workqueue.NewGroup(), changed: workqueue.NewSignal()}
+	s.recruiter = &recruiter{options: &s.options, tasks: s.tasks, isAsking: map[claim.ProjectID]bool{}, attempts: map[attemptKey]askAttempt{}}
 	options.Transport.HandleCalls(serviceName, s.handleCall)
 	options.Copies.SetLocator(s.locateTrees)
 	options.Engine.SetHolderFinder(s.findHolders)
 	options.Retention.SetReleaseTest(s.isReleasing)
-	options.Retention.SetErasureHandler(func(id claim.ProjectID) {
-		if h := s.host.Load(); h != nil {
-			h.handleErasure(id)
-		}
-	})
 	options.Catalog.AddChangeHandler(func([]catalog.Change) {
 		if h := s.host.Load(); h != nil {
 			h.hasCatalogChanged.Store(true)
@@ -121,6 +124,7 @@ func Start(options Options) *Service {
 		s.changed.Notify()
 	})
 	s.tasks.Go(func() { s.followCatalog(s.tasks.Context()) })
+	s.tasks.Go(func() { s.watchGroups(s.tasks.Context()) })
 	s.scheduleStatusPull(0)
 	return s
 }
@@ -134,26 +138,34 @@ func (s *Service) Close() {
 }
 
 func (s *Service) followCatalog(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = waitForSignal(ctx, s.changed) {
-		if s.options.Catalog.GetHosting(s.self).CapacityBytes == 0 {
-			continue // This device has never been a host.
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		if s.options.Catalog.GetHosting(s.self).CapacityBytes > 0 { // Otherwise this device has never been a host.
+			startErr := s.updateHost()
+			delay, err := s.settleHosting(ctx)
+			if err = errors.Join(startErr, err, s.updateHost()); err != nil && ctx.Err() == nil {
+				s.options.Logger.Error("update the host", "error", err)
+				delay = failureDelay
+			}
+			if delay > 0 {
+				retry = time.After(delay)
+			}
+			_ = timing.Sleep(ctx, minStepInterval)
 		}
-		isSettled, err := s.settleHosting(ctx)
-		if err = errors.Join(err, s.updateHost()); err != nil && ctx.Err() == nil {
-			s.options.Logger.Error("update the host", "error", err)
-		}
-		if !isSettled || err != nil {
-			s.tasks.RunAfter(failureDelay, s.changed.Notify)
+		select {
+		case <-s.changed:
+		case <-retry:
+		case <-ctx.Done():
 		}
 	}
 }
 
 // updateHost starts or stops the host.
 func (s *Service) updateHost() error {
-	hasLeft := s.options.Catalog.GetHosting(s.self).Served.IsEmpty()
+	hasLeft := !s.options.Catalog.GetHosting(s.self).IsHost()
 	switch running, isHost := s.host.Load(), !hasLeft && s.options.Catalog.IsMember(s.self); {
 	case running == nil && isHost:
-		started, err := startHost(&s.options, s.self, s.changed.Notify)
+		started, err := startHost(&s.options, s.self, s.recruiter, s.changed.Notify)
 		if err == nil {
 			s.host.Store(started)
 			started.hasCatalogChanged.Store(true) // The handler has not seen it until now.
@@ -161,9 +173,10 @@ func (s *Service) updateHost() error {
 		return err
 	case running != nil && !isHost:
 		s.host.Store(nil)
-		if running.stop(); hasLeft {
-			return deleteHostTables(s.options.Store.Index())
-		}
+		running.stop()
+	}
+	if hasLeft {
+		return s.options.Queue.setProjects(s.options.Content, nil)
 	}
 	return nil
 }
@@ -171,7 +184,7 @@ func (s *Service) updateHost() error {
 // isReleasing implements retention.ReleaseTest.
 func (s *Service) isReleasing(id claim.ProjectID, root tree.Root) bool {
 	project, _ := s.options.Catalog.GetProject(id)
-	if !s.options.Catalog.GetHosting(s.self).Accepted.Contains(project.Name) || s.options.Catalog.GetPooledCopyCount(id) == 0 {
+	if !isAccepting(s.options.Catalog, s.self, s.options.Catalog.GetHosting(s.self), project) || s.options.Catalog.GetPooledCopyCount(id) == 0 {
 		return true
 	}
 	h := s.host.Load()
@@ -189,30 +202,41 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	case kind == requestRedirect:
 		return nil, s.handleRedirect(remote, decoder)
 	case kind == requestClaims:
-		return s.answerClaims(decoder)
+		return s.answerClaims(remote, decoder)
 	case h == nil:
 		return nil, errNoHost
 	case kind == requestLocate:
-		return h.answerLocate(decoder)
+		return s.answerLocate(h, remote, decoder)
 	case kind == requestSummary:
-		return json.Marshal(s.waitForSummary(ctx, recordsTimeout))
+		return s.answerSummary(ctx)
 	case kind == requestHosts:
-		return h.answerHosts(ctx)
-	case kind != requestRecords && kind != requestNotify:
+		return json.Marshal(h.reportHosts(ctx))
+	case kind == requestJoin:
+		return nil, s.answerJoin(h, remote, decoder)
+	case kind == requestNotify:
+		return nil, cmp.Or(h.handleNotification(remote, decoder), s.finishRequest(decoder, remote))
+	case kind != requestRecords && kind != requestSubscribe:
 		return nil, errcode.Invalid.Errorf("pool request type %d is unknown", kind)
 	}
-	listed := readPositions(decoder)
-	if err := decoder.Finish(); err != nil {
-		return nil, errcode.Invalid.Errorf("pool request: %w", err)
+	starts := readPositions(decoder)
+	if err := s.finishRequest(decoder, remote); err != nil {
+		return nil, err
 	}
 	if kind == requestRecords {
-		return h.ledger.appendRecordsAfter(nil, listed, maxPullSize)
+		return h.answerPull(remote, starts)
 	}
-	if _, isHost := h.ledger.getLog(computeHostKey(remote)); !isHost {
-		return nil, errcode.CatchingUp.Errorf("the catalog of this host does not list the sender as a host")
+	return h.answerSubscription(remote, starts)
+}
+
+// finishRequest fails if a request is malformed, or if remote has no access to the projects that it names.
+func (s *Service) finishRequest(decoder *codec.Decoder, remote claim.DeviceID, projects ...claim.ProjectID) (err error) {
+	if err := decoder.Finish(); err != nil {
+		return errcode.Invalid.Errorf("pool request: %w", err)
 	}
-	h.handleNotification(remote, listed)
-	return nil, nil
+	for _, id := range projects {
+		err = errors.Join(err, s.options.Catalog.CheckAccess(remote, id))
+	}
+	return err
 }
 
 // orderByLink returns devices without this one, those with an open link first, and otherwise at random.
@@ -234,7 +258,8 @@ func (s *Service) listHosts(id claim.ProjectID) (devices []claim.DeviceID) {
 	return devices
 }
 
-// askAny returns the first answer to request. It asks one more of devices after each failure and each hedgeDelay.
+// askAny returns the first answer to request. It asks one more of devices after each failure and each hedgeDelay. While
+// none of the asked ones has a link, it doubles their number instead, because most of devices may be off.
 func (s *Service) askAny(ctx context.Context, devices []claim.DeviceID, request []byte) ([]byte, error) {
 	type answer struct {
 		data []byte
@@ -245,10 +270,10 @@ func (s *Service) askAny(ctx context.Context, devices []claim.DeviceID, request 
 	defer calls.Wait()
 	defer cancel()
 	answers, lastErr := make(chan answer, len(devices)), errors.New("there is no other device to ask")
-	for openCount := 0; len(devices)+openCount > 0; {
-		if len(devices) > 0 {
-			device := devices[0]
-			devices, openCount = devices[1:], openCount+1
+	askedCount, addedCount := 0, 1
+	for openCount := 0; askedCount < len(devices) || openCount > 0; {
+		for _, device := range devices[askedCount:min(askedCount+addedCount, len(devices))] {
+			askedCount, openCount = askedCount+1, openCount+1
 			calls.Go(func() {
 				data, err := s.options.Transport.Call(ctx, device, serviceName, request)
 				if described, _ := s.options.Catalog.GetDevice(device); err != nil {
@@ -259,13 +284,27 @@ func (s *Service) askAny(ctx context.Context, devices []claim.DeviceID, request 
 		}
 		select {
 		case received := <-answers:
-			if openCount, lastErr = openCount-1, received.err; lastErr == nil {
+			if openCount, addedCount, lastErr = openCount-1, 1, received.err; lastErr == nil {
 				return received.data, nil
 			}
 		case <-time.After(hedgeDelay):
+			isLinked := indexLinks(s.options.Transport.ListLinks())
+			if addedCount = 1; !slices.ContainsFunc(devices[:askedCount], func(device claim.DeviceID) bool { return isLinked[device] }) {
+				addedCount = 2 * askedCount
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 	return nil, lastErr
+}
+
+// waitForSignal returns false if ctx ends first.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
 }

@@ -84,8 +84,7 @@ func (p *planner) measureTree(ctx context.Context, next *candidate) (apply func(
 			p.sharing.nextTimes[next.key] = time.Now().Add(measureLifetime)
 		default:
 			next.sharedBytes = max(0, item.Size-absentBytes)
-			p.trackDownload(next)
-			p.setState(next.key, item.Size, item.own, placement.Reserved)
+			p.reserveTree(next, item.own)
 		}
 		return errors.Join(err, p.publishEntries())
 	}

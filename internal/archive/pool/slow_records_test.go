@@ -25,7 +25,7 @@ func fillPoolWithoutRecords(t *testing.T, members string, filesPerHost int) erro
 	f.writeFiles(len(hosts) * filesPerHost)
 	for _, host := range hosts {
 		// An empty response means that no new record has arrived.
-		host.Node.Transport().HandleCalls("pool/1", func(context.Context, claim.DeviceID, []byte) ([]byte, error) { return nil, nil })
+		host.Node.Transport().HandleCalls("pool/2", func(context.Context, claim.DeviceID, []byte) ([]byte, error) { return nil, nil })
 	}
 	for _, host := range hosts {
 		f.join(host, int64(filesPerHost)*fileSize)

@@ -1,28 +1,28 @@
 package pool
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
-// snapshot is the hosts at one moment. It is for one goroutine.
+// snapshot is the hosts at one moment, and each group as it is at its first use. It is for one goroutine.
 type snapshot struct {
-	index    *pebble.DB
-	catalog  *catalog.Catalog
+	ledger   *ledger
 	revision uint64
 	hosts    map[placement.HostKey]*snapshotHost
-	views    map[claim.ProjectID]*placement.View
+	groups   map[claim.ProjectID]*snapshotGroup
 }
 
 type snapshotHost struct {
 	placement.Host
-	log hostLog
+	state hostState
+}
+
+type snapshotGroup struct {
+	view *placement.View
+	logs map[placement.HostKey]holdingLog
 }
 
 // takeSnapshot treats the devices in excluded as absent.
@@ -31,44 +31,63 @@ func (h *host) takeSnapshot(excluded []claim.DeviceID) *snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s := &snapshot{
-		index: l.index, catalog: h.options.Catalog, revision: l.revision,
-		hosts: make(map[placement.HostKey]*snapshotHost, len(l.logs)), views: map[claim.ProjectID]*placement.View{},
+		ledger: l, revision: l.revision,
+		hosts: make(map[placement.HostKey]*snapshotHost, len(l.hosts)), groups: map[claim.ProjectID]*snapshotGroup{},
 	}
-	for key, log := range l.logs {
-		s.hosts[key] = &snapshotHost{log: *log, Host: placement.Host{
-			Key: key, Member: log.MemberName, CapacityBytes: log.CapacityBytes, RoomBytes: min(log.roomBytes, log.CapacityBytes),
-			IsAbsent: log.isAbsent(h.options.RepairAfter) || slices.Contains(excluded, log.ID), IsUnreachable: log.isUnreachable,
+	for key, state := range l.hosts {
+		s.hosts[key] = &snapshotHost{state: *state, Host: placement.Host{
+			Key: key, Member: state.MemberName, CapacityBytes: state.CapacityBytes, RoomBytes: min(state.roomBytes, state.CapacityBytes),
+			IsAbsent: state.isAbsent(h.options.RepairAfter) || slices.Contains(excluded, state.ID), IsUnreachable: state.isUnreachable,
+			Link: state.link,
 		}}
 	}
 	return s
 }
 
-func getProjectPrefix(id claim.ProjectID) uint64 { return binary.BigEndian.Uint64(id[:]) }
-
-func (s *snapshot) getView(id claim.ProjectID) *placement.View {
-	if view := s.views[id]; view != nil {
-		return view
+// getGroup returns a group without hosts for a project that is not served.
+func (s *snapshot) getGroup(id claim.ProjectID) *snapshotGroup {
+	if known := s.groups[id]; known != nil {
+		return known
 	}
-	project, _ := s.catalog.GetProject(id)
-	copyCount, _ := s.catalog.GetCopyCount(id)
-	var roles []placement.Role
-	for _, known := range s.hosts {
-		if known.log.Served.Contains(project.Name) {
-			roles = append(roles, placement.Role{
-				Host: &known.Host, IsLeaving: !known.log.Accepted.Contains(project.Name) || copyCount == 0,
-				IsPaused: slices.Contains(known.log.pausedProjects, getProjectPrefix(id)),
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	project := s.ledger.projects[computeProjectKey(id)]
+	if project == nil {
+		project = &projectState{}
+	}
+	roles, logs := make([]placement.Role, 0, len(project.logs)), make(map[placement.HostKey]holdingLog, len(project.logs))
+	for key, log := range project.logs {
+		if known := s.hosts[key]; known != nil {
+			logs[key], roles = *log, append(roles, placement.Role{
+				Host: &known.Host, IsLeaving: project.isLeaving[key], IsPaused: log.flags.has(flagPaused), IsSurplus: log.flags.has(flagSurplus),
 			})
 		}
 	}
-	s.views[id] = placement.NewView(copyCount, roles)
-	return s.views[id]
+	s.groups[id] = &snapshotGroup{placement.NewView(project.copyCount, roles), logs}
+	return s.groups[id]
 }
 
-// listHoldings leaves out those of former hosts and of replaced epochs.
-func (s *snapshot) listHoldings(row treeRow) []placement.Holding {
-	holdings := make([]placement.Holding, 0, len(row.holdings))
+func (s *snapshot) getView(id claim.ProjectID) *placement.View { return s.getGroup(id).view }
+
+// buildClassifier returns the classifier that agrees with the view of a project.
+func (s *snapshot) buildClassifier(id claim.ProjectID) classifier {
+	known, self := s.getGroup(id), s.ledger.self
+	own, _ := known.view.FindRole(self)
+	c := classifier{
+		Coverage:  known.view.GetCoverage(func(key placement.HostKey) bool { return known.logs[key].hasEntries }),
+		isLeaving: own.IsLeaving, minGenerations: map[placement.HostKey]uint64{self: known.logs[self].completeGeneration},
+	}
+	for key := range c.Holders {
+		c.minGenerations[key] = known.logs[key].completeGeneration
+	}
+	return c
+}
+
+// listHoldings leaves out those of former hosts and of replaced snapshots.
+func (s *snapshot) listHoldings(project claim.ProjectID, row treeRow) []placement.Holding {
+	holdings, logs := make([]placement.Holding, 0, len(row.holdings)), s.getGroup(project).logs
 	for _, holding := range row.holdings {
-		if known := s.hosts[holding.Host]; known != nil && holding.epoch >= known.log.completeEpoch {
+		if log, isKnown := logs[holding.Host]; isKnown && holding.generation >= log.completeGeneration {
 			holdings = append(holdings, holding.Holding)
 		}
 	}
@@ -77,17 +96,17 @@ func (s *snapshot) listHoldings(row treeRow) []placement.Holding {
 
 // describeTree returns a row as the input of placement. An index error costs only the preference for related hosts.
 func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
-	described := placement.Tree{Permanode: row.permanode, Size: row.root.Size, Holdings: s.listHoldings(row)}
+	described := placement.Tree{Permanode: row.permanode, Size: row.root.Size, Holdings: s.listHoldings(key.project, row)}
 	if !row.hasRelated {
 		return described
 	}
 	permanode := row.permanode
 	described.ListRelatedHosts = func() (hosts []placement.HostKey) {
-		related, _ := listRelatedTrees(s.index, key, permanode, maxExaminedRelatedCount)
+		related, _ := listRelatedTrees(s.ledger.index, key, permanode, maxExaminedRelatedCount)
 		for heldCount := 0; len(related) > 0 && heldCount < maxRelatedCount; related = related[1:] {
-			otherRow, _ := readRow(s.index, related[0])
+			otherRow, _ := readRow(s.ledger.index, related[0])
 			hostCount := len(hosts)
-			for _, holding := range s.listHoldings(otherRow) {
+			for _, holding := range s.listHoldings(key.project, otherRow) {
 				if holding.State == placement.Held {
 					hosts = append(hosts, holding.Host)
 				}
@@ -105,7 +124,7 @@ func (s *snapshot) describeTree(key treeKey, row treeRow) placement.Tree {
 func (s *snapshot) listDevices(holdings []placement.Holding, accept func(placement.State) bool) (devices []claim.DeviceID) {
 	for _, holding := range holdings {
 		if known := s.hosts[holding.Host]; accept(holding.State) && !known.IsUnreachable {
-			devices = append(devices, known.log.ID)
+			devices = append(devices, known.state.ID)
 		}
 	}
 	return devices

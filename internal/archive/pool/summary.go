@@ -12,6 +12,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
+// A device counts up to healthConcurrency projects itself. With more, it takes the summary of any host. A host takes that
+// of a collector, which is one of the first hosts by id, so that usually one host asks the groups for the whole mesh.
+
 const (
 	// A request counts the summary again once it is older than refreshAgePerProject for each project, within these bounds,
 	// and waits for that up to summaryTimeout. After summaryMaxAge the old one is no longer shown.
@@ -20,13 +23,22 @@ const (
 	maxRefreshAge        = 30 * time.Second
 	summaryTimeout       = 300 * time.Millisecond
 	summaryMaxAge        = 2 * time.Minute
+	collectorCount       = 3
 )
+
+// agedSummary is the response to requestSummary.
+type agedSummary struct {
+	apitype.HealthSummary
+	// Age is the time since a device counted it.
+	Age time.Duration
+}
 
 // summaryCache holds the last summary of the pooled projects.
 type summaryCache struct {
-	mutex     sync.Mutex
-	summary   apitype.HealthSummary
-	countTime time.Time
+	mutex   sync.Mutex
+	summary apitype.HealthSummary
+	// countTime is when some device counted summary, and refreshTime when this one got it.
+	countTime, refreshTime time.Time
 	// counted is nil unless a count runs, and is closed at its end.
 	counted chan struct{}
 }
@@ -37,30 +49,39 @@ func (c *summaryCache) isUsable(projectCount int) bool {
 
 // GetSummary returns the recent health of the projects in the pool, or nil if there are none. It returns promptly.
 func (s *Service) GetSummary(ctx context.Context) *apitype.HealthSummary {
-	return s.waitForSummary(ctx, summaryTimeout)
+	if aged := s.waitForSummary(ctx, summaryTimeout, summaryTimeout); aged.ProjectCount > 0 {
+		return &aged.HealthSummary
+	}
+	return nil
 }
 
-// waitForSummary waits up to firstTimeout for a count if it has no summary to show.
-func (s *Service) waitForSummary(ctx context.Context, firstTimeout time.Duration) *apitype.HealthSummary {
+// answerSummary does not wait for a refresh, since each status command of the mesh would then take as long as a count.
+func (s *Service) answerSummary(ctx context.Context) ([]byte, error) {
+	return json.Marshal(s.waitForSummary(ctx, recordsTimeout, 0))
+}
+
+// waitForSummary waits up to firstTimeout for a count if it has no summary to show, and otherwise up to refreshTimeout
+// for a count that it starts.
+func (s *Service) waitForSummary(ctx context.Context, firstTimeout, refreshTimeout time.Duration) agedSummary {
 	if len(s.options.Catalog.ListHosts()) == 0 {
-		return nil
+		return agedSummary{}
 	}
 	projects := slices.DeleteFunc(s.options.Catalog.ListProjects(), func(project catalog.Project) bool { return s.options.Catalog.GetPooledCopyCount(project.ID) == 0 })
 	if len(projects) == 0 {
-		return nil
+		return agedSummary{}
 	}
 	c := &s.summary
 	c.mutex.Lock()
 	var timeout time.Duration
-	if c.counted == nil && time.Since(c.countTime) > min(max(minRefreshAge, time.Duration(len(projects))*refreshAgePerProject), maxRefreshAge) {
+	if c.counted == nil && time.Since(c.refreshTime) > min(max(minRefreshAge, time.Duration(len(projects))*refreshAgePerProject), maxRefreshAge) {
 		counted := make(chan struct{})
-		c.counted, timeout = counted, summaryTimeout
+		c.counted, timeout = counted, refreshTimeout
 		s.tasks.Go(func() {
 			defer close(counted)
-			summary := s.countSummary(s.tasks.Context(), projects)
+			aged := s.countSummary(s.tasks.Context(), projects)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.summary, c.countTime, c.counted = summary, time.Now(), nil
+			c.summary, c.countTime, c.refreshTime, c.counted = aged.HealthSummary, time.Now().Add(-max(0, aged.Age)), time.Now(), nil
 		})
 	}
 	if !c.isUsable(len(projects)) {
@@ -75,27 +96,37 @@ func (s *Service) waitForSummary(ctx context.Context, firstTimeout time.Duration
 	}
 	defer c.mutex.Unlock()
 	if !c.isUsable(len(projects)) {
-		return &apitype.HealthSummary{State: apitype.HealthUnknown, ProjectCount: len(projects), UnknownProjectCount: len(projects)}
+		return agedSummary{HealthSummary: newUnknownSummary(len(projects))}
 	}
-	return new(c.summary)
+	return agedSummary{c.summary, time.Since(c.countTime)}
 }
 
-// countSummary takes the summary of a host of all projects, if there are more than one round of requests can count.
-func (s *Service) countSummary(ctx context.Context, projects []catalog.Project) apitype.HealthSummary {
+func newUnknownSummary(projectCount int) apitype.HealthSummary {
+	return apitype.HealthSummary{State: apitype.HealthUnknown, ProjectCount: projectCount, UnknownProjectCount: projectCount}
+}
+
+func (s *Service) countSummary(ctx context.Context, projects []catalog.Project) agedSummary {
 	var devices []claim.DeviceID
 	for _, listed := range s.options.Catalog.ListHosts() {
-		if !slices.ContainsFunc(projects, func(project catalog.Project) bool { return !listed.Served.Contains(project.Name) }) {
-			devices = append(devices, listed.ID)
-		}
+		devices = append(devices, listed.ID)
 	}
-	if len(projects) > healthConcurrency && len(devices) > 0 && !slices.Contains(devices, s.self) {
+	ownIndex := slices.Index(devices, s.self)
+	if ownIndex >= 0 {
+		devices = devices[:min(ownIndex, collectorCount)]
+	} else {
+		devices = s.orderByLink(devices)
+	}
+	if len(projects) > healthConcurrency && len(devices) > 0 {
 		askCtx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
-		var summary apitype.HealthSummary
-		response, err := s.askAny(askCtx, s.orderByLink(devices), []byte{requestSummary})
-		if err == nil && json.Unmarshal(response, &summary) == nil {
-			return summary
+		var aged agedSummary
+		response, err := s.askAny(askCtx, devices, []byte{requestSummary})
+		if err == nil && json.Unmarshal(response, &aged) == nil {
+			return aged
+		}
+		if ownIndex < 0 {
+			return agedSummary{HealthSummary: newUnknownSummary(len(projects))} // Asking each group would only add to the load.
 		}
 	}
-	return s.collectHealth(ctx, projects, healthQuery{isSummary: true}).HealthSummary
+	return agedSummary{HealthSummary: s.collectHealth(ctx, projects, healthQuery{isSummary: true}).HealthSummary}
 }

@@ -1,8 +1,10 @@
 package pool
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,14 +19,21 @@ import (
 )
 
 // The index tables. All are caches: claims, other hosts and this host's decision records restore them.
+// migration.go has 0x73 and 0x74.
 const (
-	tableTrees    = 0x70 // project, tree id -> treeRow
-	tableVersions = 0x71 // project, tree id, whether it is a move, claim, permanode -> author
-	tableRelated  = 0x72 // project, permanode prefix, tree id ->
-	tableLogs     = 0x73 // host key -> hostLog
-	tableRecords  = 0x74 // host key, sequence -> signed record
-	tableStatuses = 0x75 // device -> time of publication by this device's clock, signed status record
-	tableErased   = 0x76 // project, tree id, permanode prefix -> ; the files whose versions of the tree are erased
+	tableTrees      = 0x70 // project, tree id -> treeRow
+	tableVersions   = 0x71 // project, tree id, whether it is a move, claim, permanode -> author
+	tableRelated    = 0x72 // project, permanode prefix, tree id ->
+	tableStatuses   = 0x75 // device -> time of publication by this device's clock, signed status record
+	tableErased     = 0x76 // project, tree id, permanode prefix -> ; the files whose versions of the tree are erased
+	tableOpenTrees  = 0x77 // project, tree id -> ; the rows of classOpen
+	tableProjects   = 0x78 // project, projectRowCounts or projectRowClassifier -> treeCounts or classifier
+	tableLogs       = 0x79 // project key, host key -> holdingLog
+	tableRecords    = 0x7a // project key, host key, sequence -> the states that the entries replaced, signed record
+	tableHosts      = 0x7b // host key -> hostState; or nothing -> the store's loss epoch at which all copies were complete
+	tableFeeds      = 0x7c // project -> project id, whether the claims from before the feed have rows
+	tableClaimQueue = 0x7d // project, sequence -> see queue.go
+	tableHoldQueue  = 0x7e // project, sequence -> roots
 )
 
 // maxRelatedCount bounds the other trees of a permanode whose holders are preferred.
@@ -33,31 +42,47 @@ const maxRelatedCount = 8
 // maxExaminedRelatedCount bounds the trees that are read to find those, because erased ones have no holders.
 const maxExaminedRelatedCount = 256
 
-// epochHolding is a host's last entry for a tree.
-type epochHolding struct {
+// rowHolding is a host's last entry for a tree, with the generation of its log at that time.
+type rowHolding struct {
 	placement.Holding
-	epoch uint64
+	generation uint64
 }
+
+// rowClass says whether anything has to be done for a tree. The values are stored.
+type rowClass uint8
+
+const (
+	// classUnclaimed is a tree that only records name, and no claim here does.
+	classUnclaimed rowClass = iota
+	// classUncounted is a claimed tree of storage format 3, which treeCounts omits.
+	classUncounted
+	// classCovered has all of its copies, and classOpen is any other claimed tree. See classifier.
+	classCovered
+	classOpen
+)
 
 // treeRow is what a host knows about one tree.
 type treeRow struct {
-	// root is zero while only records name the tree, and no claim here does.
+	// root is zero unless a claim here names the tree.
 	root      tree.Root
 	permanode uint64
 	// hasRelated is set if a permanode of the tree also has another. It spares most trees a lookup.
 	hasRelated bool
-	holdings   []epochHolding
+	holdings   []rowHolding
+	// class and countedBytes describe the row as it was read.
+	class        rowClass
+	countedBytes int64
 }
 
 func (r treeRow) isClaimed() bool { return r.root.Size > 0 }
 
-func (r treeRow) encode() []byte {
-	value := codec.AppendBool(make([]byte, 0, 128), r.isClaimed())
+func (r treeRow) encode(class rowClass) []byte {
+	value := append(make([]byte, 0, 128), byte(class))
 	if r.isClaimed() {
 		value = codec.AppendBool(binary.BigEndian.AppendUint64(tree.AppendRoot(value, r.root), r.permanode), r.hasRelated)
 	}
 	for _, holding := range r.holdings {
-		value = binary.AppendUvarint(append(binary.BigEndian.AppendUint64(value, uint64(holding.Host)), byte(holding.State)), holding.epoch)
+		value = binary.AppendUvarint(append(binary.BigEndian.AppendUint64(value, uint64(holding.Host)), byte(holding.State)), holding.generation)
 	}
 	return value
 }
@@ -65,17 +90,28 @@ func (r treeRow) encode() []byte {
 // decode reuses the memory of r.holdings. An empty value gives the zero row.
 func (r *treeRow) decode(value []byte) {
 	decoder := codec.NewDecoder(value)
-	if *r = (treeRow{holdings: r.holdings[:0]}); decoder.ReadBool() {
+	if *r = (treeRow{holdings: r.holdings[:0], class: rowClass(decoder.ReadUint8())}); r.class != classUnclaimed {
 		r.root, r.permanode, r.hasRelated = tree.ReadRoot(decoder), decoder.ReadUint64(), decoder.ReadBool()
+		r.countedBytes = r.root.Size
 	}
 	for decoder.Len() > 0 {
 		holding := placement.Holding{Host: placement.HostKey(decoder.ReadUint64()), State: placement.State(decoder.ReadUint8())}
-		r.holdings = append(r.holdings, epochHolding{holding, decoder.ReadUvarint()})
+		r.holdings = append(r.holdings, rowHolding{holding, decoder.ReadUvarint()})
 	}
 }
 
-func (r *treeRow) setHolding(updated epochHolding) {
-	r.holdings = slices.DeleteFunc(r.holdings, func(holding epochHolding) bool { return holding.Host == updated.Host })
+// getState ignores an entry from before minGeneration.
+func (r treeRow) getState(host placement.HostKey, minGeneration uint64) placement.State {
+	for _, holding := range r.holdings {
+		if holding.Host == host && holding.generation >= minGeneration {
+			return holding.State
+		}
+	}
+	return placement.None
+}
+
+func (r *treeRow) setHolding(updated rowHolding) {
+	r.holdings = slices.DeleteFunc(r.holdings, func(holding rowHolding) bool { return holding.Host == updated.Host })
 	if updated.State != placement.None {
 		r.holdings = append(r.holdings, updated)
 	}
@@ -93,52 +129,83 @@ func encodeRelatedPrefix(project claim.ProjectID, permanode uint64) []byte {
 	return binary.BigEndian.AppendUint64(project.AppendIndexPrefix(nil, tableRelated), permanode)
 }
 
-func encodeHostKey(table byte, host placement.HostKey) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table}, uint64(host))
-}
-
-func encodeRecordKey(host placement.HostKey, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(encodeHostKey(tableRecords, host), sequence)
-}
-
 func readRow(reader pebble.Reader, key treeKey) (row treeRow, err error) {
 	value, _, err := indexrow.Read(reader, key.encode(tableTrees))
 	row.decode(value)
 	return row, err
 }
 
-func writeRow(batch *pebble.Batch, key treeKey, row treeRow) error {
-	if !row.isClaimed() && len(row.holdings) == 0 {
-		return batch.Delete(key.encode(tableTrees), nil)
+// rowVisitor gets a row that is valid only during the call. fs.SkipAll ends the scan without an error.
+type rowVisitor func(treeKey, treeRow) error
+
+func newTreeIterator(reader pebble.Reader, table byte, start treeKey) (*pebble.Iterator, error) {
+	upperBound := codec.ComputeUpperBound(start.project.AppendIndexPrefix(nil, table))
+	return reader.NewIter(&pebble.IterOptions{LowerBound: start.encode(table), UpperBound: upperBound})
+}
+
+func decodeTreeKey(project claim.ProjectID, key []byte) treeKey {
+	return treeKey{project, treeID(key[len(key)-len(treeID{}):])}
+}
+
+func ignoreSkip(err error) error {
+	if errors.Is(err, fs.SkipAll) {
+		return nil
 	}
-	return batch.Set(key.encode(tableTrees), row.encode(), nil)
+	return err
 }
 
-// scanRows visits the claimed trees of a project until visit returns an error. The row is valid only during the call.
-func scanRows(reader pebble.Reader, project claim.ProjectID, visit func(treeKey, treeRow) error) (err error) {
+// scanRows visits the claimed trees of a project from start on.
+func scanRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
+	rows, err := newTreeIterator(reader, tableTrees, start)
+	if err != nil {
+		return err
+	}
 	var row treeRow
-	scanErr := indexrow.Scan(reader, project.AppendIndexPrefix(nil, tableTrees), func(key, value []byte) bool {
-		if row.decode(value); row.isClaimed() {
-			err = visit(treeKey{project, treeID(key[len(key)-len(treeID{}):])}, row)
+	for isValid := rows.First(); isValid && err == nil; isValid = rows.Next() {
+		if row.decode(rows.Value()); row.isClaimed() {
+			err = visit(decodeTreeKey(start.project, rows.Key()), row)
 		}
-		return err == nil
-	})
-	return errors.Join(err, scanErr)
+	}
+	return errors.Join(ignoreSkip(err), rows.Close())
 }
 
-// addVersion records a reference of a claim in batch, which is indexed, and reports whether the placement of its tree may have changed.
+// scanOpenRows is scanRows for the rows of classOpen.
+func scanOpenRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
+	keys, err := newTreeIterator(reader, tableOpenTrees, start)
+	if err != nil {
+		return err
+	}
+	rows, err := newTreeIterator(reader, tableTrees, start)
+	if err != nil {
+		return errors.Join(err, keys.Close())
+	}
+	var row treeRow
+	rowKey := start.encode(tableTrees)
+	for isValid := keys.First(); isValid && err == nil; isValid = keys.Next() {
+		copy(rowKey[1:], keys.Key()[1:])
+		if !rows.SeekGE(rowKey) || !bytes.Equal(rows.Key(), rowKey) {
+			continue // The row was deleted after the first iterator was opened.
+		}
+		if row.decode(rows.Value()); row.class == classOpen {
+			err = visit(decodeTreeKey(start.project, rowKey), row)
+		}
+	}
+	return errors.Join(ignoreSkip(err), rows.Close(), keys.Close())
+}
+
+// addVersion records a reference of a claim in batch.
 //
 // Placement depends on the least permanode of a tree and on the other trees of that permanode. Both include the erased
 // versions. Hosts erase at different times, and must choose the same takers all the same.
-func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (hasChanged bool, err error) {
+func addVersion(batch *rowBatch, key treeKey, version retention.PooledVersion) error {
 	versionKey := encodeVersionKey(key, version)
 	if _, isKnown, err := indexrow.Read(batch, versionKey); isKnown || err != nil {
-		return false, err
+		return err
 	}
 	row, err := readRow(batch, key)
 	permanode := binary.BigEndian.Uint64(version.Permanode[:])
 	isNewTree := !row.isClaimed()
-	if hasChanged = isNewTree || permanode < row.permanode; hasChanged {
+	if isNewTree || permanode < row.permanode {
 		row.root, row.permanode = version.Root, permanode
 	}
 	if prefix := key.encode(tableErased); isNewTree {
@@ -149,40 +216,39 @@ func addVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersio
 	}
 	hasRelated, relatedErr := addRelatedTree(batch, key, permanode)
 	row.hasRelated = row.hasRelated || hasRelated
-	return hasChanged, errors.Join(err, relatedErr, writeRow(batch, key, row), batch.Set(versionKey, version.Author[:], nil))
+	return errors.Join(err, relatedErr, batch.writeRow(key, row), batch.Set(versionKey, version.Author[:], nil))
 }
 
 // addRelatedTree records that permanode has a tree, and reports whether it has others.
-func addRelatedTree(batch *pebble.Batch, key treeKey, permanode uint64) (hasRelated bool, err error) {
+func addRelatedTree(batch *rowBatch, key treeKey, permanode uint64) (hasRelated bool, err error) {
 	related, err := listRelatedTrees(batch, key, permanode, 2)
 	if len(related) == 1 {
 		first, firstErr := readRow(batch, related[0])
 		first.hasRelated = true
-		err = errors.Join(err, firstErr, writeRow(batch, related[0], first))
+		err = errors.Join(err, firstErr, batch.writeRow(related[0], first))
 	}
 	return len(related) > 0, errors.Join(err, batch.Set(append(encodeRelatedPrefix(key.project, permanode), key.id[:]...), nil, nil))
 }
 
 // addErasedVersion is addVersion for an erased reference. A tree whose versions are all erased is not claimed.
-func addErasedVersion(batch *pebble.Batch, key treeKey, version retention.PooledVersion) (hasChanged bool, err error) {
+func addErasedVersion(batch *rowBatch, key treeKey, version retention.PooledVersion) error {
 	permanode := binary.BigEndian.Uint64(version.Permanode[:])
 	versionKey, erasedKey := encodeVersionKey(key, version), binary.BigEndian.AppendUint64(key.encode(tableErased), permanode)
 	_, isUnerased, versionErr := indexrow.Read(batch, versionKey)
 	_, isKnown, err := indexrow.Read(batch, erasedKey)
 	if err := errors.Join(err, versionErr); err != nil || (isKnown && !isUnerased) {
-		return false, err
+		return err
 	}
 	hasRelated, err := addRelatedTree(batch, key, permanode)
 	row, rowErr := readRow(batch, key)
 	if err := errors.Join(err, rowErr, batch.Delete(versionKey, nil), batch.Set(erasedKey, nil, nil)); err != nil || !row.isClaimed() {
-		return false, err
+		return err
 	}
 	remaining, err := listVersions(batch, key, version.Root, 1)
-	hasChanged = len(remaining) == 0 || permanode < row.permanode
 	if row.permanode, row.hasRelated = min(row.permanode, permanode), row.hasRelated || hasRelated; len(remaining) == 0 {
-		row = treeRow{holdings: row.holdings}
+		row.root, row.permanode, row.hasRelated = tree.Root{}, 0, false
 	}
-	return hasChanged, errors.Join(err, writeRow(batch, key, row))
+	return errors.Join(err, batch.writeRow(key, row))
 }
 
 // listVersions returns up to limit versions of a tree, moves last. There is none if the last has been erased since its row was read.
@@ -211,7 +277,13 @@ func listRelatedTrees(reader pebble.Reader, key treeKey, permanode uint64, limit
 	return related, err
 }
 
-// deleteHostTables removes what only a host needs.
-func deleteHostTables(index *pebble.DB) error {
-	return errors.Join(index.DeleteRange([]byte{tableTrees}, []byte{tableRecords + 1}, pebble.NoSync), indexrow.DeletePrefix(index, []byte{tableErased}))
+// deleteProjectRows removes what only a host of project needs, apart from its feed.
+func deleteProjectRows(batch *pebble.Batch, project claim.ProjectID) (err error) {
+	for _, table := range []byte{tableTrees, tableVersions, tableRelated, tableErased, tableOpenTrees, tableProjects} {
+		err = errors.Join(err, indexrow.DeletePrefix(batch, project.AppendIndexPrefix(nil, table)))
+	}
+	for _, table := range []byte{tableLogs, tableRecords} {
+		err = errors.Join(err, indexrow.DeletePrefix(batch, binary.BigEndian.AppendUint64([]byte{table}, uint64(computeProjectKey(project)))))
+	}
+	return err
 }

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -20,7 +17,7 @@ func TestRowsDoNotDependOnWhenAVersionIsErased(t *testing.T) {
 	}
 	erased, earlier, current := newVersion("clip", 1), newVersion("draft", 1), newVersion("clip", 2)
 	type step struct {
-		update  func(*pebble.Batch, treeKey, retention.PooledVersion) (bool, error)
+		update  func(*rowBatch, treeKey, retention.PooledVersion) error
 		version retention.PooledVersion
 	}
 	for _, steps := range [][]step{
@@ -29,18 +26,16 @@ func TestRowsDoNotDependOnWhenAVersionIsErased(t *testing.T) {
 		{{addErasedVersion, erased}, {addVersion, current}, {addErasedVersion, earlier}},
 		{{addVersion, current}, {addErasedVersion, erased}, {addErasedVersion, earlier}},
 	} {
-		index, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-		testutil.RequireNoError(t, err)
-		batch := index.NewIndexedBatch()
+		l := newTestLedger(t, newTestKey(1))
+		batch := l.newRowBatch(l.projects[computeProjectKey(testProject)])
 		for _, next := range steps {
-			_, err := next.update(batch, treeKey{id: computeTreeID(next.version.Root)}, next.version)
-			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, next.update(batch, treeKey{testProject, computeTreeID(next.version.Root)}, next.version))
 		}
-		key := treeKey{id: computeTreeID(current.Root)}
+		key := treeKey{testProject, computeTreeID(current.Root)}
 		row, rowErr := readRow(batch, key)
 		related, err := listRelatedTrees(batch, key, row.permanode, maxRelatedCount)
-		testutil.RequireNoError(t, errors.Join(err, rowErr, batch.Close(), index.Close()))
-		testutil.RequireEqual(t, treeRow{root: current.Root, permanode: 1 << 56, hasRelated: true}.encode(), row.encode())
+		testutil.RequireNoError(t, errors.Join(err, rowErr, batch.Close()))
+		testutil.RequireEqual(t, treeRow{root: current.Root, permanode: 1 << 56, hasRelated: true}.encode(classOpen), row.encode(row.class))
 		testutil.RequireEqual(t, 1, len(related))
 	}
 }

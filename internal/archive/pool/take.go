@@ -48,8 +48,12 @@ type candidate struct {
 	order float64
 }
 
+func compareClasses(a, b *candidate) int {
+	return cmp.Or(compareBools(a.isDeclined, b.isDeclined), cmp.Compare(a.rank, b.rank), compareBools(a.isOld, b.isOld))
+}
+
 func compareCandidates(a, b *candidate) int {
-	return cmp.Or(compareBools(a.isDeclined, b.isDeclined), cmp.Compare(a.rank, b.rank), compareBools(a.isOld, b.isOld), cmp.Compare(a.order, b.order))
+	return cmp.Or(compareClasses(a, b), cmp.Compare(a.order, b.order))
 }
 
 func compareBools(a, b bool) int {
@@ -67,6 +71,10 @@ type download struct {
 	*candidate
 	requestCount int
 	requestTime  time.Time
+	// announcedState is Reserved, or None for a routine download, which no other host needs to know of.
+	announcedState placement.State
+	// hasKeeper is set if a linked keeper is taken to have the tree.
+	hasKeeper bool
 	// isWaiting is set while a handoff makes room for it.
 	isWaiting bool
 	// endReservation lets the cache free the tree again.
@@ -82,24 +90,34 @@ type foundSource struct {
 // takingState holds the trees that this host is about to take or is fetching.
 type takingState struct {
 	queue map[treeKey]*candidate
-	// isTruncated is set if the queue lacks candidates, which the next scan finds.
-	isTruncated bool
-	// cutoff is nil, or the last candidate that was kept at a truncation in this step.
-	cutoff        *candidate
-	downloads     map[treeKey]*download
-	reservedBytes int64
-	largeCount    int
-	sources       map[treeKey]foundSource
+	// cutoff is nil unless the queue lacks candidates. It is the last one that was kept, and refillCandidates goes on at cursor.
+	cutoff                     *candidate
+	cursor                     treeKey
+	downloads                  map[treeKey]*download
+	reservedBytes              int64
+	largeCount, announcedCount int
+	sources                    map[treeKey]foundSource
 	// deliveryTimes has when each author last confirmed or delivered a tree.
 	deliveryTimes map[claim.DeviceID]time.Time
-	searchCount   int
-	relinkTime    time.Time
+	// failureTimes has when a routine download of each project last found no source.
+	failureTimes map[claim.ProjectID]time.Time
+	searchCount  int
+	relinkTime   time.Time
 	// refreshCount counts the running calls of refreshKnowledge.
 	refreshCount int
 }
 
 func newTakingState() takingState {
-	return takingState{queue: map[treeKey]*candidate{}, downloads: map[treeKey]*download{}, sources: map[treeKey]foundSource{}, deliveryTimes: map[claim.DeviceID]time.Time{}}
+	return takingState{
+		queue: map[treeKey]*candidate{}, downloads: map[treeKey]*download{}, sources: map[treeKey]foundSource{},
+		deliveryTimes: map[claim.DeviceID]time.Time{}, failureTimes: map[claim.ProjectID]time.Time{},
+	}
+}
+
+// hasProject reports whether any tree of a project is queued or being fetched.
+func (t *takingState) hasProject(id claim.ProjectID) bool {
+	isOfProject := func(key treeKey) bool { return key.project == id }
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t.queue)), isOfProject) || slices.ContainsFunc(slices.Collect(maps.Keys(t.downloads)), isOfProject)
 }
 
 func (t *takingState) hasSource(key treeKey) bool { return len(t.sources[key].devices) > 0 }
@@ -143,13 +161,17 @@ func (p *planner) queueCandidate(item examined) error {
 		for _, dropped := range sorted[maxListedCount:] {
 			delete(t.queue, dropped.key)
 		}
-		t.isTruncated, t.cutoff = true, sorted[maxListedCount-1]
+		t.cutoff = sorted[maxListedCount-1]
 	}
-	if t.cutoff != nil && !t.cutoff.isOld && !t.cutoff.isDeclined && rank >= t.cutoff.rank {
-		return nil
+	// This spares most trees of a backlog the lookups of newCandidate.
+	if t.cutoff != nil {
+		best := compareClasses(&candidate{rank: rank, isDeclined: item.own == placement.Declined}, t.cutoff)
+		if best > 0 || (best == 0 && len(t.queue) >= maxListedCount) {
+			return nil
+		}
 	}
 	added, err := p.newCandidate(item)
-	if err == nil {
+	if err == nil && (t.cutoff == nil || compareClasses(added, t.cutoff) <= 0) {
 		t.queue[item.key] = added
 	}
 	return err
@@ -158,21 +180,18 @@ func (p *planner) queueCandidate(item examined) error {
 // startDownloads reserves the best candidates that have a reachable source, and searches sources for the others.
 func (p *planner) startDownloads(ctx context.Context) error {
 	t := &p.taking
-	t.cutoff = nil
 	maps.DeleteFunc(t.sources, func(_ treeKey, found foundSource) bool {
 		return found.devices != nil && time.Since(found.time) > sourceLifetime
 	})
-	if t.isTruncated && len(t.queue) < maxListedCount/2 {
-		p.scan.isRequested = true
-	}
 	p.refreshRoom()
 	maxRank := p.scan.demand.GetMaxRank(p.hosts.getView)
 	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
-	isUnannounced := maxRank < math.MaxInt && time.Since(p.own.epochTime) < p.ledger.getProbeDelay()/2
+	isUnannounced := maxRank < math.MaxInt && time.Since(p.own.announceTime) < p.ledger.getProbeDelay()/2
 	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 {
 		return p.requestDownloads(ctx)
 	}
 	var unsourced []*candidate
+	hasKeeper := map[claim.ProjectID]bool{}
 	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
 		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
 			break
@@ -182,7 +201,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			continue
 		}
 		if next.rank > maxRank {
-			p.scan.needsReview = true
+			p.scan.isRequested = true
 			continue
 		}
 		item, isKnown, err := p.examineTree(next.key)
@@ -200,13 +219,21 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if author := next.version.Author; !next.isDeclined && item.Size <= smallTreeSize && item.SourceCount == 0 && time.Since(t.deliveryTimes[author]) < relinkInterval {
 			t.sources[next.key] = foundSource{[]claim.DeviceID{author}, time.Now()}
 		}
-		if !p.hasSource(item) {
+		if _, isChecked := hasKeeper[next.key.project]; !isChecked {
+			isLinked := p.options.Engine.LinkKeeper(next.key.project)
+			hasKeeper[next.key.project] = isLinked && time.Since(t.failureTimes[next.key.project]) > sourceLifetime
+		}
+		// Others know that this host takes the tree. They need its reservation only to fetch parts from it, or to share scarce room.
+		isRoutine := item.Size <= smallTreeSize && item.own == placement.None && maxRank == math.MaxInt && p.hosts.hosts[p.key].HasOpenRoom()
+		if usesKeeper := isRoutine && hasKeeper[next.key.project]; !usesKeeper && !p.hasSource(item) {
 			unsourced = append(unsourced, next)
 			continue
 		}
-		delete(t.queue, next.key)
-		p.trackDownload(next)
-		p.setState(next.key, item.Size, item.own, placement.Reserved)
+		if delete(t.queue, next.key); isRoutine {
+			p.trackDownload(next, placement.None).hasKeeper = hasKeeper[next.key.project]
+		} else {
+			p.reserveTree(next, item.own)
+		}
 		p.hosts.hosts[p.key].RoomBytes -= item.Size
 	}
 	p.searchSources(unsourced)
@@ -282,9 +309,18 @@ func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) e
 	return p.publishEntries()
 }
 
-func (p *planner) trackDownload(next *candidate) *download {
+// reserveTree begins a download, and announces it. own is this host's state.
+func (p *planner) reserveTree(next *candidate, own placement.State) *download {
+	p.taking.announcedCount++
+	p.setState(next.key, next.version.Root.Size, own, placement.Reserved)
+	return p.trackDownload(next, placement.Reserved)
+}
+
+func (p *planner) trackDownload(next *candidate, announcedState placement.State) *download {
 	t := &p.taking
-	t.downloads[next.key] = &download{candidate: next, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root)}
+	t.downloads[next.key] = &download{
+		candidate: next, announcedState: announcedState, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root),
+	}
 	if t.reservedBytes += next.version.Root.Size - next.sharedBytes; next.version.Root.Size > smallTreeSize {
 		t.largeCount++
 	}
@@ -306,7 +342,15 @@ func (p *planner) endDownload(d *download, state placement.State) {
 	if state != placement.Held && d.requestCount > 0 {
 		p.options.Retention.AbortPoolDownload(d.key.project, root)
 	}
-	p.setState(d.key, root.Size, placement.Reserved, state)
+	p.setState(d.key, root.Size, d.announcedState, state)
+	switch {
+	case d.announcedState == placement.Reserved:
+		t.announcedCount--
+	case state == placement.Held:
+		p.own.pending[len(p.own.pending)-1].isRoutine = true
+	case state == placement.Declined && d.hasKeeper:
+		t.failureTimes[d.key.project] = time.Now()
+	}
 }
 
 // requestDownloads passes the new reservations to the fetcher, and links to those who have or are fetching their trees.
@@ -329,12 +373,16 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 			p.endDownload(d, placement.None)
 			continue
 		}
+		holdings := p.hosts.listHoldings(key.project, row)
+		if d.hasKeeper {
+			holdings = nil // A link to a holder costs more than a small tree.
+		}
 		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
-		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(p.hosts.listHoldings(row), func(state placement.State) bool {
+		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(holdings, func(state placement.State) bool {
 			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
 		})...)
 		if d.requestTime.IsZero() {
-			known := append(p.hosts.listDevices(p.hosts.listHoldings(row), placement.State.HasBytes), t.sources[key].devices...)
+			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
 			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
 			holders[d] = known
 		}
@@ -402,8 +450,8 @@ func (p *planner) declineDownload(d *download) error {
 	p.ledger.mutex.Lock()
 	defer p.ledger.mutex.Unlock()
 	for _, holding := range row.holdings {
-		if log := p.ledger.logs[holding.Host]; log != nil && holding.State.HasBytes() && log.ID != p.self && time.Since(log.probeTime) > baseProbeDelay {
-			p.startProbeLocked(log, func() {})
+		if state := p.ledger.hosts[holding.Host]; state != nil && holding.State.HasBytes() && state.ID != p.self && time.Since(state.probeTime) > baseProbeDelay {
+			p.startProbeLocked(state, func() {})
 		}
 	}
 	return err

@@ -26,6 +26,9 @@ func encodeArrivalKey(project claim.ProjectID, claimRef blob.Ref) []byte {
 // IndexClaim implements completeness.Policy.
 func (p *Policy) IndexClaim(update completeness.Update, source *claim.Claim) error {
 	update.OnCommit(func() { p.changeCount.Add(1) })
+	if err := p.options.PoolQueue.AddClaim(update, source); err != nil {
+		return err
+	}
 	key := encodeArrivalKey(source.Project, source.Ref)
 	if _, isKnown, err := indexrow.Read(p.index, key); isKnown || err != nil {
 		return err

@@ -121,15 +121,6 @@ func (p *Policy) IsErasedReference(reader pebble.Reader, project claim.ProjectID
 	return state.isErased(reader, completeness.Version{Root: reference.Root, Permanode: reference.Permanode, Claim: claimRef}, false)
 }
 
-// SetErasureHandler installs the function that is called after results of IsErased have changed. It must not block.
-func (s *Service) SetErasureHandler(handler func(claim.ProjectID)) { s.erasureHandler.Store(&handler) }
-
-func (s *Service) reportErasure(project claim.ProjectID) {
-	if handler := s.erasureHandler.Load(); handler != nil {
-		(*handler)(project)
-	}
-}
-
 // ListErasures maps each purge whose erasure has begun to the revision of FinishErasures, or to nil if it is unfinished.
 func (s *Service) ListErasures(project claim.ProjectID) (map[blob.Ref][]byte, error) {
 	prefix, revisions := encodeErasureKey(project, erasureProgress, nil), map[blob.Ref][]byte{}
@@ -168,7 +159,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 			return errors.Join(err, requestErr)
 		})
 	})
-	if s.reportErasure(erasure.Project); err != nil {
+	if err != nil {
 		return false, err
 	}
 	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
@@ -182,7 +173,6 @@ func (s *Service) ForgetAbsentVersions(ctx context.Context, erasure Erasure) (st
 	if err := s.beginErasure(erasure); err != nil {
 		return 0, err
 	}
-	defer s.reportErasure(erasure.Project)
 	err = erasure.ScanVersions(func(page []ErasedVersion) error {
 		var absent []ErasedVersion
 		for _, version := range page {
@@ -253,7 +243,9 @@ func (s *Service) recordErased(erasure Erasure, versions []ErasedVersion) error 
 		if err != nil {
 			return err
 		}
-		return errors.Join(update.ForgetVersions(erasure.Project, forgotten), update.ReclassifyTrees(erasure.Project, listErasedRoots(versions)))
+		roots := listErasedRoots(versions)
+		return errors.Join(update.ForgetVersions(erasure.Project, forgotten), update.ReclassifyTrees(erasure.Project, roots),
+			s.Policy.options.PoolQueue.AddErasures(update, erasure.Project, roots))
 	})
 }
 
@@ -326,7 +318,6 @@ func (s *Service) ReopenErasures(project claim.ProjectID) error {
 // CancelErasure makes the versions of a purge held and fetched as before. The project's other erasures become
 // unfinished, because they may cover the same versions.
 func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, purgeID blob.Ref) error {
-	defer s.reportErasure(project)
 	defer s.bus.Publish(event.Event{Type: event.RetentionChanged, Project: project})
 	defer s.refetchHeld(project)
 	err := s.tracker.UpdatePolicy(func(update completeness.Update) error {
@@ -339,7 +330,8 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 			return err == nil
 		})
 		return errors.Join(err, scanErr, batch.Delete(encodeErasureKey(project, erasureProgress, purgeID[:]), nil),
-			indexrow.DeletePrefix(batch, encodeErasureKey(project, erasureCandidate, purgeID[:])), update.ReclassifyProject(project))
+			indexrow.DeletePrefix(batch, encodeErasureKey(project, erasureCandidate, purgeID[:])), update.ReclassifyProject(project),
+			s.Policy.options.PoolQueue.AddCancel(update, project))
 	})
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ func (p *Policy) IndexDecision(update completeness.Update, mark store.Record) er
 	case actionStopCaching:
 		return batch.Delete(encodeSettingKey(project, settingCaching), nil)
 	case actionHoldPooled, actionReleasePooled:
-		return state.indexPooled(batch, decision)
+		return errors.Join(state.indexPooled(batch, decision), p.options.PoolQueue.AddHoldChanges(update, project, decision.listRoots()))
 	case actionRequestCopies:
 		for _, version := range decision.versions {
 			err = errors.Join(err, batch.Set(encodeCopyCountKey(project, version.root.Ref), binary.AppendUvarint(nil, uint64(decision.copyCount)), nil))

@@ -41,6 +41,8 @@ type PolicyOptions struct {
 	IsHosted func(claim.ProjectID) bool
 	// IsHostOnly reports whether this device follows a project only as its host. It may be nil.
 	IsHostOnly func(claim.ProjectID) bool
+	// PoolQueue may be nil.
+	PoolQueue PoolQueue
 	// Now is the clock of this device. It may be nil.
 	Now func() time.Time
 	// Logger may be nil.
@@ -96,6 +98,9 @@ func NewPolicy(options PolicyOptions) *Policy {
 	}
 	if options.IsHostOnly == nil {
 		options.IsHostOnly = options.IsHosted
+	}
+	if options.PoolQueue == nil {
+		options.PoolQueue = noPoolQueue{}
 	}
 	if options.Now == nil {
 		options.Now = time.Now

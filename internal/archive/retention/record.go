@@ -105,6 +105,14 @@ type record struct {
 	copyCount int
 }
 
+func (r record) listRoots() []tree.Root {
+	roots := make([]tree.Root, len(r.versions))
+	for index, version := range r.versions {
+		roots[index] = version.root
+	}
+	return roots
+}
+
 func (a action) hasOnlyRoots() bool {
 	return a == actionEvictRoots || a == actionRetainRoots || a == actionHoldPooled || a == actionReleasePooled
 }

@@ -3,7 +3,6 @@ package retention
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -61,8 +60,6 @@ type Service struct {
 	poolMutex sync.Mutex
 	// poolReleaseMutex is read-locked from the end of a pool's hold until its space is free. It is acquired after decisionMutex.
 	poolReleaseMutex sync.RWMutex
-	// erasureHandler is nil until SetErasureHandler.
-	erasureHandler atomic.Pointer[func(claim.ProjectID)]
 }
 
 // Start returns a service, and starts to fetch pinned files and to free the cache.

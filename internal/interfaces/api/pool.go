@@ -152,7 +152,7 @@ func (s *Server) addDeviceStatuses(ctx context.Context, devices []catalog.Device
 		if status, isKnown := statuses[device.ID]; isKnown {
 			described[index].LastSeen, described[index].Release, described[index].FreeBytes = status.LastSeen, status.Release, &status.FreeBytes
 		}
-		described[index].Host = !device.IsRevoked && !s.peer.Catalog().GetHosting(device.ID).Served.IsEmpty()
+		described[index].Host = !device.IsRevoked && s.peer.Catalog().GetHosting(device.ID).IsHost()
 	}
 	return err
 }

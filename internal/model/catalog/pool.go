@@ -39,6 +39,11 @@ func (s ProjectSet) Contains(name string) bool {
 	return s.IsAll || isNamed
 }
 
+// Includes reports whether every project of other is in the set.
+func (s ProjectSet) Includes(other ProjectSet) bool {
+	return s.IsAll || (!other.IsAll && !slices.ContainsFunc(other.Names, func(name string) bool { return !s.Contains(name) }))
+}
+
 // Equal reports whether both sets have the same projects.
 func (s ProjectSet) Equal(other ProjectSet) bool {
 	return s.IsAll == other.IsAll && slices.Equal(s.Names, other.Names)
@@ -71,13 +76,22 @@ func readProjectSet(decoder *codec.Decoder) ProjectSet {
 // Hosting is what a device offers to the pool. The zero value is that of a device that is no host.
 type Hosting struct {
 	CapacityBytes int64
-	// Accepted has the projects of which the host takes copies. It is empty while the host is leaving.
+	// Accepted has the projects whose groups the host is willing to join. It is empty while the host is leaving.
 	Accepted ProjectSet
-	// Served also has the projects of which it may still hold copies. The host follows them all.
+	// Served has the projects whose groups it is in, and which it follows. It takes copies of those that are also
+	// in Accepted, and releases its copies of the others.
 	Served ProjectSet
 }
 
-// Host is an unrevoked device that serves some project.
+// IsHost reports whether the device accepts or serves any project.
+func (h Hosting) IsHost() bool { return !h.Accepted.IsEmpty() || !h.Served.IsEmpty() }
+
+// Equal reports whether all fields are equal.
+func (h Hosting) Equal(other Hosting) bool {
+	return h.CapacityBytes == other.CapacityBytes && h.Accepted.Equal(other.Accepted) && h.Served.Equal(other.Served)
+}
+
+// Host is an unrevoked device that accepts or serves some project.
 type Host struct {
 	Device
 	Hosting
@@ -111,6 +125,7 @@ type poolSettings struct {
 // BuildHosting returns the claim body that replaces what its author offers to the pool.
 func (c *Catalog) BuildHosting(hosting Hosting, now time.Time) claim.Body {
 	value := hosting.Served.appendTo(hosting.Accepted.appendTo(binary.AppendUvarint(nil, uint64(hosting.CapacityBytes))))
+	value = codec.AppendBool(value, true) // Served is exact.
 	return c.buildBody(c.selectTimestamp(now), claim.Operation{Key: keyHost, Value: value})
 }
 
@@ -118,7 +133,9 @@ func (c *Catalog) applyHosting(signed *claim.Claim) {
 	value := signed.Operations[0].Value
 	decoder := codec.NewDecoder(value)
 	hosting := Hosting{CapacityBytes: decoder.ReadBounded(MaxCapacityBytes), Accepted: readProjectSet(decoder), Served: readProjectSet(decoder)}
-	hosting.Served = hosting.Served.Union(hosting.Accepted)
+	if isServedExact := decoder.Len() > 0 && decoder.ReadBool(); !isServedExact { // Release 0.2.0 served every accepted project.
+		hosting.Served = hosting.Served.Union(hosting.Accepted)
+	}
 	author := c.ensureDevice(signed.Author)
 	if decoder.Finish() == nil && !hosting.Accepted.IsEmpty() && signed.Timestamp > author.hosting.lastAcceptedTimestamp {
 		author.hosting.lastAccepted, author.hosting.lastAcceptedTimestamp = hosting.Accepted, signed.Timestamp
@@ -163,7 +180,7 @@ func (c *Catalog) ListHosts() (hosts []Host) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, entry := range c.hostDevices {
-		if entry.isMember() && !entry.hosting.Served.IsEmpty() {
+		if entry.isMember() && entry.hosting.IsHost() {
 			hosts = append(hosts, Host{slices.MinFunc(entry.grants, compareGrants).describeDevice(), entry.hosting.Hosting})
 		}
 	}
@@ -240,14 +257,14 @@ func (c *Catalog) getCopyCountLocked(id claim.ProjectID) int {
 	return DefaultCopyCount
 }
 
-// GetCopyCount returns a project's setting for the number of copies in the pool, and the number of hosts that serve it.
+// GetCopyCount returns a project's setting for the number of copies in the pool, and the number of hosts that accept or serve it.
 func (c *Catalog) GetCopyCount(id claim.ProjectID) (copyCount, hostCount int) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	copyCount = c.getCopyCountLocked(id)
 	if entry := c.projects[id]; entry != nil {
 		for _, host := range c.hostDevices {
-			if entry.isServedBy(host) && host.isMember() {
+			if (entry.isServedBy(host) || entry.isAcceptedBy(host)) && host.isMember() {
 				hostCount++
 			}
 		}
@@ -264,3 +281,5 @@ func (c *Catalog) GetPooledCopyCount(id claim.ProjectID) int {
 }
 
 func (p *project) isServedBy(host *device) bool { return host.hosting.Served.Contains(p.name) }
+
+func (p *project) isAcceptedBy(host *device) bool { return host.hosting.Accepted.Contains(p.name) }

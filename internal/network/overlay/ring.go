@@ -27,7 +27,16 @@ type Group struct {
 	Devices []claim.DeviceID
 	// NeedsOneNeighbor selects a neighbor on the first ring only.
 	NeedsOneNeighbor bool
+	// IsOrdered selects one neighbor by the order of Devices, and not by the rings.
+	IsOrdered bool
+	// Delegates, with NeedsOneNeighbor, are devices that have the same group. No neighbor among Devices is needed while
+	// a delegate with a later position on the first ring is connected. So the last of any connected delegates selects
+	// one, and so do the last minDirectCount of all.
+	Delegates []claim.DeviceID
 }
+
+// minDirectCount is the number of delegates that always select a neighbor among the devices of their group.
+const minDirectCount = 3
 
 // ring is the other devices of one group, in clockwise order from the local device.
 type ring struct {
@@ -50,17 +59,41 @@ func (s *Selector) SetGroups(groups []Group) {
 				members = append(members, s.getCandidate(device))
 			}
 		}
+		if group.IsOrdered {
+			s.rings[group.Project] = append(s.rings[group.Project], ring{project: group.Project, successors: members})
+			continue
+		}
 		for ringIndex := range RingCount {
-			successors := slices.Clone(members)
-			slices.SortFunc(successors, func(a, b *candidate) int {
-				return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex])
-			})
+			successors := sortByDistance(slices.Clone(members), ringIndex)
+			if len(group.Delegates) > 0 && len(successors) > 0 {
+				successors = append(s.listLaterDelegates(group.Delegates), successors...)
+			}
 			s.rings[group.Project] = append(s.rings[group.Project], s.separateHubs(ring{project: group.Project, successors: successors}, ringIndex, group.NeedsOneNeighbor)...)
 			if group.NeedsOneNeighbor {
 				break
 			}
 		}
 	}
+}
+
+func sortByDistance(members []*candidate, ringIndex int) []*candidate {
+	slices.SortFunc(members, func(a, b *candidate) int { return cmp.Compare(a.distances[ringIndex], b.distances[ringIndex]) })
+	return members
+}
+
+// listLaterDelegates returns the delegates between this device and the end of the first ring, unless they are fewer
+// than minDirectCount. It omits the hubs, which would get a link for each project.
+func (s *Selector) listLaterDelegates(delegates []claim.DeviceID) (later []*candidate) {
+	distanceToEnd := ^computePosition(0, s.self)
+	for _, device := range delegates {
+		if member := s.getCandidate(device); device != s.self && !member.isHub && member.distances[0] <= distanceToEnd {
+			later = append(later, member)
+		}
+	}
+	if len(later) < minDirectCount {
+		return nil
+	}
+	return sortByDistance(later, 0)
 }
 
 func (s *Selector) iterateRings(yield func(ring) bool) {

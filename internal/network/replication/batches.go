@@ -99,7 +99,7 @@ func (e *Engine) queueReceivedLocked(subscribed *project, entries []*inboundClai
 	}
 	for queue, next := range arrivals {
 		if subscribed.isHostOnly[e.options.Self] {
-			next.MinDelay = hostBatchInterval
+			next.MinDelay = minHostPause
 		}
 		switch {
 		case !queue.Add(next.entries, next.Arrival):

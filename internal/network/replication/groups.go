@@ -32,6 +32,7 @@ type groupState struct {
 	// expiry, unless zero, is when a decline or the need for keepers ends.
 	expiry                       time.Time
 	creationTime, minRebuildTime time.Time
+	hostLinkState
 }
 
 // getDeadline returns when to rebuild the rings. Zero means never.
@@ -192,7 +193,7 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 		}
 		state := t.groupStates[id]
 		if state == nil {
-			state = &groupState{creationTime: now}
+			state = &groupState{creationTime: now, hostLinkState: hostLinkState{directHostExpiry: now.Add(directHostDuration)}}
 			t.groupStates[id] = state
 		} else if deadline := state.getDeadline(); deadline.IsZero() || now.Before(deadline) {
 			continue
@@ -209,7 +210,7 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 
 func (t *topology) buildGroups(rebuild *groupRebuild) {
 	e, id := t.engine, rebuild.project
-	subscribers, hostGroups := e.separateHosts(id, t.excludeNeighbors(rebuild, e.listOtherSubscribers(id), t.declined))
+	subscribers, hostGroups := t.separateHosts(rebuild, t.excludeNeighbors(rebuild, e.listOtherSubscribers(id), t.declined))
 	rebuild.groups, rebuild.subscriberCount = slices.Concat(hostGroups, []overlay.Group{{Project: id, Devices: subscribers}}), len(subscribers)
 	keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {
 		return e.options.Catalog.GetMode(device, id) == catalog.ModeFollow

@@ -20,8 +20,10 @@ type project struct {
 	readiness
 	// isSuspended is set while the project needs a feature that this device lacks. It is guarded like readiness.
 	isSuspended bool
-	// isHostOnly says which subscribers, this device included, follow the project only as its hosts. It is immutable.
-	isHostOnly map[claim.DeviceID]bool
+	// isHostOnly says which subscribers, this device included, follow the project only as its hosts, and isKeeper
+	// which keep it. Both are immutable, and empty for a project without hosts.
+	isHostOnly, isKeeper map[claim.DeviceID]bool
+	hostBatch            hostBatch
 	// storeFailure is nil unless received claims wait to be stored again.
 	storeFailure *storeFailure
 	// keeperLinkExpiry is until when a follower also links to keepers. It is zero once that has ended.

@@ -46,6 +46,7 @@ func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 	defer e.mutex.Unlock()
 	for id, batch := range batches {
 		if subscribed := e.projects[id]; subscribed != nil {
+			e.expediteUnkeptClaimsLocked(subscribed)
 			subscribed.pushClaimsLocked(batch)
 			e.extendKeeperLinksLocked(subscribed)
 		}
@@ -69,6 +70,8 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 		case len(unknown) == 0:
 		case channel.session.link.QueuedBytes(transport.ClassControl) > maxPushBacklog:
 			channel.requestExchangeLocked(0)
+		case channel.isBatchedLocked():
+			channel.addToHostBatchLocked(unknown)
 		case batchSize > maxEagerBytes+fetch.MaxInlineSize || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
@@ -110,10 +113,18 @@ func (p *project) announceImportsLocked(batch []*inboundClaim) {
 }
 
 func (c *channel) announceEntries(entries []*inboundClaim) {
-	for part := range slices.Chunk(entries, maxListLength) {
+	ranks := make([]claim.Rank, len(entries))
+	for index, entry := range entries {
+		ranks[index] = entry.rank
+	}
+	c.announceRanks(ranks)
+}
+
+func (c *channel) announceRanks(ranks []claim.Rank) {
+	for part := range slices.Chunk(ranks, maxListLength) {
 		message := startList(typeAnnounce, c.project.id, len(part)*claim.RankSize)
-		for _, entry := range part {
-			message = claim.AppendRank(message, entry.rank)
+		for _, rank := range part {
+			message = claim.AppendRank(message, rank)
 		}
 		c.session.sendMessage(message)
 	}

@@ -66,6 +66,7 @@ func newTopology(e *Engine) *topology {
 		t.updateSelector(func() {
 			if t.selector.HintReachable(device); device == (claim.DeviceID{}) {
 				t.networkChangeTime = time.Now()
+				t.linkAllHostsDirectlyLocked()
 			}
 		})
 		t.updateLANDevices()

@@ -74,7 +74,7 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 	}
 	refs = slices.Compact(slices.SortedFunc(slices.Values(refs), blob.Ref.Compare))
 	return s.locations.commitUpdate(batch, func(update *locationUpdate) error {
-		update.hasRemoval = len(refs) > 0
+		update.hasRemoval, update.isDrop = len(refs) > 0, true
 		found, err := s.findLocations(refs)
 		for i, stored := range found {
 			if stored.isPresent() && stored.kind == kind {

@@ -229,6 +229,7 @@ func TestReadDropsDamagedBlob(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(f.Write(t.Context(), WriteRequest{Records: []Record{record}}), f.Close()))
 		f = openTestStore(t, fs)
 		requireEqual(t, "RemovalEpoch", 1, f.RemovalEpoch())
+		requireEqual(t, "LossEpoch", 1, f.LossEpoch())
 		f.requireStored(t, record)
 	}
 }

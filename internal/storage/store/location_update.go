@@ -19,8 +19,10 @@ type locationUpdate struct {
 	changes      []locationChange
 	hasRemoval   bool
 	hasClaimLoss bool
-	buffer       [128]byte
-	err          error
+	// isDrop is set if the removals were requested, and so are no losses.
+	isDrop bool
+	buffer [128]byte
+	err    error
 }
 
 // commitUpdate runs apply while no other update can change a location, and commits batch with its
@@ -45,6 +47,7 @@ func (t *locationTable) commitUpdate(batch *pebble.Batch, apply func(*locationUp
 		}
 	}
 	epoch := update.advanceCounter(tableRemovalEpoch, t.removalEpoch.Load(), update.hasRemoval)
+	lossEpoch := update.advanceCounter(tableLossEpoch, t.lossEpoch.Load(), update.hasRemoval && !update.isDrop)
 	claimLossCount := update.advanceCounter(tableClaimLossCount, t.claimLossCount.Load(), update.hasClaimLoss)
 	if update.err != nil {
 		return update.err
@@ -56,6 +59,7 @@ func (t *locationTable) commitUpdate(batch *pebble.Batch, apply func(*locationUp
 	}
 	t.lost.removeStored(update.changes)
 	t.removalEpoch.Store(epoch)
+	t.lossEpoch.Store(lossEpoch)
 	t.claimLossCount.Store(claimLossCount)
 	t.publishRows(update.rows...)
 	t.recent.addLocations(update.changes)

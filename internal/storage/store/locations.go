@@ -25,11 +25,11 @@ type locationTable struct {
 	index *index
 	lost  *lostClaims
 	// mutex serializes updates. No callback runs under it, so a Read inside the Indexer can drop a blob.
-	mutex          sync.Mutex
-	removalEpoch   atomic.Uint64
-	claimLossCount atomic.Uint64
-	recent         recentLocations
-	filter         refFilter
+	mutex                   sync.Mutex
+	removalEpoch, lossEpoch atomic.Uint64
+	claimLossCount          atomic.Uint64
+	recent                  recentLocations
+	filter                  refFilter
 
 	// The pack rows are also in memory. A pack is in packs before any location refers to it.
 	packsMutex       sync.RWMutex
@@ -40,7 +40,8 @@ type locationTable struct {
 
 func loadLocationTable(x *index, lost *lostClaims) (*locationTable, error) {
 	table := &locationTable{index: x, lost: lost, packs: map[packID]packRow{}}
-	err := errors.Join(table.loadCounter(tableRemovalEpoch, &table.removalEpoch), table.loadCounter(tableClaimLossCount, &table.claimLossCount))
+	err := errors.Join(table.loadCounter(tableRemovalEpoch, &table.removalEpoch), table.loadCounter(tableLossEpoch, &table.lossEpoch),
+		table.loadCounter(tableClaimLossCount, &table.claimLossCount))
 	if err != nil {
 		return nil, err
 	}

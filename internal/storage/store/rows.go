@@ -21,6 +21,7 @@ const (
 	tableScopedLocations = 0x08 // scope, ref -> location; tableLocations has the open scope
 
 	tableKnownSequence = 0x0a // the highest sequence that was in use at a start, or whose bulk pack was compacted
+	tableLossEpoch     = 0x0d
 )
 
 // position is the address of a record header.

@@ -260,6 +260,9 @@ func (s *Store) Stats() Stats { return s.locations.getStats() }
 // damage handler runs. A cached result that a blob is present stays valid while the counter is unchanged.
 func (s *Store) RemovalEpoch() uint64 { return s.locations.removalEpoch.Load() }
 
+// LossEpoch is RemovalEpoch without the removals of DropBlobs. It increases when blobs are damaged or gone.
+func (s *Store) LossEpoch() uint64 { return s.locations.lossEpoch.Load() }
+
 // ClaimLossCount returns the number of indexed claims that were dropped as damaged since the index was built.
 func (s *Store) ClaimLossCount() uint64 { return s.locations.claimLossCount.Load() }
 

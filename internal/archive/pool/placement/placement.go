@@ -38,6 +38,7 @@ type Host struct {
 	CapacityBytes, RoomBytes int64
 	// IsAbsent makes its copies stop counting. IsUnreachable only keeps it from being chosen, and voids its reservations.
 	IsAbsent, IsUnreachable bool
+	Link                    LinkClass
 }
 
 // Role is a host's relation to one project.
@@ -45,6 +46,8 @@ type Role struct {
 	*Host
 	// IsLeaving is set if the host releases all of its copies of the project, and IsPaused if it cannot take any now.
 	IsLeaving, IsPaused bool
+	// IsSurplus is set if the group does not need the host. It then takes only what the others cannot.
+	IsSurplus bool
 }
 
 // IsStaying reports whether the host's copies count.
@@ -192,10 +195,20 @@ func (v *View) countHoldings(t Tree) (a Assessment) {
 	return a
 }
 
+// The penalties of a candidate. Each outweighs all later ones, and the last outweighs the LinkClass, which applies to footage.
+const (
+	penaltyDeclined  = 16
+	penaltySurplus   = 8
+	penaltyUnrelated = 4
+)
+
+// minFootageSize is the size from which a tree prefers fast hosts.
+const minFootageSize = 4 << 20
+
 // candidate is a host with its rank for one tree.
 type candidate struct {
 	*Host
-	// tier orders before distance. It is lower for a holder of another version, and higher for a host that is passed over.
+	// tier orders before distance. It is the sum of the penalties that apply.
 	tier     int
 	distance float64
 }
@@ -214,18 +227,15 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 		if role.RoomBytes < t.Size || !role.isWilling() || (!isShort && slices.Contains(a.members, role.Member)) {
 			continue
 		}
-		switch state := t.GetState(role.Key); {
-		case state == Declined && passesOver:
-			candidates = append(candidates, candidate{role.Host, 2, computeDistance(t.Permanode, role.Host)})
-		case state == Declined || state == None:
-			candidates = append(candidates, candidate{role.Host, 0, computeDistance(t.Permanode, role.Host)})
+		if state := t.GetState(role.Key); state == Declined || state == None {
+			candidates = append(candidates, candidate{role.Host, role.computeTier(t.Size, state == Declined && passesOver), computeDistance(t.Permanode, role.Host)})
 		}
 	}
 	if len(candidates) > 1 && t.ListRelatedHosts != nil {
 		related := t.ListRelatedHosts()
 		for index := range candidates {
-			if slices.Contains(related, candidates[index].Key) {
-				candidates[index].tier--
+			if !slices.Contains(related, candidates[index].Key) {
+				candidates[index].tier += penaltyUnrelated
 			}
 		}
 	}
@@ -241,6 +251,24 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 		a.addMember(candidates[best].Member)
 		candidates = slices.Delete(candidates, best, best+1)
 	}
+}
+
+// computeTier lets a fast host that is nearly full count as a slow one, so that its room lasts for repairs and edits.
+func (r Role) computeTier(size int64, isPassedOver bool) (tier int) {
+	switch {
+	case size < minFootageSize:
+	case r.HasOpenRoom():
+		tier = int(r.Link)
+	default:
+		tier = int(LinkSlow)
+	}
+	if r.IsSurplus {
+		tier += penaltySurplus
+	}
+	if isPassedOver {
+		tier += penaltyDeclined
+	}
+	return tier
 }
 
 // findBest returns the index of the first in rank among the accepted candidates, or -1.
