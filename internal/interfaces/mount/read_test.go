@@ -7,10 +7,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -259,7 +265,21 @@ func TestReadersOfUnavailableFilesWaitInParallel(t *testing.T) {
 	}
 	follower.SyncProjects()
 	keeper.Stop()
-	film, _ := startMount(t, follower, mount.Options{Timeout: 60 * longTimeout, IsStreaming: true})
+	var requestedRefs sync.Map
+	var requestedCount atomic.Int64
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: follower.Address()})
+	forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if ref := request.URL.Query().Get("ref"); ref != "" {
+			if _, isKnown := requestedRefs.LoadOrStore(ref, nil); !isKnown {
+				requestedCount.Add(1)
+			}
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	connect := func() (*client.Client, error) { return client.New(proxy.Listener.Addr().String(), follower.Token), nil }
+	film, _ := startMount(t, follower, mount.Options{Connect: connect, Timeout: 60 * longTimeout, IsStreaming: true})
 	for index := range readerCount {
 		command := exec.Command(testutil.FindProgram(t, "cat"), fmt.Sprint(film, "/", index))
 		testutil.RequireNoError(t, command.Start())
@@ -269,8 +289,8 @@ func TestReadersOfUnavailableFilesWaitInParallel(t *testing.T) {
 		}()
 	}
 	testutil.WaitUntil(t, func() error {
-		if actual := len(follower.Node.Replication().ListTransfers()); actual < readerCount {
-			return fmt.Errorf("expected %d transfers, actual %d", readerCount, actual)
+		if actual := requestedCount.Load(); actual < readerCount {
+			return fmt.Errorf("expected requests for %d files, actual %d", readerCount, actual)
 		}
 		return nil
 	})
