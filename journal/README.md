@@ -41,6 +41,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Storing a SQLite database as one image](sqlite-images.md)
 - [Resolutions, restores and reverts follow ancestry](true-ancestry.md)
 - [The diff and the three-way merge of text](text-merge.md)
+- [Locks: arbiters, and lock levels in place of timestamps](locks.md)
 - [Merge records, and who writes them](merge-records.md)
 - [Reading the log without an index of its own](log-index.md)
 - [Parts of bundles, renames to a bundle's name, and killed programs](partial-bundles.md)

@@ -48,9 +48,17 @@ func readSource(ctx context.Context, requestedVersion string) (source sourceTree
 		if err != nil {
 			return source, err
 		}
+		if strings.HasSuffix(path, ".md") {
+			data = unlinkSourceFiles(data)
+		}
 		source.manual = append(source.manual, file{path: path, data: data})
 	}
 	return source, nil
+}
+
+// unlinkSourceFiles replaces the links to the journal and the code, which a release lacks, by their text.
+func unlinkSourceFiles(page []byte) []byte {
+	return regexp.MustCompile(`\[([^\]]+)\]\((?:\.\./)?(?:journal|internal|cmd|client|apitype)\b[^)]*\)`).ReplaceAll(page, []byte("$1"))
 }
 
 func selectVersion(checkout fs.FS, requested string) (string, error) {

@@ -43,10 +43,10 @@ func (t inviteToken) encodeText() string {
 	return invitePrefix + newInviteEncoding().EncodeToString(t.encodeBytes())
 }
 
-// parseInviteToken ignores letter case, and the white space, quotes and punctuation that a message added.
+// parseInviteToken ignores letter case, and the white space, quotes, punctuation and ">" of quoted lines that a message added.
 // Its errors do not quote text, which contains a secret.
 func parseInviteToken(text string) (inviteToken, error) {
-	text = strings.TrimFunc(removeWhiteSpace(text), func(r rune) bool { return unicode.In(r, unicode.Punct, unicode.Symbol) })
+	text = strings.TrimFunc(strings.ReplaceAll(removeWhiteSpace(text), ">", ""), func(r rune) bool { return unicode.In(r, unicode.Punct, unicode.Symbol) })
 	encoded, hasPrefix := strings.CutPrefix(strings.ToLower(text), invitePrefix)
 	if !hasPrefix {
 		return inviteToken{}, errcode.Invalid.Errorf(`invite does not start with %q: pass the output of "pmesh invite"`, invitePrefix)

@@ -62,3 +62,12 @@ func TestSnapshotFileCoversWaitingSaversWithOneWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestInviteThatAMailProgramWrappedAndQuotedParses(t *testing.T) {
+	expected := inviteToken{addresses: []string{"192.0.2.1:7000"}}
+	text := expected.encodeText()
+	actual, err := parseInviteToken("> > " + text[:60] + "\r\n> > " + text[60:] + "\r\n>\r\n")
+	if err != nil || !bytes.Equal(expected.encodeBytes(), actual.encodeBytes()) {
+		t.Fatalf("expected %v, actual %v, error %v", expected, actual, err)
+	}
+}

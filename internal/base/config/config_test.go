@@ -59,12 +59,19 @@ func TestLoadNamesLineAndCause(t *testing.T) {
 		`listen = [":1"]`:       `listen: expected a single value`,
 		`upload_limit = "4bps"`: `upload_limit: rate "4bps"`,
 		`purge_delay = "6m"`:    `purge_delay: value "6m" may mean minutes or months`,
+		`repair_after = "1m"`:   `repair_after: value "1m" may mean minutes or months`,
 		`api =`:                 `"api =" is not valid TOML`,
 	} {
 		_, actual := Load(writeConfigText(t, "mdns = true\n\n"+line))
 		if !errors.Is(actual, errcode.Invalid) || !strings.Contains(actual.Error(), "line 3: "+expected) {
 			t.Errorf("%q: expected an error with %q, actual %v", line, expected, actual)
 		}
+	}
+}
+
+func TestErrorNamesUTF16(t *testing.T) {
+	if _, actual := Load(writeConfigText(t, "\xff\xfem\x00d\x00n\x00s\x00")); actual == nil || !strings.Contains(actual.Error(), "UTF-16") {
+		t.Errorf("expected an error that names UTF-16, actual %v", actual)
 	}
 }
 

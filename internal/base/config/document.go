@@ -25,6 +25,9 @@ type assignment struct {
 }
 
 func parseDocument(data []byte) (*document, error) {
+	if bytes.IndexByte(data, 0) >= 0 {
+		return nil, errors.New("the file has NUL bytes, as one in UTF-16 does; save it as UTF-8")
+	}
 	parsed := &document{data: bytes.TrimPrefix(data, []byte("\ufeff")), config: NewDefault()}
 	var parser unstable.Parser
 	parser.Reset(parsed.data)

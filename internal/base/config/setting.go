@@ -30,7 +30,7 @@ func (c *Config) listSettings() []setting {
 		bindString("public_address", "External HOST:PORT of a port that is forwarded by hand, or empty.", &c.PublicAddress, parsePublicAddress, strings.TrimSpace),
 		bindValue("min_copies", "Copies that other devices must confirm before content is evicted.", &c.MinCopies, parseMinCopies, strconv.Itoa),
 		bindString("repair_after", "How long a host may be silent before the pool replaces its copies.", &c.RepairAfter, parseDelay, formatDays),
-		bindString("purge_delay", "Running time between the arrival of a purge and the deletion of its bytes.", &c.PurgeDelay, parsePurgeDelay, formatDays),
+		bindString("purge_delay", "Running time between the arrival of a purge and the deletion of its bytes.", &c.PurgeDelay, parseDelay, formatDays),
 		bindString("reserve", "Free disk space at which fetching stops.", &c.ReserveBytes, units.ParseSize, formatSize),
 		bindString("cache_size", `Bound on the files that were only read here, such as "200 GB", or "off".`, &c.CacheBytes, parseCacheSize, formatCacheSize),
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
@@ -72,20 +72,16 @@ func (s setting) appendAssignment(data []byte) []byte {
 	return fmt.Appendf(data, "# %s\n%s = %s\n", s.comment, s.key, s.formatLiteral())
 }
 
+// parseDelay refuses "6m", because minutes in place of months would delete or move copies far too early.
 func parseDelay(text string) (time.Duration, error) {
+	if count, isAmbiguous := units.ParseAmbiguousMinutes(text); isAmbiguous {
+		return 0, fmt.Errorf(`value %.80q may mean minutes or months; write "%dmin" or "%dd"`, text, count, 30*count)
+	}
 	value, err := units.ParseDuration(text)
 	if err == nil && value < time.Second {
 		err = fmt.Errorf("value %.80q is less than 1s", text)
 	}
 	return value, err
-}
-
-// parsePurgeDelay refuses "6m", because minutes in place of months would delete bytes that could still be recovered.
-func parsePurgeDelay(text string) (time.Duration, error) {
-	if count, isAmbiguous := units.ParseAmbiguousMinutes(text); isAmbiguous {
-		return 0, fmt.Errorf(`value %.80q may mean minutes or months; write "%dmin" or "%dd"`, text, count, 30*count)
-	}
-	return parseDelay(text)
 }
 
 func formatDays(value time.Duration) string {

@@ -1,15 +1,18 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 )
+
+// sourceVersion is the version of a build from an untagged checkout.
+const sourceVersion = "v0.3.0-dev"
 
 // releaseVersion is empty unless pmesh-release sets it through the linker, which cannot set a constant.
 var releaseVersion string
@@ -31,9 +34,17 @@ func newVersionCommand(app *application) *cobra.Command {
 }
 
 func readBuildInfo() apitype.BuildInfo {
-	info := apitype.BuildInfo{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Faults: peer.HasFaultHooks}
-	if build, isPresent := debug.ReadBuildInfo(); isPresent {
-		info.Version = cmp.Or(releaseVersion, build.Main.Version, info.Version)
+	return apitype.BuildInfo{Version: selectVersion(), GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Faults: peer.HasFaultHooks}
+}
+
+// selectVersion replaces the "v0.0.0" with which Go starts the version of a commit that follows no tag.
+func selectVersion() string {
+	build, isPresent := debug.ReadBuildInfo()
+	switch {
+	case releaseVersion != "":
+		return releaseVersion
+	case !isPresent || !strings.HasPrefix(build.Main.Version, "v"):
+		return sourceVersion
 	}
-	return info
+	return strings.Replace(build.Main.Version, "v0.0.0-", sourceVersion+".", 1)
 }
