@@ -60,7 +60,7 @@ func (f *runFlags) runInHouseholds(command *cobra.Command, plan *schedule.Schedu
 	if err != nil {
 		return fmt.Errorf("create the households' network: %w", err)
 	}
-	options.Cluster.Network, options.Traffic = households, households
+	options.Cluster.Network, options.ReadLinkTraffic = households, households.ReadLinkTraffic
 	// The routers map no ports on request. A later setting overrides these.
 	options.Cluster.Settings = append([]string{netlab.MDNSSetting, "port_mapping = false"}, options.Cluster.Settings...)
 	err = runner.Run(command.Context(), plan, history, options)

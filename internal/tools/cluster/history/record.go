@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -242,7 +240,24 @@ type Usage struct {
 // Machine is a sample of the counters of a runner's machine and of its households' links.
 type Machine struct {
 	Time Time `json:"time_us"`
-	launcher.MachineUsage
+	MachineUsage
 	// Links is not empty.
-	Links []network.LinkTraffic `json:"links"`
+	Links []LinkTraffic `json:"links"`
+}
+
+// MachineUsage holds the counters of a whole machine. The CPU times are sums over its cores.
+type MachineUsage struct {
+	BusySeconds float64 `json:"busy_s"`
+	IdleSeconds float64 `json:"idle_s"`
+	// StealSeconds is the time that a hypervisor gave to others.
+	StealSeconds float64 `json:"steal_s"`
+	// DiskSeconds is the time in which the busiest disk had requests.
+	DiskSeconds float64 `json:"disk_s"`
+}
+
+// LinkTraffic counts the bytes that a household's devices have sent to their router, and received from it.
+type LinkTraffic struct {
+	Household     int   `json:"household"`
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
 }

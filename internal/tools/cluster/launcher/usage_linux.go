@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 )
 
 // ReadProcessUsage measures a running process. The PSS is optional because it needs a walk of the page tables.
@@ -38,15 +40,15 @@ func ReadProcessTraffic(processID int) (readBytes, writtenBytes uint64, err erro
 }
 
 // ReadMachineUsage returns the counters since the machine's start.
-func ReadMachineUsage() (MachineUsage, error) {
+func ReadMachineUsage() (history.MachineUsage, error) {
 	processes, processErr := procfs.NewDefaultFS()
 	devices, deviceErr := blockdevice.NewDefaultFS()
 	if err := errors.Join(processErr, deviceErr); err != nil {
-		return MachineUsage{}, err
+		return history.MachineUsage{}, err
 	}
 	stat, statErr := processes.Stat()
 	cpu := stat.CPUTotal
-	usage := MachineUsage{
+	usage := history.MachineUsage{
 		BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, IdleSeconds: cpu.Idle + cpu.Iowait, StealSeconds: cpu.Steal,
 	}
 	disks, diskErr := devices.ProcDiskstats()

@@ -2,6 +2,8 @@
 
 package launcher
 
+import "github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+
 import "errors"
 
 // ReadProcessUsage returns zeros, because this system has no /proc.
@@ -13,4 +15,4 @@ func ReadProcessTraffic(int) (readBytes, writtenBytes uint64, err error) {
 }
 
 // ReadMachineUsage returns zeros.
-func ReadMachineUsage() (MachineUsage, error) { return MachineUsage{}, nil }
+func ReadMachineUsage() (history.MachineUsage, error) { return history.MachineUsage{}, nil }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
@@ -232,11 +233,11 @@ func (n *HouseholdNetwork) listLocalHouseholds() (households []int) {
 	return households
 }
 
-// ReadLinkTraffic implements network.TrafficReader.
-func (n *HouseholdNetwork) ReadLinkTraffic() ([]network.LinkTraffic, error) {
-	var result []network.LinkTraffic
+// ReadLinkTraffic returns the counters of the households of this machine.
+func (n *HouseholdNetwork) ReadLinkTraffic() ([]history.LinkTraffic, error) {
+	var result []history.LinkTraffic
 	for _, household := range n.listLocalHouseholds() {
-		traffic := network.LinkTraffic{Household: household}
+		traffic := history.LinkTraffic{Household: household}
 		err := n.routers[household].RunInside(func() (err error) {
 			// What the router receives from the LAN is what the household sends.
 			traffic.SentBytes, traffic.ReceivedBytes, err = readInterfaceBytes(lanInterface)

@@ -33,18 +33,6 @@ type Network interface {
 	Close() error
 }
 
-// LinkTraffic counts the bytes that a household's devices have sent to their router, and received from it.
-type LinkTraffic struct {
-	Household     int   `json:"household"`
-	SentBytes     int64 `json:"sent_bytes"`
-	ReceivedBytes int64 `json:"received_bytes"`
-}
-
-// TrafficReader reads the counters of the households of this machine.
-type TrafficReader interface {
-	ReadLinkTraffic() ([]LinkTraffic, error)
-}
-
 // Loopback puts every peer on 127.0.0.1. It is portable, needs no privileges and cannot partition.
 // The zero value is ready to use.
 type Loopback struct {

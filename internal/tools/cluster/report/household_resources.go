@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 )
 
 // fullLinkShare is the share of its rate from which a link counts as full.
@@ -67,12 +66,12 @@ func (l machineLoad) isSaturated() bool { return l.Busy+l.Steal >= 0.9 }
 // machineIndex is indexed by household.
 type machineIndex struct {
 	loads  [][]machineLoad
-	totals []network.LinkTraffic
+	totals []history.LinkTraffic
 }
 
 func newMachineIndex(h *history.History) *machineIndex {
-	index := &machineIndex{loads: make([][]machineLoad, len(h.Households)), totals: make([]network.LinkTraffic, len(h.Households))}
-	previousSamples, previousLinks := make([]*history.Machine, len(h.Households)), make([]network.LinkTraffic, len(h.Households))
+	index := &machineIndex{loads: make([][]machineLoad, len(h.Households)), totals: make([]history.LinkTraffic, len(h.Households))}
+	previousSamples, previousLinks := make([]*history.Machine, len(h.Households)), make([]history.LinkTraffic, len(h.Households))
 	for _, sample := range h.Machines {
 		for _, link := range sample.Links {
 			household := link.Household

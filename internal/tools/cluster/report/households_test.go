@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -47,8 +45,8 @@ func TestClipsAreComparedWithTheirLinks(t *testing.T) {
 	f.addPut(2000, "second", 50_000, 55_000).Size = 10e6
 	for index, byteCount := range []int64{1e6, 31e6} {
 		f.Machines = append(f.Machines, &history.Machine{
-			Time: convertTime(60_000 * index), MachineUsage: launcher.MachineUsage{BusySeconds: float64(index), IdleSeconds: float64(3 * index)},
-			Links: []network.LinkTraffic{{Household: 0, SentBytes: byteCount}, {Household: 1, ReceivedBytes: byteCount}},
+			Time: convertTime(60_000 * index), MachineUsage: history.MachineUsage{BusySeconds: float64(index), IdleSeconds: float64(3 * index)},
+			Links: []history.LinkTraffic{{Household: 0, SentBytes: byteCount}, {Household: 1, ReceivedBytes: byteCount}},
 		})
 	}
 	result := f.buildReport(t).Households

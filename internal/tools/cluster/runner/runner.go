@@ -20,7 +20,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/feature"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
-	"github.com/permanode-mesh/pmesh/internal/tools/cluster/network"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
 
@@ -43,8 +42,8 @@ type Options struct {
 	IdleDuration time.Duration
 	// ProfileDirectory, if set, receives the peers' merged cpu.pprof and heap.pprof.
 	ProfileDirectory string
-	// Traffic, if set, is sampled together with the machine's counters.
-	Traffic network.TrafficReader
+	// ReadLinkTraffic, if set, is sampled together with the machine's counters.
+	ReadLinkTraffic func() ([]history.LinkTraffic, error)
 	// Shard is set if other runners drive the rest of the peers.
 	Shard *Shard
 	// AttachedPeers, if set, are the running peers of a new mesh. The runner starts none and applies no

@@ -30,9 +30,9 @@ func (r *runner) sampleContinuously(ctx context.Context, start time.Time) {
 
 // sampleMachine records the counters of the machine and of its households' links once in every machineSampleInterval.
 func (r *runner) sampleMachine(ctx context.Context, start time.Time) {
-	for next := start; r.options.Traffic != nil && timing.SleepUntil(ctx, next) == nil; next = next.Add(machineSampleInterval) {
+	for next := start; r.options.ReadLinkTraffic != nil && timing.SleepUntil(ctx, next) == nil; next = next.Add(machineSampleInterval) {
 		usage, usageErr := launcher.ReadMachineUsage()
-		links, linkErr := r.options.Traffic.ReadLinkTraffic()
+		links, linkErr := r.options.ReadLinkTraffic()
 		if err := cmp.Or(usageErr, linkErr); err != nil {
 			r.logger.Warn("cannot read the machine's counters", "error", err)
 			return
