@@ -106,11 +106,12 @@ type candidate struct {
 }
 
 // selectGroup splits writes, which are in the order of submission, and keeps that order in both results.
-func (s *groupSelector) selectGroup(writes []*pendingWrite) (group, remaining []*pendingWrite) {
+// With isLightOnly the group may be empty.
+func (s *groupSelector) selectGroup(writes []*pendingWrite, isLightOnly bool) (group, remaining []*pendingWrite) {
 	candidates := listCandidates(writes)
 	hasLight := slices.ContainsFunc(candidates, func(c candidate) bool { return c.isLight })
 	hasHeavy := slices.ContainsFunc(candidates, func(c candidate) bool { return !c.isLight })
-	isLightGroup := hasLight && hasHeavy && s.lightCredit > 0
+	isLightGroup := isLightOnly || (hasLight && hasHeavy && s.lightCredit > 0)
 	if isLightGroup {
 		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return !c.isLight })
 	}
@@ -130,7 +131,7 @@ func (s *groupSelector) selectGroup(writes []*pendingWrite) (group, remaining []
 		}
 	}
 	if isLightGroup {
-		s.lightCredit -= max(size.getWork(), maxLightWork)
+		s.lightCredit = max(s.lightCredit-max(size.getWork(), maxLightWork), 0)
 	} else {
 		s.lightCredit = max(size.getWork(), maxLightWork)
 	}

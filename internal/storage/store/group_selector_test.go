@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,7 +36,7 @@ func countOperations(writes []*pendingWrite) (count int) {
 func TestEditsOvertakeABacklogAndItsWaitingDecision(t *testing.T) {
 	selector := newGroupSelector(maxGroupBytes)
 	save, otherProjectEdit := newClaimWrite(1, true, 2), newClaimWrite(2, false, 2)
-	group, _ := selector.selectGroup(append(listBacklog(1, 100), newDecisionWrite(), save, otherProjectEdit))
+	group, _ := selector.selectGroup(append(listBacklog(1, 100), newDecisionWrite(), save, otherProjectEdit), false)
 	if expected := []*pendingWrite{save, otherProjectEdit}; !slices.Equal(expected, group) {
 		t.Fatalf("expected a group of the two edits, actual %d requests", len(group))
 	}
@@ -44,7 +45,7 @@ func TestEditsOvertakeABacklogAndItsWaitingDecision(t *testing.T) {
 func TestShortReceivedWriteSharesTheFsyncOfASave(t *testing.T) {
 	selector := newGroupSelector(maxGroupBytes)
 	writes := []*pendingWrite{newClaimWrite(1, false, 2), newDecisionWrite(), newClaimWrite(1, true, 2)}
-	if group, _ := selector.selectGroup(writes); !slices.Equal(writes, group) {
+	if group, _ := selector.selectGroup(writes, false); !slices.Equal(writes, group) {
 		t.Fatalf("expected one group of %d requests, actual %d", len(writes), len(group))
 	}
 }
@@ -52,7 +53,7 @@ func TestShortReceivedWriteSharesTheFsyncOfASave(t *testing.T) {
 func TestConstantSavesDoNotStarveABacklog(t *testing.T) {
 	selector, writes := newGroupSelector(maxGroupBytes), listBacklog(1, 100)
 	for range 2 * countOperations(writes) / maxLightWork {
-		_, writes = selector.selectGroup(append(writes, newClaimWrite(2, true, 2)))
+		_, writes = selector.selectGroup(append(writes, newClaimWrite(2, true, 2)), false)
 	}
 	requireEqual(t, "queued requests", 0, len(writes))
 }
@@ -71,7 +72,7 @@ func TestGroupSizeFollowsTheMeasuredTimes(t *testing.T) {
 		for range 50 {
 			selector.recordTimes(listBacklog(1, 1), groupTimes{disk: test.diskTime, index: 256 * test.operationTime})
 		}
-		group, _ := selector.selectGroup(listBacklog(1, 100))
+		group, _ := selector.selectGroup(listBacklog(1, 100), false)
 		requireEqual(t, "operations with "+test.name, test.expected, countOperations(group))
 	}
 }
@@ -88,7 +89,7 @@ func TestSelectionKeepsTheOrderOfEachFlowAndOfDecisions(t *testing.T) {
 			}
 			submitted, queued = append(submitted, write), append(queued, write)
 		}
-		group, remaining := selector.selectGroup(queued)
+		group, remaining := selector.selectGroup(queued, false)
 		if len(group) == 0 && len(queued) > 0 {
 			t.Fatalf("expected a group of the %d queued requests, actual none", len(queued))
 		}
@@ -107,7 +108,7 @@ func TestSelectionKeepsTheOrderOfEachFlowAndOfDecisions(t *testing.T) {
 
 // countGroups submits 40 requests a second for 10 s to a disk with the given fsync time.
 func countGroups(diskTime time.Duration, isPaced bool) (groupCount int) {
-	queue := newCommitQueue(maxGroupBytes, func([]*pendingWrite) groupTimes {
+	queue := newCommitQueue(maxGroupBytes, func() bool { return false }, func([]*pendingWrite) groupTimes {
 		groupCount++
 		time.Sleep(diskTime)
 		return groupTimes{disk: diskTime}
@@ -149,4 +150,26 @@ func TestProjectThatFillsTheDiskLeavesTheOthersTheirShares(t *testing.T) {
 	requireEqual(t, "room for the first project", false, shares.hasRoom(ClaimScope{}, fileSize, freeBytes, reserve))
 	shares.take(ClaimScope{}, fileSize, 2*reserve, reserve)
 	requireEqual(t, "room after the shortage has ended once", true, shares.hasRoom(ClaimScope{}, fileSize, freeBytes, reserve))
+}
+
+func TestSavePassesABacklogThatWaitsForTheIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isIndexBehind atomic.Bool
+		isIndexBehind.Store(true)
+		queue := newCommitQueue(maxGroupBytes, isIndexBehind.Load, func([]*pendingWrite) groupTimes { return groupTimes{} })
+		var doneCount atomic.Int64
+		submit := func(write *pendingWrite) {
+			if write.done = func(error) { doneCount.Add(1) }; queue.enqueue(write) {
+				go queue.commitAll()
+			}
+			time.Sleep(time.Second)
+		}
+		submit(newClaimWrite(1, false, 2000))
+		requireEqual(t, "requests done beside a full index", int64(0), doneCount.Load())
+		submit(newClaimWrite(1, true, 2))
+		requireEqual(t, "requests done after a save", int64(1), doneCount.Load())
+		isIndexBehind.Store(false)
+		time.Sleep(time.Second)
+		requireEqual(t, "requests done in the end", int64(2), doneCount.Load())
+	})
 }

@@ -38,7 +38,9 @@ const (
 	maxMemTableBytes      = 4 * memTableSize
 	maxLevel0Sublevels    = 16
 	capacityCheckInterval = memTableSize / 4
-	capacityPollInterval  = 5 * time.Millisecond
+	// lightBacklogFactor raises those bounds for light groups, so that an edit passes a catch-up that waits.
+	lightBacklogFactor   = 2
+	capacityPollInterval = 5 * time.Millisecond
 
 	corruptionMarkerName = "CORRUPT"
 )
@@ -208,19 +210,36 @@ func (x *index) commitBatch(batch *pebble.Batch) error {
 	return batch.Commit(pebble.NoSync)
 }
 
+// exceedsBacklog reports whether flushes or compactions are behind by more than factor times their bounds.
+func (x *index) exceedsBacklog(factor int32) bool {
+	if x.uncheckedBytes.Load() < capacityCheckInterval || x.getFailure() != nil {
+		return false
+	}
+	metrics := x.db.Metrics()
+	memTableBytes, sublevelCount := metrics.MemTable.Size, metrics.Levels[0].Sublevels
+	if memTableBytes <= maxMemTableBytes && sublevelCount <= maxLevel0Sublevels {
+		x.uncheckedBytes.Store(0)
+	}
+	return memTableBytes > uint64(factor)*maxMemTableBytes || sublevelCount > factor*maxLevel0Sublevels
+}
+
+// isBehind reports whether large writes should wait. It is false if waitForCapacity would fail instead.
+func (x *index) isBehind() bool { return x.fs.backgroundErr.Load() == nil && x.exceedsBacklog(1) }
+
 // waitForCapacity is the back-pressure of the index. It replaces the write stall of Pebble, which never
 // ends while flushes fail, for example on a full disk.
-func (x *index) waitForCapacity() error {
-	for x.uncheckedBytes.Load() >= capacityCheckInterval && x.getFailure() == nil {
-		if metrics := x.db.Metrics(); metrics.MemTable.Size <= maxMemTableBytes && metrics.Levels[0].Sublevels <= maxLevel0Sublevels {
-			x.uncheckedBytes.Store(0)
-		} else if err := x.fs.backgroundErr.Load(); err != nil {
+func (x *index) waitForCapacity() error { return x.waitForBacklog(1) }
+
+func (x *index) waitForBacklog(factor int32) error {
+	for {
+		if err := x.fs.backgroundErr.Load(); err != nil && x.exceedsBacklog(1) {
 			return fmt.Errorf("write index: %w", *err)
-		} else {
-			time.Sleep(capacityPollInterval)
 		}
+		if !x.exceedsBacklog(factor) {
+			return x.getFailure()
+		}
+		time.Sleep(capacityPollInterval)
 	}
-	return x.getFailure()
 }
 
 // addReplayCost accounts for committed records and starts a flush when their replay would take too long.

@@ -31,6 +31,8 @@ type groupTimes struct {
 // requests that arrive meanwhile wait for the next group. An empty queue has no goroutine and no timer.
 type commitQueue struct {
 	commit func([]*pendingWrite) groupTimes
+	// isIndexBehind reports whether flows with a backlog have to wait.
+	isIndexBehind func() bool
 
 	mutex     sync.Mutex
 	writes    []*pendingWrite // in the order of submission
@@ -41,8 +43,8 @@ type commitQueue struct {
 	isClosing bool
 }
 
-func newCommitQueue(maxGroupBytes int64, commit func([]*pendingWrite) groupTimes) *commitQueue {
-	return &commitQueue{commit: commit, selector: newGroupSelector(maxGroupBytes), pacer: batching.NewPacer(diskPolicy)}
+func newCommitQueue(maxGroupBytes int64, isIndexBehind func() bool, commit func([]*pendingWrite) groupTimes) *commitQueue {
+	return &commitQueue{commit: commit, isIndexBehind: isIndexBehind, selector: newGroupSelector(maxGroupBytes), pacer: batching.NewPacer(diskPolicy)}
 }
 
 // enqueue adds write and reports whether the caller became the leader, which must call commitAll or commitOnce.
@@ -132,12 +134,20 @@ func (q *commitQueue) commitOnce() (isLeader bool) {
 	return q.electLeaderLocked()
 }
 
+// takeGroup waits while the index is behind and no request may pass. The result is empty if all were canceled.
 func (q *commitQueue) takeGroup() (group []*pendingWrite) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.pacer.RecordStart(time.Now())
-	group, q.writes = q.selector.selectGroup(q.writes)
-	return group
+	for {
+		isIndexBehind := q.isIndexBehind()
+		q.mutex.Lock()
+		q.pacer.RecordStart(time.Now())
+		group, q.writes = q.selector.selectGroup(q.writes, isIndexBehind)
+		isEmpty := len(q.writes) == 0
+		q.mutex.Unlock()
+		if len(group) > 0 || isEmpty {
+			return group
+		}
+		time.Sleep(capacityPollInterval)
+	}
 }
 
 // cancel removes write and reports whether it was still queued.

@@ -227,7 +227,7 @@ func (s *Store) open(options Options) (err error) {
 	s.tables.minSealedSize, s.tables.isErased = cmp.Or(options.minSealedSize, defaultMinSealedSize), map[packName]bool{}
 	s.space.packSize = cmp.Or(options.packSize, s.space.packSize)
 	for packClass := range packClassCount {
-		s.queues[packClass] = newCommitQueue(min(maxGroupBytes, s.space.packSize), func(writes []*pendingWrite) groupTimes {
+		s.queues[packClass] = newCommitQueue(min(maxGroupBytes, s.space.packSize), func() bool { return s.index.isBehind() }, func(writes []*pendingWrite) groupTimes {
 			return s.commitGroup(packClass, writes)
 		})
 	}

@@ -113,7 +113,7 @@ func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) groupTi
 	group := newGroup(writes)
 	s.activeGroups.register(packClass, group)
 	defer s.activeGroups.register(packClass, nil)
-	err := s.index.waitForCapacity()
+	err := s.index.waitForBacklog(lightBacklogFactor) // The queue has held back all but light groups.
 	if err == nil {
 		err = s.selectEntries(group)
 	}
