@@ -109,13 +109,21 @@ func mayBeSavedWithBytesOf(primary, conflictCopy *Node) bool {
 }
 
 // findChangedCopy returns a conflict copy of the recorded node whose local change is about to be published, or nil.
+// A missing directory stands for its copies until the review of its absence makes them missing too.
 func (p *Planner) findChangedCopy(node *Node) *Node {
 	if node.Synced.IsConflict {
 		return nil
 	}
-	return p.Trees.FindInGroup(node.GetSyncedLocation(), func(other *Node) bool {
-		return other.Synced != nil && other.Synced.IsConflict && other.Remote != nil && other.HasLocalChange() && p.canProceedWithout(other, node)
+	changed := p.Trees.FindInGroup(node.GetSyncedLocation(), func(other *Node) bool {
+		isCopy := other.Synced != nil && other.Synced.IsConflict && other.Remote != nil
+		return isCopy && (other.HasLocalChange() || !other.IsOnDisk()) && p.canProceedWithout(other, node)
 	})
+	if changed != nil && !changed.HasLocalChange() {
+		for changed.Local != nil {
+			changed = changed.Local.Parent
+		}
+	}
+	return changed
 }
 
 // canProceedWithout reports whether node waits neither for excluded nor for the end of a fault, directly or not.

@@ -11,7 +11,7 @@ import (
 func TestChangesToBothSidesOfAConflictAreAllPublished(t *testing.T) {
 	for _, commands := range []string{
 		"rm a/file, rm COPY", "rm a", "mv a/file b, rm COPY", "mv COPY b, rm a/file", "mv a/file b, mv COPY c", "rm a/file, save COPY",
-		"mv a/file b, mkdir c, mv COPY c/d", "mv a/file b, mv COPY a/file",
+		"mv a/file b, mkdir c, mv COPY c/d", "mv a/file b, mv COPY a/file", "mv a/file b, rm a", "mv COPY b, rm a",
 	} {
 		for variant := range 4 {
 			isEdit, isStopped := variant&1 != 0, variant&2 != 0
