@@ -34,6 +34,8 @@ type absenceTracker struct {
 	// burstCount is the number of files by which local changes have shrunk the folder in the burst that lasts until burstEndTime.
 	burstCount   int
 	burstEndTime time.Time
+	// growthCount is the number of further files that have been added since the absences of the next review began.
+	growthCount int
 	// Additions and deletes with pauses below burstGap form a series, which lasts until seriesEndTime. firstAddedID
 	// is the least ID that it has added, and earlierDeletes has the earlier files that it has deleted.
 	seriesEndTime  time.Time
@@ -54,7 +56,7 @@ func (t *absenceTracker) isDue(now time.Time) bool {
 
 func (t *absenceTracker) scheduleReview(now time.Time) {
 	if t.dueTime.IsZero() {
-		t.deadline = now.Add(maxAbsenceDelay)
+		t.deadline, t.growthCount = now.Add(maxAbsenceDelay), 0
 	}
 	t.dueTime = timing.SelectEarliest(now.Add(saverule.AbsenceDelay), t.deadline)
 }
@@ -89,6 +91,7 @@ func (t *absenceTracker) extendSeries(startTime, now time.Time) {
 
 func (t *absenceTracker) noteAddition(node *plan.Node, fileCount int, now time.Time) {
 	t.extendSeries(node.ChangeTime, now)
+	t.growthCount += max(fileCount-t.burstCount, 0)
 	t.burstCount, t.firstAddedID = max(t.burstCount-fileCount, 0), min(t.firstAddedID, node.ID)
 }
 
@@ -237,7 +240,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node, isDeferred map[*plan.Node]
 		t.earlierDeletes = nil
 		t.heldCount = fileCount
 	}
-	isRenameCandidate := e.listRenameCandidates()
+	growthCount, isRenameCandidate := t.growthCount, e.listRenameCandidates()
 	for _, node := range nodes {
 		switch age := e.now.Sub(node.ChangeTime); {
 		case plan.FindUnverifiedAncestor(node) != nil,
@@ -257,6 +260,7 @@ func (e *Engine) finalizeAbsences(nodes []*plan.Node, isDeferred map[*plan.Node]
 			e.scheduler.notifyChange(node)
 		}
 	}
+	t.burstCount = max(t.burstCount-growthCount, 0)
 	t.isConfirmed = t.isConfirmed && !t.dueTime.IsZero()
 }
 

@@ -45,7 +45,8 @@ func (e *Engine) isMassDelete(fileCount int, earlierDeletes []deletedFile, defer
 	if e.state.Header.IsDeleteHeld {
 		return fileCount+deferredCount > 0
 	}
-	return fileCount > 0 && (e.exceedsKeptFiles(fileCount+e.absences.burstCount, 0, math.MaxUint64) || e.isHiddenMassDelete(earlierDeletes))
+	shrinkCount := fileCount + e.absences.burstCount - e.absences.growthCount
+	return fileCount > 0 && (e.exceedsKeptFiles(shrinkCount, 0, math.MaxUint64) || e.isHiddenMassDelete(earlierDeletes))
 }
 
 // isHiddenMassDelete considers only the files that precede the additions of the series, which must not hide their delete.

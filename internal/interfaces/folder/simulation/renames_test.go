@@ -82,6 +82,34 @@ func TestAdditionsDoNotHideAMassDelete(t *testing.T) {
 	}
 }
 
+func TestRotatingFilesAreNoMassDelete(t *testing.T) {
+	const retainedCount = 100
+	runScript(t, []string{"cache"}, func(first, _ *device) {
+		for index := range 700 {
+			if first.savePath(fmt.Sprint("cache/", index)); index >= retainedCount {
+				first.runCommands(fmt.Sprint("rm cache/", index-retainedCount))
+			}
+			if index%5 == 0 {
+				first.runFor(100 * time.Millisecond)
+			}
+		}
+		first.runFor(time.Second)
+		testutil.RequireEqual(t, true, first.isSynced())
+	})
+}
+
+func TestDeleteOfFilesThatWereJustAddedIsAMassDelete(t *testing.T) {
+	runScript(t, []string{"card"}, func(first, _ *device) {
+		for index := range 120 {
+			first.savePath(fmt.Sprint("card/", index))
+		}
+		first.runFor(time.Second)
+		first.runCommands("rm card, save notes")
+		first.runFor(time.Second)
+		testutil.RequireEqual(t, 120, first.engine.GetProgress().HeldDeleteCount)
+	})
+}
+
 func TestDeleteOfReplacedFilesIsNoMassDelete(t *testing.T) {
 	for _, isCopied := range []bool{false, true} {
 		runScript(t, []string{"a", "b"}, func(first, _ *device) {
