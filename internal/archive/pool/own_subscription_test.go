@@ -81,7 +81,7 @@ func TestKeepAfterADropOnAHostFetchesTheEarlierFiles(t *testing.T) {
 func TestLeavingHostGoesOnFollowingAProjectWithAPin(t *testing.T) {
 	f := newFixture(t)
 	host := f.addHosts("a", ample)[0]
-	testutil.RequireNoError(t, host.Node.Retention().SetFolderPin(t.Context(), f.project, "folder", "edits"))
+	testutil.RequireNoError(t, host.Node.Retention().SetFolderPin(t.Context(), f.project, "folder", "edits", nil))
 	_, err := host.Node.Pool().Leave(t.Context())
 	testutil.RequireNoError(t, err)
 	paths, err := host.Node.Retention().ListPinnedPaths(f.project)

@@ -10,8 +10,8 @@ import (
 // IsPinnedOnArrival reports whether permanode is at a pinned path once received, which is not indexed yet, has been applied.
 // A wrong false, as after an error, only delays the fetch until then.
 func (p *Policy) IsPinnedOnArrival(received *claim.Claim, permanode blob.Ref) bool {
-	pinnedPaths, err := p.ListPinnedPaths(received.Project)
-	if len(pinnedPaths) == 0 || err != nil {
+	pinned, err := p.GetPinnedFiles(received.Project)
+	if len(pinned.paths) == 0 || err != nil {
 		return false
 	}
 	locations := map[blob.Ref]claim.Location{}
@@ -29,7 +29,7 @@ func (p *Policy) IsPinnedOnArrival(received *claim.Claim, permanode blob.Ref) bo
 		location, isPlaced := locations[permanode]
 		if !isPlaced {
 			parentPath, isListed, err := p.options.Fold.GetPath(received.Project, permanode)
-			return isListed && err == nil && pinnedPaths.Contains(path.Join(parentPath, relativePath))
+			return isListed && err == nil && pinned.findReason(path.Join(parentPath, relativePath)) == reasonPinnedPath
 		}
 		permanode, relativePath = location.Parent, path.Join(location.Name, relativePath)
 	}

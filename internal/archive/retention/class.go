@@ -24,7 +24,7 @@ const (
 )
 
 // reason is one cause to hold a version. A version has the greatest class of its reasons.
-type reason uint8
+type reason uint16
 
 const (
 	// reasonKept applies to the versions of a kept project.
@@ -45,6 +45,8 @@ const (
 	reasonOriginHeld
 	// reasonPinHidden replaces reasonPinnedPath and reasonFetched during the delay of a purge. It fetches nothing.
 	reasonPinHidden
+	// reasonPinUnfiltered replaces reasonPinnedPath while the ignore rules of the pinning folder are unknown. It fetches nothing.
+	reasonPinUnfiltered
 
 	requiredReasons = reasonKept | reasonWritten | reasonRecorded
 	// fetchingReasons make a device fetch a version that it lacks. For reasonWritten, see Policy.IndexMissing.
@@ -131,9 +133,10 @@ func (c *classifier) findPinReasons(version completeness.Version, reasons reason
 	}
 	path, isListed, err := c.policy.options.Fold.GetPath(c.state.id, version.Permanode)
 	// The pin of an unlisted file has returned to the path that was pinned.
-	if c.pinnedPaths.Contains(path) || (!isListed && slices.ContainsFunc(c.settings.pins, func(pinned pin) bool {
+	reasons |= PinnedFiles{state: c.state, pins: c.settings.pins, paths: c.pinnedPaths}.findReason(path)
+	if !isListed && slices.ContainsFunc(c.settings.pins, func(pinned pin) bool {
 		return pinned.substitute == version.Permanode || pinned.permanode == version.Permanode
-	})) {
+	}) {
 		reasons |= reasonPinnedPath
 	}
 	if reasons == 0 || err != nil {

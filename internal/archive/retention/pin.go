@@ -238,8 +238,14 @@ func (s *Service) removePinsLocked(ctx context.Context, project claim.ProjectID,
 }
 
 // SetFolderPin makes path the only pin of the folder owner, which is not empty. Unlike PinPath it ends no eviction,
-// and accepts a path that is not listed yet.
-func (s *Service) SetFolderPin(ctx context.Context, project claim.ProjectID, owner, path string) (err error) {
+// accepts a path that is not listed yet, and leaves out the files that isIgnored, unless it is nil, accepts.
+func (s *Service) SetFolderPin(ctx context.Context, project claim.ProjectID, owner, path string, isIgnored FolderFilter) error {
+	state, err := s.loadProject(project)
+	if err != nil {
+		return err
+	}
+	state.folderFilters.Store(owner, isIgnored)
+	defer s.RefetchPinned(project)
 	if path, err = namespace.NormalizePath(path); err != nil {
 		return err
 	}

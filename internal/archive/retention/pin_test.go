@@ -115,7 +115,7 @@ func TestFolderPinSurvivesUnpinAndMovesWithItsOwner(t *testing.T) {
 		ProjectBytes: 3000, DirectoryBytes: 1000, MissingProjectBytes: 3000, MissingDirectoryBytes: 1000, FreeBytes: plan.FreeBytes, FitsProject: true,
 	}, plan)
 	for _, path := range []string{"day1", "day2"} {
-		testutil.RequireNoError(t, errors.Join(service.SetFolderPin(t.Context(), project, "folder", path), follower.unpin("film")))
+		testutil.RequireNoError(t, errors.Join(service.SetFolderPin(t.Context(), project, "folder", path, nil), follower.unpin("film")))
 		follower.SyncProjects()
 		pins, err := follower.ListPins(t.Context())
 		testutil.RequireNoError(t, err)

@@ -80,6 +80,8 @@ type projectState struct {
 	settings                                                                             atomic.Pointer[projectSettings]
 	// watch is nil unless the project is followed.
 	watch atomic.Pointer[pinWatch]
+	// folderFilters maps the owner of each pin that this process has set to its FolderFilter.
+	folderFilters sync.Map
 }
 
 // projectSettings is immutable.

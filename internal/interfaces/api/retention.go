@@ -112,10 +112,10 @@ func (s *Server) listPins(*call) (apitype.PinList, error) { return s.peer.Retent
 // newLocalDescriber returns describeEntry with the fields that say what this device holds of a project. An index error
 // leaves them empty, because the lookups of the listing itself report it.
 func (s *Server) newLocalDescriber(project claim.ProjectID) func(namespace.Entry) apitype.Entry {
-	pinnedPaths, _ := s.peer.Retention().ListPinnedPaths(project)
+	pinned, _ := s.peer.Retention().GetPinnedFiles(project)
 	return func(entry namespace.Entry) apitype.Entry {
 		described := s.describeEntry(entry)
-		if described.Pinned = !entry.IsDeleted && pinnedPaths.Contains(entry.Path); !entry.IsComplete && !entry.Claim.IsZero() {
+		if described.Pinned = !entry.IsDeleted && pinned.Contains(entry.Path); !entry.IsComplete && !entry.Claim.IsZero() {
 			described.Availability, _ = s.peer.Retention().GetAvailability(project, entry.Claim, entry.Content.Root)
 		}
 		return described

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -17,7 +18,8 @@ import (
 )
 
 // AddFolder starts to sync the absolute localPath with remotePath in a project, and creates either
-// directory if it is absent. A device that does not subscribe to the project becomes a keeper if that fits.
+// directory if it is absent. A device that does not subscribe to the project follows it. It becomes a keeper if
+// the folder has the whole project, and that fits.
 func (m *Manager) AddFolder(ctx context.Context, projectName, remotePath, localPath string) (*Folder, error) {
 	m.changeMutex.Lock()
 	defer m.changeMutex.Unlock()
@@ -58,7 +60,7 @@ func (m *Manager) buildDefinition(ctx context.Context, projectName, remotePath, 
 	}
 	definition.Project, err = m.options.Peer.ResolveProject(ctx, projectName)
 	project, _ := m.options.Peer.Catalog().GetProject(definition.Project)
-	definition.ProjectName, definition.KeepsAfterScan = project.Name, project.Mode == catalog.ModeNone
+	definition.ProjectName, definition.KeepsAfterScan = project.Name, project.Mode == catalog.ModeNone && definition.RemotePath == ""
 	return definition, err
 }
 
@@ -124,7 +126,7 @@ func (f *Folder) prepareLocal() error {
 }
 
 func (f *Folder) prepareRemote(ctx context.Context) (err error) {
-	if f.KeepsAfterScan {
+	if project, _ := f.peer.Catalog().GetProject(f.Project); project.Mode == catalog.ModeNone {
 		_, err = f.peer.Subscribe(ctx, []string{f.ProjectName}, catalog.ModeFollow)
 	}
 	if err == nil {
@@ -151,7 +153,7 @@ func (f *Folder) PlanStorage(ctx context.Context) (*apitype.FolderStorage, error
 }
 
 // retainFiles runs once the files that the disk already has are read, so that they are not fetched.
-func (f *Folder) retainFiles(ctx context.Context) error {
+func (f *Folder) retainFiles(ctx context.Context, isIgnored retention.FolderFilter) error {
 	if f.KeepsAfterScan {
 		storage, err := f.PlanStorage(ctx)
 		if err != nil || storage == nil {
@@ -167,5 +169,5 @@ func (f *Folder) retainFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	return f.peer.Retention().SetFolderPin(ctx, f.Project, f.ID, f.GetRemotePath())
+	return f.peer.Retention().SetFolderPin(ctx, f.Project, f.ID, f.GetRemotePath(), isIgnored)
 }

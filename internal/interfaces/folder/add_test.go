@@ -12,6 +12,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -54,6 +55,37 @@ func TestDeviceFollowsAProjectThatDoesNotFitItsDisk(t *testing.T) {
 		return nil
 	})
 	testutil.RequireEqual(t, catalog.ModeFollow, b.node.Catalog().GetMode(b.node.DeviceID(), b.project))
+}
+
+func TestFollowerFetchesOnlyWhatItsFolderSyncs(t *testing.T) {
+	devices, mesh := startDevices(t, linux)
+	a := devices[0]
+	a.WriteFiles(snapshot{"edit/cut": "v1", "edit/cache/render": "v2", "footage/clip": "v3"})
+	a.scanFolder()
+	b := newDevice(t, mesh.AddNode(a.node, peer.InviteOptions{}), a.project, linux)
+	expected := snapshot{".pmeshignore": ".pmeshignore\n/cache/\n"}
+	b.WriteFiles(expected)
+	b.addFolder("edit")
+	expected["cut"] = "v1"
+	// The large file takes longer than a fetch of the excluded ones would.
+	expectOnlySyncedContent := func(name string) {
+		expected[name] = apitest.GenerateContent(byte(len(expected)), largeSize)
+		a.node.PutFile(a.project, "edit/"+name, []byte(expected[name]))
+		b.waitForFiles(expected)
+		b.scanFolder()
+		for _, path := range []string{"edit/cache/render", "footage/clip"} {
+			testutil.RequireIdentical(t, path, false, b.getEntry(path).IsComplete)
+		}
+	}
+	expectOnlySyncedContent("first")
+	testutil.RequireEqual(t, catalog.ModeFollow, b.node.Catalog().GetMode(b.node.DeviceID(), b.project))
+	b.stopPeer()
+	b.startSync()
+	expectOnlySyncedContent("second")
+
+	expected[".pmeshignore"], expected["cache/render"] = ".pmeshignore\n", "v2"
+	b.WriteFile(".pmeshignore", expected[".pmeshignore"])
+	b.waitForFiles(expected)
 }
 
 func TestFolderThatKnewOnlyItsPathFindsItsRenamedDirectory(t *testing.T) {

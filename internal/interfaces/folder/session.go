@@ -8,8 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
@@ -24,6 +27,8 @@ const (
 	debounceDelay = 5 * time.Millisecond
 	// maxInlineSize is the size of the largest file that a step reads or writes itself.
 	maxInlineSize = 1 << 20
+	// maxQueuedCount exceeds the operations of a round.
+	maxQueuedCount = 8192
 	// maxWorkerCount is high because the workers mostly wait for fsyncs, which the disk then merges.
 	maxWorkerCount = 64
 	// descriptorsPerWorker leaves most of the process's descriptors to the store, the links and other folders.
@@ -50,7 +55,9 @@ type session struct {
 	hasRetainedFiles   bool
 	retentionErr       error
 	retentionRetryTime time.Time
-	startTime          time.Time
+	// retainedRules are those of the last attempt.
+	retainedRules *ignore.Rules
+	startTime     time.Time
 }
 
 // rootWatcher is a watcher that takes paths relative to rootPath.
@@ -89,8 +96,8 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 		CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
-		ReportStaleSave: f.addStaleSave,
-		VerifyLeaf:      verifier.AddLeaf, ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
+		ReportStaleSave: f.addStaleSave, MaxQueuedCount: maxQueuedCount,
+		VerifyLeaf: verifier.AddLeaf, ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {
 		return err
@@ -143,6 +150,9 @@ func (s *session) runStep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if s.engine.GetRules() != s.retainedRules {
+		s.runLocked(func() { s.hasRetainedFiles = false })
+	}
 	progress := s.engine.GetProgress()
 	if progress.IsIdle && progress.WaitCounts[plan.CauseBusy] == 0 && !s.hasRetainedFiles &&
 		(progress.WaitCounts[plan.CauseProgram] == 0 || time.Since(s.startTime) > programTimeout) {
@@ -159,13 +169,29 @@ func (s *session) runStep(ctx context.Context) error {
 // attemptRetention returns the time of the next attempt, or zero. Until one succeeds, the folder requests each file itself.
 func (s *session) attemptRetention(ctx context.Context) time.Time {
 	if startTime := time.Now(); !startTime.Before(s.retentionRetryTime) {
-		err := s.retainFiles(ctx)
+		s.retainedRules = s.engine.GetRules()
+		err := s.retainFiles(ctx, newFolderFilter(s.retainedRules, *s.patterns.Load()))
 		if s.runLocked(func() { s.hasRetainedFiles, s.retentionErr = err == nil, err }); err == nil {
 			return time.Time{}
 		}
 		s.retentionRetryTime = time.Now().Add(max(restartDelay, retentionPauseFactor*time.Since(startTime)))
 	}
 	return s.retentionRetryTime
+}
+
+// newFolderFilter may accept a file that the folder syncs, which the folder then requests itself.
+func newFolderFilter(rules *ignore.Rules, patterns bundle.Patterns) retention.FolderFilter {
+	return func(path string) bool {
+		if rules == nil {
+			return true
+		}
+		parentPath, name := slashpath.Split(path)
+		isIgnored := path != "" && path != ignore.FileName && rules.IsIgnored(path, patterns.MatchName(name))
+		for ; parentPath != "" && !isIgnored; parentPath = slashpath.GetParent(parentPath) {
+			isIgnored = rules.IsIgnored(parentPath, true)
+		}
+		return isIgnored
+	}
 }
 
 func (s *session) waitForWork(ctx context.Context, deadline time.Time) error {

@@ -70,6 +70,8 @@ type Options struct {
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.
 	WorkerCount int
+	// MaxQueuedCount is the number of queued nodes from which on large remote changes wait unobserved.
+	MaxQueuedCount int
 	// MaxInlineSize is the size of the largest leaf that a step reads or writes itself, and not in a job.
 	MaxInlineSize int64
 	// AcceptsUnmarkedRoot fills a root directory that is not known to be this folder.
@@ -99,6 +101,7 @@ type Engine struct {
 	ruleFile        ruleFile
 
 	scanner     scanner
+	backlog     remoteBacklog
 	scheduler   *scheduler
 	absences    absenceTracker
 	removals    removalBurst
@@ -185,7 +188,8 @@ func (e *Engine) Step() (next time.Time, err error) {
 }
 
 func (e *Engine) hasWork() bool {
-	return !e.scanner.isComplete() || e.scanner.needsRootCheck || e.scheduler.hasQueuedNodes() || e.decision != DecisionNone || e.absences.isDue(e.now)
+	return !e.scanner.isComplete() || e.scanner.needsRootCheck || e.scheduler.hasQueuedNodes() || e.decision != DecisionNone || e.absences.isDue(e.now) ||
+		(!e.backlog.isEmpty() && e.hasQueueRoom())
 }
 
 func (e *Engine) runStep(mirror *namespace.Mirror) (err error) {
@@ -199,7 +203,7 @@ func (e *Engine) runStep(mirror *namespace.Mirror) (err error) {
 			return err
 		}
 	}
-	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.observeChanges, e.reviewAbsences, e.runRound, e.loadRules, e.reviewSuspects, e.finishStep} {
+	for _, phase := range []func() error{e.resolveBinding, e.loadRules, e.applyDecision, e.drainBacklog, e.observeChanges, e.reviewAbsences, e.runRound, e.loadRules, e.reviewSuspects, e.finishStep} {
 		if err := cmp.Or(phase(), e.getQueryError()); err != nil {
 			return err
 		}
@@ -259,7 +263,7 @@ func (e *Engine) finishStep() error {
 
 // isStable reports whether every known change has been observed and planned.
 func (e *Engine) isStable() bool {
-	return e.scanner.isComplete() && !e.scheduler.hasQueuedNodes() && e.absences.dueTime.IsZero()
+	return e.scanner.isComplete() && e.backlog.isEmpty() && !e.scheduler.hasQueuedNodes() && e.absences.dueTime.IsZero()
 }
 
 func (e *Engine) releaseNode(node *plan.Node) {

@@ -21,12 +21,15 @@ const (
 type listing struct {
 	localNames []string
 	entries    []namespace.MirrorEntry
+	// isRemoteDeferred reports that only the local side was compared.
+	isRemoteDeferred bool
 }
 
 // listDifferences loads the nodes of all children that it does not leave out. names is sorted.
 func (e *Engine) listDifferences(opened *directory, names []string, verifiesTwins bool) (differences listing) {
 	isListed, records := e.verifyRemotePath(opened.node), e.state.ListChildren(opened.node.ID, math.MaxInt)
 	isUnchanged, batchSize := make([]bool, len(records)), max(minStatBatchSize, len(records)/maxStatWorkerCount+1)
+	differences.isRemoteDeferred = isInDeferredTree(opened.node)
 	lacksSidecars := !slices.ContainsFunc(names, isSidecarName)
 	_ = e.runInParallel(1+(len(records)+batchSize-1)/batchSize, func(batch int) error {
 		if batch == 0 && isListed {
@@ -46,17 +49,22 @@ func (e *Engine) listDifferences(opened *directory, names []string, verifiesTwin
 	for index, record := range records {
 		e.readWatches.resumeWatch(opened, record)
 		entryIndex, hasEntry := entryIndexes[record.Name]
-		if !isUnchanged[index] || !hasEntry || e.trees.GetNode(record.ID) != nil || !e.isRemoteUnchanged(opened.node, record, &differences.entries[entryIndex]) {
+		isSynced := isUnchanged[index] && e.trees.GetNode(record.ID) == nil &&
+			(differences.isRemoteDeferred || (hasEntry && e.isRemoteUnchanged(opened.node, record, &differences.entries[entryIndex])))
+		if !isSynced {
 			e.trees.LoadRecord(record)
 			continue
 		}
 		nameIndex, _ := slices.BinarySearch(names, record.LocalName)
-		isSyncedEntry[entryIndex], isSyncedName[nameIndex] = true, true
+		if isSyncedName[nameIndex] = true; hasEntry {
+			isSyncedEntry[entryIndex] = true
+		}
 	}
 	if !slices.Contains(isSyncedName, true) {
 		e.trees.MarkLoaded(opened.node)
 	}
-	return listing{localNames: excludeItems(names, isSyncedName), entries: excludeItems(differences.entries, isSyncedEntry)}
+	differences.localNames, differences.entries = excludeItems(names, isSyncedName), excludeItems(differences.entries, isSyncedEntry)
+	return differences
 }
 
 func excludeItems[Item any](items []Item, isExcluded []bool) (others []Item) {

@@ -455,7 +455,11 @@ func (e *Engine) resolveDisplaced() {
 				e.noteRemoval()
 			}
 		}
-		if node.Remote == nil && node.IsDirectory {
+		switch {
+		case node.Remote != nil || !node.IsDirectory:
+		case node.IsOnDisk() && !e.hasQueueRoom():
+			e.deferChildren(node)
+		default:
 			e.removeRemoteChildren(node)
 		}
 	}

@@ -15,16 +15,29 @@ const maxRemovalDelay = time.Minute
 
 // removalBurst is the recorded entries that have left the remote tree with pauses below Options.ClaimTimeout.
 type removalBurst struct {
-	count   int
-	endTime time.Time
+	count              int
+	startTime, endTime time.Time
 }
 
 func (e *Engine) noteRemoval() {
 	now := e.options.Now()
-	if now.After(e.removals.endTime) {
-		e.removals.count = 0
+	if e.backlog.isDraining {
+		now = e.backlog.arrivalTime
 	}
-	e.removals = removalBurst{count: e.removals.count + 1, endTime: now.Add(e.options.ClaimTimeout)}
+	if now.After(e.removals.endTime) {
+		e.removals = removalBurst{startTime: now}
+	}
+	if e.removals.count++; e.removals.endTime.Before(now.Add(e.options.ClaimTimeout)) {
+		e.removals.endTime = now.Add(e.options.ClaimTimeout)
+	}
+}
+
+// countGuardedRemovals bounds the number of nodes that guardRemoval holds.
+func (e *Engine) countGuardedRemovals() int {
+	if e.options.Binding.Path == "" || !e.now.Before(e.removals.endTime) || e.now.Sub(e.removals.startTime) > maxRemovalDelay {
+		return 0
+	}
+	return e.removals.count
 }
 
 // guardRemoval returns operation, unless that removes one of many entries or of the last files.

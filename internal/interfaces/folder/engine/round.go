@@ -136,7 +136,13 @@ func (r *round) planPriority(priority priority) {
 		if node == nil {
 			break
 		}
-		if nodes = append(nodes, node); node.Synced != nil && node.Remote != nil && node.HasLocalChange() {
+		if nodes = append(nodes, node); !node.HasLocalChange() {
+			continue
+		}
+		if len(r.backlog.directories) > 0 {
+			r.observeDeferred(node.GetLocation().Parent)
+		}
+		if node.Synced != nil && node.Remote != nil {
 			r.observeRemote(node.Remote.Location)
 		}
 	}

@@ -183,8 +183,10 @@ func (e *Engine) collectEvents() {
 			hasRemoteOverflow = true
 		case change.Type == event.TreeComplete:
 			s.completedPermanodes = append(s.completedPermanodes, change.Permanodes...)
-		case change.Type == event.Applied && len(change.Permanodes) <= maxUrgentCount:
+		case change.Type == event.Applied && len(change.Permanodes) <= min(maxUrgentCount, e.options.MaxQueuedCount):
 			s.urgentPermanodes = append(s.urgentPermanodes, change.Permanodes...)
+		case change.Type == event.Applied:
+			e.addToBacklog(change.Permanodes)
 		default:
 			s.permanodes = append(s.permanodes, change.Permanodes...)
 		}
@@ -304,7 +306,11 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	differences := e.listDifferences(opened, names, verifiesTwins)
 	e.inspectFirstListing(opened, names)
 	e.reviewIgnored(opened, names)
-	e.matchEntries(node, differences.entries, e.trees.ListLoadedChildren(node))
+	if differences.isRemoteDeferred {
+		e.deferChildren(node)
+	} else {
+		e.matchEntries(node, differences.entries, e.trees.ListLoadedChildren(node))
+	}
 	e.resolveDisplaced()
 	e.observeListing(opened, names, differences.localNames, verifiesTwins)
 	if isRecursive {

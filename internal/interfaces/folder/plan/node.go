@@ -102,6 +102,8 @@ type Facts struct {
 	Failure *Wait
 	// IsListed reports that the children of a directory are known on both sides.
 	IsListed bool
+	// HasDeferredChildren reports that the remote side of a directory's children may be outdated, because it is a part of a large delete.
+	HasDeferredChildren bool
 	// IsLive marks a local change that raised an event, and IsOffline one that the first scan found.
 	IsLive, IsOffline bool
 	// IsSuspect marks an offline change whose bytes have yet to show whether it comes from a restored backup.

@@ -165,7 +165,7 @@ func FindUnverifiedAncestor(node *Node) *Node {
 		}
 	}
 	for ; !parent.IsRoot(); parent = parent.Local.Parent {
-		if !parent.IsListed || parent.Local == nil || parent.Obstacle != nil || parent.Synced == nil || parent.Synced.Doubt != state.DoubtNone || isReplacedDirectory(parent) {
+		if !parent.IsListed || parent.HasDeferredChildren || parent.Local == nil || parent.Obstacle != nil || parent.Synced == nil || parent.Synced.Doubt != state.DoubtNone || isReplacedDirectory(parent) {
 			return parent
 		}
 	}

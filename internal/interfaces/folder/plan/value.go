@@ -83,7 +83,7 @@ func (p *Planner) planDirectory(node *Node) Operation {
 		return waitForReconciliation(restoredReason)
 	case node.Absence == AbsenceUnknown:
 		return p.planAddition(node)
-	case !node.IsListed:
+	case !node.IsListed || node.HasDeferredChildren:
 		return waitForNode(node)
 	case p.IsStarting:
 		return waitForScan()

@@ -108,7 +108,7 @@ func (d *device) startEngine() {
 		d.engine, err = engine.New(ctx, engine.Options{
 			ID: d.folderID, Incarnation: fmt.Sprint(d.replica.incarnation), CopyID: d.copyID,
 			State: d.records, Project: d.replica, OpenRoot: d.disk.openRoot, Leaves: leaf.Files{}, Watcher: d.disk, Jobs: d,
-			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize,
+			Now: d.getTime, ClaimTimeout: 2 * time.Second, WorkerCount: 1, MaxInlineSize: maxInlineSize, MaxQueuedCount: d.maxQueuedCount,
 		})
 		if d.records.Header.Recovery == state.RecoveryRestored && !d.causes.wasRestored {
 			d.reportViolation("%s takes its disk or its state for a backup", d.name)

@@ -74,6 +74,8 @@ type history struct {
 	seed        uint64
 	fileSystems []fileSystem
 	actions     []action
+	// maxQueuedCount is that of engine.Options, or zero for no limit.
+	maxQueuedCount int
 	// hasStaleEditors lets users save files without reading them.
 	hasStaleEditors bool
 	// script, if set, runs before the actions.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,7 @@ type world struct {
 	isMoved map[blob.Ref]bool
 	// convergedClaims are those that every store had then.
 	convergedClaims []*claim.Claim
+	maxQueuedCount  int
 	hasStaleEditors bool
 	// staleSaves has the small one of the two possible contents of each save as its key.
 	staleSaves map[string]staleSave
@@ -72,6 +74,7 @@ func (w *world) reportViolation(format string, arguments ...any) {
 
 func (r *runner) runHistory(played history) *world {
 	w := &world{t: r.t, seed: played.seed, clock: time.Unix(1_800_000_000, 1), contents: map[tree.Root]*content{}, isMoved: map[blob.Ref]bool{}}
+	w.maxQueuedCount = cmp.Or(played.maxQueuedCount, math.MaxInt)
 	w.hasStaleEditors, w.staleSaves = played.hasStaleEditors, map[string]staleSave{}
 	for number, rules := range played.fileSystems {
 		d := &device{world: w, folderID: "FOLDER", name: fmt.Sprintf("%c(%s)", 'A'+number, rules.name), disk: newDisk(rules, &w.clock), causes: newCauses()}
@@ -188,6 +191,14 @@ func (d *device) describeFiles() (description string) {
 }
 
 func TestHistoriesKeepThePromises(t *testing.T) { runSeeds(t, "1-2000", generateHistory) }
+
+func TestHistoriesWithARemoteBacklogKeepThePromises(t *testing.T) {
+	runSeeds(t, "1-500", func(seed uint64) history {
+		generated := generateHistory(seed)
+		generated.maxQueuedCount = 1 + int(seed%2)
+		return generated
+	})
+}
 
 func runSeeds(t *testing.T, defaultSeeds string, generate func(seed uint64) history) {
 	var first, last uint64
