@@ -18,9 +18,6 @@ type ImportResult struct {
 	FileCount      int64 `json:"file_count"`
 	DirectoryCount int64 `json:"directory_count"`
 	ByteCount      int64 `json:"byte_count"`
-	// PlainBundles has the remote paths of the directories that have a bundle's name, but were saved file by
-	// file because entries in them have tags or attributes.
-	PlainBundles []string `json:"plain_bundles,omitempty"`
 	// SkippedBundles has the remote paths of the bundles that were not saved, because the stream reported an error in them.
 	SkippedBundles []string `json:"skipped_bundles,omitempty"`
 	// Refusals lists the entries that were not saved, if the request has partial=true. It omits those below a refused directory.

@@ -134,9 +134,6 @@ func (i *treeImport) commitBundles(ctx context.Context) error {
 			}
 		}
 	})
-	for _, path := range i.bundles.TaggedDirectories {
-		i.result.PlainBundles = append(i.result.PlainBundles, slashpath.Join(i.root.project.Name, path))
-	}
 	return i.bundles.Commit(ctx, func(entry namespace.Entry) {
 		if i.result.Claim = formatRef(entry.Claim); i.onSaved != nil {
 			i.onSaved(entry)

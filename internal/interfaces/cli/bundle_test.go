@@ -224,13 +224,14 @@ func TestLateEditOfAPlainMemberDoesNotDisplaceTheBundle(t *testing.T) {
 	runners[1].requireOutput("Cut.fcpbundle/\n", "ls", "film")
 }
 
-func TestDirectoryWithTaggedMembersStaysPlain(t *testing.T) {
+func TestPutConvertsADirectoryWithTaggedMembers(t *testing.T) {
 	runner := startRunners(t, 1)[0]
 	runner.server.WriteFile(libraryPath+"/event", "0")
 	runner.requireSuccess("tag", "add", libraryPath+"/event", "final")
-	_, _, stderr := runner.runCommand("put", createLibrary(t, map[string]string{"event": "1"}), libraryPath)
-	testutil.RequireContains(t, stderr, "file by file")
-	testutil.RequireEqual(t, []string{"final"}, decodeResult[apitype.Entry](runner, "stat", libraryPath+"/event").Tags)
+	runner.requireSuccess("put", createLibrary(t, map[string]string{"event": "1"}), libraryPath)
+	converted := decodeResult[apitype.Entry](runner, "stat", libraryPath)
+	testutil.RequireEqual(t, []string{"final"}, converted.Tags)
+	testutil.RequireEqual(t, map[string]string{"member:event#final": ""}, converted.Attributes)
 	runner.requireOutput("1", "cat", libraryPath+"/event")
 }
 

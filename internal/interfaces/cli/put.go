@@ -215,9 +215,6 @@ func (u *upload) saveTree(ctx context.Context) error {
 	for _, refusal := range result.Refusals {
 		u.failures.addFailure(&tarstream.Failure{Name: refusal.Name, Cause: refusal.Code.Errorf("%s", refusal.Message)})
 	}
-	for _, path := range result.PlainBundles {
-		u.app.printNotice("%q was saved file by file instead of as a bundle, because entries in it have tags or attributes", path)
-	}
 	for _, path := range result.SkippedBundles {
 		u.app.printNotice("skipped the bundle %q, which is saved only as a whole", path)
 	}

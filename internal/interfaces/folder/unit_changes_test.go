@@ -71,11 +71,9 @@ func TestConcurrentSavesOfALibraryWithATaggedMemberAreNotMixed(t *testing.T) {
 	b.WriteFile(library+"/index", "second")
 	b.startSync()
 	syncDevices(a, b)
-	var violation error
-	if files := a.readFiles(); files[library+"/timeline"] == "first" && files[library+"/index"] == "second" {
-		violation = fmt.Errorf("nobody has saved %q", files)
-	}
-	testutil.ExpectFailure(t, violation)
+	libraries := a.listLibraries()
+	slices.SortFunc(libraries, func(a, b snapshot) int { return strings.Compare(a["timeline"], b["timeline"]) })
+	testutil.RequireEqual(t, []snapshot{{"timeline": "0", "index": "second"}, {"timeline": "first", "index": "0"}}, libraries)
 }
 
 func TestReusedMemberGetsNoNameThatWindowsReadsAsAPath(t *testing.T) {

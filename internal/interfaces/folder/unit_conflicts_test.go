@@ -130,22 +130,6 @@ func TestEditOfADirectoryThatWasRenamedAndSavedAsABundleIsAConflict(t *testing.T
 	}
 }
 
-func TestEveryFolderReportsTaggedMembersUntilTheTagsAreRemoved(t *testing.T) {
-	a, b := startPlainPair(t)
-	a.updateMetadata(library+"/event/data", namespace.MetadataUpdate{AddTags: []string{"final"}})
-	a.stopSync()
-	a.startSync()
-	syncDevices(a, b)
-	for _, d := range []*device{a, b} {
-		testutil.RequireContains(t, fmt.Sprint(d.getFolder().GetStatus()), library, "tags or attributes")
-	}
-	b.updateMetadata(library+"/event/data", namespace.MetadataUpdate{RemoveTags: []string{"final"}})
-	syncDevices(a, b)
-	for _, d := range []*device{a, b} {
-		testutil.RequireEqual(t, 0, len(d.getFolder().GetStatus().Problems))
-	}
-}
-
 func TestPartialCopyOfAPlainLibraryDoesNotConvertIt(t *testing.T) {
 	t.Parallel()
 	for name, partial := range map[string]snapshot{

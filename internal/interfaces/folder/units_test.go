@@ -4,6 +4,7 @@ package folder_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -295,14 +297,22 @@ func TestPlainDirectoryThatTwoDevicesChangeBecomesTwoWholeBundles(t *testing.T) 
 	}
 }
 
-func TestDirectoryWithTaggedMembersStaysPlainAndIsReported(t *testing.T) {
+func TestConversionMovesTheMetadataOfMembersToTheBundle(t *testing.T) {
 	a, b := startPlainPair(t)
 	_, err := a.node.Namespace().UpdateMetadata(t.Context(), a.project, library+"/settings", namespace.MetadataUpdate{AddTags: []string{"final"}})
 	a.requireNoError(err)
+	longName := strings.Repeat("é", fold.MaxTagSize/2)
+	a.updateMetadata(library+"/event", namespace.MetadataUpdate{Attributes: map[string]*string{"day": new("2"), longName: new("long")}})
 	a.WriteFile(library+"/event/data", "AA")
 	expectLibraries([]snapshot{{"event/data": "AA", "settings": "0"}}, a, b)
-	testutil.RequireEqual(t, []string{"final"}, b.getEntry(library+"/settings").Tags)
-	a.waitForStatus(apitype.FolderSynced, "tags or attributes")
+	converted := b.getEntry(library)
+	testutil.RequireEqual(t, true, converted.Content.IsBundle())
+	testutil.RequireEqual(t, []string{"final"}, converted.Tags)
+	testutil.RequireEqual(t, []string{"", "2", "long"}, slices.Sorted(maps.Values(converted.Attributes)))
+	testutil.RequireContains(t, fmt.Sprint(converted.Attributes), "member:settings#final:", "member:event:day:2")
+	for _, d := range []*device{a, b} {
+		testutil.RequireEqual(t, 0, len(d.getFolder().GetStatus().Problems))
+	}
 }
 
 func TestProjectAttributeMakesBundlesInAllFolders(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// ErrHasMetadata means that a directory stays plain, because members of a bundle cannot keep tags or attributes.
-var ErrHasMetadata = errors.New("it is stored as a plain directory, because entries in it have tags or attributes")
-
 // PlainDirectory is one snapshot of a directory that is stored file by file, and is to become a bundle.
 type PlainDirectory struct {
 	Entry    namespace.Entry
@@ -28,12 +25,9 @@ type PlainDirectory struct {
 // ListPlainEntries returns the directory at path and its descendants, conflict copies included, whose paths are relative to it.
 func (v *View) ListPlainEntries(ctx context.Context, project claim.ProjectID, path string) (directory namespace.Entry, descendants []namespace.Entry, err error) {
 	err = v.namespace.Walk(ctx, project, path, func(entry namespace.Entry) error {
-		switch {
-		case directory.Path == "":
+		if directory.Path == "" {
 			directory = entry
-		case len(entry.Tags)+len(entry.Attributes) > 0:
-			return ErrHasMetadata
-		default:
+		} else {
 			entry.Path = strings.TrimPrefix(entry.Path, directory.Path+"/")
 			descendants = append(descendants, entry)
 		}

@@ -46,12 +46,6 @@ type Import struct {
 	writer             *content.Writer
 	bundles            map[string]*importedBundle
 	isPlain            map[string]bool
-
-	// unmatched has, for each of TaggedDirectories, the listed descendants that the tree has not had so far.
-	unmatched map[string]map[string]namespace.Entry
-
-	// TaggedDirectories has the paths that stay plain for ErrHasMetadata.
-	TaggedDirectories []string
 }
 
 type importedBundle struct {
@@ -77,7 +71,6 @@ func (v *View) StartImport(ctx context.Context, project claim.ProjectID, options
 	return &Import{
 		Start: v.namespace.OpenSnapshot(project), view: v, project: project, options: options, patterns: patterns, isCatchingUp: err != nil, hasUnknownPatterns: errors.Is(err, errUnknownPatterns),
 		writer: v.content.NewWriter(project), bundles: map[string]*importedBundle{}, isPlain: map[string]bool{},
-		unmatched: map[string]map[string]namespace.Entry{},
 	}, nil
 }
 
@@ -93,7 +86,7 @@ func (i *Import) AddDirectory(ctx context.Context, path string) (isAdded bool, e
 		return false, err
 	}
 	owner, err := i.findOwner(ctx, path)
-	if i.matchPath(path); owner == nil || owner.path == path {
+	if owner == nil || owner.path == path {
 		return owner != nil, err
 	}
 	return true, owner.draft.PutMember(bundle.Member{Path: path[len(owner.path)+1:], IsDirectory: true})
@@ -105,11 +98,7 @@ func (i *Import) AddFile(ctx context.Context, path string, source io.Reader, opt
 		return false, err
 	}
 	owner, err := i.findOwner(ctx, slashpath.GetParent(path))
-	// The file will be refused, so the directory at its path must keep its files.
-	maps.DeleteFunc(i.unmatched, func(_ string, entries map[string]namespace.Entry) bool {
-		return entries[path].Type == apitype.TypeDirectory
-	})
-	if i.matchPath(path); owner == nil {
+	if owner == nil {
 		return false, err
 	}
 	member, err := writeMember(ctx, i.writer, path[len(owner.path)+1:], source, options)
@@ -129,9 +118,6 @@ func (i *Import) RejectOwner(ctx context.Context, path string) error {
 	if owner != nil {
 		owner.isRejected = true
 	}
-	maps.DeleteFunc(i.unmatched, func(directory string, _ map[string]namespace.Entry) bool {
-		return slashpath.Contains(directory, path)
-	})
 	return err
 }
 
@@ -187,7 +173,7 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 		return started, nil
 	case isRoot && started.isWhole && errors.Is(err, errcode.NotFound):
 		return started, nil
-	case isAboveRoot || !i.patterns.MatchName(name) || slices.Contains(i.TaggedDirectories, path):
+	case isAboveRoot || !i.patterns.MatchName(name):
 		return nil, nil
 	case listed.Path == "":
 		started.isWhole = true
@@ -196,16 +182,6 @@ func (i *Import) startBundle(ctx context.Context, path string) (_ *importedBundl
 		return nil, nil
 	}
 	directory, descendants, err := i.view.ListPlainEntries(ctx, i.project, path)
-	if errors.Is(err, ErrHasMetadata) {
-		i.TaggedDirectories, i.unmatched[path] = append(i.TaggedDirectories, path), map[string]namespace.Entry{}
-		return nil, i.view.namespace.Walk(ctx, i.project, path, func(entry namespace.Entry) error {
-			seen, err := i.Start.FindEntry(entry.Path)
-			if seen.Path != "" && seen.Path != path {
-				i.unmatched[path][seen.Path] = seen
-			}
-			return err
-		})
-	}
 	if err == nil {
 		descendants, err = i.listSeenDescendants(path, descendants)
 	}
@@ -253,34 +229,6 @@ func (i *Import) Commit(ctx context.Context, onSaved func(namespace.Entry)) erro
 			return err
 		}
 		onSaved(saved)
-	}
-	return i.deleteUnmatched(ctx)
-}
-
-// matchPath keeps the entry at path, and its ancestors, in a directory that stays plain.
-func (i *Import) matchPath(path string) {
-	for _, entries := range i.unmatched {
-		for ancestor := path; ancestor != ""; ancestor = slashpath.GetParent(ancestor) {
-			delete(entries, ancestor)
-		}
-	}
-}
-
-// deleteUnmatched makes each directory that stays plain equal to the saved one. It leaves the conflict
-// copies, and what has changed since the import began.
-func (i *Import) deleteUnmatched(ctx context.Context) error {
-	for _, entries := range i.unmatched {
-		for _, path := range slices.Backward(slices.Sorted(maps.Keys(entries))) {
-			options := namespace.DeleteOptions{}
-			if entry := entries[path]; entry.IsConflict {
-				continue
-			} else if entry.Type != apitype.TypeDirectory {
-				options.Base = getBase(entry)
-			}
-			if _, err := i.view.namespace.Delete(ctx, i.project, path, options); err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.Conflict) {
-				return err
-			}
-		}
 	}
 	return nil
 }

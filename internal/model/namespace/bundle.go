@@ -43,7 +43,7 @@ func (n *Namespace) IsInBundle(project claim.ProjectID, path string) (isInBundle
 	return isInBundle, err
 }
 
-// AddConversion adds a new bundle with the path, tags and attributes of directory, and removes those files
+// AddConversion adds a new bundle with the path of directory and the metadata of it and its descendants. It removes those files
 // below directory that still have the claims in versions, whose keys are relative paths. The caller has
 // written and flushed the tree of value.
 func (b *Batch) AddConversion(ctx context.Context, directory Entry, versions map[string]blob.Ref, value claim.Content) error {
@@ -67,6 +67,7 @@ func (b *Batch) AddConversion(ctx context.Context, directory Entry, versions map
 		entry := p.createFile(paths[0], value.Encode(), template, primaryTimestamp)
 		if len(directories) > 0 {
 			top := parent.newChild(directory.Name, version{members: directories})
+			p.adoptMemberMetadata(entry, top)
 			p.removeConverted(top, func(file *item) bool { return versions[strings.TrimPrefix(file.path, top.path+"/")] == file.head.Claim })
 		}
 		return outcome{entry: entry}, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/unit"
-	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
@@ -20,8 +19,6 @@ import (
 // A recorded directory with a bundle's name is synced file by file for as long as only the project changes it.
 // Its first local change publishes it as a bundle, and a bundle that arrives at its name takes it over. Either way
 // its records become the one record of a leaf. After a crash before that, the bundle has arrived and takes it over.
-
-var taggedMembersReason = bundleview.ErrHasMetadata.Error() + "; until they are removed, concurrent saves are merged file by file"
 
 // conversions is what one round has learned about such directories.
 type conversions struct {
@@ -66,9 +63,6 @@ func (a *conversionAttempt) isConverted() bool {
 // guardBundle returns operation, unless that would change one file of a directory that has to be synced as a whole.
 func (r *round) guardBundle(operation plan.Operation) plan.Operation {
 	node := operation.Node
-	if reason, isPlain := r.plainReasons[node]; isPlain && operation.Kind == plan.KindNone {
-		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseNotice, Reason: reason}}
-	}
 	if renamed := r.findRenamedOwner(operation); renamed != nil {
 		return plan.Operation{Kind: plan.KindWait, Node: node, Wait: plan.Wait{Cause: plan.CauseBusy, Blocker: renamed}}
 	}
@@ -108,22 +102,6 @@ func (r *round) guardBundle(operation plan.Operation) plan.Operation {
 		return plan.Operation{Kind: plan.KindRecord, Node: node, Record: node.BuildRecord(node.Synced.Version)}
 	}
 	return wait
-}
-
-// reviewPlainDirectory reports a directory with a bundle's name that cannot convert, before anybody saves it.
-func (e *Engine) reviewPlainDirectory(directory *plan.Node) {
-	path, isListed := directory.GetRemotePath()
-	if e.options.Units == nil || directory.IsRoot() {
-		return
-	}
-	_, wasReported := e.plainReasons[directory]
-	isReported := isListed && e.options.Units.HasBundleName(path) && errors.Is(e.options.Units.CheckConvertible(e.ctx, e.getProjectPath(path)), bundleview.ErrHasMetadata)
-	if delete(e.plainReasons, directory); isReported {
-		e.plainReasons[directory] = taggedMembersReason
-	}
-	if isReported != wasReported {
-		e.scheduler.enqueueNode(directory)
-	}
 }
 
 // findConvertible returns the directory with a bundle's name that operation would change a part of, or nil.
@@ -235,11 +213,7 @@ func (r *round) attemptConversion(directory *plan.Node) *conversionAttempt {
 		attempt.wait = &plan.Wait{Cause: plan.CauseIncomplete, Deadline: r.now.Add(saverule.AbsenceDelay)}
 		return attempt
 	}
-	delete(r.plainReasons, directory)
 	switch err := r.convertDirectory(directory, attempt); {
-	case errors.Is(err, bundleview.ErrHasMetadata):
-		attempt.isPlain, r.plainReasons[directory] = true, taggedMembersReason
-		r.scheduler.enqueueNode(directory)
 	case attempt.found.unidentified != nil:
 		attempt.wait = &plan.Wait{Cause: plan.CauseBusy, Blocker: attempt.found.unidentified}
 	case err != nil:

@@ -127,8 +127,6 @@ type Engine struct {
 	isReconciled   bool
 	orphanDeadline time.Time
 	decision       Decision
-	// plainReasons says why each directory with a bundle's name has not been converted.
-	plainReasons map[*plan.Node]string
 }
 
 // New checks that the root directory is this folder. The caller steps the engine, closes it, and then closes Options.State.
@@ -137,10 +135,9 @@ func New(ctx context.Context, options Options) (*Engine, error) {
 		options: options, ctx: ctx, state: options.State, now: options.Now(), scanner: newScanner(), scheduler: newScheduler(),
 		absences: absenceTracker{nodes: nodeSet{}, originalPaths: map[state.ID]string{}}, jobs: jobTable{isOwnedName: map[string]bool{}}, limiter: roundLimiter{limit: minRoundOperations},
 	}
-	e.store, e.plainReasons = &storeView{engine: e}, map[*plan.Node]string{}
+	e.store, e.readWatches = &storeView{engine: e}, readTracker{}
 	e.laterClaims, e.formerRules, e.images = map[blob.Ref]bool{}, map[string]*ignore.Rules{}, map[storedImage]bool{}
 	e.isOwnSequence, e.awaitedDeletes = map[int64]bool{}, map[blob.Ref]state.Intent{}
-	e.readWatches = readTracker{}
 	return e, e.identifyRoot()
 }
 
@@ -272,7 +269,6 @@ func (e *Engine) releaseNode(node *plan.Node) {
 	delete(e.absences.nodes, node)
 	if node.IsDirectory {
 		delete(e.scanner.listingDigests, node)
-		delete(e.plainReasons, node)
 		e.scanner.hasStaleWatches = true
 	}
 }

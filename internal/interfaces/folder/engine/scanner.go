@@ -313,9 +313,6 @@ func (e *Engine) scanDirectory(node *plan.Node, isRecursive bool) (entryCount in
 	}
 	e.resolveDisplaced()
 	e.observeListing(opened, names, differences.localNames, verifiesTwins)
-	if isRecursive {
-		e.reviewPlainDirectory(node)
-	}
 	wasListed, planner := node.IsListed, e.newPlanner()
 	if node.IsListed, node.KeptName = true, ""; !wasListed || node.Remote == nil {
 		e.scheduler.notifyChange(node)

@@ -33,7 +33,6 @@ type Units interface {
 	FindIgnoredFile(path string, record *state.Record) string
 	DiscardSidecars(at leaf.Location) error
 	IsConcurrent(previous, current claim.Content) bool
-	CheckConvertible(ctx context.Context, projectPath string) error
 	ConvertDirectory(ctx context.Context, at leaf.Location, conversion unit.Conversion, writer leaf.Writer) (unit.ConversionResult, error)
 }
 

@@ -47,14 +47,8 @@ type ConversionResult struct {
 	Published *namespace.Entry
 }
 
-// CheckConvertible returns bundleview.ErrHasMetadata if the directory at projectPath has to stay plain.
-func (h *Handler) CheckConvertible(ctx context.Context, projectPath string) error {
-	_, _, err := h.options.Bundles.ListPlainEntries(ctx, h.options.Project, projectPath)
-	return err
-}
-
 // ConvertDirectory reads the directory at a location as a bundle and, if that is requested, publishes it in place of
-// the synced files. The error is bundleview.ErrHasMetadata if the directory has to stay plain.
+// the synced files.
 func (h *Handler) ConvertDirectory(ctx context.Context, at leaf.Location, conversion Conversion, writer leaf.Writer) (result ConversionResult, err error) {
 	directory, synced, err := h.listReplacedEntries(ctx, at, conversion)
 	if err != nil {
