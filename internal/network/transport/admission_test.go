@@ -115,7 +115,7 @@ func TestNonMemberGetsNoService(t *testing.T) {
 func TestNonMemberCannotSendMuch(t *testing.T) {
 	peer := startPeer(t, 0)
 	_, conn := dialWithoutHandshake(t, peer)
-	stream, err := p2phost.OpenStream(t.Context(), conn, contentProtocol)
+	stream, err := p2phost.OpenStream(t.Context(), conn, editProtocol)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, stream.SetDeadline(time.Now().Add(500*time.Millisecond)))
 	_, _ = stream.Write(make([]byte, 64<<20))

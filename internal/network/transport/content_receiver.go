@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -16,9 +15,10 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
-// contentReceiver assembles the messages of ClassEdit and ClassBulk from their blocks.
+// contentReceiver assembles the messages of ClassEdit or ClassBulk from their blocks.
 type contentReceiver struct {
 	link      *Link
+	class     Class
 	hasStream atomic.Bool
 	isBusy    atomic.Bool // The reading goroutine is not waiting for the network.
 
@@ -41,21 +41,20 @@ type partialMessage struct {
 
 type blockHeader struct {
 	kind                uplink.BlockKind
-	class               Class
 	id                  uint32
 	length, messageSize int
 }
 
 func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
 	return blockHeader{
-		kind: uplink.BlockKind(data[0] >> 4), class: Class(data[0] & 0xf), length: int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
+		kind: uplink.BlockKind(data[0]), length: int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
 		id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
 	}
 }
 
-func (t *Transport) acceptContentStream(stream network.Stream) {
+func (t *Transport) acceptEditStream(stream network.Stream) {
 	link := t.links.findLinkOn(stream.Conn())
-	if link == nil || !link.tasks.Go(func() { link.contentReceiver.readStream(stream) }) {
+	if link == nil || !link.tasks.Go(func() { link.contentReceivers[ClassEdit].readStream(stream) }) {
 		_ = stream.Reset()
 	}
 }
@@ -63,7 +62,7 @@ func (t *Transport) acceptContentStream(stream network.Stream) {
 // readStream delivers the messages of stream until the link closes.
 func (r *contentReceiver) readStream(stream io.Reader) {
 	if r.hasStream.Swap(true) {
-		r.link.Close(errors.New("the remote device opened a second content stream"))
+		r.link.Close(errSecondStream)
 		return
 	}
 	r.stream, r.partial = stream, map[uint32]*partialMessage{}
@@ -103,10 +102,10 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	if header.length > len(message.data)-message.receivedSize {
 		return fmt.Errorf("%w: block of %d bytes exceeds its message of %d", codec.ErrMalformed, header.length, len(message.data))
 	}
-	if err := r.readFull(header.class, message.data[message.receivedSize:][:header.length]); err != nil {
+	if err := r.readFull(r.class, message.data[message.receivedSize:][:header.length]); err != nil {
 		return err
 	}
-	if header.class == ClassBulk && r.link.IsSlow() {
+	if r.class == ClassBulk && r.link.IsSlow() {
 		r.link.transport.sources.countLink(&r.sourceEpoch)
 	}
 	r.acknowledgeBlock()
@@ -117,7 +116,7 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	if err := r.link.checkRemote(); err != nil {
 		return err
 	}
-	return r.link.session.HandleMessages(header.class, [][]byte{message.data})
+	return r.link.session.HandleMessages(r.class, [][]byte{message.data})
 }
 
 func (r *contentReceiver) discardPadding(length int) error {
@@ -128,9 +127,6 @@ func (r *contentReceiver) discardPadding(length int) error {
 
 // findMessage returns the message that a block continues, or a new one.
 func (r *contentReceiver) findMessage(header blockHeader) (*partialMessage, error) {
-	if header.class != ClassEdit && header.class != ClassBulk {
-		return nil, fmt.Errorf("%w: block of class %d", codec.ErrMalformed, header.class)
-	}
 	if message := r.partial[header.id]; message != nil {
 		return message, nil
 	}
@@ -192,7 +188,7 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 		return frames
 	}
 	r.ackedCount = r.blockCount
-	var payload []byte
+	payload := []byte{byte(r.class)}
 	for _, value := range []int64{
 		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), r.link.transport.sources.getCount(),
 	} {
@@ -204,6 +200,10 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 func (l *Link) handleBlockAck(payload []byte) error {
 	const maxValue = 1 << 50
 	decoder := codec.NewDecoder(payload)
+	class := Class(decoder.ReadBounded(int64(ClassBulk)))
+	if class == ClassControl {
+		decoder.Fail("acknowledgment of blocks in the control class")
+	}
 	ack := uplink.Ack{
 		BlockCount:  decoder.ReadBounded(maxValue),
 		Clock:       time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
@@ -213,7 +213,7 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	return l.content.queue.HandleAck(ack)
+	return l.contentSenders[class].queue.HandleAck(ack)
 }
 
 // sourceEpochDuration is the period over which a sourceCounter counts.

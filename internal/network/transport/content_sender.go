@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// blockHeaderSize holds the kind and class (1 byte), the block's length (3), and the message's id (4) and size (4).
+	// blockHeaderSize holds the kind (1 byte), the block's length (3), and the message's id (4) and size (4).
 	blockHeaderSize = 12
 	// maxJoinedSize bounds the blocks that share one write, because the remote process reads none of a write before
 	// all of it has arrived.
@@ -21,6 +21,8 @@ const (
 	// A block above maxCopiedSize is written apart from its header, which saves a copy.
 	maxCopiedSize = 128 << 10
 )
+
+var contentClasses = [...]Class{ClassEdit, ClassBulk}
 
 // Priority ranks a message of ClassEdit or ClassBulk among all that this device sends.
 type Priority = uplink.Priority
@@ -31,7 +33,8 @@ type Priority = uplink.Priority
 // onDone, unless nil, runs once on another goroutine: when the last block has been written, or the message was dropped
 // by cancel or by the end of the link. It must not block. After cancel, the receiver gets the message whole or not at all.
 func (l *Link) SendContent(message []byte, priority Priority, onDone func()) (cancel func()) {
-	return l.content.enqueueMessage(message, priority, func(isSent bool) {
+	priority.Class = cmp.Or(priority.Class, ClassEdit)
+	return l.contentSenders[priority.Class].enqueueMessage(message, priority, func(isSent bool) {
 		if isSent {
 			ReleaseMessage(message)
 		}
@@ -41,11 +44,12 @@ func (l *Link) SendContent(message []byte, priority Priority, onDone func()) (ca
 	})
 }
 
-// contentSender writes the blocks that the scheduler releases for a link. A goroutine exists only while there are some.
+// contentSender writes the blocks that the scheduler releases for one class of a link. A goroutine exists only while there are some.
 type contentSender struct {
 	link  *Link
 	queue *uplink.Queue
-	// stream belongs to the writing goroutine, and is opened by the first block.
+	// stream belongs to the writing goroutine. The first block of ClassEdit opens it, and for ClassBulk it is set before
+	// the queue starts.
 	stream network.Stream
 }
 
@@ -56,7 +60,9 @@ func (s *contentSender) enqueueMessage(data []byte, priority Priority, onDone fu
 	if priority.Class == ClassEdit && len(data) > initialCongestionWindow {
 		s.link.extendHeartbeats()
 	}
-	priority.Class = cmp.Or(priority.Class, ClassEdit)
+	if priority.Class == ClassBulk {
+		s.link.requestBulkStream()
+	}
 	message := &uplink.Message{Data: data, Priority: priority, OnDone: onDone}
 	if !s.link.isOpen() || !s.queue.Enqueue(message) {
 		go onDone(false)
@@ -99,7 +105,7 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 		return err
 	}
 	if s.stream == nil {
-		if s.stream, err = p2phost.OpenStream(s.link.ctx, s.link.conn, contentProtocol); err != nil {
+		if s.stream, err = p2phost.OpenStream(s.link.ctx, s.link.conn, editProtocol); err != nil {
 			return err
 		}
 	}
@@ -139,12 +145,16 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	if message == nil {
 		message = &uplink.Message{}
 	}
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<28|uint32(message.Priority.Class)<<24|uint32(len(block.Data)))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<24|uint32(len(block.Data)))
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
 }
 
 // updatePath tells the scheduler what the link has learned about its path.
-func (l *Link) updatePath() { l.content.queue.SetPath(l.describePath()) }
+func (l *Link) updatePath() {
+	for _, class := range contentClasses {
+		l.contentSenders[class].queue.SetPath(l.describePath())
+	}
+}
 
 func (l *Link) describePath() uplink.Path {
 	// The receiver's window is meant for receiveWindowDuration, to which the bytes on the wire add.

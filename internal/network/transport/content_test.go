@@ -60,22 +60,21 @@ func TestEachMessageIsDoneOnceWhetherSentCanceledOrDropped(t *testing.T) {
 }
 
 func TestMalformedBlockClosesTheLink(t *testing.T) {
-	encodeHeader := func(kind uplink.BlockKind, class Class, length, id, size uint32) []byte {
-		data := binary.BigEndian.AppendUint32(nil, uint32(kind)<<28|uint32(class)<<24|length)
+	encodeHeader := func(kind uplink.BlockKind, length, id, size uint32) []byte {
+		data := binary.BigEndian.AppendUint32(nil, uint32(kind)<<24|length)
 		return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, id), size)
 	}
 	var manyStarts []byte
 	for id := range uint32(2000) {
-		manyStarts = append(manyStarts, encodeHeader(uplink.BlockData, ClassBulk, 0, id, 1)...)
+		manyStarts = append(manyStarts, encodeHeader(uplink.BlockData, 0, id, 1)...)
 	}
 	tests := map[string]struct {
 		data     []byte
 		expected error
 	}{
-		"unknown kind":        {encodeHeader(9, ClassBulk, 0, 1, 0), codec.ErrMalformed},
-		"control class":       {encodeHeader(uplink.BlockData, ClassControl, 0, 1, 0), codec.ErrMalformed},
-		"block above message": {encodeHeader(uplink.BlockData, ClassEdit, 5, 1, 4), codec.ErrMalformed},
-		"oversized message":   {encodeHeader(uplink.BlockData, ClassEdit, 5, 1, MaxMessageSize+1), errcode.TooLarge},
+		"unknown kind":        {encodeHeader(9, 0, 1, 0), codec.ErrMalformed},
+		"block above message": {encodeHeader(uplink.BlockData, 5, 1, 4), codec.ErrMalformed},
+		"oversized message":   {encodeHeader(uplink.BlockData, 5, 1, MaxMessageSize+1), errcode.TooLarge},
 		"unfinished messages": {manyStarts, codec.ErrMalformed},
 	}
 	peer := startPeer(t, 0)
@@ -84,8 +83,8 @@ func TestMalformedBlockClosesTheLink(t *testing.T) {
 		link := faulty.connectTo(t, peer)
 		remoteLink := peer.waitForLink(t, faulty)
 		// The faulty side must not close the link for acknowledgments of blocks that its queue has not sent.
-		link.content.queue.Close()
-		stream, err := p2phost.OpenStream(t.Context(), link.conn, contentProtocol)
+		link.contentSenders[ClassEdit].queue.Close()
+		stream, err := p2phost.OpenStream(t.Context(), link.conn, editProtocol)
 		testutil.RequireNoError(t, err)
 		_, _ = stream.Write(test.data) // The link may close before the write ends.
 		waitUntilClosed(t, remoteLink)

@@ -106,6 +106,11 @@ func (l *Link) handleFrame(received frame) error {
 		return l.control.handleAck(received.payload)
 	case frameBlockAck:
 		return l.handleBlockAck(received.payload)
+	case frameBulkRequest:
+		if l.isOutbound {
+			l.requestBulkStream()
+		}
+		return nil
 	case framePing, framePong:
 		return l.handleProbe(received)
 	case frameFlags:

@@ -82,7 +82,10 @@ func (s *controlSender) takeQueue() []frame {
 		s.sentBytes += queued.getAcknowledgedSize()
 	}
 	frames, s.probes = append(frames, s.probes...), nil
-	frames = s.link.contentReceiver.appendAck(s.link.controlReceiver.appendAck(frames))
+	frames = s.link.controlReceiver.appendAck(frames)
+	for _, class := range contentClasses {
+		frames = s.link.contentReceivers[class].appendAck(frames)
+	}
 	s.signalProgressLocked()
 	s.isWriting = len(frames) > 0
 	return frames
@@ -188,7 +191,7 @@ func (s *controlSender) isUnacknowledged() bool {
 // QueuedBytes returns the number of bytes of a class that wait for the network.
 func (l *Link) QueuedBytes(class Class) int {
 	if class != ClassControl {
-		return l.content.queue.GetStatus().QueuedBytes[class]
+		return l.contentSenders[class].queue.GetStatus().QueuedBytes
 	}
 	l.control.mutex.Lock()
 	defer l.control.mutex.Unlock()
@@ -202,7 +205,7 @@ func (l *Link) WaitForCapacity(ctx context.Context, class Class) error {
 		if class == ClassControl {
 			progress = l.control.checkCapacity()
 		} else {
-			progress = l.content.queue.CheckCapacity(class)
+			progress = l.contentSenders[class].queue.CheckCapacity()
 		}
 		if progress == nil {
 			return nil

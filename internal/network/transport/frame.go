@@ -29,6 +29,7 @@ const (
 	frameClone
 	frameReceiveWindow
 	frameBlockAck
+	frameBulkRequest
 
 	frameKindBits = 4
 )

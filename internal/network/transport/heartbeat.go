@@ -61,10 +61,10 @@ func (h *heartbeats) sendProbes() {
 			continue
 		}
 		// If the remote side sends the probes, this side's acknowledgments serve the purpose.
-		if !link.isOutbound && now.Sub(link.contentReceiver.getBlockTime()) < heartbeatInterval {
+		if !link.isOutbound && now.Sub(link.contentReceivers[ClassEdit].getBlockTime()) < heartbeatInterval {
 			continue
 		}
-		link.content.queue.SendProbe(heartbeatInterval / 8)
+		link.contentSenders[ClassEdit].queue.SendProbe(heartbeatInterval / 8)
 	}
 	if len(h.expiries) > 0 {
 		time.AfterFunc(heartbeatInterval, h.sendProbes)

@@ -65,9 +65,13 @@ type Link struct {
 	session         Session
 	control         controlSender
 	controlReceiver controlReceiver
-	content         contentSender
-	contentReceiver contentReceiver
-	callCount       atomic.Int64
+	// The next two are unused at ClassControl.
+	contentSenders                 [classCount]contentSender
+	contentReceivers               [classCount]contentReceiver
+	isBulkRequested, hasBulkStream atomic.Bool
+	// bulkConn is nil unless the bulk stream has a connection of its own.
+	bulkConn  atomic.Pointer[network.Conn]
+	callCount atomic.Int64
 	// The next three are durations.
 	roundTrip, minRoundTrip, clockOffset atomic.Int64
 	// The next four are nanoseconds since the link opened.
@@ -113,8 +117,11 @@ func newLink(h *handshake) *Link {
 	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadKernelRoundTrip(), h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
 	l.control, l.controlReceiver = controlSender{link: l, stream: h.stream}, controlReceiver{link: l}
-	l.content.link, l.contentReceiver.link = l, l
-	l.content.queue = h.transport.scheduler.AddQueue(l.describePath(), l.content.startWriter)
+	for _, class := range contentClasses {
+		l.contentSenders[class].link, l.contentReceivers[class].link, l.contentReceivers[class].class = l, l, class
+	}
+	edits, bulk := &l.contentSenders[ClassEdit], &l.contentSenders[ClassBulk]
+	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.describePath(), edits.startWriter, bulk.startWriter)
 	return l
 }
 
@@ -170,7 +177,9 @@ func (l *Link) run(controlStream network.Stream) {
 	l.controlReceiver.readStream(controlStream)
 	p2phost.Abort(l.conn)
 	l.tasks.Close()
-	l.content.dropMessages()
+	for _, class := range contentClasses {
+		l.contentSenders[class].dropMessages()
+	}
 	l.session.Close()
 	t.links.updateNeighbor(l.remote, func(entry *neighbor) {
 		entry.links = slices.DeleteFunc(entry.links, func(link *Link) bool { return link == l })
@@ -186,7 +195,7 @@ func (l *Link) run(controlStream network.Stream) {
 // closes. A message above MaxMessageSize closes the link. The messages that it sends in one class arrive in order.
 func (l *Link) Send(class Class, message []byte) {
 	if class != ClassControl {
-		l.content.enqueueMessage(message, Priority{Class: class}, func(bool) {})
+		l.contentSenders[class].enqueueMessage(message, Priority{Class: class}, func(bool) {})
 	} else if err := checkMessageSize(uint64(len(message))); err != nil {
 		l.Close(err)
 	} else {
@@ -227,9 +236,6 @@ func (l *Link) MinRoundTrip() time.Duration { return time.Duration(l.minRoundTri
 
 // ClockOffset returns how far the remote clock is ahead of Options.Now.
 func (l *Link) ClockOffset() time.Duration { return time.Duration(l.clockOffset.Load()) }
-
-// Stats returns the bytes sent and received on the link's connection, TLS overhead included.
-func (l *Link) Stats() (sentBytes, receivedBytes int64) { return l.socket.CountBytes() }
 
 // LastReceived returns when bytes of a class last arrived, or when the link opened.
 func (l *Link) LastReceived(class Class) time.Time {

@@ -36,7 +36,7 @@ type livenessState struct {
 // reports whether the link needs the next sweep.
 func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bool) {
 	hasTraffic := l.sampleRates()
-	_, receivedBytes := l.socket.CountBytes()
+	_, receivedBytes := l.Stats()
 	newBytes := receivedBytes - l.liveness.receivedBytes
 	l.liveness.receivedBytes = receivedBytes
 	l.sampleBacklog()
@@ -44,7 +44,8 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	// The sender must also hear from us while we cannot count its bytes: they are part of a frame
 	// that is still arriving, or the session is slow to take them.
 	isControlBusy := l.controlReceiver.isBusy.Load()
-	isActive = isControlBusy || l.contentReceiver.isBusy.Load() || newBytes > partialFrameSize
+	isContentBusy := l.contentReceivers[ClassEdit].isBusy.Load() || l.contentReceivers[ClassBulk].isBusy.Load()
+	isActive = isControlBusy || isContentBusy || newBytes > partialFrameSize
 	if isActive {
 		l.controlReceiver.isAckForced.Store(true)
 	}
@@ -62,9 +63,10 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 
 // checkSilence reports whether the link waits for the remote device, and closes it after too long.
 func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) (isWaiting bool) {
-	isControlWaiting, content := l.control.isUnacknowledged(), l.content.queue.GetStatus()
+	isControlWaiting := l.control.isUnacknowledged()
+	edits, bulk := l.contentSenders[ClassEdit].queue.GetStatus(), l.contentSenders[ClassBulk].queue.GetStatus()
 	l.mutex.Lock()
-	isWaiting = isControlWaiting || content.IsUnacknowledged || !l.pingTime.IsZero()
+	isWaiting = isControlWaiting || edits.IsUnacknowledged || bulk.IsUnacknowledged || !l.pingTime.IsZero()
 	l.mutex.Unlock()
 	switch {
 	case !isWaiting:
@@ -74,7 +76,7 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 	case isOnTime:
 		l.liveness.silentSweepCount++
 	}
-	limit := silentSweepLimit + min(int(3*max(l.RoundTrip(), content.PeakRoundTrip)/interval), maxExtraSilentSweeps)
+	limit := silentSweepLimit + min(int(3*max(l.RoundTrip(), edits.PeakRoundTrip, bulk.PeakRoundTrip)/interval), maxExtraSilentSweeps)
 	if l.liveness.silentSweepCount > limit {
 		l.Close(fmt.Errorf("%w for %s", errNoResponse, time.Duration(limit)*interval))
 	}
@@ -84,10 +86,11 @@ func (l *Link) checkSilence(interval time.Duration, hasReceived, isOnTime bool) 
 // checkNeed reports whether the link is unneeded, and closes it after too long.
 func (l *Link) checkNeed() (isUnneeded bool) {
 	isOtherStream := func(stream network.Stream) bool {
-		return stream.Protocol() != linkProtocol && stream.Protocol() != contentProtocol
+		return stream.Protocol() != linkProtocol && stream.Protocol() != editProtocol && stream.Protocol() != bulkProtocol
 	}
+	hasOtherStream := func(conn network.Conn) bool { return slices.ContainsFunc(conn.GetStreams(), isOtherStream) }
 	isUnneeded = !l.hasFlag(flagNeeded | flagRelay)
-	if !isUnneeded || slices.ContainsFunc(l.conn.GetStreams(), isOtherStream) {
+	if !isUnneeded || slices.ContainsFunc(l.listConns(), hasOtherStream) {
 		l.liveness.unneededSweepCount = 0
 	} else if l.liveness.unneededSweepCount++; l.liveness.unneededSweepCount > unneededSweepLimit {
 		l.Close(errUnneeded)

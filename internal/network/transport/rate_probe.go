@@ -15,7 +15,7 @@ const (
 	// rateProbeDuration. With fewer than minRateProbeLinkCount links, the mesh has too few households to rank.
 	rateProbeSize                                = 1 << 20
 	minRateProbeLinkCount, maxRateProbeLinkCount = 3, 4
-	rateProbeDuration                            = 2 * time.Second
+	rateProbeDuration                            = 3 * time.Second
 	// maxRateProbeDelay spreads the probes of a household's devices, so that most take the result of the first.
 	maxRateProbeDelay = 4 * time.Second
 )
@@ -48,8 +48,9 @@ func (t *Transport) probeUploadRate() (householdRate int64) {
 	padding := make([]byte, rateProbeSize)
 	for _, link := range t.listRateProbeLinks() {
 		message := &uplink.Message{Data: padding, IsPadding: true, Priority: Priority{Class: ClassBulk, Size: 1 << 40}, OnDone: func(bool) {}}
-		link.content.queue.Enqueue(message)
-		defer link.content.queue.Cancel(message)
+		link.requestBulkStream()
+		link.contentSenders[ClassBulk].queue.Enqueue(message)
+		defer link.contentSenders[ClassBulk].queue.Cancel(message)
 	}
 	_ = timing.Sleep(t.ctx, rateProbeDuration) // The result is unused once the transport has closed.
 	return 0

@@ -53,8 +53,8 @@ type Handler interface {
 
 // Session receives the messages of one link.
 type Session interface {
-	// HandleMessages gets all messages that one read produced, in order, and owns the slices. ClassControl
-	// has one goroutine, and the other classes share another. It may block briefly. An error closes the link.
+	// HandleMessages gets all messages that one read produced, in order, and owns the slices. Each
+	// class has its own goroutine. It may block briefly. An error closes the link.
 	HandleMessages(class Class, messages [][]byte) error
 	// Close is called once, after the last HandleMessages.
 	Close()
@@ -170,7 +170,8 @@ func (t *Transport) listen() error {
 	for _, id := range outdatedProtocols {
 		t.host.SetHandshakeHandler(id, t.trackHandler(t.refuseOutdatedPeer))
 	}
-	t.host.SetStreamHandler(contentProtocol, t.trackHandler(t.acceptContentStream))
+	t.host.SetHandshakeHandler(bulkProtocol, t.trackHandler(t.acceptBulkStream))
+	t.host.SetStreamHandler(editProtocol, t.trackHandler(t.acceptEditStream))
 	t.host.SetStreamHandler(callProtocol, t.trackHandler(t.serveCall))
 	if err := t.host.Listen(t.options.ListenAddress); err != nil {
 		return fmt.Errorf("listen for peers on %q (listen in config.toml): %w", t.options.ListenAddress, err)

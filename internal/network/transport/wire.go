@@ -22,10 +22,11 @@ import (
 
 // The last component of a protocol id is the version of its format.
 const (
-	linkProtocol    protocol.ID = "/pmesh/link/7"
-	contentProtocol protocol.ID = "/pmesh/content/7"
-	callProtocol    protocol.ID = "/pmesh/call/7"
-	inviteProtocol  protocol.ID = "/pmesh/invite/7"
+	linkProtocol   protocol.ID = "/pmesh/link/7"
+	editProtocol   protocol.ID = "/pmesh/edit/7"
+	bulkProtocol   protocol.ID = "/pmesh/bulk/7"
+	callProtocol   protocol.ID = "/pmesh/call/7"
+	inviteProtocol protocol.ID = "/pmesh/invite/7"
 )
 
 const (

@@ -68,7 +68,7 @@ func FuzzControlFrames(f *testing.F) {
 	a, b := startPeer(f, 0, useManualSweeps), startPeer(f, 1, useManualSweeps)
 	link := a.connectTo(f, b)
 	f.Add(uint8(frameAck), []byte{0})
-	f.Add(uint8(frameBlockAck), []byte{1, 9, 0, 1})
+	f.Add(uint8(frameBlockAck), []byte{1, 1, 9, 0, 1})
 	f.Add(uint8(framePing), append(appendClock(nil, time.Now()), 5))
 	f.Add(uint8(frameClone), b.self[:])
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {

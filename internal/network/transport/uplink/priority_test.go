@@ -111,10 +111,11 @@ func TestUnfinishedMessagesStayWithinTheReceiversLimit(t *testing.T) {
 		link = s.addSharedLinks(100, 1)[0]
 		for index := range messageCount { // Each outranks those before it.
 			s.runAfter(time.Duration(index)*100*millisecond, func() {
-				link.queue.Enqueue(&Message{Data: testData, Priority: Priority{Class: ClassBulk, Size: int64(messageCount-index) << 30}})
-				link.queue.scheduler.mutex.Lock()
-				defer link.queue.scheduler.mutex.Unlock()
-				maxCost = max(maxCost, link.queue.partialCost)
+				queue := link.queues[ClassBulk]
+				queue.Enqueue(&Message{Data: testData, Priority: Priority{Class: ClassBulk, Size: int64(messageCount-index) << 30}})
+				queue.scheduler.mutex.Lock()
+				defer queue.scheduler.mutex.Unlock()
+				maxCost = max(maxCost, queue.partialCost)
 			})
 		}
 	})

@@ -43,7 +43,6 @@ type Path struct {
 
 // sentBlock is a released block that is not acknowledged yet.
 type sentBlock struct {
-	class    Class
 	size     int
 	sendTime time.Time
 	// deliveredBytes is the scheduler's total at sendTime.
@@ -52,17 +51,20 @@ type sentBlock struct {
 	isInEditBurst bool
 }
 
-// Queue is the scheduler's state of one link. It is safe for concurrent use.
+// Queue is the scheduler's state of one class of one link. It is safe for concurrent use.
 type Queue struct {
 	scheduler *Scheduler
+	class     Class
+	// edits is the link's queue of ClassEdit, which may be this one.
+	edits *Queue
 	// startWriter makes the link call TakeBlocks. It runs under the scheduler's lock, which guards the other fields.
-	startWriter func()
-	path        Path
-	isClosed    bool
-	isActive    bool // The scheduler's active list has the queue.
+	startWriter         func()
+	path                Path
+	isStarted, isClosed bool
+	isActive            bool // The scheduler's active list has the queue.
 
 	messages    messageHeap
-	queuedBytes [ClassCount]int
+	queuedBytes int
 	// partial holds the messages that have started and not ended.
 	partial     []*Message
 	partialCost int
@@ -73,8 +75,8 @@ type Queue struct {
 
 	sent          []sentBlock
 	ackedCount    int64
-	inFlight      [ClassCount]int
-	windows       [ClassCount]window
+	inFlight      int
+	window        window
 	nextBulkTime  time.Time
 	lastSendTime  time.Time
 	sourceCount   int
@@ -95,16 +97,27 @@ func (q *Queue) SetPath(path Path) {
 }
 
 func (q *Queue) setPathLocked(path Path) {
-	if path.IsShared != q.path.IsShared || q.windows[ClassBulk].size == 0 {
-		q.windows[ClassEdit], q.windows[ClassBulk] = newWindow(localSettings), newWindow(localSettings)
-		if path.IsShared {
-			q.windows[ClassEdit], q.windows[ClassBulk] = newWindow(linkEditSettings), newWindow(linkBulkSettings)
-		}
+	switch {
+	case path.IsShared == q.path.IsShared && q.window.size > 0:
+	case !path.IsShared:
+		q.window = newWindow(localSettings)
+	case q.class == ClassEdit:
+		q.window = newWindow(linkEditSettings)
+	default:
+		q.window = newWindow(linkBulkSettings)
 	}
 	q.path, q.delays.minRoundTrip = path, min(q.delays.minRoundTrip, path.RoundTrip)
 }
 
-// Enqueue takes a message whose Data, Priority and OnDone are set. It returns false if the queue is closed.
+// Start lets a queue of ClassBulk release blocks.
+func (q *Queue) Start() {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	q.isStarted = true
+	q.scheduler.dispatchLocked(time.Now())
+}
+
+// Enqueue takes a message of the queue's class whose Data, Priority and OnDone are set. It returns false if the queue is closed.
 func (q *Queue) Enqueue(message *Message) bool {
 	s, now := q.scheduler, time.Now()
 	if message.Priority.Start.IsZero() {
@@ -120,7 +133,7 @@ func (q *Queue) Enqueue(message *Message) bool {
 	message.ID, message.sequence = q.lastID, s.lastSequence
 	message.deadline = message.Priority.Start.Sub(s.epoch) + convertSizeToDuration(message.Priority.Size)
 	heap.Push(&q.messages, message)
-	q.queuedBytes[message.Priority.Class] += len(message.Data)
+	q.queuedBytes += len(message.Data)
 	s.activateLocked(q)
 	s.dispatchLocked(now)
 	return true
@@ -137,7 +150,7 @@ func (q *Queue) Cancel(message *Message) bool {
 	if message.sentSize > 0 {
 		q.releaseLocked(Block{Kind: BlockCancel, Message: message}, now)
 	}
-	q.queuedBytes[message.Priority.Class] -= len(message.Data) - message.sentSize
+	q.queuedBytes -= len(message.Data) - message.sentSize
 	q.removeLocked(message)
 	q.signalProgressLocked()
 	s.dispatchLocked(now)
@@ -158,7 +171,7 @@ func (q *Queue) Close() (dropped []*Message) {
 		dropped = append(dropped, heap.Pop(&q.messages).(*Message))
 	}
 	q.isClosed, q.released, q.partial, q.sent = true, nil, nil, nil
-	q.inFlight, q.queuedBytes = [ClassCount]int{}, [ClassCount]int{}
+	q.inFlight, q.queuedBytes = 0, 0
 	s.queues = slices.DeleteFunc(s.queues, func(other *Queue) bool { return other == q })
 	s.dispatchLocked(time.Now())
 	return dropped
@@ -173,7 +186,7 @@ func (q *Queue) TakeBlocks() []Block {
 	return blocks
 }
 
-// SendProbe releases a BlockProbe, unless a block is unacknowledged or was sent within minInterval.
+// SendProbe releases a BlockProbe, unless the link has stalled or a block was sent within minInterval.
 func (q *Queue) SendProbe(minInterval time.Duration) {
 	q.scheduler.mutex.Lock()
 	defer q.scheduler.mutex.Unlock()
@@ -181,7 +194,7 @@ func (q *Queue) SendProbe(minInterval time.Duration) {
 }
 
 func (q *Queue) sendProbeLocked(minInterval time.Duration, now time.Time) bool {
-	isDue := !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && (len(q.sent) == 0 || !q.isStalled(now))
+	isDue := q.isStarted && !q.isClosed && now.Sub(q.lastSendTime) >= minInterval && (len(q.sent) == 0 || !q.isStalled(now))
 	if isDue {
 		q.releaseLocked(Block{Kind: BlockProbe}, now)
 	}
@@ -207,14 +220,12 @@ func (q *Queue) HandleAck(ack Ack) error {
 	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
 		q.peakRoundTrip, q.peakTime = roundTrip, now
 	}
-	var ackedBytes [ClassCount]int
+	ackedBytes := 0
 	for _, block := range acked {
-		ackedBytes[block.class] += block.size
+		ackedBytes += block.size
 	}
 	s.adjustWindowsLocked(q, last, ackedBytes, now)
-	for class, size := range ackedBytes {
-		q.inFlight[class] -= size
-	}
+	q.inFlight -= ackedBytes
 	q.sent, q.ackedCount = q.sent[count:], ack.BlockCount
 	s.dispatchLocked(now)
 	return nil
@@ -226,7 +237,7 @@ func (q *Queue) getPeakRoundTrip(now time.Time) time.Duration {
 
 // Status is a snapshot of a Queue.
 type Status struct {
-	QueuedBytes [ClassCount]int
+	QueuedBytes int
 	// IsUnacknowledged is set while a released block has no acknowledgment.
 	IsUnacknowledged bool
 	// PeakRoundTrip is the longest recent time from a block's release to its acknowledgment.
@@ -240,11 +251,11 @@ func (q *Queue) GetStatus() Status {
 	return Status{QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PeakRoundTrip: q.getPeakRoundTrip(time.Now())}
 }
 
-// CheckCapacity returns nil if little of class is queued, and otherwise a channel that closes when that amount falls.
-func (q *Queue) CheckCapacity(class Class) <-chan struct{} {
+// CheckCapacity returns nil if little is queued, and otherwise a channel that closes when that amount falls.
+func (q *Queue) CheckCapacity() <-chan struct{} {
 	q.scheduler.mutex.Lock()
 	defer q.scheduler.mutex.Unlock()
-	if q.hasCapacityLocked(class) {
+	if q.hasCapacityLocked() {
 		return nil
 	}
 	if q.progress == nil {
@@ -253,9 +264,9 @@ func (q *Queue) CheckCapacity(class Class) <-chan struct{} {
 	return q.progress
 }
 
-func (q *Queue) hasCapacityLocked(class Class) bool {
+func (q *Queue) hasCapacityLocked() bool {
 	const minCapacity, maxCapacity = 64 << 10, 1 << 20
-	return float64(q.queuedBytes[class]) <= min(max(q.windows[class].size/2, minCapacity), maxCapacity)
+	return float64(q.queuedBytes) <= min(max(q.window.size/2, minCapacity), maxCapacity)
 }
 
 func (q *Queue) signalProgressLocked() {
@@ -267,7 +278,7 @@ func (q *Queue) signalProgressLocked() {
 
 // selectMessage returns the next message to send, or nil.
 func (q *Queue) selectMessage() *Message {
-	if len(q.messages) == 0 {
+	if len(q.messages) == 0 || !q.isStarted {
 		return nil
 	}
 	first := q.messages[0]
@@ -277,21 +288,20 @@ func (q *Queue) selectMessage() *Message {
 	return q.partial[len(q.partial)-1]
 }
 
-// countInFlight returns the bytes that count against a window of class: its own, and those of edits.
-func (q *Queue) countInFlight(class Class) float64 {
-	if class == ClassEdit {
-		return float64(q.inFlight[ClassEdit])
+// countInFlight returns the bytes that count against the queue's window: its own, and those of the link's edits.
+func (q *Queue) countInFlight() float64 {
+	if q.class == ClassEdit {
+		return float64(q.inFlight)
 	}
-	return float64(q.inFlight[ClassEdit] + q.inFlight[ClassBulk])
+	return float64(q.inFlight + q.edits.inFlight)
 }
 
 // hasRoom applies the link's own limits to the next block of message.
 func (q *Queue) hasRoom(message *Message, now time.Time) bool {
-	class := message.Priority.Class
-	if q.path.MaxInFlight > 0 && q.countInFlight(class) >= float64(q.path.MaxInFlight) {
+	if q.path.MaxInFlight > 0 && q.countInFlight() >= float64(q.path.MaxInFlight) {
 		return false
 	}
-	return q.windows[class].hasRoom(q.countInFlight(class)*getLoadFactor(message), now)
+	return q.window.hasRoom(q.countInFlight()*getLoadFactor(message), now)
 }
 
 // getStallTime returns when the link stops counting against the uplink's windows. It must have an unacknowledged block.
@@ -309,7 +319,7 @@ func (q *Queue) getWeight() float64 {
 
 // releaseData releases up to maxSize bytes of message, and returns how many.
 func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
-	class, rest := message.Priority.Class, message.Data[message.sentSize:]
+	rest := message.Data[message.sentSize:]
 	size := min(len(rest), maxSize)
 	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
 	if message.IsPadding {
@@ -325,11 +335,11 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 		message.deadline -= convertSizeToDuration(int64(size))
 		heap.Fix(&q.messages, message.heapIndex)
 	}
-	if q.queuedBytes[class] -= size; q.progress != nil && q.hasCapacityLocked(class) {
+	if q.queuedBytes -= size; q.progress != nil && q.hasCapacityLocked() {
 		q.signalProgressLocked()
 	}
-	if class == ClassBulk && q.path.IsShared {
-		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.windows[class].size)
+	if q.class == ClassBulk && q.path.IsShared {
+		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.window.size)
 		q.nextBulkTime = getLaterTime(q.nextBulkTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
 	}
 	q.releaseLocked(block, now)
@@ -346,11 +356,8 @@ func (q *Queue) removeLocked(message *Message) {
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
 	sent := sentBlock{size: len(block.Data), sendTime: now, deliveredBytes: s.meter.deliveredBytes}
-	if len(block.Data) > 0 {
-		sent.class = block.Message.Priority.Class
-	}
 	sent.isInEditBurst = now.Before(s.editBurstEnd)
-	q.inFlight[sent.class] += sent.size
+	q.inFlight += sent.size
 	q.sent, q.released, q.lastSendTime = append(q.sent, sent), append(q.released, block), now
 	s.activateLocked(q)
 	if !q.isWriting {

@@ -66,7 +66,8 @@ type Scheduler struct {
 	epoch   time.Time
 	timer   *time.Timer
 
-	mutex  sync.Mutex
+	mutex sync.Mutex
+	// queues holds the queue of ClassEdit of each link.
 	queues []*Queue
 	// active holds the queues that have messages, unacknowledged blocks or a recent sample.
 	active       []*Queue
@@ -94,14 +95,19 @@ func NewScheduler(limiter Limiter) *Scheduler {
 	return s
 }
 
-// AddQueue returns the queue of a new link. startWriter must not block or call the scheduler.
-func (s *Scheduler) AddQueue(path Path, startWriter func()) *Queue {
-	q := &Queue{scheduler: s, startWriter: startWriter, delays: newDelayEstimator(path.RoundTrip)}
+// AddLink returns the queues of a new link. That of ClassBulk holds its messages until Start. Each startWriter must
+// neither block nor call the scheduler.
+func (s *Scheduler) AddLink(path Path, startEditWriter, startBulkWriter func()) (edits, bulk *Queue) {
+	edits = &Queue{scheduler: s, class: ClassEdit, startWriter: startEditWriter, isStarted: true}
+	bulk = &Queue{scheduler: s, class: ClassBulk, startWriter: startBulkWriter}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	q.setPathLocked(path)
-	s.queues = append(s.queues, q)
-	return q
+	for _, q := range []*Queue{edits, bulk} {
+		q.edits, q.delays = edits, newDelayEstimator(path.RoundTrip)
+		q.setPathLocked(path)
+	}
+	s.queues = append(s.queues, edits)
+	return edits, bulk
 }
 
 func (s *Scheduler) activateLocked(q *Queue) {
@@ -160,8 +166,9 @@ func (s *Scheduler) measureLoadLocked(now time.Time) (load [ClassCount]float64, 
 		if !q.path.IsShared || len(q.sent) == 0 || q.isStalled(now) {
 			continue
 		}
-		load[ClassEdit] += q.countInFlight(ClassEdit) * q.getWeight()
-		load[ClassBulk] += q.countInFlight(ClassBulk) * q.getWeight()
+		if load[ClassBulk] += float64(q.inFlight) * q.getWeight(); q.class == ClassEdit {
+			load[ClassEdit] += float64(q.inFlight) * q.getWeight()
+		}
 		if stallTime.IsZero() || q.getStallTime().Before(stallTime) {
 			stallTime = q.getStallTime()
 		}
@@ -179,7 +186,7 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 		case q.path.IsLimited && now.Before(s.resumeTime):
 			s.scheduleWakeLocked(s.resumeTime, now)
 		case message.Priority.Class == ClassBulk && now.Before(q.nextBulkTime):
-			q.windows[ClassBulk].markLimited(now)
+			q.window.markLimited(now)
 			s.scheduleWakeLocked(q.nextBulkTime, now)
 		default:
 			selected, first = q, message
@@ -191,7 +198,7 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 func (s *Scheduler) chooseBlockSizeLocked(q *Queue, class Class) int {
 	size := localBlockSize
 	if q.path.IsShared {
-		windowSize := min(q.windows[class].size, s.windows[class].size/q.getWeight())
+		windowSize := min(q.window.size, s.windows[class].size/q.getWeight())
 		size = min(max(int(windowSize/blocksPerWindow), minBlockSize), maxSharedBlockSize)
 		if class == ClassEdit {
 			size = max(size/2, minEditBlockSize)
@@ -213,51 +220,59 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 	}
 }
 
-// adjustWindowsLocked gives the acknowledgment of q's blocks up to last to the link's windows and the uplink's.
-func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes [ClassCount]int, now time.Time) {
-	sample := delaySample{now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip}
-	addSample := func(windows *[ClassCount]window, load [ClassCount]float64, weight float64, shareCount int, isAttributed bool) {
-		sample.ackedSize, sample.shareCount = float64(ackedBytes[ClassEdit])*weight, 1
-		sample.canDecrease = isAttributed && load[ClassEdit] > max(windows[ClassEdit].minSize, load[ClassBulk]/2)
-		windows[ClassEdit].addSample(sample, load[ClassEdit])
-		sample.ackedSize, sample.shareCount = sample.ackedSize+float64(ackedBytes[ClassBulk])*weight, shareCount
-		sample.canDecrease = isAttributed && ackedBytes[ClassBulk] > 0 && !last.isInEditBurst
-		windows[ClassBulk].addSample(sample, load[ClassBulk])
+// adjustWindowsLocked gives the acknowledgment of q's blocks up to last to its own window and the uplink's.
+func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
+	sample := delaySample{
+		now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip,
+		ackedSize: float64(ackedBytes), shareCount: 1, canDecrease: float64(q.inFlight) > q.window.minSize,
 	}
-	addSample(&q.windows, [ClassCount]float64{ClassEdit: q.countInFlight(ClassEdit), ClassBulk: q.countInFlight(ClassBulk)}, 1, max(q.sourceCount, s.countBulkLinksLocked(), 1), true)
+	// Bulk data has paused during a burst of this device's edits, so the delay says nothing about its windows.
+	isBulkSample := q.class == ClassBulk && !last.isInEditBurst
+	if q.class == ClassBulk {
+		sample.shareCount, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), isBulkSample
+	}
+	q.window.addSample(sample, q.countInFlight())
 	if !q.path.IsShared {
 		return
 	}
-	s.meter.recordDelivery(ackedBytes[ClassEdit]+ackedBytes[ClassBulk], last, now)
+	s.meter.recordDelivery(ackedBytes, last, now)
 	load, _ := s.measureLoadLocked(now)
-	var linkCount int
-	sample.queueDelay, linkCount = s.measureUplinkDelayLocked(now)
-	addSample(&s.windows, load, q.getWeight(), 1, linkCount > 1)
-	if load[ClassBulk] > 0 && sample.queueDelay > uplinkBulkSettings.targetDelay/2 {
+	delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now)
+	sample.queueDelay, sample.shareCount, sample.ackedSize = delay, 1, sample.ackedSize*q.getWeight()
+	sample.canDecrease = isOfSeveralLinks && isBulkSample
+	s.windows[ClassBulk].addSample(sample, load[ClassBulk])
+	if q.class == ClassEdit {
+		sample.canDecrease = isOfSeveralLinks && load[ClassEdit] > max(uplinkEditSettings.minSize, load[ClassBulk]/2)
+		s.windows[ClassEdit].addSample(sample, load[ClassEdit])
+	}
+	if load[ClassBulk] > 0 && delay > uplinkBulkSettings.targetDelay/2 {
 		s.probeOtherLinkLocked(now)
 	}
 }
 
 func (s *Scheduler) countBulkLinksLocked() (count int) {
 	for _, q := range s.active {
-		if q.path.IsShared && q.inFlight[ClassBulk] > 0 {
+		if q.path.IsShared && q.class == ClassBulk && q.inFlight > 0 {
 			count++
 		}
 	}
 	return count
 }
 
-// measureUplinkDelayLocked returns the least recent delay, and the number of links that have one. The delay of a
+// measureUplinkDelayLocked returns the least recent delay, and whether several links have one. The delay of a
 // single link may arise anywhere on its path.
-func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration, linkCount int) {
+func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration, isOfSeveralLinks bool) {
+	var first *Queue
 	for _, q := range s.active {
-		if q.path.IsShared && now.Sub(q.sampleTime) < sampleLifetime {
-			if linkCount++; linkCount == 1 || q.queueDelay < delay {
-				delay = q.queueDelay
-			}
+		if !q.path.IsShared || now.Sub(q.sampleTime) >= sampleLifetime {
+			continue
 		}
+		if first == nil {
+			first, delay = q, q.queueDelay
+		}
+		delay, isOfSeveralLinks = min(delay, q.queueDelay), isOfSeveralLinks || q.edits != first.edits
 	}
-	return delay, linkCount
+	return delay, isOfSeveralLinks
 }
 
 // probeOtherLinkLocked probes the idle links in turn, which tells a queue on the uplink from those of the receivers.

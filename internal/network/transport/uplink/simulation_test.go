@@ -46,14 +46,14 @@ type simulation struct {
 
 type simulatedLink struct {
 	simulation       *simulation
-	queue            *Queue
+	queues           [ClassCount]*Queue
 	uplink, downlink *bottleneck
 	delay, jitter    time.Duration
 	sourceCount      int
 	isCut            bool
 	// pending holds the blocks on the path, which arrive in order.
 	pending      []Block
-	blockCount   int64
+	blockCounts  [ClassCount]int64
 	lastArrival  time.Time
 	messageCount int
 }
@@ -83,13 +83,15 @@ func (s *simulation) runAfter(delay time.Duration, event func()) {
 
 func (s *simulation) addLink(scheduler *Scheduler, uplink, downlink *bottleneck, roundTrip time.Duration) *simulatedLink {
 	l := &simulatedLink{simulation: s, uplink: uplink, downlink: downlink, delay: roundTrip / 2, sourceCount: 1}
-	l.queue = scheduler.AddQueue(Path{IsShared: true, RoundTrip: roundTrip}, func() { s.runAfter(0, l.writeBlocks) })
+	createStarter := func(class Class) func() { return func() { s.runAfter(0, func() { l.writeBlocks(class) }) } }
+	l.queues[ClassEdit], l.queues[ClassBulk] = scheduler.AddLink(Path{IsShared: true, RoundTrip: roundTrip}, createStarter(ClassEdit), createStarter(ClassBulk))
+	l.queues[ClassBulk].Start()
 	return l
 }
 
-func (l *simulatedLink) writeBlocks() {
+func (l *simulatedLink) writeBlocks(class Class) {
 	s := l.simulation
-	for blocks := l.queue.TakeBlocks(); len(blocks) > 0; blocks = l.queue.TakeBlocks() {
+	for blocks := l.queues[class].TakeBlocks(); len(blocks) > 0; blocks = l.queues[class].TakeBlocks() {
 		for _, block := range blocks {
 			if block.IsLast && block.Message.OnDone != nil {
 				block.Message.OnDone(true)
@@ -102,24 +104,24 @@ func (l *simulatedLink) writeBlocks() {
 			delay := l.uplink.addBytes(size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
 			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
 			s.runAfter(time.Until(l.lastArrival), func() {
-				s.runAfter(l.downlink.addBytes(size), func() { l.receiveBlock(sendTime) })
+				s.runAfter(l.downlink.addBytes(size), func() { l.receiveBlock(class, sendTime) })
 			})
 		}
 	}
 }
 
-func (l *simulatedLink) receiveBlock(sendTime time.Time) {
+func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
 	s, block := l.simulation, l.pending[0]
-	l.pending, l.blockCount = l.pending[1:], l.blockCount+1
+	l.pending, l.blockCounts[class] = l.pending[1:], l.blockCounts[class]+1
 	if block.IsLast {
 		l.messageCount++
 	}
 	if block.Kind == BlockData && time.Now().After(s.measureTime) {
 		s.recordBlock(block, time.Since(sendTime)-l.delay)
 	}
-	ack := Ack{BlockCount: l.blockCount, Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount}
+	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount}
 	s.runAfter(l.delay, func() {
-		if err := l.queue.HandleAck(ack); err != nil {
+		if err := l.queues[class].HandleAck(ack); err != nil {
 			panic(err)
 		}
 	})
@@ -139,14 +141,14 @@ func (s *simulation) recordBlock(block Block, queueDelay time.Duration) {
 }
 
 func (l *simulatedLink) sendEdit(size int) {
-	l.queue.Enqueue(&Message{Data: testData[:size], Priority: Priority{Class: ClassEdit, Size: int64(size)}})
+	l.queues[ClassEdit].Enqueue(&Message{Data: testData[:size], Priority: Priority{Class: ClassEdit, Size: int64(size)}})
 }
 
 // fillWithBulk keeps two chunks queued.
 func (l *simulatedLink) fillWithBulk(size int64) {
 	var sendChunk func(bool)
 	sendChunk = func(bool) {
-		l.queue.Enqueue(&Message{Data: testData[:2<<20], Priority: Priority{Class: ClassBulk, Size: size}, OnDone: sendChunk})
+		l.queues[ClassBulk].Enqueue(&Message{Data: testData[:2<<20], Priority: Priority{Class: ClassBulk, Size: size}, OnDone: sendChunk})
 	}
 	sendChunk(true)
 	sendChunk(true)
