@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/p2phost"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
@@ -212,6 +213,13 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	}
 	if err := decoder.Finish(); err != nil {
 		return err
+	}
+	socket := l.socket
+	if conn := l.bulkConn.Load(); class == ClassBulk && conn != nil {
+		socket = p2phost.GetSocket(*conn)
+	}
+	if l.IsSlow() {
+		ack.LossCount = socket.ReadTCPInfo().LossCount
 	}
 	return l.contentSenders[class].queue.HandleAck(ack)
 }

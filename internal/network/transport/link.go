@@ -114,7 +114,7 @@ func newLink(h *handshake) *Link {
 	}
 	l.roundTrip.Store(int64(h.roundTrip))
 	// The kernel's round trip, where it is known, does not include the delays of a busy process.
-	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadKernelRoundTrip(), h.roundTrip))))
+	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadTCPInfo().RoundTrip, h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
 	l.control, l.controlReceiver = controlSender{link: l, stream: h.stream}, controlReceiver{link: l}
 	for _, class := range contentClasses {

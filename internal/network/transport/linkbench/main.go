@@ -172,7 +172,7 @@ func (o options) printReports(reports []report) {
 				}
 				return "unfinished"
 			}
-			fmt.Printf("%s p50/p99 %s/%s ms | ", name, formatQuantile(0.5), formatQuantile(0.99))
+			fmt.Printf("%s p50/p90/p99 %s/%s/%s ms | ", name, formatQuantile(0.5), formatQuantile(0.9), formatQuantile(0.99))
 		}
 	}
 	getShare := func(byteCount int64) float64 { return float64(byteCount) * 8e-4 / o.megabits / o.duration.Seconds() }

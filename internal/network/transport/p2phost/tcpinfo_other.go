@@ -1,8 +1,5 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package p2phost
 
-import "time"
-
-// ReadKernelRoundTrip returns 0, since only Linux is asked for TCP's round trip.
-func (s *Socket) ReadKernelRoundTrip() time.Duration { return 0 }
+func readTCPInfo(int) TCPInfo { return TCPInfo{} }

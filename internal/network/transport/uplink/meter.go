@@ -5,20 +5,31 @@ import "time"
 // minRateSampleSize is the number of bytes below which a delivery says little about a rate.
 const minRateSampleSize = 32 << 10
 
+// deliveryState describes the last acknowledgment on the shared links.
+type deliveryState struct {
+	// byteCount is the total so far. sendTime is that of the acknowledged block.
+	byteCount         int64
+	ackTime, sendTime time.Time
+}
+
 // rateMeter measures the rate at which the shared links together deliver blocks.
 type rateMeter struct {
-	deliveredBytes int64
+	delivery deliveryState
 	// peakRate is in bytes per second, since the last TakePeakRate.
 	peakRate float64
 	takeTime time.Time
 }
 
-// recordDelivery divides the bytes that were acknowledged during the round trip of last by that time. Unlike the
-// spacing of acknowledgments, this does not overstate the rate after a stall.
+// recordDelivery divides the bytes that were acknowledged during the round trip of last by the time in which they
+// were sent or acknowledged, whichever is longer. So a burst of acknowledgments after a stall is no high rate.
 func (m *rateMeter) recordDelivery(byteCount int, last sentBlock, now time.Time) {
-	m.deliveredBytes += int64(byteCount)
-	if size := m.deliveredBytes - last.deliveredBytes; size >= minRateSampleSize {
-		m.peakRate = max(m.peakRate, float64(size)/max(now.Sub(last.sendTime), referenceQueueDelay).Seconds())
+	if byteCount == 0 {
+		return
+	}
+	m.delivery = deliveryState{byteCount: m.delivery.byteCount + int64(byteCount), ackTime: now, sendTime: last.sendTime}
+	if size := m.delivery.byteCount - last.delivery.byteCount; size >= minRateSampleSize {
+		duration := max(now.Sub(last.delivery.ackTime), last.sendTime.Sub(last.delivery.sendTime), referenceQueueDelay)
+		m.peakRate = max(m.peakRate, float64(size)/duration.Seconds())
 	}
 }
 

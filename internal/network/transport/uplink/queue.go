@@ -19,7 +19,7 @@ const (
 	// localBlockSize is the size of the blocks on a link that does not share the uplink.
 	localBlockSize = 992 << 10
 
-	// Bulk blocks are spaced at pacingGain times the window's rate. pacingCredit makes up for timers that fire late.
+	// Paced blocks are spaced at pacingGain times the window's rate. pacingCredit makes up for timers that fire late.
 	pacingGain   = 1.25
 	pacingCredit = 8 * time.Millisecond
 	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
@@ -45,18 +45,23 @@ type Path struct {
 type sentBlock struct {
 	size     int
 	sendTime time.Time
-	// deliveredBytes is the scheduler's total at sendTime.
-	deliveredBytes int64
+	// delivery is the scheduler's state at sendTime.
+	delivery deliveryState
 	// isInEditBurst is set if this device's edits filled the uplink at sendTime.
 	isInEditBurst bool
+}
+
+// link is what the two queues of a link share.
+type link struct {
+	edits, bulk *Queue
+	losses      lossDetector
 }
 
 // Queue is the scheduler's state of one class of one link. It is safe for concurrent use.
 type Queue struct {
 	scheduler *Scheduler
 	class     Class
-	// edits is the link's queue of ClassEdit, which may be this one.
-	edits *Queue
+	link      *link
 	// startWriter makes the link call TakeBlocks. It runs under the scheduler's lock, which guards the other fields.
 	startWriter         func()
 	path                Path
@@ -77,8 +82,9 @@ type Queue struct {
 	ackedCount    int64
 	inFlight      int
 	window        window
-	nextBulkTime  time.Time
+	nextSendTime  time.Time
 	lastSendTime  time.Time
+	lossCount     int64
 	sourceCount   int
 	delays        delayEstimator
 	queueDelay    time.Duration
@@ -97,16 +103,25 @@ func (q *Queue) SetPath(path Path) {
 }
 
 func (q *Queue) setPathLocked(path Path) {
-	switch {
-	case path.IsShared == q.path.IsShared && q.window.size > 0:
-	case !path.IsShared:
-		q.window = newWindow(localSettings)
-	case q.class == ClassEdit:
-		q.window = newWindow(linkEditSettings)
-	default:
-		q.window = newWindow(linkBulkSettings)
-	}
+	hasMoved := path.IsShared != q.path.IsShared || q.window.size == 0
 	q.path, q.delays.minRoundTrip = path, min(q.delays.minRoundTrip, path.RoundTrip)
+	if hasMoved {
+		q.window = newWindow(q.chooseSettings(time.Now()))
+	}
+}
+
+func (q *Queue) chooseSettings(now time.Time) windowSettings {
+	if !q.path.IsShared {
+		return localSettings
+	}
+	settings := linkSettings[q.class]
+	if q.link.losses.isBufferShort(now) {
+		settings = adaptToShortBuffer(settings, q.class)
+	}
+	if q.class == ClassEdit { // Its minimum is a rate.
+		settings.minSize = min(settings.minSize/min(q.getWeight(), 1), settings.restSize)
+	}
+	return settings
 }
 
 // Start lets a queue of ClassBulk release blocks.
@@ -224,6 +239,10 @@ func (q *Queue) HandleAck(ack Ack) error {
 	for _, block := range acked {
 		ackedBytes += block.size
 	}
+	if q.path.IsShared {
+		s.recordLossesLocked(q, ack.LossCount-q.lossCount, now)
+		q.lossCount = ack.LossCount
+	}
 	s.adjustWindowsLocked(q, last, ackedBytes, now)
 	q.inFlight -= ackedBytes
 	q.sent, q.ackedCount = q.sent[count:], ack.BlockCount
@@ -293,7 +312,7 @@ func (q *Queue) countInFlight() float64 {
 	if q.class == ClassEdit {
 		return float64(q.inFlight)
 	}
-	return float64(q.inFlight + q.edits.inFlight)
+	return float64(q.inFlight + q.link.edits.inFlight)
 }
 
 // hasRoom applies the link's own limits to the next block of message.
@@ -338,9 +357,9 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	if q.queuedBytes -= size; q.progress != nil && q.hasCapacityLocked() {
 		q.signalProgressLocked()
 	}
-	if q.class == ClassBulk && q.path.IsShared {
+	if q.window.isPaced {
 		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.window.size)
-		q.nextBulkTime = getLaterTime(q.nextBulkTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
+		q.nextSendTime = getLaterTime(q.nextSendTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
 	}
 	q.releaseLocked(block, now)
 	return size
@@ -355,7 +374,7 @@ func (q *Queue) removeLocked(message *Message) {
 
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
-	sent := sentBlock{size: len(block.Data), sendTime: now, deliveredBytes: s.meter.deliveredBytes}
+	sent := sentBlock{size: len(block.Data), sendTime: now, delivery: s.meter.delivery}
 	sent.isInEditBurst = now.Before(s.editBurstEnd)
 	q.inFlight += sent.size
 	q.sent, q.released, q.lastSendTime = append(q.sent, sent), append(q.released, block), now

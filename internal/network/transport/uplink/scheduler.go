@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	maxWindowSize = 16 << 20
 	// The uplink's windows count bytes as if each link had referenceRoundTrip, and a queue of referenceQueueDelay.
 	referenceRoundTrip, referenceQueueDelay = 40 * time.Millisecond, 20 * time.Millisecond
 	// An edit of up to smallEditSize may fill twice a window, so it does not wait for the acknowledgments of a large one.
@@ -25,31 +24,6 @@ const (
 	probeInterval  = 100 * time.Millisecond
 	// editBurstDuration is how long the delay is attributed to this device's edits after they have filled the uplink.
 	editBurstDuration = 50 * time.Millisecond
-)
-
-// The uplink's targets are lower than a link's, so that its windows are the limit when it is the bottleneck. The
-// windows of edits rest at a large size, so only a queue that has been measured holds an edit back.
-var (
-	uplinkBulkSettings = windowSettings{
-		targetDelay: 20 * time.Millisecond, roundTripDivisor: 10,
-		increment: 8 << 10, canCompete: true, minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
-	}
-	uplinkEditSettings = windowSettings{
-		targetDelay: 50 * time.Millisecond, roundTripDivisor: 8,
-		increment: 32 << 10, minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
-	}
-	linkBulkSettings = windowSettings{
-		targetDelay: 28 * time.Millisecond, roundTripDivisor: 8,
-		increment: 8 << 10, canCompete: true, minSize: 512, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
-	}
-	linkEditSettings = windowSettings{
-		targetDelay: 70 * time.Millisecond, roundTripDivisor: 4,
-		increment: 32 << 10, minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
-	}
-	localSettings = windowSettings{
-		targetDelay: 60 * time.Millisecond, roundTripDivisor: 1,
-		increment: 256 << 10, minSize: 2 << 20, restSize: 2 << 20, maxSize: maxWindowSize, halfLife: 2 * time.Second,
-	}
 )
 
 // Limiter is the user's upload limit.
@@ -74,6 +48,7 @@ type Scheduler struct {
 	lastSequence uint64
 	windows      [ClassCount]window
 	meter        rateMeter
+	losses       lossDetector
 	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
 	resumeTime, wakeTime time.Time
 	editBurstEnd         time.Time
@@ -84,7 +59,7 @@ type Scheduler struct {
 // NewScheduler returns a scheduler without links. It has a timer only while a message waits.
 func NewScheduler(limiter Limiter) *Scheduler {
 	s := &Scheduler{limiter: limiter, epoch: time.Now()}
-	s.windows[ClassEdit], s.windows[ClassBulk] = newWindow(uplinkEditSettings), newWindow(uplinkBulkSettings)
+	s.windows[ClassEdit], s.windows[ClassBulk] = newWindow(uplinkSettings[ClassEdit]), newWindow(uplinkSettings[ClassBulk])
 	s.timer = time.AfterFunc(time.Hour, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -102,8 +77,9 @@ func (s *Scheduler) AddLink(path Path, startEditWriter, startBulkWriter func()) 
 	bulk = &Queue{scheduler: s, class: ClassBulk, startWriter: startBulkWriter}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	shared := &link{edits: edits, bulk: bulk}
 	for _, q := range []*Queue{edits, bulk} {
-		q.edits, q.delays = edits, newDelayEstimator(path.RoundTrip)
+		q.link, q.delays = shared, newDelayEstimator(path.RoundTrip)
 		q.setPathLocked(path)
 	}
 	s.queues = append(s.queues, edits)
@@ -140,6 +116,9 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			isUplinkFull = true
 			s.scheduleWakeLocked(stallTime, now)
 			continue
+		}
+		if load[ClassBulk] == 0 && stallTime.IsZero() { // The time without traffic is no part of a rate.
+			s.meter.delivery.ackTime, s.meter.delivery.sendTime = now, now
 		}
 		size := q.releaseData(message, s.chooseBlockSizeLocked(q, class), now)
 		if q.path.IsLimited {
@@ -185,9 +164,9 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 		case !q.hasRoom(message, now):
 		case q.path.IsLimited && now.Before(s.resumeTime):
 			s.scheduleWakeLocked(s.resumeTime, now)
-		case message.Priority.Class == ClassBulk && now.Before(q.nextBulkTime):
+		case now.Before(q.nextSendTime):
 			q.window.markLimited(now)
-			s.scheduleWakeLocked(q.nextBulkTime, now)
+			s.scheduleWakeLocked(q.nextSendTime, now)
 		default:
 			selected, first = q, message
 		}
@@ -224,7 +203,8 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
 		now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip,
-		ackedSize: float64(ackedBytes), shareCount: 1, canDecrease: float64(q.inFlight) > q.window.minSize,
+		ackedSize: float64(ackedBytes), shareCount: 1,
+		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
 	// Bulk data has paused during a burst of this device's edits, so the delay says nothing about its windows.
 	isBulkSample := q.class == ClassBulk && !last.isInEditBurst
@@ -242,11 +222,27 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 	sample.canDecrease = isOfSeveralLinks && isBulkSample
 	s.windows[ClassBulk].addSample(sample, load[ClassBulk])
 	if q.class == ClassEdit {
-		sample.canDecrease = isOfSeveralLinks && load[ClassEdit] > max(uplinkEditSettings.minSize, load[ClassBulk]/2)
+		sample.canDecrease = isOfSeveralLinks && load[ClassEdit] > max(s.windows[ClassEdit].minSize, load[ClassBulk]/2)
 		s.windows[ClassEdit].addSample(sample, load[ClassEdit])
 	}
-	if load[ClassBulk] > 0 && delay > uplinkBulkSettings.targetDelay/2 {
+	if load[ClassBulk] > 0 && delay > s.windows[ClassBulk].targetDelay/2 {
 		s.probeOtherLinkLocked(now)
+	}
+}
+
+// recordLossesLocked takes the segments that q's connection has lost since its last acknowledgment.
+func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time) {
+	isOverflow := q.link.losses.addLosses(lossCount, now)
+	s.losses.addLosses(lossCount, now)
+	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {
+		class := queue.class
+		queue.window.windowSettings, s.windows[class].windowSettings = queue.chooseSettings(now), uplinkSettings[class]
+		if s.losses.isBufferShort(now) {
+			s.windows[class].windowSettings = adaptToShortBuffer(uplinkSettings[class], class)
+		}
+	}
+	if isOverflow && q.class == ClassEdit {
+		q.window.decreaseForLoss(float64(q.inFlight), q.delays.minRoundTrip, now)
 	}
 }
 
@@ -270,7 +266,7 @@ func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration
 		if first == nil {
 			first, delay = q, q.queueDelay
 		}
-		delay, isOfSeveralLinks = min(delay, q.queueDelay), isOfSeveralLinks || q.edits != first.edits
+		delay, isOfSeveralLinks = min(delay, q.queueDelay), isOfSeveralLinks || q.link != first.link
 	}
 	return delay, isOfSeveralLinks
 }

@@ -15,7 +15,7 @@ const (
 	minDecreaseRatio = 0.5
 	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
 	minQueueDuration = 20 * time.Millisecond
-	// lossDecreaseRatio applies when a router's buffer is too short for the target, and drops packets instead.
+	// lossDecreaseRatio applies to the bytes in flight when they have overflowed a router's buffer.
 	lossDecreaseRatio = 0.75
 
 	// A delay that stays above the target for foreignQueueDuration while a window is at its minimum is another program's
@@ -34,9 +34,9 @@ type windowSettings struct {
 	// increment is the additive increase in each round trip, which the windows of one bottleneck divide.
 	increment float64
 	// An unused window returns to restSize, by a factor of two in each halfLife.
-	restSize   float64
-	halfLife   time.Duration
-	canCompete bool
+	restSize            float64
+	halfLife            time.Duration
+	canCompete, isPaced bool
 }
 
 // delaySample is what one acknowledgment says about a path.
@@ -66,7 +66,6 @@ type window struct {
 	// Every sample since excessStart has been at least minExcessDelay, which exceeds the target.
 	excessStart    time.Time
 	minExcessDelay time.Duration
-	lastDelay      time.Duration
 	// yieldTime is when the window began to yield to the present queue. It competes until competeEnd.
 	yieldTime, competeEnd time.Time
 }
@@ -110,19 +109,22 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 	if sample.queueDelay > target/2 && sample.canDecrease {
 		w.queueTime = sample.now
 	}
-	previousDelay := w.lastDelay
-	w.lastDelay = sample.queueDelay
 	switch {
 	case sample.queueDelay <= target:
 		w.excessStart, w.yieldTime, w.competeEnd = time.Time{}, time.Time{}, time.Time{}
 		w.increase(sample)
 	case w.canCompete && w.compete(sample):
 	case !sample.canDecrease || !sample.sendTime.After(w.decreaseTime):
-	case w.canCompete && previousDelay > target/4 && previousDelay <= target && sample.queueDelay-previousDelay > sample.baseRoundTrip:
-		// A retransmission takes a round trip. After a delay near zero, the loss would not be from a full buffer.
-		w.size, w.decreaseTime = max(w.size*lossDecreaseRatio, w.minSize), sample.now
 	default:
 		w.decrease(sample, inFlight)
+	}
+}
+
+// decreaseForLoss shrinks the window at most once in a round trip.
+func (w *window) decreaseForLoss(inFlight float64, roundTrip time.Duration, now time.Time) {
+	if now.Sub(w.decreaseTime) > roundTrip+w.targetDelay {
+		w.size = max(min(w.size, inFlight)*lossDecreaseRatio, w.minSize)
+		w.decreaseTime, w.restTime, w.queueTime = now, now, now
 	}
 }
 

@@ -1,0 +1,24 @@
+package p2phost
+
+import (
+	"syscall"
+	"time"
+)
+
+// TCPInfo is the kernel's view of a connection.
+type TCPInfo struct {
+	// RoundTrip is TCP's smoothed estimate, which excludes the wait in the send buffer.
+	RoundTrip time.Duration
+	// LossCount is the number of retransmitted segments, less those that are known to have been needless.
+	LossCount int64
+}
+
+// ReadTCPInfo returns the zero value for a relay circuit, after Close, and on systems other than Linux and macOS.
+func (s *Socket) ReadTCPInfo() (info TCPInfo) {
+	if conn, isTCP := s.Conn.(syscall.Conn); isTCP {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { info = readTCPInfo(int(descriptor)) })
+		}
+	}
+	return info
+}
