@@ -25,6 +25,12 @@ The disk of a device that frees its copy is not excluded: a second peer on that 
 `st_dev` alone is wrong on Linux. It differs between partitions, between subvolumes of one btrfs, between datasets of one ZFS pool and between containers,
 so those resolve through sysfs and mountinfo.
 
+## The pool
+
+`health` and placement count by records, without asking. So each host's summary carries its identity, and hosts that a chain of shared disks connects count as one.
+After a reboot, two hosts of one disk differ until both have written a record, so `health` can count one copy too many for that time. No free depends on that.
+A group still recruits by the number of its hosts, not of their disks.
+
 ## Not tested
 
 The tests use real mounts for separate file systems, and a simulated sysfs and mountinfo for partitions, arrays, btrfs, ZFS and overlays. The code

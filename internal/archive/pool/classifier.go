@@ -86,6 +86,7 @@ func (c *classifier) encode() []byte {
 		member, isHolder := c.Holders[host]
 		value = binary.AppendUvarint(binary.BigEndian.AppendUint64(value, uint64(host)), c.minGenerations[host])
 		value = codec.AppendBytes(codec.AppendBool(value, isHolder), member)
+		value = binary.BigEndian.AppendUint64(value, uint64(c.SharedDisks.GetDisk(host)))
 	}
 	return value
 }
@@ -100,8 +101,9 @@ func decodeClassifier(value []byte) *classifier {
 	for c.isLeaving = decoder.ReadBool(); decoder.Len() > 0; {
 		host := placement.HostKey(decoder.ReadUint64())
 		c.minGenerations[host] = decoder.ReadUvarint()
-		if isHolder, member := decoder.ReadBool(), string(decoder.ReadBytes()); isHolder {
-			c.Holders[host] = member
+		isHolder, member := decoder.ReadBool(), string(decoder.ReadBytes())
+		if diskKey := placement.HostKey(decoder.ReadUint64()); isHolder {
+			c.AddHolder(host, member, diskKey)
 		}
 	}
 	return c

@@ -88,7 +88,7 @@ func (p *planner) buildSummary() summary {
 	return summary{
 		roomBytes: p.getRoomBytes(), usedBytes: min(p.getUsedBytes(), catalog.MaxCapacityBytes),
 		reservedBytes: min(p.taking.reservedBytes, catalog.MaxCapacityBytes), treeCount: p.own.held.treeCount,
-		link: classifyLink(p.options.Transport.GetProfile(p.self)),
+		link: classifyLink(p.options.Transport.GetProfile(p.self)), disks: p.options.GetDiskIdentity(),
 	}
 }
 

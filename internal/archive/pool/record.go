@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -83,11 +84,16 @@ func readPosition(decoder *codec.Decoder) position {
 type summary struct {
 	roomBytes, usedBytes, reservedBytes, treeCount int64
 	link                                           placement.LinkClass
+	// disks is the zero value for a host without a record of this format.
+	disks disk.Identity
 }
 
 func (s summary) appendTo(buffer []byte) []byte {
 	for _, value := range []int64{s.roomBytes, s.usedBytes, s.reservedBytes, s.treeCount, int64(s.link)} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	if buffer = codec.AppendBool(buffer, len(s.disks.Disks) > 0); len(s.disks.Disks) > 0 {
+		buffer = disk.AppendIdentity(buffer, s.disks)
 	}
 	return buffer
 }
@@ -97,6 +103,9 @@ func readSummary(decoder *codec.Decoder) (s summary) {
 		*field = decoder.ReadBounded(catalog.MaxCapacityBytes)
 	}
 	s.link = placement.LinkClass(decoder.ReadBounded(int64(placement.LinkSlow)))
+	if decoder.ReadBool() {
+		s.disks = disk.ReadIdentity(decoder)
+	}
 	return s
 }
 

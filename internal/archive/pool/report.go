@@ -178,7 +178,7 @@ func (c *projectCounter) addTree(key treeKey, row treeRow) error {
 		c.causeCounts[apitype.HealthNoAnswer]++
 	}
 	// A copy that is being handed over stays until its replacement is confirmed.
-	copyCount := a.HeldCount + a.HandingCount
+	copyCount := a.HeldCount + a.HandingDiskCount
 	if copyCount >= health.Copies {
 		if a.HeldMemberCount+a.HandingCount < health.Copies {
 			health.SharedMemberCount++
@@ -260,6 +260,10 @@ func (c *projectCounter) finishReport(project catalog.Project) error {
 		if count := c.causeCounts[item.cause]; count > 0 {
 			health.Causes, health.Reasons = append(health.Causes, item.cause), append(health.Reasons, fmt.Sprintf(item.format, english.Plural(count, "version", "")))
 		}
+	}
+	if health.ShortCount > 0 && c.view.DiskCount < c.view.HostCount {
+		health.Reasons = append(health.Reasons, fmt.Sprintf("%d hosts are on only %s, and the copies on one disk count once",
+			c.view.HostCount, english.Plural(c.view.DiskCount, "physical disk", "")))
 	}
 	if c.unhostedCount > 0 {
 		health.Reasons = append(health.Reasons, fmt.Sprintf("no host has room for even one copy of %s: do not delete the originals",

@@ -36,6 +36,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -81,8 +82,10 @@ type Options struct {
 	Logger    *slog.Logger
 	// CommitClaim makes the catalog claim that build returns for the current time durable.
 	CommitClaim func(ctx context.Context, build func(time.Time) (claim.Body, error)) (blob.Ref, error)
-	MinCopies   int
-	RepairAfter time.Duration
+	// GetDiskIdentity returns the disks of this device's store.
+	GetDiskIdentity func() disk.Identity
+	MinCopies       int
+	RepairAfter     time.Duration
 	// Release is the version of this program.
 	Release string
 }

@@ -38,7 +38,7 @@ func (h *host) takeSnapshot(excluded []claim.DeviceID) *snapshot {
 		s.hosts[key] = &snapshotHost{state: *state, Host: placement.Host{
 			Key: key, Member: state.MemberName, CapacityBytes: state.CapacityBytes, RoomBytes: min(state.roomBytes, state.CapacityBytes),
 			IsAbsent: state.isAbsent(h.options.RepairAfter) || slices.Contains(excluded, state.ID), IsUnreachable: state.isUnreachable,
-			Link: state.link,
+			Link: state.link, Disks: state.disks,
 		}}
 	}
 	return s

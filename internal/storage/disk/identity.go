@@ -58,6 +58,11 @@ func (i Identity) Union(other Identity) Identity {
 	return i
 }
 
+// Equal reports whether both have the same machine and disks.
+func (i Identity) Equal(other Identity) bool {
+	return i.Machine == other.Machine && slices.Equal(i.Disks, other.Disks)
+}
+
 // SharesDisk reports whether the loss of one disk can cost the copies of both i and other.
 func (i Identity) SharesDisk(other Identity) bool {
 	return slices.ContainsFunc(i.Disks, func(id ID) bool {

@@ -43,14 +43,14 @@ func (v *View) KeepsReservation(t Tree, host HostKey) bool {
 	}
 	a := v.countHoldings(others)
 	for copyCount := a.HeldCount; copyCount < v.CopyCount && len(contenders) > 0; copyCount++ {
-		best := findBest(contenders, func(c candidate) bool { return !slices.Contains(a.members, c.Member) })
+		best := v.findNextTaker(contenders, &a, false)
 		if best < 0 {
-			best = findBest(contenders, func(candidate) bool { return true })
+			return false
 		}
 		if contenders[best].Key == host {
 			return true
 		}
-		a.addMember(contenders[best].Member)
+		a.addHost(contenders[best].Host)
 		contenders = slices.Delete(contenders, best, best+1)
 	}
 	return false

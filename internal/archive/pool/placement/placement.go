@@ -5,6 +5,8 @@ package placement
 import (
 	"math"
 	"slices"
+
+	"github.com/permanode-mesh/pmesh/internal/storage/disk"
 )
 
 // HostKey is the first eight bytes of a host's device id.
@@ -39,6 +41,8 @@ type Host struct {
 	// IsAbsent makes its copies stop counting. IsUnreachable only keeps it from being chosen, and voids its reservations.
 	IsAbsent, IsUnreachable bool
 	Link                    LinkClass
+	// Disks is the zero value while it is unknown.
+	Disks disk.Identity
 }
 
 // Role is a host's relation to one project.
@@ -93,21 +97,22 @@ type View struct {
 	// CopyCount is the project's number of copies.
 	CopyCount int
 	Roles     []Role
-	// HostCount and MemberCount count the staying hosts.
-	HostCount, MemberCount int
-	indexes                map[HostKey]int
+	// HostCount, DiskCount and MemberCount count the staying hosts. MemberCount does not exceed DiskCount.
+	HostCount, DiskCount, MemberCount int
+	SharedDisks                       SharedDisks
+	indexes                           map[HostKey]int
 }
 
 // NewView returns a view that shares the hosts of roles, so it sees later changes of their RoomBytes.
 func NewView(copyCount int, roles []Role) *View {
-	v := &View{CopyCount: copyCount, Roles: roles, indexes: make(map[HostKey]int, len(roles))}
-	members := map[string]bool{}
+	v := &View{CopyCount: copyCount, Roles: roles, SharedDisks: findSharedDisks(roles), indexes: make(map[HostKey]int, len(roles))}
+	members, disks := map[string]bool{}, map[HostKey]bool{}
 	for index, role := range roles {
 		if v.indexes[role.Key] = index; role.IsStaying() {
-			v.HostCount, members[role.Member] = v.HostCount+1, true
+			v.HostCount, members[role.Member], disks[v.SharedDisks.GetDisk(role.Key)] = v.HostCount+1, true, true
 		}
 	}
-	v.MemberCount = len(members)
+	v.DiskCount, v.MemberCount = len(disks), min(len(members), len(disks))
 	return v
 }
 
@@ -121,16 +126,19 @@ func (v *View) FindRole(host HostKey) (role Role, isHost bool) {
 
 // Assessment is the placement of one tree.
 type Assessment struct {
-	// HeldCount copies on staying hosts belong to HeldMemberCount members.
+	// HeldCount copies on staying hosts, each on a disk of its own, belong to HeldMemberCount members.
 	HeldCount, HeldMemberCount int
 	// SourceCount counts the complete copies on all present hosts, leaving ones included.
 	SourceCount                                int
 	ReservedCount, HandingCount, DeclinedCount int
+	// HandingDiskCount counts those of HandingCount whose disks have no held copy.
+	HandingDiskCount int
 	// Takers are the hosts that should take the tree now, best first.
 	Takers []HostKey
 	// UnplacedCount is the number of copies that no host has room for.
 	UnplacedCount int
-	// members has the distinct members of the held and reserved copies and of Takers.
+	// hosts has those of the counted held and reserved copies and of Takers, and members their distinct members.
+	hosts   []*Host
 	members []string
 }
 
@@ -148,9 +156,9 @@ func (a Assessment) IsUnavailable() bool {
 // IsStuck reports whether the tree is short although no host with room can take it, so that a handoff may help.
 func (a Assessment) IsStuck() bool { return len(a.Takers) == 0 && a.UnplacedCount > a.HandingCount }
 
-func (a *Assessment) addMember(member string) {
-	if !slices.Contains(a.members, member) {
-		a.members = append(a.members, member)
+func (a *Assessment) addHost(host *Host) {
+	if a.hosts = append(a.hosts, host); !slices.Contains(a.members, host.Member) {
+		a.members = append(a.members, host.Member)
 	}
 }
 
@@ -165,8 +173,8 @@ func (v *View) Assess(t Tree) Assessment {
 }
 
 func (v *View) countHoldings(t Tree) (a Assessment) {
-	a.members = make([]string, 0, v.CopyCount+1)
-	var reservedMembers []string
+	a.hosts, a.members = make([]*Host, 0, v.CopyCount+1), make([]string, 0, v.CopyCount+1)
+	var reserving, handing []*Host
 	for _, holding := range t.Holdings {
 		role, isHost := v.FindRole(holding.Host)
 		if !isHost || role.IsAbsent {
@@ -177,20 +185,28 @@ func (v *View) countHoldings(t Tree) (a Assessment) {
 		}
 		switch {
 		case role.IsLeaving:
-		case holding.State == Held:
+		case holding.State == Held && !v.hasDiskOf(&a, role.Host):
 			a.HeldCount++
-			a.addMember(role.Member)
+			a.addHost(role.Host)
 		case holding.State == Reserved && !role.IsUnreachable:
-			reservedMembers = append(reservedMembers, role.Member)
+			reserving = append(reserving, role.Host)
 		case holding.State == Handing:
-			a.HandingCount++
+			handing = append(handing, role.Host)
 		case holding.State == Declined:
 			a.DeclinedCount++
 		}
 	}
-	a.HeldMemberCount, a.ReservedCount = len(a.members), len(reservedMembers)
-	for _, member := range reservedMembers {
-		a.addMember(member)
+	a.HeldMemberCount, a.HandingCount = len(a.members), len(handing)
+	for _, host := range handing {
+		if !v.hasDiskOf(&a, host) {
+			a.HandingDiskCount++
+		}
+	}
+	for _, host := range reserving {
+		if !v.hasDiskOf(&a, host) {
+			a.ReservedCount++
+			a.addHost(host)
+		}
 	}
 	return a
 }
@@ -240,15 +256,12 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 		}
 	}
 	for len(a.members) < v.CopyCount {
-		best := findBest(candidates, func(c candidate) bool { return !slices.Contains(a.members, c.Member) })
-		if best < 0 && a.CountCopies()+len(a.Takers) < v.CopyCount {
-			best = findBest(candidates, func(candidate) bool { return true })
-		}
+		best := v.findNextTaker(candidates, a, a.CountCopies()+len(a.Takers) >= v.CopyCount)
 		if best < 0 {
 			return
 		}
 		a.Takers = append(a.Takers, candidates[best].Key)
-		a.addMember(candidates[best].Member)
+		a.addHost(candidates[best].Host)
 		candidates = slices.Delete(candidates, best, best+1)
 	}
 }
