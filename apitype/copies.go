@@ -92,7 +92,7 @@ const (
 	CauseDiskFull      CopyCause = "disk_full"
 	CauseCatchingUp    CopyCause = "catching_up"
 	CauseNotSubscribed CopyCause = "not_subscribed"
-	// CauseSameDisk means that the device has a version, on a physical disk whose copy is counted already.
+	// CauseSameDisk means that the device is on a physical disk whose copy is counted already.
 	CauseSameDisk    CopyCause = "same_disk"
 	CauseUnreachable CopyCause = "unreachable"
 )

@@ -185,13 +185,16 @@ func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, 
 			device.isReleasing = true
 			v.recordReleasing(getIndex(position))
 		}
-		if v.hasSeen[status] = true; !status.isCopy() || (v.needsRequired && !status.canConfirm()) {
+		v.hasSeen[status] = true
+		switch sharer := counted.findSharer(device, getIndex(position)); {
+		case sharer != nil && status == StatusMissing: // Waiting for the version would add no copy.
+			device.shortfall = v.describeSharing(sharer)
+			continue
+		case !status.isCopy() || (v.needsRequired && !status.canConfirm()):
 			device.shortfall = status.describeShortfall()
 			continue
-		}
-		switch sharer := counted.findSharer(device, getIndex(position)); {
 		case sharer != nil: // The device has the version, but adds no copy.
-			device.shortfall = shortfall{apitype.CauseSameDisk, fmt.Sprintf("is on the same disk as %q", v.service.getDeviceName(sharer.id))}
+			device.shortfall = v.describeSharing(sharer)
 		case v.acceptCopy != nil && !v.acceptCopy(device, getIndex(position), status):
 			continue
 		default:
@@ -203,6 +206,10 @@ func (v *replicaQuery) recordStatuses(device *holder, q query, response answer, 
 			device.byteCount += q.versions[position].Root.Size
 		}
 	}
+}
+
+func (v *replicaQuery) describeSharing(sharer *holder) shortfall {
+	return shortfall{apitype.CauseSameDisk, fmt.Sprintf("is on the same disk as %q", v.service.getDeviceName(sharer.id))}
 }
 
 // countCopies returns the number of copies for each status of q, on this device, which self records, and on the others.

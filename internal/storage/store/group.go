@@ -190,7 +190,9 @@ func (s *Store) verifyDuplicates(g *group) error {
 	}
 	return pipeline.ProcessInParallel(duplicates, int(byteCount/hashBytesPerWorker), func(part []*groupBlob) error {
 		for _, state := range part {
-			state.isDamaged = s.verifyStoredRecord(state.ref, state.stored) != nil
+			if state.isDamaged = s.verifyStoredRecord(state.ref, state.stored) != nil; state.isDamaged {
+				s.eraseTable(state.stored.pack)
+			}
 		}
 		return nil
 	})

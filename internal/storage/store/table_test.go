@@ -207,3 +207,16 @@ func TestBadSectorThatARebuildFromTablesSkipsIsFoundLater(t *testing.T) {
 	fs.SetInjector(nil)
 	f.requireDurablyStored(t, fs, records[1:]...)
 }
+
+func TestDamageThatAWriteFindsStaysAbsentAfterARebuild(t *testing.T) {
+	fs := faultfs.New()
+	f := openTestStore(t, fs)
+	damaged := f.writeFootage(t)[3]
+	f.flipRecordBit(t, fs, damaged, recordHeaderSize)
+	f.writeEach(t, PackClassBulk, damaged)
+	replacement := f.writers[PackClassBulk].pack
+	f.dropRecords(t, damaged)
+	_, err := f.compactPack(t.Context(), replacement)
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "presence of the damaged blob", false, f.reopenWithoutIndex(t, fs).isStored(t, damaged))
+}
