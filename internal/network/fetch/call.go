@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -124,6 +126,13 @@ func (c *call) prepareAndSend() {
 	}
 }
 
+func (c *call) logEnd(message string, byteCount int) {
+	if logger := c.source.downloader.Logger; logger.Enabled(context.Background(), slog.LevelDebug) {
+		logger.Debug(message, "device", c.source.link.Remote(), "root", c.units[0].download.key.root.Ref, "part", c.request.partIndex,
+			"priority", c.request.priority, "bytes", byteCount, "duration", time.Since(c.sendTime), "overdue", c.isOverdue)
+	}
+}
+
 // closeLocked frees the call's share of its source's window.
 func (c *call) closeLocked() {
 	s := c.source
@@ -170,6 +179,7 @@ func (c *call) cancelLocked() {
 	c.closeLocked()
 	c.releaseLocked()
 	if c.state == callSent {
+		c.logEnd("request was canceled", 0)
 		c.source.calls[c.id], c.sendTime = c, time.Now()
 		c.source.link.Send(transport.ClassControl, startMessage(typeCancel, c.id, 0))
 	}
@@ -197,6 +207,7 @@ func (s *source) handleReply(id uint64, message, body []byte) error {
 		delete(s.calls, id)
 		return nil
 	}
+	c.logEnd("request was answered", len(body))
 	c.closeLocked()
 	if c.state, c.isOverdue = callStoring, false; len(blobs) == 0 {
 		c.finishLocked(outcome{})

@@ -47,10 +47,10 @@ type push struct {
 	targets []*edge
 	order   transport.Priority
 	// body is nil once it has been taken.
-	body         []byte
-	blocks       partSet
-	missingBytes int
-	blockTime    time.Time
+	body                 []byte
+	blocks               partSet
+	missingBytes         int
+	startTime, blockTime time.Time
 }
 
 func newPusher(shared *environment, onChange func(treeKey)) *pusher {
@@ -105,6 +105,7 @@ func (p *pusher) pushBody(key treeKey, body []byte) {
 		return
 	}
 	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body))
+	p.Logger.Debug("pushing an edit", "root", key.root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.Topology.GetProfile(p.Self).UploadRate)
 	for index := 0; index*pushBlockSize < len(body); index++ {
 		data := body[index*pushBlockSize : min((index+1)*pushBlockSize, len(body))]
 		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
@@ -113,7 +114,7 @@ func (p *pusher) pushBody(key treeKey, body []byte) {
 
 func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize int) *push {
 	now := time.Now()
-	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), blockTime: now}
+	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), startTime: now, blockTime: now}
 	added.order = newRank(priorityEdit, now, int64(bodySize)).toTransport(transport.ClassEdit)
 	p.pushes[key] = added
 	p.scheduleExpiryLocked(key, added)
@@ -178,6 +179,9 @@ func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
 	current.blocks.addParts(received.index)
 	current.missingBytes, current.blockTime = current.missingBytes-len(received.data), time.Now()
 	sender.blockTime = current.blockTime
+	if current.missingBytes == 0 {
+		p.Logger.Debug("push arrived", "device", sender.link.Remote(), "root", received.key.root.Ref, "bytes", received.bodySize, "duration", time.Since(current.startTime))
+	}
 	return isFirstOrLast || current.missingBytes == 0
 }
 

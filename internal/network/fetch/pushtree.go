@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -69,6 +70,7 @@ func (e *edge) isSilent() bool {
 // pushTree is this device's place in the tree of one project. An edit crosses each of the tree's edges once, in either
 // direction, so it reaches all keepers from any author.
 type pushTree struct {
+	logger  *slog.Logger
 	project claim.ProjectID
 	edges   map[claim.DeviceID]*edge
 	// parent is the first of candidates that has an edge and is not silent, or nil.
@@ -88,7 +90,7 @@ type pushTree struct {
 
 func (p *pusher) getTreeLocked(project claim.ProjectID) *pushTree {
 	if p.trees[project] == nil {
-		p.trees[project] = &pushTree{project: project, edges: map[claim.DeviceID]*edge{}, dialedCount: 1}
+		p.trees[project] = &pushTree{logger: p.Logger, project: project, edges: map[claim.DeviceID]*edge{}, dialedCount: 1}
 	}
 	return p.trees[project]
 }
@@ -143,6 +145,10 @@ func (t *pushTree) selectParentLocked() {
 			selected = candidate
 			break
 		}
+	}
+	if selected != nil && selected != t.parent {
+		remote := selected.link.Remote()
+		t.logger.Debug("selected a parent", "project", t.project, "device", remote, "preference", slices.Index(t.candidates, remote))
 	}
 	if t.isSubscribed && (selected != t.parent || !t.isKeeper) {
 		t.sendSubscriptionLocked(false)
