@@ -319,7 +319,7 @@ func (c *call) recordRefusalLocked(refused *unit) {
 	switch {
 	case index >= 0 && d.holders[index].isPresumed:
 		d.startWatchesLocked()
-	case index >= 0 && (d.holders[index].isPaused || d.holders[index].takenParts.contains(refused.partIndex)) && c.request.priority != priorityRead:
+	case index >= 0 && (d.holders[index].isPaused || d.holders[index].takenParts.contains(refused.getExportIndex())) && c.request.priority != priorityRead:
 	case len(c.units) > 1 || c.wasPresumed:
 		refused.moveCount++
 	default:

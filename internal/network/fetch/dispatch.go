@@ -108,7 +108,7 @@ func (h *holder) defersToLANLocked() bool {
 func (d *download) countCopies(pending *unit) (copyCount int) {
 	completeCount := 0
 	for _, h := range d.holders {
-		if h.exportedParts.contains(pending.partIndex) {
+		if h.exportedParts.contains(pending.getExportIndex()) {
 			copyCount++
 		}
 		if h.isComplete {
@@ -137,7 +137,7 @@ func (h *holder) getTier(pending *unit) sourceTier {
 		return tierStalled
 	case h.source.link.IsLAN():
 		return tierLAN
-	case h.exportedParts.contains(pending.partIndex):
+	case h.exportedParts.contains(pending.getExportIndex()):
 		return tierSeeder
 	}
 	return tierOutside

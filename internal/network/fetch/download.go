@@ -113,6 +113,14 @@ type unit struct {
 	moveCount  int
 }
 
+// getExportIndex is that of the unit's request.
+func (u *unit) getExportIndex() int {
+	if u.blobs == nil && !isSmall(u.download.key.root.Size) {
+		return 0
+	}
+	return u.partIndex
+}
+
 // trackJobLocked returns the download of a job, which it creates or extends.
 func (q *Downloader) trackJobLocked(added job) *download {
 	d := q.downloads[added.key]

@@ -42,7 +42,8 @@ func (h *holder) hasUnit(pending *unit) bool {
 }
 
 func (h *holder) isWithholding(pending *unit) bool {
-	return pending.partIndex != noPart && (h.isPaused || h.takenParts.contains(pending.partIndex)) && h.download.getPriority() != priorityRead
+	partIndex := pending.getExportIndex()
+	return partIndex != noPart && (h.isPaused || h.takenParts.contains(partIndex)) && h.download.getPriority() != priorityRead
 }
 
 func (h *holder) canSupply(pending *unit) bool {

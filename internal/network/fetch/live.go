@@ -192,7 +192,7 @@ func (d *download) followPushLocked() {
 	isComplete, timeout := d.downloader.pusher.getProgress(d.key)
 	if isComplete {
 		d.requestPlanLocked()
-		timeout = blockTimeout // The plan ends the wait.
+		timeout = pushDelay // The plan ends the wait.
 	}
 	if d.awaitPushLocked(timeout); d.isAwaitingPush {
 		cancelCallsLocked(d.units)

@@ -91,12 +91,20 @@ type request struct {
 	refs []blob.Ref
 	// maxSize bounds the total plain size of the listed blobs in the reply.
 	maxSize int
-	// watchID names the tree that has the part partIndex.
+	// watchID names the tree, which has the part partIndex.
 	watchID   uint64
 	partIndex int
 }
 
 func (r request) isForTree() bool { return len(r.refs) == 0 }
+
+// getExportIndex returns the part as which the request counts at a source that seeds the tree, or noPart.
+func (r request) getExportIndex() int {
+	if r.isForTree() && !isSmall(r.root.Size) {
+		return 0
+	}
+	return r.partIndex
+}
 
 // estimateReplySize is exact only for chunks that are not compressed.
 func (r request) estimateReplySize() int {
@@ -109,7 +117,8 @@ func (r request) estimateReplySize() int {
 func (r request) encode(id uint64) []byte {
 	if r.isForTree() {
 		message := appendTreeKey(startMessage(typeRequestTree, id, 2*maxTreeKeySize), treeKey{r.project, r.root})
-		if message = appendUvarints(message, int(r.priority), int(r.slack.Milliseconds())); r.base.Size == 0 {
+		message = appendUvarints(message, int(r.priority), int(r.slack.Milliseconds()))
+		if message = binary.AppendUvarint(message, r.watchID); r.base.Size == 0 {
 			return message
 		}
 		return tree.AppendRoot(message, r.base)
@@ -129,9 +138,9 @@ func readRequest(messageType byte, decoder *codec.Decoder) request {
 		r.root = tree.ReadRoot(decoder)
 	}
 	r.priority, r.slack = readPriority(decoder), time.Duration(decoder.ReadBounded(maxSlack.Milliseconds()))*time.Millisecond
-	switch {
+	switch r.watchID = decoder.ReadUvarint(); {
 	case messageType == typeRequestBlobs:
-		r.watchID, r.partIndex = decoder.ReadUvarint(), int(decoder.ReadBounded(maxPartCount))-1
+		r.partIndex = int(decoder.ReadBounded(maxPartCount)) - 1
 		r.maxSize, r.refs = int(decoder.ReadBounded(blob.MaxSize)), make([]blob.Ref, decoder.ReadBounded(maxPartRefCount))
 		for index := range r.refs {
 			r.refs[index] = decoder.ReadRef()
@@ -245,7 +254,7 @@ func readOffer(decoder *codec.Decoder) offer {
 // pushBlockSize is the length of each block of a pushed body but the last.
 const pushBlockSize = 16 << 10
 
-// block is one piece of the pushed body of a tree.
+// block is one piece of the pushed body of a tree. One without data announces the push.
 type block struct {
 	key             treeKey
 	bodySize, index int
@@ -260,7 +269,7 @@ func (b block) encode() []byte {
 func readBlock(decoder *codec.Decoder) block {
 	b := block{key: readTreeKey(decoder), bodySize: int(decoder.ReadBounded(maxBodySize))}
 	b.index = int(decoder.ReadBounded(maxBodySize / pushBlockSize))
-	if b.data = decoder.ReadFixed(decoder.Len()); len(b.data) == 0 || len(b.data) != min(pushBlockSize, b.bodySize-b.index*pushBlockSize) {
+	if b.data = decoder.ReadFixed(decoder.Len()); b.bodySize == 0 || (len(b.data) > 0 && len(b.data) != min(pushBlockSize, b.bodySize-b.index*pushBlockSize)) {
 		decoder.Fail("a pushed block has the wrong length")
 	}
 	return b

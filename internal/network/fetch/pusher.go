@@ -18,11 +18,12 @@ const (
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
 	maxEdgeBacklog = maxBodySize + 1<<20
-	// A download waits for the first block for pushDelay and pushRoundTripCount round trips to the parent, and for each
-	// further block for blockTimeout and a round trip, or up to maxBlockTimeout while the sender delivers other edits.
+	// A download waits for a push to be announced for pushDelay and pushRoundTripCount round trips to the parent. It
+	// then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits. The
+	// author's uplink is the usual cause of such a pause, and pulling would add to its load.
 	pushDelay          = 150 * time.Millisecond
 	pushRoundTripCount = 2
-	blockTimeout       = 300 * time.Millisecond
+	blockTimeout       = time.Second
 	maxBlockTimeout    = 3 * time.Second
 )
 
@@ -106,6 +107,9 @@ func (p *pusher) pushBody(key treeKey, body []byte) {
 	}
 	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body))
 	p.Logger.Debug("pushing an edit", "root", key.root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.Topology.GetProfile(p.Self).UploadRate)
+	if len(body) > pushBlockSize {
+		p.forwardBlockLocked(started, block{key: key, bodySize: len(body)})
+	}
 	for index := 0; index*pushBlockSize < len(body); index++ {
 		data := body[index*pushBlockSize : min((index+1)*pushBlockSize, len(body))]
 		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
@@ -138,6 +142,10 @@ func (p *pusher) forwardBlockLocked(forwarded *push, sent block) {
 	byteCount := len(sent.data)
 	for _, target := range forwarded.targets {
 		if p.CheckAccess(target.link.Remote(), sent.key.project) != nil {
+			continue
+		}
+		if byteCount == 0 {
+			target.link.Send(transport.ClassControl, sent.encode())
 			continue
 		}
 		target.unsentBytes += byteCount
@@ -174,6 +182,15 @@ func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
 	if current.sender != sender || len(current.body) != received.bodySize || current.blocks.contains(received.index) {
 		return false
 	}
+	if len(received.data) == 0 {
+		if isFirstOrLast {
+			p.forwardBlockLocked(current, received)
+		}
+		return isFirstOrLast
+	}
+	if isFirstOrLast && len(received.data) < received.bodySize { // The block has overtaken its announcement.
+		p.forwardBlockLocked(current, block{key: received.key, bodySize: received.bodySize})
+	}
 	p.forwardBlockLocked(current, received)
 	copy(current.body[received.index*pushBlockSize:], received.data)
 	current.blocks.addParts(received.index)
@@ -207,20 +224,20 @@ func (p *pusher) getProgress(key treeKey) (isComplete bool, timeout time.Duratio
 	return false, current.getTimeout()
 }
 
-// getTimeout returns how much longer the next block may take. On a very slow link, one block takes many seconds.
+// getTimeout returns how long to wait for the next block before another call. On a very slow link, one block takes many seconds.
 func (p *push) getTimeout() time.Duration {
-	if p.missingBytes == 0 {
+	if p.missingBytes == 0 || p.sender.isSilent() {
 		return 0
 	}
 	link := p.sender.link
-	timeout := blockTimeout + link.RoundTrip() - time.Since(link.LastReceived(transport.ClassEdit))
+	timeout := blockTimeout - min(time.Since(p.blockTime), time.Since(link.LastReceived(transport.ClassEdit)))
 	if link.IsThrottled() {
 		timeout = max(timeout, blockTimeout)
 	}
 	if p.sender.blockTime.After(p.blockTime) {
-		return min(timeout, maxBlockTimeout-time.Since(p.blockTime))
+		timeout = min(timeout, maxBlockTimeout-time.Since(p.blockTime))
 	}
-	return timeout
+	return min(timeout, heartbeatTimeout/2)
 }
 
 // getBlockTime returns when a block of a tree last arrived, or the zero time.

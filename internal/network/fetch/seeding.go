@@ -96,7 +96,7 @@ func (w *watcher) hasFasterPeerLocked() bool {
 
 // admitExportLocked reports whether to serve a request. Otherwise the client has been sent the reason.
 func (c *client) admitExportLocked(opened *upload) bool {
-	s, w, partIndex := c.server, c.watchers[opened.request.watchID], opened.request.partIndex
+	s, w, partIndex := c.server, c.watchers[opened.request.watchID], opened.request.getExportIndex()
 	if w == nil || partIndex == noPart || opened.request.priority == priorityRead || !w.isSeededLocked() {
 		return true
 	}
@@ -130,12 +130,12 @@ func (t *watchedTree) addExportLocked(s *server, received request) *export {
 	if received.priority == priorityEdit {
 		minDelay = minEditSpreadDelay
 	}
-	delay := spreadFactor * time.Duration(received.maxSize) * time.Second / time.Duration(s.getUploadRate(s.Self))
-	added := &export{server: s, tree: t, partIndex: received.partIndex, limit: 1, spreadDelay: min(max(delay, minDelay), maxSpreadDelay)}
+	delay := spreadFactor * time.Duration(received.estimateReplySize()) * time.Second / time.Duration(s.getUploadRate(s.Self))
+	added := &export{server: s, tree: t, partIndex: received.getExportIndex(), limit: 1, spreadDelay: min(max(delay, minDelay), maxSpreadDelay)}
 	if t.exports == nil {
 		t.exports = map[int]*export{}
 	}
-	t.exports[received.partIndex] = added
+	t.exports[received.getExportIndex()] = added
 	return added
 }
 

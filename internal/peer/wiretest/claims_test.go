@@ -39,7 +39,7 @@ func TestMalformedMessagesCloseOnlyTheirLink(t *testing.T) {
 		"oversized exchange":       wiretest.EncodeWithID(wiretest.TypeExchangeStart, 3, member.Project[:], make([]byte, 1<<20)),
 		"malformed exchange":       wiretest.EncodeWithID(wiretest.TypeExchangeStart, 3, member.Project[:], []byte{0, 1, 0xff}),
 		"exchange with a wrong id": wiretest.EncodeWithID(wiretest.TypeExchangeStart, 2, member.Project[:], []byte{0, 1}),
-		"request of a large tree":  wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, largeKey, []byte{0, 0}),
+		"request of a large tree":  wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, largeKey, []byte{0, 0, 0}),
 		"request of 1 TiB":         wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 1, member.Project[:], binary.AppendUvarint([]byte{0, 0, 0, 0}, 1<<40), []byte{1}, make([]byte, blob.RefSize)),
 		"request of 2^40 blobs":    wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 1, member.Project[:], binary.AppendUvarint([]byte{0, 0, 0, 0, 0}, 1<<40)),
 		"block beyond its body":    wiretest.EncodeWithID(wiretest.TypePush, 0, largeKey, []byte{4, 1}, []byte("text")),

@@ -95,6 +95,6 @@ func TestCompressedBlobIsServedAsItWasReceived(t *testing.T) {
 		decoder.ReadUvarint()
 		replies <- slices.Clone(decoder.ReadFixed(decoder.Len()))
 	})
-	link.Send(transport.ClassControl, wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, wiretest.EncodeTreeKey(member.Project, root), []byte{0, 0}))
+	link.Send(transport.ClassControl, wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, wiretest.EncodeTreeKey(member.Project, root), []byte{0, 0, 0}))
 	testutil.RequireEqual(t, body, <-replies)
 }

@@ -113,7 +113,7 @@ func TestRequestsWhoseRepliesAreNotReadNeedBoundedMemory(t *testing.T) {
 	member.Target.WaitForFile(member.Project, "file", data)
 	member.SetHandler(wiretest.TypeReply, stopReading(t))
 	sendFlood(t, member, func(index int) []byte {
-		return wiretest.EncodeWithID(wiretest.TypeRequestTree, uint64(index), wiretest.EncodeTreeKey(member.Project, root), []byte{2, 0})
+		return wiretest.EncodeWithID(wiretest.TypeRequestTree, uint64(index), wiretest.EncodeTreeKey(member.Project, root), []byte{2, 0, 0})
 	})
 }
 
