@@ -41,8 +41,10 @@ type call struct {
 	blockedUnits []*unit
 	size         int
 	class        transport.Class
-	// sendTime becomes the time of the cancel. expectedTime is when the reply was expected at first.
-	sendTime, expectedTime time.Time
+	// sendTime becomes the time of the cancel.
+	sendTime time.Time
+	// The link had received startOffset bytes at sendTime, and is expected to have endOffset with the reply.
+	startOffset, endOffset int64
 	// isOverdue is set while the source sends nothing.
 	isOverdue bool
 	// isBatch is set if the call counts in source.batchCount, and wasPresumed if no offer preceded it.
@@ -77,7 +79,9 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 	}
 	s.lastID++
 	c.id, c.size, c.sendTime = s.lastID, c.request.estimateReplySize(), time.Now()
-	c.class, c.expectedTime = current.priority.selectClass(c.size), c.sendTime.Add(s.estimateDuration(current.priority, c.size))
+	c.class = current.priority.selectClass(c.size)
+	_, c.startOffset = s.link.Stats()
+	c.endOffset = c.startOffset + int64(s.countRequestedBytes(current.priority)+c.size)
 	s.calls[c.id], q.busySources[s] = c, struct{}{}
 	s.requestedBytes[current.priority] += c.size
 	q.bufferedBytes += c.size

@@ -38,6 +38,7 @@ type Link interface {
 	LastReceived(class transport.Class) time.Time
 	LastBacklogProgress() time.Time
 	LastHeard() time.Time
+	Stats() (sentBytes, receivedBytes int64)
 	KeepAlive()
 	Send(class transport.Class, message []byte)
 	SendContent(message []byte, priority transport.Priority, onDone func()) (cancel func())

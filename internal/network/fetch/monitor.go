@@ -111,7 +111,8 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 			requested.download.updateStallLocked()
 		}
 	}
-	remaining := max(time.Until(c.expectedTime), elapsed)
+	_, offset := c.source.link.Stats()
+	remaining := time.Duration(float64(elapsed) * min(float64(c.endOffset-offset)/float64(offset-c.startOffset+1), 100))
 	for _, requested := range c.units {
 		for _, h := range requested.download.holders {
 			other := h.source

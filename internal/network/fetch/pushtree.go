@@ -47,9 +47,11 @@ type edge struct {
 
 func newEdge(link Link) *edge { return &edge{link: link, isChild: map[claim.ProjectID]bool{}} }
 
+func (e *edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
+
 func (e *edge) requestHeartbeats() {
 	age := time.Since(e.heartbeatTime)
-	if age < leaseInterval || (!e.link.IsSlow() && !e.link.IsLAN()) || e.isSilent() {
+	if age < leaseInterval || e.isLoopback() || e.isSilent() {
 		return
 	}
 	if e.heartbeatTime = time.Now(); age >= heartbeatDuration {
@@ -202,10 +204,7 @@ func (p *pusher) updateTree(t *pushTree) {
 		p.mutex.Unlock()
 		return
 	}
-	neededCount := min(len(t.candidates), maxDialedParentCount)
-	if t.parent != nil {
-		neededCount = min(neededCount, slices.Index(t.candidates, t.parent.link.Remote())+1)
-	}
+	neededCount := t.countNeededCandidatesLocked()
 	dialed, delay := t.candidates[:min(t.dialedCount, neededCount)], leaseInterval
 	if t.dialedCount = max(1, min(2*t.dialedCount, neededCount)); len(dialed) < neededCount {
 		delay = searchInterval
@@ -215,6 +214,20 @@ func (p *pusher) updateTree(t *pushTree) {
 	if len(dialed) > 0 {
 		p.Topology.LinkDevices(t.project, dialed...)
 	}
+}
+
+// countNeededCandidatesLocked returns the length of the prefix of candidates that has the parent and a standby, which
+// takes over without a dial. Devices on one machine need none.
+func (t *pushTree) countNeededCandidatesLocked() int {
+	limit, linkedCount := min(len(t.candidates), maxDialedParentCount), 0
+	for index, device := range t.candidates[:limit] {
+		if linked := t.edges[device]; linked != nil && !linked.isSilent() {
+			if linkedCount++; linkedCount == 2 || linked.isLoopback() {
+				return index + 1
+			}
+		}
+	}
+	return limit
 }
 
 func (p *pusher) updateRanking(t *pushTree) {

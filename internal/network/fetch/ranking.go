@@ -12,7 +12,7 @@ import (
 
 const (
 	// A household forwards edits to one other for each ratePerChild bytes a second of its uplink, within these bounds.
-	ratePerChild                 = 3 << 20
+	ratePerChild                 = 2 << 20
 	minChildCount, maxChildCount = 2, 16
 	// assumedChildCount applies to a household that has announced no rate.
 	assumedChildCount = 3

@@ -205,6 +205,7 @@ func (q *Downloader) retryStalledLocked() {
 	}
 	for project, search := range searches {
 		if q.retry.limiter.admitSearch(project, search, len(authors[project])) {
+			q.Logger.Debug("seeking holders", "project", project, "scope", search.Scope, "devices", len(search.Devices), "roots", len(search.Roots))
 			q.group.Go(func() { q.Topology.FindHolders(project, *search) })
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -60,6 +61,7 @@ type link struct {
 	neededTime    time.Time
 	// keepAliveTime is that of the last KeepAlive, and pongTime is when the last Ping is answered.
 	keepAliveTime, pongTime time.Time
+	receivedBytes           atomic.Int64
 	// uplink sends the content of a node without a household.
 	uplink uplink
 }
@@ -144,6 +146,7 @@ func (l *link) deliverMessages(class transport.Class, receiver *link) {
 			close(queue.drained)
 			queue.drained, queue.firstByteTime, receiver.lastReceived[class] = make(chan struct{}), time.Time{}, time.Now()
 			l.mutex.Unlock()
+			receiver.receivedBytes.Add(int64(message.size))
 			receiver.local.receivedBytes.Add(int64(message.size))
 			if message.data == nil {
 				continue
@@ -303,6 +306,9 @@ func (l *link) Relay() claim.DeviceID { return l.local.mesh.getConditions(l.remo
 func (l *link) RoundTrip() time.Duration {
 	return l.local.mesh.getConditions(l.local, l.remote).Delay + l.local.mesh.getConditions(l.remote, l.local).Delay
 }
+
+// Stats counts only received bytes.
+func (l *link) Stats() (sentBytes, receivedBytes int64) { return 0, l.receivedBytes.Load() }
 
 func (l *link) MinRoundTrip() time.Duration { return l.RoundTrip() }
 
