@@ -59,7 +59,8 @@ func (s *source) takeBatchLocked(first *holder, selected *unit) []*unit {
 	return units
 }
 
-// selectUnitLocked returns the rarest unit that this holder should supply, or for a read the first one, or nil.
+// selectUnitLocked returns the rarest unit that this holder can supply, or for a read the first one. It returns nil if
+// there is none, or if another holder should supply it.
 func (h *holder) selectUnitLocked() (selected *unit) {
 	d := h.download
 	if d.isAwaitingPush || h.defersToLANLocked() {
@@ -70,10 +71,6 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		if pending.call != nil || pending.blocker != nil || !h.canSupply(pending) {
 			continue
 		}
-		if better := h.findBetterHolder(pending); better != nil {
-			better.markReadyLocked()
-			continue
-		}
 		copyCount := d.countCopies(pending)
 		if selected == nil || copyCount < lowestCount {
 			selected, lowestCount = pending, copyCount
@@ -81,6 +78,18 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		if scanCount++; isRead || copyCount <= 1 || scanCount == maxRarityScanCount {
 			break
 		}
+	}
+	if selected == nil {
+		return nil
+	}
+	// The best holder sends a request or has a full window, so waking only that one cannot start a loop.
+	best := h
+	for better := h; better != nil; better = best.findBetterHolder(selected) {
+		best = better
+	}
+	if best != h {
+		best.markReadyLocked()
+		return nil
 	}
 	return selected
 }
@@ -147,11 +156,12 @@ func (h *holder) getTier(pending *unit) sourceTier {
 func (h *holder) findBetterHolder(pending *unit) *holder {
 	ownTier := h.getTier(pending)
 	index := slices.IndexFunc(h.download.holders, func(other *holder) bool {
-		if other == h || !other.canSupply(pending) || other.defersToLANLocked() {
+		if other == h || !other.canSupply(pending) {
 			return false
 		}
 		otherTier := other.getTier(pending)
-		return otherTier < ownTier || (otherTier == ownTier && other.isFasterThan(h, pending))
+		isBetter := otherTier < ownTier || (otherTier == ownTier && other.isFasterThan(h, pending))
+		return isBetter && !other.defersToLANLocked()
 	})
 	if index < 0 {
 		return nil

@@ -24,7 +24,7 @@ func TestRequestIsNotMovedWithinTheSameRelay(t *testing.T) {
 				mesh.Advance(30 * time.Second) // A read would use every source.
 				receiver.WaitForFile(0, project, "clip", data)
 				fastBytes := mesh.Nodes[0].Engine.FetchStats().SentBytes - previousBytes
-				if isMoved := fastBytes >= largeFileSize; isMoved == isShared {
+				if isMoved := fastBytes > largeFileSize-partSize/2; isMoved == isShared {
 					t.Fatalf("the fast source sent %d bytes of a file of %d", fastBytes, largeFileSize)
 				}
 			})
