@@ -218,8 +218,12 @@ func (l *Link) handleBlockAck(payload []byte) error {
 	if conn := l.bulkConn.Load(); class == ClassBulk && conn != nil {
 		socket = p2phost.GetSocket(*conn)
 	}
+	// Bulk blocks on the link's own connection delay its edits, so they get no allowance for the send buffer.
 	if l.IsSlow() {
-		ack.LossCount = socket.ReadTCPInfo().LossCount
+		info := socket.ReadTCPInfo()
+		if ack.LossCount = info.LossCount; class == ClassEdit || socket != l.socket {
+			ack.KernelRoundTrip = info.RoundTrip
+		}
 	}
 	return l.contentSenders[class].queue.HandleAck(ack)
 }

@@ -149,18 +149,29 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
 }
 
-// updatePath tells the scheduler what the link has learned about its path.
+// fastRate, in bytes per second, is that from which a router's buffer of 50 ms holds an edit beside the usual queue.
+const fastRate = 8 << 20
+
+// updatePath tells the scheduler if the link has learned something about its path.
 func (l *Link) updatePath() {
-	for _, class := range contentClasses {
-		l.contentSenders[class].queue.SetPath(l.describePath())
+	l.pathMutex.Lock()
+	defer l.pathMutex.Unlock()
+	if path := l.describePath(); path != l.scheduledPath {
+		l.scheduledPath = path
+		for _, class := range contentClasses {
+			l.contentSenders[class].queue.SetPath(path)
+		}
 	}
 }
 
 func (l *Link) describePath() uplink.Path {
+	t := l.transport
 	// The receiver's window is meant for receiveWindowDuration, to which the bytes on the wire add.
 	window := l.remoteReceiveWindow.Load()
 	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
-	return uplink.Path{
-		IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &l.transport.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window,
+	path := uplink.Path{IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &t.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window}
+	if path.IsShared {
+		path.HasFastUplink, path.HasFastDownlink = t.GetProfile(t.self).UploadRate >= fastRate, t.GetProfile(l.remote).DownloadRate >= fastRate
 	}
+	return path
 }

@@ -86,6 +86,9 @@ type Link struct {
 	finished chan struct{} // Closed after Session.Close.
 	liveness livenessState // Belongs to the sweeper.
 
+	pathMutex     sync.Mutex
+	scheduledPath uplink.Path
+
 	mutex                   sync.Mutex // Taken before a sender's mutex.
 	localFlags, remoteFlags linkFlags
 	hasStartedExchange      bool

@@ -40,6 +40,7 @@ func (l *Link) checkLiveness(interval time.Duration, isOnTime bool) (isActive bo
 	newBytes := receivedBytes - l.liveness.receivedBytes
 	l.liveness.receivedBytes = receivedBytes
 	l.sampleBacklog()
+	l.updatePath()
 
 	// The sender must also hear from us while we cannot count its bytes: they are part of a frame
 	// that is still arriving, or the session is slow to take them.

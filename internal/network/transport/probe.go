@@ -59,7 +59,6 @@ func (l *Link) handleProbe(probe frame) error {
 	}
 	l.roundTrip.Store(int64(roundTrip))
 	l.minRoundTrip.Store(min(l.minRoundTrip.Load(), int64(roundTrip)))
-	l.updatePath()
 	l.clockOffset.Store(int64(l.transport.estimateClockOffset(clock, time.Duration(l.minRoundTrip.Load()))))
 	return l.CheckControlBacklog()
 }

@@ -27,7 +27,8 @@ const (
 	minDownloadRateInterval = 20 * time.Second
 )
 
-// GetProfile returns the profile in the address record of a member, or of this device.
+// GetProfile returns the profile in the address record of a member, or of this device, with the highest rates
+// of its household.
 func (t *Transport) GetProfile(device claim.DeviceID) Profile { return t.book.LookupProfile(device) }
 
 // profiler derives this device's Profile from its links. Only the sweeper uses it.
@@ -54,11 +55,14 @@ func (p *profiler) updateProfile(links []*Link) {
 		profile.Household = household
 	}
 	p.measureRates(links)
-	if !p.advanceProbe(profile) {
+	if p.advanceProbe(profile) {
 		profile.UploadRate = p.chooseUploadRate(profile.UploadRate)
 	}
-	rate := raiseRate(profile.DownloadRate, p.downloadRate, downloadHysteresis)
-	if rate != profile.DownloadRate && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
+	// A downlink is rarely slower than its uplink, so a rate below that says nothing.
+	household := p.transport.GetProfile(p.transport.self)
+	known := max(profile.DownloadRate, household.DownloadRate)
+	rate := raiseRate(known, p.downloadRate, downloadHysteresis)
+	if rate != known && profile.UploadRate > 0 && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
 		profile.DownloadRate, p.downloadChangeTime = rate, time.Now()
 	}
 	if profile != state.profile {
@@ -71,17 +75,18 @@ func (p *profiler) updateProfile(links []*Link) {
 	}
 }
 
-// advanceProbe starts a rate probe while the upload rate is unknown, or takes its result. It reports whether one runs.
-func (p *profiler) advanceProbe(profile Profile) (isRunning bool) {
+// advanceProbe starts a rate probe while the upload rate is unknown, or takes its result. It reports whether the rate
+// is known.
+func (p *profiler) advanceProbe(profile Profile) (isKnown bool) {
 	t := p.transport
 	select {
-	case householdRate := <-p.probeResult:
-		p.probeResult, p.uploadRate = nil, max(p.uploadRate, householdRate, minAnnouncedRate)
-		return false
+	case rate := <-p.probeResult:
+		p.probeResult, p.uploadRate = nil, max(p.uploadRate, rate, minAnnouncedRate)
+		return true
 	default:
 	}
-	isUnknown := profile.Household != 0 && profile.UploadRate == 0 && t.uploadLimit.getRate() == 0
-	if p.probeResult == nil && isUnknown && len(t.listRateProbeLinks()) >= minRateProbeLinkCount {
+	isKnown = profile.UploadRate > 0 || t.uploadLimit.getRate() > 0
+	if p.probeResult == nil && !isKnown && profile.Household != 0 && len(t.listRateProbeLinks()) >= minRateProbeLinkCount {
 		result := make(chan int64, 1)
 		p.probeResult = result
 		t.tasks.Go(func() {
@@ -89,7 +94,7 @@ func (p *profiler) advanceProbe(profile Profile) (isRunning bool) {
 			t.sweeper.requestSweep()
 		})
 	}
-	return p.probeResult != nil
+	return isKnown
 }
 
 func (p *profiler) measureRates(links []*Link) {
@@ -100,7 +105,7 @@ func (p *profiler) measureRates(links []*Link) {
 			downloadRate += rate
 		}
 	}
-	uploadRate, isSaturated := p.transport.scheduler.TakePeakRate()
+	uploadRate, isSaturated := p.transport.scheduler.TakeRate()
 	p.uploadRate, p.downloadRate = max(p.uploadRate, uploadRate), max(p.downloadRate, downloadRate)
 	if p.saturatedPeak = max(p.saturatedPeak, uploadRate); isSaturated {
 		p.saturatedSweepCount++
@@ -126,6 +131,6 @@ func raiseRate(announced, measured int64, hysteresis float64) int64 {
 	if measured < minAnnouncedRate || float64(measured) < float64(announced)*hysteresis {
 		return announced
 	}
-	// A peak overstates the rate more often than not, so only the last quarter of an octave rounds up.
+	// A measurement is a lower bound, which is usually close.
 	return int64(math.Exp2(math.Floor(math.Log2(float64(measured)) + 0.25)))
 }

@@ -23,7 +23,9 @@ type Book struct {
 	mutex    sync.Mutex
 	isMember func(claim.DeviceID) bool
 	records  map[claim.DeviceID]*entry
-	pools    [poolCount]list.List
+	// households indexes the records of members that name one.
+	households map[HouseholdID][]*record
+	pools      [poolCount]list.List
 	// hasDropped means that a record was dropped for lack of room since the last UpdateMembership.
 	hasDropped bool
 	digests    []byte // Cached result of getDigestsLocked, or nil.

@@ -35,7 +35,7 @@ type cacheFile struct {
 // Open returns the book cached in directory, without the records after a malformed one. isMember is called under
 // the book's lock, and must be true for the device that publishes. UpdateMembership must follow its changes.
 func Open(directory string, isMember func(claim.DeviceID) bool) (*Book, error) {
-	book := &Book{isMember: isMember, records: map[claim.DeviceID]*entry{}}
+	book := &Book{isMember: isMember, records: map[claim.DeviceID]*entry{}, households: map[HouseholdID][]*record{}}
 	book.cache.path = filepath.Join(directory, CacheFileName)
 	list, err := os.ReadFile(book.cache.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

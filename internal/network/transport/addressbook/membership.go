@@ -47,6 +47,7 @@ func (b *Book) insertLocked(winner *record, target pool) bool {
 	}
 	b.records[device] = &entry{record: winner, pool: target, element: order.PushBack(device)}
 	if target == poolMember {
+		b.indexHouseholdLocked(winner)
 		b.digests = nil
 	}
 	return true
@@ -56,6 +57,7 @@ func (b *Book) removeLocked(current *entry) {
 	b.pools[current.pool].Remove(current.element)
 	delete(b.records, current.device())
 	if current.pool == poolMember {
+		b.unindexHouseholdLocked(current.record)
 		b.digests = nil
 	}
 }

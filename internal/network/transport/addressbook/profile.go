@@ -3,6 +3,7 @@ package addressbook
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -15,7 +16,7 @@ type HouseholdID uint64
 type Profile struct {
 	Household HouseholdID
 	// UploadRate and DownloadRate are in bytes per second, or 0 if unknown. They can be off by a factor of four or
-	// more, so they serve only to rank devices.
+	// more, so they serve only to rank devices. DownloadRate is announced only where it far exceeds UploadRate.
 	UploadRate, DownloadRate int64
 }
 
@@ -36,28 +37,54 @@ func decodeProfile(data []byte) Profile {
 	return profile
 }
 
-// LookupProfile returns the profile in a device's record. It checks no signature, because a caller ranks many
-// devices, and a forged profile costs only time.
-func (b *Book) LookupProfile(device claim.DeviceID) Profile {
+// LookupProfile returns the profile in a device's record, with the highest rates of its household's members. It checks
+// no signature, because a caller ranks many devices, and a forged profile costs only time.
+func (b *Book) LookupProfile(device claim.DeviceID) (profile Profile) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if current := b.records[device]; current != nil {
-		return current.profile
+		profile = current.profile
 	}
-	return Profile{}
+	for _, member := range b.households[profile.Household] {
+		profile.UploadRate = max(profile.UploadRate, member.profile.UploadRate)
+		profile.DownloadRate = max(profile.DownloadRate, member.profile.DownloadRate)
+	}
+	profile.DownloadRate = max(profile.DownloadRate, profile.UploadRate)
+	return profile
+}
+
+// LookupHouseholdRate returns the highest upload rate of household, and the number of its members that announce one.
+func (b *Book) LookupHouseholdRate(household HouseholdID) (rate int64, deviceCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, member := range b.households[household] {
+		if rate = max(rate, member.profile.UploadRate); member.profile.UploadRate > 0 {
+			deviceCount++
+		}
+	}
+	return rate, deviceCount
 }
 
 // ListHousehold returns the members whose records name household.
 func (b *Book) ListHousehold(household HouseholdID) (devices []claim.DeviceID) {
-	if household == 0 {
-		return nil
-	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for device, current := range b.records {
-		if current.profile.Household == household && current.pool == poolMember {
-			devices = append(devices, device)
-		}
+	for _, member := range b.households[household] {
+		devices = append(devices, member.device())
 	}
 	return devices
+}
+
+func (b *Book) indexHouseholdLocked(member *record) {
+	if household := member.profile.Household; household != 0 {
+		b.households[household] = append(b.households[household], member)
+	}
+}
+
+func (b *Book) unindexHouseholdLocked(member *record) {
+	household := member.profile.Household
+	b.households[household] = slices.DeleteFunc(b.households[household], func(other *record) bool { return other == member })
+	if len(b.households[household]) == 0 {
+		delete(b.households, household)
+	}
 }

@@ -16,8 +16,9 @@ type Ack struct {
 	Clock, HoldTime time.Duration
 	// SourceCount is the number of links outside the LAN on which the receiver gets bulk data.
 	SourceCount int
-	// LossCount is the number of segments that the sender's connection has lost so far, if that is known.
-	LossCount int64
+	// The sender adds TCP's smoothed round trip and the number of segments that it has lost so far. Both are 0 if unknown.
+	KernelRoundTrip time.Duration
+	LossCount       int64
 }
 
 // delayEstimator derives the queue delay in the direction of the blocks. It is the excess of a round trip over the

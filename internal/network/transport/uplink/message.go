@@ -36,8 +36,9 @@ type Message struct {
 	ID       uint32
 	Data     []byte
 	Priority Priority
-	// IsPadding makes the receiver discard the message.
-	IsPadding bool
+	// PaddingAcked, unless nil, makes the message padding, which no window holds back and the receiver discards. It is
+	// closed when the last block is acknowledged.
+	PaddingAcked chan struct{}
 	// OnDone belongs to the caller.
 	OnDone func(isSent bool)
 
@@ -51,6 +52,8 @@ type Message struct {
 func convertSizeToDuration(size int64) time.Duration {
 	return time.Duration(min(size, 1<<42)) * (time.Second / ageingRate)
 }
+
+func (m *Message) isPadding() bool { return m.PaddingAcked != nil }
 
 func (m *Message) precedes(other *Message) bool {
 	if m.Priority.Class != other.Priority.Class {

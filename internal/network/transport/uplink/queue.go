@@ -35,6 +35,8 @@ func GetPartialCost(size int) int { return max(size, minPartialCost) }
 type Path struct {
 	// IsShared is set if the link leaves the LAN, and IsLimited if the user's rate limit applies to it.
 	IsShared, IsLimited bool
+	// The next two are set if this device's uplink or the receiver's downlink is so fast that even a short buffer holds an edit.
+	HasFastUplink, HasFastDownlink bool
 	// RoundTrip is the shortest one that the link has measured.
 	RoundTrip time.Duration
 	// MaxInFlight, unless 0, is a bound that the receiver has set.
@@ -45,10 +47,10 @@ type Path struct {
 type sentBlock struct {
 	size     int
 	sendTime time.Time
-	// delivery is the scheduler's state at sendTime.
-	delivery deliveryState
 	// isInEditBurst is set if this device's edits filled the uplink at sendTime.
 	isInEditBurst bool
+	// acked, unless nil, is closed by the acknowledgment.
+	acked chan struct{}
 }
 
 // link is what the two queues of a link share.
@@ -78,19 +80,20 @@ type Queue struct {
 	isWriting   bool
 	progress    chan struct{} // Closed when queuedBytes falls; nil without waiters.
 
-	sent          []sentBlock
-	ackedCount    int64
-	inFlight      int
-	window        window
-	nextSendTime  time.Time
-	lastSendTime  time.Time
-	lossCount     int64
-	sourceCount   int
-	delays        delayEstimator
-	queueDelay    time.Duration
-	sampleTime    time.Time
-	peakRoundTrip time.Duration
-	peakTime      time.Time
+	sent         []sentBlock
+	ackedCount   int64
+	inFlight     int
+	window       window
+	nextSendTime time.Time
+	lastSendTime time.Time
+	lossCount    int64
+	sourceCount  int
+	delays       delayEstimator
+	// networkDelay is the part of queueDelay that TCP sees too: not the send buffer, a retransmission or a busy process.
+	queueDelay, networkDelay time.Duration
+	sampleTime               time.Time
+	peakRoundTrip            time.Duration
+	peakTime                 time.Time
 }
 
 // SetPath replaces the description of the link.
@@ -115,7 +118,7 @@ func (q *Queue) chooseSettings(now time.Time) windowSettings {
 		return localSettings
 	}
 	settings := linkSettings[q.class]
-	if q.link.losses.isBufferShort(now) {
+	if isFast := q.path.HasFastUplink && q.path.HasFastDownlink; !isFast && q.link.losses.isBufferShort(now) {
 		settings = adaptToShortBuffer(settings, q.class)
 	}
 	if q.class == ClassEdit { // Its minimum is a rate.
@@ -232,12 +235,18 @@ func (q *Queue) HandleAck(ack Ack) error {
 	last := acked[count-1]
 	q.sourceCount, q.sampleTime = ack.SourceCount, now
 	q.queueDelay = q.delays.measureQueueDelay(ack, now.Sub(s.epoch), now.Sub(last.sendTime))
+	q.networkDelay = q.queueDelay
+	if ack.KernelRoundTrip > 0 {
+		q.networkDelay = min(q.queueDelay, max(ack.KernelRoundTrip-q.delays.minRoundTrip, 0))
+	}
 	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
 		q.peakRoundTrip, q.peakTime = roundTrip, now
 	}
 	ackedBytes := 0
 	for _, block := range acked {
-		ackedBytes += block.size
+		if ackedBytes += block.size; block.acked != nil {
+			close(block.acked)
+		}
 	}
 	if q.path.IsShared {
 		s.recordLossesLocked(q, ack.LossCount-q.lossCount, now)
@@ -317,6 +326,9 @@ func (q *Queue) countInFlight() float64 {
 
 // hasRoom applies the link's own limits to the next block of message.
 func (q *Queue) hasRoom(message *Message, now time.Time) bool {
+	if message.isPadding() {
+		return true
+	}
 	if q.path.MaxInFlight > 0 && q.countInFlight() >= float64(q.path.MaxInFlight) {
 		return false
 	}
@@ -341,7 +353,7 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	rest := message.Data[message.sentSize:]
 	size := min(len(rest), maxSize)
 	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
-	if message.IsPadding {
+	if message.isPadding() {
 		block.Kind = BlockPadding
 	}
 	if block.IsLast {
@@ -357,7 +369,7 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	if q.queuedBytes -= size; q.progress != nil && q.hasCapacityLocked() {
 		q.signalProgressLocked()
 	}
-	if q.window.isPaced {
+	if q.window.isPaced && !message.isPadding() {
 		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.window.size)
 		q.nextSendTime = getLaterTime(q.nextSendTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
 	}
@@ -374,7 +386,10 @@ func (q *Queue) removeLocked(message *Message) {
 
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
-	sent := sentBlock{size: len(block.Data), sendTime: now, delivery: s.meter.delivery}
+	sent := sentBlock{size: len(block.Data), sendTime: now}
+	if block.IsLast {
+		sent.acked = block.Message.PaddingAcked
+	}
 	sent.isInEditBurst = now.Before(s.editBurstEnd)
 	q.inFlight += sent.size
 	q.sent, q.released, q.lastSendTime = append(q.sent, sent), append(q.released, block), now

@@ -22,9 +22,15 @@ const (
 	// another link is probed in each probeInterval.
 	sampleLifetime = 150 * time.Millisecond
 	probeInterval  = 100 * time.Millisecond
+	// A loss counts as the uplink's only if its delay exceeds minOverflowDelay.
+	minOverflowDelay = 8 * time.Millisecond
 	// editBurstDuration is how long the delay is attributed to this device's edits after they have filled the uplink.
 	editBurstDuration = 50 * time.Millisecond
 )
+
+// hostDelayAllowances has, for each class, the delay outside the network that does not shrink a link's window. A small
+// edit cannot overtake what waits in the send buffer of its connection, but bulk data has another.
+var hostDelayAllowances = [ClassCount]time.Duration{ClassEdit: 30 * time.Millisecond, ClassBulk: 300 * time.Millisecond}
 
 // Limiter is the user's upload limit.
 type Limiter interface {
@@ -47,8 +53,10 @@ type Scheduler struct {
 	active       []*Queue
 	lastSequence uint64
 	windows      [ClassCount]window
-	meter        rateMeter
-	losses       lossDetector
+	// deliveredBytes counts the acknowledged bytes of the shared links since takeTime.
+	deliveredBytes int64
+	takeTime       time.Time
+	losses         lossDetector
 	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
 	resumeTime, wakeTime time.Time
 	editBurstEnd         time.Time
@@ -86,6 +94,17 @@ func (s *Scheduler) AddLink(path Path, startEditWriter, startBulkWriter func()) 
 	return edits, bulk
 }
 
+// TakeRate returns the rate of the shared links since its last call, in bytes per second, and whether the uplink had a
+// queue in that time. Without one, the rate is only a lower bound of the uplink's.
+func (s *Scheduler) TakeRate() (rate int64, isSaturated bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	rate = int64(float64(s.deliveredBytes) / max(time.Since(s.takeTime), time.Second).Seconds())
+	isSaturated = s.windows[ClassBulk].decreaseTime.After(s.takeTime)
+	s.deliveredBytes, s.takeTime = 0, time.Now()
+	return rate, isSaturated
+}
+
 func (s *Scheduler) activateLocked(q *Queue) {
 	if !q.isActive {
 		q.isActive, s.active = true, append(s.active, q)
@@ -112,15 +131,12 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			return
 		}
 		class := message.Priority.Class
-		if q.path.IsShared && !s.windows[class].hasRoom(load[class]*getLoadFactor(message), now) {
+		if q.path.IsShared && !message.isPadding() && !s.windows[class].hasRoom(load[class]*getLoadFactor(message), now) {
 			isUplinkFull = true
 			s.scheduleWakeLocked(stallTime, now)
 			continue
 		}
-		if load[ClassBulk] == 0 && stallTime.IsZero() { // The time without traffic is no part of a rate.
-			s.meter.delivery.ackTime, s.meter.delivery.sendTime = now, now
-		}
-		size := q.releaseData(message, s.chooseBlockSizeLocked(q, class), now)
+		size := q.releaseData(message, s.chooseBlockSizeLocked(q, message), now)
 		if q.path.IsLimited {
 			s.resumeTime = now.Add(s.limiter.ReserveBytes(size))
 		}
@@ -174,9 +190,9 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 	return selected, first
 }
 
-func (s *Scheduler) chooseBlockSizeLocked(q *Queue, class Class) int {
-	size := localBlockSize
-	if q.path.IsShared {
+func (s *Scheduler) chooseBlockSizeLocked(q *Queue, message *Message) int {
+	size, class := localBlockSize, q.class
+	if q.path.IsShared && !message.isPadding() {
 		windowSize := min(q.window.size, s.windows[class].size/q.getWeight())
 		size = min(max(int(windowSize/blocksPerWindow), minBlockSize), maxSharedBlockSize)
 		if class == ClassEdit {
@@ -202,7 +218,7 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 // adjustWindowsLocked gives the acknowledgment of q's blocks up to last to its own window and the uplink's.
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
-		now: now, sendTime: last.sendTime, queueDelay: q.queueDelay, baseRoundTrip: q.delays.minRoundTrip,
+		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-hostDelayAllowances[q.class]), baseRoundTrip: q.delays.minRoundTrip,
 		ackedSize: float64(ackedBytes), shareCount: 1,
 		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
@@ -215,7 +231,7 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 	if !q.path.IsShared {
 		return
 	}
-	s.meter.recordDelivery(ackedBytes, last, now)
+	s.deliveredBytes += int64(ackedBytes)
 	load, _ := s.measureLoadLocked(now)
 	delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now)
 	sample.queueDelay, sample.shareCount, sample.ackedSize = delay, 1, sample.ackedSize*q.getWeight()
@@ -233,15 +249,17 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 // recordLossesLocked takes the segments that q's connection has lost since its last acknowledgment.
 func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time) {
 	isOverflow := q.link.losses.addLosses(lossCount, now)
-	s.losses.addLosses(lossCount, now)
+	if delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now); isOfSeveralLinks && delay > minOverflowDelay {
+		s.losses.addLosses(lossCount, now)
+	}
 	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {
 		class := queue.class
 		queue.window.windowSettings, s.windows[class].windowSettings = queue.chooseSettings(now), uplinkSettings[class]
-		if s.losses.isBufferShort(now) {
+		if !q.path.HasFastUplink && s.losses.isBufferShort(now) {
 			s.windows[class].windowSettings = adaptToShortBuffer(uplinkSettings[class], class)
 		}
 	}
-	if isOverflow && q.class == ClassEdit {
+	if isOverflow && q.class == ClassEdit && q.window.isPaced {
 		q.window.decreaseForLoss(float64(q.inFlight), q.delays.minRoundTrip, now)
 	}
 }
@@ -264,9 +282,9 @@ func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration
 			continue
 		}
 		if first == nil {
-			first, delay = q, q.queueDelay
+			first, delay = q, q.networkDelay
 		}
-		delay, isOfSeveralLinks = min(delay, q.queueDelay), isOfSeveralLinks || q.link != first.link
+		delay, isOfSeveralLinks = min(delay, q.networkDelay), isOfSeveralLinks || q.link != first.link
 	}
 	return delay, isOfSeveralLinks
 }
