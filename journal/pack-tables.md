@@ -21,7 +21,7 @@ Reading everything had also re-derived three facts that were only in the index.
 
 - **Erased records.** A full disk or a purge with a bad sector erases records in place. The table is erased first. Since that write can fail on a full copy-on-write
   file system, a replay also distrusts any pack in which `SEEK_HOLE` finds a hole. Neither check is enough alone: exFAT has no holes, and a copy may fill them.
-- **Known damage.** A quarantined record would count as present again. So a failed read erases the table too, and an open pack with one gets none.
+- **Known damage.** A quarantined record would count as present again. So any failed read erases the table too, and an open pack with one gets none.
 - **Which of two records is intact.** A later listed record would replace an earlier good one, and compaction would then delete the good one. A pack that lists an indexed blob is read in full.
 
 Damage that nothing has found yet is no longer found by a rebuild. It stays until a read, a verification or the scrub, as it does with an intact index.
@@ -43,6 +43,14 @@ once `status` answers, after deleting `index/`. They include the small pack. The
 
 A table has about 39 bytes for each record, and costs one fsync for each pack. No rotational disk was measured. There a pack should cost about three seeks
 (inode, header and table), which is an estimated hour for the 150,000 packs of 20 TB.
+
+## Under faults
+
+Four peers on loop devices ran random commands for 60 s, with kills, power cuts, full disks and deleted indexes. All 15 seeds passed. Five more added bit rot on one peer and corrupt indexes, and one
+of them failed: a file that was listed as complete was unreadable while that peer was paused. Rot that no read has met does that with or without tables, but a rebuild used to find it.
+That run kept no logs. A logged repetition failed otherwise: a rebuild found rot in a small pack, and one peer stayed offline for 90 s, which is unexplained. In it no damaged record came back
+through a rebuild. Release 0.2.0 also fails that seed with rot and restarts alone, with a version that no peer has intact. Reading the code for it found one way: a local write that deduplicated against a damaged record replaced it and
+left the table. That erases the table now.
 
 ## A mistake
 
