@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func listChosen(applicants []Applicant, copyCount int) (indexes []int) {
+	for index, isChosen := range ChooseGroup(applicants, copyCount) {
+		if isChosen {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func newApplicants(count int, describe func(index int) Applicant) (applicants []Applicant) {
+	for index := range count {
+		applicants = append(applicants, describe(index))
+	}
+	return applicants
+}
+
+func TestGroupHasTheFirstHostsOfDifferentMembersAndNearbyFastOnes(t *testing.T) {
+	ofOneMember := func(int) Applicant { return Applicant{} }
+	testutil.RequireEqual(t, MaxUngroupedCount, len(listChosen(newApplicants(MaxUngroupedCount, ofOneMember), 3)))
+	testutil.RequireEqual(t, groupSize, len(listChosen(newApplicants(40, ofOneMember), 3)))
+	testutil.RequireEqual(t, 32, len(listChosen(newApplicants(40, ofOneMember), 16)))
+
+	inPairs := newApplicants(40, func(index int) Applicant { return Applicant{Member: fmt.Sprint(index / 2)} })
+	testutil.RequireEqual(t, []int{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26}, listChosen(inPairs, 3))
+
+	mostlySlow := newApplicants(60, func(index int) Applicant { return Applicant{fmt.Sprint(index), LinkSlow} })
+	for _, index := range []int{3, 20, 50} {
+		mostlySlow[index].Link = LinkFast
+	}
+	testutil.RequireEqual(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 20}, listChosen(mostlySlow, 3))
+}
+
+func TestFootagePrefersFastHostsWhileTheyHaveRoom(t *testing.T) {
+	var roles []Role
+	for index := range 8 {
+		roles = append(roles, Role{Host: &Host{Key: HostKey(index), Member: fmt.Sprint(index), CapacityBytes: 1 << 40, RoomBytes: 1 << 40, Link: LinkSlow}})
+	}
+	for _, role := range roles[:3] {
+		role.Link = LinkFast
+	}
+	countTakers := func(size int64) int {
+		takers := map[HostKey]bool{}
+		for permanode := range uint64(100) {
+			for _, key := range NewView(3, roles).Assess(Tree{Permanode: permanode, Size: size}).Takers {
+				takers[key] = true
+			}
+		}
+		return len(takers)
+	}
+	testutil.RequireEqual(t, []int{3, 8}, []int{countTakers(minFootageSize), countTakers(minFootageSize - 1)})
+	roles[0].RoomBytes = 1 << 30
+	testutil.RequireEqual(t, 8, countTakers(minFootageSize))
+}
+
+// groupedProject is a project of a simulation whose group grows as that of package pool does.
+type groupedProject struct {
+	// applicants has the chosen hosts and then the others, each in the host order.
+	applicants []*simulatedHost
+	roles      []Role
+}
+
+func (s *simulation) addProject() *groupedProject {
+	origin, p := HostKey(s.random.Uint64()), &groupedProject{}
+	ordered := slices.SortedFunc(slices.Values(s.hosts), func(a, b *simulatedHost) int { return cmp.Compare(a.Key-origin, b.Key-origin) })
+	isChosen := ChooseGroup(newApplicants(len(ordered), func(index int) Applicant { return Applicant{Member: ordered[index].Member} }), simulatedCopyCount)
+	for _, selectsChosen := range []bool{true, false} {
+		for index, host := range ordered {
+			if isChosen[index] == selectsChosen {
+				p.applicants = append(p.applicants, host)
+			}
+			if isChosen[index] && selectsChosen {
+				p.roles = append(p.roles, Role{Host: &host.Host})
+			}
+		}
+	}
+	return p
+}
+
+// completeGroup asks the hosts that the group needs for a new tree.
+func (p *groupedProject) completeGroup(waiting Tree) *View {
+	view := NewView(simulatedCopyCount, p.roles)
+	shortage := view.ComputeShortage(AcceptAll)
+	for _, host := range p.applicants {
+		_, isServing := view.FindRole(host.Key)
+		if isServing {
+			continue
+		}
+		isUrgent := view.Assess(waiting).UnplacedCount > 0 || len(view.Assess(waiting).members) < simulatedCopyCount
+		if (isUrgent && host.RoomBytes >= waiting.Size) || (shortage.Needs(host.Member) && host.HasOpenRoom()) {
+			shortage.AddHost(host.Member)
+			p.roles = append(p.roles, Role{Host: &host.Host})
+			view = NewView(simulatedCopyCount, p.roles)
+		}
+	}
+	return view
+}
+
+func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
+	for seed := range uint64(testutil.SelectSize(1, 10)) {
+		for _, projectCount := range []int{1, 50} {
+			s := newSimulation(t, seed, 40, 25, 200e6)
+			var projects []*groupedProject
+			for range projectCount {
+				projects = append(projects, s.addProject())
+			}
+			zipf, fill, meanSize := rand.NewZipf(s.random, 1.1, 1, uint64(projectCount-1)), 0.0, 0.0
+			for isPlaced := true; isPlaced; {
+				if fill = s.getFill(); fill < 0.8 {
+					meanSize = 0
+					for _, p := range projects {
+						meanSize += float64(len(p.roles)) / float64(projectCount)
+					}
+				}
+				s.addTree()
+				index := len(s.trees) - 1
+				view := projects[zipf.Uint64()].completeGroup(s.trees[index])
+				for _, key := range view.Assess(s.trees[index]).Takers {
+					s.setState(view, index, key, Held)
+				}
+				isPlaced = view.Assess(s.trees[index]).HeldMemberCount == simulatedCopyCount
+			}
+			t.Logf("seed %d, %d projects: groups of %.1f hosts at a fill of 80%%; the first short tree came at %.2f%%", seed, projectCount, meanSize, 100*fill)
+		}
+	}
+}
