@@ -14,7 +14,7 @@ func (p *Peer) Pool() *pool.Service { return p.pool }
 
 func (p *Peer) startPool(release string) {
 	p.pool = pool.Start(pool.Options{
-		Key: p.key, Bus: &p.bus, Catalog: p.catalog, Content: p.content, Copies: p.copies, Engine: p.replication, Fold: p.fold,
+		Key: p.key, Catalog: p.catalog, Content: p.content, Copies: p.copies, Engine: p.replication, Fold: p.fold,
 		Queue: p.poolQueue, Replica: p.replica,
 		Retention: p.retention, Sets: p.sets, Store: p.store, Transport: p.transport, Logger: p.logger, CommitClaim: p.commitPoolClaim,
 		MinCopies: p.config.MinCopies, RepairAfter: p.config.RepairAfter, Release: release, GetDiskIdentity: p.DiskIdentity,

@@ -141,6 +141,8 @@ type rowBatch struct {
 	ledger  *ledger
 	project *projectState
 	counts  treeCounts
+	// mayHaveErased is false if the project has no row in tableErased.
+	mayHaveErased bool
 	// changed has the open rows that the batch has written.
 	changed []changedTree
 }
@@ -152,7 +154,7 @@ type changedTree struct {
 }
 
 func (l *ledger) newRowBatch(project *projectState) *rowBatch {
-	return &rowBatch{Batch: l.index.NewIndexedBatch(), ledger: l, project: project, counts: project.counts}
+	return &rowBatch{Batch: l.index.NewIndexedBatch(), ledger: l, project: project, counts: project.counts, mayHaveErased: true}
 }
 
 // writeRow replaces a row that was read from the batch.
@@ -215,8 +217,8 @@ func (l *ledger) setClassifier(ctx context.Context, id claim.ProjectID, next cla
 		return true, err
 	}
 	scan, keys := scanRows, []treeKey(nil)
-	if next.pendingScope == scopeOpenRows {
-		scan = scanOpenRows
+	if state, _ = l.getProject(id); next.pendingScope == scopeOpenRows {
+		scan = state.counts.scanOpenRows
 	}
 	err = scan(l.index, treeKey{project: id}, func(key treeKey, row treeRow) (err error) {
 		if next.classifyRow(row, l.self) != row.class {
@@ -261,10 +263,26 @@ func (l *ledger) rewriteRows(id claim.ProjectID, keys []treeKey) error {
 
 // scanOpenTrees visits the open rows of a project from start on.
 func (l *ledger) scanOpenTrees(start treeKey, visit rowVisitor) error {
-	if state, _ := l.getProject(start.project); state.counts.openCount == 0 {
-		return nil // The table may have a deleted key for every tree.
+	state, _ := l.getProject(start.project)
+	return state.counts.scanOpenRows(l.index, start, visit)
+}
+
+// scanOpenRows chooses the cheapest way to read the open rows that c counts.
+func (c *treeCounts) scanOpenRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
+	// rowsPerSeek is the number of rows that a sequential scan reads in the time of one lookup.
+	const rowsPerSeek = 8
+	switch {
+	case c.openCount == 0:
+		return nil // The list may have a deleted key for every tree.
+	case c.openCount*rowsPerSeek < c.coveredCount:
+		return scanListedRows(reader, start, visit)
 	}
-	return scanOpenRows(l.index, start, visit)
+	return scanRows(reader, start, func(key treeKey, row treeRow) error {
+		if row.class != classOpen {
+			return nil
+		}
+		return visit(key, row)
+	})
 }
 
 // sampleRows visits the claimed rows of a project, starting at start and wrapping around, until visit returns false.

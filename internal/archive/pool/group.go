@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
+	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -20,8 +22,6 @@ import (
 // hosts that precede it are enough.
 
 const (
-	// minFastRate is the rate in each direction, in bytes a second, from which a link is fast.
-	minFastRate = 50_000_000 / 8
 	// groupingInterval spaces the checks of what the groups need.
 	groupingInterval = 500 * time.Millisecond
 	// A group is completed only while one of its trees has waited for a copy within activityLifetime.
@@ -35,7 +35,7 @@ const (
 )
 
 func classifyLink(profile transport.Profile) placement.LinkClass {
-	isSlow := func(rate int64) bool { return rate > 0 && rate < minFastRate }
+	isSlow := func(rate int64) bool { return rate > 0 && rate < replication.MinFastRate }
 	switch {
 	case isSlow(profile.UploadRate) || isSlow(profile.DownloadRate):
 		return placement.LinkSlow
@@ -80,7 +80,8 @@ type groupNeeds struct {
 	// activityTime is when a tree was last seen to lack a copy.
 	activityTime time.Time
 	// unplacedSize is the least size of a tree for whose missing copies the group has no host, or 0.
-	unplacedSize int64
+	// sharedMemberSize is the same for a tree whose copies would share a member.
+	unplacedSize, sharedMemberSize int64
 	// isDeparting is final, so that no copy is taken while the service ends the subscription.
 	isDeparting bool
 }
@@ -89,8 +90,10 @@ func (n *groupNeeds) addTree(item examined, now time.Time) {
 	if len(item.Takers) > 0 || item.UnplacedCount > 0 {
 		n.activityTime = now
 	}
-	if item.UnplacedCount > 0 && (n.unplacedSize == 0 || item.Size < n.unplacedSize) {
-		n.unplacedSize = item.Size
+	if item.UnplacedCount > 0 {
+		n.unplacedSize = min(cmp.Or(n.unplacedSize, item.Size), item.Size)
+	} else if item.View.LacksMembers(item.Assessment) {
+		n.sharedMemberSize = min(cmp.Or(n.sharedMemberSize, item.Size), item.Size)
 	}
 }
 
@@ -118,7 +121,7 @@ func (p *planner) adjustGroups(context.Context) error {
 
 func (p *planner) completeGroup(plan *projectPlan) {
 	isOutside := func(item applicant) bool { return !item.Served.Contains(plan.name) }
-	if (plan.unplacedSize == 0 && time.Since(plan.activityTime) > activityLifetime) || !slices.ContainsFunc(plan.applicants, isOutside) {
+	if (plan.unplacedSize+plan.sharedMemberSize == 0 && time.Since(plan.activityTime) > activityLifetime) || !slices.ContainsFunc(plan.applicants, isOutside) {
 		return
 	}
 	if !p.isAsker(plan) || p.hasUnknownLog(plan.id) {
@@ -135,6 +138,8 @@ func (p *planner) completeGroup(plan *projectPlan) {
 	}
 	if request.size = max(request.size, plan.unplacedSize); request.size > 0 {
 		request.shortage.HostCount = max(request.shortage.HostCount, urgentHostCount)
+	} else if plan.sharedMemberSize > 0 {
+		request.size, request.shortage.HostCount = plan.sharedMemberSize, 0
 	}
 	if request.shortage.HostCount+request.shortage.MemberCount > 0 {
 		p.recruiter.askHosts(request, slices.DeleteFunc(slices.Clone(plan.applicants), func(item applicant) bool { return !isOutside(item) }))

@@ -12,6 +12,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -107,7 +108,10 @@ func (w *versionWriter) flushVersions() error {
 	if w.versions = nil; len(versions) == 0 {
 		return nil
 	}
-	return w.ledger.updateRows(w.project, func(batch *rowBatch) error {
+	return w.ledger.updateRows(w.project, func(batch *rowBatch) (err error) {
+		if batch.mayHaveErased, err = indexrow.Exists(batch, w.project.AppendIndexPrefix(nil, tableErased)); err != nil {
+			return err
+		}
 		for _, version := range versions {
 			update := addVersion
 			if isErased, err := w.retention.IsErased(w.project, version.Version, version.IsMove); err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/network/overlay"
 )
 
@@ -78,30 +77,22 @@ func newPlanner(h *host) *planner {
 }
 
 func (p *planner) runSteps(ctx context.Context) {
-	completions := p.options.Bus.Subscribe(event.Filter{Types: []event.Type{event.TreeComplete}}, 1)
-	defer completions.Close()
 	defer func() {
 		for _, d := range p.taking.downloads {
 			d.endReservation()
 		}
 	}()
 	for ctx.Err() == nil {
-		completions.TakeEvents()
 		if err := p.takeStep(ctx); err != nil {
 			p.recoverFromError(err)
 			_ = timing.Sleep(ctx, failureDelay)
 		}
 		_ = timing.Sleep(ctx, p.ledger.scaleDelay(minStepInterval))
-		var completed <-chan struct{}
-		if len(p.taking.downloads) > 0 {
-			completed = completions.Ready()
-		}
 		select {
 		case apply := <-p.results:
 			p.applyResults(apply)
 		case <-p.ledger.changed:
 		case <-p.options.Queue.holdsAdded:
-		case <-completed:
 		case <-time.After(p.getStepInterval()):
 		case <-ctx.Done():
 		}

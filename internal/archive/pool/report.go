@@ -152,10 +152,7 @@ func (c *projectCounter) addTrees(ctx context.Context, id claim.ProjectID) error
 	if c.health.VersionCount, c.health.ByteCount = state.counts.coveredCount, state.counts.coveredBytes; current.MemberCount < current.CopyCount {
 		c.health.SharedMemberCount = state.counts.coveredCount
 	}
-	if state.counts.openCount == 0 {
-		return nil
-	}
-	return scanOpenRows(rows, treeKey{project: id}, visit)
+	return state.counts.scanOpenRows(rows, treeKey{project: id}, visit)
 }
 
 func (c *projectCounter) addTree(key treeKey, row treeRow) error {

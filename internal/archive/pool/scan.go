@@ -162,7 +162,7 @@ func (x *examination) scanOpenTrees(ctx context.Context) error {
 		scan.retryCount, scan.retryTime = scan.retryCount+1, time.Now().Add(delay/2+rand.N(delay/2))
 	}
 	for _, plan := range x.plans {
-		if plan.unplacedSize = 0; !plan.canPlan() {
+		if plan.unplacedSize, plan.sharedMemberSize = 0, 0; !plan.canPlan() {
 			continue
 		}
 		err := x.ledger.scanOpenTrees(treeKey{project: plan.id}, func(key treeKey, row treeRow) error {
@@ -226,9 +226,9 @@ func (x *examination) refillCandidates() error {
 // addTree puts a tree in the lists of what this host has to do.
 func (x *examination) addTree(item examined) error {
 	scan := &x.scan
+	x.plans[computeProjectKey(item.key.project)].addTree(item, x.startTime)
 	if !item.IsSettled() || item.UnplacedCount > 0 {
 		scan.largestOpenSize = max(scan.largestOpenSize, item.Size)
-		x.plans[computeProjectKey(item.key.project)].addTree(item, x.startTime)
 		for _, key := range item.Takers {
 			x.awaited[key] = true
 		}

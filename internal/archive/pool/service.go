@@ -29,7 +29,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
-	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
@@ -67,7 +66,6 @@ var errNoHost = errcode.NotSubscribed.Errorf("the device is no host of the proje
 // Options holds the dependencies of a Service.
 type Options struct {
 	Key       ed25519.PrivateKey
-	Bus       *event.Bus
 	Catalog   *catalog.Catalog
 	Content   *completeness.Tracker
 	Copies    *copies.Service

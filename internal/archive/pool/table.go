@@ -169,8 +169,8 @@ func scanRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
 	return errors.Join(ignoreSkip(err), rows.Close())
 }
 
-// scanOpenRows is scanRows for the rows of classOpen.
-func scanOpenRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
+// scanListedRows is scanRows for the rows that tableOpenTrees lists.
+func scanListedRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
 	keys, err := newTreeIterator(reader, tableOpenTrees, start)
 	if err != nil {
 		return err
@@ -198,17 +198,19 @@ func scanOpenRows(reader pebble.Reader, start treeKey, visit rowVisitor) error {
 // Placement depends on the least permanode of a tree and on the other trees of that permanode. Both include the erased
 // versions. Hosts erase at different times, and must choose the same takers all the same.
 func addVersion(batch *rowBatch, key treeKey, version retention.PooledVersion) error {
-	versionKey := encodeVersionKey(key, version)
-	if _, isKnown, err := indexrow.Read(batch, versionKey); isKnown || err != nil {
+	row, err := readRow(batch, key)
+	versionKey, permanode := encodeVersionKey(key, version), binary.BigEndian.Uint64(version.Permanode[:])
+	isNewTree, isKnown := !row.isClaimed(), false
+	if !isNewTree && err == nil {
+		_, isKnown, err = indexrow.Read(batch, versionKey)
+	}
+	if isKnown || err != nil {
 		return err
 	}
-	row, err := readRow(batch, key)
-	permanode := binary.BigEndian.Uint64(version.Permanode[:])
-	isNewTree := !row.isClaimed()
 	if isNewTree || permanode < row.permanode {
 		row.root, row.permanode = version.Root, permanode
 	}
-	if prefix := key.encode(tableErased); isNewTree {
+	if prefix := key.encode(tableErased); isNewTree && batch.mayHaveErased {
 		err = errors.Join(err, indexrow.Scan(batch, prefix, func(rowKey, _ []byte) bool {
 			row.permanode, row.hasRelated = min(row.permanode, binary.BigEndian.Uint64(rowKey[len(prefix):])), true
 			return false
@@ -239,6 +241,7 @@ func addErasedVersion(batch *rowBatch, key treeKey, version retention.PooledVers
 	if err := errors.Join(err, versionErr); err != nil || (isKnown && !isUnerased) {
 		return err
 	}
+	batch.mayHaveErased = true
 	hasRelated, err := addRelatedTree(batch, key, permanode)
 	row, rowErr := readRow(batch, key)
 	if err := errors.Join(err, rowErr, batch.Delete(versionKey, nil), batch.Set(erasedKey, nil, nil)); err != nil || !row.isClaimed() {

@@ -3,11 +3,14 @@ package pool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
@@ -25,8 +28,9 @@ const (
 	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
 	maxRequestCount = 3
 	// relinkInterval renews the links to the holders, whose leases would end while a download waits for its turn.
-	relinkInterval = 3 * time.Second
-	maxSearchCount = 4
+	relinkInterval     = 3 * time.Second
+	maxSearchCount     = 4
+	maxSubmissionCount = 4
 	// sourceLifetime is how long a device that was found to have a tree is taken to be reachable.
 	sourceLifetime = time.Minute
 	// Each allFollowersPeriod-th retry also asks the followers without a link.
@@ -224,7 +228,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			hasKeeper[next.key.project] = isLinked && time.Since(t.failureTimes[next.key.project]) > sourceLifetime
 		}
 		// Others know that this host takes the tree. They need its reservation only to fetch parts from it, or to share scarce room.
-		isRoutine := item.Size <= smallTreeSize && item.own == placement.None && maxRank == math.MaxInt && p.hosts.hosts[p.key].HasOpenRoom()
+		isRoutine := item.Size <= smallTreeSize && item.own == placement.None && maxRank == math.MaxInt && !p.hosts.hosts[p.key].IsNearlyFull()
 		if usesKeeper := isRoutine && hasKeeper[next.key.project]; !usesKeeper && !p.hasSource(item) {
 			unsourced = append(unsourced, next)
 			continue
@@ -394,17 +398,26 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	// The fetcher's queue may be full, and the planner must not wait for it.
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
+	var submissions errgroup.Group
+	submissions.SetLimit(maxSubmissionCount) // Each looks its version up in the fold.
 	for d, known := range holders {
-		switch isErased, err := p.isErased(d.candidate); {
-		case err != nil:
-			return err
-		case isErased:
+		if isErased, err := p.isErased(d.candidate); err != nil {
+			return errors.Join(err, submissions.Wait())
+		} else if isErased {
 			p.endDownload(d, placement.None)
-		case p.options.Engine.FetchForPool(ctx, d.key.project, d.version.Version, known) == nil:
-			d.requestCount, d.requestTime = d.requestCount+1, time.Now()
+			continue
 		}
+		submissions.Go(func() error {
+			request := fetch.Request{
+				Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, Holders: known, OnChange: p.ledger.changed.Notify,
+			}
+			if p.options.Engine.SubmitDownload(ctx, request) == nil {
+				d.requestCount, d.requestTime = d.requestCount+1, time.Now()
+			}
+			return nil
+		})
 	}
-	return nil
+	return submissions.Wait()
 }
 
 // finishDownloads holds the trees that have arrived, and cancels the reservations that make no progress or are not allowed any more.

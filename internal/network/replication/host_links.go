@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 // group link by overlay.ListHostChords, and to one keeper while they fetch from it.
 
 const (
+	// MinFastRate is the rate, in bytes a second, from which the link of a device counts as fast.
+	MinFastRate = 50_000_000 / 8
 	// directHostDuration is how long a member links to a host itself after a start, a change of the network or an urgent claim.
 	directHostDuration = 20 * time.Second
 	// hostKeeperDuration is how long a host links to a keeper after LinkKeeper.
@@ -113,9 +117,33 @@ func (t *topology) separateHosts(rebuild *groupRebuild, subscribers []claim.Devi
 		return members, groups
 	}
 	if isNeeded(links.keeperExpiry) {
-		groups = append(groups, overlay.Group{Project: id, Devices: keepers, NeedsOneNeighbor: true})
+		groups = append(groups, overlay.Group{Project: id, Devices: e.sortKeepersForHost(keepers), IsOrdered: true})
 	}
 	return nil, groups
+}
+
+// sortKeepersForHost puts those of this household first, and then those with fast uplinks. Among equals, each host has
+// its own order, which is the same in all projects.
+func (e *Engine) sortKeepersForHost(keepers []claim.DeviceID) []claim.DeviceID {
+	own, ranks := e.options.Transport.GetProfile(e.options.Self), map[claim.DeviceID]int{}
+	for _, device := range keepers {
+		switch profile := e.options.Transport.GetProfile(device); {
+		case own.Household != 0 && profile.Household == own.Household:
+			ranks[device] = 0
+		case profile.UploadRate >= MinFastRate:
+			ranks[device] = 1
+		default:
+			ranks[device] = 2
+		}
+	}
+	getDistance := func(device claim.DeviceID) uint64 {
+		const oddMultiplier = 0x9e3779b97f4a7c15
+		return (binary.BigEndian.Uint64(device[:]) ^ binary.BigEndian.Uint64(e.options.Self[8:])) * oddMultiplier
+	}
+	slices.SortFunc(keepers, func(a, b claim.DeviceID) int {
+		return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(getDistance(a), getDistance(b)))
+	})
+	return keepers
 }
 
 func (e *Engine) setRoles(id claim.ProjectID, isHostOnly, isKeeper map[claim.DeviceID]bool) {

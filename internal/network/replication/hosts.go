@@ -1,11 +1,8 @@
 package replication
 
 import (
-	"context"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/model/completeness"
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -39,9 +36,4 @@ func (e *Engine) ListRefusedNeighbors() map[claim.ProjectID][]claim.DeviceID {
 		}
 	}
 	return neighbors
-}
-
-// FetchForPool is SubmitDownload for a host. The caller links to the holders.
-func (e *Engine) FetchForPool(ctx context.Context, id claim.ProjectID, version completeness.Version, holders []claim.DeviceID) error {
-	return e.SubmitDownload(ctx, fetch.Request{Project: id, Version: version, Class: fetch.ClassHostCopy, Holders: holders})
 }

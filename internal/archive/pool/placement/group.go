@@ -10,8 +10,10 @@ const (
 	// A group needs minOpenCount open hosts, which belong to spareOpenCount more members than its project has copies.
 	minOpenCount   = 7
 	spareOpenCount = 2
-	// A host is open while it has room for a openRoomDivisor-th of its capacity.
-	openRoomDivisor = 16
+	// A host is open while it has room for 1/openRoomDivisor of its capacity, and nearly full below 1/nearlyFullDivisor.
+	// Groups that grow later leave the last room of the pool on too few members.
+	openRoomDivisor   = 4
+	nearlyFullDivisor = 16
 )
 
 // LinkClass ranks the internet link of a host. The values are stored and sent.
@@ -66,6 +68,12 @@ func ChooseGroup(applicants []Applicant, copyCount int) (isChosen []bool) {
 func (h *Host) HasOpenRoom() bool {
 	return h.RoomBytes > 0 && h.RoomBytes >= h.CapacityBytes/openRoomDivisor
 }
+
+// IsNearlyFull reports whether the host has little or no room.
+func (h *Host) IsNearlyFull() bool { return h.RoomBytes <= h.CapacityBytes/nearlyFullDivisor }
+
+// LacksMembers reports whether the copies of a tree, with those that are about to be made, span too few members.
+func (v *View) LacksMembers(a Assessment) bool { return len(a.members) < v.CopyCount }
 
 // Shortage is what a group lacks to place new trees.
 type Shortage struct {

@@ -68,49 +68,46 @@ func TestFootagePrefersFastHostsWhileTheyHaveRoom(t *testing.T) {
 type groupedProject struct {
 	// applicants has the chosen hosts and then the others, each in the host order.
 	applicants []*simulatedHost
-	roles      []Role
+	view       *View
 }
 
 func (s *simulation) addProject() *groupedProject {
 	origin, p := HostKey(s.random.Uint64()), &groupedProject{}
 	ordered := slices.SortedFunc(slices.Values(s.hosts), func(a, b *simulatedHost) int { return cmp.Compare(a.Key-origin, b.Key-origin) })
 	isChosen := ChooseGroup(newApplicants(len(ordered), func(index int) Applicant { return Applicant{Member: ordered[index].Member} }), simulatedCopyCount)
+	var roles []Role
 	for _, selectsChosen := range []bool{true, false} {
 		for index, host := range ordered {
 			if isChosen[index] == selectsChosen {
 				p.applicants = append(p.applicants, host)
 			}
 			if isChosen[index] && selectsChosen {
-				p.roles = append(p.roles, Role{Host: &host.Host})
+				roles = append(roles, Role{Host: &host.Host})
 			}
 		}
 	}
+	p.view = NewView(simulatedCopyCount, roles)
 	return p
 }
 
 // completeGroup asks the hosts that the group needs for a new tree.
-func (p *groupedProject) completeGroup(waiting Tree) *View {
-	view := NewView(simulatedCopyCount, p.roles)
-	shortage := view.ComputeShortage(AcceptAll)
+func (p *groupedProject) completeGroup(waiting Tree) {
+	shortage := p.view.ComputeShortage(AcceptAll)
 	for _, host := range p.applicants {
-		_, isServing := view.FindRole(host.Key)
-		if isServing {
+		if _, isServing := p.view.FindRole(host.Key); isServing {
 			continue
 		}
-		isUrgent := view.Assess(waiting).UnplacedCount > 0 || len(view.Assess(waiting).members) < simulatedCopyCount
-		if (isUrgent && host.RoomBytes >= waiting.Size) || (shortage.Needs(host.Member) && host.HasOpenRoom()) {
+		if shortage.Needs(host.Member) && host.HasOpenRoom() || (host.RoomBytes >= waiting.Size && p.view.LacksMembers(p.view.Assess(waiting))) {
 			shortage.AddHost(host.Member)
-			p.roles = append(p.roles, Role{Host: &host.Host})
-			view = NewView(simulatedCopyCount, p.roles)
+			p.view = NewView(simulatedCopyCount, append(p.view.Roles, Role{Host: &host.Host}))
 		}
 	}
-	return view
 }
 
 func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 	for seed := range uint64(testutil.SelectSize(1, 10)) {
-		for _, projectCount := range []int{1, 50} {
-			s := newSimulation(t, seed, 40, 25, 200e6)
+		for _, size := range [][3]int{{40, 25, 1}, {40, 25, 50}, {200, 125, 200}}[:testutil.SelectSize(2, 3)] {
+			s, projectCount := newSimulation(t, seed, size[0], size[1], 200e6), size[2]
 			var projects []*groupedProject
 			for range projectCount {
 				projects = append(projects, s.addProject())
@@ -120,16 +117,17 @@ func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 				if fill = s.getFill(); fill < 0.8 {
 					meanSize = 0
 					for _, p := range projects {
-						meanSize += float64(len(p.roles)) / float64(projectCount)
+						meanSize += float64(len(p.view.Roles)) / float64(projectCount)
 					}
 				}
 				s.addTree()
-				index := len(s.trees) - 1
-				view := projects[zipf.Uint64()].completeGroup(s.trees[index])
-				for _, key := range view.Assess(s.trees[index]).Takers {
-					s.setState(view, index, key, Held)
-				}
-				isPlaced = view.Assess(s.trees[index]).HeldMemberCount == simulatedCopyCount
+				index, p := len(s.trees)-1, projects[zipf.Uint64()]
+				s.projects = append(s.projects, p)
+				p.completeGroup(s.trees[index])
+				isPlaced = s.repairTree(p.view, index) && p.view.Assess(s.trees[index]).HeldMemberCount == simulatedCopyCount
+			}
+			if fill < 0.98 {
+				t.Errorf("seed %d, %d projects: expected a fill of 98%%, actual %.2f%%", seed, projectCount, 100*fill)
 			}
 			t.Logf("seed %d, %d projects: groups of %.1f hosts at a fill of 80%%; the first short tree came at %.2f%%", seed, projectCount, meanSize, 100*fill)
 		}

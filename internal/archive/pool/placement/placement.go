@@ -270,10 +270,10 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 func (r Role) computeTier(size int64, isPassedOver bool) (tier int) {
 	switch {
 	case size < minFootageSize:
-	case r.HasOpenRoom():
-		tier = int(r.Link)
-	default:
+	case r.IsNearlyFull():
 		tier = int(LinkSlow)
+	default:
+		tier = int(r.Link)
 	}
 	if r.IsSurplus {
 		tier += penaltySurplus

@@ -22,6 +22,8 @@ type simulation struct {
 	random *rand.Rand
 	hosts  []*simulatedHost
 	trees  []Tree
+	// projects is empty if all trees are in one group of all hosts. Otherwise it is parallel to trees.
+	projects []*groupedProject
 	// movedBytes counts every transfer, and dataBytes the trees without their copies.
 	movedBytes, dataBytes int64
 }
@@ -97,7 +99,7 @@ func (s *simulation) handOff(view *View, stuckIndex int) (isDone bool) {
 		var held []Copy
 		for index, other := range s.trees {
 			if other.GetState(giver.Key) == Held {
-				indexes, held = append(indexes, index), append(held, Copy{view, other})
+				indexes, held = append(indexes, index), append(held, Copy{s.selectView(view, index), other})
 			}
 		}
 		victims, freedBytes := SelectVictims(held, giver.Key, 2, stuck.Size-giver.RoomBytes)
@@ -108,10 +110,10 @@ func (s *simulation) handOff(view *View, stuckIndex int) (isDone bool) {
 		for _, victim := range victims {
 			receivers, _ := held[victim].FindReceivers(giver.Key, 2)
 			for _, key := range receivers {
-				s.setState(view, indexes[victim], key, Held)
+				s.setState(held[victim].View, indexes[victim], key, Held)
 			}
 			s.trees[indexes[victim]], giver.RoomBytes = s.trees[indexes[victim]].WithState(giver.Key, None), giver.RoomBytes+held[victim].Size
-			if a := view.Assess(s.trees[indexes[victim]]); a.HeldCount < simulatedCopyCount || a.HeldMemberCount < simulatedCopyCount {
+			if a := held[victim].View.Assess(s.trees[indexes[victim]]); a.HeldCount < simulatedCopyCount || a.HeldMemberCount < simulatedCopyCount {
 				s.t.Fatalf("a handoff left %d copies on %d members", a.HeldCount, a.HeldMemberCount)
 			}
 		}
@@ -120,6 +122,13 @@ func (s *simulation) handOff(view *View, stuckIndex int) (isDone bool) {
 		return true
 	}
 	return false
+}
+
+func (s *simulation) selectView(all *View, treeIndex int) *View {
+	if len(s.projects) == 0 {
+		return all
+	}
+	return s.projects[treeIndex].view
 }
 
 func (s *simulation) getFill() float64 {
