@@ -17,7 +17,7 @@ func (p *Peer) startPool(release string) {
 		Key: p.key, Catalog: p.catalog, Content: p.content, Copies: p.copies, Engine: p.replication, Fold: p.fold,
 		Queue: p.poolQueue, Replica: p.replica,
 		Retention: p.retention, Sets: p.sets, Store: p.store, Transport: p.transport, Logger: p.logger, CommitClaim: p.commitPoolClaim,
-		MinCopies: p.config.MinCopies, RepairAfter: p.config.RepairAfter, Release: release, GetDiskIdentity: p.DiskIdentity,
+		Now: p.Now, MinCopies: p.config.MinCopies, RepairAfter: p.config.RepairAfter, Release: release, GetDiskIdentity: p.DiskIdentity,
 	})
 	p.addCloser(p.pool.Close)
 }

@@ -156,11 +156,36 @@ func (s *Service) replaceServed(ctx context.Context, hosting catalog.Hosting, pr
 		return err
 	}
 	for _, project := range dropped {
-		if _, err := s.options.Retention.DropProject(ctx, project.ID); err != nil {
-			notice := fmt.Sprintf("this device still follows project %q, which it could not drop: %v", project.Name, err)
-			s.options.Logger.Warn(notice)
-			s.dropNotices = append(s.dropNotices, notice)
+		_, err := s.options.Retention.DropProject(ctx, project.ID)
+		switch {
+		case err == nil:
+		case hosting.Accepted.Contains(project.Name):
+			s.options.Logger.Warn("this host follows a project whose group it has left, until it can drop it", "project", project.Name, "error", err)
+			s.scheduleDrop(project.ID, s.options.Now().Add(failureDelay), failureDelay)
+		default:
+			s.dropNotices = append(s.dropNotices, fmt.Sprintf("this device still follows project %q, which it could not drop: %v", project.Name, err))
 		}
 	}
 	return nil
+}
+
+// scheduleDrop repeats a drop that too few devices have confirmed, after which the device follows the project. A
+// subscription after subscriptionTime, or a pin, is the user's and stays.
+func (s *Service) scheduleDrop(id claim.ProjectID, subscriptionTime time.Time, delay time.Duration) {
+	s.tasks.RunAfter(delay, func() {
+		s.hostingMutex.Lock()
+		defer s.hostingMutex.Unlock()
+		ctx := s.tasks.Context()
+		project, _ := s.options.Catalog.GetProject(id)
+		if project.OwnMode == catalog.ModeKeep || s.options.Catalog.IsSubscriptionAfter(id, subscriptionTime) {
+			return
+		}
+		isPinned, err := s.options.Retention.FollowIfPinned(ctx, project)
+		if !isPinned && err == nil {
+			_, err = s.options.Retention.DropProject(ctx, id)
+		}
+		if err != nil {
+			s.scheduleDrop(id, subscriptionTime, min(2*delay, maxAskDelay))
+		}
+	})
 }

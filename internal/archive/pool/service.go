@@ -82,8 +82,10 @@ type Options struct {
 	CommitClaim func(ctx context.Context, build func(time.Time) (claim.Body, error)) (blob.Ref, error)
 	// GetDiskIdentity returns the disks of this device's store.
 	GetDiskIdentity func() disk.Identity
-	MinCopies       int
-	RepairAfter     time.Duration
+	// Now is the clock by which this device dates its claims.
+	Now         func() time.Time
+	MinCopies   int
+	RepairAfter time.Duration
 	// Release is the version of this program.
 	Release string
 }

@@ -340,7 +340,8 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 	return s.tracker.ReindexProjects(ctx)
 }
 
-// freeErased removes the candidates that no version needs. It runs twice, because a live set has false positives.
+// freeErased removes the candidates that no version needs. It runs again if any is left, because a live set has
+// false positives.
 func (c *collector) freeErased(ctx context.Context, candidates *versionSet, check func() error) error {
 	_ = c.tracker.ResolveQueuedTrees(ctx) // A tree that stays queued is marked as missing.
 	hasQuarantined, err := c.store.RestoreQuarantined(ctx)
@@ -348,6 +349,10 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 		err = c.tracker.ReindexProjects(ctx)
 	}
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
+		// The marking reads every missing version, and most hosts of a project have nothing of a purged file.
+		if isStored, err := c.isAnyStored(candidates); err != nil || (!isStored && !hasQuarantined && !c.mayLackNodes()) {
+			return err
+		}
 		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error {
 			if run.absentNodes == nil && c.mayLackNodes() {
 				run.absentNodes = completeness.NodeSet{}
@@ -359,6 +364,18 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 		})
 	}
 	return err
+}
+
+func (c *collector) isAnyStored(candidates *versionSet) (isStored bool, err error) {
+	err = candidates.visitPages(func(page []completeness.Version) error {
+		if isStored {
+			return nil
+		}
+		located, err := c.store.LocateBlobs(tree.ListRefs(listRoots(page)))
+		isStored = slices.ContainsFunc(located, store.LocatedBlob.IsPresent)
+		return err
+	})
+	return isStored, err
 }
 
 // removeCandidates also removes the blobs that the index records below the absent nodes among candidates.

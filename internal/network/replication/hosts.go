@@ -1,7 +1,6 @@
 package replication
 
 import (
-
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
