@@ -82,8 +82,8 @@ type download struct {
 	// isReplaced is set once the claim of a later version of the file has arrived.
 	isReplaced bool
 
-	isWatching bool
-	holders    []*holder
+	isWatching, hasWideWatches bool
+	holders                    []*holder
 	// isAwaitingPush withholds all requests until timer fires.
 	isAwaitingPush bool
 	timer          *time.Timer
@@ -229,6 +229,9 @@ func (d *download) applyPriorityLocked(previous priority) {
 	for _, h := range d.holders {
 		h.updateWatchLocked()
 	}
+	if d.isWatching && current == priorityRead {
+		d.startWatchesLocked()
+	}
 	for _, pending := range d.units {
 		// Such a request may wait at its source for as long as that has other work.
 		if sent := pending.call; sent != nil && len(sent.units) == 1 && current < previous && sent.request.priority > priorityCurrent {
@@ -246,8 +249,7 @@ func (d *download) refreshLocked() {
 	if d.isFinished {
 		return
 	}
-	hasPresumedHolder := len(d.holders) > 0 && !d.isWatching
-	if len(d.units) > 0 && !d.isAwaitingPush && !hasPresumedHolder {
+	if len(d.units) > 0 && len(d.holders) == 0 && !d.isWatching && !d.isAwaitingPush {
 		d.startWatchesLocked()
 	}
 	for _, h := range d.holders {

@@ -3,8 +3,6 @@ package fetch
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,14 +52,13 @@ type fileKey struct {
 	permanode blob.Ref
 }
 
-// minSourceAbsence is the time after which a returning source counts as new. The search for holders links to the
-// same devices more often, and must not start itself again.
-const minSourceAbsence = 2 * time.Minute
-
 type projectState struct {
-	sources     []*source
-	isKept      bool
-	sourceEpoch uint64
+	neighbors []neighbor
+	// preferred caches listPreferredLocked until preferenceExpiry.
+	preferred        []*source
+	preferenceExpiry time.Time
+	isKept           bool
+	sourceEpoch      uint64
 	// removalTimes holds when devices recently stopped being sources.
 	removalTimes map[claim.DeviceID]time.Time
 	// progressTimes holds when bulk content of each author last arrived.
@@ -98,46 +95,6 @@ func (q *Downloader) getProjectLocked(project claim.ProjectID) *projectState {
 		}
 	}
 	return q.projects[project]
-}
-
-func (p *projectState) findSource(device claim.DeviceID) *source {
-	for _, candidate := range slices.Backward(p.sources) {
-		if candidate.link.Remote() == device {
-			return candidate
-		}
-	}
-	return nil
-}
-
-func (q *Downloader) addSource(project claim.ProjectID, added *source) {
-	q.mutex.Lock()
-	defer q.unlock()
-	state := q.getProjectLocked(project)
-	state.sources = append(state.sources, added)
-	state.scan.sourceAdded.Notify()
-	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
-	if state.removalTimes[added.link.Remote()].IsZero() {
-		state.sourceEpoch++
-	}
-	for key, d := range q.downloads {
-		if key.project == project && d.isWatching {
-			d.addHolderLocked(added, false)
-		}
-	}
-}
-
-func (q *Downloader) removeSource(project claim.ProjectID, removed *source) {
-	q.mutex.Lock()
-	defer q.unlock()
-	state := q.getProjectLocked(project)
-	state.sources = slices.DeleteFunc(state.sources, func(other *source) bool { return other == removed })
-	state.removalTimes[removed.link.Remote()] = time.Now()
-	for _, h := range removed.holders {
-		if h.download.key.project == project {
-			h.removeLocked()
-			h.download.refreshLocked()
-		}
-	}
 }
 
 func (q *Downloader) setKept(project claim.ProjectID, isKept bool) {

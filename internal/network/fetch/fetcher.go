@@ -156,15 +156,15 @@ func (f *Fetcher) NewSession(link Link) *Session {
 }
 
 // AddProject makes the remote a neighbor in project.
-func (s *Session) AddProject(project claim.ProjectID) {
+func (s *Session) AddProject(project claim.ProjectID, isRemoteKeeper bool) {
 	s.fetcher.server.addProject(project)
-	s.fetcher.addSource(project, s.source)
+	s.fetcher.addNeighbor(project, neighbor{s.source, isRemoteKeeper})
 	s.fetcher.pusher.addEdge(project, s.edge)
 }
 
 // RemoveProject undoes AddProject.
 func (s *Session) RemoveProject(project claim.ProjectID) {
-	s.fetcher.removeSource(project, s.source)
+	s.fetcher.removeNeighbor(project, s.source)
 	s.fetcher.pusher.removeEdge(project, s.edge)
 }
 

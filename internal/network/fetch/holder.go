@@ -71,20 +71,6 @@ func (d *download) presumeHolderLocked(fallback claim.DeviceID) {
 	}
 }
 
-// startWatchesLocked watches the tree on all present and future sources. A repeated call does nothing.
-func (d *download) startWatchesLocked() {
-	if d.isWatching || d.isFinished {
-		return
-	}
-	d.isWatching = true
-	for _, presumed := range slices.Clone(d.holders) {
-		presumed.removeLocked()
-	}
-	for _, candidate := range d.project.sources {
-		d.addHolderLocked(candidate, false)
-	}
-}
-
 func (d *download) addHolderLocked(s *source, isPresumed bool) {
 	s.lastID++
 	added := &holder{download: d, source: s, watchID: s.lastID, isPresumed: isPresumed}

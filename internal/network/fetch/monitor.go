@@ -107,7 +107,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 	if c.isOverdue && !wasOverdue {
 		c.unblockUnitsLocked()
 		for _, requested := range c.units {
-			requested.download.startWatchesLocked()
+			requested.download.widenWatchesLocked()
 			requested.download.updateStallLocked()
 		}
 	}

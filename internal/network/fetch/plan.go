@@ -305,7 +305,7 @@ func (d *download) adoptPlanLocked(p *plan, likelyHolder claim.DeviceID) {
 		d.chargeEditLocked()
 	}
 	// The keepers of a new file then ask its author for different parts, also when they ask at the same moment.
-	if len(d.project.sources) > 1 && d.getPriority() != priorityRead {
+	if len(d.project.neighbors) > 1 && d.getPriority() != priorityRead {
 		rand.Shuffle(len(d.units), func(i, j int) { d.units[i], d.units[j] = d.units[j], d.units[i] })
 	}
 	if p.units[0].blobs == nil && isSmall(d.key.root.Size) && len(d.holders) == 0 && !d.isWatching {

@@ -220,6 +220,7 @@ func (d *download) retryLocked(search *Search, skipsWatches bool) {
 		return
 	}
 	d.requestPlanLocked()
+	d.widenWatchesLocked()
 	// This finds a tree that a source has stored without a claim or a download, and so without an offer, or has lost.
 	for _, h := range d.holders {
 		if d.retryCount >= watchRepeatRetryCount && !d.isDiskFull && !h.isPresumed {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
@@ -95,7 +96,7 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	if subscribed == s.engine.catalog {
 		s.link.SetGossip(true)
 	} else {
-		s.content.AddProject(id)
+		s.content.AddProject(id, s.engine.options.Catalog.GetMode(s.link.Remote(), id) == catalog.ModeKeep)
 	}
 	opened.reportStoreFailureLocked()
 	if isLocalChange {

@@ -1,0 +1,146 @@
+package fetch
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+const (
+	// A tree is first watched on this LAN, at its likely holders, and on the fastest keepers, until their uplinks
+	// sum to preferredRateRatio times this device's. Each further watch costs messages and a lookup, and each further
+	// source splits a slow downlink.
+	preferredRateRatio                   = 8
+	minPreferredCount, maxPreferredCount = 3, 16
+	preferenceLife                       = 2 * time.Second
+	// minSourceAbsence is the time after which a returning source counts as new. The search for holders links to the
+	// same devices more often, and must not start itself again.
+	minSourceAbsence = 2 * time.Minute
+)
+
+// neighbor is a source in one project.
+type neighbor struct {
+	*source
+	isKeeper bool
+}
+
+func (p *projectState) findSource(device claim.DeviceID) *source {
+	for _, candidate := range slices.Backward(p.neighbors) {
+		if candidate.link.Remote() == device {
+			return candidate.source
+		}
+	}
+	return nil
+}
+
+func (q *Downloader) listPreferredLocked(p *projectState) []*source {
+	if time.Now().Before(p.preferenceExpiry) {
+		return p.preferred
+	}
+	type candidate struct {
+		*source
+		tier int
+		rate int64
+	}
+	var outside []candidate
+	p.preferred, p.preferenceExpiry = nil, time.Now().Add(preferenceLife)
+	for _, index := range rand.Perm(len(p.neighbors)) {
+		switch next := p.neighbors[index]; {
+		case next.link.IsLAN():
+			p.preferred = append(p.preferred, next.source)
+		case next.isKeeper && !next.isRelayed():
+			outside = append(outside, candidate{next.source, 0, q.getUploadRate(next.link.Remote())})
+		case next.isKeeper:
+			outside = append(outside, candidate{next.source, 1, 0})
+		default:
+			outside = append(outside, candidate{next.source, 2, 0})
+		}
+	}
+	slices.SortStableFunc(outside, func(left, right candidate) int {
+		return cmp.Or(cmp.Compare(left.tier, right.tier), cmp.Compare(right.rate, left.rate))
+	})
+	neededRate := preferredRateRatio * q.getUploadRate(q.Self)
+	for count, next := range outside {
+		if count == maxPreferredCount || (count >= minPreferredCount && neededRate <= 0) {
+			break
+		}
+		p.preferred, neededRate = append(p.preferred, next.source), neededRate-next.rate
+	}
+	return p.preferred
+}
+
+// startWatchesLocked watches the tree on the preferred sources, or after widenWatchesLocked on all.
+func (d *download) startWatchesLocked() {
+	if d.isFinished {
+		return
+	}
+	if !d.isWatching {
+		d.isWatching = true
+		for _, presumed := range slices.Clone(d.holders) {
+			presumed.removeLocked()
+		}
+	}
+	isWatched := make(map[*source]bool, len(d.holders))
+	for _, h := range d.holders {
+		isWatched[h.source] = true
+	}
+	preferred := d.downloader.listPreferredLocked(d.project)
+	for _, next := range d.project.neighbors {
+		if !isWatched[next.source] && (d.isWidened() || d.isLikelyHolder(next.link.Remote()) || slices.Contains(preferred, next.source)) {
+			d.addHolderLocked(next.source, false)
+		}
+	}
+}
+
+// isWidened reports whether the tree is watched on all sources.
+func (d *download) isWidened() bool {
+	return d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead
+}
+
+func (d *download) isLikelyHolder(device claim.DeviceID) bool {
+	return device == d.author || slices.Contains(d.likelyHolders, device)
+}
+
+// widenWatchesLocked follows a failure of the preferred sources.
+func (d *download) widenWatchesLocked() {
+	if !d.hasWideWatches {
+		d.hasWideWatches = true
+		d.startWatchesLocked()
+	}
+}
+
+func (q *Downloader) addNeighbor(project claim.ProjectID, added neighbor) {
+	q.mutex.Lock()
+	defer q.unlock()
+	state, remote := q.getProjectLocked(project), added.link.Remote()
+	state.neighbors, state.preferenceExpiry = append(state.neighbors, added), time.Time{}
+	state.scan.sourceAdded.Notify()
+	maps.DeleteFunc(state.removalTimes, func(_ claim.DeviceID, removalTime time.Time) bool { return time.Since(removalTime) > minSourceAbsence })
+	if state.removalTimes[remote].IsZero() {
+		state.sourceEpoch++
+	}
+	for key, d := range q.downloads {
+		if key.project == project && d.isWatching && (d.isWidened() || d.isLikelyHolder(remote) || slices.Contains(q.listPreferredLocked(state), added.source)) {
+			d.addHolderLocked(added.source, false)
+		}
+	}
+}
+
+func (q *Downloader) removeNeighbor(project claim.ProjectID, removed *source) {
+	q.mutex.Lock()
+	defer q.unlock()
+	state := q.getProjectLocked(project)
+	state.neighbors = slices.DeleteFunc(state.neighbors, func(other neighbor) bool { return other.source == removed })
+	state.removalTimes[removed.link.Remote()], state.preferenceExpiry = time.Now(), time.Time{}
+	for _, h := range removed.holders {
+		if h.download.key.project == project {
+			h.removeLocked()
+			h.download.startWatchesLocked()
+			h.download.refreshLocked()
+		}
+	}
+}
