@@ -35,6 +35,7 @@ func TestEditOnQuietLinksOpensNoLink(t *testing.T) {
 			}
 			return count
 		}
+		mesh.Nodes[0].PutFile(project, "first", oldText) // The keepers link to their parents in the push tree.
 		mesh.Advance(2 * time.Minute)
 		expected := countLinks()
 		mesh.Nodes[0].PutFile(project, "note", newText)
