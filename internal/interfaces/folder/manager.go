@@ -133,6 +133,9 @@ func (m *Manager) RemoveFolder(removed *Folder) error {
 	}
 	removed.group.Close()
 	// The drive may be missing or read-only.
+	if err := removed.releaseLockFiles(); err != nil {
+		m.options.Logger.Warn("releasing the locks of a removed folder failed", "path", removed.LocalPath, "error", err)
+	}
 	if root, err := m.options.OpenRoot(removed.LocalPath); err == nil {
 		if err := errors.Join(engine.MarkRemoved(removed.ID, root), root.Close()); err != nil {
 			m.options.Logger.Warn("marking a removed folder failed", "path", removed.LocalPath, "error", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/lockfile"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/watch"
@@ -42,11 +43,12 @@ const (
 // session runs one engine, from its first scan until a fault that affects the whole folder.
 type session struct {
 	*Folder
-	engine  *engine.Engine
-	records *state.Store
-	project *peerProject
-	watcher rootWatcher
-	bundles *bundleview.View
+	engine    *engine.Engine
+	records   *state.Store
+	project   *peerProject
+	watcher   rootWatcher
+	bundles   *bundleview.View
+	lockFiles *lockfile.Syncer
 	// patterns is read by the jobs too.
 	patterns atomic.Pointer[bundle.Patterns]
 	// startedScans is the value of requestedScans that the engine has been told of.
@@ -91,17 +93,21 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 		return err
 	}
 	defer stopVerifier()
+	if s.lockFiles, err = f.newLockFileSyncer(s.isLockFileIgnored); err != nil {
+		return err
+	}
 	s.engine, err = engine.New(ctx, engine.Options{
 		ID: f.ID, Incarnation: hex.EncodeToString(f.peer.CatchUp().GetWriteToken(f.Project)),
 		CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
-		ReportStaleSave: f.addStaleSave, MaxQueuedCount: maxQueuedCount,
+		ReportStaleSave: f.addStaleSave, NoteLockFile: s.lockFiles.NotePath, MaxQueuedCount: maxQueuedCount,
 		VerifyLeaf: verifier.AddLeaf, ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {
 		return err
 	}
+	defer s.startLockFiles(ctx)()
 	for err == nil {
 		err = s.runStep(ctx)
 	}

@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -37,6 +38,9 @@ func (f *Folder) GetStatus() Status {
 	isRetaining := !f.session.hasRetainedFiles && progress.WaitCounts[plan.CauseBusy] == 0
 	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans && !isRetaining
 	status := Status{HeldDeleteCount: progress.HeldDeleteCount, Problems: progress.Problems, ProblemCount: progress.ProblemCount}
+	lockProblems := f.session.listLockFileProblems()
+	status.Problems, status.ProblemCount = slices.Concat(lockProblems, status.Problems), status.ProblemCount+len(lockProblems)
+	status.Problems = status.Problems[:min(len(status.Problems), engine.MaxListedProblems)]
 	status.State, status.Reason = progress.GetState()
 	if status.State == apitype.FolderSynced && !f.session.hasRetainedFiles {
 		status.State = apitype.FolderSyncing // The subscription and the pin follow the engine's first idle step.

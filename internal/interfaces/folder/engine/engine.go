@@ -66,6 +66,8 @@ type Options struct {
 	VerifyLeaf func(unit.UnreadLeaf)
 	// ReportStaleSave, if set, receives each incoming save that may have removed a change of this device.
 	ReportStaleSave func(permanode blob.Ref, save claim.StaleSave)
+	// NoteLockFile, if set, receives the local path of each name of a lock file that is observed, present or not.
+	NoteLockFile func(localPath string)
 	// ClaimTimeout is how long a conflict copy waits for an absent claim that may remove it.
 	ClaimTimeout time.Duration
 	// WorkerCount bounds the goroutines, open directories and open files of a step, up to a small factor. With 1, a step starts no goroutine.

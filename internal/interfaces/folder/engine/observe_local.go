@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // localObserver brings the children of one open directory in the local tree up to date.
@@ -125,6 +126,9 @@ func (o *localObserver) observeName(localName string, hint hint) *plan.Node {
 	if o.isReservedDirectory(localName) {
 		o.cleanUpReserved(localName)
 		return nil
+	}
+	if o.options.NoteLockFile != nil && saverule.GetLockedPath(localName) != "" {
+		o.options.NoteLockFile(slashpath.Join(parent.localPath, localName))
 	}
 	occupant := o.selectOccupant(localName)
 	name := o.selectName(localName, occupant)

@@ -9,8 +9,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 )
 
-// maxListedProblems bounds Status.Problems.
-const maxListedProblems = 100
+// MaxListedProblems bounds Status.Problems.
+const MaxListedProblems = 100
 
 // Status describes an engine after a step.
 type Status struct {
@@ -90,8 +90,8 @@ func (s *scheduler) listProblems() []Problem {
 	compare := func(a, b Problem) int { return cmp.Or(cmp.Compare(b.cause, a.cause), cmp.Compare(a.Path, b.Path)) }
 	first := []Problem{}
 	for _, problem := range s.problems {
-		if index, _ := slices.BinarySearchFunc(first, problem, compare); index < maxListedProblems {
-			first = slices.Insert(first[:min(len(first), maxListedProblems-1)], index, problem)
+		if index, _ := slices.BinarySearchFunc(first, problem, compare); index < MaxListedProblems {
+			first = slices.Insert(first[:min(len(first), MaxListedProblems-1)], index, problem)
 		}
 	}
 	return first

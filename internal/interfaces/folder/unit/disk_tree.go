@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,19 +11,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 )
-
-// useParent calls use with the open directory that contains the descendant of parent at path, and with its name.
-func useParent(parent localfs.Directory, path string, use func(directory localfs.Directory, name string) error) error {
-	name, rest, isNested := strings.Cut(path, "/")
-	if !isNested {
-		return use(parent, name)
-	}
-	directory, err := parent.OpenDirectory(name)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(useParent(directory, rest, use), directory.Close())
-}
 
 // removeTree removes the directory called name and all its descendants, but nothing on another volume. After an
 // error it still removes the others, and returns the first.
@@ -78,8 +64,8 @@ func copyLinkedFiles(parent localfs.Directory, name string) error {
 // copyEntry durably copies the file or symlink at sourcePath, which signature describes, to the free targetPath, and
 // returns the stat signature of the copy. Both paths name descendants of parent.
 func copyEntry(parent localfs.Directory, sourcePath, targetPath string, signature localfs.StatSignature) (copied localfs.StatSignature, err error) {
-	err = useParent(parent, sourcePath, func(source localfs.Directory, sourceName string) error {
-		return useParent(parent, targetPath, func(target localfs.Directory, targetName string) error {
+	err = localfs.UseParent(parent, sourcePath, func(source localfs.Directory, sourceName string) error {
+		return localfs.UseParent(parent, targetPath, func(target localfs.Directory, targetName string) error {
 			if err := copyContent(source, sourceName, target, targetName, signature); err != nil {
 				return err
 			}
@@ -137,7 +123,7 @@ func syncDirectories(parent localfs.Directory, name string, paths map[string]boo
 	workers.SetLimit(workerCount)
 	for directoryPath := range paths {
 		workers.Go(func() error {
-			return useParent(parent, slashpath.Join(name, directoryPath)+"/", func(directory localfs.Directory, _ string) error { return directory.Sync() })
+			return localfs.UseParent(parent, slashpath.Join(name, directoryPath)+"/", func(directory localfs.Directory, _ string) error { return directory.Sync() })
 		})
 	}
 	return workers.Wait()

@@ -105,7 +105,7 @@ func (r *replacement) isSidecarOfReplacedFile(next entry) (isSidecar bool) {
 	localPath, _ := sqlitefile.CutSuffix(next.localPath)
 	if _, isFile := r.members[databasePath]; hasSuffix && isFile && r.reused[localPath] != databasePath {
 		// The check before the exchange notices a directory that has vanished.
-		_ = useParent(r.parent, slashpath.Join(r.name, next.localPath), func(directory localfs.Directory, name string) error {
+		_ = localfs.UseParent(r.parent, slashpath.Join(r.name, next.localPath), func(directory localfs.Directory, name string) error {
 			isSidecar = sqlitefile.IsWrittenBySQLite(databaseDirectory{directory}, name)
 			return nil
 		})
@@ -122,7 +122,7 @@ func (r *replacement) createDirectory(localPath string) error {
 		return err
 	}
 	r.directories[localPath] = true
-	return describeMemberError(localPath, useParent(r.parent, slashpath.Join(r.temporaryName, localPath), localfs.Directory.CreateDirectory))
+	return describeMemberError(localPath, localfs.UseParent(r.parent, slashpath.Join(r.temporaryName, localPath), localfs.Directory.CreateDirectory))
 }
 
 // linkFiles gives the staged bundle the carried files, or sets r.usesMoves if the disk has no hard links. It copies a

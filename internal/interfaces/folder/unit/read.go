@@ -123,7 +123,7 @@ func (r *bundleRead) readMembers(ctx context.Context, allowsWriter bool) error {
 			continue
 		}
 		workers.Go(func() error {
-			return useParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) error {
+			return localfs.UseParent(r.at.Parent, slashpath.Join(r.at.Name, file.localPath), func(directory localfs.Directory, name string) error {
 				value, err := r.readFile(ctx, leaf.Location{Parent: directory, Name: name}, leaf.ReadOptions{Expected: file.signature, AllowsWriter: allowsWriter}, r.writer)
 				if err != nil {
 					return fmt.Errorf("member %q: %w", file.path, err)

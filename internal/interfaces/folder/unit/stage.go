@@ -150,7 +150,7 @@ func (h *Handler) writeMembers(ctx context.Context, parent localfs.Directory, te
 	for _, member := range manifest {
 		if _, isReused := plan.members[member.Path]; member.IsDirectory {
 			plan.directories[plan.getLocalPath(member.Path)] = true
-			if err := useParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), localfs.Directory.CreateDirectory); err != nil {
+			if err := localfs.UseParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), localfs.Directory.CreateDirectory); err != nil {
 				return describeMemberError(member.Path, err)
 			}
 		} else if !isReused {
@@ -163,7 +163,7 @@ func (h *Handler) writeMembers(ctx context.Context, parent localfs.Directory, te
 	for index := 0; index < len(absent) && workerContext.Err() == nil; index++ {
 		member := absent[index]
 		workers.Go(func() error {
-			return describeMemberError(member.Path, useParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), func(directory localfs.Directory, name string) error {
+			return describeMemberError(member.Path, localfs.UseParent(parent, slashpath.Join(temporaryName, plan.getLocalPath(member.Path)), func(directory localfs.Directory, name string) error {
 				signature, err := h.files.Stage(workerContext, leaf.Location{Parent: directory}, name, member.Content, open)
 				membersMutex.Lock()
 				defer membersMutex.Unlock()

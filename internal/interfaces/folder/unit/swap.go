@@ -44,7 +44,7 @@ func (h *Handler) scanIdleBundle(at leaf.Location, expected *localfs.StatSignatu
 	}
 	for _, next := range scanned.entries {
 		if next.role == roleMember && next.signature.Kind == localfs.KindFile {
-			err = errors.Join(err, useParent(at.Parent, slashpath.Join(at.Name, next.localPath), func(directory localfs.Directory, name string) error {
+			err = errors.Join(err, localfs.UseParent(at.Parent, slashpath.Join(at.Name, next.localPath), func(directory localfs.Directory, name string) error {
 				return releaseDatabase(directory, name, next.signature)
 			}))
 		}
@@ -74,7 +74,7 @@ func (s *scan) checkUnused(parent localfs.Directory, name string, isSkipped func
 		files[directoryPath] = append(files[directoryPath], fileName)
 	}
 	for directoryPath, names := range files {
-		if err := useParent(parent, slashpath.Join(name, directoryPath)+"/", func(directory localfs.Directory, _ string) error {
+		if err := localfs.UseParent(parent, slashpath.Join(name, directoryPath)+"/", func(directory localfs.Directory, _ string) error {
 			for _, fileName := range names {
 				if isOpenElsewhere(directory, fileName) {
 					return inUseError(fmt.Sprintf("a program has its member %q open", slashpath.Join(directoryPath, fileName)))

@@ -152,7 +152,7 @@ func (r *pacedReader) readBlock(block []byte) (count int, err error) {
 		return 0, err
 	}
 	defer root.Close()
-	err = useParent(root, r.localPath, func(directory localfs.Directory, name string) error {
+	err = localfs.UseParent(root, r.localPath, func(directory localfs.Directory, name string) error {
 		file, err := directory.OpenFile(name)
 		if err != nil {
 			return err
