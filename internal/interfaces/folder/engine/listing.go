@@ -29,10 +29,12 @@ type listing struct {
 func (e *Engine) listDifferences(opened *directory, names []string, verifiesTwins bool) (differences listing) {
 	isListed, records := e.verifyRemotePath(opened.node), e.state.ListChildren(opened.node.ID, math.MaxInt)
 	isUnchanged, batchSize := make([]bool, len(records)), max(minStatBatchSize, len(records)/maxStatWorkerCount+1)
-	differences.isRemoteDeferred = isInDeferredTree(opened.node)
+	// The review that follows the first scan needs the remote side of each record.
+	mayDefer := !opened.node.IsRoot() && (len(records) == 0 || !e.scanner.isStarting)
+	differences.isRemoteDeferred = isInDeferredTree(opened.node) || (mayDefer && !e.hasQueueRoom())
 	lacksSidecars := !slices.ContainsFunc(names, isSidecarName)
 	_ = e.runInParallel(1+(len(records)+batchSize-1)/batchSize, func(batch int) error {
-		if batch == 0 && isListed {
+		if batch == 0 && isListed && !differences.isRemoteDeferred {
 			differences.entries = e.listRemoteChildren(opened.node, nil)
 		}
 		for index := max(batch-1, 0) * batchSize; index < min(batch*batchSize, len(records)) && !verifiesTwins; index++ {

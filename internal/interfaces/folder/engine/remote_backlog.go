@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
@@ -35,6 +36,17 @@ func (e *Engine) addToBacklog(permanodes []blob.Ref) {
 		e.removals.endTime = e.now.Add(e.options.ClaimTimeout) // The claim may continue that delete.
 	}
 	e.backlog.permanodes, e.backlog.arrivalTime = append(e.backlog.permanodes, permanodes...), e.now
+}
+
+// addCompleted takes the files whose content has arrived. Only those that wait for it pass the backlog.
+func (e *Engine) addCompleted(permanodes []blob.Ref) {
+	for _, permanode := range permanodes {
+		if e.backlog.isEmpty() || slices.ContainsFunc(e.trees.FindByPermanode(permanode), e.scheduler.isPending) {
+			e.scanner.completedPermanodes = append(e.scanner.completedPermanodes, permanode)
+		} else {
+			e.backlog.permanodes = append(e.backlog.permanodes, permanode)
+		}
+	}
 }
 
 // deferChildren leaves the remote side of the children of directory as it is for now.

@@ -136,13 +136,11 @@ func (r *round) planPriority(priority priority) {
 		if node == nil {
 			break
 		}
-		if nodes = append(nodes, node); !node.HasLocalChange() {
-			continue
+		nodes = append(nodes, node)
+		if parent := node.GetLocation().Parent; parent != nil && len(r.backlog.directories) > 0 && (priority == priorityUrgent || node.HasLocalChange()) {
+			r.observeDeferred(parent)
 		}
-		if len(r.backlog.directories) > 0 {
-			r.observeDeferred(node.GetLocation().Parent)
-		}
-		if node.Synced != nil && node.Remote != nil {
+		if node.Synced != nil && node.Remote != nil && node.HasLocalChange() {
 			r.observeRemote(node.Remote.Location)
 		}
 	}

@@ -182,7 +182,7 @@ func (e *Engine) collectEvents() {
 		case change.Type == event.RetentionChanged && len(change.Permanodes) == 0:
 			hasRemoteOverflow = true
 		case change.Type == event.TreeComplete:
-			s.completedPermanodes = append(s.completedPermanodes, change.Permanodes...)
+			e.addCompleted(change.Permanodes)
 		case change.Type == event.Applied && len(change.Permanodes) <= min(maxUrgentCount, e.options.MaxQueuedCount):
 			s.urgentPermanodes = append(s.urgentPermanodes, change.Permanodes...)
 		case change.Type == event.Applied:

@@ -102,7 +102,7 @@ type Facts struct {
 	Failure *Wait
 	// IsListed reports that the children of a directory are known on both sides.
 	IsListed bool
-	// HasDeferredChildren reports that the remote side of a directory's children may be outdated, because it is a part of a large delete.
+	// HasDeferredChildren reports that the remote side of a directory's children may be outdated, because a large change is being applied.
 	HasDeferredChildren bool
 	// IsLive marks a local change that raised an event, and IsOffline one that the first scan found.
 	IsLive, IsOffline bool
