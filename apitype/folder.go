@@ -32,13 +32,13 @@ type Folder struct {
 	// Problems has the first 100 of the ProblemCount entries that are not synced or have a substitute name.
 	Problems     []FolderProblem `json:"problems"`
 	ProblemCount int             `json:"problem_count"`
-	// StaleSaves has the saves of the last 24 hours that probably removed other members' changes by accident.
+	// StaleSaves has the saves of the last 24 hours, by or over this device's edits, that may have removed changes by accident.
 	StaleSaves []StaleSave `json:"stale_saves,omitempty"`
 	// Storage is set only in the response of POST /v1/folders, and only if the project has caught up.
 	Storage *FolderStorage `json:"storage,omitempty"`
 }
 
-// StaleSave is a save that is nearer to an earlier version of a document than to the one that it replaced.
+// StaleSave is a save that may have been made from an earlier version than the one that it replaced.
 type StaleSave struct {
 	// Path is the remote path, and Replaced the claim of the version that has the removed changes.
 	Path     string `json:"path"`

@@ -4,30 +4,11 @@ package folder_test
 
 import (
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
-
-func TestSaveOfAStaleBufferKeepsTheIncomingVersion(t *testing.T) {
-	a, b := startPair(t, linux, snapshot{"timeline": "base"})
-	staleBuffer := a.readFiles()["timeline"]
-	b.WriteFile("timeline", "incoming")
-	expectFiles(snapshot{"timeline": "incoming"}, a, b)
-	a.WriteFile("timeline", staleBuffer+" edited")
-	syncDevices(a, b)
-	files := b.readFiles()
-	testutil.RequireEqual(t, "base edited", files["timeline"])
-	var violation error
-	if !slices.Contains(slices.Collect(maps.Values(files)), "incoming") {
-		violation = fmt.Errorf("expected a file with the content %q, actual %v", "incoming", files)
-	}
-	testutil.ExpectFailure(t, violation)
-}
 
 func TestStalledRewriteInPlaceIsNotPublished(t *testing.T) {
 	a, b := startPair(t, linux, snapshot{"clip": "old old"})

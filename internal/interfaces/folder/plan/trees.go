@@ -225,7 +225,10 @@ func (t *Trees) reindex(node *Node) {
 
 func (n *Node) moveToSlots(locations [4]Location) {
 	for _, slot := range n.indexed.slots {
-		multimap[string](slot.Parent.children).removeNode(slot.Group, n)
+		// A map keeps the memory of its largest size.
+		if multimap[string](slot.Parent.children).removeNode(slot.Group, n); len(slot.Parent.children) == 0 {
+			slot.Parent.children = nil
+		}
 	}
 	n.indexed.locations, n.indexed.slots = locations, nil
 	for index, location := range locations {

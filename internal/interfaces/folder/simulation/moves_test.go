@@ -28,7 +28,13 @@ func (d *device) createDirectories(path string) {
 	}
 }
 
-func (d *device) savePath(path string) { d.saveFile(d.findEntry(path), rand.New(rand.NewPCG(0, 0))) }
+func (d *device) savePath(path string) {
+	target := d.findEntry(path)
+	if target.node != nil {
+		target.node.noteRead()
+	}
+	d.saveFile(target, rand.New(rand.NewPCG(0, 0)))
+}
 
 func (d *device) movePath(source, destination string) {
 	d.moveEntry(d.findEntry(source), d.findEntry(destination))
