@@ -77,7 +77,7 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("request to the peer at %s: %w", c.address, err)
 	}
-	if response.StatusCode/100 == 2 {
+	if response.StatusCode/100 == 2 || response.StatusCode == http.StatusSwitchingProtocols {
 		return response, nil
 	}
 	defer response.Body.Close()

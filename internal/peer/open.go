@@ -73,8 +73,9 @@ func openWithRepair(options Options) (*Peer, error) {
 func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p = &Peer{
 		directory: options.Directory, clockOffset: options.ClockOffset, tasks: workqueue.NewGroup(),
-		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		requests: subscriptionRequests{added: workqueue.NewSignal()},
+		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		fileSystem: cmp.Or(options.FS, vfs.Default),
+		requests:   subscriptionRequests{added: workqueue.NewSignal()},
 	}
 	steps := []func() error{
 		func() error { return p.loadIdentity(options) }, func() error { return p.beginMigration(options.FS) }, p.loadState,

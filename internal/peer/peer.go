@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/pool"
 	"github.com/permanode-mesh/pmesh/internal/archive/purge"
@@ -39,6 +41,7 @@ import (
 // Peer is a running device. It is safe for concurrent use.
 type Peer struct {
 	identity
+	fileSystem   vfs.FS
 	directory    string
 	directoryPin *atomicfile.DirectoryPin
 	readOnly     readOnlyState
@@ -155,3 +158,6 @@ func (p *Peer) Replication() *replication.Engine { return p.replication }
 
 // Namespace returns the file commands and queries.
 func (p *Peer) Namespace() *namespace.Namespace { return p.namespace }
+
+// FS returns the file system of the store and the drive.
+func (p *Peer) FS() vfs.FS { return p.fileSystem }

@@ -147,5 +147,9 @@ func (c *cacheCleaner) runPass(ctx context.Context, pass *cachePass) error {
 		return err
 	}
 	defer c.lock.Release(1)
-	return pass.freeInOrder(ctx)
+	err := pass.freeInOrder(ctx)
+	if pass.freedBytes > 0 {
+		c.lastFailure.Store(nil)
+	}
+	return err
 }

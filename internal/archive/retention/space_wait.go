@@ -40,9 +40,14 @@ func (p *Policy) WaitForSpace(ctx context.Context, byteCount int64) {
 // MakeRoom precedes a write of byteCount bytes that would not fit above the reserve. It frees what other devices
 // confirm, and waits while their confirmations advance. The write that follows reports any lack of space.
 func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
-	if byteCount > content.SmallFileSize && (byteCount > maxEditSize || !s.fitsAboveFloor(byteCount)) {
+	if byteCount > content.SmallFileSize && (byteCount > maxEditSize || !s.store.FitsLocalWrite(byteCount)) {
 		s.cache.waitForSpace(ctx, byteCount)
 	}
+}
+
+// MakeRoomForFetch is MakeRoom for a download, which must not use the reserve and which rounds its range up to chunks.
+func (s *Service) MakeRoomForFetch(ctx context.Context, byteCount int64) {
+	s.cache.waitForSpace(ctx, byteCount+s.getHeadroom()/2)
 }
 
 // NeedsRoom reports whether byteCount more bytes would leave the device short of space.
@@ -53,11 +58,6 @@ func (s *Service) NeedsRoom(byteCount int64) bool {
 // FreesOwnWrites reports whether the device frees what it has written to a project when space is short.
 func (s *Service) FreesOwnWrites(project claim.ProjectID) bool {
 	return s.getSettings(project).isCaching
-}
-
-// fitsAboveFloor reports whether the store is certain to accept a local write of byteCount bytes.
-func (s *Service) fitsAboveFloor(byteCount int64) bool {
-	return s.store.HasSpace(byteCount - s.store.ReserveBytes()/2)
 }
 
 func (c *cacheCleaner) waitForSpace(ctx context.Context, byteCount int64) {
@@ -93,7 +93,7 @@ func (c *cacheCleaner) hasFailedRecently(byteCount int64) bool {
 	switch {
 	case failure == nil:
 		return false
-	case c.service.fitsAboveFloor(byteCount):
+	case c.service.store.FitsLocalWrite(byteCount):
 		return time.Since(failure.time) < max(failure.validity, maxSpaceCheckInterval)
 	}
 	return time.Since(failure.time) < failure.validity && failure.changeCount == c.service.changeCount.Load()
@@ -102,7 +102,7 @@ func (c *cacheCleaner) hasFailedRecently(byteCount int64) bool {
 // freeOrphansIfFull frees the blobs of aborted and killed writes if a write of byteCount bytes would fail otherwise.
 func (c *cacheCleaner) freeOrphansIfFull(ctx context.Context, byteCount int64) {
 	s := c.service
-	if s.fitsAboveFloor(byteCount) || time.Now().UnixNano() < c.nextSweepTime.Load() {
+	if s.store.FitsLocalWrite(byteCount) || time.Now().UnixNano() < c.nextSweepTime.Load() {
 		return
 	}
 	startTime := time.Now()

@@ -120,6 +120,7 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 
 // fetchRange names a full disk as the cause if content does not arrive.
 func (s *Server) fetchRange(ctx context.Context, request fetch.RangeRequest) error {
+	s.peer.Retention().MakeRoomForFetch(ctx, request.Length)
 	err := s.peer.Replication().FetchRange(ctx, request)
 	if errors.Is(err, errcode.Incomplete) && s.isDiskFull() {
 		return errcode.DiskFull.Errorf("the peer's disk has no space above reserve_bytes for the %d bytes of content %s; free some, for example with \"pmesh evict\"",

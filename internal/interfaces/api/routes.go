@@ -98,6 +98,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPost, "/v1/web/links", exchangeJSON(s.signLink)},
 
 		{http.MethodGet, "/v1/usage", respondJSON(s.getUsage)},
+		{http.MethodPost, "/v1/drive", respond(s.attachDrive)},
 		{http.MethodGet, "/v1/folders", respondJSON(s.listFolders)},
 		{http.MethodPost, "/v1/folders", exchangeJSON(s.addFolder)},
 		{http.MethodPost, "/v1/folders/remove", exchangeJSON(s.removeFolder)},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/upload"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/web"
@@ -37,6 +38,7 @@ type Server struct {
 	authority   *web.Authority
 	routes      []route
 	uploads     *upload.Registry
+	drive       *drive.Drive
 	sequences   sequenceTable
 	// idleTimeout is that of each contentWaiter.
 	idleTimeout time.Duration
@@ -57,12 +59,14 @@ func newServer(node *peer.Peer, folders *folder.Manager, token string, logger *s
 	server.bundles = bundleview.New(node.Namespace(), node.Content(), node.Retention())
 	server.routes = server.listRoutes()
 	server.uploads = openUploads(node, logger)
+	server.drive = drive.Open(drive.Options{Peer: node, Bundles: server.bundles, FS: node.FS(), Logger: logger})
 	return server
 }
 
 func (s *Server) serveListener(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer s.drive.Close()
 	s.stopping = ctx.Done()
 	requestContext, cancelRequests := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup

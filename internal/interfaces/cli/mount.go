@@ -14,9 +14,11 @@ func newMountCommand(app *application) *cobra.Command {
 	options := mount.Options{Connect: app.openClient, Timeout: mount.DefaultTimeout}
 	command := &cobra.Command{
 		Use:   "mount LOCAL",
-		Short: "Show all subscribed projects as a read-only file system",
-		Long: `Mount all subscribed projects, read-only, on the empty directory LOCAL until Ctrl-C. Programs read
-from the peer's store, so nothing is stored twice. Of a file that this device lacks, only what is read is fetched.`,
+		Short: "Show all subscribed projects as a file system",
+		Long: `Mount all subscribed projects on the empty directory LOCAL until Ctrl-C. Programs read from the peer's
+store, so nothing is stored twice. Of a file that this device lacks, only what is read is fetched.
+
+The mount is read-only without --write. With it, a file becomes a new version when its last writer closes it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, paths []string) error {
 			if options.Timeout <= 0 {
@@ -33,7 +35,8 @@ from the peer's store, so nothing is stored twice. Of a file that this device la
 			return mount.Serve(ctx, localPath, options, func() { app.printNotice("mounted on %s; press Ctrl-C to unmount", paths[0]) })
 		}),
 	}
+	command.Flags().BoolVar(&options.IsWritable, "write", false, "let programs save, rename and delete files")
 	command.Flags().BoolVar(&options.IsStreaming, "stream", true, "fetch only the ranges that are read; with --stream=false, open waits for the whole file")
-	addDurationFlag(command, &options.Timeout, "timeout", "fail a read after the peer was down, or no content arrived, for this long (default 30s)")
+	addDurationFlag(command, &options.Timeout, "timeout", "fail an operation after the peer was down, or no content arrived, for this long (default 30s)")
 	return command
 }

@@ -126,117 +126,55 @@ func (d *directoryNode) OpendirHandle(request context.Context, _ uint32) (fs.Fil
 	if errno := d.rejectStaleDirectory(request); errno != 0 {
 		return nil, 0, errno
 	}
-	return newListing(d), 0, 0
+	return newListing(&d.Inode, &publishedPages{directory: d}), 0, 0
 }
 
-// listing is an open directory. It holds one page of children. go-fuse serializes its calls.
-type listing struct {
+// publishedPages implements pageSource.
+type publishedPages struct {
 	directory *directoryNode
 	// firstPage is the entry of the directory that is being listed. Its Type is empty until a page is loaded.
-	firstPage apitype.Entry
-	// pending is the unread part of the page.
-	pending     []fuse.DirEntry
+	firstPage   apitype.Entry
 	entries     map[string]apitype.Entry
 	requestTime time.Time
 	nextCursor  string
-	isLastPage  bool
-	// isReplyStarted is set while go-fuse has an entry for its current or next reply.
-	isReplyStarted bool
-	deferredErrno  syscall.Errno
 }
 
-var _ interface {
-	fs.FileReaddirenter
-	fs.FileLookuper
-	fs.FileSeekdirer
-} = (*listing)(nil)
-
-func newListing(directory *directoryNode) *listing {
-	_, parent := directory.Parent()
-	if parent == nil {
-		parent = &directory.Inode
+func (p *publishedPages) restart(isSameDirectory bool) pageSource {
+	if isSameDirectory {
+		return &publishedPages{directory: p.directory, firstPage: p.firstPage}
 	}
-	return &listing{directory: directory, pending: []fuse.DirEntry{
-		{Name: ".", Mode: syscall.S_IFDIR, Ino: directory.StableAttr().Ino},
-		{Name: "..", Mode: syscall.S_IFDIR, Ino: parent.StableAttr().Ino},
-	}}
+	return &publishedPages{directory: p.directory}
 }
 
-// Readdirent implements fs.FileReaddirenter. It returns an error only at the start of a reply. go-fuse
-// v2.12 never clears a later one, and returns it in place of each entry that overflows a reply.
-func (l *listing) Readdirent(request context.Context) (entry *fuse.DirEntry, errno syscall.Errno) {
-	if errno, l.deferredErrno = l.deferredErrno, 0; errno != 0 {
-		return nil, errno
-	}
-	if entry, errno = l.readEntry(request); l.isReplyStarted {
-		errno, l.deferredErrno = 0, errno // A nil entry ends the reply, and only an empty reply ends the listing.
-	}
-	l.isReplyStarted = entry != nil
-	return entry, errno
-}
-
-func (l *listing) readEntry(request context.Context) (*fuse.DirEntry, syscall.Errno) {
-	for len(l.pending) == 0 {
-		if l.isLastPage {
-			return nil, 0
-		}
-		if errno := l.loadPage(request); errno != 0 {
-			return nil, errno
-		}
-	}
-	next := &l.pending[0]
-	l.pending = l.pending[1:]
-	return next, 0
-}
-
-func (l *listing) loadPage(request context.Context) syscall.Errno {
+func (p *publishedPages) readNextPage(request context.Context) (entries []fuse.DirEntry, isLast bool, errno syscall.Errno) {
 	requestTime := time.Now()
-	page, errno := l.directory.readPage(request, l.nextCursor)
+	page, errno := p.directory.readPage(request, p.nextCursor)
 	if errno != 0 && errno != syscall.ENOENT {
-		return errno
+		return nil, false, errno
 	}
 	// The C library would take ENOENT for the end of the listing.
-	if page.Type != apitype.TypeDirectory || (l.firstPage.Type != "" && !page.IsSameDirectory(l.firstPage)) {
-		return syscall.ESTALE
+	if page.Type != apitype.TypeDirectory || (p.firstPage.Type != "" && !page.IsSameDirectory(p.firstPage)) {
+		return nil, false, syscall.ESTALE
 	}
-	l.firstPage = trimEntry(page)
-	l.requestTime, l.nextCursor, l.isLastPage = requestTime, page.NextCursor, page.NextCursor == ""
-	l.entries = make(map[string]apitype.Entry, len(page.Entries))
+	p.firstPage, p.requestTime, p.nextCursor = trimEntry(page), requestTime, page.NextCursor
+	p.entries = make(map[string]apitype.Entry, len(page.Entries))
 	for _, entry := range page.Entries {
-		remotePath := path.Join(l.directory.remotePath, entry.Name)
-		if len(entry.Name) > maxNameLength {
-			l.directory.system.options.Logger.Warn("omitting a name that is too long for the kernel", "path", remotePath, "limit", maxNameLength)
+		remotePath := path.Join(p.directory.remotePath, entry.Name)
+		if !p.directory.system.isListable(entry.Name, remotePath) {
 			continue
 		}
 		identity := computeIdentity(remotePath, entry)
-		l.entries[entry.Name] = trimEntry(entry)
-		l.directory.system.listed.entries.Add(remotePath, listedEntry{trimEntry(entry), requestTime})
-		l.pending = append(l.pending, fuse.DirEntry{Name: entry.Name, Mode: identity.Mode, Ino: identity.Ino})
+		p.entries[entry.Name] = trimEntry(entry)
+		p.directory.system.listed.entries.Add(remotePath, listedEntry{trimEntry(entry), requestTime})
+		entries = append(entries, fuse.DirEntry{Name: entry.Name, Mode: identity.Mode, Ino: identity.Ino})
 	}
-	return 0
+	return entries, page.NextCursor == "", 0
 }
 
 // Lookup implements fs.FileLookuper, so that a listing with attributes takes one request for each page.
-func (l *listing) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	if entry, isListed := l.entries[name]; isListed {
-		return l.directory.newChild(request, entry, l.requestTime, out), 0
+func (p *publishedPages) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	if entry, isListed := p.entries[name]; isListed {
+		return p.directory.newChild(request, entry, p.requestTime, out), 0
 	}
-	return l.directory.Lookup(request, name, out)
-}
-
-// Seekdir implements fs.FileSeekdirer. offset is the number of entries to skip.
-func (l *listing) Seekdir(request context.Context, offset uint64) syscall.Errno {
-	restarted := newListing(l.directory)
-	if offset > 0 {
-		restarted.firstPage = l.firstPage
-	}
-	for range offset {
-		if entry, errno := restarted.readEntry(request); errno != 0 {
-			return errno
-		} else if entry == nil {
-			break
-		}
-	}
-	*l = *restarted
-	return 0
+	return p.directory.Lookup(request, name, out)
 }

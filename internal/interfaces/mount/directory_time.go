@@ -36,18 +36,24 @@ type observation struct {
 func (t *directoryTimes) recordListing(remotePath string, digest uint64, requestTime time.Time) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	last, isObserved := t.observations.Get(remotePath)
-	if isObserved && requestTime.Before(last.requestTime) {
-		return last.modTime
+	last, _ := t.observations.Get(remotePath)
+	next := last.recordDigest(digest, requestTime)
+	t.observations.Add(remotePath, next)
+	return next.modTime
+}
+
+// recordDigest returns the observation after last, which may be zero.
+func (last observation) recordDigest(digest uint64, requestTime time.Time) observation {
+	if requestTime.Before(last.requestTime) {
+		return last
 	}
-	if !isObserved || digest == 0 || digest != last.digest {
+	if digest == 0 || digest != last.digest {
 		// Programs that compare whole seconds must see the change too.
 		if last.modTime = last.modTime.Truncate(time.Second).Add(time.Second); last.modTime.Before(requestTime) {
 			last.modTime = requestTime
 		}
 	}
-	t.observations.Add(remotePath, observation{digest: digest, requestTime: requestTime, modTime: last.modTime})
-	return last.modTime
+	return observation{digest: digest, requestTime: requestTime, modTime: last.modTime}
 }
 
 // computeListingDigest covers what the directory's own entries hold: names, and the versions of files.

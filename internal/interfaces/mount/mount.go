@@ -1,9 +1,11 @@
-// Package mount serves the subscribed projects of a peer as a read-only FUSE file system. It is a
-// client of the peer's HTTP API and keeps no state there, so the peer can restart under open files.
+// Package mount serves the subscribed projects of a peer as a FUSE file system. The peer can restart under open files.
 //
-// A kernel inode is one immutable version of a file, or one path of a directory. An edit
-// makes the name resolve to another kernel inode with the same inode number. The kernel caches pages
-// and attributes for each file's kernel inode, so they are never invalidated and never mix two versions.
+// The read-only mount is a client of the HTTP API and keeps no state there. A kernel inode is one immutable version of a
+// file, or one path of a directory. An edit makes the name resolve to another kernel inode with the same inode number. The
+// kernel caches pages and attributes for each file's kernel inode, so they are never invalidated and never mix two versions.
+//
+// The writable mount, in the files drive_*.go, adapts package drive. A kernel inode is one of its files, which only
+// this mount changes, so the same holds.
 package mount
 
 import (
@@ -20,6 +22,8 @@ const DefaultTimeout = 30 * time.Second
 type Options struct {
 	// Connect returns a client for the peer's current address. It is called again after a connection fails.
 	Connect func() (*client.Client, error)
+	// IsWritable mounts the peer's drive, which only one mount can have.
+	IsWritable bool
 	// IsStreaming lets a file be opened, and its verified ranges be read, while it is incomplete.
 	IsStreaming bool
 	// Timeout is how long the peer may be unavailable, or a fetch receive nothing, before an operation fails.

@@ -139,7 +139,7 @@ func (s *fileSystem) runRequest(request context.Context, remotePath string, send
 // has no room for the content.
 func (s *fileSystem) reportFailure(remotePath string, err error) syscall.Errno {
 	if s.tasks.Context().Err() == nil {
-		s.options.Logger.Error("cannot read", "path", remotePath, "error", err)
+		s.options.Logger.Error("an operation has failed", "path", remotePath, "error", err)
 	}
 	if errors.Is(err, errcode.DiskFull) {
 		return syscall.ENOSPC

@@ -36,6 +36,8 @@ type fileSystem struct {
 	// staleOpens holds the opens that returned ESTALE and that the kernel has not repeated yet.
 	staleOpens *lru.Cache[openKey, struct{}]
 	sequences  *lru.Cache[sequenceKey, *sequence]
+	// drive is nil unless the mount is writable.
+	drive *driveConnection
 
 	clientMutex sync.Mutex
 	// client is nil after a connection has failed.
@@ -60,9 +62,12 @@ func Serve(ctx context.Context, mountPoint string, options Options, onMounted fu
 	system := &fileSystem{options: options, startTime: time.Now(), tasks: workqueue.NewGroup(), blocks: blocks, listed: listed, staleOpens: staleOpens, sequences: sequences}
 	system.directoryTimes.observations = observations
 	defer system.disconnectClient()
-	system.tasks.Go(system.watchChanges)
-	root := &directoryNode{node{system: system, entry: apitype.Entry{Type: apitype.TypeDirectory}}}
-	server, err := fs.Mount(mountPoint, root, buildFUSEOptions(options.Logger))
+	root, err := system.newRoot()
+	if err != nil {
+		system.tasks.Close()
+		return err
+	}
+	server, err := fs.Mount(mountPoint, root, buildFUSEOptions(options))
 	if err != nil {
 		system.tasks.Close()
 		return fmt.Errorf("cannot mount on %s, which needs %s: %w", mountPoint, fuseRequirement, err)
@@ -71,13 +76,28 @@ func Serve(ctx context.Context, mountPoint string, options Options, onMounted fu
 	return system.waitForUnmount(ctx, server, mountPoint)
 }
 
+func (s *fileSystem) newRoot() (fs.InodeEmbedder, error) {
+	if !s.options.IsWritable {
+		s.tasks.Go(s.watchChanges)
+		return &directoryNode{node{system: s, entry: apitype.Entry{Type: apitype.TypeDirectory}}}, nil
+	}
+	s.drive = newDriveConnection(s)
+	if _, err := s.drive.attach(); err != nil {
+		return nil, err
+	}
+	s.tasks.Go(s.drive.stayAttached)
+	return &driveDirectory{connection: s.drive}, nil
+}
+
 func (s *fileSystem) waitForUnmount(ctx context.Context, server *fuse.Server, mountPoint string) error {
 	mountContext, cancel := context.WithCancel(ctx)
 	go func() { // After detachMount, this ends when the last open file is closed or the process exits.
 		defer cancel()
 		server.Wait()
 	}()
-	<-mountContext.Done()
+	if <-mountContext.Done(); s.drive != nil {
+		s.drive.waitForReleases()
+	}
 	s.tasks.Close()
 	if ctx.Err() == nil {
 		return nil
@@ -89,8 +109,8 @@ func (s *fileSystem) waitForUnmount(ctx context.Context, server *fuse.Server, mo
 	return nil
 }
 
-func buildFUSEOptions(logger *slog.Logger) *fs.Options {
-	return &fs.Options{
+func buildFUSEOptions(options Options) *fs.Options {
+	built := &fs.Options{
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
 		RootStableAttr: &fs.StableAttr{Ino: fuse.FUSE_ROOT_ID},
 		MountOptions: fuse.MountOptions{
@@ -98,9 +118,13 @@ func buildFUSEOptions(logger *slog.Logger) *fs.Options {
 			MaxWrite:      blockSize, // It also bounds the size of a read.
 			MaxBackground: maxBackgroundRequestCount,
 			DisableXAttrs: true, EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
-			Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+			Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		},
 	}
+	if options.IsWritable {
+		built.Options, built.MaxWrite = nil, maxWriteSize
+	}
+	return built
 }
 
 // maxBackgroundRequestCount bounds the reads that the kernel sends at once. It queues the others, and their timeouts start late.

@@ -2,7 +2,9 @@ package mount
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,4 +37,10 @@ func findFusermount() string {
 		}
 	}
 	return "/bin/fusermount"
+}
+
+// getProgramName returns the name of the executable of a thread, or "".
+func getProgramName(threadID uint32) string {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", threadID)) // The caller may be in another PID namespace.
+	return program[strings.LastIndexByte(program, '/')+1:]
 }

@@ -79,6 +79,11 @@ func (s *Store) HasSpace(byteCount int64) bool {
 	return s.space.getFreeBytes()-byteCount >= s.space.reserve
 }
 
+// FitsLocalWrite reports whether the store accepts byteCount bytes of local content of any size, which may use half of the reserve.
+func (s *Store) FitsLocalWrite(byteCount int64) bool {
+	return s.space.getFreeBytes()-byteCount >= s.space.bulkFloor
+}
+
 // IsReadOnly reports whether the store was opened with Options.ScratchDirectory.
 func (s *Store) IsReadOnly() bool { return s.directory.isReadOnly }
 

@@ -1,0 +1,228 @@
+package drive_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/rpc"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/config"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
+	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+// adapter is the drive of a node with one session. Its methods fail the test on any error, unless they return one.
+type adapter struct {
+	t           *testing.T
+	node        *peertest.Node
+	project     claim.ProjectID
+	core        *drive.Drive
+	client      *rpc.Client
+	handleCount uint64
+}
+
+// startOnDisk returns nodeCount nodes that keep the project "film", of which the last is on disk.
+func startOnDisk(t *testing.T, nodeCount int, disk *faultfs.FS) *adapter {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, nodeCount)
+	node := mesh.Nodes[nodeCount-1]
+	node.Stop()
+	testutil.RequireNoError(t, config.Update(node.Options.Directory, func(settings *config.Config) { settings.MinCopies, settings.ReserveBytes = 1, 2<<20 }))
+	node.Options.FS = disk
+	node.Start()
+	a := &adapter{t: t, node: node, project: mesh.CreateProject("film")}
+	a.attach()
+	t.Cleanup(func() { a.core.Close() })
+	return a
+}
+
+func (a *adapter) attach() {
+	bundles := bundleview.New(a.node.Namespace(), a.node.Content(), a.node.Retention())
+	a.core = drive.Open(drive.Options{Peer: a.node.Peer, Bundles: bundles, FS: a.node.FS(), Logger: a.node.Options.Logger})
+	near, far := net.Pipe()
+	a.core.Serve(far)
+	a.client = rpc.NewClient(near)
+	testutil.RequireNoError(a.t, a.client.Call("Drive.Attach", drive.AttachRequest{Version: drive.ProtocolVersion, IdleTimeout: time.Minute}, nil))
+}
+
+func (a *adapter) restartOn(disk *faultfs.FS) {
+	a.core.Close()
+	a.node.Stop()
+	a.node.Options.FS = disk
+	a.node.Start()
+	a.attach()
+}
+
+func call[Argument any](a *adapter, method string, argument Argument) {
+	a.t.Helper()
+	testutil.RequireNoError(a.t, a.client.Call("Drive."+method, argument, nil))
+}
+
+func (a *adapter) createFile(name string) (handleID uint64) {
+	a.t.Helper()
+	a.handleCount++
+	call(a, "Open", drive.OpenRequest{Target: drive.Target{Path: "film/" + name}, HandleID: a.handleCount, IsWriter: true, Creates: true, Truncates: true})
+	return a.handleCount
+}
+
+func (a *adapter) writeAt(handleID uint64, data string, offset int) error {
+	return a.client.Call("Drive.Write", drive.WriteRequest{HandleID: handleID, Offset: int64(offset), Data: []byte(data)}, nil)
+}
+
+// readFile returns "" for an absent file.
+func (a *adapter) readFile(name string) string {
+	a.t.Helper()
+	a.handleCount++
+	err := a.client.Call("Drive.Open", drive.OpenRequest{Target: drive.Target{Path: "film/" + name}, HandleID: a.handleCount}, nil)
+	if err != nil && drive.GetFailure(err) == drive.ErrNotFound {
+		return ""
+	}
+	var content []byte
+	testutil.RequireNoError(a.t, errors.Join(err, a.client.Call("Drive.Read", drive.ReadRequest{HandleID: a.handleCount, Length: drive.MaxIOSize}, &content)))
+	call(a, "Release", a.handleCount)
+	return string(content)
+}
+
+func (a *adapter) waitUntilPublished() {
+	a.t.Helper()
+	testutil.WaitUntil(a.t, func() error {
+		if reason := a.core.DescribeAwaited(a.project); reason != "" {
+			return errors.New(reason)
+		}
+		return nil
+	})
+}
+
+func generateContent(seed, size int) string { return string(testutil.GenerateBytes(seed, size)) }
+
+// crashState is a disk after a loss of power, with what had been synced before.
+type crashState struct {
+	disk                  *faultfs.FS
+	syncedLog, syncedSave int
+}
+
+// saveSize spans several sectors, so that a crash can keep some of them.
+const saveSize = 3000
+
+// recordCrashStates runs a workload, and returns the disk after a loss of power before each of its mutations.
+func recordCrashStates(a *adapter, disk *faultfs.FS, saveCount int) (states []crashState) {
+	var mutex sync.Mutex
+	var synced crashState
+	markSynced := func(count *int, value int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		*count = value
+	}
+	disk.SetInjector(func(operation faultfs.Operation) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if modes := faultfs.ListCrashModes(); operation.IsMutation() {
+			synced.disk = disk.CloneAfterCrash(modes[len(states)%len(modes)], uint64(len(states)))
+			states = append(states, synced)
+		}
+		return nil
+	})
+	log := a.createFile("log")
+	call(a, "MakeDirectory", "film/a.fcpbundle")
+	for number := 1; number <= saveCount; number++ {
+		content := generateContent(number, saveSize)
+		unsynced := a.createFile("unsynced")
+		testutil.RequireNoError(a.t, errors.Join(a.writeAt(unsynced, content[:saveSize/2], 0), a.writeAt(unsynced, content[saveSize/2:], saveSize/2)))
+		call(a, "Release", unsynced)
+		testutil.RequireNoError(a.t, a.writeAt(log, content, (number-1)*saveSize))
+		call(a, "Sync", log)
+		markSynced(&synced.syncedLog, number)
+		for _, name := range []string{"cut", "a.fcpbundle/cut"} {
+			temporary := a.createFile("next.tmp")
+			testutil.RequireNoError(a.t, a.writeAt(temporary, content, 0))
+			call(a, "Sync", temporary)
+			call(a, "Release", temporary)
+			call(a, "Rename", drive.RenameRequest{Source: "film/next.tmp", Destination: "film/" + name})
+		}
+		call(a, "Sync", uint64(0))
+		markSynced(&synced.syncedSave, number)
+		a.waitUntilPublished()
+	}
+	disk.SetInjector(func(faultfs.Operation) error { return nil })
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(states)
+}
+
+func TestPowerLossAtEachStepKeepsSyncedBytesAndPublishesNoPart(t *testing.T) {
+	const saveCount = 2
+	disk := faultfs.New()
+	a := startOnDisk(t, 1, disk)
+	states := recordCrashStates(a, disk, saveCount)
+	saves := []string{""}
+	for number := 1; number <= saveCount; number++ {
+		saves = append(saves, generateContent(number, saveSize))
+	}
+	rand.New(rand.NewPCG(1, 0)).Shuffle(len(states), func(left, right int) { states[left], states[right] = states[right], states[left] })
+	for index, state := range states[:testutil.SelectSize(30, len(states))] {
+		a.restartOn(state.disk)
+		a.waitUntilPublished()
+		if actual := a.readFile("log"); !strings.HasPrefix(actual, strings.Join(saves[:1+state.syncedLog], "")) {
+			t.Fatalf("state %d: expected %d synced records in the log, actual %d other bytes", index, state.syncedLog, len(actual))
+		}
+		for _, name := range []string{"cut", "a.fcpbundle/cut"} {
+			if actual := slices.Index(saves, a.readFile(name)); actual < state.syncedSave {
+				t.Fatalf("state %d: expected at least save %d of %s, actual %d", index, state.syncedSave, name, actual)
+			}
+		}
+		for _, name := range []string{"cut", "unsynced", "log"} {
+			actual, err := a.node.ReadFile(a.project, name)
+			if isWhole := name != "log" && slices.Contains(saves[1:], string(actual)); !isWhole && !errors.Is(err, errcode.NotFound) {
+				t.Fatalf("state %d: expected a whole version of %s or none, actual %d bytes and error %v", index, name, len(actual), err)
+			}
+		}
+	}
+}
+
+func TestWriteThatDoesNotFitFailsAndEarlierOnesArePublished(t *testing.T) {
+	const partSize = 256 << 10
+	disk := faultfs.New()
+	disk.SetCapacity(8 << 20)
+	a := startOnDisk(t, 1, disk)
+	handleID, expected := a.createFile("render"), ""
+	for {
+		part := generateContent(len(expected), partSize)
+		if err := a.writeAt(handleID, part, len(expected)); err != nil {
+			testutil.RequireEqual(t, drive.ErrNoSpace, drive.GetFailure(err))
+			break
+		}
+		expected += part
+	}
+	call(a, "Release", handleID)
+	a.node.WaitForFile(a.project, "render", []byte(expected))
+	testutil.RequireEqual(t, true, len(expected) > 2<<20)
+}
+
+func TestFollowerWritesFiveTimesItsDiskThroughTheDrive(t *testing.T) {
+	const diskSize, clipSize = 12 << 20, 1 << 20
+	disk := faultfs.New()
+	disk.SetCapacity(diskSize)
+	a := startOnDisk(t, 2, disk)
+	_, err := a.node.Subscribe(t.Context(), []string{"film"}, catalog.ModeFollow)
+	testutil.RequireNoError(t, errors.Join(err, a.node.Retention().RecordSubscriptions(t.Context())))
+	for number := range 5 * diskSize / clipSize {
+		handleID := a.createFile(fmt.Sprint("clip", number))
+		testutil.RequireNoError(t, a.writeAt(handleID, generateContent(number, clipSize), 0))
+		call(a, "Release", handleID)
+	}
+	for number := range 5 * diskSize / clipSize {
+		testutil.RequireEqual(t, true, a.readFile(fmt.Sprint("clip", number)) == generateContent(number, clipSize))
+	}
+}

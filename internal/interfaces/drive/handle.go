@@ -1,0 +1,261 @@
+package drive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// handle is an open file.
+type handle struct {
+	file *file
+	// isIndexer is set if its reads do not make a version loaded.
+	isWriter, isIndexer bool
+}
+
+func (d *Drive) addHandleLocked(id uint64, added *handle) {
+	f := d.addFileLocked(added.file)
+	d.handles[id] = added
+	if f.handleCount++; added.isWriter {
+		f.writerCount, f.IsUnclosed, f.needsVerification = f.writerCount+1, true, false
+		d.changes.addFile(f)
+	}
+}
+
+func (d *Drive) findHandle(id uint64) (*handle, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if found := d.handles[id]; found != nil {
+		return found, nil
+	}
+	return nil, ErrStale
+}
+
+// resolveTargetLocked returns the file or directory of target. The node is nil for an open file that no longer has target's path.
+func (d *Drive) resolveTargetLocked(ctx context.Context, target Target) (*node, *file, error) {
+	n, err := d.requireEntryLocked(ctx, target.Path)
+	if err == nil && (target.FileID == 0 || (n.file != nil && n.file.ID == target.FileID)) {
+		return n, n.file, nil
+	}
+	if _, isFailure := errors.AsType[Failure](err); target.FileID == 0 || (err != nil && !isFailure) {
+		return nil, nil, err
+	}
+	if live := d.files[target.FileID]; live != nil && live.handleCount > 0 {
+		return nil, live, nil
+	}
+	return nil, nil, ErrStale
+}
+
+func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result OpenResult, err error) {
+	n, f, err := d.resolveOpenLocked(ctx, request)
+	if err != nil {
+		return result, err
+	}
+	opened := &handle{file: f, isWriter: request.IsWriter, isIndexer: saverule.IsIndexer(request.Program)}
+	d.addHandleLocked(request.HandleID, opened)
+	switch {
+	case request.IsWriter && n != nil:
+		d.ensureSlotLocked(n)
+	case !request.IsWriter && !opened.isIndexer:
+		d.markLoadedLocked(f.Project, f.Source)
+	}
+	if request.IsWriter && request.Truncates {
+		d.truncateLocked(f, 0)
+	}
+	if result.Attributes = f.describe(""); f.hasSourceBytes() {
+		root := f.Source.Content.Root
+		result.Origin = Origin{Project: f.Project, InodeNumber: f.InodeNumber, Source: f.Source}
+		isComplete, _ := d.peer.Content().IsComplete(f.Project, root) // A read reports the error.
+		result.Content = Content{Claim: f.Source.Claim.String(), Ref: root.Ref.String(), Depth: root.Depth, IsComplete: isComplete}
+	}
+	return result, nil
+}
+
+func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *node, f *file, err error) {
+	if !request.Creates {
+		n, f, err = d.resolveTargetLocked(ctx, request.Target)
+		if n == nil && err == nil && !request.AcceptsReplaced {
+			err = ErrStale // Another program has the replaced version open.
+		}
+		if recent, _ := d.recent.Peek(request.FileID); errors.Is(err, ErrStale) && request.AcceptsReplaced && recent != nil && recent.hasSourceBytes() {
+			f, err = cmp.Or(d.files[request.FileID], recent), nil
+		}
+	} else if n, err = d.resolveNameLocked(ctx, request.Path); err == nil {
+		if f = n.file; !n.exists() {
+			d.holdDatabaseLocked(ctx, n)
+			return n, d.createFileLocked(n, fileState{IsExecutable: request.IsExecutable, Header: headerBlank}), nil
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case request.IsExclusive:
+		return nil, nil, ErrExists
+	case f == nil || f.IsDirectory:
+		return nil, nil, ErrIsDirectory
+	case f.IsSymlink:
+		return nil, nil, ErrStale // The adapter resolves symlinks, so this one has just arrived.
+	case request.IsWriter && n == nil && !f.acceptsWrites():
+		return nil, nil, ErrStale
+	case request.IsWriter && n != nil && n.lockErr != nil:
+		return nil, nil, n.lockErr
+	}
+	return n, f, nil
+}
+
+// releaseHandle closes a handle. After the last writer, the file is complete.
+func (d *Drive) releaseHandle(id uint64) error {
+	d.mutex.Lock()
+	released := d.handles[id]
+	if released == nil {
+		d.mutex.Unlock()
+		return nil // It is a repeated request.
+	}
+	delete(d.handles, id)
+	f := released.file
+	// The checksum is computed while the handle still counts, so no publication starts meanwhile.
+	for released.isWriter && f.writerCount == 1 && f.DataID != 0 && f.slot != nil {
+		view, changeCount := d.newViewLocked(f, extent{0, f.Size}), f.changeCount
+		d.mutex.Unlock()
+		checksum, _ := view.computeChecksum() // The publisher's read reports an error.
+		view.closeData()
+		d.mutex.Lock()
+		if f.Checksum = checksum; f.changeCount == changeCount {
+			break
+		}
+	}
+	defer d.mutex.Unlock()
+	if f.handleCount--; released.isWriter {
+		f.writerCount--
+		f.IsUnclosed = f.writerCount > 0
+		d.changes.addFile(f)
+	}
+	if f.handleCount == 0 {
+		f.sourceReader = nil
+	}
+	if s := f.slot; s != nil {
+		if released.isWriter && f.IsChanged {
+			f.changeTime = time.Now()
+		}
+		d.queueSlotLocked(s)
+		d.settleSlotLocked(s)
+	}
+	d.releaseFileLocked(f)
+	return d.writeChangesLocked()
+}
+
+// changeAttributes applies request as one write of the file, so that a truncation without a handle also closes it.
+func (d *Drive) changeAttributes(ctx context.Context, request ChangeRequest) (result Attributes, err error) {
+	if request.SetsSize && request.Size < 0 {
+		return result, ErrInvalid
+	} else if request.SetsSize && request.Size > tree.MaxFileSize {
+		return result, ErrFileTooLarge
+	}
+	handleID := newID()
+	err = d.runLocked(ctx, func() error {
+		n, f, err := d.resolveTargetLocked(ctx, request.Target)
+		switch {
+		case err != nil:
+			return err
+		case n == nil && !f.acceptsWrites():
+			return ErrStale
+		case f == nil || f.IsDirectory:
+			result = n.describe() // A directory stores no attributes.
+			return nil
+		}
+		changesMode := request.SetsExecutable && request.IsExecutable != f.IsExecutable && !f.IsSymlink
+		if result = f.describe(""); !request.SetsSize && !changesMode && (!request.SetsModTime || request.ModTime == f.ModTime) {
+			return nil
+		}
+		if n != nil && n.lockErr != nil && f.writerCount == 0 {
+			return n.lockErr
+		} else if n != nil {
+			d.ensureSlotLocked(n)
+		}
+		if request.SetsSize {
+			d.addHandleLocked(handleID, &handle{file: f, isWriter: true})
+			d.truncateLocked(f, request.Size)
+		}
+		if request.SetsModTime {
+			f.ModTime, f.hasExplicitModTime = request.ModTime, true
+		}
+		f.IsExecutable = f.IsExecutable != changesMode
+		d.changes.addFile(f)
+		d.markChangedLocked(f)
+		result = f.describe("")
+		return nil
+	})
+	return result, errors.Join(err, d.releaseHandle(handleID))
+}
+
+func (d *Drive) createSymlink(ctx context.Context, request SymlinkRequest) (result Attributes, err error) {
+	if request.Destination == "" || len(request.Destination) > maxSymlinkSize {
+		return result, ErrInvalid
+	}
+	// The target is written before the symlink has a name, so no crash leaves an empty one.
+	state := fileState{IsSymlink: true, Size: int64(len(request.Destination)), DataID: newID(), Header: headerOther}
+	state.Checksum = xxhash.Sum64String(request.Destination)
+	if err = d.waitForSpace(ctx, 2*state.Size); err == nil {
+		err = d.journal.writeData(state.DataID, []byte(request.Destination), 0)
+	}
+	// A program cannot sync a symlink, so a sync of its directory must find the target durable.
+	if err == nil {
+		err = d.journal.syncData(state.DataID, true)
+	}
+	isNamed := false
+	if err == nil {
+		err = d.runLocked(ctx, func() error {
+			n, err := d.resolveNameLocked(ctx, request.Path)
+			if err != nil {
+				return err
+			} else if n.exists() {
+				return ErrExists
+			}
+			f := d.createFileLocked(n, state)
+			f.extents.addExtent(extent{0, f.Size})
+			d.changes.writes = append(d.changes.writes, writeState{FileID: f.ID, Length: f.Size, ModTime: f.ModTime})
+			result, isNamed = f.describe(n.name), true
+			return nil
+		})
+	}
+	if !isNamed {
+		d.journal.removeData(state.DataID)
+	}
+	return result, err
+}
+
+// maxSymlinkSize is PATH_MAX of Linux.
+const maxSymlinkSize = 4096
+
+func (d *Drive) readSymlink(ctx context.Context, target Target, idleTimeout time.Duration) (destination string, err error) {
+	var f *file
+	var buffer []byte
+	err = d.runLocked(ctx, func() (err error) {
+		switch _, f, err = d.resolveTargetLocked(ctx, target); {
+		case err != nil:
+			return err
+		case f == nil || !f.IsSymlink:
+			return ErrInvalid
+		case f.Size >= maxSymlinkSize:
+			return ErrNameTooLong
+		}
+		buffer = make([]byte, f.Size)
+		d.addFileLocked(f).handleCount++
+		return nil
+	})
+	if buffer == nil {
+		return "", err
+	}
+	length, readErr := d.readFile(ctx, f, buffer, 0, idleTimeout)
+	return string(buffer[:length]), errors.Join(err, readErr, d.runLocked(ctx, func() error {
+		f.handleCount--
+		d.releaseFileLocked(f)
+		return nil
+	}))
+}

@@ -1,0 +1,62 @@
+package drive
+
+import (
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+)
+
+// The drive sees every read, so it records the last version of each file that a program has loaded. That is the
+// result of saverule.SelectLoadedVersion for any sequence of arrivals.
+
+type loadedKey struct {
+	Project   claim.ProjectID
+	Permanode blob.Ref
+}
+
+// loadedVersion is the version of a file or a bundle that a program may have in memory.
+type loadedVersion struct {
+	Claim blob.Ref
+	// Ref is that of its tree.
+	Ref blob.Ref
+}
+
+// markLoadedLocked records that a program has the bytes of source, which may be zero.
+func (d *Drive) markLoadedLocked(project claim.ProjectID, source version) {
+	if source.isZero() || source.IsConflict {
+		return
+	}
+	key, loaded := loadedKey{project, source.Permanode}, loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref}
+	if source.MemberPath != "" {
+		loaded.Ref = source.BundleRoot.Ref
+	}
+	if previous, _ := d.loaded.Get(key); previous.Ref != loaded.Ref {
+		d.loaded.Add(key, loaded)
+		d.changes.loaded = append(d.changes.loaded, loadedState{key, loaded})
+	}
+}
+
+// findLoadedClaimLocked returns the version from which a save that replaces listed was made, or zero if that is listed.
+func (d *Drive) findLoadedClaimLocked(project claim.ProjectID, listed version) blob.Ref {
+	loaded, isKnown := d.loaded.Peek(loadedKey{project, listed.Permanode})
+	usage := saverule.UsageNone
+	if loaded.Ref == listed.Content.Root.Ref {
+		usage = saverule.UsageLoaded
+	}
+	if !isKnown || listed.IsConflict || saverule.ClassifySave(usage, 0) != saverule.VerdictStale {
+		return blob.Ref{}
+	}
+	return loaded.Claim
+}
+
+// selectBaseLocked returns the version that the file of s supersedes.
+func (d *Drive) selectBaseLocked(s *slot) namespace.Base {
+	base, f := s.base.getBase(), s.file
+	isInPlace := f.SourceLength > 0 && f.Source.Permanode == s.base.Permanode
+	// A program may have read the base since the slot was created.
+	if !s.loadedClaim.IsZero() && !isInPlace && !d.findLoadedClaimLocked(f.Project, s.base).IsZero() {
+		base.Claim = s.loadedClaim
+	}
+	return base
+}

@@ -1,0 +1,363 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"context"
+	"path"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
+)
+
+const (
+	// driveTimeout is how long the kernel may use a name or attributes of the writable mount without asking the peer.
+	driveTimeout = 250 * time.Millisecond
+	// renameNoReplace is RENAME_NOREPLACE of Linux.
+	renameNoReplace = 1
+)
+
+// driveDirectory is a directory of the writable mount. It stands for its path, which follows the renames on this mount.
+type driveDirectory struct {
+	fs.Inode
+	connection *driveConnection
+	// connection.pathMutex guards parent and name. parent is nil for the root.
+	parent *driveDirectory
+	name   string
+
+	mutex sync.Mutex
+	// times is what the last listing showed, at generation.
+	times      observation
+	generation uint64
+}
+
+var _ interface {
+	fs.NodeGetattrer
+	fs.NodeSetattrer
+	fs.NodeStatfser
+	fs.NodeLookuper
+	fs.NodeOpendirHandler
+	fs.NodeCreater
+	fs.NodeMkdirer
+	fs.NodeSymlinker
+	fs.NodeUnlinker
+	fs.NodeRmdirer
+	fs.NodeRenamer
+	fs.NodeLinker
+	fs.NodeMknoder
+	fs.NodeFsyncer
+} = (*driveDirectory)(nil)
+
+// getPathLocked returns the remote path of the child called name, or of d for "". It needs connection.pathMutex.
+func (d *driveDirectory) getPathLocked(name string) string {
+	if d.parent == nil {
+		return name
+	}
+	return path.Join(d.parent.getPathLocked(d.name), name)
+}
+
+// lockPath returns getPathLocked, which stays valid until unlock is called.
+func (d *driveDirectory) lockPath(name string) (remotePath string, unlock func()) {
+	d.connection.pathMutex.RLock()
+	return d.getPathLocked(name), d.connection.pathMutex.RUnlock
+}
+
+func convertAttributes(attributes drive.Attributes) apitype.Entry {
+	return apitype.Entry{Type: attributes.Type, Size: attributes.Size, ModTime: time.Unix(0, attributes.ModTime), Executable: attributes.IsExecutable}
+}
+
+func fillDriveAttributes(out *fuse.Attr, attributes drive.Attributes) {
+	if fillAttributes(out, convertAttributes(attributes)); attributes.IsLocked && attributes.Type == apitype.TypeFile {
+		out.Mode &^= 0o222
+	}
+	out.Blksize = maxWriteSize
+}
+
+// newChild returns the inode of an entry that was requested from the peer at requestTime.
+func (d *driveDirectory) newChild(request context.Context, name string, attributes drive.Attributes, requestTime time.Time, out *fuse.EntryOut) *fs.Inode {
+	timeout := max(0, driveTimeout-time.Since(requestTime))
+	fillDriveAttributes(&out.Attr, attributes)
+	out.SetEntryTimeout(timeout)
+	identity := fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: attributes.InodeNumber, Gen: attributes.FileID}
+	if attributes.Type != apitype.TypeDirectory {
+		out.SetAttrTimeout(timeout)
+		// Only the node that go-fuse already has for identity knows the file's open handles, and it takes precedence.
+		return d.NewInode(request, &driveFile{connection: d.connection}, identity)
+	}
+	// The attributes expire at once, so that only a stat of the directory pays for the listing that its mtime needs.
+	if known := d.GetChild(name); known != nil && known.IsDir() {
+		return known
+	}
+	identity.Gen = d.connection.handleCount.Add(1)
+	return d.NewInode(request, &driveDirectory{connection: d.connection, parent: d, name: name}, identity)
+}
+
+// Lookup implements fs.NodeLookuper.
+func (d *driveDirectory) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	remotePath, unlock := d.lockPath(name)
+	defer unlock()
+	return d.lookUpPath(request, name, remotePath, out)
+}
+
+func (d *driveDirectory) lookUpPath(request context.Context, name, remotePath string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	if len(name) > maxNameLength {
+		return nil, syscall.ENAMETOOLONG
+	}
+	requestTime := time.Now()
+	attributes, errno := driveRequest[drive.Target, drive.Attributes]{
+		method: "Stat", argument: drive.Target{Path: remotePath}, subject: remotePath, interrupted: request.Done(),
+	}.send(d.connection)
+	if errno != 0 {
+		return nil, errno
+	}
+	return d.newChild(request, name, attributes, requestTime, out), 0
+}
+
+// Getattr implements fs.NodeGetattrer. The mtime is the time at which the mount first saw the current listing.
+func (d *driveDirectory) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	remotePath, unlock := d.lockPath("")
+	defer unlock()
+	// The directory exists whether or not it can be listed, so a stat makes one attempt.
+	generation, requestTime := uint64(0), time.Now()
+	if _, err := (driveRequest[struct{}, uint64]{method: "GetGeneration"}).attempt(d.connection, &generation); err == nil && generation != d.generation {
+		var page drive.Page
+		if _, err := (driveRequest[drive.ListRequest, drive.Page]{method: "List", argument: drive.ListRequest{Path: remotePath}}).attempt(d.connection, &page); err == nil {
+			d.times, d.generation = d.times.recordDigest(computePageDigest(page), requestTime), page.Generation
+		}
+	}
+	modTime := d.times.modTime
+	if modTime.IsZero() {
+		modTime = d.connection.system.startTime
+	}
+	fillAttributes(&out.Attr, apitype.Entry{Type: apitype.TypeDirectory, ModTime: modTime})
+	out.SetTimeout(driveTimeout)
+	return 0
+}
+
+// computePageDigest is computeListingDigest for a page whose order varies.
+func computePageDigest(page drive.Page) (digest uint64) {
+	if page.NextCursor != "" {
+		return 0
+	}
+	for _, entry := range page.Entries {
+		digest += hashFields(entry.Name, strconv.FormatUint(entry.FileID, 16))
+	}
+	return digest | 1
+}
+
+// checkOwner refuses to give an entry to another user or group.
+func checkOwner(in *fuse.SetAttrIn) syscall.Errno {
+	user, setsUser := in.GetUID()
+	group, setsGroup := in.GetGID()
+	if (setsUser && int(user) != syscall.Getuid()) || (setsGroup && int(group) != syscall.Getgid()) {
+		return syscall.EPERM
+	}
+	return 0
+}
+
+// Setattr implements fs.NodeSetattrer. An mtime lasts until the listing changes or the kernel forgets the directory.
+func (d *driveDirectory) Setattr(request context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	if errno := checkOwner(in); errno != 0 {
+		return errno
+	}
+	errno := d.Getattr(request, nil, out)
+	if modTime, isSet := in.GetMTime(); isSet {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.times.modTime = modTime
+		out.SetTimes(&modTime, &modTime, &modTime)
+	}
+	return errno
+}
+
+// Statfs implements fs.NodeStatfser.
+func (d *driveDirectory) Statfs(request context.Context, out *fuse.StatfsOut) syscall.Errno {
+	return d.connection.fillUsage(request, out)
+}
+
+func (c *driveConnection) fillUsage(request context.Context, out *fuse.StatfsOut) syscall.Errno {
+	const unit = 4096
+	usage, errno := driveRequest[struct{}, drive.Usage]{method: "GetUsage", interrupted: request.Done()}.send(c)
+	free := uint64(usage.FreeBytes) / unit
+	*out = fuse.StatfsOut{Bsize: unit, Frsize: unit, NameLen: maxNameLength, Blocks: free + uint64(usage.UsedBytes)/unit, Bfree: free, Bavail: free}
+	return errno
+}
+
+// Create implements fs.NodeCreater.
+func (d *driveDirectory) Create(request context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	remotePath, unlock := d.lockPath(name)
+	defer unlock()
+	defer d.connection.nameChangeCount.Add(1)
+	// If a file has arrived since the kernel's lookup, ESTALE makes it open that one.
+	open := newOpenRequest(request, drive.Target{Path: remotePath}, flags)
+	open.Creates, open.IsExclusive, open.IsExecutable = true, true, mode&0o100 != 0
+	requestTime := time.Now()
+	handleID, result, errno := d.connection.openHandle(request, open)
+	if errno == syscall.EEXIST && flags&syscall.O_EXCL == 0 {
+		errno = syscall.ESTALE
+	}
+	if errno != 0 {
+		return nil, nil, 0, errno
+	}
+	child := d.newChild(request, name, result.Attributes, requestTime, out)
+	handle, openFlags := child.Operations().(*driveFile).newHandle(handleID, open, result)
+	return child, handle, openFlags, 0
+}
+
+// Mkdir implements fs.NodeMkdirer.
+func (d *driveDirectory) Mkdir(request context.Context, name string, _ uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	remotePath, unlock := d.lockPath(name)
+	defer unlock()
+	d.RmChild(name) // It is a directory that was removed elsewhere, if there is one.
+	return createEntry(request, d, name, driveRequest[string, drive.Attributes]{method: "MakeDirectory", argument: remotePath, subject: remotePath}, out)
+}
+
+// Symlink implements fs.NodeSymlinker.
+func (d *driveDirectory) Symlink(request context.Context, destination, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	remotePath, unlock := d.lockPath(name)
+	defer unlock()
+	argument := drive.SymlinkRequest{Path: remotePath, Destination: destination}
+	return createEntry(request, d, name, driveRequest[drive.SymlinkRequest, drive.Attributes]{method: "MakeSymlink", argument: argument, subject: remotePath}, out)
+}
+
+func createEntry[Argument any](request context.Context, d *driveDirectory, name string, create driveRequest[Argument, drive.Attributes], out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	defer d.connection.nameChangeCount.Add(1)
+	create.interrupted, create.repeatedErrno = request.Done(), syscall.EEXIST
+	requestTime := time.Now()
+	switch attributes, errno := create.send(d.connection); {
+	case errno != 0:
+		return nil, errno
+	case attributes.Type == "": // The answer to the first attempt was lost.
+		return d.lookUpPath(request, name, create.subject, out)
+	default:
+		return d.newChild(request, name, attributes, requestTime, out), 0
+	}
+}
+
+// Unlink implements fs.NodeUnlinker.
+func (d *driveDirectory) Unlink(request context.Context, name string) syscall.Errno {
+	return d.removeEntry(request, name, false)
+}
+
+// Rmdir implements fs.NodeRmdirer.
+func (d *driveDirectory) Rmdir(request context.Context, name string) syscall.Errno {
+	return d.removeEntry(request, name, true)
+}
+
+func (d *driveDirectory) removeEntry(request context.Context, name string, isDirectory bool) syscall.Errno {
+	remotePath, unlock := d.lockPath(name)
+	defer unlock()
+	defer d.connection.nameChangeCount.Add(1)
+	_, errno := driveRequest[drive.RemoveRequest, struct{}]{
+		method: "Remove", argument: drive.RemoveRequest{Path: remotePath, IsDirectory: isDirectory}, subject: remotePath,
+		interrupted: request.Done(), repeatedErrno: syscall.ENOENT,
+	}.send(d.connection)
+	return errno
+}
+
+// Rename implements fs.NodeRenamer.
+func (d *driveDirectory) Rename(request context.Context, name string, newParent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
+	if flags&^renameNoReplace != 0 {
+		return syscall.EINVAL
+	}
+	c, destination := d.connection, newParent.(*driveDirectory)
+	var moved *driveDirectory
+	if child := d.GetChild(name); child != nil {
+		moved, _ = child.Operations().(*driveDirectory)
+	}
+	pathLock := c.pathMutex.RLocker()
+	if moved != nil {
+		pathLock = &c.pathMutex
+	}
+	pathLock.Lock()
+	defer pathLock.Unlock()
+	defer c.nameChangeCount.Add(1)
+	rename := drive.RenameRequest{Source: d.getPathLocked(name), Destination: destination.getPathLocked(newName), IsExclusive: flags != 0}
+	_, errno := driveRequest[drive.RenameRequest, struct{}]{
+		method: "Rename", argument: rename, subject: rename.Source, interrupted: request.Done(), repeatedErrno: syscall.ENOENT,
+	}.send(c)
+	if errno == 0 && moved != nil {
+		moved.parent, moved.name = destination, newName
+	}
+	return errno
+}
+
+// Link implements fs.NodeLinker. EPERM is what other file systems without hard links return.
+func (*driveDirectory) Link(context.Context, fs.InodeEmbedder, string, *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	return nil, syscall.EPERM
+}
+
+// Mknod implements fs.NodeMknoder.
+func (*driveDirectory) Mknod(context.Context, string, uint32, uint32, *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	return nil, syscall.EPERM
+}
+
+// Fsync implements fs.NodeFsyncer.
+func (d *driveDirectory) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
+	_, errno := driveRequest[uint64, struct{}]{method: "Sync"}.send(d.connection)
+	return errno
+}
+
+// OpendirHandle implements fs.NodeOpendirHandler.
+func (d *driveDirectory) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	return newListing(&d.Inode, d.newPages()), 0, 0
+}
+
+// drivePages implements pageSource.
+type drivePages struct {
+	directory *driveDirectory
+	cursor    string
+	// isListed has the names of all pages so far.
+	isListed map[string]bool
+	// entries has the last page, which was requested at requestTime and nameChangeCount.
+	entries         map[string]drive.Attributes
+	requestTime     time.Time
+	nameChangeCount uint64
+}
+
+func (d *driveDirectory) newPages() pageSource {
+	return &drivePages{directory: d, isListed: map[string]bool{}}
+}
+
+func (p *drivePages) restart(bool) pageSource { return p.directory.newPages() }
+
+func (p *drivePages) readNextPage(request context.Context) (entries []fuse.DirEntry, isLast bool, errno syscall.Errno) {
+	c := p.directory.connection
+	remotePath, unlock := p.directory.lockPath("")
+	defer unlock()
+	p.requestTime, p.nameChangeCount = time.Now(), c.nameChangeCount.Load()
+	page, errno := driveRequest[drive.ListRequest, drive.Page]{
+		method: "List", argument: drive.ListRequest{Path: remotePath, Cursor: p.cursor}, subject: remotePath, interrupted: request.Done(),
+	}.send(c)
+	if errno == syscall.ENOENT {
+		errno = syscall.ESTALE // The C library would take ENOENT for the end of the listing.
+	}
+	if errno != 0 {
+		return nil, false, errno
+	}
+	p.cursor, p.entries = page.NextCursor, make(map[string]drive.Attributes, len(page.Entries))
+	for _, entry := range page.Entries {
+		if !p.isListed[entry.Name] && c.system.isListable(entry.Name, path.Join(remotePath, entry.Name)) {
+			p.isListed[entry.Name], p.entries[entry.Name] = true, entry
+			entries = append(entries, fuse.DirEntry{Name: entry.Name, Mode: computeMode(convertAttributes(entry)) & syscall.S_IFMT, Ino: entry.InodeNumber})
+		}
+	}
+	return entries, page.NextCursor == "", 0
+}
+
+// Lookup implements fs.FileLookuper. The page serves it unless a program has changed something since.
+func (p *drivePages) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	if entry, isListed := p.entries[name]; isListed && p.nameChangeCount == p.directory.connection.nameChangeCount.Load() {
+		return p.directory.newChild(request, name, entry, p.requestTime, out), 0
+	}
+	return p.directory.Lookup(request, name, out)
+}
