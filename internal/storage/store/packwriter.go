@@ -25,6 +25,8 @@ const (
 	// hashBytesPerWorker is the amount of hashing that is worth a goroutine.
 	hashBytesPerWorker = 512 << 10
 	maxVerifierCount   = 8
+	// maxSmallPackRecordCount bounds the locations that the compaction of a small pack moves, as after the purge of one file.
+	maxSmallPackRecordCount = 1 << 16
 )
 
 // packWriter appends records to one pack. After an error it must be closed.
@@ -33,6 +35,7 @@ type packWriter struct {
 	file          vfs.File
 	length        int64 // the end of the last record
 	durableLength int64
+	recordCount   int64 // of a continued pack, it omits the decisions and the dropped blobs of earlier runs
 	hasher        blob.Hasher
 	codec         *compression.Codec
 	paddedLength  int64 // the end of the zeros that this writer has written after the records
@@ -72,6 +75,11 @@ func (w *packWriter) checkLinked(directory *packDirectory) error {
 		return errors.New("another program has deleted, moved, truncated or replaced the pack")
 	}
 	return err
+}
+
+// isFull reports whether the next group needs a new pack.
+func (w *packWriter) isFull(packSize int64) bool {
+	return w.length >= packSize || (w.pack.packClass == PackClassSmall && w.recordCount >= maxSmallPackRecordCount)
 }
 
 func (w *packWriter) write(data []byte) error {
@@ -176,6 +184,7 @@ func (w *packWriter) appendHeader(buffer []byte, entry *entry, offset int64) []b
 		header.encoding = encodingZstd
 	}
 	entry.location = header.getLocation(position{w.pack.id, offset}, entry.Data)
+	w.recordCount++
 	w.listRecord(entry.Ref, entry.location)
 	return appendRecordHeader(buffer, header, w.pack.salt, offset)
 }

@@ -208,6 +208,8 @@ func (s *Store) reopenWriter(row packRow) error {
 		return err
 	}
 	writer := &packWriter{pack: row.name, file: file, codec: s.Codec(), length: row.cursor, durableLength: row.cursor}
+	replayed, _ := s.locations.getPack(row.name.id)
+	writer.recordCount = replayed.blobCount
 	s.writers[row.name.packClass] = writer
 	writer.identity, err = s.directory.getPackIdentity(row.name)
 	return err

@@ -191,7 +191,7 @@ func (s *Store) appendAndIndex(writer *packWriter, group *group) (err error) {
 }
 
 func (s *Store) canAppend(packClass PackClass) bool {
-	return s.writers[packClass] != nil && s.writers[packClass].length < s.space.packSize
+	return s.writers[packClass] != nil && !s.writers[packClass].isFull(s.space.packSize)
 }
 
 // getWriter returns the writer of pack class, with a new pack if the last one is full or closed.

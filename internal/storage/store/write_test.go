@@ -229,3 +229,15 @@ func TestAppendedBytesStartIndexFlush(t *testing.T) {
 		t.Fatal("the index was not flushed after maxReplayCost bytes")
 	}
 }
+
+func TestSmallPackEndsAtItsRecordCountAlsoAcrossARestart(t *testing.T) {
+	options := Options{FS: faultfs.New(), Directory: testDirectory, packSize: 1 << 30}
+	f, records := openFixture(t, options), makeRecords(KindContent, 0, maxSmallPackRecordCount+1, 16)
+	testutil.RequireNoError(t, f.writeLocal(PackClassSmall, records[2:]...))
+	testutil.RequireNoError(t, f.Close())
+	f = openFixture(t, options)
+	for i, expected := range []int{1, 2} {
+		f.writeEach(t, PackClassSmall, records[i])
+		requireEqual(t, "pack count", expected, len(f.locations.listPacks()))
+	}
+}
