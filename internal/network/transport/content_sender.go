@@ -149,9 +149,6 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
 }
 
-// fastRate, in bytes per second, is that from which a router's buffer of 50 ms holds an edit beside the usual queue.
-const fastRate = 8 << 20
-
 // updatePath tells the scheduler if the link has learned something about its path.
 func (l *Link) updatePath() {
 	l.pathMutex.Lock()
@@ -171,7 +168,7 @@ func (l *Link) describePath() uplink.Path {
 	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
 	path := uplink.Path{IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &t.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window}
 	if path.IsShared {
-		path.HasFastUplink, path.HasFastDownlink = t.GetProfile(t.self).UploadRate >= fastRate, t.GetProfile(l.remote).DownloadRate >= fastRate
+		path.UploadRate, path.DownloadRate = t.GetProfile(t.self).UploadRate, t.GetProfile(l.remote).DownloadRate
 	}
 	return path
 }

@@ -14,8 +14,8 @@ type householdCase struct {
 	megabits, editRate       float64
 	deviceCount, remoteCount int
 	// Every second remote device has farRoundTrip.
-	roundTrip, farRoundTrip, jitter time.Duration
-	documentInterval, foreignQueue  time.Duration
+	roundTrip, farRoundTrip, jitter        time.Duration
+	documentInterval, foreignQueue, buffer time.Duration
 	// laterMegabits replaces megabits shortly before the measurement.
 	laterMegabits float64
 
@@ -27,6 +27,7 @@ type householdCase struct {
 
 func (c householdCase) start(s *simulation) {
 	home := newBottleneck(c.megabits)
+	home.maxDelay = c.buffer
 	var links []*simulatedLink
 	schedulers, remoteLinks := map[int]*Scheduler{}, map[int]*bottleneck{}
 	for index := range c.deviceCount * c.remoteCount {
@@ -90,6 +91,11 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
 		"downlink, foreign": {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond,
 			minShare: 0.08},
+		"short buffer, uplink":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 2, editRate: 3, minShare: 0.88, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, lone":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, editRate: 3, roundTrip: 20 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, downlink": {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, far":      {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond, minShare: 0.85},
+		"short buffer, noisy":    {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 75 * millisecond, buffer: 50 * millisecond, jitter: 20 * millisecond, minShare: 0.7},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -98,7 +104,7 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			s := runSimulation(t, 10*time.Second, duration, c.start)
 			share := float64(s.bulkBytes+s.editBytes) / (cmp.Or(c.laterMegabits, c.megabits) * 125e3 * duration.Seconds())
 			queueDelay, editLatency, documentLatency := computeQuantile(s.queueDelays, 0.5), computeQuantile(s.latencies, 0.99), computeQuantile(s.documentLatencies, 1)
-			t.Logf("share %.2f, queue delay %s, edits %s, documents %s", share, queueDelay, editLatency, documentLatency)
+			t.Logf("share %.2f, queue delay %s, edits %s, documents %s, %d kB lost", share, queueDelay, editLatency, documentLatency, s.lostBytes/1000)
 			isQueueShort := queueDelay <= cmp.Or(c.maxQueueDelay, c.foreignQueue+45*millisecond)
 			if share < cmp.Or(c.minShare, 0.92) || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 3500*millisecond {
 				t.Errorf("expected the limits of %+v", c)

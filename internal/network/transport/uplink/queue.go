@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
@@ -35,12 +36,16 @@ func GetPartialCost(size int) int { return max(size, minPartialCost) }
 type Path struct {
 	// IsShared is set if the link leaves the LAN, and IsLimited if the user's rate limit applies to it.
 	IsShared, IsLimited bool
-	// The next two are set if this device's uplink or the receiver's downlink is so fast that even a short buffer holds an edit.
-	HasFastUplink, HasFastDownlink bool
+	// The announced rates of this device and of the receiver are in bytes per second, or 0.
+	UploadRate, DownloadRate int64
 	// RoundTrip is the shortest one that the link has measured.
 	RoundTrip time.Duration
 	// MaxInFlight, unless 0, is a bound that the receiver has set.
 	MaxInFlight int64
+}
+
+func (p Path) getRate() int64 {
+	return min(cmp.Or(p.UploadRate, defaultRate), cmp.Or(p.DownloadRate, defaultRate))
 }
 
 // sentBlock is a released block that is not acknowledged yet.
@@ -118,7 +123,7 @@ func (q *Queue) chooseSettings(now time.Time) windowSettings {
 		return localSettings
 	}
 	settings := linkSettings[q.class]
-	if isFast := q.path.HasFastUplink && q.path.HasFastDownlink; !isFast && q.link.losses.isBufferShort(now) {
+	if q.path.getRate() < fastRate && q.link.losses.isBufferShort(now) {
 		settings = adaptToShortBuffer(settings, q.class)
 	}
 	if q.class == ClassEdit { // Its minimum is a rate.

@@ -226,6 +226,7 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 	isBulkSample := q.class == ClassBulk && !last.isInEditBurst
 	if q.class == ClassBulk {
 		sample.shareCount, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), isBulkSample
+		sample.pathRate = float64(q.path.getRate())
 	}
 	q.window.addSample(sample, q.countInFlight())
 	if !q.path.IsShared {
@@ -234,7 +235,7 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 	s.deliveredBytes += int64(ackedBytes)
 	load, _ := s.measureLoadLocked(now)
 	delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now)
-	sample.queueDelay, sample.shareCount, sample.ackedSize = delay, 1, sample.ackedSize*q.getWeight()
+	sample.queueDelay, sample.shareCount, sample.pathRate, sample.ackedSize = delay, 1, 0, sample.ackedSize*q.getWeight()
 	sample.canDecrease = isOfSeveralLinks && isBulkSample
 	s.windows[ClassBulk].addSample(sample, load[ClassBulk])
 	if q.class == ClassEdit {
@@ -255,7 +256,7 @@ func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time)
 	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {
 		class := queue.class
 		queue.window.windowSettings, s.windows[class].windowSettings = queue.chooseSettings(now), uplinkSettings[class]
-		if !q.path.HasFastUplink && s.losses.isBufferShort(now) {
+		if q.path.UploadRate < fastRate && s.losses.isBufferShort(now) {
 			s.windows[class].windowSettings = adaptToShortBuffer(uplinkSettings[class], class)
 		}
 	}

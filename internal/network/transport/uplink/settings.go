@@ -4,6 +4,9 @@ import "time"
 
 const (
 	maxWindowSize = 16 << 20
+	// From fastRate, in bytes per second, even a buffer of 50 ms holds an edit beside the usual queue. defaultRate is
+	// assumed for a device that has announced none.
+	fastRate, defaultRate = 8 << 20, 2 << 20
 	// A path counts as having a short buffer for shortBufferDuration after it lost minLossCount segments in lossPeriod.
 	shortBufferDuration, lossPeriod = 10 * time.Minute, time.Second
 	minLossCount                    = 3
@@ -18,7 +21,7 @@ var (
 			minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
 		},
 		ClassBulk: {
-			targetDelay: 20 * time.Millisecond, roundTripDivisor: 10, increment: 8 << 10, canCompete: true,
+			targetDelay: 18 * time.Millisecond, roundTripDivisor: 10, increment: 8 << 10, canCompete: true,
 			minSize: 4 << 10, restSize: 64 << 10, maxSize: 4 * maxWindowSize, halfLife: 2 * time.Second,
 		},
 	}
@@ -28,7 +31,7 @@ var (
 			minSize: 64 << 10, restSize: 512 << 10, maxSize: maxWindowSize, halfLife: 4 * time.Second,
 		},
 		ClassBulk: {
-			targetDelay: 28 * time.Millisecond, roundTripDivisor: 8, increment: 8 << 10, canCompete: true, isPaced: true,
+			targetDelay: 24 * time.Millisecond, roundTripDivisor: 8, increment: 8 << 10, canCompete: true, isPaced: true,
 			minSize: 512, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
 		},
 	}
@@ -44,7 +47,7 @@ var (
 func adaptToShortBuffer(settings windowSettings, class Class) windowSettings {
 	settings.roundTripDivisor, settings.increment = 50, settings.increment/2
 	if class == ClassBulk {
-		settings.targetDelay = settings.targetDelay * 2 / 7
+		settings.targetDelay /= 2
 	} else {
 		settings.targetDelay, settings.halfLife, settings.isPaced = settings.targetDelay*2/5, time.Minute, true
 	}

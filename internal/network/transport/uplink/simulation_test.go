@@ -18,10 +18,12 @@ type noLimiter struct{}
 func (noLimiter) GetSliceSize(byteCount int) int { return byteCount }
 func (noLimiter) ReserveBytes(int) time.Duration { return 0 }
 
-// bottleneck is a first-in, first-out queue without a limit.
+// bottleneck is a first-in, first-out queue.
 type bottleneck struct {
 	bytesPerSecond float64
 	idleTime       time.Time
+	// maxDelay, unless 0, is the size of the buffer. A block beyond it counts as lost, but still passes.
+	maxDelay time.Duration
 }
 
 func newBottleneck(megabits float64) *bottleneck {
@@ -36,10 +38,10 @@ func (b *bottleneck) addBytes(byteCount int) time.Duration {
 
 // simulation runs schedulers on paths without loss or TCP, in a synctest bubble. mutex orders its events.
 type simulation struct {
-	mutex                sync.Mutex
-	random, jitterRandom *rand.Rand
-	measureTime, endTime time.Time
-	bulkBytes, editBytes int
+	mutex                           sync.Mutex
+	random, jitterRandom            *rand.Rand
+	measureTime, endTime            time.Time
+	bulkBytes, editBytes, lostBytes int
 	// latencies has those of edits up to 300 kB, and documentLatencies those of larger ones.
 	latencies, documentLatencies, queueDelays []time.Duration
 }
@@ -50,6 +52,7 @@ type simulatedLink struct {
 	uplink, downlink *bottleneck
 	delay, jitter    time.Duration
 	sourceCount      int
+	lossCount        int64
 	isCut            bool
 	// pending holds the blocks on the path, which arrive in order.
 	pending      []Block
@@ -101,13 +104,23 @@ func (l *simulatedLink) writeBlocks(class Class) {
 			}
 			size, sendTime := len(block.Data)+100, time.Now()
 			l.pending = append(l.pending, block)
-			delay := l.uplink.addBytes(size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
+			delay := l.passBottleneck(l.uplink, size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
 			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
 			s.runAfter(time.Until(l.lastArrival), func() {
-				s.runAfter(l.downlink.addBytes(size), func() { l.receiveBlock(class, sendTime) })
+				s.runAfter(l.passBottleneck(l.downlink, size), func() { l.receiveBlock(class, sendTime) })
 			})
 		}
 	}
+}
+
+func (l *simulatedLink) passBottleneck(target *bottleneck, size int) time.Duration {
+	delay := target.addBytes(size)
+	if target.maxDelay > 0 && delay > target.maxDelay {
+		if l.lossCount += int64(size/1400 + 1); time.Now().After(l.simulation.measureTime) {
+			l.simulation.lostBytes += size
+		}
+	}
+	return delay
 }
 
 func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
@@ -119,7 +132,7 @@ func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
 	if block.Kind == BlockData && time.Now().After(s.measureTime) {
 		s.recordBlock(block, time.Since(sendTime)-l.delay)
 	}
-	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount}
+	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount, LossCount: l.lossCount}
 	s.runAfter(l.delay, func() {
 		if err := l.queues[class].HandleAck(ack); err != nil {
 			panic(err)

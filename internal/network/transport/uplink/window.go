@@ -15,6 +15,9 @@ const (
 	minDecreaseRatio = 0.5
 	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
 	minQueueDuration = 20 * time.Millisecond
+	// Below starvedShare of its part of the path's rate, a window's target rises by up to maxStarvedDelay. Otherwise jitter,
+	// or a window with a slightly higher target, would drive it to its minimum.
+	starvedShare, maxStarvedDelay = 0.3, 25 * time.Millisecond
 	// lossDecreaseRatio applies to the bytes in flight when they have overflowed a router's buffer.
 	lossDecreaseRatio = 0.75
 
@@ -48,6 +51,8 @@ type delaySample struct {
 	ackedSize float64
 	// shareCount is the number of windows that grow into the same bottleneck.
 	shareCount int
+	// pathRate, unless 0, is the expected rate of the bottleneck in bytes per second.
+	pathRate float64
 	// canDecrease is unset if the delay may have a cause that this window does not control.
 	canDecrease bool
 }
@@ -99,24 +104,29 @@ func (w *window) applyRest(now time.Time) {
 	w.size, w.restTime = min(max(w.restSize, w.size/factor), w.size*factor), now
 }
 
-func (w *window) getTarget(baseRoundTrip time.Duration) time.Duration {
-	return w.targetDelay + baseRoundTrip/w.roundTripDivisor
+func (w *window) getTarget(sample delaySample) time.Duration {
+	target := w.targetDelay + sample.baseRoundTrip/w.roundTripDivisor
+	if sample.pathRate > 0 {
+		share := w.size / (sample.baseRoundTrip + target).Seconds() * float64(sample.shareCount) / sample.pathRate
+		target += time.Duration(float64(maxStarvedDelay) * max(1-share/starvedShare, 0))
+	}
+	return target
 }
 
 // addSample adjusts the window. inFlight is its use before the acknowledgment.
 func (w *window) addSample(sample delaySample, inFlight float64) {
-	target := w.getTarget(sample.baseRoundTrip)
+	target := w.getTarget(sample)
 	if sample.queueDelay > target/2 && sample.canDecrease {
 		w.queueTime = sample.now
 	}
 	switch {
 	case sample.queueDelay <= target:
 		w.excessStart, w.yieldTime, w.competeEnd = time.Time{}, time.Time{}, time.Time{}
-		w.increase(sample)
+		w.increase(sample, target)
 	case w.canCompete && w.compete(sample):
 	case !sample.canDecrease || !sample.sendTime.After(w.decreaseTime):
 	default:
-		w.decrease(sample, inFlight)
+		w.decrease(sample, target, inFlight)
 	}
 }
 
@@ -148,12 +158,14 @@ func (w *window) compete(sample delaySample) bool {
 	return !w.competeEnd.IsZero()
 }
 
-func (w *window) increase(sample delaySample) {
+func (w *window) increase(sample delaySample, target time.Duration) {
 	if w.limitTime.Before(sample.sendTime) {
 		return
 	}
 	increment := w.increment / float64(sample.shareCount)
 	roundTrip := sample.baseRoundTrip + w.targetDelay/2
+	// This much more in all windows of the bottleneck fills half of the distance to the target.
+	increment += w.size * float64(target-sample.queueDelay) / float64(2*roundTrip)
 	if roundCount := float64(sample.now.Sub(w.queueTime))/float64(roundTrip) - quietRoundCount; roundCount > 0 {
 		ratio := min(minGrowthRatio*math.Exp2(roundCount/growthRoundCount), 1)
 		if !w.decreaseTime.IsZero() {
@@ -165,7 +177,7 @@ func (w *window) increase(sample delaySample) {
 }
 
 // decrease leaves a queue of half of the target, if all windows of the bottleneck do the same.
-func (w *window) decrease(sample delaySample, inFlight float64) {
+func (w *window) decrease(sample delaySample, target time.Duration, inFlight float64) {
 	if w.excessStart.IsZero() {
 		w.excessStart, w.minExcessDelay = sample.now, sample.queueDelay
 	}
@@ -173,7 +185,7 @@ func (w *window) decrease(sample delaySample, inFlight float64) {
 	if sample.now.Sub(w.excessStart) < minQueueDuration {
 		return
 	}
-	remaining := sample.baseRoundTrip + w.getTarget(sample.baseRoundTrip)/2
+	remaining := sample.baseRoundTrip + target/2
 	ratio := max(float64(remaining)/float64(sample.baseRoundTrip+w.minExcessDelay), minDecreaseRatio)
 	w.size = max(min(w.size, 2*inFlight)*ratio, w.minSize)
 	w.decreaseTime, w.restTime, w.excessStart = sample.now, sample.now, time.Time{}
