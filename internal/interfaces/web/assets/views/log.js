@@ -45,7 +45,7 @@ function renderChange(change) {
   const link = renderRouteLink({ item: change.path }, { class: 'link' }, change.path);
   const subject = change.kind === 'merge' ? 'pmesh' : change.member;
   const details = [formatTime(change.timestamp), change.author_name, change.size !== undefined && formatSize(change.size), change.purge && describePurgeState(change.purge)];
-  const warning = change.stale_save && `This save removed changes by ${change.stale_save.members.join(', ')}, probably because the editor had older text open. They are in the file’s history.`;
+  const warning = change.stale_save && `This save may have removed changes by ${change.stale_save.members.join(', ')}, because the editor had an older version open. They are in the file’s history.`;
   return renderListItem(
     [html.strong(subject), ' ', predicates[change.kind](link, change), warning && renderNotice('warning', warning)],
     details.filter(Boolean).join(' · '),
