@@ -82,7 +82,7 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 	c.class = current.priority.selectClass(c.size)
 	_, c.startOffset = s.link.Stats()
 	c.endOffset = c.startOffset + int64(s.countRequestedBytes(current.priority)+c.size)
-	s.calls[c.id], q.busySources[s] = c, struct{}{}
+	s.calls[c.id], q.busySources[s], s.callTime = c, struct{}{}, c.sendTime
 	s.requestedBytes[current.priority] += c.size
 	q.bufferedBytes += c.size
 	s.retainLocked(d.key.project)
@@ -152,10 +152,7 @@ func (c *call) closeLocked() {
 func (c *call) releaseLocked() {
 	q := c.source.downloader
 	q.bufferedBytes -= c.size
-	for blocked := range q.blockedSources {
-		delete(q.blockedSources, blocked)
-		blocked.markReadyLocked()
-	}
+	q.wakeBlockedLocked()
 	for _, root := range c.blobs {
 		if q.reservations[root.Ref] == c {
 			delete(q.reservations, root.Ref)

@@ -23,6 +23,8 @@ func (s *source) dispatchLocked() {
 		switch {
 		case selected == nil:
 			s.queue.removeItem(first)
+		case !s.hasDownlinkRoomLocked(first.rank):
+			return
 		case !selected.isBatchable():
 			s.startCallLocked(first, []*unit{selected})
 			s.queue.putItem(first, first.download.getRank())

@@ -31,7 +31,7 @@ type Downloader struct {
 	edits                     map[fileKey]*download
 	pools                     [poolCount]pool
 	urgentPlans, backlogPlans planQueue
-	// readySources may be able to send a request. blockedSources wait until bufferedBytes falls.
+	// readySources may be able to send a request. blockedSources wait for the downlink or for memory.
 	readySources   []*source
 	blockedSources map[*source]struct{}
 	// busySources have open requests, which the monitor checks.

@@ -37,6 +37,7 @@ func (q *Downloader) startMonitorLocked() {
 				delete(q.busySources, s)
 			}
 		}
+		q.wakeBlockedLocked()
 		if q.isMonitorRunning = false; len(q.busySources) > 0 {
 			q.startMonitorLocked()
 		}

@@ -42,6 +42,8 @@ type source struct {
 	calls          map[uint64]*call
 	requestedBytes [priorityCount]int
 	batchCount     int
+	// callTime is that of the last request.
+	callTime time.Time
 	// retainTimes holds when the link was last retained for each project.
 	retainTimes map[claim.ProjectID]time.Time
 	// deliveredBytes and deliverySeconds are decaying sums whose ratio is the source's speed.

@@ -37,8 +37,9 @@ const (
 
 // Mesh is a set of nodes. Nodes[0] is the founder.
 type Mesh struct {
-	Nodes []*Node
-	t     *testing.T
+	Nodes     []*Node
+	t         *testing.T
+	chunkSize int
 
 	// connectionMutex guards connections, and the isRunning and isOffline of each node.
 	connectionMutex sync.Mutex
@@ -52,10 +53,15 @@ type Mesh struct {
 // Run calls test with nodeCount running nodes whose catalogs are synced, and then stops them.
 // The calling test must not be parallel.
 func Run(t *testing.T, nodeCount int, test func(t *testing.T, mesh *Mesh)) {
+	RunWithChunkSize(t, nodeCount, ChunkSize, test)
+}
+
+// RunWithChunkSize is Run for a mesh with another mean chunk size.
+func RunWithChunkSize(t *testing.T, nodeCount, chunkSize int, test func(t *testing.T, mesh *Mesh)) {
 	// The race detector crashes if two threads fire timers of one bubble at once (go.dev/issue/78156).
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		mesh := &Mesh{t: t, conditions: map[[2]*Node]Conditions{}}
+		mesh := &Mesh{t: t, chunkSize: chunkSize, conditions: map[[2]*Node]Conditions{}}
 		for range nodeCount {
 			mesh.AddNode()
 		}

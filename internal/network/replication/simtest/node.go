@@ -39,6 +39,7 @@ type Node struct {
 	// CheckAccess, if set, replaces that of the catalog from the next Start.
 	CheckAccess catalog.AccessCheck
 
+	Bus       *event.Bus
 	Catalog   *catalog.Catalog
 	CatchUp   *catchup.Tracker
 	Store     *store.Store
@@ -73,7 +74,7 @@ func (m *Mesh) AddStoppedNode() *Node {
 		Name: fmt.Sprint("node", len(m.Nodes)), ID: claim.GetDeviceID(key), Key: key, Disk: faultfs.New(), Directory: m.t.TempDir(), mesh: m,
 	}
 	if len(m.Nodes) == 0 {
-		node.credentials.Mesh = catalog.Mesh{Founder: node.ID, FounderName: node.Name, FounderMemberName: node.Name, ChunkSize: ChunkSize}
+		node.credentials.Mesh = catalog.Mesh{Founder: node.ID, FounderName: node.Name, FounderMemberName: node.Name, ChunkSize: m.chunkSize}
 	} else {
 		body, credentials, err := m.Nodes[0].Catalog.BuildAdmission(catalog.Admission{Device: node.ID, DeviceName: node.Name, MemberName: node.Name}, time.Now())
 		testutil.RequireNoError(m.t, err)
@@ -94,6 +95,7 @@ func (n *Node) Start() {
 	logger, bus := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Name), &event.Bus{}
 	var engine atomic.Pointer[replication.Engine]
 	var err error
+	n.Bus = bus
 	n.Catalog, err = catalog.New(n.ID, n.credentials)
 	testutil.RequireNoError(t, err)
 	n.CatchUp, err = catchup.Open(n.Directory, logger)
@@ -112,7 +114,7 @@ func (n *Node) Start() {
 	policy := retention.NewPolicy(retention.PolicyOptions{
 		Self: n.ID, Store: n.Store, Fold: registers, Logger: logger, GetMode: func(project claim.ProjectID) catalog.Mode { return n.Catalog.GetMode(n.ID, project) },
 	})
-	n.Content, err = completeness.New(completeness.Options{Store: n.Store, Sets: n.Sets, Bus: bus, Policy: policy, ChunkSize: ChunkSize, Logger: logger})
+	n.Content, err = completeness.New(completeness.Options{Store: n.Store, Sets: n.Sets, Bus: bus, Policy: policy, ChunkSize: n.mesh.chunkSize, Logger: logger})
 	testutil.RequireNoError(t, err)
 	n.Replica, _, err = replica.Open(replica.Options{
 		Store: n.Store, Sets: n.Sets, Fold: registers, Content: n.Content, Bus: bus, Key: n.Key, CatalogID: n.Catalog.ProjectID(), Logger: logger,

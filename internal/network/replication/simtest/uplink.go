@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -10,10 +11,56 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
-// Household is a set of nodes on one LAN. What they send to other nodes in the content classes shares one uplink.
+// Household is a set of nodes on one LAN. What they send to other nodes in the content classes shares one uplink,
+// and what they receive shares a downlink of the same rate.
 type Household struct {
 	profile transport.Profile
 	uplink  uplink
+
+	mutex sync.Mutex
+	// downlinkIdleTime is when the blocks that are on their way have passed the downlink, less their latency.
+	downlinkIdleTime time.Time
+	receivedBytes    int64
+}
+
+// maxDownlinkDelays has the queue from which senders withhold each class, as the transport's windows make them do.
+var maxDownlinkDelays = [classCount]time.Duration{transport.ClassEdit: 50 * time.Millisecond, transport.ClassBulk: 20 * time.Millisecond}
+
+// ReceivedBytes returns the size of the content that has entered the household.
+func (h *Household) ReceivedBytes() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.receivedBytes
+}
+
+// addBlock returns how long the downlink delays a block whose first byte was sent at startTime.
+func (h *Household) addBlock(byteCount int, startTime time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.downlinkIdleTime.Before(startTime) {
+		h.downlinkIdleTime = startTime
+	}
+	h.downlinkIdleTime = h.downlinkIdleTime.Add(time.Duration(byteCount) * time.Second / time.Duration(h.profile.UploadRate))
+	h.receivedBytes += int64(byteCount)
+	return max(time.Until(h.downlinkIdleTime), 0)
+}
+
+// findDestination returns the household whose downlink the message takes, or nil.
+func (m *contentMessage) findDestination() *Household {
+	if m.link.findHousehold() == nil {
+		return nil
+	}
+	return m.link.remote.household.Load()
+}
+
+func (m *contentMessage) isWithheld() bool {
+	destination := m.findDestination()
+	if destination == nil || m.remainingSize == 0 {
+		return false
+	}
+	destination.mutex.Lock()
+	defer destination.mutex.Unlock()
+	return time.Until(destination.downlinkIdleTime) > maxDownlinkDelays[m.class]
 }
 
 // CreateHousehold links nodes by a LAN, and gives them an uplink of bytesPerSecond, which they announce.
@@ -91,23 +138,30 @@ func (l *link) SendContent(message []byte, priority transport.Priority, onDone f
 }
 
 func (u *uplink) sendMessages() {
-	for next := u.selectMessage(); next != nil; next = u.selectMessage() {
-		if u.sendBlock(next) && next.onDone != nil {
+	const retryDelay = 2 * time.Millisecond
+	for next, isEmpty := u.selectMessage(); !isEmpty; next, isEmpty = u.selectMessage() {
+		if next == nil {
+			time.Sleep(retryDelay/2 + rand.N(retryDelay))
+		} else if u.sendBlock(next) && next.onDone != nil {
 			next.onDone()
 		}
 	}
 }
 
-// selectMessage prefers the messages that were canceled, which take no time.
-func (u *uplink) selectMessage() *contentMessage {
+// selectMessage prefers the messages that were canceled, which take no time. It returns nil if all are withheld.
+func (u *uplink) selectMessage() (selected *contentMessage, isEmpty bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.isSending = len(u.messages) > 0; !u.isSending {
-		return nil
+	u.isSending = len(u.messages) > 0
+	for _, next := range u.messages {
+		if next.remainingSize == 0 || next.link.ctx.Err() != nil {
+			return next, false
+		}
+		if (selected == nil || cmp.Or(cmp.Compare(next.class, selected.class), next.deadline.Compare(selected.deadline)) < 0) && !next.isWithheld() {
+			selected = next
+		}
 	}
-	return slices.MinFunc(u.messages, func(left, right *contentMessage) int {
-		return cmp.Or(cmp.Compare(min(left.remainingSize, 1), min(right.remainingSize, 1)), cmp.Compare(left.class, right.class), left.deadline.Compare(right.deadline))
-	})
+	return selected, !u.isSending
 }
 
 // sendBlock reports whether the message has left the queue.
@@ -120,7 +174,7 @@ func (u *uplink) sendBlock(m *contentMessage) (isDone bool) {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	blockSize := m.remainingSize
+	blockSize, startTime := m.remainingSize, time.Now()
 	if rate > 0 && blockSize > 0 {
 		blockSize = min(blockSize, max(rate/blocksPerSecond, minBlockSize), maxBlockSize)
 		u.mutex.Unlock()
@@ -131,6 +185,9 @@ func (u *uplink) sendBlock(m *contentMessage) (isDone bool) {
 		m.remainingSize = 0
 	} else if m.remainingSize > 0 {
 		arrived := queuedMessage{size: blockSize, arrivalTime: time.Now().Add(conditions.Delay)}
+		if destination := m.findDestination(); destination != nil {
+			arrived.arrivalTime = arrived.arrivalTime.Add(destination.addBlock(blockSize, startTime))
+		}
 		if m.remainingSize, u.sentBytes = m.remainingSize-blockSize, u.sentBytes+int64(blockSize); m.remainingSize == 0 {
 			arrived.data = m.data
 		}
