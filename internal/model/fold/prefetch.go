@@ -9,6 +9,8 @@ import (
 const (
 	// minPrefetchCount is the number of operations from which a transaction prefetches its rows.
 	minPrefetchCount = 128
+	// maxClaimPrefetchCount bounds the memory for one claim. No command puts that many operations in one.
+	maxClaimPrefetchCount = 16 << 10
 	// operationsPerCachedLookup is about how many operations prefetching examines in the time of one lookup.
 	operationsPerCachedLookup = 4
 )
@@ -20,7 +22,7 @@ func (t *transaction) prefetchRows(claims []*claim.Claim) {
 	for _, addKeys := range []func(*prefetcher, *claim.Claim, *claim.Operation){(*prefetcher).addRegisterKeys, (*prefetcher).addRecordKeys} {
 		p := prefetcher{transaction: t}
 		for _, c := range claims {
-			for index := range c.Operations {
+			for index := range min(len(c.Operations), maxClaimPrefetchCount) {
 				addKeys(&p, c, &c.Operations[index])
 			}
 		}

@@ -76,6 +76,7 @@ func (d *silenceDetector) checkPings() {
 	for s, sent := range d.pings {
 		if heardTime := s.link.LastHeard(); !heardTime.Before(sent.sendTime) {
 			if sent.isSilent {
+				d.engine.options.Logger.Debug("a neighbor answered late", "device", s.link.Remote(), "duration", heardTime.Sub(sent.sendTime))
 				d.lateAnswerTimeout, d.lateAnswerExpiry = min(2*heardTime.Sub(sent.sendTime), maxAnswerTimeout), now.Add(lateAnswerLifetime)
 			}
 			d.forgetSessionLocked(s)
@@ -84,6 +85,7 @@ func (d *silenceDetector) checkPings() {
 		if !now.Before(sent.deadline) {
 			if sent.deadline = now.Add(silencePollInterval); isOnTime && !sent.isSilent {
 				sent.isSilent = true
+				d.engine.options.Logger.Debug("passing over a silent neighbor", "device", s.link.Remote())
 				d.engine.topology.setSilent(s.link.Remote(), true)
 			}
 		}
