@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 )
 
 const (
@@ -16,11 +17,13 @@ const (
 
 // jobPool implements engine.JobRunner. Footage has its own workers, so it never delays a smaller file.
 type jobPool struct {
-	notify  func()
-	workers sync.WaitGroup
+	notify func()
+	// isRotational makes all bulk jobs share one worker, because two sequential readers turn into seeks.
+	isRotational bool
+	workers      sync.WaitGroup
 
-	mutex         sync.Mutex
-	medium, large jobQueue
+	mutex                     sync.Mutex
+	medium, large, sequential jobQueue
 }
 
 type jobQueue struct {
@@ -28,8 +31,8 @@ type jobQueue struct {
 	pending         workqueue.PriorityList[func()]
 }
 
-func newJobPool(workerCount int, notify func()) *jobPool {
-	pool := &jobPool{notify: notify}
+func newJobPool(workerCount int, isRotational bool, notify func()) *jobPool {
+	pool := &jobPool{notify: notify, isRotational: isRotational, sequential: jobQueue{idleWorkerCount: 1}}
 	pool.medium.idleWorkerCount, pool.large.idleWorkerCount = min(max(workerCount/2, 1), maxMediumWorkerCount), largeWorkerCount
 	return pool
 }
@@ -42,6 +45,9 @@ func (p *jobPool) Submit(size int64, isUrgent bool, run func()) {
 	}
 	if !isUrgent {
 		priority += 64
+	}
+	if !isUrgent && p.isRotational {
+		queue = &p.sequential
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -73,3 +79,13 @@ func (p *jobPool) takeJob(queue *jobQueue) func() {
 func (p *jobPool) wait() { p.workers.Wait() }
 
 func getSizeClass(size int64) int { return bits.Len64(uint64(size)) }
+
+func (f *Folder) isOnRotationalDisk() bool {
+	root, err := f.manager.options.OpenRoot(f.LocalPath)
+	if err != nil {
+		return false // The engine reports it.
+	}
+	defer root.Close()
+	info, err := root.Stat(".")
+	return err == nil && localfs.IsRotational(info.Device)
+}

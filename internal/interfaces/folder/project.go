@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ type peerProject struct {
 	peer         *peer.Peer
 	folder       *Folder
 	id           claim.ProjectID
+	chunker      *tree.Chunker
 	subscription *event.Subscription
 	// requests hands versions to the fetcher, which waits while its own queue is full.
 	group         *workqueue.Group
@@ -38,8 +40,8 @@ type peerProject struct {
 	lastCopies    lastCopySearch
 }
 
-func newPeerProject(f *Folder) *peerProject {
-	p := &peerProject{peer: f.peer, folder: f, id: f.Project, group: workqueue.NewGroup()}
+func newPeerProject(f *Folder, chunker *tree.Chunker) *peerProject {
+	p := &peerProject{peer: f.peer, folder: f, id: f.Project, chunker: chunker, group: workqueue.NewGroup()}
 	p.subscription = f.peer.Bus().Subscribe(event.Filter{Project: p.id, Types: []event.Type{event.Applied, event.TreeComplete, event.MergeEnded, event.RetentionChanged}}, maxQueuedEvents)
 	p.requests = p.group.NewQueue()
 	return p
@@ -101,6 +103,10 @@ func (p *peerProject) RequestReconciliation() {
 }
 
 func (p *peerProject) NewWriter() engine.Writer { return p.peer.Content().NewWriter(p.id) }
+
+func (p *peerProject) ComputeRoot(source io.Reader) (tree.Root, error) {
+	return p.chunker.ComputeRoot(source)
+}
 
 func (p *peerProject) OpenTree(root tree.Root) (leaf.Reader, error) {
 	return p.peer.Content().OpenTree(p.id, root)

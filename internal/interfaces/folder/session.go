@@ -21,6 +21,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 	descriptorsPerWorker = 48
 	// retentionPauseFactor times the duration of a failed attempt to keep or pin the files passes before the next.
 	retentionPauseFactor = 50
+	// memoryReleaseInterval bounds the part of a large state file that is in memory.
+	memoryReleaseInterval = time.Second
 	// programTimeout is how long the first attempt waits for the files that other programs are writing.
 	programTimeout = 3 * time.Second
 )
@@ -58,8 +61,9 @@ type session struct {
 	retentionErr       error
 	retentionRetryTime time.Time
 	// retainedRules are those of the last attempt.
-	retainedRules *ignore.Rules
-	startTime     time.Time
+	retainedRules     *ignore.Rules
+	memoryReleaseTime time.Time
+	startTime         time.Time
 }
 
 // rootWatcher is a watcher that takes paths relative to rootPath.
@@ -83,15 +87,16 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	options, workerCount := f.manager.options, min(max(localfs.GetDescriptorLimit()/descriptorsPerWorker, 2), maxWorkerCount)
-	s := &session{Folder: f, startTime: time.Now(), records: records, project: newPeerProject(f), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
-	defer s.project.close()
-	defer s.watcher.Close()
-	jobs := newJobPool(workerCount, f.wake.Notify)
-	units := s.newUnitHandler()
-	verifier, stopVerifier, err := s.startVerifier(ctx, units)
+	chunker, err := tree.NewChunker(f.peer.Catalog().Mesh().ChunkSize)
 	if err != nil {
 		return err
 	}
+	s := &session{Folder: f, startTime: time.Now(), records: records, project: newPeerProject(f, chunker), watcher: rootWatcher{watch.New(options.WatchLimits, f.wake.Notify), f.LocalPath}}
+	defer s.project.close()
+	defer s.watcher.Close()
+	jobs := newJobPool(workerCount, f.isOnRotationalDisk(), f.wake.Notify)
+	units := s.newUnitHandler()
+	verifier, stopVerifier := s.startVerifier(ctx, units)
 	defer stopVerifier()
 	if s.lockFiles, err = f.newLockFileSyncer(s.isLockFileIgnored); err != nil {
 		return err
@@ -155,6 +160,10 @@ func (s *session) runStep(ctx context.Context) error {
 	next, err := s.engine.Step()
 	if err != nil {
 		return err
+	}
+	if time.Since(s.memoryReleaseTime) > memoryReleaseInterval {
+		s.memoryReleaseTime = time.Now()
+		s.records.ReleaseMemory()
 	}
 	if s.engine.GetRules() != s.retainedRules {
 		s.runLocked(func() { s.hasRetainedFiles = false })

@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 )
 
@@ -38,8 +39,8 @@ func (f *Folder) GetStatus() Status {
 	isRetaining := !f.session.hasRetainedFiles && progress.WaitCounts[plan.CauseBusy] == 0
 	progress.IsIdle = progress.IsIdle && f.finishedScans == f.requestedScans && !isRetaining
 	status := Status{HeldDeleteCount: progress.HeldDeleteCount, Problems: progress.Problems, ProblemCount: progress.ProblemCount}
-	lockProblems := f.session.listLockFileProblems()
-	status.Problems, status.ProblemCount = slices.Concat(lockProblems, status.Problems), status.ProblemCount+len(lockProblems)
+	notices := slices.Concat(f.session.listLockFileProblems(), f.session.listRuleProblems())
+	status.Problems, status.ProblemCount = slices.Concat(notices, status.Problems), status.ProblemCount+len(notices)
 	status.Problems = status.Problems[:min(len(status.Problems), engine.MaxListedProblems)]
 	status.State, status.Reason = progress.GetState()
 	if status.State == apitype.FolderSynced && !f.session.hasRetainedFiles {
@@ -59,4 +60,13 @@ func (f *Folder) IsScanning() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return max(f.finishedScans, f.failedScans) != f.requestedScans
+}
+
+func (s *session) listRuleProblems() (problems []engine.Problem) {
+	if rules := s.engine.GetRules(); rules != nil {
+		for _, warning := range rules.ListWarnings() {
+			problems = append(problems, engine.Problem{Path: ignore.FileName, Reason: warning})
+		}
+	}
+	return problems
 }

@@ -37,14 +37,10 @@ func (s *session) newUnitHandler() *unit.Handler {
 }
 
 // startVerifier returns a running verifier that reports each change as an event of the watcher.
-func (s *session) startVerifier(ctx context.Context, units *unit.Handler) (verifier *unit.Verifier, stop func(), err error) {
-	chunker, err := tree.NewChunker(s.peer.Catalog().Mesh().ChunkSize)
-	if err != nil {
-		return nil, nil, err
-	}
+func (s *session) startVerifier(ctx context.Context, units *unit.Handler) (verifier *unit.Verifier, stop func()) {
 	verifier = units.NewVerifier(unit.VerifierOptions{
 		OpenRoot: func() (localfs.Directory, error) { return s.manager.options.OpenRoot(s.LocalPath) },
-		Chunker:  chunker,
+		Chunker:  s.project.chunker,
 		ReportChange: func(changed unit.UnreadLeaf) {
 			s.watcher.AddEvent(watch.Event{Directory: changed.WatchLabel, Name: path.Base(changed.LocalPath), IsWrite: true})
 		},
@@ -55,7 +51,7 @@ func (s *session) startVerifier(ctx context.Context, units *unit.Handler) (verif
 	return verifier, func() {
 		cancel()
 		running.Wait()
-	}, nil
+	}
 }
 
 func (p *peerProject) getAvailability(version state.Version) (unit.Availability, error) {

@@ -57,3 +57,13 @@ func GetGrowthDelay(size int64, growthAge time.Duration) time.Duration {
 	}
 	return min(time.Duration(size/bytesPerSecond)*time.Second, maxDelay)
 }
+
+// GetRepeatInterval returns the least time between two versions of a file that keeps being modified in place, because
+// each costs its author a read, and each folder a write, of all its size bytes.
+func GetRepeatInterval(size int64) time.Duration {
+	const bytesPerSecond, maxInterval = 10_000_000, time.Minute
+	if size <= MaxMediumSize {
+		return 0
+	}
+	return min(time.Duration(size/bytesPerSecond)*time.Second, maxInterval)
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
 // pin keeps a writer open while a node needs what it has stored.
@@ -48,6 +50,8 @@ type job struct {
 	// isFinished is set once the engine has taken the job from the finished list, and may read the fields below.
 	isFinished bool
 	content    claim.Content
+	// isVerified reports that a read has found the recorded bytes, and has not stored them.
+	isVerified bool
 	pin        *pin
 	staged     localfs.StatSignature
 	err        error
@@ -107,15 +111,52 @@ func (e *Engine) runInDirectory(rootInfo localfs.Info, steps []pathStep, run fun
 
 func (e *Engine) startRead(operation plan.Operation) {
 	node := operation.Node
-	local, known := node.Local, describeNode(node)
+	local, known, isProbablyUnchanged := node.Local, describeNode(node), e.isProbablyUnchanged(node)
 	e.startJob(node, local.Parent, jobKey{signature: local.StatSignature}, func(ctx context.Context, running *job, parent *directory) (err error) {
 		at := parent.completeLocation(known, local.LocalName, local.Name)
+		options := leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: operation.AllowsWriter}
+		if isProbablyUnchanged {
+			running.content, err = e.options.Leaves.Read(ctx, at, options, hashingWriter{e.options.Project})
+			if running.isVerified = err == nil && running.content.Root == known.Known.Root; running.isVerified || err != nil {
+				return err
+			}
+		}
 		running.pin = newPin(e.options.Project.NewWriter())
-		if running.content, err = e.options.Leaves.Read(ctx, at, leaf.ReadOptions{Expected: local.StatSignature, AllowsWriter: operation.AllowsWriter}, running.pin.writer); err != nil {
+		if running.content, err = e.options.Leaves.Read(ctx, at, options, running.pin.writer); err != nil {
 			return err
 		}
 		return running.pin.writer.Flush(ctx)
 	})
+}
+
+// isProbablyUnchanged reports whether a file seems to have had only a rename, a link or a chmod, and the store has its bytes.
+// Storing those again would also read them back.
+func (e *Engine) isProbablyUnchanged(node *plan.Node) bool {
+	local, record := node.Local, node.Synced
+	if record == nil || local.Content != nil || local.Kind != localfs.KindFile || local.Inode == 0 || local.Signature != 0 || hasStoredSidecar(node) {
+		return false
+	}
+	recorded := record.StatSignature
+	return local.Size == recorded.Size && local.ModTime == recorded.ModTime && e.store.IsComplete(record.Content.Root)
+}
+
+// hashingWriter is a leaf.Writer that stores nothing.
+type hashingWriter struct{ content Content }
+
+func (w hashingWriter) WriteFile(ctx context.Context, source io.Reader) (tree.Root, error) {
+	return w.content.ComputeRoot(contextReader{ctx, source})
+}
+
+type contextReader struct {
+	ctx    context.Context
+	source io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.source.Read(buffer)
 }
 
 func (e *Engine) startWrite(node *plan.Node, key jobKey) {
@@ -141,6 +182,11 @@ func (e *Engine) collectJobs() {
 		case finished.err != nil:
 			e.discardJob(node)
 			node.Failure = e.classifyError(finished.err, finished.elapsed)
+		case finished.isVerified:
+			local := *node.Local
+			local.Content = &finished.content
+			e.trees.SetLocal(node, &local)
+			e.discardJob(node)
 		case finished.pin != nil:
 			e.finishRead(node, finished.content, finished.pin)
 			e.discardJob(node)

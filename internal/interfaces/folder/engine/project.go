@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"io"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
@@ -40,9 +41,11 @@ type Claims interface {
 	HasCaughtUp() bool
 }
 
-// Content is the part of a Project that holds bytes. NewWriter and OpenTree are safe for concurrent use.
+// Content is the part of a Project that holds bytes. NewWriter, ComputeRoot and OpenTree are safe for concurrent use.
 type Content interface {
 	NewWriter() Writer
+	// ComputeRoot returns the root that a Writer would, and stores nothing.
+	ComputeRoot(source io.Reader) (tree.Root, error)
 	OpenTree(root tree.Root) (leaf.Reader, error)
 	// ReadTreeAt is io.ReaderAt for a complete tree.
 	ReadTreeAt(root tree.Root, buffer []byte, offset int64) (int, error)

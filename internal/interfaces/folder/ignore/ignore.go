@@ -39,6 +39,7 @@ type Rules struct {
 	// files has the rules of each file, after the defaults.
 	files                          [][]rule
 	systemFiles, systemDirectories []rule
+	warnings                       []string
 }
 
 // JoinTexts returns the text for Parse that excludes whatever one of texts does. Each may be a result of JoinTexts.
@@ -53,6 +54,7 @@ func JoinTexts(texts []string) string {
 func Parse(text string) *Rules {
 	rules := &Rules{systemFiles: parseRules(strings.Split(systemFilePatterns, " ")), systemDirectories: parseRules(strings.Split(systemDirectoryPatterns, " "))}
 	for fileText := range strings.SplitSeq(text, textSeparator) {
+		rules.addWarnings(splitLines(fileText))
 		rules.files = append(rules.files, parseRules(slices.Concat(ListSystemPatterns(), saverule.ListTemporaryPatterns(), splitLines(fileText))))
 	}
 	return rules

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 func TestRules(t *testing.T) {
@@ -54,5 +56,14 @@ func BenchmarkIsIgnored(b *testing.B) {
 		for _, path := range paths {
 			rules.IsIgnored(path, false)
 		}
+	}
+}
+
+func TestRulesThatCannotMatchGetAWarning(t *testing.T) {
+	for line, expected := range map[string]int{
+		`Render Cache\`: 1, `Render Cache\Previews`: 1, `./Render Cache/`: 1, `!../x`: 1, `a//b`: 1, `[a`: 1, `/`: 1,
+		`/Render Cache/`: 0, `\#notes`: 0, `a\ `: 0, `a\\b`: 0, `# ./comment\`: 0, `.*`: 0, `**/x`: 0, ``: 0,
+	} {
+		testutil.RequireIdentical(t, line, expected, len(Parse(line).ListWarnings()))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
@@ -55,6 +56,16 @@ func getGrowthDelay(now, growthTime time.Time, signature, synced localfs.StatSig
 		return 0
 	}
 	return getRemainingDelay(now, signature, saverule.GetGrowthDelay(signature.Size, now.Sub(growthTime)))
+}
+
+// getRepeatDelay returns the time until a file may be read whose recorded version is an edit on this disk too.
+func getRepeatDelay(now time.Time, signature localfs.StatSignature, record *state.Record) time.Duration {
+	recorded := record.StatSignature
+	isPatched := signature.Kind == localfs.KindFile && signature.Inode == recorded.Inode && signature.Size == recorded.Size && signature.ModTime != recorded.ModTime
+	if !isPatched || record.Ancestry.Base.IsZero() {
+		return 0
+	}
+	return getRemainingDelay(now, recorded, saverule.GetRepeatInterval(signature.Size))
 }
 
 // GetDebounceInterval returns the time until a file may be published.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -66,5 +67,26 @@ func TestGrowingFileIsReadLessOftenTheLargerItIs(t *testing.T) {
 		synced := localfs.StatSignature{Size: test.size}
 		signature := localfs.StatSignature{Size: test.size + test.growth, ChangeTime: now.UnixNano()}
 		testutil.RequireIdentical(t, name, test.expected, getGrowthDelay(now, now.Add(-test.growthAge), signature, synced))
+	}
+}
+
+func TestLargeFileThatKeepsChangingInPlaceIsReadLessOften(t *testing.T) {
+	now := time.Unix(1_800_000_000, 1)
+	for name, test := range map[string]struct {
+		size                int64
+		isEdit              bool
+		recordAge, expected time.Duration
+	}{
+		"small file":    {1e6, true, time.Second, 0},
+		"first edit":    {2e8, false, time.Second, 0},
+		"repeated edit": {2e8, true, 5 * time.Second, 15 * time.Second},
+		"very large":    {1e12, true, 5 * time.Second, 55 * time.Second},
+		"after a pause": {2e8, true, time.Minute, 0},
+	} {
+		record := &state.Record{StatSignature: localfs.StatSignature{Size: test.size, ChangeTime: now.Add(-test.recordAge).UnixNano()}}
+		if test.isEdit {
+			record.Ancestry.Base[0] = 1
+		}
+		testutil.RequireIdentical(t, name, test.expected, getRepeatDelay(now, localfs.StatSignature{Size: test.size, ModTime: 1}, record))
 	}
 }

@@ -106,7 +106,7 @@ func (p *Planner) planRead(node *Node) Operation {
 	signature := node.Local.StatSignature
 	delay := getReadDelay(p.Now, signature)
 	if node.Synced != nil {
-		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, signature, node.Synced.StatSignature))
+		delay = max(delay, getGrowthDelay(p.Now, node.GrowthTime, signature, node.Synced.StatSignature), getRepeatDelay(p.Now, signature, node.Synced))
 	}
 	if delay > 0 {
 		return p.waitForProgram(delay)

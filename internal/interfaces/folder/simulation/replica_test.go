@@ -208,6 +208,11 @@ func (r *replica) OpenTree(root tree.Root) (leaf.Reader, error) {
 	return treeReader{strings.NewReader(r.contents[root])}, nil
 }
 
+func (r *replica) ComputeRoot(source io.Reader) (tree.Root, error) {
+	data, err := io.ReadAll(source)
+	return tree.ComputeChunkRoot(data), err
+}
+
 func (r *replica) ReadTreeAt(root tree.Root, buffer []byte, offset int64) (int, error) {
 	return strings.NewReader(r.contents[root]).ReadAt(buffer, offset)
 }
