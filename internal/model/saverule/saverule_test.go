@@ -1,6 +1,7 @@
 package saverule
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -50,4 +51,16 @@ func TestNamesOfASaveByRename(t *testing.T) {
 		testutil.RequireIdentical(t, name, expected.isTemporary, IsTemporaryNameOf(name, "take1.blend"))
 		testutil.RequireIdentical(t, name, expected.isBackup, IsBackupName(name, "take1.blend"))
 	}
+}
+
+func TestGeneratedLockFileIsRecognized(t *testing.T) {
+	for _, holderName := range []string{"ben on laptop", strings.Repeat("🎬", 300)} {
+		avid := GenerateLockFile("reel.lck", holderName)
+		testutil.RequireEqual(t, 510, len(avid))
+		for _, data := range []string{avid, GenerateLockFile("cut.prlock", holderName)} {
+			testutil.RequireEqual(t, true, IsGeneratedLockFile(data) && len(data) <= MaxGeneratedLockSize)
+		}
+	}
+	testutil.RequireEqual(t, "b\x00e\x00n\x00", GenerateLockFile("reel.lck", "ben")[:6])
+	testutil.RequireEqual(t, false, IsGeneratedLockFile("s\x00u\x00i\x00t\x00e\x00\x00\x00"))
 }
