@@ -106,8 +106,8 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	if err := r.readFull(r.class, message.data[message.receivedSize:][:header.length]); err != nil {
 		return err
 	}
-	if r.class == ClassBulk && r.link.IsSlow() {
-		r.link.transport.sources.countLink(&r.sourceEpoch)
+	if r.link.IsSlow() {
+		r.link.transport.sources[r.class].countLink(&r.sourceEpoch)
 	}
 	r.acknowledgeBlock()
 	if message.receivedSize += header.length; message.receivedSize < len(message.data) {
@@ -191,7 +191,7 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 	r.ackedCount = r.blockCount
 	payload := []byte{byte(r.class)}
 	for _, value := range []int64{
-		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), r.link.transport.sources.getCount(),
+		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), r.link.transport.sources[r.class].getCount(),
 	} {
 		payload = binary.AppendUvarint(payload, uint64(value))
 	}
@@ -231,8 +231,8 @@ func (l *Link) handleBlockAck(payload []byte) error {
 // sourceEpochDuration is the period over which a sourceCounter counts.
 const sourceEpochDuration = 500 * time.Millisecond
 
-// sourceCounter counts the links outside the LAN that deliver bulk data. Their senders divide the growth of their
-// windows by that number, so together they load the downlink like one. The zero value is ready for use.
+// sourceCounter counts the links outside the LAN that deliver blocks of one class. Their senders divide the floors and the
+// growth of their windows by that number, so together they load the downlink like one. The zero value is ready for use.
 type sourceCounter struct {
 	mutex                       sync.Mutex
 	epoch                       int64

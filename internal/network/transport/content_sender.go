@@ -168,7 +168,9 @@ func (l *Link) describePath() uplink.Path {
 	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
 	path := uplink.Path{IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &t.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window}
 	if path.IsShared {
-		path.UploadRate, path.DownloadRate = t.GetProfile(t.self).UploadRate, t.GetProfile(l.remote).DownloadRate
+		own, remote := t.GetProfile(t.self), t.GetProfile(l.remote)
+		path.UploadRate, path.DownloadRate = own.UploadRate, remote.DownloadRate
+		path.IsUplinkBufferShort, path.IsDownlinkBufferShort = own.HasShortBuffer, remote.HasShortBuffer
 	}
 	return path
 }

@@ -106,7 +106,7 @@ func TestKeepAliveOfEitherSideIsHeardByBoth(t *testing.T) {
 }
 
 func TestProfileReachesNeighborsAndSurvivesARestart(t *testing.T) {
-	expected := Profile{Household: 7, UploadRate: 4 << 20, DownloadRate: 16 << 20}
+	expected := Profile{Household: 7, UploadRate: 4 << 20, DownloadRate: 16 << 20, HasShortBuffer: true}
 	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
 	a.location.updateState(func(state *locationState) { state.profile = expected })
 	b.location.updateState(func(state *locationState) { state.profile.Household = expected.Household })

@@ -111,6 +111,9 @@ func (l *Link) handleFrame(received frame) error {
 			l.requestBulkStream()
 		}
 		return nil
+	case frameOverflow:
+		l.hasRemoteOverflowed.Store(true)
+		return nil
 	case framePing, framePong:
 		return l.handleProbe(received)
 	case frameFlags:

@@ -30,6 +30,7 @@ const (
 	frameReceiveWindow
 	frameBlockAck
 	frameBulkRequest
+	frameOverflow
 
 	frameKindBits = 4
 )

@@ -69,6 +69,9 @@ type Link struct {
 	contentSenders                 [classCount]contentSender
 	contentReceivers               [classCount]contentReceiver
 	isBulkRequested, hasBulkStream atomic.Bool
+	// hasReportedOverflow belongs to the sweeper, and hasRemoteOverflowed is the same state of the remote.
+	hasReportedOverflow bool
+	hasRemoteOverflowed atomic.Bool
 	// bulkConn is nil unless the bulk stream has a connection of its own.
 	bulkConn  atomic.Pointer[network.Conn]
 	callCount atomic.Int64
@@ -124,7 +127,8 @@ func newLink(h *handshake) *Link {
 		l.contentSenders[class].link, l.contentReceivers[class].link, l.contentReceivers[class].class = l, l, class
 	}
 	edits, bulk := &l.contentSenders[ClassEdit], &l.contentSenders[ClassBulk]
-	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.describePath(), edits.startWriter, bulk.startWriter)
+	l.scheduledPath = l.describePath()
+	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.scheduledPath, edits.startWriter, bulk.startWriter)
 	return l
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
 // Profile is what a device announces about its link to the internet.
@@ -65,6 +66,10 @@ func (p *profiler) updateProfile(links []*Link) {
 	if rate != known && profile.UploadRate > 0 && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
 		profile.DownloadRate, p.downloadChangeTime = rate, time.Now()
 	}
+	// A fast link's buffer holds an edit, and the losses on the way to it are those of slow senders.
+	if p.exchangeOverflows(links) && !household.HasShortBuffer && household.UploadRate > 0 && household.UploadRate < uplink.FastRate {
+		profile.HasShortBuffer = true
+	}
 	if profile != state.profile {
 		location.updateState(func(state *locationState) { state.profile = profile })
 	}
@@ -95,6 +100,22 @@ func (p *profiler) advanceProbe(profile Profile) (isKnown bool) {
 		})
 	}
 	return isKnown
+}
+
+// exchangeOverflows tells each receiver once that packets to it were lost. It reports whether this device's router has
+// probably dropped some: on its uplink, or from several senders. Each sender would otherwise learn that by a loss of its own.
+func (p *profiler) exchangeOverflows(links []*Link) (isBufferShort bool) {
+	senderCount := 0
+	for _, link := range links {
+		if !link.hasReportedOverflow && link.IsSlow() && link.contentSenders[ClassEdit].queue.GetStatus().HasOverflowed {
+			link.hasReportedOverflow = true
+			link.sendFrame(frameOverflow, nil)
+		}
+		if link.hasRemoteOverflowed.Load() {
+			senderCount++
+		}
+	}
+	return senderCount > 1 || p.transport.scheduler.HasOverflowed()
 }
 
 func (p *profiler) measureRates(links []*Link) {

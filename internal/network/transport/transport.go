@@ -110,7 +110,7 @@ type Transport struct {
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
 	scheduler                  *uplink.Scheduler
-	sources                    sourceCounter
+	sources                    [classCount]sourceCounter
 	heartbeats                 heartbeats
 	profiler                   profiler
 

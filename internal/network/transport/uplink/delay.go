@@ -14,7 +14,7 @@ type Ack struct {
 	BlockCount int64
 	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
 	Clock, HoldTime time.Duration
-	// SourceCount is the number of links outside the LAN on which the receiver gets bulk data.
+	// SourceCount is the number of links outside the LAN on which the receiver gets blocks of this class.
 	SourceCount int
 	// The sender adds TCP's smoothed round trip and the number of segments that it has lost so far. Both are 0 if unknown.
 	KernelRoundTrip time.Duration

@@ -10,7 +10,8 @@ const millisecond = time.Millisecond
 
 // householdCase has deviceCount devices on one link, each with bulk data to or from remoteCount fast devices.
 type householdCase struct {
-	isUpload                 bool
+	// isSporadic makes each link send 200 kB of bulk data, pause for a few seconds, and so on.
+	isUpload, isSporadic     bool
 	megabits, editRate       float64
 	deviceCount, remoteCount int
 	// Every second remote device has farRoundTrip.
@@ -43,8 +44,15 @@ func (c householdCase) start(s *simulation) {
 			roundTrip = cmp.Or(c.farRoundTrip, roundTrip)
 		}
 		link := s.addLink(schedulers[sender], uplink, downlink, roundTrip)
+		for _, queue := range link.queues[ClassEdit:] {
+			queue.SetPath(Path{IsShared: true, RoundTrip: roundTrip, IsUplinkBufferShort: c.buffer > 0 && c.isUpload, IsDownlinkBufferShort: c.buffer > 0 && !c.isUpload})
+		}
 		link.jitter, link.sourceCount, links = c.jitter, sourceCount, append(links, link)
-		link.fillWithBulk(0)
+		if c.isSporadic {
+			link.sendSporadicBulk()
+		} else {
+			link.fillWithBulk(0)
+		}
 	}
 	if c.editRate > 0 {
 		s.sendEdits(links, c.editRate)
@@ -90,12 +98,14 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 		"downlink, fast":      {megabits: 100, deviceCount: 3, remoteCount: 4, editRate: 10, farRoundTrip: 150 * millisecond},
 		"downlink, 8 devices": {megabits: 20, deviceCount: 8, remoteCount: 4, editRate: 10},
 		"downlink, foreign": {megabits: 20, deviceCount: 1, remoteCount: 4, foreignQueue: 100 * millisecond,
-			minShare: 0.08},
-		"short buffer, uplink":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 2, editRate: 3, minShare: 0.88, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
-		"short buffer, lone":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, editRate: 3, roundTrip: 20 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
-		"short buffer, downlink": {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
-		"short buffer, far":      {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond, minShare: 0.85},
-		"short buffer, noisy":    {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 75 * millisecond, buffer: 50 * millisecond, jitter: 20 * millisecond, minShare: 0.7},
+			minShare: 0.035},
+		"short buffer, uplink":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 2, editRate: 3, minShare: 0.88, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, lone":       {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, editRate: 3, roundTrip: 20 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, downlink":   {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond},
+		"short buffer, far":        {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 150 * millisecond, buffer: 50 * millisecond, jitter: 6 * millisecond, minShare: 0.85},
+		"short buffer, noisy":      {megabits: 20, deviceCount: 2, remoteCount: 4, editRate: 8, roundTrip: 20 * millisecond, farRoundTrip: 75 * millisecond, buffer: 50 * millisecond, jitter: 20 * millisecond, minShare: 0.7},
+		"short buffer, 50 sources": {megabits: 20, deviceCount: 2, remoteCount: 50, editRate: 12, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, minShare: 0.8, maxEditLatency: 800 * millisecond},
+		"short buffer, sporadic":   {megabits: 20, deviceCount: 2, remoteCount: 50, editRate: 12, roundTrip: 20 * millisecond, farRoundTrip: 150 * millisecond, buffer: 50 * millisecond, isSporadic: true, minShare: 0.8, maxEditLatency: 800 * millisecond},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {

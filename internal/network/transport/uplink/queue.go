@@ -25,6 +25,8 @@ const (
 	pacingCredit = 8 * time.Millisecond
 	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
 	stallDelay = 150 * time.Millisecond
+	// The minimum of a window, and the rest size for bulk data, are divided among more than maxUnscaledSourceCount senders.
+	maxUnscaledSourceCount = 3
 	// peakHalfLife is the decay of Status.PeakRoundTrip.
 	peakHalfLife = 30 * time.Second
 )
@@ -38,6 +40,8 @@ type Path struct {
 	IsShared, IsLimited bool
 	// The announced rates of this device and of the receiver are in bytes per second, or 0.
 	UploadRate, DownloadRate int64
+	// The next two are set if this device or the receiver announces a router with a short buffer.
+	IsUplinkBufferShort, IsDownlinkBufferShort bool
 	// RoundTrip is the shortest one that the link has measured.
 	RoundTrip time.Duration
 	// MaxInFlight, unless 0, is a bound that the receiver has set.
@@ -113,9 +117,18 @@ func (q *Queue) SetPath(path Path) {
 func (q *Queue) setPathLocked(path Path) {
 	hasMoved := path.IsShared != q.path.IsShared || q.window.size == 0
 	q.path, q.delays.minRoundTrip = path, min(q.delays.minRoundTrip, path.RoundTrip)
-	if hasMoved {
-		q.window = newWindow(q.chooseSettings(time.Now()))
+	if settings := q.chooseSettings(time.Now()); hasMoved {
+		q.window = newWindow(settings)
+	} else {
+		q.window.applySettings(settings)
 	}
+}
+
+// isBufferShort reports whether an edit can overflow the buffer at the slower end of the path.
+func (q *Queue) isBufferShort(now time.Time) bool {
+	path := q.path
+	isAnnounced := (path.IsUplinkBufferShort && path.UploadRate < FastRate) || (path.IsDownlinkBufferShort && path.DownloadRate < FastRate)
+	return isAnnounced || (path.getRate() < FastRate && q.link.losses.isBufferShort(now))
 }
 
 func (q *Queue) chooseSettings(now time.Time) windowSettings {
@@ -123,11 +136,20 @@ func (q *Queue) chooseSettings(now time.Time) windowSettings {
 		return localSettings
 	}
 	settings := linkSettings[q.class]
-	if q.path.getRate() < fastRate && q.link.losses.isBufferShort(now) {
+	if q.isBufferShort(now) {
 		settings = adaptToShortBuffer(settings, q.class)
 	}
 	if q.class == ClassEdit { // Its minimum is a rate.
 		settings.minSize = min(settings.minSize/min(q.getWeight(), 1), settings.restSize)
+		if settings.isPaced {
+			settings.restSize = max(float64(q.path.getRate())*(q.delays.minRoundTrip+referenceQueueDelay/2).Seconds(), settings.minSize)
+		}
+	}
+	if q.sourceCount > maxUnscaledSourceCount { // The floors of all senders add up on the receiver's downlink.
+		share := float64(maxUnscaledSourceCount) / float64(q.sourceCount)
+		if settings.minSize *= max(share, 1.0/8); q.class == ClassBulk {
+			settings.restSize *= share
+		}
 	}
 	return settings
 }
@@ -273,6 +295,8 @@ type Status struct {
 	QueuedBytes int
 	// IsUnacknowledged is set while a released block has no acknowledgment.
 	IsUnacknowledged bool
+	// HasOverflowed is set if the link has recently lost packets in a way that suggests a short buffer.
+	HasOverflowed bool
 	// PeakRoundTrip is the longest recent time from a block's release to its acknowledgment.
 	PeakRoundTrip time.Duration
 }
@@ -281,7 +305,11 @@ type Status struct {
 func (q *Queue) GetStatus() Status {
 	q.scheduler.mutex.Lock()
 	defer q.scheduler.mutex.Unlock()
-	return Status{QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PeakRoundTrip: q.getPeakRoundTrip(time.Now())}
+	now := time.Now()
+	return Status{
+		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0,
+		HasOverflowed: q.link.losses.isBufferShort(now), PeakRoundTrip: q.getPeakRoundTrip(now),
+	}
 }
 
 // CheckCapacity returns nil if little is queued, and otherwise a channel that closes when that amount falls.

@@ -105,6 +105,13 @@ func (s *Scheduler) TakeRate() (rate int64, isSaturated bool) {
 	return rate, isSaturated
 }
 
+// HasOverflowed reports whether the uplink has recently lost packets while it had a queue.
+func (s *Scheduler) HasOverflowed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.losses.isBufferShort(time.Now())
+}
+
 func (s *Scheduler) activateLocked(q *Queue) {
 	if !q.isActive {
 		q.isActive, s.active = true, append(s.active, q)
@@ -255,8 +262,9 @@ func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time)
 	}
 	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {
 		class := queue.class
-		queue.window.windowSettings, s.windows[class].windowSettings = queue.chooseSettings(now), uplinkSettings[class]
-		if q.path.UploadRate < fastRate && s.losses.isBufferShort(now) {
+		queue.window.applySettings(queue.chooseSettings(now))
+		s.windows[class].windowSettings = uplinkSettings[class]
+		if q.path.UploadRate < FastRate && (q.path.IsUplinkBufferShort || s.losses.isBufferShort(now)) {
 			s.windows[class].windowSettings = adaptToShortBuffer(uplinkSettings[class], class)
 		}
 	}

@@ -2,11 +2,13 @@ package uplink
 
 import "time"
 
+// FastRate, in bytes per second, is that from which even a buffer of 50 ms holds an edit beside the usual queue.
+const FastRate = 8 << 20
+
 const (
 	maxWindowSize = 16 << 20
-	// From fastRate, in bytes per second, even a buffer of 50 ms holds an edit beside the usual queue. defaultRate is
-	// assumed for a device that has announced none.
-	fastRate, defaultRate = 8 << 20, 2 << 20
+	// defaultRate, in bytes per second, is assumed for a device that has announced none.
+	defaultRate = 2 << 20
 	// A path counts as having a short buffer for shortBufferDuration after it lost minLossCount segments in lossPeriod.
 	shortBufferDuration, lossPeriod = 10 * time.Minute, time.Second
 	minLossCount                    = 3
@@ -32,7 +34,7 @@ var (
 		},
 		ClassBulk: {
 			targetDelay: 24 * time.Millisecond, roundTripDivisor: 8, increment: 8 << 10, canCompete: true, isPaced: true,
-			minSize: 512, restSize: 48 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
+			minSize: 512, restSize: 24 << 10, maxSize: maxWindowSize, halfLife: 2 * time.Second,
 		},
 	}
 	// localSettings are for both classes of a link that does not share the uplink.

@@ -132,7 +132,11 @@ func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
 	if block.Kind == BlockData && time.Now().After(s.measureTime) {
 		s.recordBlock(block, time.Since(sendTime)-l.delay)
 	}
-	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: l.sourceCount, LossCount: l.lossCount}
+	sourceCount := l.sourceCount
+	if class == ClassEdit {
+		sourceCount = 1
+	}
+	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: sourceCount, LossCount: l.lossCount}
 	s.runAfter(l.delay, func() {
 		if err := l.queues[class].HandleAck(ack); err != nil {
 			panic(err)
@@ -165,6 +169,12 @@ func (l *simulatedLink) fillWithBulk(size int64) {
 	}
 	sendChunk(true)
 	sendChunk(true)
+}
+
+func (l *simulatedLink) sendSporadicBulk() {
+	l.simulation.runAfter(time.Duration(l.simulation.jitterRandom.Int64N(int64(8*time.Second))), func() {
+		l.queues[ClassBulk].Enqueue(&Message{Data: testData[:200_000], Priority: Priority{Class: ClassBulk}, OnDone: func(bool) { l.sendSporadicBulk() }})
+	})
 }
 
 // sendEdits sends rate edits of 4 to 300 kB per second on random links.

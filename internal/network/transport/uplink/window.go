@@ -25,6 +25,7 @@ const (
 	// queue. The window then admits competingRate, in bytes per second, until the delay falls or the wall clock reaches
 	// a multiple of competingPeriod. At that time all devices of the link yield together, to see whose queue it is.
 	foreignQueueDuration, competingPeriod = 3 * time.Second, 20 * time.Second
+	longForeignDelay, minCompetingShare   = 300 * time.Millisecond, 0.4
 	competingRate, maxCompetingSize       = 256 << 10, 256 << 10
 )
 
@@ -77,6 +78,14 @@ type window struct {
 
 func newWindow(settings windowSettings) window {
 	return window{windowSettings: settings, size: settings.restSize}
+}
+
+// applySettings keeps the size, unless pacing starts: an unpaced window has not measured a rate.
+func (w *window) applySettings(settings windowSettings) {
+	if settings.isPaced && !w.isPaced {
+		w.size = min(w.size, settings.restSize)
+	}
+	w.windowSettings = settings
 }
 
 // hasRoom reports whether another block may start, and records that the window is the limit if not.
@@ -147,7 +156,9 @@ func (w *window) compete(sample delaySample) bool {
 		w.size, w.yieldTime, w.competeEnd = w.minSize, sample.now, time.Time{}
 	}
 	roundTrip := sample.baseRoundTrip + sample.queueDelay
-	size := min(competingRate*roundTrip.Seconds(), maxCompetingSize) / float64(sample.shareCount)
+	// A short queue may also be that of the household's own edits, which the full rate would slow.
+	rate := competingRate * min(max(float64(sample.queueDelay)/float64(longForeignDelay), minCompetingShare), 1)
+	size := min(rate*roundTrip.Seconds(), maxCompetingSize) / float64(sample.shareCount)
 	if w.competeEnd.IsZero() && sample.now.Sub(w.yieldTime) > foreignQueueDuration && w.size < size/2 {
 		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
 		w.competeEnd = sample.now.Add(competingPeriod - sample.now.Sub(sample.now.Truncate(competingPeriod)))
