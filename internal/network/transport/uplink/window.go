@@ -17,7 +17,7 @@ const (
 	minQueueDuration = 20 * time.Millisecond
 	// Below starvedShare of its part of the path's rate, a window's target rises by up to maxStarvedDelay. Otherwise jitter,
 	// or a window with a slightly higher target, would drive it to its minimum.
-	starvedShare, maxStarvedDelay = 0.3, 25 * time.Millisecond
+	starvedShare, maxStarvedDelay = 0.15, 20 * time.Millisecond
 	// lossDecreaseRatio applies to the bytes in flight when they have overflowed a router's buffer.
 	lossDecreaseRatio = 0.75
 
