@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -143,8 +144,18 @@ func newMachineHousehold(header schedule.Header, options HouseholdOptions, machi
 
 // removeRouter removes what NewMachineHousehold has added to the machine, also in a process that was killed.
 func removeRouter(machine *Node) {
-	// Each fails if there is nothing to remove.
-	_ = machine.runScript("ip", "link delete "+lanInterface)
+	// A cable outlasts its host's processes while the kernel still retransmits on their sockets.
+	var interfaces []net.Interface
+	_ = machine.RunInside(func() (err error) {
+		interfaces, err = net.Interfaces()
+		return err
+	})
+	// Each deletion fails if its object is already gone.
+	for _, link := range interfaces {
+		if strings.HasPrefix(link.Name, interfacePrefix) {
+			_ = machine.runScript("ip", "link delete "+link.Name)
+		}
+	}
 	_ = machine.runScript("nft", "delete table "+householdTable)
 }
 

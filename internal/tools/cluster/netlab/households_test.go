@@ -116,8 +116,8 @@ func TestMachinesAreRoutersOfTheirHouseholds(t *testing.T) {
 			t.Errorf("source address: expected %s, actual %s", expected, actual)
 		}
 		testutil.RequireNoError(t, errors.Join(networks[0].Close(), networks[1].Close()))
-		if machines[0].runScript("nft", "list table "+householdTable) == nil || machines[0].runScript("ip", "link show "+lanInterface) == nil {
-			t.Error("expected Close to remove the router's table and bridge")
+		if machines[0].runScript("nft", "list table "+householdTable) == nil || machines[0].runScript("ip", "link show "+interfacePrefix+"1") == nil {
+			t.Error("expected Close to remove the router's table and interfaces")
 		}
 	})
 }

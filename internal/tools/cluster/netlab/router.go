@@ -29,8 +29,11 @@ func (l *Lab) AddLAN() (*Node, error) {
 	return node, node.addBridge(netip.AddrFrom4([4]byte{10, byte(node.index >> 8), byte(node.index), 1}))
 }
 
-// lanInterface is the bridge of a switch or router.
-const lanInterface = "pmesh-lan"
+// interfacePrefix starts the names of the bridge of a switch or router, and of its cables to the hosts.
+const (
+	interfacePrefix = "pmesh-"
+	lanInterface    = interfacePrefix + "lan"
+)
 
 func (n *Node) addBridge(lanIP netip.Addr) error {
 	n.lanIP, n.lastLeasedIP = lanIP, lanIP
@@ -60,7 +63,7 @@ func (n *Node) JoinLAN(router *Node) error {
 	if router.PublicIP.IsValid() {
 		gateway = router.lanIP
 	}
-	name := fmt.Sprint("node", n.index)
+	name := fmt.Sprint(interfacePrefix, n.index)
 	return cmp.Or(router.addCable(name, n), router.runScript("ip", fmt.Sprintf("link set %s master %s up", name, lanInterface)),
 		n.configureUplink(netip.PrefixFrom(router.lastLeasedIP, 24), gateway))
 }
