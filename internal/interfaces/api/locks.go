@@ -2,6 +2,7 @@ package api
 
 import (
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
@@ -16,6 +17,10 @@ func (s *Server) lockFile(call *call) (apitype.FileLock, error) {
 	if err != nil {
 		return apitype.FileLock{}, err
 	}
+	// The next save would otherwise be made from a version that precedes the last holder's.
+	if err := s.folders.WaitUntilWritten(call.ctx, target.project.ID, result.Path); err != nil {
+		return apitype.FileLock{}, errcode.Incomplete.Errorf("the lock is saved, but %w; repeat the request before you open the file", err)
+	}
 	return apitype.FileLock{Path: formatRemotePath(target.project, result.Path), Lock: *s.describeLock(result.Lock)}, nil
 }
 
@@ -25,6 +30,12 @@ func (s *Server) unlockFile(call *call) (apitype.Mutation, error) {
 	target, err := s.resolveOperand(call, query)
 	if err != nil {
 		return apitype.Mutation{}, err
+	}
+	// A save that follows the next holder's lock would become a conflict copy.
+	if !isForced {
+		if err := s.folders.WaitUntilPublished(call.ctx, target.project.ID, target.path); err != nil {
+			return apitype.Mutation{}, errcode.Incomplete.Errorf("the lock stays, because %w; close the file and repeat the request, or force it", err)
+		}
 	}
 	written, err := s.peer.Locking().Unlock(call.ctx, target.project.ID, target.path, isForced)
 	if written.IsZero() {

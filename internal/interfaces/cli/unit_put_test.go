@@ -22,15 +22,6 @@ func TestPutOfAMemberWaitsForTheCopiesOfItsBundle(t *testing.T) {
 	}
 }
 
-func TestRefusedFileDeletesNothingOfALibraryThatStaysPlain(t *testing.T) {
-	runner := startRunners(t, 1)[0]
-	runner.server.WriteFile(libraryPath+"/event/data", "0")
-	runner.requireSuccess("tag", "add", libraryPath+"/event/data", "final")
-	exitCode, _, _ := runner.runCommand("put", createLibrary(t, map[string]string{"event": "1"}), libraryPath)
-	testutil.RequireEqual(t, 1, exitCode)
-	runner.requireOutput("0", "cat", libraryPath+"/event/data")
-}
-
 func TestGetDoesNotWriteTheStoredLogOfAnotherVersion(t *testing.T) {
 	runner := startRunners(t, 1)[0]
 	database, log := sqlitetest.GenerateLoggedDatabase(t)

@@ -53,7 +53,8 @@ type Folder struct {
 	session *session
 	fault   error
 
-	staleSaves []StaleSave
+	staleSaves  []StaleSave
+	pathQueries []*pathQuery
 
 	// recordsMutex guards sharedRecords, which is the state while a session has it open, for other folders to read.
 	recordsMutex  sync.Mutex

@@ -3,12 +3,16 @@
 package folder_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -181,4 +185,26 @@ func TestRemovedFolderLeavesNoLockAndNoGeneratedFile(t *testing.T) {
 	a.requireNoError(a.manager.RemoveFolder(a.getFolder()))
 	b.waitForHolder("bins/reel.avb", nil)
 	a.requireNoError(a.Compare(snapshot{"bins/reel.avb": baseReel, "bins/reel.lck": "suite 1"}))
+}
+
+func TestHandoverWaitsForTheLastSave(t *testing.T) {
+	const path = "cuts/cut.blend"
+	a, b := startPair(t, linux, snapshot{path: baseReel, library + "/timeline": "0"})
+	for target, member := range map[string]string{path: path, library: library + "/timeline"} {
+		content := apitest.GenerateContent(1, largeSize)
+		a.WriteFile(member, content)
+		a.requireNoError(a.manager.WaitUntilPublished(t.Context(), a.project, member))
+		testutil.RequireEqual(t, true, a.getEntry(target).Content.Root.Size >= largeSize)
+		b.waitForClaimsOf(a)
+		b.requireNoError(b.manager.WaitUntilWritten(t.Context(), b.project, target))
+		testutil.RequireEqual(t, true, b.readFiles()[member] == content)
+	}
+
+	file := a.openForWriting(path)
+	defer file.Close()
+	a.requireNoError(file.Truncate(1))
+	a.waitForStatus(apitype.FolderSyncing, "open for writing")
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	testutil.RequireErrorIs(t, errcode.Incomplete, a.manager.WaitUntilPublished(ctx, a.project, path))
 }

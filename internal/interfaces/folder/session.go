@@ -157,10 +157,12 @@ func (s *session) runStep(ctx context.Context) error {
 	if err := s.loadPatterns(ctx); err != nil {
 		return err
 	}
+	queries := s.markQueriedPaths()
 	next, err := s.engine.Step()
 	if err != nil {
 		return err
 	}
+	s.answerPathQueries(queries)
 	if time.Since(s.memoryReleaseTime) > memoryReleaseInterval {
 		s.memoryReleaseTime = time.Now()
 		s.records.ReleaseMemory()
