@@ -35,6 +35,8 @@ type job struct {
 	// permanode and claimRef are set for a live edit. pushDelay is how long to wait for the first block of its push.
 	permanode, claimRef blob.Ref
 	pushDelay           time.Duration
+	// nearbySender, unless zero, sent the claim over a fast link. It alone is watched during pushDelay.
+	nearbySender claim.DeviceID
 	// isCharged is set once an edit has been counted against its author's budget.
 	isCharged bool
 	// fileRoot is the root of the file if the tree is a part of a range.
@@ -133,6 +135,9 @@ func (q *Downloader) trackJobLocked(added job) *download {
 			d.retryCount = watchRepeatRetryCount
 		}
 		d.getPool().trackedCount++
+		if added.nearbySender != (claim.DeviceID{}) {
+			added.pushDelay = min(added.pushDelay, nearbyPushDelay)
+		}
 		d.awaitPushLocked(added.pushDelay)
 		d.requestPlanLocked()
 		return d
@@ -422,7 +427,7 @@ func (d *download) newWriteRequest() store.WriteRequest {
 	const maxReserveFileSize = 1 << 20
 	size := d.key.root.Size
 	request := store.WriteRequest{Project: store.ClaimScope(d.key.project), PackClass: store.PackClassBulk}
-	if size <= maxWholeTreeSize && d.getFileRoot() == d.key.root {
+	if (isSmall(size) || (size <= maxWholeTreeSize && d.priority == priorityEdit)) && d.getFileRoot() == d.key.root {
 		request.PackClass, request.IsPaced = store.PackClassSmall, d.priority == priorityEdit && !d.hasReader()
 	}
 	request.MayUseReserve = (d.priority == priorityEdit || d.priority == priorityCurrent) && size <= maxReserveFileSize && d.getFileRoot() == d.key.root

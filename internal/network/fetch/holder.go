@@ -60,7 +60,12 @@ func (h *holder) markReadyLocked() {
 // presumeHolderLocked saves the watches of a small tree, which cost as much as its transfer.
 func (d *download) presumeHolderLocked(fallback claim.DeviceID) {
 	devices := d.likelyHolders
-	if d.priority != priorityEdit && !d.wasDropped { // Nothing says that a neighbor is ahead of this device.
+	switch {
+	case d.getNearbyOnlyDuration() > 0:
+		return
+	case d.priority == priorityEdit: // No other neighbor has had time to store it.
+		devices = []claim.DeviceID{d.author}
+	case !d.wasDropped:
 		devices = append(slices.Clone(devices), fallback)
 	}
 	for _, device := range devices {

@@ -131,10 +131,13 @@ func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.R
 	if isUnchanged || (added.isCharged && !q.budget.reserveBytes(added.author, reference.Root.Size, isRewrite)) {
 		return false
 	}
-	added.priority, added.base, added.likelyHolders = priorityEdit, base, []claim.DeviceID{added.author}
+	added.priority, added.base, added.likelyHolders = priorityEdit, base, []claim.DeviceID{arrival.Sender.Remote()}
 	added.permanode, added.claimRef = reference.Permanode, arrival.Claim.Ref
 	if added.inlineDelta, added.inlineSender = arrival.Delta, arrival.Sender; arrival.Delta == nil {
 		added.pushDelay = pushDelay
+	}
+	if added.pushDelay > 0 && !arrival.Sender.IsSlow() {
+		added.nearbySender = arrival.Sender.Remote()
 	}
 	return true
 }
@@ -196,8 +199,23 @@ func (d *download) followPushLocked() {
 	}
 	if d.awaitPushLocked(timeout); d.isAwaitingPush {
 		cancelCallsLocked(d.units)
+		return
+	}
+	if remaining := d.getNearbyOnlyDuration(); remaining > 0 {
+		d.setTimerLocked(remaining)
 	} else {
 		d.demoteIfReplacedLocked()
-		d.refreshLocked()
 	}
+	if d.isWatching {
+		d.startWatchesLocked()
+	}
+	d.refreshLocked()
+}
+
+// getNearbyOnlyDuration returns how much longer only nearbySender is watched.
+func (d *download) getNearbyOnlyDuration() time.Duration {
+	if d.nearbySender == (claim.DeviceID{}) {
+		return 0
+	}
+	return d.pushDelay - time.Since(d.startTime)
 }

@@ -88,21 +88,22 @@ func (d *download) startWatchesLocked() {
 	for _, h := range d.holders {
 		isWatched[h.source] = true
 	}
-	preferred := d.downloader.listPreferredLocked(d.project)
 	for _, next := range d.project.neighbors {
-		if !isWatched[next.source] && (d.isWidened() || d.isLikelyHolder(next.link.Remote()) || slices.Contains(preferred, next.source)) {
+		if !isWatched[next.source] && d.needsWatchLocked(next.source) {
 			d.addHolderLocked(next.source, false)
 		}
 	}
 }
 
-// isWidened reports whether the tree is watched on all sources.
-func (d *download) isWidened() bool {
-	return d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead
-}
-
-func (d *download) isLikelyHolder(device claim.DeviceID) bool {
-	return device == d.author || slices.Contains(d.likelyHolders, device)
+func (d *download) needsWatchLocked(s *source) bool {
+	switch remote := s.link.Remote(); {
+	case d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead:
+		return true
+	case d.getNearbyOnlyDuration() > 0:
+		return remote == d.nearbySender
+	default:
+		return remote == d.author || slices.Contains(d.likelyHolders, remote) || slices.Contains(d.downloader.listPreferredLocked(d.project), s)
+	}
 }
 
 // widenWatchesLocked follows a failure of the preferred sources.
@@ -124,7 +125,7 @@ func (q *Downloader) addNeighbor(project claim.ProjectID, added neighbor) {
 		state.sourceEpoch++
 	}
 	for key, d := range q.downloads {
-		if key.project == project && d.isWatching && (d.isWidened() || d.isLikelyHolder(remote) || slices.Contains(q.listPreferredLocked(state), added.source)) {
+		if key.project == project && d.isWatching && d.needsWatchLocked(added.source) {
 			d.addHolderLocked(added.source, false)
 		}
 	}

@@ -18,11 +18,13 @@ const (
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
 	maxEdgeBacklog = maxBodySize + 1<<20
-	// A download waits for a push to be announced for pushDelay and pushRoundTripCount round trips to the parent. It
+	// A download waits for a push to be announced for pushDelay and pushRoundTripCount round trips to the parent.
+	// After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device. It
 	// then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits. The
 	// author's uplink is the usual cause of such a pause, and pulling would add to its load.
 	pushDelay          = 150 * time.Millisecond
 	pushRoundTripCount = 2
+	nearbyPushDelay    = 5 * time.Millisecond
 	blockTimeout       = time.Second
 	maxBlockTimeout    = 3 * time.Second
 )
@@ -72,7 +74,7 @@ func (p *pusher) recordRemoteEdit(project claim.ProjectID) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
-	if !t.isKeeper || p.recordEditLocked(t) {
+	if !t.isKeeper || p.recordEditLocked(t) || time.Since(t.activationTime) < treeBuildDuration {
 		return 0
 	}
 	targets := t.listTargetsLocked(nil, 0)

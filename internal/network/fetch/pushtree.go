@@ -14,6 +14,8 @@ import (
 const (
 	// For activeDuration after an edit, a device dials its preferred parent. Otherwise it uses the links that it has.
 	activeDuration = 10 * time.Minute
+	// During the first treeBuildDuration of that time, the tree may have gaps, so no download waits for a push.
+	treeBuildDuration = time.Second
 	// leaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
 	// in each searchInterval, up to maxDialedParentCount.
 	leaseInterval        = 4 * time.Second
@@ -83,8 +85,9 @@ type pushTree struct {
 	// transferPeers are the devices to which a long transfer links.
 	transferPeers []claim.DeviceID
 	rankingExpiry time.Time
-	activityTime  time.Time
-	dialedCount   int
+	// The project has had edits from activationTime until activityTime.
+	activationTime, activityTime time.Time
+	dialedCount                  int
 	// updateTime is zero while no update is scheduled.
 	updateTime  time.Time
 	updateTimer *time.Timer
@@ -169,6 +172,7 @@ func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
 // recordEditLocked keeps the tree in repair while its project has edits. It reports whether the parent was silent.
 func (p *pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
 	if time.Since(t.activityTime) >= activeDuration {
+		t.activationTime = time.Now()
 		p.scheduleUpdateLocked(t, 0)
 	}
 	t.activityTime = time.Now()
