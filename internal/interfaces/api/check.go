@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -50,7 +51,12 @@ func (s *Server) checkContents(call *call) (result apitype.CheckResult, err erro
 		isRequested[refs[index]] = true
 	}
 	best := map[blob.Ref]apitype.ContentCopies{}
+	var unreadyErr error
 	for _, project := range s.peer.Catalog().ListSubscribedProjects() {
+		if err := s.peer.Replication().WaitUntilReady(call.ctx, project.ID); err != nil {
+			unreadyErr = fmt.Errorf("cannot search project %q for the files that have too few copies in the others: %w", project.Name, err)
+			continue
+		}
 		search := contentSearch{server: s, project: project, isRequested: isRequested, versions: map[blob.Ref][]copies.SavedVersion{}}
 		if err := search.findVersions(call.ctx); err != nil {
 			return result, err
@@ -62,15 +68,15 @@ func (s *Server) checkContents(call *call) (result apitype.CheckResult, err erro
 	result.Contents = make([]apitype.ContentCopies, len(refs))
 	for index, ref := range refs {
 		result.Contents[index] = best[ref]
+		if unreadyErr != nil && best[ref].CopyCount < max(1, request.Minimum) {
+			return apitype.CheckResult{}, unreadyErr
+		}
 	}
 	return result, nil
 }
 
 // findVersions reads all claims of the project.
 func (c *contentSearch) findVersions(ctx context.Context) error {
-	if err := c.server.peer.Replication().WaitUntilReady(ctx, c.project.ID); err != nil {
-		return err
-	}
 	_, err := c.server.peer.Content().ScanClaims(ctx, c.project.ID, func(source *claim.Claim) (err error) {
 		for _, operation := range source.Operations {
 			if operation.Key != claim.KeyContent {

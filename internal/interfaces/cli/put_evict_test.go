@@ -85,3 +85,18 @@ func TestCheckListsTheFilesWithTooFewCopies(t *testing.T) {
 	runners[1].requireSuccess("check", "--minimum", "2", filepath.Join(directory, "evicted"))
 	runners[1].requireNotices(4, []string{"1 file has fewer than 1 copy"}, "check", "--minimum", "1", filepath.Join(directory, "unsaved"))
 }
+
+func TestCheckNeedsAProjectThatIsCatchingUpOnlyForFilesWithTooFewCopies(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 2)
+	mesh.CreateProject("film", mesh.Nodes...)
+	mesh.CreateProject("other", mesh.Nodes[1])
+	runner := newRunner(t, apitest.StartServer(t, mesh.Nodes[0]))
+	directory := createLocalTree(t, t.TempDir(), map[string]string{"clip": "footage"})
+	runner.requireSuccess("put", "--copies", "2", directory, "film/saved")
+	runner.requireSuccess("wait")
+	mesh.Nodes[1].Stop()
+	runner.requireSuccess("project", "follow", "other")
+	runner.requireSuccess("check", "--minimum", "1", directory)
+	runner.requireNotices(4, []string{`cannot search project "other"`}, "check", "--minimum", "2", directory)
+}

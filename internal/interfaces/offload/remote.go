@@ -137,7 +137,7 @@ func (j *job) addMembers(ctx context.Context, openers []tarstream.Opener, addByt
 			return err
 		})
 	}, func(archive io.Reader) (apitype.ImportResult, error) {
-		return j.api.AddTree(ctx, j.options.RemotePath, archive)
+		return j.api.ImportTree(ctx, j.options.RemotePath, archive, client.ImportOptions{IsExclusive: true, CopyCount: j.options.CopyCount})
 	})
 	return err
 }

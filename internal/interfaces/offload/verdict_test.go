@@ -177,3 +177,13 @@ func TestCardThatIsRefusedBeforeItsScanLeavesAPlaceholder(t *testing.T) {
 		})
 	}
 }
+
+func TestOffloadRaisesTheReleaseTargetDuringTheImport(t *testing.T) {
+	server, options := startPeer(t), createCard(t, fileMap{"clip": "footage"})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.CopyCount, options.Observer = 5, hooks{"reading back": cancel}
+	_, err := offload.Run(ctx, server.Client, options)
+	testutil.RequireErrorIs(t, context.Canceled, err)
+	testutil.RequireEqual(t, 5, server.GetReleaseTarget(remoteDirectory+"/clip"))
+}

@@ -244,7 +244,7 @@ func (r *Registry) createDirectories(ctx context.Context, d *draft, otherPaths [
 
 // adoptFiles marks the stored files as saved.
 func (r *Registry) adoptFiles(ctx context.Context, upload *record, stored map[string]storedFile) error {
-	s := &saver{namespace: r.options.Namespace, upload: upload}
+	s := &saver{options: &r.options, upload: upload}
 	defer s.close()
 	var written []savedFile
 	for index, file := range upload.Files {

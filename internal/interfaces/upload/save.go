@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
@@ -26,8 +27,8 @@ const (
 
 // saver saves declared files in batches. One batch is filled while the previous one is committed.
 type saver struct {
-	namespace *namespace.Namespace
-	upload    *record
+	options *Options
+	upload  *record
 	// replaces, if not zero, overrides the Replaces of each file.
 	replaces blob.Ref
 
@@ -49,7 +50,7 @@ func (r *Registry) SaveFiles(ctx context.Context, id string, archive io.Reader, 
 	if err != nil {
 		return apitype.UploadResult{}, err
 	}
-	s := &saver{namespace: r.options.Namespace, upload: upload, replaces: replaces}
+	s := &saver{options: &r.options, upload: upload, replaces: replaces}
 	defer s.close()
 	if err := tarstream.Read(archive, func(member tarstream.Member) error { return s.addMember(ctx, member) }); err != nil {
 		return apitype.UploadResult{}, err
@@ -93,7 +94,7 @@ func (s *saver) addMember(ctx context.Context, member tarstream.Member) error {
 // addFile adds upload.Files[index] with the content that storeContent puts into the open batch.
 func (s *saver) addFile(ctx context.Context, index int, storeContent func(*namespace.BoundBatch) (claim.Content, error)) (err error) {
 	if s.batch == nil {
-		if s.batch, err = s.namespace.NewBoundBatch(ctx, s.upload.getProject()); err != nil {
+		if s.batch, err = s.options.Namespace.NewBoundBatch(ctx, s.upload.getProject()); err != nil {
 			return err
 		}
 	}
@@ -118,6 +119,9 @@ func (s *saver) startCommit(ctx context.Context) error {
 	s.batch, s.files, s.indexes, s.byteCount = nil, nil, nil, 0
 	s.commits.Go(func() error {
 		defer batch.Close()
+		if err := s.requestCopies(ctx, files); err != nil {
+			return err
+		}
 		results, err := batch.Commit(ctx, files)
 		if err != nil {
 			return err
@@ -125,6 +129,15 @@ func (s *saver) startCommit(ctx context.Context) error {
 		return s.recordResults(indexes, results)
 	})
 	return nil
+}
+
+// requestCopies precedes the claims of files, after which a follower that is short of space may free them.
+func (s *saver) requestCopies(ctx context.Context, files []namespace.BoundFile) error {
+	versions := make([]copies.SavedVersion, len(files))
+	for index, file := range files {
+		versions[index].Ref = file.Content.Root.Ref
+	}
+	return s.options.RequestCopies(ctx, s.upload.getProject(), versions, s.upload.CopyCount)
 }
 
 func (s *saver) recordResults(indexes []int, results []namespace.ItemResult) error {

@@ -248,3 +248,10 @@ func BenchmarkUpload(b *testing.B) {
 		})
 	}
 }
+
+func TestUploadRaisesTheReleaseTargetBeforeAnyVerdict(t *testing.T) {
+	t.Parallel()
+	server := apitest.StartMesh(t, 1)[0]
+	card{"clip": "footage"}.uploadFiles(t, server, "film/A001", 5)
+	testutil.RequireEqual(t, 5, server.GetReleaseTarget("film/A001/clip"))
+}

@@ -101,6 +101,19 @@ func (s *Server) SyncProjects() {
 	testutil.RequireNoError(s.t, err)
 }
 
+// GetReleaseTarget returns the number of other devices that must confirm a file before the peer frees it. If that
+// many do, the file is freed.
+func (s *Server) GetReleaseTarget(remotePath string) int {
+	s.t.Helper()
+	entry, err := s.GetEntry(s.t.Context(), remotePath, client.ListOptions{})
+	testutil.RequireNoError(s.t, err)
+	release, err := s.ReleaseSaved(s.t.Context(), apitype.ReleaseRequest{
+		Project: apitype.GetProjectName(remotePath), Versions: []apitype.SavedVersion{{Claim: entry.Claim, Ref: entry.Ref}},
+	})
+	testutil.RequireNoError(s.t, err)
+	return release.RequiredCount
+}
+
 // GenerateContent returns size pseudorandom bytes that depend on seed.
 func GenerateContent(seed byte, size int) string {
 	return string(testutil.GenerateBytes(int(seed), size))
