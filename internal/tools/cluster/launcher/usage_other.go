@@ -2,9 +2,11 @@
 
 package launcher
 
-import "github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+import (
+	"errors"
 
-import "errors"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+)
 
 // ReadProcessUsage returns zeros, because this system has no /proc.
 func ReadProcessUsage(int, bool) (ProcessUsage, error) { return ProcessUsage{}, nil }
