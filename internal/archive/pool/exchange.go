@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +18,8 @@ import (
 
 // The records of a project spread on the links of its group. A host subscribes to the neighbors that it selects, with
 // the ends of its logs, and now and then again. From then on both tell each other which logs have grown, and include the
-// new records if they are small. Each pulls what it still lacks, so it receives a large record once.
+// new records if they are small. Each pulls what it still lacks, so it receives a large record once. Routine records
+// take only the links of the group's ring, so that they too arrive about once.
 
 const (
 	maxPullSize = 256 << 10
@@ -31,11 +33,19 @@ const (
 	retryDelay       = time.Second
 )
 
+// selection maps projects to whether the link carries their routine records.
+type selection map[projectKey]bool
+
+func (s selection) has(key projectKey) bool {
+	_, isSelected := s[key]
+	return isSelected
+}
+
 // neighbor is the exchange with one linked host.
 type neighbor struct {
 	// selected has the projects for which this host selected the other on link, and subscribed those for which the other
 	// selected this one. pulled has those of selected whose first pull has ended, in any way.
-	selected, subscribed, pulled map[projectKey]bool
+	selected, subscribed, pulled selection
 	link                         *transport.Link
 	nextPullTime                 time.Time
 	// known has the positions that the other has, or has been told of. grown has the logs that may be beyond them.
@@ -46,7 +56,11 @@ type neighbor struct {
 	isPulling, isNotifying     bool
 }
 
-func (n *neighbor) sharesProject(key projectKey) bool { return n.selected[key] || n.subscribed[key] }
+func (n *neighbor) sharesProject(key projectKey) bool {
+	return n.selected.has(key) || n.subscribed.has(key)
+}
+
+func (n *neighbor) takesRoutine(key projectKey) bool { return n.selected[key] || n.subscribed[key] }
 
 func (n *neighbor) addKnown(ends positions) {
 	for key, end := range ends {
@@ -117,18 +131,19 @@ func (h *host) updateNeighbors(groups map[projectKey]*projectPlan, hasGroupChang
 
 // selectNeighborsLocked selects the hosts to which package replication links, as far as those links are open.
 func (x *exchange) selectNeighborsLocked(groups map[projectKey]*projectPlan, hasGroupChanged bool) (hasNew bool) {
-	selections := map[claim.DeviceID]map[projectKey]bool{}
+	selections := map[claim.DeviceID]selection{}
 	for key, plan := range groups {
-		for _, chord := range plan.chords {
+		for chordIndex, chord := range plan.chords {
 			index := slices.IndexFunc(chord, func(device claim.DeviceID) bool { return x.linkedHosts[device] != nil })
 			if index < 0 {
 				continue
 			}
 			if selections[chord[index]] == nil {
-				selections[chord[index]] = map[projectKey]bool{}
+				selections[chord[index]] = selection{}
 				x.ensureNeighborLocked(chord[index])
 			}
-			selections[chord[index]][key] = true
+			isRingShort := len(plan.chords[0]) < 2*maxHopCount
+			selections[chord[index]][key] = selections[chord[index]][key] || chordIndex == 0 || !isRingShort
 		}
 	}
 	for device, n := range x.neighbors {
@@ -167,17 +182,21 @@ func (x *exchange) getProgress() (hasPulled map[projectKey]bool) {
 	for _, n := range x.neighbors {
 		for key := range n.selected {
 			hasPulledOthers, hasOthers := hasPulled[key]
-			hasPulled[key] = n.pulled[key] && (hasPulledOthers || !hasOthers)
+			hasPulled[key] = n.pulled.has(key) && (hasPulledOthers || !hasOthers)
 		}
 	}
 	return hasPulled
 }
 
-func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected map[projectKey]bool) {
+func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected selection) {
 	x := h.exchange
 	x.pullMutex.Lock()
-	starts := h.listSharedEnds(device, func(key projectKey) bool { return selected[key] })
-	_, err := h.pullRecords(h.tasks.Context(), device, starts, requestSubscribe)
+	starts := h.listSharedEnds(device, selected.has)
+	request := starts.appendTo([]byte{requestSubscribe})
+	for key, takesRoutine := range selected {
+		request = codec.AppendBool(binary.BigEndian.AppendUint64(request, uint64(key)), takesRoutine)
+	}
+	_, err := h.pullRecordsWith(h.tasks.Context(), device, starts, request)
 	x.pullMutex.Unlock()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -208,16 +227,20 @@ func (h *host) removeRefusedLogs(device claim.DeviceID, ends positions) {
 	})
 }
 
-// pullRecords fetches from device the rest of the logs in starts. The first request has the type firstRequest.
-func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, starts positions, firstRequest byte) (hasAnswered bool, err error) {
-	for request := firstRequest; ; request = requestRecords {
+// pullRecords fetches from device the rest of the logs in starts.
+func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, starts positions) (hasAnswered bool, err error) {
+	return h.pullRecordsWith(ctx, device, starts, starts.appendTo([]byte{requestRecords}))
+}
+
+func (h *host) pullRecordsWith(ctx context.Context, device claim.DeviceID, starts positions, firstRequest []byte) (hasAnswered bool, err error) {
+	for request := firstRequest; ; request = starts.appendTo([]byte{requestRecords}) {
 		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
-		response, err := h.options.Transport.Call(callCtx, device, serviceName, starts.appendTo([]byte{request}))
+		response, err := h.options.Transport.Call(callCtx, device, serviceName, request)
 		if cancel(); err != nil {
 			return hasAnswered, err
 		}
 		hasAnswered = true
-		hasProgress, err := h.applyRecords(device, codec.NewDecoder(response), true)
+		hasProgress, err := h.applyRecords(device, codec.NewDecoder(response), nil)
 		previous := starts
 		starts = h.ledger.refreshEnds(previous)
 		hasDiscarded := false
@@ -230,10 +253,14 @@ func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, starts po
 	}
 }
 
-func (h *host) applyRecords(sender claim.DeviceID, decoder *codec.Decoder, isPulled bool) (hasProgress bool, err error) {
+// applyRecords applies the records of a response or, if notified is not nil, of a notification, to whose ends it adds theirs.
+func (h *host) applyRecords(sender claim.DeviceID, decoder *codec.Decoder, notified positions) (hasProgress bool, err error) {
 	for decoder.Len() > 0 {
-		received := receivedRecord{silence: readAge(decoder), data: decoder.ReadBytes(), isPulled: isPulled}
-		h.recordSenderHas(sender, received.data)
+		received := receivedRecord{silence: readAge(decoder), data: decoder.ReadBytes(), isPulled: notified == nil}
+		key, at := peekRecord(received.data)
+		if h.addKnown(sender, positions{key: at}); notified != nil && at.compare(notified[key]) > 0 {
+			notified[key] = at
+		}
 		isApplied, err := h.ledger.applyRecord(received)
 		if hasProgress = hasProgress || isApplied; err != nil {
 			h.options.Logger.Warn("refusing a holding record", "sender", sender, "error", err)
@@ -243,14 +270,15 @@ func (h *host) applyRecords(sender claim.DeviceID, decoder *codec.Decoder, isPul
 	return hasProgress, nil
 }
 
-// recordSenderHas keeps a record from being sent back.
-func (h *host) recordSenderHas(sender claim.DeviceID, data []byte) {
-	key, at := peekRecord(data)
+// addKnown keeps the records up to ends from being sent back to sender.
+func (h *host) addKnown(sender claim.DeviceID, ends positions) {
 	x := h.exchange
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if _, isKnown := h.ledger.getLog(key); isKnown && x.neighbors[sender] != nil {
-		x.neighbors[sender].addKnown(positions{key: at})
+	for key, end := range ends {
+		if _, isKnown := h.ledger.getLog(key); isKnown && x.neighbors[sender] != nil {
+			x.neighbors[sender].addKnown(positions{key: end})
+		}
 	}
 }
 
@@ -267,12 +295,7 @@ func (h *host) answerPull(remote claim.DeviceID, starts positions) (response []b
 }
 
 // answerSubscription replaces the projects for which remote has selected this host.
-func (h *host) answerSubscription(remote claim.DeviceID, starts positions) ([]byte, error) {
-	subscribed := map[projectKey]bool{}
-	for key := range starts {
-		subscribed[key.project] = true
-	}
-	delete(subscribed, summaryProject)
+func (h *host) answerSubscription(remote claim.DeviceID, starts positions, subscribed selection) ([]byte, error) {
 	x := h.exchange
 	x.mutex.Lock()
 	n := x.ensureNeighborLocked(remote)
@@ -285,13 +308,8 @@ func (h *host) answerSubscription(remote claim.DeviceID, starts positions) ([]by
 
 func (h *host) handleNotification(remote claim.DeviceID, decoder *codec.Decoder) error {
 	ends := readPositions(decoder)
-	x := h.exchange
-	x.mutex.Lock()
-	if n := x.neighbors[remote]; n != nil {
-		n.addKnown(ends)
-	}
-	x.mutex.Unlock()
-	_, err := h.applyRecords(remote, decoder, false)
+	h.addKnown(remote, ends)
+	_, err := h.applyRecords(remote, decoder, ends)
 	h.addOffers(remote, ends)
 	return err
 }
@@ -325,7 +343,7 @@ func (h *host) pullOffers(ctx context.Context) {
 			var err error
 			x.pullMutex.Lock()
 			if starts := h.ledger.listLagging(ends); len(starts) > 0 {
-				_, err = h.pullRecords(ctx, device, starts, requestRecords)
+				_, err = h.pullRecords(ctx, device, starts)
 			}
 			if x.pullMutex.Unlock(); err != nil {
 				h.tasks.RunAfter(retryDelay, func() { h.repeatOffers(device, ends) })

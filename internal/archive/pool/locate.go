@@ -13,6 +13,8 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -27,13 +29,18 @@ const (
 
 // locateTrees implements copies.Locator.
 func (s *Service) locateTrees(ctx context.Context, project claim.ProjectID, roots []tree.Root) (map[claim.DeviceID]int, error) {
-	ids, request := make([]treeID, len(roots)), append([]byte{requestLocate}, project[:]...)
+	return s.countHolders(ctx, project, roots, true)
+}
+
+// countHolders is countHeldTrees on this host or on another.
+func (s *Service) countHolders(ctx context.Context, project claim.ProjectID, roots []tree.Root, includesTakers bool) (map[claim.DeviceID]int, error) {
+	ids, request := make([]treeID, len(roots)), codec.AppendBool(append([]byte{requestLocate}, project[:]...), includesTakers)
 	for index, root := range roots {
 		ids[index] = computeTreeID(root)
 		request = append(request, ids[index][:]...)
 	}
 	if h := s.host.Load(); h != nil && h.isInformed(project) {
-		return h.countHeldTrees(project, ids)
+		return h.countHeldTrees(project, ids, includesTakers)
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
@@ -47,7 +54,7 @@ func (s *Service) locateTrees(ctx context.Context, project claim.ProjectID, root
 }
 
 func (s *Service) answerLocate(h *host, remote claim.DeviceID, decoder *codec.Decoder) (response []byte, err error) {
-	project := claim.ProjectID(decoder.ReadRef())
+	project, includesTakers := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
 	var ids []treeID
 	for decoder.Len() > 0 && len(ids) < copies.MaxQueryVersions {
 		ids = append(ids, readTreeID(decoder))
@@ -58,16 +65,16 @@ func (s *Service) answerLocate(h *host, remote claim.DeviceID, decoder *codec.De
 	if !h.isInformed(project) {
 		return nil, errUninformed
 	}
-	heldCounts, err := h.countHeldTrees(project, ids)
+	heldCounts, err := h.countHeldTrees(project, ids, includesTakers)
 	for device, count := range heldCounts {
 		response = binary.AppendUvarint(append(response, device[:]...), uint64(count))
 	}
 	return response, err
 }
 
-// countHeldTrees returns for each reachable host how many of ids it has, is fetching or is about to take. The
-// last two are what a command that waits for copies has to ask, and their records may be late.
-func (h *host) countHeldTrees(project claim.ProjectID, ids []treeID) (map[claim.DeviceID]int, error) {
+// countHeldTrees returns for each reachable host how many of ids it has or is fetching. A command that waits for copies
+// also has to ask those that are about to take one, since their records may be late.
+func (h *host) countHeldTrees(project claim.ProjectID, ids []treeID, includesTakers bool) (map[claim.DeviceID]int, error) {
 	hosts, heldCounts := h.takeSnapshot(nil), map[claim.DeviceID]int{}
 	for _, id := range ids {
 		key := treeKey{project, id}
@@ -76,7 +83,7 @@ func (h *host) countHeldTrees(project claim.ProjectID, ids []treeID) (map[claim.
 			return nil, err
 		}
 		described := hosts.describeTree(key, row)
-		if row.isClaimed() {
+		if includesTakers && row.isClaimed() {
 			for _, taker := range hosts.getView(project).Assess(described).Takers {
 				if described.GetState(taker) == placement.None {
 					described.Holdings = append(described.Holdings, placement.Holding{Host: taker, State: placement.Reserved})
@@ -100,11 +107,24 @@ type holderFinder struct {
 	recentTime time.Time
 }
 
-// findHolders implements replication.HolderFinder.
+// findHolders implements replication.HolderFinder. A tree that no read waits for and that a linked keeper has not offered
+// is usually a late edit. Hosts get those last, and links to them would delay further edits.
 func (s *Service) findHolders(project claim.ProjectID, root tree.Root) {
-	if _, hostCount := s.options.Catalog.GetCopyCount(project); hostCount == 0 {
-		return
+	engine := s.options.Engine
+	switch _, hostCount := s.options.Catalog.GetCopyCount(project); {
+	case hostCount == 0:
+	case engine.HasWaitingReader(project, root) || len(engine.ListLinkedKeepers(project)) == 0:
+		s.queueTree(project, root)
+	default:
+		s.tasks.RunAfter(replication.HostBatchInterval+time.Second, func() {
+			if engine.GetDownloadState(project, root) == fetch.DownloadUnavailable {
+				s.queueTree(project, root)
+			}
+		})
 	}
+}
+
+func (s *Service) queueTree(project claim.ProjectID, root tree.Root) {
 	f, key := &s.finder, treeKey{project, computeTreeID(root)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -143,7 +163,7 @@ func (s *Service) linkHolders(ctx context.Context, project claim.ProjectID) {
 		holders := s.listHosts(project)
 		if len(holders) > maxUnlocatedHolders {
 			// If no host answers, any of them may be a holder that has just returned.
-			if heldCounts, err := s.locateTrees(ctx, project, roots); err == nil {
+			if heldCounts, err := s.countHolders(ctx, project, roots, false); err == nil {
 				holders = slices.SortedFunc(maps.Keys(heldCounts), func(a, b claim.DeviceID) int { return cmp.Compare(heldCounts[b], heldCounts[a]) })
 			}
 		}

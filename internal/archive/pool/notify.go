@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -34,10 +33,9 @@ func (h *host) startNotifications(ctx context.Context) (nextTime time.Time) {
 	for device, n := range x.neighbors {
 		for key, isRoutine := range appended {
 			switch {
-			case !h.ledger.isLogOfAny(key, n.sharesProject):
-			case isRoutine:
+			case isRoutine && n.takesRoutine(key.project):
 				n.addGrown(key, routineTime)
-			default:
+			case !isRoutine && h.ledger.isLogOfAny(key, n.sharesProject):
 				n.addGrown(key, now)
 			}
 		}
@@ -88,16 +86,18 @@ func (h *host) notifyNeighbor(ctx context.Context, device claim.DeviceID, n *nei
 // buildNotification returns the request about the logs that have grown beyond starts, and their ends.
 func (h *host) buildNotification(starts positions) (request []byte, ends positions, err error) {
 	var inline []byte
-	ends = positions{}
+	ends, listed := positions{}, positions{}
 	for key, start := range starts {
 		records, end, err := h.ledger.appendRecordsAfter(nil, key, start, maxInlineSize)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, nil, err
-		}
-		if ends[key] = end; len(records) < maxInlineSize && len(inline) < maxPullSize {
-			inline = append(inline, records...)
+		case len(records) == 0:
+		case len(records) < maxInlineSize && len(inline) < maxPullSize:
+			ends[key], inline = end, append(inline, records...)
+		default:
+			ends[key], listed[key] = end, end
 		}
 	}
-	maps.DeleteFunc(ends, func(_ logKey, end position) bool { return end.sequence == 0 })
-	return append(ends.appendTo([]byte{requestNotify}), inline...), ends, nil
+	return append(listed.appendTo([]byte{requestNotify}), inline...), ends, nil
 }

@@ -155,8 +155,7 @@ func (p *planner) publishSummary() error {
 	difference := max(current.roomBytes-previous.roomBytes, previous.roomBytes-current.roomBytes)
 	// Other hosts may be waiting for this one to take a tree that no longer fits.
 	isAwaitedInVain := current.roomBytes < min(previous.roomBytes, p.scan.largestOpenSize)
-	isUseOutdated := current.treeCount != previous.treeCount && len(p.taking.downloads) == 0 && age > p.ledger.getProbeDelay()
-	if !p.own.needsHeartbeat && age < heartbeatInterval && difference <= previous.roomBytes/16 && !isAwaitedInVain && !isUseOutdated && current.link == previous.link {
+	if !p.own.needsHeartbeat && age < heartbeatInterval && difference <= previous.roomBytes/16 && !isAwaitedInVain && current.link == previous.link {
 		return nil
 	}
 	p.own.published, p.own.publishTime, p.own.needsHeartbeat = current, time.Now(), false

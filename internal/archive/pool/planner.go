@@ -265,7 +265,7 @@ func (p *planner) refreshKnowledge(projects []claim.ProjectID) {
 		_ = timing.Sleep(ctx, baseProbeDelay/2)
 		syncs.Wait()
 		for _, device := range p.exchange.listNeighbors() {
-			_, _ = p.pullRecords(syncCtx, device, p.listSharedEnds(device, func(projectKey) bool { return true }), requestRecords)
+			_, _ = p.pullRecords(syncCtx, device, p.listSharedEnds(device, func(projectKey) bool { return true }))
 		}
 		return func() error {
 			p.taking.refreshCount--

@@ -23,9 +23,9 @@ const (
 	hostsPerProbeDelay = 16
 	// A routine record waits routineDelayStep for each placement.MaxUngroupedCount hosts of the pool, up to maxRoutineDelay,
 	// on each of the at most maxHopCount hops of a group.
-	routineDelayStep = 250 * time.Millisecond
-	maxRoutineDelay  = 2 * time.Second
-	maxHopCount      = 5
+	routineDelayStep = 125 * time.Millisecond
+	maxRoutineDelay  = time.Second
+	maxHopCount      = 10
 	// reportProbeTimeout is how long a report waits for its probes.
 	reportProbeTimeout = 700 * time.Millisecond
 	hostSaveInterval   = time.Minute
@@ -165,7 +165,7 @@ func (h *host) startProbeLocked(state *hostState, done func()) {
 		defer cancel()
 		starts := h.listSharedEnds(device, func(projectKey) bool { return true })
 		maps.DeleteFunc(starts, func(key logKey, _ position) bool { return key.host != computeHostKey(device) })
-		hasAnswered, _ := h.pullRecords(ctx, device, starts, requestRecords)
+		hasAnswered, _ := h.pullRecords(ctx, device, starts)
 		h.ledger.mutex.Lock()
 		defer h.ledger.mutex.Unlock()
 		if state.isProbing, state.probeTime = false, time.Now(); hasAnswered {

@@ -221,14 +221,18 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	case kind != requestRecords && kind != requestSubscribe:
 		return nil, errcode.Invalid.Errorf("pool request type %d is unknown", kind)
 	}
-	starts := readPositions(decoder)
+	starts, subscribed := readPositions(decoder), selection{}
+	for kind == requestSubscribe && decoder.Len() > 0 {
+		key := projectKey(decoder.ReadUint64())
+		subscribed[key] = decoder.ReadBool()
+	}
 	if err := s.finishRequest(decoder, remote); err != nil {
 		return nil, err
 	}
 	if kind == requestRecords {
 		return h.answerPull(remote, starts)
 	}
-	return h.answerSubscription(remote, starts)
+	return h.answerSubscription(remote, starts, subscribed)
 }
 
 // finishRequest fails if a request is malformed, or if remote has no access to the projects that it names.

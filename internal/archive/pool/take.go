@@ -77,8 +77,8 @@ type download struct {
 	requestTime  time.Time
 	// announcedState is Reserved, or None for a routine download, which no other host needs to know of.
 	announcedState placement.State
-	// hasKeeper is set if a linked keeper is taken to have the tree.
-	hasKeeper bool
+	// keepers has the linked keepers that are taken to have the tree.
+	keepers []claim.DeviceID
 	// isWaiting is set while a handoff makes room for it.
 	isWaiting bool
 	// endReservation lets the cache free the tree again.
@@ -195,7 +195,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		return p.requestDownloads(ctx)
 	}
 	var unsourced []*candidate
-	hasKeeper := map[claim.ProjectID]bool{}
+	keepers := map[claim.ProjectID][]claim.DeviceID{}
 	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
 		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
 			break
@@ -223,18 +223,20 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if author := next.version.Author; !next.isDeclined && item.Size <= smallTreeSize && item.SourceCount == 0 && time.Since(t.deliveryTimes[author]) < relinkInterval {
 			t.sources[next.key] = foundSource{[]claim.DeviceID{author}, time.Now()}
 		}
-		if _, isChecked := hasKeeper[next.key.project]; !isChecked {
-			isLinked := p.options.Engine.LinkKeeper(next.key.project)
-			hasKeeper[next.key.project] = isLinked && time.Since(t.failureTimes[next.key.project]) > sourceLifetime
+		project := next.key.project
+		if _, isChecked := keepers[project]; !isChecked {
+			if keepers[project] = p.options.Engine.LinkKeeper(project); time.Since(t.failureTimes[project]) < sourceLifetime {
+				keepers[project] = nil
+			}
 		}
 		// Others know that this host takes the tree. They need its reservation only to fetch parts from it, or to share scarce room.
 		isRoutine := item.Size <= smallTreeSize && item.own == placement.None && maxRank == math.MaxInt && !p.hosts.hosts[p.key].IsNearlyFull()
-		if usesKeeper := isRoutine && hasKeeper[next.key.project]; !usesKeeper && !p.hasSource(item) {
+		if usesKeeper := isRoutine && len(keepers[project]) > 0; !usesKeeper && !p.hasSource(item) {
 			unsourced = append(unsourced, next)
 			continue
 		}
 		if delete(t.queue, next.key); isRoutine {
-			p.trackDownload(next, placement.None).hasKeeper = hasKeeper[next.key.project]
+			p.trackDownload(next, placement.None).keepers = keepers[project]
 		} else {
 			p.reserveTree(next, item.own)
 		}
@@ -352,7 +354,7 @@ func (p *planner) endDownload(d *download, state placement.State) {
 		t.announcedCount--
 	case state == placement.Held:
 		p.own.pending[len(p.own.pending)-1].isRoutine = true
-	case state == placement.Declined && d.hasKeeper:
+	case state == placement.Declined && len(d.keepers) > 0:
 		t.failureTimes[d.key.project] = time.Now()
 	}
 }
@@ -378,7 +380,7 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 			continue
 		}
 		holdings := p.hosts.listHoldings(key.project, row)
-		if d.hasKeeper {
+		if len(d.keepers) > 0 {
 			holdings = nil // A link to a holder costs more than a small tree.
 		}
 		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
@@ -388,7 +390,7 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 		if d.requestTime.IsZero() {
 			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
 			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-			holders[d] = known
+			holders[d] = slices.Concat(d.keepers, known)
 		}
 	}
 	for project, linked := range devices {

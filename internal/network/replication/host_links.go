@@ -53,12 +53,24 @@ func (t *topology) linkAllHostsDirectlyLocked() {
 	}
 }
 
-// LinkKeeper makes a host keep a link to a keeper of a project for a while, and reports whether it has one now.
-func (e *Engine) LinkKeeper(id claim.ProjectID) (isLinked bool) {
+// LinkKeeper makes a host keep a link to a keeper of a project for a while. It returns ListLinkedKeepers.
+func (e *Engine) LinkKeeper(id claim.ProjectID) []claim.DeviceID {
 	e.topology.extendHostLinks(id, hostKeeperDuration, func(state *hostLinkState) *time.Time { return &state.keeperExpiry })
+	return e.ListLinkedKeepers(id)
+}
+
+// ListLinkedKeepers returns the keepers of a project in the pool with which this device is in sync, best source first.
+func (e *Engine) ListLinkedKeepers(id claim.ProjectID) (keepers []claim.DeviceID) {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.projects[id] != nil && slices.ContainsFunc(e.projects[id].channels, (*channel).isToKeeperLocked)
+	if subscribed := e.projects[id]; subscribed != nil {
+		for _, c := range subscribed.channels {
+			if c.isToKeeperLocked() {
+				keepers = append(keepers, c.session.link.Remote())
+			}
+		}
+	}
+	e.mutex.Unlock()
+	return e.sortKeepersForHost(keepers)
 }
 
 func (c *channel) isToKeeperLocked() bool {
