@@ -109,11 +109,11 @@ type holderFinder struct {
 
 // findHolders implements replication.HolderFinder. A tree that no read waits for and that a linked keeper has not offered
 // is usually a late edit. Hosts get those last, and links to them would delay further edits.
-func (s *Service) findHolders(project claim.ProjectID, root tree.Root) {
+func (s *Service) findHolders(project claim.ProjectID, root tree.Root, isUrgent bool) {
 	engine := s.options.Engine
 	switch _, hostCount := s.options.Catalog.GetCopyCount(project); {
 	case hostCount == 0:
-	case engine.HasWaitingReader(project, root) || len(engine.ListLinkedKeepers(project)) == 0:
+	case isUrgent || len(engine.ListLinkedKeepers(project)) == 0:
 		s.queueTree(project, root)
 	default:
 		s.tasks.RunAfter(replication.HostBatchInterval+time.Second, func() {

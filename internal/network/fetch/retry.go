@@ -50,13 +50,14 @@ type Search struct {
 	// Devices lists authors and likely holders.
 	Devices []claim.DeviceID
 	// Roots lists the trees that have just stalled.
-	Roots     []tree.Root
-	Scope     SearchScope
-	hasReader bool
+	Roots []tree.Root
+	Scope SearchScope
+	// HasReader is set if a read waits for any of the downloads.
+	HasReader bool
 }
 
 func (s *Search) addDownload(d *download) {
-	switch s.hasReader = s.hasReader || d.hasReader(); {
+	switch s.HasReader = s.HasReader || d.hasReader(); {
 	case d.retryCount == 0 && len(s.Roots) < maxRootsPerSearch:
 		s.Roots = append(s.Roots, d.getFileRoot())
 	case d.retryCount == 1:
@@ -110,7 +111,7 @@ func (l *searchLimiter) admitSearch(project claim.ProjectID, search *Search, aut
 		delayed.dueTime = time.Now().Add(busySearchInterval)
 	}
 	search.Scope = max(search.Scope, delayed.scope)
-	if authorCount <= maxAuthorsPerSearch || search.hasReader || !time.Now().Before(delayed.dueTime) {
+	if authorCount <= maxAuthorsPerSearch || search.HasReader || !time.Now().Before(delayed.dueTime) {
 		delete(*l, project)
 		return true
 	}

@@ -68,7 +68,7 @@ func (t *topology) FindHolders(id claim.ProjectID, search fetch.Search) {
 	e := t.engine
 	t.leaseLinks(id, slices.DeleteFunc(search.Devices, func(device claim.DeviceID) bool { return !e.options.Catalog.IsMember(device) })...)
 	for _, root := range search.Roots {
-		e.findPoolHolders(id, root)
+		e.findPoolHolders(id, root, search.HasReader)
 	}
 	if search.Scope != fetch.SearchAuthors {
 		t.holders.extendSearch(id, search.Scope)
@@ -122,7 +122,7 @@ func (h *holderSearches) runRound(id claim.ProjectID) {
 	search := h.searches[id]
 	if search.roundCount++; search.roundCount%poolRoundInterval == 0 {
 		for _, root := range state.Roots {
-			h.engine.findPoolHolders(id, root)
+			h.engine.findPoolHolders(id, root, true)
 		}
 	}
 	h.refillPassLocked(id, search)

@@ -5,15 +5,16 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// HolderFinder is told of each tree that a reader or a pin needs. It calls LinkDevices later, and does not block.
-type HolderFinder func(claim.ProjectID, tree.Root)
+// HolderFinder is told of each tree that no neighbor has offered. isUrgent is set if a read waits, or the search has
+// lasted for a while. It calls LinkDevices later, and does not block.
+type HolderFinder func(project claim.ProjectID, root tree.Root, isUrgent bool)
 
 // SetHolderFinder installs finder.
 func (e *Engine) SetHolderFinder(finder HolderFinder) { e.holderFinder.Store(&finder) }
 
-func (e *Engine) findPoolHolders(id claim.ProjectID, root tree.Root) {
+func (e *Engine) findPoolHolders(id claim.ProjectID, root tree.Root, isUrgent bool) {
 	if finder := e.holderFinder.Load(); finder != nil {
-		(*finder)(id, root)
+		(*finder)(id, root, isUrgent)
 	}
 }
 

@@ -270,7 +270,7 @@ func TestKeeperFindsAHolderThatItHasAskedBefore(t *testing.T) {
 				mesh.Advance(2 * time.Minute)
 				holder.PutFile(holder.Subscribe("private", catalog.ModeKeep), "clip", data)
 				if isInPool {
-					keeper.Engine.SetHolderFinder(func(_ claim.ProjectID, sought tree.Root) {
+					keeper.Engine.SetHolderFinder(func(_ claim.ProjectID, sought tree.Root, _ bool) {
 						if sought == root {
 							keeper.Engine.LinkDevices(project, holder.ID)
 						}
