@@ -204,7 +204,7 @@ func (t *Transport) openLinkWithTimeout(ctx context.Context, conn network.Conn, 
 	done := make(chan struct{})
 	isStarted := t.tasks.Go(func() {
 		defer close(done)
-		link, linkErr = t.establishLink(conn, duplicateTimeout)
+		link, linkErr = t.establishLink(conn, duplicateTimeout, nil)
 	})
 	if !isStarted {
 		return nil, ErrClosed
@@ -217,7 +217,8 @@ func (t *Transport) openLinkWithTimeout(ctx context.Context, conn network.Conn, 
 
 // establishLink opens a link on conn, unless a link with an equal or better path opens first. It
 // closes conn if no link uses it afterwards. duplicateTimeout bounds the wait after a refusal as a duplicate.
-func (t *Transport) establishLink(conn network.Conn, duplicateTimeout time.Duration) (*Link, error) {
+// replaced, unless nil, is a link whose path is worse.
+func (t *Transport) establishLink(conn network.Conn, duplicateTimeout time.Duration, replaced *Link) (*Link, error) {
 	ctx, cancel := context.WithTimeoutCause(t.ctx, p2phost.HandshakeTimeout, errNoResponse)
 	defer cancel()
 	defer func() {
@@ -226,7 +227,7 @@ func (t *Transport) establishLink(conn network.Conn, duplicateTimeout time.Durat
 		}
 	}()
 	device, isRelayed := getRemoteDevice(conn), p2phost.GetSocket(conn).IsRelayed()
-	isUsable := func(link *Link) bool { return isRelayed || link.isDirect() }
+	isUsable := func(link *Link) bool { return link != replaced && (isRelayed || link.isDirect()) }
 	link, sequence, err := t.links.beginOutbound(ctx, device, isUsable)
 	if link != nil || err != nil {
 		return link, err

@@ -57,8 +57,9 @@ type Link struct {
 	openTime   time.Time
 	features   []string
 	// observedAddress is this device's address as the remote device sees it.
-	observedAddress netip.AddrPort
-	// upgradeSignal makes a relayed link try a direct path now.
+	observedAddress  netip.AddrPort
+	isSearchingPaths atomic.Bool
+	// upgradeSignal makes a relayed link try a direct path now, and a direct one a faster path.
 	upgradeSignal              workqueue.Signal
 	uploadLimit, downloadLimit *rateLimit
 
@@ -171,6 +172,7 @@ func (t *Transport) handleNewLink(link *Link) {
 			other.Ping() // Only a clone answers. After a restart the link is dead.
 		}
 	}
+	link.requestPathSearch()
 	switch link.path {
 	case apitype.PathRelayed:
 		t.tasks.Go(func() { t.upgradeLink(link) })

@@ -53,12 +53,15 @@ func (t *Transport) applyInterfaces(prefixes []netip.Prefix) {
 		}
 	})
 	t.discovered.clearAddresses()
+	t.networkChangeCount.Add(1)
 	for _, link := range t.ListLinks() {
 		ip := link.socket.LocalAddress().Addr()
 		isRemoved := ip.IsValid() && !ip.IsLoopback() && !needsZone(ip) && !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr() == ip })
 		// A link that opened on the new LAN before this poll has the wrong path, and so has rate limits.
 		if isRemoved || link.path != t.location.classifyPath(link.RemoteAddress().Addr()) {
 			link.Close(errNetworkChanged)
+		} else {
+			link.requestPathSearch()
 		}
 	}
 	t.reachability.requestTest()

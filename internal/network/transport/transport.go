@@ -106,6 +106,9 @@ type Transport struct {
 	searchLimiter       *rate.Limiter
 	absentSearchLimiter *rate.Limiter
 	portMappingMutex    sync.Mutex
+	// networkChangeCount counts the changes of the interfaces' addresses.
+	networkChangeCount atomic.Int64
+	leftRoutes         routeSet
 
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
@@ -170,6 +173,7 @@ func (t *Transport) listen() error {
 	for _, id := range outdatedProtocols {
 		t.host.SetHandshakeHandler(id, t.trackHandler(t.refuseOutdatedPeer))
 	}
+	t.host.SetHandshakeHandler(speedProtocol, t.trackHandler(t.serveSpeedTest))
 	t.host.SetHandshakeHandler(bulkProtocol, t.trackHandler(t.acceptBulkStream))
 	t.host.SetStreamHandler(editProtocol, t.trackHandler(t.acceptEditStream))
 	t.host.SetStreamHandler(callProtocol, t.trackHandler(t.serveCall))
@@ -260,6 +264,7 @@ func (t *Transport) reportReachability(device claim.DeviceID) {
 	t.links.wakeWaiters(device)
 	if link := t.links.findLink(device, (*Link).isOpen); link != nil {
 		link.upgradeSignal.Notify()
+		link.requestPathSearch()
 	}
 	t.mutex.Lock()
 	handler := t.reachabilityHandler

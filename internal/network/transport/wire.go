@@ -25,6 +25,7 @@ const (
 	linkProtocol   protocol.ID = "/pmesh/link/7"
 	editProtocol   protocol.ID = "/pmesh/edit/7"
 	bulkProtocol   protocol.ID = "/pmesh/bulk/7"
+	speedProtocol  protocol.ID = "/pmesh/speed/7"
 	callProtocol   protocol.ID = "/pmesh/call/7"
 	inviteProtocol protocol.ID = "/pmesh/invite/7"
 )

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,10 +49,7 @@ type Host struct {
 	// listenAddress is invalid on a host that only dials.
 	listenAddress netip.AddrPort
 	reusesPort    atomic.Bool
-
-	reuseMutex sync.Mutex
-	// reuseTimes has the time of each address's last dial from the listening port, for portReuseInterval.
-	reuseTimes map[netip.AddrPort]time.Time
+	sourcePorts   sourcePorts
 }
 
 // New returns a host that can dial. It accepts connections after Listen.
@@ -68,7 +64,7 @@ func New(key ed25519.PrivateKey) (*Host, error) {
 		return nil, err
 	}
 	id := ToPeerID(claim.GetDeviceID(key))
-	h := &Host{security: &security{local: id, identity: identity}, dials: workqueue.NewGroup(), reuseTimes: map[netip.AddrPort]time.Time{}}
+	h := &Host{security: &security{local: id, identity: identity}, dials: workqueue.NewGroup()}
 	h.upgrader, err = upgrader.New([]sec.SecureTransport{h.security}, muxers, nil, nil, nil,
 		upgrader.WithAcceptTimeout(HandshakeTimeout))
 	if err != nil {

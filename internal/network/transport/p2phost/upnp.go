@@ -42,14 +42,11 @@ func mapByUPnP(ctx context.Context, port, previousPort uint16) (*upnpMapping, er
 		internetgateway2.URN_WANConnectionDevice_1, internetgateway2.URN_WANConnectionDevice_2,
 		"urn:schemas-upnp-org:device:InternetGatewayDevice:1", "upnp:rootdevice",
 	} {
-		devices, err := goupnp.DiscoverDevicesCtx(ctx, target)
+		devices, err := searchUPnP(ctx, target)
 		failure = errors.Join(failure, err)
 		for _, device := range devices {
-			if device.Err != nil || device.LocalAddr == nil {
-				continue
-			}
-			for _, gateway := range listGateways(device.Root) {
-				mapping := &upnpMapping{gateway: gateway, localIP: device.LocalAddr.String(), port: port, externalPort: previousPort}
+			for _, gateway := range listGateways(device.root) {
+				mapping := &upnpMapping{gateway: gateway, localIP: device.localIP, port: port, externalPort: previousPort}
 				if err = mapping.acquirePort(ctx); err == nil {
 					return mapping, nil
 				}
