@@ -2,7 +2,7 @@ package uplink
 
 import "time"
 
-// FastRate, in bytes per second, is that from which even a buffer of 50 ms holds an edit beside the usual queue.
+// FastRate is the rate, in bytes per second, from which even a buffer of 50 ms holds an edit beside the usual queue.
 const FastRate = 8 << 20
 
 const (
