@@ -32,11 +32,9 @@ type job struct {
 	// inlineDelta is the unverified delta that came with the claim from inlineSender, or nil.
 	inlineDelta  []byte
 	inlineSender Link
-	// permanode and claimRef are set for a live edit. pushDelay is how long to wait for the first block of its push.
+	// These are set for a live edit.
 	permanode, claimRef blob.Ref
-	pushDelay           time.Duration
-	// nearbySender, unless zero, sent the claim over a fast link. It alone is watched during pushDelay.
-	nearbySender claim.DeviceID
+	pushWait            pushWait
 	// isCharged is set once an edit has been counted against its author's budget.
 	isCharged bool
 	// fileRoot is the root of the file if the tree is a part of a range.
@@ -135,10 +133,7 @@ func (q *Downloader) trackJobLocked(added job) *download {
 			d.retryCount = watchRepeatRetryCount
 		}
 		d.getPool().trackedCount++
-		if added.nearbySender != (claim.DeviceID{}) {
-			added.pushDelay = min(added.pushDelay, nearbyPushDelay)
-		}
-		d.awaitPushLocked(added.pushDelay)
+		d.awaitPushLocked(added.pushWait.delay)
 		d.requestPlanLocked()
 		return d
 	}
@@ -265,7 +260,7 @@ func (d *download) refreshLocked() {
 
 // hasSupply reports whether the download is expected to advance without a new source.
 func (d *download) hasSupply() bool {
-	return d.isAwaitingPush || slices.ContainsFunc(d.children, func(child *download) bool { return !child.isFinished }) ||
+	return d.isAwaitingPush || (len(d.units) > 0 && d.getNearbyOnlyDuration() > 0) || slices.ContainsFunc(d.children, func(child *download) bool { return !child.isFinished }) ||
 		slices.ContainsFunc(d.units, func(pending *unit) bool {
 			return (pending.call != nil && !pending.call.isOverdue) || slices.ContainsFunc(d.holders, func(h *holder) bool { return h.hasUnit(pending) })
 		})

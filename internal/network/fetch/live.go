@@ -120,11 +120,13 @@ func (q *Downloader) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) 
 }
 
 // RecordInlineEdit keeps the push tree of project in repair after an edit that travelled with its claim.
-func (q *Downloader) RecordInlineEdit(project claim.ProjectID) { q.pusher.recordRemoteEdit(project) }
+func (q *Downloader) RecordInlineEdit(project claim.ProjectID, sender Link) {
+	q.pusher.recordRemoteEdit(project, sender)
+}
 
 // classifyEdit makes added the job of an edit, unless it is bulk. How much a version with a base lacks is not known yet.
 func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.Reference) (isEdit bool) {
-	pushDelay := q.pusher.recordRemoteEdit(added.key.project)
+	wait := q.pusher.recordRemoteEdit(added.key.project, arrival.Sender)
 	base, isUnchanged := q.findSupersededBase(arrival.Claim, reference)
 	isRewrite := len(listSuperseded(arrival.Claim, reference.Permanode)) > 0
 	added.isCharged = base.Size == 0 && arrival.Delta == nil
@@ -134,10 +136,7 @@ func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.R
 	added.priority, added.base, added.likelyHolders = priorityEdit, base, []claim.DeviceID{arrival.Sender.Remote()}
 	added.permanode, added.claimRef = reference.Permanode, arrival.Claim.Ref
 	if added.inlineDelta, added.inlineSender = arrival.Delta, arrival.Sender; arrival.Delta == nil {
-		added.pushDelay = pushDelay
-	}
-	if added.pushDelay > 0 && !arrival.Sender.IsSlow() {
-		added.nearbySender = arrival.Sender.Remote()
+		added.pushWait = wait
 	}
 	return true
 }
@@ -208,14 +207,17 @@ func (d *download) followPushLocked() {
 	}
 	if d.isWatching {
 		d.startWatchesLocked()
+		for _, h := range d.holders {
+			h.updateWatchLocked()
+		}
 	}
 	d.refreshLocked()
 }
 
-// getNearbyOnlyDuration returns how much longer only nearbySender is watched.
+// getNearbyOnlyDuration returns how much longer only pushWait.nearby is watched.
 func (d *download) getNearbyOnlyDuration() time.Duration {
-	if d.nearbySender == (claim.DeviceID{}) {
+	if d.project.findSource(d.pushWait.nearby) == nil {
 		return 0
 	}
-	return d.pushDelay - time.Since(d.startTime)
+	return d.pushWait.timeout - time.Since(d.startTime)
 }

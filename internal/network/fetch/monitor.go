@@ -15,6 +15,8 @@ const (
 	// doubles with each move of its unit, up to maxMoveCount times.
 	editStallTimeout, bulkStallTimeout = 200 * time.Millisecond, time.Second
 	maxMoveCount                       = 4
+	// A move loses what has arrived, so one from a source that is sending must gain minMoveGain times that timeout.
+	minMoveGain = 2
 	// After silenceTimeout an overdue request is canceled in any case. A source that does not answer that either,
 	// for as long again, loses its link.
 	silenceTimeout = 20 * time.Second
@@ -122,7 +124,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 			}
 			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
 			isFaster := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0) &&
-				2*other.estimateDuration(c.request.priority, c.size) < remaining && h.getTier(requested) <= tierOutside
+				2*other.estimateDuration(c.request.priority, c.size)+minMoveGain*c.getStallTimeout() < remaining && h.getTier(requested) <= tierOutside
 			if c.isOverdue || isFaster {
 				c.moveUnitsLocked()
 				return

@@ -18,15 +18,13 @@ const (
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
 	maxEdgeBacklog = maxBodySize + 1<<20
-	// A download waits for a push to be announced for pushDelay and pushRoundTripCount round trips to the parent.
-	// After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device. It
-	// then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits. The
-	// author's uplink is the usual cause of such a pause, and pulling would add to its load.
-	pushDelay          = 150 * time.Millisecond
-	pushRoundTripCount = 2
-	nearbyPushDelay    = 5 * time.Millisecond
-	blockTimeout       = time.Second
-	maxBlockTimeout    = 3 * time.Second
+	// A download waits for a push to be announced for pushDelay and the longest round trip to a neighbor, up to
+	// maxPushDelay. After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device.
+	pushDelay, maxPushDelay = 150 * time.Millisecond, 400 * time.Millisecond
+	nearbyPushDelay         = 5 * time.Millisecond
+	// It then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
+	// The author's uplink or this device's downlink is the usual cause of such a pause, and pulling would add to it.
+	blockTimeout, maxBlockTimeout = time.Second, 5 * time.Second
 )
 
 // pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the Downloader takes
@@ -69,19 +67,32 @@ func (p *pusher) recordLocalEdit(project claim.ProjectID) (hasTargets bool) {
 	return len(t.listTargetsLocked(nil, 0)) > 0
 }
 
-// recordRemoteEdit returns how long to wait for the first block of an edit whose claim has arrived.
-func (p *pusher) recordRemoteEdit(project claim.ProjectID) time.Duration {
+// pushWait says how the download of an edit waits for a push that has not been announced. The zero value does not.
+type pushWait struct {
+	// The download asks nobody for delay, and then only nearby, unless that is zero, until timeout.
+	delay, timeout time.Duration
+	nearby         claim.DeviceID
+}
+
+// recordRemoteEdit follows the arrival of the claim of an edit from sender.
+func (p *pusher) recordRemoteEdit(project claim.ProjectID, sender Link) pushWait {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
-	if !t.isKeeper || p.recordEditLocked(t) || time.Since(t.activationTime) < treeBuildDuration {
-		return 0
+	if !t.isKeeper || p.recordEditLocked(t) || time.Since(t.activationTime) < treeBuildDuration || len(t.listTargetsLocked(nil, 0)) == 0 {
+		return pushWait{}
 	}
-	targets := t.listTargetsLocked(nil, 0)
-	if len(targets) == 0 {
-		return 0
+	if t.parent != nil && t.parent.link.IsLAN() { // It repairs a failed push for the household.
+		return pushWait{delay: pushDelay, timeout: maxEditLANWait, nearby: t.parent.link.Remote()}
 	}
-	return pushDelay + pushRoundTripCount*targets[0].link.MinRoundTrip()
+	timeout := pushDelay
+	for _, other := range t.edges {
+		timeout = max(timeout, min(pushDelay+other.link.MinRoundTrip(), maxPushDelay))
+	}
+	if sender.IsSlow() {
+		return pushWait{delay: timeout, timeout: timeout}
+	}
+	return pushWait{delay: nearbyPushDelay, timeout: timeout, nearby: sender.Remote()}
 }
 
 // listTargetsLocked returns the edges of the tree, the parent first, that have room for a body from sender.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ const (
 	fasterRatio = 3
 	// Slower watchers are paused until no faster one has taken a part for firstHopTimeout.
 	firstHopTimeout = 2 * time.Second
+	// They are not paused while this device has seeded at less than minUplinkShare of its announced rate, on average
+	// over about exportRateWindow.
+	minUplinkShare   = 0.8
+	exportRateWindow = 5 * time.Second
+	// A first copy ranks as if it had waited for firstCopyLead, because nobody else can send it.
+	firstCopyLead = time.Hour
 	// assumedUploadRate, in bytes per second, stands for a rate that a device has not announced.
 	assumedUploadRate = 2 << 20
 )
@@ -85,10 +92,18 @@ func (w *watcher) getFirstHopRate() int64 {
 	return rate
 }
 
+// getExportRateLocked returns the recent rate of seeding in bytes per second.
+func (s *server) getExportRateLocked() float64 {
+	if time.Since(s.exportRateTime) > maxSpreadDelay { // A new transfer starts with the fastest watchers.
+		s.exportRate, s.exportRateTime = 2*float64(s.getUploadRate(s.Self)), time.Now()
+	}
+	return s.exportRate * math.Exp(-time.Since(s.exportRateTime).Seconds()/exportRateWindow.Seconds())
+}
+
 // hasFasterPeerLocked reports whether a faster watcher of the tree is taking parts from this device, or is about to.
 func (w *watcher) hasFasterPeerLocked() bool {
-	ownRate := w.getFirstHopRate()
-	return !w.priority.isUrgent() && slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
+	s, ownRate := w.client.server, w.getFirstHopRate()
+	return !w.priority.isUrgent() && s.getExportRateLocked() >= minUplinkShare*float64(s.getUploadRate(s.Self)) && slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
 		isAdvancing := other.client.exportCount > 0 || min(time.Since(other.client.exportTime), time.Since(other.startTime)) < firstHopTimeout
 		return isAdvancing && other.author == w.author && other.getFirstHopRate() >= fasterRatio*ownRate
 	})
@@ -116,6 +131,9 @@ func (c *client) admitExportLocked(opened *upload) bool {
 	}
 	if part.limit == 1 {
 		s.firstCopyCount++
+	}
+	if part.limit == 1 && opened.request.priority != priorityEdit {
+		opened.request.slack -= firstCopyLead
 	}
 	opened.export, c.exportCount = part, c.exportCount+1
 	part.recipientCount, part.openCount = part.recipientCount+1, part.openCount+1
@@ -160,7 +178,10 @@ func (w *watcher) sendExportsLocked() {
 	}
 }
 
-func (e *export) endUploadLocked(recipient *client, wasSent bool) {
+func (e *export) endUploadLocked(recipient *client, byteCount int, wasSent bool) {
+	if s := e.server; wasSent {
+		s.exportRate, s.exportRateTime = s.getExportRateLocked()+float64(byteCount)/exportRateWindow.Seconds(), time.Now()
+	}
 	if e.openCount--; e.limit == 1 {
 		e.server.firstCopyCount--
 	}

@@ -35,6 +35,9 @@ type server struct {
 	blockedClients map[*client]struct{}
 	// firstCopyCount counts the open uploads of parts that have not left this household yet.
 	firstCopyCount int
+	// exportRate was the result of getExportRateLocked at exportRateTime.
+	exportRate     float64
+	exportRateTime time.Time
 	// links holds the open links to each device.
 	links map[claim.DeviceID][]Link
 }
@@ -127,7 +130,7 @@ func (c *client) handleRequest(id uint64, received request) error {
 		return nil
 	}
 	c.uploads[id] = opened
-	c.queue.putItem(opened, rank{received.priority, time.Now().Add(received.slack)})
+	c.queue.putItem(opened, rank{received.priority, time.Now().Add(opened.request.slack)})
 	c.startUploadsLocked()
 	return nil
 }
@@ -156,7 +159,7 @@ func (c *client) endUploadLocked(ended *upload, wasSent bool) {
 		ended.cancelSending()
 	}
 	if ended.export != nil {
-		ended.export.endUploadLocked(c, wasSent)
+		ended.export.endUploadLocked(c, ended.request.estimateReplySize(), wasSent)
 	}
 }
 

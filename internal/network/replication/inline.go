@@ -59,7 +59,7 @@ func (e *Engine) prefetchContent(entry *inboundClaim, isKept bool, hasSpace func
 	// Content that does not fit above the reserve would fail the write of the claims too.
 	if len(records) > 0 && hasSpace() {
 		if entry.isLive {
-			e.fetcher.RecordInlineEdit(entry.claim.Project)
+			e.fetcher.RecordInlineEdit(entry.claim.Project, entry.sender.session.link)
 		}
 		return records, false
 	}
