@@ -14,6 +14,8 @@ const (
 	// A household forwards edits to one other for each ratePerChild bytes a second of its uplink, within these bounds.
 	ratePerChild                 = 2 << 20
 	minChildCount, maxChildCount = 2, 16
+	// In a project of up to maxChainLength households the lower bound is 1, so that no slow author sends three copies.
+	maxChainLength = 6
 	// assumedChildCount applies to a household that has announced no rate.
 	assumedChildCount = 3
 )
@@ -41,11 +43,15 @@ func (k rankedKeeper) compare(other rankedKeeper) int {
 	return cmp.Compare(k.tieBreaker, other.tieBreaker)
 }
 
-func (h *household) getChildCount() int {
+func (h *household) getChildCount(householdCount int) int {
 	if h.uploadRate == 0 {
 		return assumedChildCount
 	}
-	return int(min(max(h.uploadRate/ratePerChild, minChildCount), maxChildCount))
+	count := int(min(h.uploadRate/ratePerChild, maxChildCount))
+	if householdCount <= maxChainLength {
+		return max(count, 1)
+	}
+	return max(count, minChildCount)
 }
 
 // ranking orders the households that keep a project, fastest first. It depends only on the catalog and on the
@@ -79,10 +85,10 @@ func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, getP
 }
 
 // findParentIndex fills the tree level by level, so the fastest households have all the children that they can serve.
-func (r ranking) findParentIndex(index int) int {
+func (r ranking) findParentIndex(index, householdCount int) int {
 	lastChildIndex := 0
 	for parentIndex, parent := range r {
-		if lastChildIndex += parent.getChildCount(); index <= lastChildIndex {
+		if lastChildIndex += parent.getChildCount(householdCount); index <= lastChildIndex {
 			return parentIndex
 		}
 	}
@@ -108,7 +114,7 @@ func (r ranking) listParents(self claim.DeviceID, isInOwnHousehold func(claim.De
 		}
 	}
 	for count := 0; len(preceding) > 0 && count < maxDialedParentCount; count++ {
-		index := preceding.findParentIndex(len(preceding))
+		index := preceding.findParentIndex(len(preceding), len(r))
 		parents, preceding = appendDevices(parents, preceding[index].keepers), slices.Delete(preceding, index, index+1)
 	}
 	for _, home := range preceding {

@@ -62,6 +62,7 @@ func RunWithChunkSize(t *testing.T, nodeCount, chunkSize int, test func(t *testi
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		mesh := &Mesh{t: t, chunkSize: chunkSize, conditions: map[[2]*Node]Conditions{}}
+		t.Cleanup(func() { time.Sleep(2 * withheldRetryDelay) }) // The uplinks end after the nodes.
 		for range nodeCount {
 			mesh.AddNode()
 		}

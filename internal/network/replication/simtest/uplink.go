@@ -23,6 +23,9 @@ type Household struct {
 	receivedBytes    int64
 }
 
+// withheldRetryDelay is the mean time after which an uplink checks the downlinks again.
+const withheldRetryDelay = 2 * time.Millisecond
+
 // maxDownlinkDelays has the queue from which senders withhold each class, as the transport's windows make them do.
 var maxDownlinkDelays = [classCount]time.Duration{transport.ClassEdit: 50 * time.Millisecond, transport.ClassBulk: 20 * time.Millisecond}
 
@@ -138,10 +141,9 @@ func (l *link) SendContent(message []byte, priority transport.Priority, onDone f
 }
 
 func (u *uplink) sendMessages() {
-	const retryDelay = 2 * time.Millisecond
 	for next, isEmpty := u.selectMessage(); !isEmpty; next, isEmpty = u.selectMessage() {
 		if next == nil {
-			time.Sleep(retryDelay/2 + rand.N(retryDelay))
+			time.Sleep(withheldRetryDelay/2 + rand.N(withheldRetryDelay))
 		} else if u.sendBlock(next) && next.onDone != nil {
 			next.onDone()
 		}

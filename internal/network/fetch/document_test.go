@@ -1,0 +1,71 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestRewrittenDocumentOvertakesTheFootageOfItsAuthor(t *testing.T) {
+	const size, uplinkTime = 3_000_000, 3_000_000 * time.Second / homeRate
+	for name, test := range map[string]struct {
+		rates    []int
+		maxDelay time.Duration
+	}{
+		"with a fast keeper": {append(slices.Repeat([]int{homeRate}, 5), fiberRate), 500 * time.Millisecond},
+		"only slow links":    {slices.Repeat([]int{homeRate}, 6), 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunWithChunkSize(t, 2*len(test.rates), tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+				crewLoad{rates: test.rates}.createHouseholds(mesh)
+				project := mesh.CreateProject("film")
+				activateProject(mesh, project, mesh.Nodes[0])
+				for index := range 5 {
+					author := mesh.Nodes[2*index]
+					author.PutFile(project, "clip"+author.Name, testutil.GenerateBytes(100+index, crewClipSize))
+					mesh.Advance(2 * time.Second)
+					startTime := time.Now()
+					root := author.PutFile(project, "document", testutil.GenerateBytes(index, size)).Content.Root
+					mesh.WaitUntil(time.Minute, "all keepers have the document", func() bool {
+						return !slices.ContainsFunc(mesh.Nodes, func(keeper *simtest.Node) bool {
+							isComplete, err := keeper.Content.IsComplete(project, root)
+							return !isComplete || err != nil
+						})
+					})
+					requireAtMost(t, "time beyond one upload", test.maxDelay, time.Since(startTime)-uplinkTime)
+					mesh.Advance(7 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestFollowersReadAClipThatIsStillOnItsAuthor(t *testing.T) {
+	rates := append(slices.Repeat([]int{homeRate}, 5), fiberRate)
+	simtest.RunWithChunkSize(t, 2*len(rates), tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {
+		const clipSize, rangeSize = 60_000_000, 1000
+		crewLoad{rates: rates}.createHouseholds(mesh)
+		author, followers := mesh.Nodes[0], mesh.Nodes[2:8]
+		project := mesh.CreateProject("film", slices.Concat(mesh.Nodes[:2], mesh.Nodes[8:])...)
+		for _, follower := range followers {
+			follower.Subscribe("film", catalog.ModeFollow)
+		}
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		root := author.PutFile(project, "clip", testutil.GenerateBytes(1, clipSize)).Content.Root
+		mesh.Advance(2 * time.Second)
+		for index, follower := range followers {
+			startTime := time.Now()
+			request := fetch.RangeRequest{
+				Project: project, Root: root, Author: author.ID, Offset: int64(index * clipSize / len(followers)), Length: rangeSize, IdleTimeout: time.Minute, SkipsRest: true,
+			}
+			testutil.RequireNoError(t, follower.Engine.FetchRange(t.Context(), request))
+			requireAtMost(t, "time of a range", 3*time.Second, time.Since(startTime)) // One chunk takes up to 1.3 s.
+		}
+	})
+}
