@@ -8,9 +8,12 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
-// pushPolicy lets each flow of claims take 1.2% of a processor unbatched. That is little, because every device of
-// the project pays as much, and on each hop. A busy author batches its own claims, so that the others need not.
-var pushPolicy = batching.Policy{FreeLoad: 0.012, CostFactor: 300, MaxInterval: 250 * time.Millisecond}
+// Each flow of claims may take 1.2% of a processor unbatched. That is little, because every device of the project
+// pays as much. An author's pause may be longer than a forwarder's: it is paid once, and spares all the others theirs.
+var (
+	forwardPolicy = batching.Policy{FreeLoad: 0.012, CostFactor: 300, MaxInterval: 250 * time.Millisecond}
+	authorPolicy  = batching.Policy{FreeLoad: 0.012, CostFactor: 600, MaxInterval: 250 * time.Millisecond}
+)
 
 const (
 	// messagesCost is the processor time of one message to each of six neighbors, and of receiving as many.
@@ -25,14 +28,14 @@ type pushQueues[T any] struct {
 	updates, creations *batching.Queue[T]
 }
 
-func newClaimQueue[T any](e *Engine, process func([]T)) *batching.Queue[T] {
+func newClaimQueue[T any](e *Engine, policy batching.Policy, process func([]T)) *batching.Queue[T] {
 	return batching.NewQueue(batching.QueueOptions{
-		Policy: pushPolicy, HiddenCost: messagesCost, FullSize: fullBatchBytes, Group: e.group, Probe: e.processorProbe,
+		Policy: policy, HiddenCost: messagesCost, FullSize: fullBatchBytes, Group: e.group, Probe: e.processorProbe,
 	}, process)
 }
 
-func newPushQueues[T any](e *Engine, process func([]T)) pushQueues[T] {
-	return pushQueues[T]{updates: newClaimQueue(e, process), creations: newClaimQueue(e, process)}
+func newPushQueues[T any](e *Engine, policy batching.Policy, process func([]T)) pushQueues[T] {
+	return pushQueues[T]{updates: newClaimQueue(e, policy, process), creations: newClaimQueue(e, policy, process)}
 }
 
 func (q pushQueues[T]) selectQueue(pushed *claim.Claim) *batching.Queue[T] {
@@ -67,7 +70,7 @@ func (e *Engine) queueLocalClaims(claims []*claim.Claim) {
 	for index, local := range claims {
 		queues, isPresent := e.outbox.queues[local.Project]
 		if !isPresent {
-			queues = newPushQueues(e, e.pushLocalClaims)
+			queues = newPushQueues(e, authorPolicy, e.pushLocalClaims)
 			e.outbox.queues[local.Project] = queues
 		}
 		queue := queues.selectQueue(local)

@@ -74,10 +74,14 @@ func (s *session) handleCredit(decoder *codec.Decoder) error {
 	return nil
 }
 
-// recordReply counts a reply that the remote has sent, once its new claims count as inbound.
+// recordReply counts a reply that the remote has sent, once its new claims count as inbound. An empty one
+// says that a long one is being sent.
 func (s *session) recordReply(id claim.ProjectID, byteCount int) {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
+	if byteCount == 0 && s.requestedCount > 0 {
+		s.progressTime = time.Now()
+	}
 	subscribed := s.engine.projects[id]
 	s.owedCredit[id] += byteCount
 	switch {

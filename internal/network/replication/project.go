@@ -118,7 +118,7 @@ func (e *Engine) addProjectLocked(id claim.ProjectID, mode catalog.Mode) {
 		inbound: map[blob.Ref]*inboundClaim{}, throttledSessions: map[*session]bool{},
 	}
 	processBatch := func(batch []*inboundClaim) { e.processBatch(added, batch) }
-	added.pushedQueues, added.requestedQueue = newPushQueues(e, processBatch), newClaimQueue(e, processBatch)
+	added.pushedQueues, added.requestedQueue = newPushQueues(e, forwardPolicy, processBatch), newClaimQueue(e, forwardPolicy, processBatch)
 	if e.catalog != nil { // Otherwise the engine is starting.
 		e.options.CatchUp.MarkSubscribed(id)
 	}

@@ -101,7 +101,7 @@ func (s *session) handleClaims(decoder *codec.Decoder) error {
 	if err != nil {
 		return err
 	}
-	if !isLive && len(announced) > 0 {
+	if !isLive {
 		byteCount := 0
 		for _, item := range announced {
 			byteCount += estimateMemory(len(item.data), len(item.content))

@@ -2,14 +2,24 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// replyMemorySize is the credit from which requested claims continue in another message.
-const replyMemorySize = 256 << 10
+const (
+	// replyMemorySize is the credit from which requested claims continue in another message.
+	replyMemorySize = 256 << 10
+	// Outside the LAN, a reply of minBacklogSize bytes or more ranks like an edit of backlogRankSize bytes: after all
+	// real edits, and before footage. In the control class it would delay every live claim and edit of the uplink.
+	minBacklogSize  = 32 << 10
+	backlogRankSize = 4 << 20
+	// pendingReplyInterval separates the empty replies which show that such a reply is on its way.
+	pendingReplyInterval = claimRetryDelay / 2
+)
 
 func (s *session) handleClaimRequest(decoder *codec.Decoder) error {
 	id, refs := claim.ProjectID(decoder.ReadRef()), readRefs(decoder)
@@ -85,6 +95,26 @@ func (c *claimSender) flushMessage() bool {
 	if c.session.takeCredit(c.stream, memorySize) != nil {
 		return false
 	}
-	c.session.sendMessage(message)
+	if link := c.session.link; len(message) >= minBacklogSize && link.IsSlow() {
+		c.session.sendBacklog(message)
+	} else {
+		c.session.sendMessage(message)
+	}
 	return true
+}
+
+// sendBacklog returns once the link has written a reply, or has closed.
+func (s *session) sendBacklog(message []byte) {
+	written := make(chan struct{})
+	s.link.SendContent(message, transport.Priority{Class: transport.ClassEdit, Size: backlogRankSize}, func() { close(written) })
+	ticker := time.NewTicker(pendingReplyInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-written:
+			return
+		case <-ticker.C:
+			s.sendMessage(startClaims(false, 0))
+		}
+	}
 }

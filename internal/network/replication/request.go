@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -65,7 +66,8 @@ func (e *Engine) sweepInbound(subscribed *project) {
 		silence := min(now.Sub(request.sendTime), now.Sub(remote.progressTime))
 		isActive := silence <= claimRetryDelay+4*remote.link.RoundTrip() && !request.isWithheld(now)
 		// The answer of another holder would share the download limit.
-		isThrottled := remote.link.IsThrottled() && time.Since(remote.link.LastBacklogProgress()) < claimTimeout
+		transferSilence := min(time.Since(remote.link.LastBacklogProgress()), time.Since(remote.link.LastReceived(transport.ClassEdit)))
+		isThrottled := remote.link.IsThrottled() && transferSilence < claimTimeout
 		if !remote.isClosed && (remote.isBlocked || subscribed.throttledSessions[remote] || isThrottled || isActive) {
 			// Replies are nearly in order, so this costs little however long the request is.
 			for len(request.entries) > 0 && !request.isAwaited(request.entries[0]) {

@@ -18,6 +18,8 @@ const (
 	// probably this device's processor or link, which further dials would slow even more.
 	lateAnswerLifetime = 30 * time.Second
 	maxAnswerTimeout   = 3 * time.Second
+	// A check that runs later than maxCheckLateness proves nothing, because the processor is overloaded.
+	maxCheckLateness = 25 * time.Millisecond
 	// silencePollInterval is how often a silent link is checked for an answer.
 	silencePollInterval = 250 * time.Millisecond
 )
@@ -70,7 +72,7 @@ func (d *silenceDetector) checkPings() {
 	defer d.engine.mutex.Unlock()
 	now := time.Now()
 	// A process that was paused or starved has not read its sockets either.
-	isOnTime := now.Sub(d.checkTime) < minAnswerTimeout/2
+	isOnTime := now.Sub(d.checkTime) < maxCheckLateness
 	d.checkTime = time.Time{}
 	var nextCheck time.Time
 	for s, sent := range d.pings {

@@ -52,3 +52,29 @@ func TestCatchUpWaitsForAClaimThatIsArriving(t *testing.T) {
 		testutil.RequireEqual(t, apitype.StateCatchingUp, subscriber.Engine.GetState(project))
 	})
 }
+
+func TestCatchUpOnASlowUplinkDoesNotDelayAnotherProjectsEdits(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		author, receiver := mesh.Nodes[0], mesh.Nodes[1]
+		archive, notes := mesh.CreateProject("archive"), mesh.CreateProject("notes")
+		author.SetOffline(true)
+		for range 20 {
+			author.CommitClaims(buildImportBody(archive, 1000))
+		}
+		conditions := simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: 250_000}
+		mesh.SetConditions(author, receiver, conditions)
+		mesh.SetConditions(receiver, author, conditions)
+		author.SetOffline(false)
+		mesh.WaitUntil(time.Minute, "the catch-up has begun", func() bool {
+			summary, err := receiver.Sets.GetClaimSet(archive).Summarize()
+			return err == nil && summary.Count > 0
+		})
+		for index := range 3 {
+			author.PutFile(notes, fmt.Sprint(index), newText)
+			receiver.WaitForFile(200*time.Millisecond, notes, fmt.Sprint(index), newText)
+			mesh.Advance(time.Second)
+		}
+		testutil.RequireEqual(t, apitype.StateSyncing, receiver.Engine.GetState(archive))
+		mesh.WaitUntilSynced(archive, mesh.Nodes...)
+	})
+}
