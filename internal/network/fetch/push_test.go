@@ -83,6 +83,36 @@ func TestEditLeavesASlowHouseholdOnceAndEntersEachOnce(t *testing.T) {
 	})
 }
 
+// Each of two sites has two fast and six slow households.
+func TestEditsWithinASiteTakeNoDetour(t *testing.T) {
+	simtest.Run(t, 16, func(_ *testing.T, mesh *simtest.Mesh) {
+		const siteCount, farDelay = 2, 75 * time.Millisecond
+		for sourceIndex, source := range mesh.Nodes {
+			rate := homeRate
+			if sourceIndex < 2*siteCount {
+				rate = fiberRate
+			}
+			mesh.CreateHousehold(rate, source)
+			for destinationIndex, destination := range mesh.Nodes {
+				if sourceIndex%siteCount != destinationIndex%siteCount {
+					mesh.SetConditions(source, destination, simtest.Conditions{Delay: farDelay})
+				}
+			}
+		}
+		project := mesh.CreateProject("film")
+		activateProject(mesh, project, mesh.Nodes[0])
+		mesh.Advance(10 * time.Second)
+		for site := range siteCount {
+			var keepers []*simtest.Node
+			for index := site; index < len(mesh.Nodes); index += siteCount {
+				keepers = append(keepers, mesh.Nodes[index])
+			}
+			requireEditWithin(mesh, project, keepers[len(keepers)-1], testutil.GenerateBytes(site, 10_000), farDelay, keepers)
+			mesh.Advance(time.Second)
+		}
+	})
+}
+
 func TestEditsBypassASleepingForwarder(t *testing.T) {
 	simtest.Run(t, 10, func(_ *testing.T, mesh *simtest.Mesh) {
 		createHouseholds(mesh, 1)

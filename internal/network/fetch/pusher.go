@@ -39,6 +39,8 @@ type pusher struct {
 	trees     map[claim.ProjectID]*pushTree
 	pushes    map[treeKey]*push
 	bodyBytes int
+	// roundTrips holds those of all devices outside the LAN that have been neighbors.
+	roundTrips map[claim.DeviceID]time.Duration
 }
 
 // push is one body that passes this device. Further copies of it are ignored, which also ends any cycle of parents.
@@ -55,7 +57,10 @@ type push struct {
 }
 
 func newPusher(shared *environment, onChange func(treeKey)) *pusher {
-	return &pusher{environment: shared, onChange: onChange, trees: map[claim.ProjectID]*pushTree{}, pushes: map[treeKey]*push{}}
+	return &pusher{
+		environment: shared, onChange: onChange,
+		trees: map[claim.ProjectID]*pushTree{}, pushes: map[treeKey]*push{}, roundTrips: map[claim.DeviceID]time.Duration{},
+	}
 }
 
 // recordLocalEdit reports whether any device would get a push.

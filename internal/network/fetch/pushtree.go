@@ -3,6 +3,8 @@ package fetch
 import (
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	leaseInterval        = 4 * time.Second
 	searchInterval       = time.Second
 	maxDialedParentCount = 16
+	// A device whose parent is far away also links briefly to up to maxMeasuredHubCount hubs, to learn their round trips.
+	maxMeasuredHubCount = 6
 	// A ranking is used for rankingLifePerDevice times its subscribers, within these bounds.
 	rankingLifePerDevice           = 10 * time.Millisecond
 	minRankingLife, maxRankingLife = 2 * time.Second, 30 * time.Second
@@ -83,8 +87,10 @@ type pushTree struct {
 	// isKeeper is false for a device that only sends its own edits to its parent. isSubscribed is what parent was told.
 	isKeeper, isSubscribed bool
 	// transferPeers are the devices to which a long transfer links.
-	transferPeers []claim.DeviceID
-	rankingExpiry time.Time
+	transferPeers    []claim.DeviceID
+	unmeasuredHubs   []claim.DeviceID
+	measuredHubCount int
+	rankingExpiry    time.Time
 	// The project has had edits from activationTime until activityTime.
 	activationTime, activityTime time.Time
 	dialedCount                  int
@@ -104,7 +110,9 @@ func (p *pusher) addEdge(project claim.ProjectID, added *edge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
-	t.edges[added.link.Remote()] = added
+	if t.edges[added.link.Remote()] = added; added.link.IsSlow() {
+		p.roundTrips[added.link.Remote()] = added.link.MinRoundTrip()
+	}
 	t.selectParentLocked()
 	p.scheduleUpdateLocked(t, time.Until(t.rankingExpiry))
 }
@@ -204,7 +212,7 @@ func (p *pusher) updateTree(t *pushTree) {
 	p.mutex.Lock()
 	t.updateTime = time.Time{}
 	if t.selectParentLocked(); time.Since(t.activityTime) >= activeDuration {
-		t.dialedCount = 1
+		t.dialedCount, t.measuredHubCount = 1, 0
 		p.mutex.Unlock()
 		return
 	}
@@ -213,11 +221,22 @@ func (p *pusher) updateTree(t *pushTree) {
 	if t.dialedCount = max(1, min(2*t.dialedCount, neededCount)); len(dialed) < neededCount {
 		delay = searchInterval
 	}
+	dialed = slices.Concat(dialed, t.takeHubsToMeasureLocked())
 	p.scheduleUpdateLocked(t, delay)
 	p.mutex.Unlock()
 	if len(dialed) > 0 {
 		p.Topology.LinkDevices(t.project, dialed...)
 	}
+}
+
+func (t *pushTree) takeHubsToMeasureLocked() (taken []claim.DeviceID) {
+	if t.parent == nil || t.parent.link.MinRoundTrip() <= minDetour {
+		return nil
+	}
+	rand.Shuffle(len(t.unmeasuredHubs), func(i, j int) { t.unmeasuredHubs[i], t.unmeasuredHubs[j] = t.unmeasuredHubs[j], t.unmeasuredHubs[i] })
+	count := min(len(t.unmeasuredHubs), maxMeasuredHubCount-t.measuredHubCount, maxMeasuredHubCount/2)
+	taken, t.unmeasuredHubs, t.measuredHubCount = t.unmeasuredHubs[:count], t.unmeasuredHubs[count:], t.measuredHubCount+count
+	return taken
 }
 
 // countNeededCandidatesLocked returns the length of the prefix of candidates that has the parent and a standby, which
@@ -236,26 +255,29 @@ func (t *pushTree) countNeededCandidatesLocked() int {
 
 func (p *pusher) updateRanking(t *pushTree) {
 	p.mutex.Lock()
-	isCurrent := time.Now().Before(t.rankingExpiry)
-	if p.mutex.Unlock(); isCurrent {
+	if time.Now().Before(t.rankingExpiry) {
+		p.mutex.Unlock()
 		return
 	}
+	v := viewpoint{self: p.Self, roundTrips: maps.Clone(p.roundTrips)}
+	p.mutex.Unlock()
 	subscribers, lanDevices := p.Topology.ListSubscribers(t.project), p.Topology.ListLANDevices()
 	ownHousehold := p.Topology.GetProfile(p.Self).Household
-	isInOwnHousehold := func(device claim.DeviceID) bool {
+	v.isInOwnHousehold = func(device claim.DeviceID) bool {
 		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.Topology.GetProfile(device).Household == ownHousehold)
 	}
 	households := rankKeepers(t.project, subscribers, p.Topology.GetProfile)
-	candidates, isKeeper := households.listParents(p.Self, isInOwnHousehold)
+	candidates, isKeeper := households.listParents(v)
 	transferPeers := households.selectTransferPeers()
 	for _, subscriber := range subscribers {
-		if len(transferPeers) < 2*maxLinkedKeeperCount && isInOwnHousehold(subscriber.Device) {
+		if len(transferPeers) < 2*maxLinkedKeeperCount && v.isInOwnHousehold(subscriber.Device) {
 			transferPeers = append(transferPeers, subscriber.Device)
 		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
+	t.unmeasuredHubs = households.listUnmeasuredHubs(v)
 	t.rankingExpiry = time.Now().Add(min(max(time.Duration(len(subscribers))*rankingLifePerDevice, minRankingLife), maxRankingLife))
 	t.selectParentLocked()
 }

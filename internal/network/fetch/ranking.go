@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -18,6 +19,9 @@ const (
 	maxChainLength = 6
 	// assumedChildCount applies to a household that has announced no rate.
 	assumedChildCount = 3
+	// A hub is a household with room for hubChildCount children. One that is nearer by minDetour replaces the parent.
+	hubChildCount = 8
+	minDetour     = 40 * time.Millisecond
 )
 
 // household lists the keepers of one project that share an uplink, with the preferred forwarder first.
@@ -52,6 +56,26 @@ func (h *household) getChildCount(householdCount int) int {
 		return max(count, 1)
 	}
 	return max(count, minChildCount)
+}
+
+func (h *household) isHub() bool { return h.uploadRate >= hubChildCount*ratePerChild }
+
+// viewpoint is what a device knows about its position among the others.
+type viewpoint struct {
+	self             claim.DeviceID
+	isInOwnHousehold func(claim.DeviceID) bool
+	// roundTrips holds those of the devices that have been neighbors.
+	roundTrips map[claim.DeviceID]time.Duration
+}
+
+// getRoundTrip returns 0 if no keeper of home has been a neighbor.
+func (v viewpoint) getRoundTrip(home *household) time.Duration {
+	for _, keeper := range home.keepers {
+		if roundTrip := v.roundTrips[keeper.device]; roundTrip > 0 {
+			return roundTrip
+		}
+	}
+	return 0
 }
 
 // ranking orders the households that keep a project, fastest first. It depends only on the catalog and on the
@@ -99,28 +123,61 @@ func (r ranking) findParentIndex(index, householdCount int) int {
 // household, then those of its parent household, then those of the parent that it would have without that one, and so on.
 // All rank before self, so the parents form no cycle, and the first running keeper is the root. A device that keeps
 // nothing ranks last.
-func (r ranking) listParents(self claim.DeviceID, isInOwnHousehold func(claim.DeviceID) bool) (parents []claim.DeviceID, isKeeper bool) {
+func (r ranking) listParents(v viewpoint) (parents []claim.DeviceID, isKeeper bool) {
 	var preceding ranking
+	isHub := false
 	for _, home := range r {
-		position := slices.IndexFunc(home.keepers, func(keeper rankedKeeper) bool { return keeper.device == self })
+		position := slices.IndexFunc(home.keepers, func(keeper rankedKeeper) bool { return keeper.device == v.self })
 		if isKeeper = position >= 0; isKeeper {
-			parents = appendDevices(parents, home.keepers[:position])
+			parents, isHub = appendDevices(parents, home.keepers[:position]), home.isHub()
 			break
 		}
-		if slices.ContainsFunc(home.keepers, func(keeper rankedKeeper) bool { return isInOwnHousehold(keeper.device) }) {
+		if slices.ContainsFunc(home.keepers, func(keeper rankedKeeper) bool { return v.isInOwnHousehold(keeper.device) }) {
 			parents = appendDevices(parents, home.keepers)
 		} else {
 			preceding = append(preceding, home)
 		}
 	}
 	for count := 0; len(preceding) > 0 && count < maxDialedParentCount; count++ {
-		index := preceding.findParentIndex(len(preceding), len(r))
+		index := preceding.avoidDetour(preceding.findParentIndex(len(preceding), len(r)), v, isHub)
 		parents, preceding = appendDevices(parents, preceding[index].keepers), slices.Delete(preceding, index, index+1)
 	}
 	for _, home := range preceding {
 		parents = appendDevices(parents, home.keepers)
 	}
 	return parents, isKeeper
+}
+
+// avoidDetour returns the index of a hub that is much nearer than the household at index, or else index. Hubs all take
+// the first such one, which keeps the tree shallow, and other devices spread over them.
+func (r ranking) avoidDetour(index int, v viewpoint, isOwnHouseholdHub bool) int {
+	var nearer []int
+	nearest := v.getRoundTrip(r[index]) - minDetour
+	for other, home := range r {
+		switch roundTrip := v.getRoundTrip(home); {
+		case !home.isHub() || roundTrip == 0 || roundTrip > nearest+minDetour/2:
+		case roundTrip < nearest-minDetour/2 || (len(nearer) == 0 && roundTrip <= nearest):
+			nearer, nearest = []int{other}, roundTrip
+		case len(nearer) > 0:
+			nearer = append(nearer, other)
+		}
+	}
+	if len(nearer) == 0 {
+		return index
+	} else if isOwnHouseholdHub {
+		return nearer[0]
+	}
+	return nearer[int(v.self[0])%len(nearer)]
+}
+
+// listUnmeasuredHubs returns a keeper of each hub whose round trip is unknown.
+func (r ranking) listUnmeasuredHubs(v viewpoint) (devices []claim.DeviceID) {
+	for _, home := range r {
+		if home.isHub() && v.getRoundTrip(home) == 0 {
+			devices = append(devices, home.keepers[0].device)
+		}
+	}
+	return devices
 }
 
 func appendDevices(devices []claim.DeviceID, keepers []rankedKeeper) []claim.DeviceID {
