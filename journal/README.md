@@ -54,6 +54,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Receiving many shuffled claims](claim-catch-up.md)
 - [The hot folder](hot-folder.md)
 - [The cost of applying one claim](claim-cost.md)
+- [Batching claims by their measured cost](batching-by-cost.md)
+- [Keeping saves and edits out of other work's way](commit-fairness.md)
 - [T10: the last claims, and reads during a delivery](shuffled-delivery.md)
 - [Convergence after a partition](heal-convergence.md)
 - [Faults in replication and catching up](replication-faults.md)
@@ -108,6 +110,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Whole requests and exact times](whole-requests-and-exact-times.md)
 - [A folder engine with three trees](folder-engine.md)
 - [Dialing in a mesh that is mostly asleep](sleeping-mesh.md)
+- [Claims that arrive seconds late in a sleeping mesh](silent-neighbors.md)
 - [Recovery rules for bundles and databases](unit-recovery.md)
 - [Writing a batch of files before fsyncing any](folder-fsync-batches.md)
 
