@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	// blockHeaderSize holds the kind (1 byte), the block's length (3), and the message's id (4) and size (4).
-	blockHeaderSize = 12
+	// blockHeaderSize holds the kind (1 byte), the block's length (3), the message's id (4) and size (4), and
+	// the KiB that remain of an edit (2).
+	blockHeaderSize = 14
 	// maxJoinedSize bounds the blocks that share one write, because the remote process reads none of a write before
 	// all of it has arrived.
 	maxJoinedSize = 16 << 10
@@ -109,6 +111,9 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 			return err
 		}
 	}
+	for _, block := range blocks {
+		s.link.recordEditBlock(pauseUplink, len(block.Data), block.RemainingSize)
+	}
 	for len(blocks) > 0 {
 		count, size := 1, blockHeaderSize+len(blocks[0].Data)
 		for ; count < len(blocks) && size+blockHeaderSize+len(blocks[count].Data) <= maxJoinedSize; count++ {
@@ -146,7 +151,8 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 		message = &uplink.Message{}
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<24|uint32(len(block.Data)))
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(block.RemainingSize>>10, math.MaxUint16)))
 }
 
 // updatePath tells the scheduler if the link has learned something about its path.

@@ -62,7 +62,7 @@ func TestEachMessageIsDoneOnceWhetherSentCanceledOrDropped(t *testing.T) {
 func TestMalformedBlockClosesTheLink(t *testing.T) {
 	encodeHeader := func(kind uplink.BlockKind, length, id, size uint32) []byte {
 		data := binary.BigEndian.AppendUint32(nil, uint32(kind)<<24|length)
-		return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, id), size)
+		return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, id), size), 0, 0)
 	}
 	var manyStarts []byte
 	for id := range uint32(2000) {

@@ -114,6 +114,8 @@ func (l *Link) handleFrame(received frame) error {
 	case frameOverflow:
 		l.hasRemoteOverflowed.Store(true)
 		return nil
+	case framePause:
+		return l.handlePause(received.payload)
 	case framePing, framePong:
 		return l.handleProbe(received)
 	case frameFlags:

@@ -31,6 +31,7 @@ const (
 	frameBlockAck
 	frameBulkRequest
 	frameOverflow
+	framePause
 
 	frameKindBits = 4
 )
@@ -46,7 +47,7 @@ func (f frame) appendHeader(buffer []byte) []byte {
 }
 
 func (k frameKind) isAcknowledged() bool {
-	return k != frameAck && k != frameBlockAck && k != framePing && k != framePong
+	return k != frameAck && k != frameBlockAck && k != framePause && k != framePing && k != framePong
 }
 
 // getAcknowledgedSize returns the number of bytes that the receiver acknowledges for the frame.

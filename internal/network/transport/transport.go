@@ -114,6 +114,7 @@ type Transport struct {
 	isPaused                   atomic.Bool
 	scheduler                  *uplink.Scheduler
 	sources                    [classCount]sourceCounter
+	pauses                     [pauseLink]pauseState
 	heartbeats                 heartbeats
 	profiler                   profiler
 

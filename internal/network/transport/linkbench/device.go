@@ -121,6 +121,9 @@ func (o options) runDevice(ctx context.Context) error {
 	if o.hasForeignTraffic {
 		go d.runForeignTraffic(ctx, netip.MustParseAddrPort(addresses[len(addresses)-1]))
 	}
+	if o.index < o.deviceCount-1 { // The devices of a household form a chain, as on the ring of their LAN.
+		go d.connectTo(ctx, o.index+1)
+	}
 	if isHome := o.index < o.deviceCount; isHome == o.isUpload && o.index < len(addresses)-o.countForeignHosts() {
 		d.sendLoad(ctx)
 	}
@@ -147,6 +150,9 @@ func (d *device) startTransport(directory string, addresses []string) error {
 	}
 	for index, address := range addresses[:len(addresses)-d.countForeignHosts()] {
 		location := addressbook.Location{Addresses: []netip.AddrPort{netip.MustParseAddrPort(address)}}
+		if lanAddresses := strings.Split(d.lanAddresses, ","); index < d.deviceCount && d.index < d.deviceCount {
+			location.Addresses = append(location.Addresses, netip.MustParseAddrPort(lanAddresses[index]))
+		}
 		if err := cmp.Or(book.Publish(createKey(index), location), book.Save()); err != nil {
 			return err
 		}

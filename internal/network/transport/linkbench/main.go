@@ -36,9 +36,9 @@ type options struct {
 	isUpload, hasBulk, hasForeignTraffic                          bool
 
 	// The remaining fields are set in a child process.
-	index      int
-	addresses  string
-	startNanos int64
+	index                   int
+	addresses, lanAddresses string
+	startNanos              int64
 }
 
 func main() {
@@ -61,6 +61,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 25*time.Second, "time to measure")
 	flag.IntVar(&o.index, "index", -1, "set in the child processes")
 	flag.StringVar(&o.addresses, "addresses", "", "set in the child processes")
+	flag.StringVar(&o.lanAddresses, "lan-addresses", "", "set in the child processes")
 	flag.Int64Var(&o.startNanos, "start", 0, "set in the child processes")
 	flag.Parse()
 	if err := o.runRole(context.Background()); err != nil {
@@ -111,7 +112,7 @@ func (o options) runLab(ctx context.Context) error {
 		return err
 	}
 	defer lab.Close()
-	var addresses []string
+	var addresses, lanAddresses []string
 	for index := range header.Peers {
 		endpoint, err := lab.AllocateEndpoint(index)
 		if err == nil && o.congestionControl != "" {
@@ -121,13 +122,15 @@ func (o options) runLab(ctx context.Context) error {
 			return err
 		}
 		addresses = append(addresses, endpoint.Forwarded.String())
+		lanAddresses = append(lanAddresses, fmt.Sprintf("192.168.1.%d:%d", 2+index, endpoint.Listen.Port())) // netlab leases them in order.
 	}
 	start := time.Now().Add(3*time.Second + time.Duration(o.lossPercent)*time.Second)
 	reports := make([]report, len(addresses))
 	children, ctx := errgroup.WithContext(ctx)
 	for index := range addresses {
 		children.Go(func() error {
-			child := newChild(ctx, fmt.Sprint("-index=", index), "-addresses="+strings.Join(addresses, ","), fmt.Sprint("-start=", start.UnixNano()))
+			child := newChild(ctx, fmt.Sprint("-index=", index), fmt.Sprint("-start=", start.UnixNano()),
+				"-addresses="+strings.Join(addresses, ","), "-lan-addresses="+strings.Join(lanAddresses, ","))
 			var output bytes.Buffer
 			child.Stdout = &output
 			if err := lab.GetHost(index).RunInside(child.Run); err != nil {

@@ -112,4 +112,6 @@ type Block struct {
 	Data []byte
 	// IsLast is set on the BlockData that completes its message.
 	IsLast bool
+	// RemainingSize is, for ClassEdit, the number of bytes of the transfer that follow.
+	RemainingSize int
 }

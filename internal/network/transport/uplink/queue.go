@@ -23,6 +23,8 @@ const (
 	// Paced blocks are spaced at pacingGain times the window's rate. pacingCredit makes up for timers that fire late.
 	pacingGain   = 1.25
 	pacingCredit = 8 * time.Millisecond
+	// Paced edits may have pacedEditAllowance windows in flight, so that a busy receiver's late acknowledgments do not slow them.
+	pacedEditAllowance = 2.5
 	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
 	stallDelay = 150 * time.Millisecond
 	// The minimum of a window, and the rest size for bulk data, are divided among more than maxUnscaledSourceCount senders.
@@ -84,16 +86,19 @@ type Queue struct {
 	// partial holds the messages that have started and not ended.
 	partial     []*Message
 	partialCost int
-	lastID      uint32
-	released    []Block
-	isWriting   bool
-	progress    chan struct{} // Closed when queuedBytes falls; nil without waiters.
+	// transfers has the bytes released so far of each unfinished edit.
+	transfers map[Priority]int64
+	lastID    uint32
+	released  []Block
+	isWriting bool
+	progress  chan struct{} // Closed when queuedBytes falls; nil without waiters.
 
 	sent         []sentBlock
 	ackedCount   int64
 	inFlight     int
 	window       window
 	nextSendTime time.Time
+	pauseEnd     time.Time
 	lastSendTime time.Time
 	lossCount    int64
 	sourceCount  int
@@ -160,6 +165,13 @@ func (q *Queue) Start() {
 	defer q.scheduler.mutex.Unlock()
 	q.isStarted = true
 	q.scheduler.dispatchLocked(time.Now())
+}
+
+// Pause releases no data for duration.
+func (q *Queue) Pause(duration time.Duration) {
+	q.scheduler.mutex.Lock()
+	defer q.scheduler.mutex.Unlock()
+	q.pauseEnd = getLaterTime(q.pauseEnd, time.Now().Add(duration))
 }
 
 // Enqueue takes a message of the queue's class whose Data, Priority and OnDone are set. It returns false if the queue is closed.
@@ -365,7 +377,11 @@ func (q *Queue) hasRoom(message *Message, now time.Time) bool {
 	if q.path.MaxInFlight > 0 && q.countInFlight() >= float64(q.path.MaxInFlight) {
 		return false
 	}
-	return q.window.hasRoom(q.countInFlight()*getLoadFactor(message), now)
+	load := q.countInFlight() * getLoadFactor(message)
+	if q.class == ClassEdit && q.window.isPaced {
+		load /= pacedEditAllowance
+	}
+	return q.window.hasRoom(load, now)
 }
 
 // getStallTime returns when the link stops counting against the uplink's windows. It must have an unacknowledged block.
@@ -386,6 +402,9 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	rest := message.Data[message.sentSize:]
 	size := min(len(rest), maxSize)
 	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
+	if q.class == ClassEdit {
+		block.RemainingSize = max(q.countRemaining(message.Priority, size), len(rest)-size)
+	}
 	if message.isPadding() {
 		block.Kind = BlockPadding
 	}
@@ -408,6 +427,21 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	}
 	q.releaseLocked(block, now)
 	return size
+}
+
+// countRemaining counts size more bytes of the transfer with priority, and returns how many it has left.
+func (q *Queue) countRemaining(priority Priority, size int) int {
+	const maxTransferCount = 64 // Canceled transfers never end.
+	sentSize := q.transfers[priority] + int64(size)
+	if sentSize >= priority.Size {
+		delete(q.transfers, priority)
+		return 0
+	}
+	if q.transfers == nil || len(q.transfers) >= maxTransferCount {
+		q.transfers = map[Priority]int64{}
+	}
+	q.transfers[priority] = sentSize
+	return int(min(priority.Size-sentSize, maxWindowSize))
 }
 
 func (q *Queue) removeLocked(message *Message) {

@@ -30,7 +30,7 @@ const (
 
 // hostDelayAllowances has, for each class, the delay outside the network that does not shrink a link's window. A small
 // edit cannot overtake what waits in the send buffer of its connection, but bulk data has another.
-var hostDelayAllowances = [ClassCount]time.Duration{ClassEdit: 30 * time.Millisecond, ClassBulk: 300 * time.Millisecond}
+var hostDelayAllowances = [ClassCount]time.Duration{ClassEdit: 60 * time.Millisecond, ClassBulk: 300 * time.Millisecond}
 
 // Limiter is the user's upload limit.
 type Limiter interface {
@@ -58,10 +58,10 @@ type Scheduler struct {
 	takeTime       time.Time
 	losses         lossDetector
 	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
-	resumeTime, wakeTime time.Time
-	editBurstEnd         time.Time
-	probeTime            time.Time
-	probeIndex           int
+	resumeTime, wakeTime       time.Time
+	editBurstEnd, bulkPauseEnd time.Time
+	probeTime                  time.Time
+	probeIndex                 int
 }
 
 // NewScheduler returns a scheduler without links. It has a timer only while a message waits.
@@ -110,6 +110,20 @@ func (s *Scheduler) HasOverflowed() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.losses.isBufferShort(time.Now())
+}
+
+// PauseBulk releases no bulk data on the shared links for duration.
+func (s *Scheduler) PauseBulk(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.bulkPauseEnd = getLaterTime(s.bulkPauseEnd, time.Now().Add(duration))
+}
+
+func (s *Scheduler) getPauseEnd(q *Queue) time.Time {
+	if q.class == ClassBulk && q.path.IsShared {
+		return getLaterTime(q.pauseEnd, s.bulkPauseEnd)
+	}
+	return q.pauseEnd
 }
 
 func (s *Scheduler) activateLocked(q *Queue) {
@@ -184,6 +198,8 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 		message := q.selectMessage()
 		switch {
 		case message == nil || (isUplinkFull && q.path.IsShared) || (first != nil && first.precedes(message)):
+		case now.Before(s.getPauseEnd(q)):
+			s.scheduleWakeLocked(s.getPauseEnd(q), now)
 		case !q.hasRoom(message, now):
 		case q.path.IsLimited && now.Before(s.resumeTime):
 			s.scheduleWakeLocked(s.resumeTime, now)

@@ -20,7 +20,7 @@ var (
 	uplinkSettings = [ClassCount]windowSettings{
 		ClassEdit: {
 			targetDelay: 50 * time.Millisecond, roundTripDivisor: 8, increment: 32 << 10,
-			minSize: 64 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
+			minSize: 160 << 10, restSize: maxWindowSize, maxSize: 4 * maxWindowSize, halfLife: 4 * time.Second,
 		},
 		ClassBulk: {
 			targetDelay: 18 * time.Millisecond, roundTripDivisor: 10, increment: 8 << 10, canCompete: true,
