@@ -155,7 +155,7 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	return binary.BigEndian.AppendUint16(buffer, uint16(min(block.RemainingSize>>10, math.MaxUint16)))
 }
 
-// updatePath tells the scheduler if the link has learned something about its path.
+// updatePath tells the scheduler and TCP what the link has learned about its path.
 func (l *Link) updatePath() {
 	l.pathMutex.Lock()
 	defer l.pathMutex.Unlock()
@@ -164,6 +164,10 @@ func (l *Link) updatePath() {
 		for _, class := range contentClasses {
 			l.contentSenders[class].queue.SetPath(path)
 		}
+	}
+	if isNeeded := l.contentSenders[ClassEdit].queue.GetStatus().NeedsLossBasedControl; isNeeded != l.isLossBased {
+		l.isLossBased = isNeeded
+		l.socket.SetLossBased(isNeeded)
 	}
 }
 

@@ -92,6 +92,7 @@ type Link struct {
 
 	pathMutex     sync.Mutex
 	scheduledPath uplink.Path
+	isLossBased   bool
 
 	mutex                   sync.Mutex // Taken before a sender's mutex.
 	localFlags, remoteFlags linkFlags

@@ -15,10 +15,15 @@ type TCPInfo struct {
 
 // ReadTCPInfo returns the zero value for a relay circuit, after Close, and on systems other than Linux and macOS.
 func (s *Socket) ReadTCPInfo() (info TCPInfo) {
+	s.controlDescriptor(func(descriptor int) { info = readTCPInfo(descriptor) })
+	return info
+}
+
+// controlDescriptor calls use unless the socket is a relay circuit or closed.
+func (s *Socket) controlDescriptor(use func(descriptor int)) {
 	if conn, isTCP := s.Conn.(syscall.Conn); isTCP {
 		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { info = readTCPInfo(int(descriptor)) })
+			_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 		}
 	}
-	return info
 }

@@ -309,6 +309,11 @@ type Status struct {
 	IsUnacknowledged bool
 	// HasOverflowed is set if the link has recently lost packets in a way that suggests a short buffer.
 	HasOverflowed bool
+	// NeedsLossBasedControl is set if the link's connection should slow down after a loss. BBR keeps overflowing a short
+	// buffer, until it takes the losses for a policer's and stays slow. It is better where losses are random.
+	NeedsLossBasedControl bool
+	// PauseEnd is when the last pause ends or ended.
+	PauseEnd time.Time
 	// PeakRoundTrip is the longest recent time from a block's release to its acknowledgment.
 	PeakRoundTrip time.Duration
 }
@@ -319,8 +324,9 @@ func (q *Queue) GetStatus() Status {
 	defer q.scheduler.mutex.Unlock()
 	now := time.Now()
 	return Status{
-		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0,
+		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PauseEnd: q.scheduler.getPauseEnd(q),
 		HasOverflowed: q.link.losses.isBufferShort(now), PeakRoundTrip: q.getPeakRoundTrip(now),
+		NeedsLossBasedControl: q.path.IsShared && q.isBufferShort(now) && q.delays.minRoundTrip < maxLossBasedRoundTrip && !q.link.losses.isLossRandom(),
 	}
 }
 

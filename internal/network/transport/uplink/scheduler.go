@@ -272,6 +272,9 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 
 // recordLossesLocked takes the segments that q's connection has lost since its last acknowledgment.
 func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time) {
+	if lossCount > 0 && q.class == ClassEdit {
+		q.link.losses.classifyLosses(q.networkDelay)
+	}
 	isOverflow := q.link.losses.addLosses(lossCount, now)
 	if delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now); isOfSeveralLinks && delay > minOverflowDelay {
 		s.losses.addLosses(lossCount, now)

@@ -11,7 +11,10 @@ const (
 	defaultRate = 2 << 20
 	// A path counts as having a short buffer for shortBufferDuration after it lost minLossCount segments in lossPeriod.
 	shortBufferDuration, lossPeriod = 10 * time.Minute, time.Second
-	minLossCount                    = 3
+	minRandomLossCount              = 4
+	// Beyond maxLossBasedRoundTrip, a loss-based algorithm takes too long to recover from a loss.
+	maxLossBasedRoundTrip = 50 * time.Millisecond
+	minLossCount          = 3
 )
 
 // The uplink's targets are lower than a link's, so that its windows are the limit when it is the bottleneck. The
@@ -62,6 +65,8 @@ type lossDetector struct {
 	periodStart time.Time
 	periodCount int64
 	expiry      time.Time
+	// The next two count the reports of losses with and without a queue.
+	overflowCount, randomCount int
 }
 
 // addLosses reports whether the segments that were lost since the last call are a sign of a full buffer.
@@ -74,6 +79,20 @@ func (d *lossDetector) addLosses(count int64, now time.Time) (isOverflow bool) {
 	}
 	d.expiry = now.Add(shortBufferDuration)
 	return true
+}
+
+// classifyLosses takes the queue delay at which an acknowledgment has reported losses.
+func (d *lossDetector) classifyLosses(networkDelay time.Duration) {
+	if networkDelay > minOverflowDelay {
+		d.overflowCount++
+	} else {
+		d.randomCount++
+	}
+}
+
+// isLossRandom reports whether the path also loses packets while it has no queue.
+func (d *lossDetector) isLossRandom() bool {
+	return d.randomCount >= max(minRandomLossCount, d.overflowCount/2)
 }
 
 func (d *lossDetector) isBufferShort(now time.Time) bool { return now.Before(d.expiry) }
