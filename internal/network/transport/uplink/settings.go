@@ -11,7 +11,9 @@ const (
 	defaultRate = 2 << 20
 	// A path counts as having a short buffer for shortBufferDuration after it lost minLossCount segments in lossPeriod.
 	shortBufferDuration, lossPeriod = 10 * time.Minute, time.Second
-	minRandomLossCount              = 4
+	// A loss is random if the queue is below maxRandomLossDelay, which bulk data alone does not reach.
+	maxRandomLossDelay = 22 * time.Millisecond
+	minRandomLossCount = 4
 	// Beyond maxLossBasedRoundTrip, a loss-based algorithm takes too long to recover from a loss.
 	maxLossBasedRoundTrip = 50 * time.Millisecond
 	minLossCount          = 3
@@ -83,7 +85,7 @@ func (d *lossDetector) addLosses(count int64, now time.Time) (isOverflow bool) {
 
 // classifyLosses takes the queue delay at which an acknowledgment has reported losses.
 func (d *lossDetector) classifyLosses(networkDelay time.Duration) {
-	if networkDelay > minOverflowDelay {
+	if networkDelay > maxRandomLossDelay {
 		d.overflowCount++
 	} else {
 		d.randomCount++
@@ -92,7 +94,7 @@ func (d *lossDetector) classifyLosses(networkDelay time.Duration) {
 
 // isLossRandom reports whether the path also loses packets while it has no queue.
 func (d *lossDetector) isLossRandom() bool {
-	return d.randomCount >= max(minRandomLossCount, d.overflowCount/2)
+	return d.randomCount >= max(minRandomLossCount, d.overflowCount)
 }
 
 func (d *lossDetector) isBufferShort(now time.Time) bool { return now.Before(d.expiry) }
