@@ -103,7 +103,9 @@ func TestLockFileTakesTheLockAndAppearsOnOtherDevices(t *testing.T) {
 				}
 				return nil
 			})
-			b.requireNoError(b.Compare(snapshot{path: firstReel}))
+			opened, err := os.ReadFile(b.GetPath(path))
+			b.requireNoError(err)
+			testutil.RequireEqual(t, firstReel, string(opened))
 
 			b.WriteFile(lockPath, "suite 2")
 			a.waitForFiles(snapshot{path: firstReel, lockPath: b.generateLockFile(lockPath)})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
@@ -203,5 +204,46 @@ func TestSaveWithUnobservedReadsStandsAndBothMembersGetANotice(t *testing.T) {
 		saves := d.getFolder().ListStaleSaves()
 		testutil.RequireEqual(t, 1, len(saves))
 		testutil.RequireEqual(t, replaced, saves[0].Replaced)
+	}
+}
+
+func TestStaleSaveOfTheLoadedBytesIsNotUndone(t *testing.T) {
+	const loaded, unread = "one\ntwo\n", "one\nTWO\n"
+	a, b := startPair(t, linux, snapshot{scriptName: loaded})
+	b.readFiles()
+	a.updateMetadata(scriptName, namespace.MetadataUpdate{AddTags: []string{"final"}})
+	a.WriteFile(scriptName, unread)
+	syncDevices(a, b)
+	b.WriteFile(scriptName, loaded)
+	syncDevices(a, b)
+	expectFiles(snapshot{scriptName: loaded, formatConflictName(scriptName, unread): unread}, a, b)
+	testutil.RequireEqual(t, []string{"final"}, a.getEntry(scriptName).Tags)
+}
+
+func TestStaleSaveKeepsAFileThatWasDeletedAndAddedAgain(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{reelName: baseReel})
+	b.readFiles()
+	a.RemovePath(reelName)
+	syncDevices(a, b)
+	a.WriteFile(reelName, firstReel)
+	syncDevices(a, b)
+	b.WriteFile(reelName, secondReel)
+	expectReels(t, a, b, firstReel, secondReel)
+}
+
+func TestOnlyARenameOfTheConflictCopyDiscardsTheUnreadVersion(t *testing.T) {
+	t.Parallel()
+	for script, expected := range map[string][]string{
+		"mv reel.conflict-* reel.avb":        {firstReel},
+		`printf '\000first edit' > reel.avb`: {firstReel, secondReel},
+	} {
+		t.Run(script[:2], func(t *testing.T) {
+			a, b := startStaleEditor(t, linux)
+			b.WriteFile(reelName, secondReel)
+			syncDevices(a, b)
+			runShell(t, a.Root, script)
+			expectReels(t, a, b, expected...)
+			testutil.RequireEqual(t, firstReel, b.readFiles()[reelName])
+		})
 	}
 }

@@ -27,9 +27,11 @@ type diskResult struct {
 	after  localfs.Info
 	// isAttempted reports that the visible entry may have changed, whatever err is.
 	isAttempted bool
-	// loaded is the state.Record.Loaded after an install, and readWatch is then that of the staged file.
-	loaded    *state.Loaded
-	readWatch localfs.ReadWatch
+	// loaded is the state.Record.Loaded after an install, and readWatch is then that of the staged file. After a
+	// removal it is for Engine.removedFiles, which a later install of that name gets as removedLoaded.
+	removedLoaded *state.Loaded
+	loaded        *state.Loaded
+	readWatch     localfs.ReadWatch
 }
 
 func (t *task) getSource() leaf.Location {
@@ -88,6 +90,7 @@ func (r *round) addDiskTask(added *task) {
 		r.scheduler.notifyChange(node)
 	default:
 		if r.diskTasks = append(r.diskTasks, added); added.Kind == plan.KindInstall {
+			added.removedLoaded, _ = r.removedFiles.Get(getRemovedName(added.getLocation()))
 			r.byteCount += min(node.Remote.Content.Root.Size, r.options.MaxInlineSize)
 		}
 	}
@@ -189,6 +192,7 @@ func (r *round) buildDiskIntent(planned *task) *state.Record {
 		if record.StatSignature.Size, record.StatSignature.ModTime = record.Content.Root.Size, record.Content.ModTime; node.IsDirectory {
 			record.StatSignature.Kind = localfs.KindDirectory
 		}
+		record.Loaded = r.selectLoaded(planned)
 		return record
 	}
 	record := *node.Synced
@@ -310,18 +314,12 @@ func (r *round) runTask(next *task) (err error) {
 		return next.source.RemoveDirectory(node.Local.LocalName)
 	case next.Kind == plan.KindRemove:
 		at := next.getSource()
-		at.IsPurged = r.isSyncedPurged(node)
+		at.IsPurged, next.loaded = r.isSyncedPurged(node), r.findLoaded(next)
 		return leaves.Remove(at, node.Local.StatSignature)
 	case next.Kind == plan.KindCreateDirectory:
 		err = next.destination.CreateDirectory(next.localName)
-	case next.Kind == plan.KindInstall && node.Local == nil:
-		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, nil)
 	case next.Kind == plan.KindInstall:
-		// A program may have read the file since the intent was saved.
-		if next.loaded = r.selectLoaded(next); next.loaded != nil {
-			next.readWatch = next.destination.WatchReads(next.temporaryName, next.localName)
-		}
-		err = leaves.Install(next.getDestination(), next.temporaryName, next.before, &node.Local.StatSignature)
+		err = r.installLeaf(next)
 	case next.Kind == plan.KindSetMetadata:
 		err = r.setMetadata(next)
 	default:
@@ -338,6 +336,18 @@ func (r *round) runTask(next *task) (err error) {
 		return localfs.ErrChanged
 	}
 	return err
+}
+
+func (r *round) installLeaf(next *task) error {
+	// A program may have read the replaced file since the intent was saved.
+	if next.loaded = r.selectLoaded(next); next.loaded != nil {
+		next.readWatch = next.destination.WatchReads(next.temporaryName, next.localName)
+	}
+	var replaced *localfs.StatSignature
+	if local := next.Node.Local; local != nil {
+		replaced = &local.StatSignature
+	}
+	return r.options.Leaves.Install(next.getDestination(), next.temporaryName, next.before, replaced)
 }
 
 func (r *round) renameLocal(next *task) error {
@@ -395,6 +405,7 @@ func (r *round) finishDiskTask(done *task) {
 		r.unsynced[previous.Parent] = struct{}{}
 	}
 	if done.Kind == plan.KindRemove {
+		r.removedFiles.Put(getRemovedName(previous.Location), done.loaded, maxRemovedCount)
 		r.trees.SetLocal(node, nil)
 		r.setSynced(node, nil)
 		r.releaseName(previous)

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/recent"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/ignore"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
@@ -111,6 +112,8 @@ type Engine struct {
 	limiter     roundLimiter
 	rollback    rollbackDetector
 	readWatches readTracker
+	// removedFiles has the loaded versions of files that were deleted elsewhere, and may be added again.
+	removedFiles recent.Map[removedName, *state.Loaded]
 	// laterClaims caches the result of isLaterClaim during a recovery.
 	laterClaims map[blob.Ref]bool
 	// isOwnSequence has the sequence numbers that this session has used while it could mistake them for a replay's.

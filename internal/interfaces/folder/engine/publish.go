@@ -152,10 +152,17 @@ func (r *round) setEditBase(p *publication) {
 	case saverule.VerdictDoubtful:
 		p.change.StaleSave = r.describeDoubtfulSave(node.Synced)
 	}
-	if !r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path) {
+	isElsewhere := r.remote.mirror.IsListedElsewhere(base.Permanode, p.change.Path)
+	switch {
+	case verdict == saverule.VerdictStale && (isElsewhere || plan.HasEqualBytes(base.Content, p.Content)):
+		// An origin would supersede the unread version, and a merge would undo a save that equals its base.
+		p.change.Origin = nil
+		parentPath, name := slashpath.Split(p.change.Path)
+		if entries := r.remote.mirror.ListChildren(parentPath, []string{name}); len(entries) > 0 {
+			p.change.Template = r.remote.mirror.GetMetadata(entries[0].Permanode)
+		}
+	case !isElsewhere:
 		p.change.Base, p.ancestry = namespace.Base{Claim: base.Claim, Permanode: base.Permanode}, ancestry
-	} else if verdict == saverule.VerdictStale {
-		p.change.Origin = nil // It would supersede the unread version.
 	}
 }
 

@@ -23,7 +23,19 @@ const (
 	maxComparedSize = 4 << 20
 	// comparedBlockSize keeps two changes of one number from passing for one change and a later one.
 	comparedBlockSize = 512
+	// maxRemovedCount is the size of each of the two generations of Engine.removedFiles.
+	maxRemovedCount = 4096
 )
+
+// removedName is where the folder has removed a file.
+type removedName struct {
+	parent state.ID
+	name   string
+}
+
+func getRemovedName(location plan.Location) removedName {
+	return removedName{parent: location.Parent.ID, name: location.Name}
+}
 
 // readTracker has a watch for each record with a loaded version, once this session has installed or scanned its file.
 type readTracker map[state.ID]localfs.ReadWatch
@@ -68,6 +80,11 @@ func isRecordedFile(info localfs.Info, record *state.Record) bool {
 	return info.Inode == recorded.Inode && (recorded.ChangeTime == 0 || info.BirthTime <= recorded.ChangeTime)
 }
 
+// isWrittenHere reports whether the recorded version is a save on this disk. An install sets the mtime back.
+func isWrittenHere(record *state.Record) bool {
+	return !record.Ancestry.Base.IsZero() || (record.IsOwn && record.StatSignature.ChangeTime == record.StatSignature.ModTime)
+}
+
 // getUsage returns that of the recorded version of the task's node. It is safe for concurrent use.
 func (r *round) getUsage(planned *task) saverule.Usage {
 	node := planned.Node
@@ -75,22 +92,31 @@ func (r *round) getUsage(planned *task) saverule.Usage {
 		return watch.GetUsage()
 	}
 	switch record := node.Synced; {
-	case record.Loaded == nil && !record.Ancestry.Base.IsZero():
-		return saverule.UsageLoaded // A program has written it, which leaves the access time as it is.
+	case record.Loaded == nil && isWrittenHere(record):
+		return saverule.UsageLoaded // A write in place leaves the access time as it is.
 	case !isRecordedFile(node.Local.Info, record):
 		return saverule.UsageUnknown
 	}
 	return planned.source.GetUsage(node.Local.LocalName)
 }
 
+// findLoaded returns the version that a program may have in memory of the file that planned replaces or removes, or
+// that the folder has removed from its name. It is safe for concurrent use.
+func (r *round) findLoaded(planned *task) *state.Loaded {
+	switch node := planned.Node; {
+	case node.Local == nil:
+		return planned.removedLoaded
+	case node.Synced == nil || node.Local.Kind != localfs.KindFile:
+		return nil
+	default:
+		return saverule.SelectLoadedVersion(node.Synced.Loaded, &state.Loaded{Version: node.Synced.Version}, r.getUsage(planned))
+	}
+}
+
 // selectLoaded returns the state.Record.Loaded that results from install. It is safe for concurrent use.
 func (r *round) selectLoaded(install *task) *state.Loaded {
-	node, incoming := install.Node, install.Node.Remote.Content
-	if node.Synced == nil || node.Local == nil || node.Local.Kind != localfs.KindFile || incoming.IsBundle() || incoming.IsSymlink {
-		return nil
-	}
-	loaded := saverule.SelectLoadedVersion(node.Synced.Loaded, &state.Loaded{Version: node.Synced.Version}, r.getUsage(install))
-	if loaded == nil || plan.HasEqualBytes(loaded.Content, incoming) {
+	loaded, incoming := r.findLoaded(install), install.Node.Remote.Content
+	if loaded == nil || incoming.IsBundle() || incoming.IsSymlink || plan.HasEqualBytes(loaded.Content, incoming) {
 		return nil
 	}
 	return &state.Loaded{Version: loaded.Version, ArrivalTime: r.now.UnixNano()}
@@ -103,10 +129,17 @@ func (r *round) classifySave(save *task) saverule.Verdict {
 		return saverule.VerdictCurrent
 	}
 	verdict := saverule.ClassifySave(r.getUsage(save), time.Duration(local.ChangeTime-record.Loaded.ArrivalTime))
-	if verdict != saverule.VerdictCurrent && r.keepsUnreadChanges(save) {
+	if verdict != saverule.VerdictCurrent && (r.isResolution(save) || r.keepsUnreadChanges(save)) {
 		return saverule.VerdictCurrent
 	}
 	return verdict
+}
+
+// isResolution reports whether a user has renamed a conflict copy over the file.
+func (r *round) isResolution(save *task) bool {
+	return slices.ContainsFunc(r.trees.ListOtherVersions(save.Node), func(other *plan.Node) bool {
+		return !plan.IsAtRecordedLocation(other) && plan.HasEqualBytes(other.Synced.Content, save.Content)
+	})
 }
 
 // keepsUnreadChanges reports whether a save has appended to the recorded version, or has overwritten only
@@ -185,7 +218,7 @@ func (r *round) reportIncomingStaleSaves() {
 	claims := map[blob.Ref]*claim.Claim{}
 	for _, done := range r.diskTasks {
 		record := done.Node.Synced
-		if done.err != nil || done.loaded == nil || record == nil || record.IsOwn {
+		if done.err != nil || done.Kind != plan.KindInstall || done.loaded == nil || record == nil || record.IsOwn {
 			continue
 		}
 		if _, isCached := claims[record.Claim]; !isCached {

@@ -19,10 +19,10 @@ import (
 type takenLock struct {
 	// LockPath is where the program's lock file was last seen.
 	LockPath string `json:"lock_path"`
-	// ModTime is that of the lock file when it last had the lock, or zero.
+	// ModTime is that of the lock file at the last request, or when it last had the lock.
 	ModTime int64 `json:"mod_time"`
-	// attemptTime is that of this process's last request.
-	attemptTime time.Time
+	// RequestTime precedes the claim of the last request, if that has one.
+	RequestTime int64 `json:"request_time"`
 }
 
 // takenLocks has the permanodes of project files as its keys.

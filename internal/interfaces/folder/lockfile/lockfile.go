@@ -25,6 +25,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
+	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/peer"
@@ -62,6 +63,8 @@ type Syncer struct {
 	options Options
 	wake    workqueue.Signal
 	taken   takenLocks
+	// confirmationTimes has the time of this process's last request for each of taken.
+	confirmationTimes map[blob.Ref]time.Time
 	// handoverTimes has, by the path of a project file, when its lock or lock file began to wait for its last save.
 	handoverTimes map[string]time.Time
 
@@ -73,7 +76,7 @@ type Syncer struct {
 
 // New reads Options.StatePath.
 func New(options Options) (*Syncer, error) {
-	s := &Syncer{options: options, wake: workqueue.NewSignal(), paths: map[string]int{}}
+	s := &Syncer{options: options, wake: workqueue.NewSignal(), paths: map[string]int{}, confirmationTimes: map[blob.Ref]time.Time{}}
 	var err error
 	s.taken, err = readTakenLocks(options.StatePath)
 	for _, lock := range s.taken {
@@ -299,32 +302,42 @@ func (p *pass) takeLock(path string, modTime int64) error {
 	switch p.isInUse[entry.Permanode] = true; {
 	case entry.Lock != nil && !isHeld:
 		return fmt.Errorf("%s holds the lock, so saves of its project file become conflict copies", p.getDeviceName(entry.Lock.Holder))
-	case !isHeld && previous.ModTime == modTime:
+	case !isHeld && isRecorded && previous.ModTime == modTime && p.hasClaimedSince(entry.Permanode, previous.RequestTime):
 		return errors.New("its lock has ended; close the project file and open it again")
 	case isHeld && !isRecorded:
 		return nil // The lock command has taken it, and the unlock command ends it.
-	case isHeld && (entry.Lock.IsConfirmed || time.Since(previous.attemptTime) < confirmationInterval):
-		return p.recordLock(entry.Permanode, takenLock{LockPath: path, ModTime: modTime, attemptTime: previous.attemptTime})
+	case isHeld && (entry.Lock.IsConfirmed || time.Since(p.confirmationTimes[entry.Permanode]) < confirmationInterval):
+		return p.recordLock(entry.Permanode, takenLock{LockPath: path, ModTime: modTime, RequestTime: previous.RequestTime})
+	case !isHeld:
+		if err := p.recordLock(entry.Permanode, takenLock{LockPath: path, ModTime: modTime, RequestTime: time.Now().UnixNano()}); err != nil {
+			return err
+		}
 	}
-	lock := takenLock{LockPath: path, ModTime: previous.ModTime, attemptTime: time.Now()}
-	if err := p.recordLock(entry.Permanode, lock); err != nil {
-		return err
-	}
-	if _, err := p.options.Peer.Locking().Lock(p.ctx, p.options.Project, entry.Path); err != nil {
-		return err
-	}
-	lock.ModTime = modTime
-	return p.recordLock(entry.Permanode, lock)
+	p.confirmationTimes[entry.Permanode] = time.Now()
+	_, err = p.options.Peer.Locking().Lock(p.ctx, p.options.Project, entry.Path)
+	return err
+}
+
+func (p *pass) hasClaimedSince(permanode blob.Ref, writeTime int64) (hasClaimed bool) {
+	// After an error the lock is requested again.
+	_ = p.options.Peer.Fold().Read(p.options.Project, func(view *fold.View) error {
+		for head := range view.ScanHistory(permanode, claim.KeyLock) {
+			hasClaimed = hasClaimed || (head.Author == p.options.Peer.DeviceID() && head.Value != nil && head.WriteTime >= writeTime)
+		}
+		return nil
+	})
+	return hasClaimed
 }
 
 func (p *pass) recordLock(permanode blob.Ref, lock takenLock) error {
-	previous := p.taken[permanode]
-	if p.taken[permanode] = lock; previous.LockPath == lock.LockPath && previous.ModTime == lock.ModTime {
+	if previous, isRecorded := p.taken[permanode]; isRecorded && previous == lock {
 		return nil
 	}
-	err := p.taken.write(p.options.StatePath)
-	if err != nil {
-		p.taken[permanode] = previous
+	taken := maps.Clone(p.taken)
+	taken[permanode] = lock
+	err := taken.write(p.options.StatePath)
+	if err == nil {
+		p.taken = taken
 	}
 	return err
 }
@@ -343,6 +356,7 @@ func (p *pass) releaseUnused() error {
 			continue
 		}
 		delete(p.taken, permanode)
+		delete(p.confirmationTimes, permanode)
 		if err := p.taken.write(p.options.StatePath); err != nil {
 			return err
 		}
