@@ -141,8 +141,8 @@ func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.R
 	return true
 }
 
-// replaceEditLocked moves the download of the version that an edit replaces to the background, unless it is in
-// transfer. A reader keeps it in the foreground.
+// replaceEditLocked makes the version that an edit replaces bulk, unless it is in transfer or a reader waits for it.
+// It still precedes footage by its size, since a merge with a concurrent edit may need it.
 func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
 	edits, file := d.downloader.edits, fileKey{edit.key.project, edit.permanode}
 	previous := edits[file]
@@ -158,7 +158,7 @@ func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
 func (d *download) demoteIfReplacedLocked() {
 	isInTransfer := d.isAwaitingPush || d.receivedBytes > 0 || slices.ContainsFunc(d.units, func(pending *unit) bool { return pending.call != nil })
 	if d.isReplaced && !isInTransfer {
-		d.setPriorityLocked(priorityOld)
+		d.setPriorityLocked(max(d.priority, priorityCurrent))
 	}
 }
 

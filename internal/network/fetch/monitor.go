@@ -125,7 +125,8 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
 			isFaster := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0) &&
 				2*other.estimateDuration(c.request.priority, c.size)+minMoveGain*c.getStallTimeout() < remaining && h.getTier(requested) <= tierOutside
-			if c.isOverdue || isFaster {
+			isNearer := other.link.IsLAN() && c.source.link.IsSlow() && elapsed > minMoveGain*c.getStallTimeout() && c.class == transport.ClassEdit
+			if c.isOverdue || isFaster || isNearer {
 				c.moveUnitsLocked()
 				return
 			}

@@ -68,12 +68,14 @@ func (p priority) selectClass(byteCount int) transport.Class {
 	return transport.ClassBulk
 }
 
-// toTransport returns an equivalent order for a message of class.
-func (r rank) toTransport(class transport.Class) transport.Priority {
-	if class == transport.ClassEdit {
-		return transport.Priority{Class: class, Start: r.deadline}
+// toTransport returns an equivalent order for the messages of a transfer of byteCount bytes in class. The transport
+// adds the size to the start at bulkAgingRate, and pauses bulk data for that many bytes of an edit.
+func (r rank) toTransport(class transport.Class, byteCount int) transport.Priority {
+	start := r.deadline.Add(-time.Duration(byteCount) * (time.Second / bulkAgingRate))
+	if class == transport.ClassBulk {
+		start = start.Add(time.Duration(int(r.priority)-int(priorityCurrent)) * priorityInterval)
 	}
-	return transport.Priority{Class: class, Start: r.deadline.Add(time.Duration(int(r.priority)-int(priorityCurrent)) * priorityInterval)}
+	return transport.Priority{Class: class, Size: int64(byteCount), Start: start}
 }
 
 const (

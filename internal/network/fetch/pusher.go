@@ -14,7 +14,7 @@ const (
 	maxPushMemory = 32 << 20
 	maxPushCount  = 1 << 14
 	// pushLife is how long a push is remembered after its last block.
-	pushLife = 10 * time.Second
+	pushLife = 15 * time.Second
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
 	maxEdgeBacklog = maxBodySize + 1<<20
@@ -24,7 +24,7 @@ const (
 	nearbyPushDelay         = 5 * time.Millisecond
 	// It then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
 	// The author's uplink or this device's downlink is the usual cause of such a pause, and pulling would add to it.
-	blockTimeout, maxBlockTimeout = time.Second, 5 * time.Second
+	blockTimeout, maxBlockTimeout = time.Second, 10 * time.Second
 )
 
 // pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the Downloader takes
@@ -123,21 +123,24 @@ func (p *pusher) pushBody(key treeKey, body []byte) {
 	if p.pushes[key] != nil {
 		return
 	}
-	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body))
+	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body), false)
 	p.Logger.Debug("pushing an edit", "root", key.root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.Topology.GetProfile(p.Self).UploadRate)
-	if len(body) > pushBlockSize {
-		p.forwardBlockLocked(started, block{key: key, bodySize: len(body)})
-	}
 	for index := 0; index*pushBlockSize < len(body); index++ {
 		data := body[index*pushBlockSize : min((index+1)*pushBlockSize, len(body))]
 		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
 	}
 }
 
-func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize int) *push {
+// addPushLocked announces the push to each target at which its first block may be late.
+func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize int, isAnnounced bool) *push {
 	now := time.Now()
 	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), startTime: now, blockTime: now}
-	added.order = newRank(priorityEdit, now, int64(bodySize)).toTransport(transport.ClassEdit)
+	added.order = newRank(priorityEdit, now, int64(bodySize)).toTransport(transport.ClassEdit, bodySize)
+	for _, target := range added.targets {
+		if mayBeLate := isAnnounced || bodySize > pushBlockSize || target.unsentBytes > 0; mayBeLate && p.CheckAccess(target.link.Remote(), key.project) == nil {
+			target.link.Send(transport.ClassControl, block{key: key, bodySize: bodySize}.encode())
+		}
+	}
 	p.pushes[key] = added
 	p.scheduleExpiryLocked(key, added)
 	return added
@@ -160,10 +163,6 @@ func (p *pusher) forwardBlockLocked(forwarded *push, sent block) {
 	byteCount := len(sent.data)
 	for _, target := range forwarded.targets {
 		if p.CheckAccess(target.link.Remote(), sent.key.project) != nil {
-			continue
-		}
-		if byteCount == 0 {
-			target.link.Send(transport.ClassControl, sent.encode())
 			continue
 		}
 		target.unsentBytes += byteCount
@@ -193,7 +192,7 @@ func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
 			return false
 		}
 		p.recordEditLocked(t)
-		current = p.addPushLocked(t, received.key, sender, received.bodySize)
+		current = p.addPushLocked(t, received.key, sender, received.bodySize, len(received.data) == 0)
 		current.body, current.missingBytes = make([]byte, received.bodySize), received.bodySize
 		p.bodyBytes += received.bodySize
 	}
@@ -201,13 +200,7 @@ func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
 		return false
 	}
 	if len(received.data) == 0 {
-		if isFirstOrLast {
-			p.forwardBlockLocked(current, received)
-		}
 		return isFirstOrLast
-	}
-	if isFirstOrLast && len(received.data) < received.bodySize { // The block has overtaken its announcement.
-		p.forwardBlockLocked(current, block{key: received.key, bodySize: received.bodySize})
 	}
 	p.forwardBlockLocked(current, received)
 	copy(current.body[received.index*pushBlockSize:], received.data)

@@ -234,7 +234,7 @@ func (c *client) sendReply(read *upload, message []byte) {
 		return
 	}
 	byteCount, class := len(message), read.rank.priority.selectClass(read.request.estimateReplySize())
-	read.cancelSending = c.link.SendContent(message, read.rank.toTransport(class), func() {
+	read.cancelSending = c.link.SendContent(message, read.rank.toTransport(class, byteCount), func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if c.uploads[read.id] == read {
