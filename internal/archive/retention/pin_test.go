@@ -3,6 +3,7 @@ package retention_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -188,4 +190,35 @@ func TestPinOfMoreFilesThanAWatchRemembers(t *testing.T) {
 	actual, err := follower.GetProject(t.Context(), "film")
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, int64(0), actual.IncompleteCount)
+}
+
+func TestMemberThatIsReadAfterItsBundleWasFreedIsCached(t *testing.T) {
+	const memberSize = 200 << 10
+	devices := startMesh(t, 2, 1, 2, nil)
+	follower := devices[2]
+	devices[0].ImportBundle("film/a.fcpbundle", "first", apitest.GenerateContent(1, memberSize), "second", apitest.GenerateContent(2, memberSize), "third", "unread")
+	syncAll(devices)
+	rootRef, err := blob.ParseRef(follower.getEntry("film/a.fcpbundle").Ref)
+	testutil.RequireNoError(t, err)
+	for _, name := range []string{"first", "second"} {
+		entry := follower.getEntry("film/a.fcpbundle/" + name)
+		content, err := follower.OpenContent(t.Context(), "film", entry, client.ContentOptions{Stream: true, IdleTimeout: time.Minute})
+		testutil.RequireNoError(t, err)
+		_, err = io.Copy(io.Discard, content)
+		testutil.RequireNoError(t, errors.Join(err, content.Close()))
+		// The cache finds the members only through that node.
+		testutil.WaitUntil(t, func() error {
+			if _, isStored, err := follower.Node.Store().Stat(rootRef); !isStored {
+				return errors.Join(err, fmt.Errorf("the root of the bundle is absent after the read of %q", name))
+			}
+			return nil
+		})
+		testutil.WaitUntil(t, func() error {
+			_, err := follower.ReclaimCache(t.Context())
+			if _, isStored, statErr := follower.Node.Store().Stat(rootRef); isStored {
+				return errors.Join(err, statErr, errors.New("the bundle is still cached"))
+			}
+			return err
+		})
+	}
 }

@@ -72,17 +72,26 @@ func (p *Policy) deleteReadTime(project claim.ProjectID, root tree.Root) error {
 }
 
 // RecordBundleRead counts a read of a part of the bundle entry as one of the bundle. If that has just fetched the manifest,
-// it fetches the nodes of the bundle's tree in the background. They make the members that are read a partial download of
-// that version, which the cache and evict can find. No download has the bundle's own root, so it also has that resolved.
+// or the bundle has been freed since, it fetches the nodes of the bundle's tree in the background. They make the members that
+// are read a partial download of that version, which the cache and evict can find. No download has the bundle's own root, so
+// it also has that resolved.
 func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entry, hasFetchedManifest bool) {
 	s.BeginRead(project, entry.Content.Root)()
 	if !entry.IsComplete {
 		s.tracker.RequestResolve(project, entry.Content.Root)
 	}
-	if !hasFetchedManifest || !s.mayHaveCache(project) {
+	if !s.mayHaveCache(project) {
+		return
+	}
+	if _, isRootStored, err := s.store.Stat(entry.Content.Root.Ref); !hasFetchedManifest && (isRootStored || err != nil) {
+		return
+	}
+	key := treeKey{project, entry.Content.Root}
+	if _, isRunning := s.nodeFetches.LoadOrStore(key, nil); isRunning {
 		return
 	}
 	s.tasks.Go(func() {
+		defer s.nodeFetches.Delete(key)
 		ctx, version := s.tasks.Context(), completeness.Version{Root: entry.Content.Root, Author: entry.Author}
 		if err := s.options.Downloads.FetchNodes(ctx, project, version); err != nil && ctx.Err() == nil {
 			s.Policy.options.Logger.Warn("cannot fetch the tree nodes of a bundle", "path", entry.Path, "error", err)

@@ -54,6 +54,8 @@ type Service struct {
 	versionSets *versionSetFactory
 	cache       *cacheCleaner
 	tasks       *workqueue.Group
+	// nodeFetches has the treeKey of each bundle whose nodes RecordBundleRead is fetching.
+	nodeFetches sync.Map
 	// evictionLock serializes evictions, drops and the ends of drops.
 	evictionLock *semaphore.Weighted
 	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
