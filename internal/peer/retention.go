@@ -2,10 +2,13 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -38,8 +41,10 @@ func (p *Peer) startRetention() {
 		Self:          p.DeviceID(), MinCopies: p.config.MinCopies, Catalog: p.catalog, Content: p.content, Holdings: p.fetchPlanner, Namespace: p.namespace,
 		Replica: p.replica, Sets: p.sets, Syncer: p.replication, Transport: p.transport, CatchUp: p.CatchUp(), GetDiskIdentity: p.DiskIdentity,
 	})
+	_, driveErr := p.fileSystem.Stat(p.fileSystem.PathJoin(p.directory, config.DriveDirectoryName))
 	p.retention = retention.Start(retention.Options{
-		MinCopies: p.config.MinCopies, CacheBytes: p.config.CacheBytes, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
+		AwaitsOverlay: !errors.Is(driveErr, fs.ErrNotExist),
+		MinCopies:     p.config.MinCopies, CacheBytes: p.config.CacheBytes, Planner: p.fetchPlanner, Catalog: p.catalog, Copies: p.copies, Namespace: p.namespace, Sets: p.sets,
 		Syncer: p.replication, Downloads: p.replication, ForgetProject: p.replication.ForgetProject, CheckClaims: p.replication.CheckNoLostClaims,
 		MayHaveLostClaims: p.replication.MayHaveLostClaims,
 		SetModeIf:         p.setModeIf,

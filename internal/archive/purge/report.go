@@ -131,6 +131,9 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 		if folders := r.folders.Load(); folders != nil && !purge.IsPrune && (*folders).HasStalledFolder(purge.Project) {
 			progress.Reason = joinReasons(progress.Reason, `a blocked or paused folder may still have the files; see "pmesh folder list" there`)
 		}
+		if err := r.options.Retention.CheckPublished(purge.Project); err != nil && !purge.IsPrune {
+			progress.Reason = joinReasons(progress.Reason, err.Error()+", which a purge does not change")
+		}
 	case progress.State == apitype.PurgeWaiting:
 		progress.Reason = "the deletion is under way"
 		if obstacle := r.getObstacle(purge.ID); obstacle != nil {

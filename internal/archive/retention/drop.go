@@ -28,6 +28,9 @@ var errNewClaims = errors.New("claims were added during the confirmation")
 // nothing and returns errcode.Conflict. It keeps the blobs of the versions that partialVersions excludes.
 // Repeating an interrupted drop finishes it.
 func (s *Service) DropProject(ctx context.Context, project claim.ProjectID) (apitype.Eviction, error) {
+	if err := s.CheckPublished(project); err != nil {
+		return apitype.Eviction{}, errcode.Conflict.Errorf("nothing was removed, because %w; close or delete such files in a writable mount", err)
+	}
 	if known, _ := s.options.Catalog.GetProject(project); known.IsHosted {
 		return s.dropHostedProject(ctx, known)
 	}

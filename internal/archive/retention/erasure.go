@@ -142,6 +142,9 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 	// The collector removes parents first, so after a crash only these rows lead to the children.
 	candidates := &versionSet{index: s.index, prefix: encodeErasureKey(erasure.Project, erasureCandidate, erasure.Purge[:])}
 	err = erasure.ScanVersions(func(page []ErasedVersion) error {
+		if err := s.checkOverlay(func(overlay Overlay) error { return overlay.CheckUnused(erasure.Project, listErasedRoots(page)) }); err != nil {
+			return err
+		}
 		if err := s.inheritHolds(ctx, erasure.Project, page); err != nil {
 			return err
 		}

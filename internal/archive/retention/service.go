@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +41,8 @@ type Options struct {
 	CheckClaims func(context.Context) error
 	// MayHaveLostClaims reports whether the store may hold content of a project without its claims.
 	MayHaveLostClaims func(claim.ProjectID) bool
+	// AwaitsOverlay is set if the writable mount may have unpublished files. Nothing is then erased or dropped before SetOverlay.
+	AwaitsOverlay bool
 	// Recovery is what the store found at this start.
 	Recovery store.RecoveryReport
 }
@@ -60,6 +63,8 @@ type Service struct {
 	evictionLock *semaphore.Weighted
 	// poolMutex orders the holds for the pool with all frees. It is acquired after decisionMutex.
 	poolMutex sync.Mutex
+	// overlay is nil until SetOverlay.
+	overlay atomic.Pointer[Overlay]
 	// poolReleaseMutex is read-locked from the end of a pool's hold until its space is free. It is acquired after decisionMutex.
 	poolReleaseMutex sync.RWMutex
 }

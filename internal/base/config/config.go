@@ -17,6 +17,9 @@ import (
 // FileName is the name of the configuration file in a peer directory.
 const FileName = "config.toml"
 
+// DriveDirectoryName is the name of the directory, in a peer directory, that has the unpublished files of the writable mount.
+const DriveDirectoryName = "drive"
+
 // Config holds the settings of one peer.
 type Config struct {
 	// Listen is the HOST:PORT for other peers, and API the one for the HTTP API. Port 0 selects a free port.

@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 // attachDrive hands the connection to the drive.
@@ -15,26 +17,33 @@ func (s *Server) attachDrive(call *call) error {
 	if !strings.EqualFold(call.request.Header.Get("Upgrade"), apitype.DriveProtocol) {
 		return errcode.Invalid.Errorf("this route needs the header Upgrade: %s", apitype.DriveProtocol)
 	}
-	call.writer.Header().Set("Connection", "Upgrade")
-	call.writer.Header().Set("Upgrade", apitype.DriveProtocol)
-	call.writer.WriteHeader(http.StatusSwitchingProtocols)
-	call.hasStarted = true
-	// The client sends nothing before the response, so the buffered reader is empty.
+	// The client sends nothing before the response, so the server has buffered nothing. That needs the response to follow Hijack.
 	connection, _, err := http.NewResponseController(call.writer).Hijack()
-	if err == nil {
-		s.drive.Serve(connection)
+	if err != nil {
+		return err
 	}
-	return err
+	// The drive's first read fails if this does.
+	_, _ = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+apitype.DriveProtocol+"\r\n\r\n")
+	s.drive.Serve(connection)
+	return nil
 }
 
-// waitForDrive returns once the drive has published the files of project that programs have closed.
-func (s *Server) waitForDrive(ctx context.Context, project catalog.Project) error {
+// waitForDrive returns once the drive has published the files at or below path that programs have closed.
+func (s *Server) waitForDrive(ctx context.Context, project claim.ProjectID, path string) error {
 	var reason string
 	if pollUntil(ctx, func() bool {
-		reason = s.drive.DescribeAwaited(project.ID)
+		reason = s.drive.DescribeAwaited(project, path)
 		return reason == ""
 	}) != nil {
 		return errcode.Incomplete.Errorf("timed out: %s", reason)
 	}
 	return nil
+}
+
+// waitBrieflyForDrive is waitForDrive for a request without a timeout of its own.
+func (s *Server) waitBrieflyForDrive(ctx context.Context, project claim.ProjectID, path string) error {
+	const timeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.waitForDrive(ctx, project, path)
 }

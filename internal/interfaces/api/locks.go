@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
@@ -33,6 +35,9 @@ func (s *Server) unlockFile(call *call) (apitype.Mutation, error) {
 	}
 	// A save that follows the next holder's lock would become a conflict copy.
 	if !isForced {
+		if err := s.waitBrieflyForDrive(call.ctx, target.project.ID, target.path); err != nil {
+			return apitype.Mutation{}, fmt.Errorf("the lock stays: %w; repeat the request, or force it", err)
+		}
 		if err := s.folders.WaitUntilPublished(call.ctx, target.project.ID, target.path); err != nil {
 			return apitype.Mutation{}, errcode.Incomplete.Errorf("the lock stays, because %w; close the file and repeat the request, or force it", err)
 		}

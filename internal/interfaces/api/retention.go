@@ -40,6 +40,9 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 // dropProject accepts a project without a subscription, whose drop may have been interrupted.
 func (s *Server) dropProject(call *call) (apitype.Eviction, error) {
 	project, err := s.peer.ResolveProject(call.ctx, call.operand)
+	if err == nil {
+		err = s.waitBrieflyForDrive(call.ctx, project, "")
+	}
 	if err != nil {
 		return apitype.Eviction{}, err
 	}

@@ -70,7 +70,7 @@ func (s *Server) syncCatalog(ctx context.Context, needsAllProjects bool) (err er
 
 // waitForProjectAndFolders returns once each folder has published what its disk had at the call, and has received what the others had.
 func (s *Server) waitForProjectAndFolders(ctx context.Context, project catalog.Project) error {
-	if err := s.waitForDrive(ctx, project); err != nil {
+	if err := s.waitForDrive(ctx, project.ID, ""); err != nil {
 		return err
 	}
 	folders := slices.DeleteFunc(s.folders.ListFolders(), func(synced *folder.Folder) bool { return synced.Project != project.ID })

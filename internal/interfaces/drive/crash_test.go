@@ -53,7 +53,7 @@ func (a *adapter) attach() {
 	a.core = drive.Open(drive.Options{Peer: a.node.Peer, Bundles: bundles, FS: a.node.FS(), Logger: a.node.Options.Logger})
 	near, far := net.Pipe()
 	a.core.Serve(far)
-	a.client = rpc.NewClient(near)
+	a.client = drive.NewClient(near)
 	testutil.RequireNoError(a.t, a.client.Call("Drive.Attach", drive.AttachRequest{Version: drive.ProtocolVersion, IdleTimeout: time.Minute}, nil))
 }
 
@@ -98,7 +98,7 @@ func (a *adapter) readFile(name string) string {
 func (a *adapter) waitUntilPublished() {
 	a.t.Helper()
 	testutil.WaitUntil(a.t, func() error {
-		if reason := a.core.DescribeAwaited(a.project); reason != "" {
+		if reason := a.core.DescribeAwaited(a.project, ""); reason != "" {
 			return errors.New(reason)
 		}
 		return nil

@@ -132,6 +132,9 @@ func (v *fileView) computeChecksum() (uint64, error) {
 
 // readFile reads the present bytes of f into buffer, and returns their number, which is less only at the end of the file.
 func (d *Drive) readFile(ctx context.Context, f *file, buffer []byte, offset int64, idleTimeout time.Duration) (int, error) {
+	if f.generated != "" {
+		return copy(buffer, f.generated[min(offset, int64(len(f.generated))):]), nil
+	}
 	for previousID := uint64(0); ; {
 		d.mutex.Lock()
 		view := d.newViewLocked(f, extent{offset, offset + int64(len(buffer))})
@@ -203,7 +206,11 @@ func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID
 		if f.SourceLength > 0 {
 			d.markLoadedLocked(f.Project, f.Source)
 		}
-		f.DataID, f.lacksSource = newID(), lacksSource
+		if f.DataID, f.lacksSource = newID(), lacksSource; lacksSource {
+			// The fetch starts now, because a prune on the other devices does not wait for this file. The publisher repeats it.
+			source := f.Source
+			d.tasks.Go(func() { _ = d.fetchSource(d.tasks.Context(), f.Project, source) })
+		}
 		d.changes.addFile(f)
 	}
 	f.activeWriteCount++

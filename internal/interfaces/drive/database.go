@@ -88,7 +88,7 @@ func (d *Drive) touchDatabaseLocked(s *slot) {
 	}
 }
 
-// holdDatabaseLocked gives a slot to the published database after which the absent name n is named, if there is one. A
+// holdDatabaseLocked gives a slot to the published database after which n is named, if there is one. A
 // program that only reads it still shares sidecar files, which must not meet another version.
 func (d *Drive) holdDatabaseLocked(ctx context.Context, n *node) {
 	name, hasSuffix := sqlitefile.CutSuffix(n.name)

@@ -15,6 +15,7 @@ package drive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
@@ -31,7 +33,6 @@ import (
 )
 
 const (
-	directoryName = "drive"
 	// maxIdentityCount bounds the published versions that keep the identity of the local file that they came from.
 	maxIdentityCount = 1 << 16
 	// maxLoadedCount bounds the files for which the drive remembers the version that a program has read.
@@ -62,6 +63,11 @@ type Drive struct {
 	largeJobs *semaphore.Weighted
 	// attachMutex serializes attaches.
 	attachMutex sync.Mutex
+	// lockFileMutex serializes the changes of locks, and guards pendingLockFiles. It is acquired before mutex.
+	lockFileMutex sync.Mutex
+	// pendingLockFiles has the remote paths of the lock files whose project files are not published.
+	pendingLockFiles map[string]struct{}
+	lockFileChanged  workqueue.Signal
 
 	// mutex guards all other fields, and those of every file, slot and directory. It is held during a commit, so that no
 	// request sees a claim before the overlay reflects it. It is not held while content is read, written or fetched.
@@ -83,6 +89,8 @@ type Drive struct {
 	hasSmallJob bool
 	identities  *simplelru.LRU[versionKey, identity]
 	loaded      *simplelru.LRU[loadedKey, loadedVersion]
+	// takenLocks has the locks that lock files have taken, each with the time at which that was found removed, or zero.
+	takenLocks map[loadedKey]time.Time
 	// recent has the files of the last requests of Stat, by their ids. They need not be live.
 	recent     *simplelru.LRU[uint64, *file]
 	entryCache map[string]namespace.Entry
@@ -105,9 +113,10 @@ type Drive struct {
 func Open(options Options) *Drive {
 	d := &Drive{
 		options: options, peer: options.Peer, tasks: workqueue.NewGroup(), wake: workqueue.NewSignal(), largeJobs: semaphore.NewWeighted(maxLargeJobCount),
-		journal:      &journal{fs: options.FS, directory: options.FS.PathJoin(options.Peer.Directory(), directoryName)},
+		journal:      &journal{fs: options.FS, directory: options.FS.PathJoin(options.Peer.Directory(), config.DriveDirectoryName)},
 		awaitsAttach: true, handles: map[uint64]*handle{}, files: map[uint64]*file{}, queue: map[*slot]struct{}{},
 		directories: map[directoryKey]*directory{}, directoriesByPath: map[string]*directory{}, entryCache: map[string]namespace.Entry{},
+		pendingLockFiles: map[string]struct{}{}, lockFileChanged: workqueue.NewSignal(), takenLocks: map[loadedKey]time.Time{},
 		// Generations must differ from those of the previous process.
 		generation: uint64(time.Now().UnixNano()),
 	}
@@ -116,11 +125,13 @@ func Open(options Options) *Drive {
 	d.loaded, _ = simplelru.NewLRU[loadedKey, loadedVersion](maxLoadedCount, nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.openErr = d.recoverLocked(); d.openErr != nil {
-		options.Logger.Error("cannot read the journal of the drive", "error", d.openErr)
-	} else if len(d.directories) > 0 {
+	if err := d.recoverLocked(); err != nil {
+		d.openErr = fmt.Errorf("the unpublished files of the drive cannot be read: %w", err)
+		options.Logger.Error("cannot read the journal of the drive", "error", err)
+	} else if len(d.directories)+len(d.takenLocks) > 0 {
 		d.startPublisherLocked()
 	}
+	options.Peer.Retention().SetOverlay(d)
 	return d
 }
 

@@ -37,6 +37,14 @@ func (v version) getBase() namespace.Base {
 	return namespace.Base{Claim: v.Claim, Permanode: v.Permanode, IsNone: v.isZero()}
 }
 
+// getOwnerRoot returns the tree by which the version is held, freed and erased. A member goes with its bundle.
+func (v version) getOwnerRoot() tree.Root {
+	if v.MemberPath != "" {
+		return v.BundleRoot
+	}
+	return v.Content.Root
+}
+
 func (v version) getMember(path string, value claim.Content) version {
 	v.MemberPath, v.BundleRoot, v.Content = path, v.Content.Root, value
 	return v
@@ -123,6 +131,8 @@ type fileState struct {
 type file struct {
 	fileState
 	extents extentSet
+	// generated has the bytes of a generated lock file, and is otherwise empty.
+	generated string
 	// slot is nil for a file that has no name, or only its published one.
 	slot *slot
 	// members is set for the root of a bundle. It has the directories with slots, by their paths in the bundle.
@@ -211,12 +221,8 @@ func (d *Drive) holdSourceLocked(f *file) {
 	if f.endSourceRead != nil {
 		f.endSourceRead()
 	}
-	switch f.endSourceRead = nil; {
-	case !f.IsChanged || f.Source.isZero():
-	case f.Source.MemberPath != "": // The cache frees members together with their bundle.
-		f.endSourceRead = d.peer.Retention().BeginRead(f.Project, f.Source.BundleRoot)
-	default:
-		f.endSourceRead = d.peer.Retention().BeginRead(f.Project, f.Source.Content.Root)
+	if f.endSourceRead = nil; (f.IsChanged || f.DataID != 0) && !f.Source.isZero() {
+		f.endSourceRead = d.peer.Retention().BeginRead(f.Project, f.Source.getOwnerRoot())
 	}
 }
 

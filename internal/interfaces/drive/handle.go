@@ -68,7 +68,8 @@ func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result
 	if request.IsWriter && request.Truncates {
 		d.truncateLocked(f, 0)
 	}
-	if result.Attributes = f.describe(""); f.hasSourceBytes() {
+	// The API refuses a pruned version, which a file that was only renamed may have.
+	if result.Attributes = f.describe(""); f.hasSourceBytes() && !f.IsChanged {
 		root := f.Source.Content.Root
 		result.Origin = Origin{Project: f.Project, InodeNumber: f.InodeNumber, Source: f.Source}
 		isComplete, _ := d.peer.Content().IsComplete(f.Project, root) // A read reports the error.
@@ -118,7 +119,7 @@ func (d *Drive) releaseHandle(id uint64) error {
 		return nil // It is a repeated request.
 	}
 	delete(d.handles, id)
-	f := released.file
+	f, releaseTime := released.file, time.Now()
 	// The checksum is computed while the handle still counts, so no publication starts meanwhile.
 	for released.isWriter && f.writerCount == 1 && f.DataID != 0 && f.slot != nil {
 		view, changeCount := d.newViewLocked(f, extent{0, f.Size}), f.changeCount
@@ -140,8 +141,8 @@ func (d *Drive) releaseHandle(id uint64) error {
 		f.sourceReader = nil
 	}
 	if s := f.slot; s != nil {
-		if released.isWriter && f.IsChanged {
-			f.changeTime = time.Now()
+		if released.isWriter && f.IsChanged && releaseTime.After(f.changeTime) {
+			f.changeTime = releaseTime
 		}
 		d.queueSlotLocked(s)
 		d.settleSlotLocked(s)

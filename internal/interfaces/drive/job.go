@@ -123,19 +123,20 @@ func (d *Drive) fetchSources(ctx context.Context, next *save) error {
 		sources = []version{next.state.Source}
 	}
 	for _, source := range sources {
-		root := source.Content.Root
-		isComplete, err := d.peer.Content().IsComplete(next.state.Project, root)
-		if !isComplete && err == nil {
-			d.peer.Retention().MakeRoomForFetch(ctx, root.Size)
-			err = d.peer.Replication().FetchRange(ctx, fetch.RangeRequest{
-				Project: next.state.Project, Root: root, Author: source.Author, Length: root.Size, IdleTimeout: fetchIdleTimeout,
-			})
-		}
-		if err != nil {
+		if err := d.fetchSource(ctx, next.state.Project, source); err != nil {
 			return fmt.Errorf("it needs the rest of the version that was changed, and no reachable device has sent that: %w", err)
 		}
 	}
 	return nil
+}
+
+func (d *Drive) fetchSource(ctx context.Context, project claim.ProjectID, source version) error {
+	root := source.Content.Root
+	if isComplete, err := d.peer.Content().IsComplete(project, root); isComplete || err != nil {
+		return err
+	}
+	d.peer.Retention().MakeRoomForFetch(ctx, root.Size)
+	return d.peer.Replication().FetchRange(ctx, fetch.RangeRequest{Project: project, Root: root, Author: source.Author, Length: root.Size, IdleTimeout: fetchIdleTimeout})
 }
 
 var errUnsynced = errors.New("a loss of power has damaged bytes that were not synced")

@@ -167,6 +167,9 @@ func (d *Drive) renameEntryLocked(ctx context.Context, request RenameRequest) er
 	case source.isDirectory() && source.bundle != nil:
 		return d.moveMembersLocked(ctx, source, destination)
 	}
+	if source.file.Header == headerSidecar {
+		d.holdDatabaseLocked(ctx, destination)
+	}
 	return d.moveFileLocked(ctx, source, destination)
 }
 

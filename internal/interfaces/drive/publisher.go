@@ -3,7 +3,6 @@ package drive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"time"
@@ -44,6 +43,7 @@ func (d *Drive) startPublisherLocked() {
 		d.claims = d.peer.Bus().Subscribe(event.Filter{Types: []event.Type{event.Applied}}, 1)
 		d.hasUncheckedClaims = true
 		d.tasks.Go(func() { d.runPublisher(d.tasks.Context()) })
+		d.tasks.Go(func() { d.syncLockFiles(d.tasks.Context()) })
 	}
 }
 
@@ -81,7 +81,7 @@ func (d *Drive) runPublisher(ctx context.Context) {
 }
 
 // checkDirectoriesLocked follows the moves of the directories that have slots. It creates a deleted one again if it has
-// a file that only this device has, which would otherwise be out of reach.
+// a file to publish, which would otherwise be out of reach.
 func (d *Drive) checkDirectoriesLocked(ctx context.Context) {
 	if !d.hasUncheckedClaims {
 		return
@@ -90,9 +90,10 @@ func (d *Drive) checkDirectoriesLocked(ctx context.Context) {
 	for _, parent := range d.directories {
 		hasChange := false
 		for _, s := range parent.slots {
-			hasChange = hasChange || (s.file != nil && s.file.IsChanged)
+			hasChange = hasChange || (s.file != nil && s.file.IsChanged && !isLocalOnly(s))
 		}
-		if _, _, err := d.locateDirectoryLocked(ctx, parent, hasChange); err != nil {
+		_, _, err := d.locateDirectoryLocked(ctx, parent, hasChange)
+		if parent.isDeleted = errors.Is(err, ErrNotFound); err != nil && !parent.isDeleted {
 			d.hasUncheckedClaims = true
 		}
 	}
@@ -103,7 +104,9 @@ func getDueTime(s *slot) (dueTime time.Time, isPending bool) {
 	f := s.file
 	switch {
 	case f == nil:
-		dueTime = s.changeTime.Add(saverule.AbsenceDelay)
+		dueTime = s.changeTime.Add(getRemovalDelay(s))
+	case needsCopy(s):
+		dueTime = f.changeTime.Add(saverule.LargeDelay) // Most backups are removed after their save.
 	case !f.IsChanged || f.movedFrom != nil || isLocalOnly(s):
 		return time.Time{}, false
 	case f.IsDirectory:
@@ -120,6 +123,16 @@ func getDueTime(s *slot) (dueTime time.Time, isPending bool) {
 		return s.retryTime, true
 	}
 	return dueTime, true
+}
+
+// getRemovalDelay returns how long the name of s may be absent within one save. That is longer if the save is likely, or
+// if it would otherwise replace a version that no program has read.
+func getRemovalDelay(s *slot) time.Duration {
+	const slowSaveDelay = 3 * time.Second
+	if moved := s.movedFile; !s.loadedClaim.IsZero() || (moved != nil && moved.slot != nil && isTemporaryName(moved.slot.name)) {
+		return slowSaveDelay
+	}
+	return saverule.AbsenceDelay
 }
 
 // isLocalOnly reports whether the name of s, which is outside bundles, is never published.
@@ -167,6 +180,8 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 			}
 		case f == nil:
 			removals = append(removals, s)
+		case needsCopy(s):
+			d.startCopyLocked(ctx, f)
 		case !d.isSmallLocked(f):
 			d.startJobLocked(ctx, []*file{f}, false)
 		case !d.hasSmallJob && len(smallFiles) < maxJobFileCount && smallBytes < maxJobBytes && (len(smallFiles) == 0 || smallFiles[0].Project == f.Project):
@@ -188,7 +203,7 @@ func (d *Drive) isSmallLocked(f *file) bool {
 	switch {
 	case f.IsDirectory:
 		return false
-	case f.hasSourceBytes() && f.Source.MemberPath == "" && f.Header != headerDatabase:
+	case f.hasSourceBytes() && f.Header != headerDatabase && d.isListed(f.Project, f.Source):
 		return true
 	case f.Size > maxSmallFileSize:
 		return false
@@ -197,6 +212,12 @@ func (d *Drive) isSmallLocked(f *file) bool {
 	}
 	isComplete, _ := d.peer.Content().IsComplete(f.Project, f.Source.Content.Root) // The job reports the error.
 	return isComplete
+}
+
+// isListed reports whether source is the current version of a file, whose bytes other devices then keep.
+func (d *Drive) isListed(project claim.ProjectID, source version) bool {
+	isCurrent, _ := d.peer.Fold().IsCurrent(project, source.Permanode, source.Content.Root) // A failure only causes a fetch.
+	return isCurrent && source.MemberPath == ""
 }
 
 // errChanged ends the publication of a file that has changed meanwhile. That change has queued it again.
@@ -208,7 +229,7 @@ func (d *Drive) recordFailureLocked(s *slot, err error) {
 		return
 	}
 	if s.failure == nil {
-		d.options.Logger.Warn("cannot publish a change of the drive yet", "path", d.getRemotePath(s.directory.project, s.getPath()), "error", err)
+		d.options.Logger.Warn("cannot publish a change of the drive yet", "path", d.getSlotPath(s), "error", err)
 	}
 	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 	s.failure, s.retryTime = err, time.Now().Add(s.retryDelay)
@@ -220,72 +241,4 @@ func (d *Drive) isAdvancingLocked() bool {
 		return true
 	}
 	return d.findAwaitedLocked(func(s *slot) bool { return s.failure == nil && s.file != nil }) != nil
-}
-
-// findAwaitedLocked returns a slot that isSelected accepts and whose publication waits for no program, or nil.
-func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
-	const maxAwaitedDelay = time.Minute
-	for s := range d.queue {
-		if !isSelected(s) {
-			continue
-		}
-		if dueTime, isPending := getDueTime(s); (isPending && time.Until(dueTime) < maxAwaitedDelay) || (s.file != nil && s.file.isPublishing) {
-			return s
-		}
-	}
-	return nil
-}
-
-// DescribeAwaited returns "" once every file of project that programs have closed is published, and else the reason.
-func (d *Drive) DescribeAwaited(project claim.ProjectID) string {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	s := d.findAwaitedLocked(func(s *slot) bool { return s.directory.project == project })
-	switch {
-	case s == nil:
-		return ""
-	case s.failure != nil:
-		return d.describeSlotLocked(s)
-	}
-	return fmt.Sprintf("%q on the drive is being published", d.getRemotePath(project, s.getPath()))
-}
-
-// describeSlotLocked returns why s needs the user's attention, or "".
-func (d *Drive) describeSlotLocked(s *slot) string {
-	remotePath := d.getRemotePath(s.directory.project, s.getPath())
-	if s.failure != nil {
-		return fmt.Sprintf("%q on the drive is not published yet: %v", remotePath, s.failure)
-	}
-	if s.file == nil {
-		return ""
-	}
-	isInterrupted := s.file.isInterrupted() && !isLocalOnly(s)
-	for _, member := range s.file.listMemberSlots() {
-		if member.file != nil && member.file.isInterrupted() && !isTransient(member) && !isSidecar(member) && !isInterrupted {
-			isInterrupted, remotePath = true, remotePath+"/"+member.getPath()
-		}
-	}
-	if !isInterrupted {
-		return ""
-	}
-	return fmt.Sprintf(`%q was open for writing when the drive stopped, so it may be partial and is not published; save it again, delete it, or accept it with "touch" in a writable mount`, remotePath)
-}
-
-// ListWarnings describes the files that the drive cannot publish.
-func (d *Drive) ListWarnings() (warnings []string) {
-	const maxWarningCount = 10
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.openErr != nil {
-		return []string{fmt.Sprintf("the unpublished files of the drive cannot be read: %v", d.openErr)}
-	}
-	for _, s := range d.listPlainSlotsLocked() {
-		if warning := d.describeSlotLocked(s); warning != "" {
-			warnings = append(warnings, warning)
-		}
-	}
-	if slices.Sort(warnings); len(warnings) > maxWarningCount {
-		return append(warnings[:maxWarningCount], fmt.Sprintf("%d more files on the drive are not published", len(warnings)-maxWarningCount))
-	}
-	return warnings
 }

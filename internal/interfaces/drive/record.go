@@ -16,6 +16,13 @@ type record struct {
 	RemovedSlots []uint64      `json:",omitempty"`
 	RemovedFiles []uint64      `json:",omitempty"`
 	Loaded       []loadedState `json:",omitempty"`
+	Locks        []lockState   `json:",omitempty"`
+}
+
+// lockState says whether a lock file has the lock of a project file.
+type lockState struct {
+	loadedKey
+	IsTaken bool
 }
 
 // writeState adds an extent to a file.
@@ -48,6 +55,7 @@ type changeSet struct {
 	slots  map[*slot]struct{}
 	writes []writeState
 	loaded []loadedState
+	locks  []lockState
 }
 
 func (c *changeSet) addFile(f *file) {
@@ -83,7 +91,7 @@ func (s *slot) getState() slotState {
 func (d *Drive) writeChangesLocked() error {
 	changes := d.changes
 	d.changes = changeSet{}
-	added := record{Writes: changes.writes, Loaded: changes.loaded}
+	added := record{Writes: changes.writes, Loaded: changes.loaded, Locks: changes.locks}
 	for f := range changes.files {
 		if live := d.files[f.ID]; live == f {
 			f.isJournaled, added.Files = true, append(added.Files, f.fileState)
@@ -98,7 +106,7 @@ func (d *Drive) writeChangesLocked() error {
 			added.RemovedSlots = append(added.RemovedSlots, s.id)
 		}
 	}
-	changeCount := len(added.Files) + len(added.Writes) + len(added.Slots) + len(added.RemovedSlots) + len(added.RemovedFiles)
+	changeCount := len(added.Files) + len(added.Writes) + len(added.Slots) + len(added.RemovedSlots) + len(added.RemovedFiles) + len(added.Locks)
 	var err error
 	switch {
 	case changeCount+len(added.Loaded) == 0:
@@ -131,6 +139,11 @@ func (d *Drive) listRecordsLocked(yield func(record) bool) {
 	}
 	for _, s := range append(slots, d.listPlainSlotsLocked()...) {
 		if !yield(record{Slots: []slotState{s.getState()}}) {
+			return
+		}
+	}
+	for key := range d.takenLocks {
+		if !yield(record{Locks: []lockState{{key, true}}}) {
 			return
 		}
 	}
@@ -236,6 +249,9 @@ func (d *Drive) replayRecordLocked(next record, slots map[uint64]slotState) {
 	}
 	for _, id := range next.RemovedFiles {
 		delete(d.files, id)
+	}
+	for _, state := range next.Locks {
+		d.setTakenLocked(state.loadedKey, state.IsTaken)
 	}
 	for _, state := range next.Loaded {
 		d.loaded.Add(state.loadedKey, state.loadedVersion)

@@ -13,6 +13,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -182,8 +183,11 @@ func (d *Drive) findChildLocked(ctx context.Context, parent *node, name string) 
 		return child, nil
 	}
 	entry, err := d.getEntryLocked(ctx, child.project, child.path, child.remotePath)
-	if err == nil {
-		d.fillEntryLocked(child, entry)
+	if err != nil {
+		return nil, err
+	}
+	if d.fillEntryLocked(child, entry); !child.exists() {
+		err = d.findGeneratedLockLocked(ctx, child)
 	}
 	return child, err
 }
@@ -353,6 +357,11 @@ func (d *Drive) listPageLocked(ctx context.Context, n *node, cursor string) (chi
 		}
 		for _, entry := range page.Entries {
 			addChild(entry.Name, func(child *node) { d.fillEntryLocked(child, entry) })
+		}
+		for _, entry := range page.Entries {
+			if name := saverule.GetLockFilePath(entry.Name); name != "" && entry.Lock != nil && !isListed[name] && slots[name] == nil {
+				addChild(name, func(child *node) { d.fillGeneratedLockLocked(child, entry) })
+			}
 		}
 		nextCursor = page.NextCursor
 	}

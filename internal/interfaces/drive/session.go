@@ -8,6 +8,8 @@ import (
 	"net/rpc"
 	"sync/atomic"
 	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
 // ServiceName precedes the names of the methods of Session in a call of net/rpc.
@@ -40,8 +42,8 @@ func (d *Drive) runSession(connection io.ReadWriteCloser) {
 	context.AfterFunc(s.ctx, func() { connection.Close() })
 	server := rpc.NewServer()
 	_ = server.RegisterName(ServiceName, s) // It fails only for a type without methods.
-	// ServeConn waits for the running requests, which the failed read cancels.
-	server.ServeConn(cancelingConnection{connection, s.cancel})
+	// ServeCodec waits for the running requests, which the failed read cancels.
+	server.ServeCodec(newCodec(cancelingConnection{connection, s.cancel}))
 	s.cancel()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -214,9 +216,17 @@ func (s *Session) List(request ListRequest, result *Page) error {
 
 // Open opens or creates a file.
 func (s *Session) Open(request OpenRequest, result *OpenResult) error {
-	return s.runLocked(func() (err error) {
-		*result, err = s.drive.openFileLocked(s.ctx, request)
-		return err
+	open := func() error {
+		return s.drive.runLocked(s.ctx, func() (err error) {
+			*result, err = s.drive.openFileLocked(s.ctx, request)
+			return err
+		})
+	}
+	return s.runRequest(func() error {
+		if request.Creates && saverule.GetLockedPath(request.Path) != "" {
+			return s.drive.createLockFile(s.ctx, request.Path, open)
+		}
+		return open()
 	})
 }
 
@@ -249,6 +259,7 @@ func (s *Session) Read(request ReadRequest, result *[]byte) error {
 
 // Write writes to a file that is open for writing.
 func (s *Session) Write(request WriteRequest, _ *struct{}) error {
+	defer releaseData(request.Data)
 	return s.runRequest(func() error {
 		open, err := s.drive.findHandle(request.HandleID)
 		if err != nil {

@@ -25,6 +25,8 @@ type directory struct {
 	// path is relative to bundle, or else it is the last known path in the project.
 	path  string
 	slots map[string]*slot
+	// isDeleted is set if the last check has found no such directory in the project.
+	isDeleted bool
 }
 
 // slot gives a name to a local file, or without one hides the published entry.

@@ -98,7 +98,7 @@ func (c *driveConnection) attach() (*driveSession, error) {
 		return nil, err
 	}
 	session := &driveSession{ReadWriteCloser: stream, ended: ctx.Done(), markEnd: cancel}
-	session.client = rpc.NewClient(session)
+	session.client = drive.NewClient(session)
 	context.AfterFunc(ctx, func() { session.client.Close() })
 	c.handlesMutex.Lock()
 	request := drive.AttachRequest{Version: drive.ProtocolVersion, MountID: c.mountID, Handles: slices.Collect(maps.Values(c.handles)), IdleTimeout: c.system.options.Timeout}

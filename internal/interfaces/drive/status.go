@@ -1,0 +1,124 @@
+package drive
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// findAwaitedLocked returns a slot that isSelected accepts and whose publication waits for no program, or nil.
+func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
+	const maxAwaitedDelay = time.Minute
+	for s := range d.queue {
+		if !isSelected(s) || needsCopy(s) {
+			continue
+		}
+		if dueTime, isPending := getDueTime(s); (isPending && time.Until(dueTime) < maxAwaitedDelay) || (s.file != nil && s.file.isPublishing) {
+			return s
+		}
+	}
+	return nil
+}
+
+// DescribeAwaited returns "" once every file at, above or below path that programs have closed is published, and else the reason.
+func (d *Drive) DescribeAwaited(project claim.ProjectID, path string) string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	s := d.findAwaitedLocked(func(s *slot) bool {
+		return s.directory.project == project && (slashpath.Contains(path, s.getPath()) || slashpath.Contains(s.getPath(), path))
+	})
+	switch {
+	case s == nil:
+		return ""
+	case s.failure != nil:
+		return d.describeSlotLocked(s)
+	}
+	return fmt.Sprintf("%q on the drive is being published", d.getSlotPath(s))
+}
+
+// getSlotPath returns the remote path of s.
+func (d *Drive) getSlotPath(s *slot) string {
+	if root := s.directory.bundle; root != nil && root.slot != nil {
+		return d.getSlotPath(root.slot) + "/" + s.getPath()
+	}
+	return d.getRemotePath(s.directory.project, s.getPath())
+}
+
+// describeSlotLocked returns why s, which is outside bundles, needs the user's attention, or "".
+func (d *Drive) describeSlotLocked(s *slot) string {
+	switch {
+	case s.failure != nil:
+		return fmt.Sprintf("%q on the drive is not published yet: %v", d.getSlotPath(s), s.failure)
+	case s.file == nil:
+		return ""
+	case s.directory.isDeleted && s.file.IsChanged && !isSidecar(s):
+		return fmt.Sprintf("the temporary file %q is only on the drive, and its directory was deleted; create that again to reach the file", d.getSlotPath(s))
+	}
+	for _, next := range append(s.file.listMemberSlots(), s) {
+		isPublishable := !isTransient(next) && !isSidecar(next) && (next != s || !isLocalOnly(s))
+		if next.file != nil && next.file.isInterrupted() && isPublishable {
+			return fmt.Sprintf(`%q was open for writing when the drive stopped, so it may be partial and is not published; `+
+				`save it again, delete it, or accept it with "touch" in a writable mount`, d.getSlotPath(next))
+		}
+	}
+	return ""
+}
+
+// ListWarnings describes the files that the drive cannot publish.
+func (d *Drive) ListWarnings() (warnings []string) {
+	const maxWarningCount = 10
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.openErr != nil {
+		return []string{d.openErr.Error()}
+	}
+	for _, s := range d.listPlainSlotsLocked() {
+		if warning := d.describeSlotLocked(s); warning != "" {
+			warnings = append(warnings, warning)
+		}
+	}
+	if slices.Sort(warnings); len(warnings) > maxWarningCount {
+		return append(warnings[:maxWarningCount], fmt.Sprintf("%d more files on the drive are not published", len(warnings)-maxWarningCount))
+	}
+	return warnings
+}
+
+// CheckUnused implements retention.Overlay.
+func (d *Drive) CheckUnused(project claim.ProjectID, roots []tree.Root) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	users := map[tree.Root]*slot{}
+	for _, f := range d.files {
+		if f.Project == project && f.slot != nil && !f.Source.isZero() && (f.SourceLength > 0 || f.IsDirectory) {
+			users[f.Source.getOwnerRoot()] = f.slot
+		}
+	}
+	for _, root := range roots {
+		if s := users[root]; s != nil {
+			return fmt.Errorf("%q on the drive has bytes of one of its versions; close, save or delete that file", d.getSlotPath(s))
+		}
+	}
+	return d.openErr
+}
+
+// CheckEmpty implements retention.Overlay.
+func (d *Drive) CheckEmpty(project claim.ProjectID) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var paths []string
+	for _, s := range d.listPlainSlotsLocked() {
+		if s.directory.project == project {
+			paths = append(paths, d.getSlotPath(s))
+		}
+	}
+	if len(paths) > 0 {
+		return fmt.Errorf("the drive has %s, starting with %q", english.Plural(len(paths), "open or unpublished file", ""), slices.Min(paths))
+	}
+	return d.openErr
+}
