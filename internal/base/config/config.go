@@ -46,6 +46,8 @@ type Config struct {
 	// UploadLimit and DownloadLimit are in bytes per second. 0 means no limit.
 	UploadLimit   int64
 	DownloadLimit int64
+	// MountPoint is empty, or the directory on which "pmesh serve" keeps the drive mounted.
+	MountPoint string
 	// Paused keeps all links closed.
 	Paused bool
 }

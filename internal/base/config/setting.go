@@ -2,9 +2,11 @@ package config
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 )
@@ -36,6 +38,7 @@ func (c *Config) listSettings() []setting {
 		bindString("scrub_rate", `Read rate of the background verification, or "off".`, &c.ScrubRate, ParseRate, formatRate),
 		bindString("upload_limit", `Upload rate outside the LAN, such as "10 Mbit/s", or "off".`, &c.UploadLimit, ParseLimit, formatRate),
 		bindString("download_limit", `Download rate outside the LAN, or "off".`, &c.DownloadLimit, ParseLimit, formatRate),
+		bindString("mount_point", `Directory on which the peer mounts the writable drive, such as "~/mesh", or empty.`, &c.MountPoint, parseMountPoint, strings.Clone),
 		bindValue("paused", "Whether syncing is paused.", &c.Paused, units.ParseBool, strconv.FormatBool),
 	}
 }
@@ -57,7 +60,7 @@ func bindString[T fieldType](key, comment string, field *T, parse func(string) (
 	return bound
 }
 
-// formatLiteral returns the value in TOML syntax. Valid values are printable ASCII, which Go and TOML quote alike.
+// formatLiteral returns the value in TOML syntax. Valid values are printable, which Go and TOML quote alike.
 func (s setting) formatLiteral() string {
 	if s.isQuoted {
 		return strconv.Quote(s.text)
@@ -116,4 +119,12 @@ func formatCacheSize(value int64) string {
 		return "off"
 	}
 	return formatSize(value)
+}
+
+func parseMountPoint(text string) (string, error) {
+	isPrintable := utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) })
+	if text != "" && (!isPrintable || (!filepath.IsAbs(text) && !strings.HasPrefix(text, "~/"))) {
+		return "", fmt.Errorf(`value %.200q is not a printable path that is absolute or starts with "~/"`, text)
+	}
+	return text, nil
 }

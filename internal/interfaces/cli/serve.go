@@ -68,6 +68,17 @@ func runPeer(ctx context.Context, directory string, logger *slog.Logger) error {
 	background := workqueue.NewGroup()
 	defer background.Close()
 	background.Go(func() { releaseMemoryWhenIdle(background.Context()) })
+	// The mount outlasts a reopening of the peer. It ends first, so that the peer still learns of the last closes.
+	if settings, err := config.Load(directory); err == nil && settings.MountPoint != "" { // Opening the peer reports an error.
+		peerContext, stopPeer := context.WithCancel(context.WithoutCancel(ctx))
+		mountContext, stopMount := context.WithCancel(ctx)
+		defer stopMount()
+		background.Go(func() {
+			defer stopPeer()
+			keepMounted(mountContext, directory, expandHome(settings.MountPoint), logger)
+		})
+		ctx = peerContext
+	}
 	for {
 		node, err := peer.Open(peer.Options{Directory: directory, Logger: logger, Release: readBuildInfo().Version, HasOwnDisk: hasOwnDisk})
 		if err != nil {

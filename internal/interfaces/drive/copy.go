@@ -20,26 +20,31 @@ func (d *Drive) startCopyLocked(ctx context.Context, f *file) {
 	f.isPublishing = true
 	d.tasks.Go(func() {
 		checksum, err := d.copyBytes(ctx, next, dataID)
-		_ = d.runLocked(ctx, func() error { // The publisher's sync reports a failure.
-			if f.isPublishing = false; err == nil && (f.changeCount != next.changeCount || f.activeWriteCount > 0) {
-				err = errChanged
-			}
-			if err != nil {
-				d.garbage = append(d.garbage, dataID)
-				d.failSaveLocked(next, err)
-				return nil
-			}
-			d.setSourceLocked(f, version{})
-			f.Size, f.DataID, f.Checksum, f.isDataListed = next.state.Size, dataID, checksum, true
-			f.extents.addExtent(extent{0, f.Size})
-			d.changes.writes = append(d.changes.writes, writeState{FileID: f.ID, Length: f.Size, ModTime: f.ModTime})
-			if d.updateReservationLocked(f); f.slot != nil {
-				f.slot.failure = nil
-			}
-			return nil
-		})
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if f.isPublishing = false; err == nil && (f.changeCount != next.changeCount || f.activeWriteCount > 0) {
+			err = errChanged
+		}
+		if err == nil {
+			d.adoptCopyLocked(f, dataID, checksum)
+		} else {
+			d.garbage = append(d.garbage, dataID)
+			d.failSaveLocked(next, err)
+		}
+		_ = d.writeChangesLocked() // The next sync reports a failure.
 		d.wake.Notify()
 	})
+}
+
+func (d *Drive) adoptCopyLocked(f *file, dataID, checksum uint64) {
+	size := f.Size
+	d.setSourceLocked(f, version{})
+	f.Size, f.DataID, f.Checksum, f.isDataListed = size, dataID, checksum, true
+	f.extents.addExtent(extent{0, size})
+	d.changes.writes = append(d.changes.writes, writeState{FileID: f.ID, Length: size, ModTime: f.ModTime})
+	if d.updateReservationLocked(f); f.slot != nil {
+		f.slot.failure = nil
+	}
 }
 
 // copyBytes returns once the data file dataID durably has the bytes of next.

@@ -19,6 +19,9 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/drive"
 )
 
+// releaseTimeout bounds waitForReleases.
+const releaseTimeout = 5 * time.Second
+
 var errnos = map[drive.Failure]syscall.Errno{
 	drive.ErrNotFound: syscall.ENOENT, drive.ErrExists: syscall.EEXIST, drive.ErrNotDirectory: syscall.ENOTDIR, drive.ErrIsDirectory: syscall.EISDIR,
 	drive.ErrNotEmpty: syscall.ENOTEMPTY, drive.ErrCrossDevice: syscall.EXDEV, drive.ErrNotPermitted: syscall.EPERM, drive.ErrInvalid: syscall.EINVAL,
@@ -35,7 +38,7 @@ type driveConnection struct {
 	pathMutex sync.RWMutex
 	// nameChangeCount counts the requests that have changed a name or attributes.
 	nameChangeCount atomic.Uint64
-	// releases counts the releases that the peer has yet to answer.
+	// releases counts the releases of writers that the peer has yet to answer.
 	releases atomic.Int64
 
 	// attachMutex is read-locked during each request, so that an attach sees the handles of all earlier ones.
@@ -231,8 +234,13 @@ func (c *driveConnection) openHandle(request context.Context, open drive.OpenReq
 
 // releaseHandle returns once the peer knows that the file is closed, however long it is down, or the mount ends.
 func (c *driveConnection) releaseHandle(handleID uint64, subject string) {
-	c.releases.Add(1)
-	defer c.releases.Add(-1)
+	c.handlesMutex.Lock()
+	isWriter := c.handles[handleID].IsWriter
+	c.handlesMutex.Unlock()
+	if isWriter {
+		c.releases.Add(1)
+		defer c.releases.Add(-1)
+	}
 	release := driveRequest[uint64, struct{}]{method: "Release", argument: handleID, subject: subject, onSuccess: func(struct{}) {
 		c.handlesMutex.Lock()
 		defer c.handlesMutex.Unlock()
@@ -247,7 +255,7 @@ func (c *driveConnection) releaseHandle(handleID uint64, subject string) {
 
 // waitForReleases gives the files that were closed just before an unmount the time to be published as closed.
 func (c *driveConnection) waitForReleases() {
-	ctx, cancel := context.WithTimeout(context.Background(), c.system.options.Timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	// The kernel sends a release after close has returned.
 	for timing.Sleep(ctx, 10*minRetryDelay) == nil && c.releases.Load() > 0 {

@@ -130,9 +130,23 @@ func buildFUSEOptions(options Options) *fs.Options {
 // maxBackgroundRequestCount bounds the reads that the kernel sends at once. It queues the others, and their timeouts start late.
 const maxBackgroundRequestCount = 256
 
+// IsMounted reports whether a file system that answers is mounted at path.
+func IsMounted(path string) bool {
+	var own, parent syscall.Stat_t
+	if syscall.Stat(path, &own) != nil || syscall.Stat(path+"/..", &parent) != nil || own.Dev == parent.Dev {
+		return false
+	}
+	var usage syscall.Statfs_t // The kernel caches the result of a stat, but not this one.
+	return !errors.Is(syscall.Statfs(path, &usage), syscall.ENOTCONN)
+}
+
 // prepareMountPoint returns the absolute path, without symlinks, of an empty directory.
 func prepareMountPoint(path string) (string, error) {
 	children, err := os.ReadDir(path)
+	// A killed mount stays until it is detached.
+	if errors.Is(err, syscall.ENOTCONN) && detachMount(path) == nil {
+		children, err = os.ReadDir(path)
+	}
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		err = os.MkdirAll(path, 0o755)

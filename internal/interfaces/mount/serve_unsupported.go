@@ -12,3 +12,6 @@ import (
 func Serve(context.Context, string, Options, func()) error {
 	return fmt.Errorf(`mount needs Linux or macOS and is not available on %s; use "pmesh folder add" or "pmesh get"`, runtime.GOOS)
 }
+
+// IsMounted is false, because this system has no mount.
+func IsMounted(string) bool { return false }
