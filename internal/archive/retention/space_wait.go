@@ -47,7 +47,10 @@ func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
 
 // MakeRoomForFetch is MakeRoom for a download, which must not use the reserve and which rounds its range up to chunks.
 func (s *Service) MakeRoomForFetch(ctx context.Context, byteCount int64) {
-	s.cache.waitForSpace(ctx, byteCount+s.getHeadroom()/2)
+	// Nothing is freed for a download that would not fit in an empty store.
+	if s.NeedsRoom(byteCount) && s.store.HasSpace(byteCount-s.store.Stats().StoredBytes) {
+		s.cache.waitForSpace(ctx, byteCount+s.getHeadroom()/2)
+	}
 }
 
 // NeedsRoom reports whether byteCount more bytes would leave the device short of space.

@@ -46,6 +46,9 @@ func (s *Server) newContentWaiter(project claim.ProjectID) *contentWaiter {
 
 // waitForEntry is namespace.OpenOptions.WaitOnDemand.
 func (w *contentWaiter) waitForEntry(ctx context.Context, entry namespace.Entry, hasFallback bool) {
+	if !entry.IsComplete && !hasFallback {
+		w.peer.Retention().MakeRoomForFetch(ctx, entry.Content.Root.Size)
+	}
 	for w.countIdleSamples(ctx) < samplesPerTimeout && (!hasFallback || time.Now().Before(w.fallbackDeadline)) {
 		if err := w.pollEntry(ctx, entry); !errors.Is(err, errcode.Incomplete) && !errors.Is(err, errcode.DiskFull) {
 			return

@@ -113,6 +113,9 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 	}
 	for project, slots := range deleted {
 		for index, result := range d.commitChangesLocked(ctx, project, changes[project]) {
+			if errors.Is(result.Err, namespace.ErrStale) && slots[index].base.IsConflict {
+				result.Err = d.commitPromotedRemovalLocked(ctx, slots[index], changes[project][index])
+			}
 			if result.Err == nil {
 				d.removeSlotLocked(slots[index])
 			} else {
@@ -120,6 +123,23 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 			}
 		}
 	}
+}
+
+// commitPromotedRemovalLocked repeats the delete of a conflict copy at its real name, which it takes when the primary
+// version is deleted. Another version at that name stays.
+func (d *Drive) commitPromotedRemovalLocked(ctx context.Context, s *slot, change namespace.Change) error {
+	project := s.directory.project
+	path, isListed, err := d.peer.Fold().GetPath(project, s.base.Permanode)
+	if err != nil || !isListed {
+		return err
+	}
+	listed, err := d.getEntryLocked(ctx, project, path, d.getRemotePath(project, path))
+	if err != nil || listed.Content != s.base.Content || slashpath.GetParent(path) != slashpath.GetParent(change.Path) {
+		return err
+	}
+	change.Path, change.Base = path, newVersion(listed).getBase()
+	_, err = d.commitChangeLocked(ctx, project, change)
+	return err
 }
 
 // commitMoveLocked moves the published file at source, which from hides, to the name of from.movedFile. The base then
@@ -201,7 +221,15 @@ func (d *Drive) planSaveLocked(ctx context.Context, next *save) (change namespac
 		return change, false, nil
 	}
 	path, permanode, err := d.locateDirectoryLocked(ctx, s.directory, true)
-	return namespace.Change{Kind: namespace.ChangePut, Path: slashpath.Join(path, s.name), Parent: permanode, Base: d.selectBaseLocked(s), Content: next.value}, true, err
+	if err != nil {
+		return change, false, err
+	}
+	change = namespace.Change{Kind: namespace.ChangePut, Path: slashpath.Join(path, s.name), Parent: permanode, Content: next.value}
+	// A save without a base is a new permanode, which takes the tags and attributes of the listed one.
+	if change.Base = d.selectBaseLocked(s, next.value); change.Base.IsNone && !s.base.isZero() {
+		change.Template, err = d.getEntryLocked(ctx, f.Project, change.Path, d.getRemotePath(f.Project, change.Path))
+	}
+	return change, true, err
 }
 
 // commitMovedSaveLocked repeats a put at the path to which another device has moved its base.

@@ -111,6 +111,19 @@ func (d *Drive) holdDatabaseLocked(ctx context.Context, n *node) {
 	}
 }
 
+// checkStoredSidecarLocked refuses to open a published log or journal that may belong to another version of its
+// database. SQLite would apply it even for a query, and the drive would publish the result.
+func (d *Drive) checkStoredSidecarLocked(ctx context.Context, n *node) error {
+	if _, hasSuffix := sqlitefile.CutSuffix(n.name); !hasSuffix || n.slot != nil || n.bundle != nil {
+		return nil
+	}
+	entry, err := d.getEntryLocked(ctx, n.project, n.path, n.remotePath)
+	if err != nil {
+		return err
+	}
+	return d.options.Bundles.CheckSidecar(ctx, n.project, entry)
+}
+
 // endTransactionLocked precedes the removal or the truncation of the file of s, which may be nil. For a journal that is a commit.
 func (d *Drive) endTransactionLocked(s *slot) {
 	if s == nil {

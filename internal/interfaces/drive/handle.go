@@ -106,6 +106,8 @@ func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *
 		return nil, nil, ErrStale
 	case request.IsWriter && n != nil && n.lockErr != nil:
 		return nil, nil, n.lockErr
+	case n != nil && !request.Truncates:
+		return n, f, d.checkStoredSidecarLocked(ctx, n)
 	}
 	return n, f, nil
 }

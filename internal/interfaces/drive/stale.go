@@ -50,12 +50,16 @@ func (d *Drive) findLoadedClaimLocked(project claim.ProjectID, listed version) b
 	return loaded.Claim
 }
 
-// selectBaseLocked returns the version that the file of s supersedes.
-func (d *Drive) selectBaseLocked(s *slot) namespace.Base {
+// selectBaseLocked returns the version that the file of s, which has value, supersedes.
+func (d *Drive) selectBaseLocked(s *slot, value claim.Content) namespace.Base {
 	base, f := s.base.getBase(), s.file
 	isInPlace := f.SourceLength > 0 && f.Source.Permanode == s.base.Permanode
 	// A program may have read the base since the slot was created.
 	if !s.loadedClaim.IsZero() && !isInPlace && !d.findLoadedClaimLocked(f.Project, s.base).IsZero() {
+		// A save with the bytes of its base would merge as no change, and so be undone.
+		if loaded, _ := d.loaded.Peek(loadedKey{f.Project, s.base.Permanode}); loaded.Ref == value.Root.Ref {
+			return namespace.Base{IsNone: true}
+		}
 		base.Claim = s.loadedClaim
 	}
 	return base

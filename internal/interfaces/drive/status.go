@@ -64,7 +64,7 @@ func (d *Drive) describeSlotLocked(s *slot) string {
 		isPublishable := !isTransient(next) && !isSidecar(next) && (next != s || !isLocalOnly(s))
 		if next.file != nil && next.file.isInterrupted() && isPublishable {
 			return fmt.Sprintf(`%q was open for writing when the drive stopped, so it may be partial and is not published; `+
-				`save it again, delete it, or accept it with "touch" in a writable mount`, d.getSlotPath(next))
+				`in a writable mount, save it again, accept it with "touch", or overwrite it with the published version by "pmesh get"`, d.getSlotPath(next))
 		}
 	}
 	return ""

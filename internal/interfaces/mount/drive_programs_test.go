@@ -85,6 +85,28 @@ func TestOpenDatabaseIsPublishedAsItsCommits(t *testing.T) {
 	}
 }
 
+func TestLogOfAnotherVersionIsNotApplied(t *testing.T) {
+	d, other := startDrive(t)
+	source := t.TempDir()
+	script := "pragma journal_mode = wal; create table takes(data); pragma wal_checkpoint(truncate); insert into takes values (1);"
+	testutil.RunProgram(t, testutil.FindProgram(t, "sqlite3"), filepath.Join(source, "new"), script,
+		".cd "+source, ".shell cp new old", ".shell cp new-wal log", "insert into takes values (2);")
+	upload := func(localName, name string) {
+		content, err := os.ReadFile(filepath.Join(source, localName))
+		testutil.RequireNoError(t, err)
+		other.WriteFile("film/"+name, string(content))
+		other.WriteFile("film/marker", localName)
+		waitForPublished(t, d.Server, "marker", localName)
+	}
+	upload("old", "takes.db")
+	upload("log", "takes.db-wal")
+	upload("new", "takes.db")
+	testutil.RequireContains(t, d.runScript("sqlite3 takes.db 'select count(*) from takes' 2>&1 || true"), "unable to open")
+	testutil.RequireEqual(t, "2\n", d.runScript("rm takes.db-wal; sqlite3 takes.db 'select count(*) from takes'"))
+	d.SyncProjects()
+	waitForRows(t, d.Server, "takes.db", 2)
+}
+
 func TestGitRepositoryIsPublishedWhole(t *testing.T) {
 	const git = "git -c user.name=editor -c user.email=editor@example.com -c gc.auto=0 -c maintenance.auto=false "
 	testutil.FindProgram(t, "git")

@@ -204,11 +204,13 @@ func TestInterruptedFileIsKeptAndReportedUntilItsNextClose(t *testing.T) {
 
 func TestSaveOverAnUnreadVersionIsAConflict(t *testing.T) {
 	for name, test := range map[string]struct {
-		script   string
+		script string
+		// expected starts with the primary version.
 		expected []string
 	}{
-		"truncation":      {"printf third > cut.prj", []string{"second", "third"}},
-		"rename":          {"printf third > cut.tmp; mv cut.tmp cut.prj", []string{"second", "third"}},
+		"truncation":      {"printf third > cut.prj", []string{"third", "second"}},
+		"rename":          {"printf third > cut.tmp; mv cut.tmp cut.prj", []string{"third", "second"}},
+		"loaded bytes":    {"printf first > cut.prj", []string{"first", "second"}},
 		"after a read":    {"cat cut.prj; printf third > cut.prj", []string{"third"}},
 		"change in place": {"printf third >> cut.prj", []string{"secondthird"}},
 	} {
@@ -221,10 +223,22 @@ func TestSaveOverAnUnreadVersionIsAConflict(t *testing.T) {
 			other.WriteFile("film/cut.prj", "second")
 			waitForPublished(t, d.Server, "cut.prj", "second")
 			d.runScript(test.script)
-			waitForPublished(t, d.Server, "cut.prj", test.expected[len(test.expected)-1])
-			testutil.RequireEqual(t, test.expected, listPublished(t, d.Server))
+			waitForPublished(t, d.Server, "cut.prj", test.expected[0])
+			testutil.RequireEqual(t, slices.Sorted(slices.Values(test.expected)), listPublished(t, d.Server))
 		})
 	}
+}
+
+func TestRecursiveDeleteRemovesAConflict(t *testing.T) {
+	d, other := startDrive(t)
+	d.WriteFile("film/day/cut.prj", "first")
+	d.waitForLocal("day/cut.prj", "first")
+	other.WriteFile("film/day/cut.prj", "second")
+	waitForPublished(t, d.Server, "day/cut.prj", "second")
+	d.writeLocal("day/cut.prj", "third")
+	waitForPublished(t, d.Server, "day/cut.prj", "third")
+	d.runScript("rm day/cut.prj day/*conflict*; rmdir day")
+	testutil.RequireEqual(t, 0, len(listPublished(t, d.Server)))
 }
 
 func TestIncomingVersionChangesNoOpenFile(t *testing.T) {

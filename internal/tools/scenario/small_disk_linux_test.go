@@ -91,7 +91,7 @@ func TestDriveKeepsItsFilesThroughKillsOfThePeerAndTheMount(t *testing.T) {
 	testutil.RequireErrorIs(t, apitype.CodeNotFound, err)
 	testutil.RunProgram(t, "touch", path)
 	cluster.WaitUntil(func() error {
-		actual, err := devices[1].Client.ReadFile(t.Context(), "film/render", client.ReadOptions{})
+		actual, err := devices[1].ReadFile(t.Context(), "film/render", client.ReadOptions{})
 		if err == nil {
 			testutil.RequireEqual(t, "first, second", string(actual))
 		}
