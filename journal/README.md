@@ -15,6 +15,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Full and read-only disks](full-and-read-only-disks.md)
 - [Index versions for each owner, and storage format 2](index-owners-and-format-2.md)
 - [One owner for what a device holds](retention.md)
+- [Writing more than the disk holds](small-disks.md)
 - [Verifying the medium](verifying-the-medium.md)
 - [Compressing blobs once](compression.md)
 - [Scopes of blobs, and storage format 4](blob-scopes.md)
@@ -100,6 +101,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Folder sync: what the record may say](folder-sync.md)
 - [Folder sync: rounds and fsyncs](folder-speed.md)
 - [Mount: immutable inodes, read-ahead and range fetches](mount.md)
+- [The writable drive](writable-drive.md)
 - [Offload: what "safe to erase" has to prove](offload.md)
 - [The web page's updates, uploads and figures](web-page.md)
 - [How a browser authenticates](web-credentials.md)

@@ -56,4 +56,8 @@ nodes alone, one level at a time, and then the subtrees. A download that loses i
 The background transfer of the rest has a cost. Ten random seeks on a new follower over loopback, with 2 MiB chunks, took 55-531
 and 7-529 ms (medians 155 and 308) with it, and 42-441 and 32-81 ms (medians 98 and 47) without. In an earlier run, beside a
 race-detector test, the slowest seek took 3.3 s. The cause was not profiled; a requested chunk shares the bulk pack and its
-fsyncs with the background's. The transfer stays, because a clip that was opened should become usable offline.
+fsyncs with the background's. The transfer stayed at first, so that an opened clip became usable offline.
+
+It was removed when range reads became the default. In a trial, a probe of a clip's header downloaded the whole clip, and a media
+browser would fill a small disk that way. `pin` and `fetch` make a file usable offline. Numbered files that are opened in ascending
+order are read ahead instead, because each frame of an image sequence otherwise costs its own round trips.
