@@ -71,7 +71,7 @@ func TestFollowerKeepsItsWritesWithTooFewConfirmations(t *testing.T) {
 }
 
 func TestFollowerKeepsPinnedFetchedAndRequestedWrites(t *testing.T) {
-	_, follower := startSmallWriter(t)
+	devices, follower := startSmallWriter(t)
 	for seed, name := range []string{"pinned", "fetched", "requested", "plain"} {
 		follower.WriteFile("film/"+name, apitest.GenerateContent(byte(100+seed), 1<<20))
 	}
@@ -82,7 +82,7 @@ func TestFollowerKeepsPinnedFetchedAndRequestedWrites(t *testing.T) {
 	_, err := follower.WaitForVersionCopies(t.Context(), request, func(apitype.Copies) {})
 	testutil.RequireNoError(t, err)
 	follower.restartWithoutIndex()
-	follower.SyncProjects()
+	syncAll(devices) // The keepers can then confirm all four files, which are the first in the order of freeing.
 	testutil.RequireNoError(t, follower.writeClips(0, smallDiskSize/clipSize+2))
 	follower.expectComplete(map[string]bool{"film/pinned": true, "film/fetched": true, "film/requested": true, "film/plain": false})
 }

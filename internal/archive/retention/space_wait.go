@@ -47,10 +47,14 @@ func (s *Service) MakeRoom(ctx context.Context, byteCount int64) {
 
 // MakeRoomForFetch is MakeRoom for a download, which must not use the reserve and which rounds its range up to chunks.
 func (s *Service) MakeRoomForFetch(ctx context.Context, byteCount int64) {
-	// Nothing is freed for a download that would not fit in an empty store.
-	if s.NeedsRoom(byteCount) && s.store.HasSpace(byteCount-s.store.Stats().StoredBytes) {
+	if s.CouldFit(byteCount) {
 		s.cache.waitForSpace(ctx, byteCount+s.getHeadroom()/2)
 	}
+}
+
+// CouldFit reports whether byteCount bytes would fit above the reserve if the store were empty.
+func (s *Service) CouldFit(byteCount int64) bool {
+	return s.store.HasSpace(byteCount) || s.store.HasSpace(byteCount-s.store.Stats().StoredBytes)
 }
 
 // NeedsRoom reports whether byteCount more bytes would leave the device short of space.

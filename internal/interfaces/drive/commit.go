@@ -113,8 +113,9 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 	}
 	for project, slots := range deleted {
 		for index, result := range d.commitChangesLocked(ctx, project, changes[project]) {
-			if errors.Is(result.Err, namespace.ErrStale) && slots[index].base.IsConflict {
-				result.Err = d.commitPromotedRemovalLocked(ctx, slots[index], changes[project][index])
+			// One command refuses the second side of a conflict.
+			if errors.Is(result.Err, namespace.ErrStale) {
+				_, result.Err = d.commitChangeLocked(ctx, project, changes[project][index])
 			}
 			if result.Err == nil {
 				d.removeSlotLocked(slots[index])
@@ -123,23 +124,6 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 			}
 		}
 	}
-}
-
-// commitPromotedRemovalLocked repeats the delete of a conflict copy at its real name, which it takes when the primary
-// version is deleted. Another version at that name stays.
-func (d *Drive) commitPromotedRemovalLocked(ctx context.Context, s *slot, change namespace.Change) error {
-	project := s.directory.project
-	path, isListed, err := d.peer.Fold().GetPath(project, s.base.Permanode)
-	if err != nil || !isListed {
-		return err
-	}
-	listed, err := d.getEntryLocked(ctx, project, path, d.getRemotePath(project, path))
-	if err != nil || listed.Content != s.base.Content || slashpath.GetParent(path) != slashpath.GetParent(change.Path) {
-		return err
-	}
-	change.Path, change.Base = path, newVersion(listed).getBase()
-	_, err = d.commitChangeLocked(ctx, project, change)
-	return err
 }
 
 // commitMoveLocked moves the published file at source, which from hides, to the name of from.movedFile. The base then

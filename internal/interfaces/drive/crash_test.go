@@ -27,6 +27,7 @@ import (
 type adapter struct {
 	t           *testing.T
 	node        *peertest.Node
+	firstNode   *peertest.Node
 	project     claim.ProjectID
 	core        *drive.Drive
 	client      *rpc.Client
@@ -42,7 +43,7 @@ func startOnDisk(t *testing.T, nodeCount int, disk *faultfs.FS) *adapter {
 	testutil.RequireNoError(t, config.Update(node.Options.Directory, func(settings *config.Config) { settings.MinCopies, settings.ReserveBytes = 1, 2<<20 }))
 	node.Options.FS = disk
 	node.Start()
-	a := &adapter{t: t, node: node, project: mesh.CreateProject("film")}
+	a := &adapter{t: t, node: node, firstNode: mesh.Nodes[0], project: mesh.CreateProject("film")}
 	a.attach()
 	t.Cleanup(func() { a.core.Close() })
 	return a
@@ -225,4 +226,37 @@ func TestFollowerWritesFiveTimesItsDiskThroughTheDrive(t *testing.T) {
 	for number := range 5 * diskSize / clipSize {
 		testutil.RequireEqual(t, true, a.readFile(fmt.Sprint("clip", number)) == generateContent(number, clipSize))
 	}
+}
+
+func TestBundleThatExceedsTheDiskIsNotFetchedForAChange(t *testing.T) {
+	const diskSize, memberSize = 8 << 20, 1 << 20
+	disk := faultfs.New()
+	disk.SetCapacity(diskSize)
+	a := startOnDisk(t, 2, disk)
+	_, err := a.node.Subscribe(t.Context(), []string{"film"}, catalog.ModeFollow)
+	testutil.RequireNoError(t, errors.Join(err, a.node.Retention().RecordSubscriptions(t.Context())))
+	keeper := &adapter{t: t, node: a.firstNode, project: a.project}
+	keeper.attach()
+	defer keeper.core.Close()
+	call(keeper, "MakeDirectory", "film/cut.fcpbundle")
+	for number := range diskSize/memberSize + 1 {
+		testutil.RequireNoError(t, keeper.writeAt(keeper.createFile(fmt.Sprint("cut.fcpbundle/", number)), generateContent(number, memberSize), 0))
+	}
+	for handleID := range keeper.handleCount {
+		call(keeper, "Release", handleID+1)
+	}
+	testutil.WaitUntil(t, func() error {
+		_, err := a.node.Namespace().GetEntry(t.Context(), a.project, "cut.fcpbundle")
+		return err
+	})
+	err = a.client.Call("Drive.Open", drive.OpenRequest{Target: drive.Target{Path: "film/cut.fcpbundle/new"}, HandleID: 1, IsWriter: true, Creates: true}, nil)
+	testutil.RequireEqual(t, drive.ErrNoSpace, drive.GetFailure(err))
+	call(a, "MakeDirectory", "film/cut.fcpbundle/event")
+	testutil.WaitUntil(t, func() error {
+		if warnings := strings.Join(a.core.ListWarnings(), "\n"); !strings.Contains(warnings, "a change needs all") {
+			return fmt.Errorf("expected a warning of the size, actual %q", warnings)
+		}
+		return nil
+	})
+	testutil.RequireEqual(t, true, a.node.Store().Stats().StoredBytes < memberSize)
 }

@@ -88,14 +88,17 @@ func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *
 			f, err = cmp.Or(d.files[request.FileID], recent), nil
 		}
 	} else if n, err = d.resolveNameLocked(ctx, request.Path); err == nil {
-		if f = n.file; !n.exists() {
-			d.holdDatabaseLocked(ctx, n)
-			return n, d.createFileLocked(n, fileState{IsExecutable: request.IsExecutable, Header: headerBlank}), nil
-		}
+		f = n.file
+	}
+	if err == nil && (request.IsWriter || request.Creates) {
+		err = d.checkBundleFits(n)
 	}
 	switch {
 	case err != nil:
 		return nil, nil, err
+	case request.Creates && !n.exists():
+		d.holdDatabaseLocked(ctx, n)
+		return n, d.createFileLocked(n, fileState{IsExecutable: request.IsExecutable, Header: headerBlank}), nil
 	case request.IsExclusive:
 		return nil, nil, ErrExists
 	case f == nil || f.IsDirectory:

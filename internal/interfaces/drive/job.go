@@ -123,6 +123,9 @@ func (d *Drive) fetchSources(ctx context.Context, next *save) error {
 		sources = []version{next.state.Source}
 	}
 	for _, source := range sources {
+		if err := d.checkSourceFits(next.state.Project, source); err != nil {
+			return err
+		}
 		if err := d.fetchSource(ctx, next.state.Project, source); err != nil {
 			return fmt.Errorf("it needs the rest of the version that was changed, and no reachable device has sent that: %w", err)
 		}
