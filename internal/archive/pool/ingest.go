@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	maxBatchRows = 1024
+	// maxBatchRows bounds how long a batch keeps the planner and the exchange from writing.
+	maxBatchRows = 256
 	// ingestDelay batches the claims of a busy project.
 	ingestDelay = 20 * time.Millisecond
 )
@@ -105,9 +107,16 @@ func (w *versionWriter) addKnownVersions(roots []tree.Root) error {
 
 func (w *versionWriter) flushVersions() error {
 	versions := w.versions
-	if w.versions = nil; len(versions) == 0 {
-		return nil
+	w.versions = nil
+	for page := range slices.Chunk(versions, maxBatchRows) {
+		if err := w.writeVersions(page); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (w *versionWriter) writeVersions(versions []retention.PooledVersion) error {
 	return w.ledger.updateRows(w.project, func(batch *rowBatch) (err error) {
 		if batch.mayHaveErased, err = indexrow.Exists(batch, w.project.AppendIndexPrefix(nil, tableErased)); err != nil {
 			return err

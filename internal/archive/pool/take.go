@@ -46,6 +46,8 @@ type candidate struct {
 	// rank is the number of copies that precede this host's.
 	rank              int
 	isOld, isDeclined bool
+	// isResolved is false while version has only its root, and isOld is a guess.
+	isResolved bool
 	// sharedBytes is the part of the tree that is known to be stored already, and needs no reservation.
 	sharedBytes int64
 	// order breaks ties. It is the result of ComputeRelativeDistance, or random for a declined tree, so that no retry starves.
@@ -141,15 +143,42 @@ func (h *host) isOld(key treeKey, root tree.Root) (isOld bool, version retention
 }
 
 func (p *planner) newCandidate(item examined) (*candidate, error) {
-	isOld, version, err := p.isOld(item.key, item.root)
-	order := item.View.ComputeRelativeDistance(item.Tree, p.key)
-	if item.own == placement.Declined {
-		order = rand.Float64()
+	added := p.newUnresolvedCandidate(item)
+	return added, p.resolveCandidate(added)
+}
+
+func (p *planner) newUnresolvedCandidate(item examined) *candidate {
+	added := &candidate{
+		key: item.key, rank: item.CountCopies() + max(0, slices.Index(item.Takers, p.key)),
+		isDeclined: item.own == placement.Declined, order: item.View.ComputeRelativeDistance(item.Tree, p.key),
 	}
-	return &candidate{
-		key: item.key, version: version, rank: item.CountCopies() + max(0, slices.Index(item.Takers, p.key)),
-		isOld: isOld, isDeclined: item.own == placement.Declined, order: order,
-	}, err
+	if added.version.Root = item.root; added.isDeclined {
+		added.order = rand.Float64()
+	}
+	return added
+}
+
+func (p *planner) resolveCandidate(c *candidate) (err error) {
+	c.isOld, c.version, err = p.isOld(c.key, c.version.Root)
+	c.isResolved = err == nil
+	return err
+}
+
+// resolveLate reports whether a candidate that was taken for current is old. With ample room it does not ask the fold
+// about a small tree, which the download queue ranks anyway.
+func (p *planner) resolveLate(c *candidate, maxRank int) (isOld bool, err error) {
+	if c.isResolved {
+		return false, nil
+	}
+	if c.version.Root.Size > smallTreeSize || maxRank < math.MaxInt {
+		err = p.resolveCandidate(c)
+		return c.isOld, err
+	}
+	versions, err := listVersions(p.ledger.index, c.key, c.version.Root, 1)
+	if c.isResolved = len(versions) > 0; c.isResolved {
+		c.version = versions[0]
+	}
+	return false, err
 }
 
 func (p *planner) queueCandidate(item examined) error {
@@ -167,18 +196,24 @@ func (p *planner) queueCandidate(item examined) error {
 		}
 		t.cutoff = sorted[maxListedCount-1]
 	}
-	// This spares most trees of a backlog the lookups of newCandidate.
+	// This spares most trees of a backlog the lookups of resolveCandidate.
 	if t.cutoff != nil {
 		best := compareClasses(&candidate{rank: rank, isDeclined: item.own == placement.Declined}, t.cutoff)
 		if best > 0 || (best == 0 && len(t.queue) >= maxListedCount) {
 			return nil
 		}
 	}
-	added, err := p.newCandidate(item)
-	if err == nil && (t.cutoff == nil || compareClasses(added, t.cutoff) <= 0) {
+	// The only tree of a file is rarely old. Its lookups wait for its turn, since a backlog is queued several times.
+	added := p.newUnresolvedCandidate(item)
+	if item.ListRelatedHosts != nil {
+		if err := p.resolveCandidate(added); err != nil {
+			return err
+		}
+	}
+	if t.cutoff == nil || compareClasses(added, t.cutoff) <= 0 {
 		t.queue[item.key] = added
 	}
-	return err
+	return nil
 }
 
 // startDownloads reserves the best candidates that have a reachable source, and searches sources for the others.
@@ -217,6 +252,12 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			continue
 		}
 		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); next.rank > maxRank {
+			continue
+		}
+		if isOld, err := p.resolveLate(next, maxRank); err != nil {
+			return err
+		} else if isOld {
+			p.ledger.changed.Notify() // The next step sorts it after the current ones.
 			continue
 		}
 		// A search costs more than a small tree, so an author that has just had others is taken to have this one.

@@ -60,6 +60,7 @@ func (s *Search) addDownload(d *download) {
 	switch s.HasReader = s.HasReader || d.hasReader(); {
 	case d.retryCount == 0 && len(s.Roots) < maxRootsPerSearch:
 		s.Roots = append(s.Roots, d.getFileRoot())
+	case d.getPriority() == priorityHostCopy: // The pool asks the subscribers itself, without a channel to each.
 	case d.retryCount == 1:
 		s.Scope = SearchNewContent
 	case d.retryCount > 1:
