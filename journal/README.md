@@ -27,6 +27,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [One fsync for a small put](shared-fsync.md)
 - [The pool on real processes and machines](pool-on-real-processes.md)
 - [Where the time of a repair goes](repair-time.md)
+- [Groups of hosts, and hosts off the path of edits](host-groups.md)
+- [A host that rescans nothing](incremental-hosts.md)
 - [Purging without a wrong free](purging.md)
 
 ## Claims and commands

@@ -1,0 +1,75 @@
+# Groups of hosts, and hosts off the path of edits
+
+## Problem
+
+Every host followed every project and stored the holding records of all hosts. In `households` at full size (600 peers, 140 hosts) a host of
+0.2.0 used 32% of a core and had 92 links, and all hosts together received 763 kB of control traffic for each edit. With 200 hosts among
+1,000 peers, four of five setups never ended, and a deadlock in `answerHealth` was suspected.
+
+## The stalled setups
+
+I reproduced one with 0.2.0 and took goroutine dumps. For a minute hosts had 210 links, because each probed every host whose log it lacked.
+After that all peers were idle, with 12 to 19 links on a host, and the setup still did not end. Exactly one peer had a request open, a different one
+each time. Each `status` took 0.28 s: it asked a host for the summary, and the host counted all 201 projects again, in 13 rounds that each waited
+20 ms for its ingester. The runner asks 1,000 peers in sequence, so one pass took 280 s. There was no deadlock, and no lock of replication was involved.
+
+A host now answers from its cache and refreshes in the background. It takes the summary from one of the first three hosts, so one host asks
+the groups. A count no longer waits for the ingester unless claims are queued.
+
+## Choosing a group
+
+The first design chose about 16 hosts by rendezvous hashing. A simulation of the host-to-host links (50 seeds) ruled that out, because independent
+groups share no links, and the goal is 30 links with a base of 14:
+
+| Groups | Links, 140 hosts and 61 projects | Links, 60 hosts and 200 projects | Share of the projects there: median; largest |
+| --- | --- | --- | --- |
+| Rendezvous, 16 hosts, three rings as in 0.2.0 | 29.4 | 43.7 | 27%; 34% |
+| The same with one ring | 11.5 | 21.4 | 27%; 34% |
+| The 16 hosts after the project's id, linked to the next and the fourth | 4.6 | 5.6 | 27%; 39% |
+| The same with 14 (chosen) | 4.5 | 5.6 | 23%; 35% |
+
+Consecutive hosts cost an uneven share, since gaps between ids vary, so the group has 14 hosts. Starting the run at a rendezvous winner would even that
+out, but a join would then replace whole groups, and copies never move.
+
+Each host decides alone whether it serves a project, and says so in its claim. The others read only claims and records, so no agreement is needed.
+A host that is not chosen announces that it is surplus, and is then the last choice. The first design had it refuse new copies until asked; a last
+choice has the same effect without a request. It departs only if it has no copy and the hosts *before it* suffice, so two never rely on each other.
+
+Hosts that join together would each be chosen for everything at first. So a join waits until no offer has changed for 5 ms for each device.
+
+`placement/group_model_test.go` runs these rules with stale views, partitions, purges and leaving hosts: 200 seeds settle with all copies and
+without flapping. I wrote it after the code, not before. It is seeded, not exhaustive, and omits reservations, handoffs and subscribers' requests.
+
+## When a group grows
+
+A group asks further hosts only while versions wait. Without that condition, every project of a pool that is 75% full would spread to all hosts.
+The simulated fill of 40 hosts (10 seeds, with 1 and 50 projects) depends on how much room makes a host count as open:
+
+| Open with | Least fill | Hosts in a group at 80% full, 50 projects |
+| --- | --- | --- |
+| 1/16 of its capacity | 96.9% | 14 to 24 |
+| 1/8 | 98.1% | 15 to 24 |
+| 1/4 (chosen) | 99.1% | 20 to 27 |
+
+Late recruits leave the last room on too few members, and a handoff does not repair a shared member. With real processes, `pool-fill` reached
+99.9% and moved nothing (one run).
+
+## Control traffic and links
+
+Members announce claims to hosts every 3 s. The batch is on the sender's side, because a delay on the host saves no packets. Before, every member linked to a host
+for each project, about ten links for each host; now only the last few of each connected set do. A host fetches small versions from one linked keeper, without a search or a reservation.
+The pool still asks who has a large or scarce version before it reserves room, because a download of an unavailable one would block that room.
+
+Counting messages by type in a run of 200 peers, on an overloaded machine, found two mistakes of mine:
+
+- Notifications were 17 kB for each edit, because every record crossed every link of its group. Routine records now take only the ring.
+- An edit that was 0.5 s late made its keeper locate it and link to the hosts, which get edits last. More links made more edits late. Unless a read waits, the pool
+  is now asked only after 4 s. A host's own stalled copy no longer opens a channel to every subscriber.
+
+## Open
+
+- A departing host whose drop is refused follows the project until a retry succeeds. The retries end with the process.
+- A subscriber that asks for a host during a partition gets one without records, which copies whatever it can reach.
+- A host that loses access to a project gets no more records, so it would wait forever for the others to take its copies. It has to release by live confirmations alone.
+- Groups ask for hosts by number and member, not by physical disk.
+- `pool` gives a project at most 16 hosts. I ran it with 24 by raising `maxPoolGroupSize` to 27.
