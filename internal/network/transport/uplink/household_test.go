@@ -2,8 +2,11 @@ package uplink
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
 const millisecond = time.Millisecond
@@ -17,6 +20,11 @@ type householdCase struct {
 	// Every second remote device has farRoundTrip.
 	roundTrip, farRoundTrip, jitter        time.Duration
 	documentInterval, foreignQueue, buffer time.Duration
+	foreignStart, foreignDuration          time.Duration
+	// initialQueue inflates the round trip of each link's handshake. maxStall is that of each receiver.
+	initialQueue, maxStall time.Duration
+	// remoteQueue is another program's queue on the link of each remote device but the first.
+	remoteQueue time.Duration
 	// laterMegabits replaces megabits shortly before the measurement.
 	laterMegabits float64
 
@@ -43,9 +51,15 @@ func (c householdCase) start(s *simulation) {
 		if remote%2 == 1 {
 			roundTrip = cmp.Or(c.farRoundTrip, roundTrip)
 		}
-		link := s.addLink(schedulers[sender], uplink, downlink, roundTrip)
+		link := s.addLink(schedulers[sender], uplink, downlink, roundTrip+c.initialQueue)
+		if link.delay = roundTrip / 2; c.maxStall > 0 {
+			link.stallRandomly(c.maxStall)
+		}
+		if c.remoteQueue > 0 && remote > 0 {
+			s.keepQueueFull(remoteLinks[remote], c.remoteQueue, s.endTime)
+		}
 		for _, queue := range link.queues[ClassEdit:] {
-			queue.SetPath(Path{IsShared: true, RoundTrip: roundTrip, IsUplinkBufferShort: c.buffer > 0 && c.isUpload, IsDownlinkBufferShort: c.buffer > 0 && !c.isUpload})
+			queue.SetPath(Path{IsShared: true, RoundTrip: roundTrip + c.initialQueue, IsUplinkBufferShort: c.buffer > 0 && c.isUpload, IsDownlinkBufferShort: c.buffer > 0 && !c.isUpload})
 		}
 		link.jitter, link.sourceCount, links = c.jitter, sourceCount, append(links, link)
 		if c.isSporadic {
@@ -61,7 +75,7 @@ func (c householdCase) start(s *simulation) {
 		s.sendDocuments(links, c.documentInterval)
 	}
 	if c.foreignQueue > 0 {
-		s.keepQueueFull(home, c.foreignQueue)
+		s.runAfter(c.foreignStart, func() { s.keepQueueFull(home, c.foreignQueue, time.Now().Add(cmp.Or(c.foreignDuration, time.Hour))) })
 	}
 	if c.laterMegabits > 0 {
 		s.runAfter(time.Until(s.measureTime)-3*time.Second, func() { home.bytesPerSecond = c.laterMegabits * 125e3 })
@@ -88,9 +102,16 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			minShare: 0.08},
 		"uplink, falling": {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, laterMegabits: 2,
 			maxQueueDelay: 110 * millisecond},
-		"uplink, rising": {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
-		"downlink":       {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
-		"downlink, far":  {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
+		"uplink, rising":           {isUpload: true, megabits: 5, deviceCount: 1, remoteCount: 8, laterMegabits: 100},
+		"uplink, one link":         {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1},
+		"uplink, stalls":           {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, maxStall: 200 * millisecond, minShare: 0.8},
+		"uplink, late handshakes":  {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, initialQueue: 500 * millisecond},
+		"uplink, remote queues":    {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 8, remoteQueue: 200 * millisecond, maxQueueDelay: 250 * millisecond},
+		"uplink, foreign starts":   {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignStart: 5 * time.Second, minShare: 0.07},
+		"uplink, foreign ends":     {isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, foreignQueue: 600 * millisecond, foreignDuration: 7 * time.Second, maxQueueDelay: 45 * millisecond},
+		"uplink, rising at 600 ms": {isUpload: true, megabits: 2, deviceCount: 1, remoteCount: 1, roundTrip: 600 * millisecond, laterMegabits: 20, minShare: 0.75, maxQueueDelay: 120 * millisecond},
+		"downlink":                 {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10},
+		"downlink, far":            {megabits: 20, deviceCount: 3, remoteCount: 8, editRate: 10, farRoundTrip: 150 * millisecond},
 		"downlink, busy": {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 20,
 			maxEditLatency: 1100 * millisecond, maxQueueDelay: 55 * millisecond},
 		"downlink, document": {megabits: 20, deviceCount: 3, remoteCount: 4, editRate: 10, documentInterval: 5 * time.Second,
@@ -116,9 +137,20 @@ func TestHouseholdLinkIsFullWithAShortQueue(t *testing.T) {
 			queueDelay, editLatency, documentLatency := computeQuantile(s.queueDelays, 0.5), computeQuantile(s.latencies, 0.99), computeQuantile(s.documentLatencies, 1)
 			t.Logf("share %.2f, queue delay %s, edits %s, documents %s, %d kB lost", share, queueDelay, editLatency, documentLatency, s.lostBytes/1000)
 			isQueueShort := queueDelay <= cmp.Or(c.maxQueueDelay, c.foreignQueue+45*millisecond)
-			if share < cmp.Or(c.minShare, 0.92) || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 3500*millisecond {
+			isYielding := c.foreignQueue == 0 || c.foreignDuration > 0 || share < 0.35
+			if share < cmp.Or(c.minShare, 0.92) || !isYielding || !isQueueShort || editLatency > cmp.Or(c.maxEditLatency, 600*millisecond) || documentLatency > 3500*millisecond {
 				t.Errorf("expected the limits of %+v", c)
 			}
 		})
 	}
+}
+
+func TestLinkWithMuchJitterIsFull(t *testing.T) {
+	const duration = 30 * time.Second
+	c := householdCase{isUpload: true, megabits: 20, deviceCount: 1, remoteCount: 1, jitter: 100 * millisecond}
+	var violation error
+	if share := float64(runSimulation(t, 10*time.Second, duration, c.start).bulkBytes) / (c.megabits * 125e3 * duration.Seconds()); share < 0.8 {
+		violation = fmt.Errorf("expected a share of at least 0.8, actual %.2f", share)
+	}
+	testutil.ExpectFailure(t, violation)
 }

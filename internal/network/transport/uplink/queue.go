@@ -133,7 +133,9 @@ func (q *Queue) setPathLocked(path Path) {
 func (q *Queue) isBufferShort(now time.Time) bool {
 	path := q.path
 	isAnnounced := (path.IsUplinkBufferShort && path.UploadRate < FastRate) || (path.IsDownlinkBufferShort && path.DownloadRate < FastRate)
-	return isAnnounced || (path.getRate() < FastRate && q.link.losses.isBufferShort(now))
+	isMeasured := path.getRate() < FastRate && q.link.losses.isBufferShort(now)
+	// Random losses are no reason to slow edits. Bulk data keeps its low target, at which the two kinds of loss differ.
+	return (isAnnounced || isMeasured) && (q.class == ClassBulk || !q.link.losses.isLossRandom())
 }
 
 func (q *Queue) chooseSettings(now time.Time) windowSettings {
@@ -310,7 +312,7 @@ type Status struct {
 	// HasOverflowed is set if the link has recently lost packets in a way that suggests a short buffer.
 	HasOverflowed bool
 	// NeedsLossBasedControl is set if the link's connection should slow down after a loss. BBR keeps overflowing a short
-	// buffer, until it takes the losses for a policer's and stays slow. It is better where losses are random.
+	// buffer, until it takes the losses for a policer's and stays slow.
 	NeedsLossBasedControl bool
 	// PauseEnd is when the last pause ends or ended.
 	PauseEnd time.Time
@@ -325,8 +327,8 @@ func (q *Queue) GetStatus() Status {
 	now := time.Now()
 	return Status{
 		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PauseEnd: q.scheduler.getPauseEnd(q),
-		HasOverflowed: q.link.losses.isBufferShort(now), PeakRoundTrip: q.getPeakRoundTrip(now),
-		NeedsLossBasedControl: q.path.IsShared && q.isBufferShort(now) && q.delays.minRoundTrip < maxLossBasedRoundTrip && !q.link.losses.isLossRandom(),
+		HasOverflowed: q.link.losses.isBufferShort(now) && q.link.losses.overflowCount > q.link.losses.randomCount, PeakRoundTrip: q.getPeakRoundTrip(now),
+		NeedsLossBasedControl: q.path.IsShared && q.isBufferShort(now) && q.delays.minRoundTrip < maxLossBasedRoundTrip,
 	}
 }
 

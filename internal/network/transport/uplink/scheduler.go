@@ -22,8 +22,6 @@ const (
 	// another link is probed in each probeInterval.
 	sampleLifetime = 150 * time.Millisecond
 	probeInterval  = 100 * time.Millisecond
-	// A loss counts as the uplink's only if its delay exceeds minOverflowDelay.
-	minOverflowDelay = 8 * time.Millisecond
 	// editBurstDuration is how long the delay is attributed to this device's edits after they have filled the uplink.
 	editBurstDuration = 50 * time.Millisecond
 )
@@ -251,6 +249,9 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 		sample.shareCount, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), isBulkSample
 		sample.pathRate = float64(q.path.getRate())
 	}
+	if q.link.losses.isLossRandom() { // Blocks wait for retransmissions, however few are in flight.
+		sample.queueDelay = max(q.networkDelay, q.queueDelay-hostDelayAllowances[ClassBulk])
+	}
 	q.window.addSample(sample, q.countInFlight())
 	if !q.path.IsShared {
 		return
@@ -272,11 +273,11 @@ func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int
 
 // recordLossesLocked takes the segments that q's connection has lost since its last acknowledgment.
 func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time) {
-	if lossCount > 0 && q.class == ClassEdit {
+	if lossCount > 0 {
 		q.link.losses.classifyLosses(q.networkDelay)
 	}
 	isOverflow := q.link.losses.addLosses(lossCount, now)
-	if delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now); isOfSeveralLinks && delay > minOverflowDelay {
+	if delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now); isOfSeveralLinks && delay > maxRandomLossDelay {
 		s.losses.addLosses(lossCount, now)
 	}
 	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {

@@ -53,12 +53,20 @@ type simulatedLink struct {
 	delay, jitter    time.Duration
 	sourceCount      int
 	lossCount        int64
-	isCut            bool
+	// stallEnd is when the receiver next reads.
+	stallEnd time.Time
+	isCut    bool
 	// pending holds the blocks on the path, which arrive in order.
-	pending      []Block
-	blockCounts  [ClassCount]int64
-	lastArrival  time.Time
-	messageCount int
+	pending                  []pendingBlock
+	blockCounts, ackedCounts [ClassCount]int64
+	lastArrival              time.Time
+	messageCount             int
+}
+
+type pendingBlock struct {
+	Block
+	class    Class
+	sendTime time.Time
 }
 
 func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
@@ -103,11 +111,13 @@ func (l *simulatedLink) writeBlocks(class Class) {
 				continue
 			}
 			size, sendTime := len(block.Data)+100, time.Now()
-			l.pending = append(l.pending, block)
+			l.pending = append(l.pending, pendingBlock{block, class, sendTime})
 			delay := l.passBottleneck(l.uplink, size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
 			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
 			s.runAfter(time.Until(l.lastArrival), func() {
-				s.runAfter(l.passBottleneck(l.downlink, size), func() { l.receiveBlock(class, sendTime) })
+				s.runAfter(l.passBottleneck(l.downlink, size), func() {
+					s.runAfter(time.Until(l.stallEnd), l.receiveBlock)
+				})
 			})
 		}
 	}
@@ -123,8 +133,8 @@ func (l *simulatedLink) passBottleneck(target *bottleneck, size int) time.Durati
 	return delay
 }
 
-func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
-	s, block := l.simulation, l.pending[0]
+func (l *simulatedLink) receiveBlock() {
+	s, block, class, sendTime := l.simulation, l.pending[0].Block, l.pending[0].class, l.pending[0].sendTime
 	l.pending, l.blockCounts[class] = l.pending[1:], l.blockCounts[class]+1
 	if block.IsLast {
 		l.messageCount++
@@ -138,6 +148,10 @@ func (l *simulatedLink) receiveBlock(class Class, sendTime time.Time) {
 	}
 	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: sourceCount, LossCount: l.lossCount}
 	s.runAfter(l.delay, func() {
+		if ack.BlockCount < l.ackedCounts[class] { // Timers of one instant fire in any order.
+			return
+		}
+		l.ackedCounts[class] = ack.BlockCount
 		if err := l.queues[class].HandleAck(ack); err != nil {
 			panic(err)
 		}
@@ -193,12 +207,24 @@ func (s *simulation) sendDocuments(links []*simulatedLink, interval time.Duratio
 	})
 }
 
-// keepQueueFull is another program that tops a queue up to queueDelay.
-func (s *simulation) keepQueueFull(target *bottleneck, queueDelay time.Duration) {
+// stallRandomly makes the receiver stop reading for up to maxStall, about once a second.
+func (l *simulatedLink) stallRandomly(maxStall time.Duration) {
+	s := l.simulation
+	s.runAfter(time.Duration(s.jitterRandom.Int64N(int64(2*time.Second))), func() {
+		l.stallEnd = getLaterTime(l.stallEnd, time.Now().Add(time.Duration(s.jitterRandom.Int64N(int64(maxStall)))))
+		l.stallRandomly(maxStall)
+	})
+}
+
+// keepQueueFull is another program that tops a queue up to queueDelay until endTime.
+func (s *simulation) keepQueueFull(target *bottleneck, queueDelay time.Duration, endTime time.Time) {
+	if time.Now().After(endTime) {
+		return
+	}
 	if missing := queueDelay - target.addBytes(0); missing > 0 {
 		target.addBytes(int(missing.Seconds() * target.bytesPerSecond))
 	}
-	s.runAfter(5*time.Millisecond, func() { s.keepQueueFull(target, queueDelay) })
+	s.runAfter(5*time.Millisecond, func() { s.keepQueueFull(target, queueDelay, endTime) })
 }
 
 func computeQuantile(values []time.Duration, fraction float64) time.Duration {

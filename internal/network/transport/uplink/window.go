@@ -80,10 +80,10 @@ func newWindow(settings windowSettings) window {
 	return window{windowSettings: settings, size: settings.restSize}
 }
 
-// applySettings keeps the size, unless pacing starts: an unpaced window has not measured a rate.
+// applySettings keeps the size, unless pacing starts or ends, since only a paced window stands for a rate.
 func (w *window) applySettings(settings windowSettings) {
-	if settings.isPaced && !w.isPaced {
-		w.size = min(w.size, settings.restSize)
+	if settings.isPaced != w.isPaced {
+		w.size = settings.restSize
 	}
 	w.windowSettings = settings
 }
