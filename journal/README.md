@@ -97,6 +97,8 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Limits that strangers and forgers cannot turn against members](connection-and-record-limits.md)
 - [Protocol 2, and a certificate without a clock](protocol-2.md)
 - [Shared, distant and relayed links (T30 to T32)](shared-links.md)
+- [Sending on household links](link-controller.md)
+- [Rates, households, NAT entries and faster paths](profiles-and-paths.md)
 
 ## User interfaces
 
