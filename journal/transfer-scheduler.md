@@ -42,6 +42,7 @@ A slow downlink needs 16 s for the footage and the edits.
 | A hub falls asleep: silent parents are skipped | p50 119 ms, p99 0.67-0.71 s | **p50 379 ms, p99 1.09-1.15 s** |
 | The same: a stalled request moves | Footage in 21-22 s | 22-24 s |
 | A nearby hub as parent | p50 86 ms, p99 0.25 s | 124 ms, 0.30 s |
+| 64 MiB among 19 equal slow households: the requests for one tree take turns at a source, least forwarded parts first | 56-64% of the link's rate | By remaining bytes: 48-53%. By rarity alone: 56-61%. Without any order between trees: 64-67%, but small files would wait behind clips. |
 | Six slow households form a chain | p99 0.39-0.40 s; a 3 MB document 0.4-1.6 s beyond its upload | Binary tree: 0.54-0.57 s; 1.5-2.7 s |
 
 The rules without a gain here answer what ideal links lack. The evidence for them is from the runs below, where several changes landed together, so it does not separate them.
@@ -58,6 +59,7 @@ The rules without a gain here answer what ideal links lack. The evidence for the
 | 1.6 s | An eighth of the edits were pulled beside their push. A device with a parent on its LAN derived its wait from that round trip. | It leaves the repair to that parent. |
 | | An author whose only fast watcher was 150 ms away used a fifth of its uplink, because the slower watchers stayed paused. | No pause below 80% of the announced rate |
 | | A sixth of the largest project's edits took a detour of 300 ms through a distant hub. | Nearby hubs |
+| 4.0 s, with documents | On a full downlink, pushes that were merely queued were pulled as well, and the two halved each other. Replaced edits waited a minute behind footage, although a merge could need them. | Every queued push is announced and awaited for 10 s. A replaced edit ranks as a current version. |
 
 Other wrong guesses:
 
@@ -68,6 +70,7 @@ Other wrong guesses:
 ## What is next
 
 - The slowest edits at full size are pushes that crawl on their last hop, while bulk data shares that downlink or the machine has no CPU time left. That is in the transport's windows.
+- Equal slow links share one clip at only 60% of their rate, where 85% is possible: requests are committed to a source seconds before it serves them. A household of three keepers then forwards 1.1 to 1.5 copies.
 - Followers pull, also for a folder that covers the whole project. They could subscribe as leaves.
 - A crew with only slow links could use a fast host as its root.
 - A push cannot be canceled, so an overloaded device that pulls may get the body twice. A canceled reply loses the part of its chunk that has arrived.

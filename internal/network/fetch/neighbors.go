@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
 const (
@@ -47,12 +48,15 @@ func (q *Downloader) listPreferredLocked(p *projectState) []*source {
 		rate int64
 	}
 	var outside []candidate
+	isListed := map[transport.HouseholdID]bool{}
 	p.preferred, p.preferenceExpiry = nil, time.Now().Add(preferenceLife)
 	for _, index := range rand.Perm(len(p.neighbors)) {
-		switch next := p.neighbors[index]; {
+		next := p.neighbors[index]
+		switch home := q.Topology.GetProfile(next.link.Remote()).Household; {
 		case next.link.IsLAN():
 			p.preferred = append(p.preferred, next.source)
-		case next.isKeeper && !next.isRelayed():
+		case next.isKeeper && !next.isRelayed() && !isListed[home]: // A second device would share that uplink.
+			isListed[home] = home != 0
 			outside = append(outside, candidate{next.source, 0, q.getUploadRate(next.link.Remote())})
 		case next.isKeeper:
 			outside = append(outside, candidate{next.source, 1, 0})

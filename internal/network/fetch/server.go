@@ -130,7 +130,7 @@ func (c *client) handleRequest(id uint64, received request) error {
 		return nil
 	}
 	c.uploads[id] = opened
-	c.queue.putItem(opened, rank{received.priority, time.Now().Add(opened.request.slack)})
+	c.queue.putItem(opened, c.rankUploadLocked(opened))
 	c.startUploadsLocked()
 	return nil
 }

@@ -14,6 +14,9 @@ type watchedTree struct {
 	watchers []*watcher
 	// exports holds the parts that this device has seeded, by index.
 	exports map[int]*export
+	// deadline is that of the first request for a part to forward. requestCounts counts those for each part.
+	deadline      time.Time
+	requestCounts map[int]int
 	// isResumeScheduled is set while a timer runs for the paused watchers.
 	isResumeScheduled bool
 }
@@ -63,6 +66,29 @@ func (c *client) addWatcherLocked(id uint64, key treeKey) *watcher {
 	added := &watcher{client: c, id: id, tree: s.trees[key], startTime: time.Now()}
 	c.watchers[id], added.tree.watchers = added, append(added.tree.watchers, added)
 	return added
+}
+
+// rankUploadLocked serves the devices that download one tree in the order of their requests, and prefers the parts that
+// this device has forwarded least. By remaining bytes, those that lack most would be last, and have no part to pass on.
+func (c *client) rankUploadLocked(opened *upload) rank {
+	const repeatDelay, slackStepRatio = time.Second, 4
+	received := opened.request
+	result, w := rank{received.priority, time.Now().Add(received.slack)}, c.watchers[received.watchID]
+	if w == nil || opened.export != nil || received.priority != priorityCurrent || received.partIndex == noPart || !c.link.IsSlow() {
+		return result
+	}
+	t := w.tree
+	if t.requestCounts == nil {
+		t.requestCounts, t.deadline = map[int]int{}, result.deadline
+	}
+	// The slack of the tree falls in steps, so that it orders trees but not the requests for one.
+	slack := time.Duration(0)
+	for step := slackStepRatio * repeatDelay; step <= time.Until(t.deadline); step *= slackStepRatio {
+		slack = step
+	}
+	result.deadline = time.Now().Add(slack + time.Duration(t.requestCounts[received.partIndex])*repeatDelay)
+	t.requestCounts[received.partIndex]++
+	return result
 }
 
 // handleUnwatch returns the tree that was watched, if any.
