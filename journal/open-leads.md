@@ -6,7 +6,7 @@ Model testers noted these while reading or running the code. A lead is not a con
 
 - On 985082e, with 20 peers and 15 s, `mixed` passed 256 of 258 new seeds, `folder-faults` 89 of 90 and `features` 20 of 20. In `mixed` 401147, peer 13 listed three unrelated files named `script.txt`, which was created once.
   In `folder-faults` 402181, two folders ended with different bytes in `reels/3-22/15-9`. In `mixed` 401155, a listing of a folder failed on a `.pmesh-new-*` file that had just vanished, presumably a race in the runner.
-  None of these histories was examined.
+  None of these histories was examined. 402181 passed three more times on a later build, and so did 99 other seeds of `folder-faults`.
 - `folder-faults` 402080: [a replaced version returned as a conflict copy](folder-final-sweeps.md).
 - [The store's load](store-load.md), seed 41020: two `evict` requests got no response in 60 s. A confirmation query may have held `evictionLock`.
 - A former host, restored from a backup from before its `pool leave`, stayed at "reconciling claims" for a whole check of 70 s. 147 further restores did not repeat it.

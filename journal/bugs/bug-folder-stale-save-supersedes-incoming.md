@@ -6,11 +6,6 @@
 
 **Cause.** The base of a save is the version on the disk. The disk does not show which version the program loaded.
 
-**Fix.** None is possible on the disk's evidence. The folder replaces v1 by v2. In one history, an editor that had loaded v1 writes it back. In the other, the user
-sees v2 elsewhere, rejects it, and runs `cp` or `git checkout` of v1. Both truncate the file and write the same bytes without reading v2, so neither an atime nor an
-open event separates them. The second must replace v2, as docs/folders.md promises. Basing the save on v1 would merge v2 back in and silently undo the revert,
-and a conflict copy would follow each deliberate overwrite. The notice for documents remains.
+**Fix.** At first none was thought possible, because a deliberate overwrite makes the same system calls. Both now keep the unread version. See [the decision](../stale-saves.md).
 
-**Tests.** `TestSaveOfAStaleBufferKeepsTheIncomingVersion`, which is expected to fail.
-
-**Checked** by a second model. The proof holds: both histories make the same system calls, and the promises require different results.
+**Tests.** `TestSaveKeepsAVersionThatNoProgramHasRead` and the others of its file, and `TestHistoriesWithStaleEditorsKeepThePromises`.

@@ -7,6 +7,6 @@
 **Cause.** `allowsWriter` permits that read, so that a file which a program never closes is synced.
 
 **Fix.** None keeps both promises. A program overwrites some bytes and then idles with the file open. In one history it has finished, and the peers must
-converge within 90 s. In the other it continues after 100 s, and nothing may be published. Until then the system calls are equal. A longer delay only moves the boundary. `TestStalledCopyIsNotPublishedWhileItIsOpen` requires the publication of a finished update in place, which looks the same on the disk.
+converge within 90 s. In the other it continues after 100 s, and nothing may be published. Until then the system calls are equal. A longer delay only moves the boundary, which is now [10 minutes](../folder-large-changes.md#files-that-stay-open).
 
-**Tests.** `TestStalledRewriteInPlaceIsNotPublished`, which is expected to fail.
+**Tests.** `TestStalledRewriteInPlaceIsNotPublished` and `TestFileWithAWriterIsReadOnlyIfItIsNoStalledSave`.

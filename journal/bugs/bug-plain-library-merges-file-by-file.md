@@ -1,11 +1,11 @@
-# A library that stays plain merges file by file (open)
+# A library that stays plain merges file by file
 
 - **Found by** a model, in an audit of the manual.
 - **Symptom.** While an entry in a plain library has tags or attributes, two concurrent saves give a state that nobody saved. `put` and `folder list` report such a library.
   One that `offload` or the web page has filled is not affected otherwise, because its first save as a whole converts it.
 - **Cause.** Members of a bundle have no tags, so a conversion would lose them.
-- **Attempt.** None was built, for lack of time. The manifest could carry the tags, or the folder could hold each save.
-- **Test.** `TestConcurrentSavesOfALibraryWithATaggedMemberAreNotMixed`, which is expected to fail.
+- **Fix.** It converts like any other, and the members' tags and attributes move to the bundle. Tags in the manifest would have changed its format, and holding each save would block the folder.
+- **Tests.** `TestConcurrentSavesOfALibraryWithATaggedMemberAreNotMixed` and `TestConversionMovesTheMetadataOfMembersToTheBundle`.
 
 The same audit named two limits that stay by design:
 

@@ -89,7 +89,9 @@ func isWrittenHere(record *state.Record) bool {
 func (r *round) getUsage(planned *task) saverule.Usage {
 	node := planned.Node
 	if watch := r.readWatches[node.ID]; watch != nil {
-		return watch.GetUsage()
+		if usage := watch.GetUsage(); usage != saverule.UsageUnknown {
+			return usage
+		}
 	}
 	switch record := node.Synced; {
 	case record.Loaded == nil && isWrittenHere(record):

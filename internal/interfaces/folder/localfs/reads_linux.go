@@ -91,6 +91,10 @@ func (d *osDirectory) WatchReads(name, finalName string) ReadWatch {
 		return d.pollAccessTime(name, finalName)
 	}
 	w := &inotifyReadWatch{log: getReadLog(), key: fileKey{device: info.Device, inode: info.FileID}}
+	if !IsTemporaryName(name) && d.GetUsage(name) == saverule.UsageLoaded {
+		w.usage = saverule.UsageLoaded // No event can change that.
+		return w
+	}
 	w.log.mutex.Lock()
 	defer w.log.mutex.Unlock()
 	if w.log.byFile[w.key] != nil {
