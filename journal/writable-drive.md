@@ -53,6 +53,8 @@ file. So a change of 4 KiB in a large clip fetches and copies nothing until it i
 - A leftover temporary file created its directory again after each delete elsewhere.
 - `unlock` did not wait for the holder's last save, which then became the conflict copy.
 - A stale save with the very bytes of its base merged as no change, and was undone. It is now published without a base.
+- A stale save replaced a file that another device had deleted and created again. The loaded version is now kept for the name too.
+- A change of 9 bytes in a bundle larger than the disk made the publisher fill the disk. Such a change is now refused.
 - A query applied a stored log of another version of its database, and the drive published the result. That log no longer opens.
 - 4 of 60 mounts failed at the start. The server sent status 101 before it took over the connection, so its background read could take the first byte.
 
@@ -63,7 +65,7 @@ Most of these lie where the overlay meets another command. The model test has no
 1. Publish a partial change without fetching and chunking the whole base. Chunk from the last boundary before each extent until the boundaries agree again.
 2. Adapters for Windows and macOS. `--write` only compiles on macOS.
 3. Drives in the `mixed` workload, and prunes, purges and conflicts in the model test.
-4. Remember the loaded version by path too. If another device deletes a file and creates it again, a stale save replaces the new one.
+4. The read-only mount still opens a stored log of another version of its database. It needs `CheckSidecar` through the API.
 5. Tie the overlay to the store's history. A peer directory that is restored from a backup publishes its pending files again.
 6. Announce the sources of unpublished files. A prune can erase, on all other devices, a base that this one has not fetched.
 7. Refuse a read-only member's writes in the call. `node.lockErr` is the hook.

@@ -149,6 +149,7 @@ func (d *Drive) commitMoveLocked(ctx context.Context, from *slot, source string)
 		to.base = newVersion(*moved)
 	}
 	from.base = version{}
+	d.markNameLoadedLocked(to.directory.directoryKey, to.name, version{})
 	d.changes.addSlot(to)
 	return nil
 }
@@ -252,6 +253,7 @@ func (d *Drive) finishSaveLocked(next *save, published version) {
 	// A change of only the attributes does not load the bytes.
 	if published.Content.Root != s.base.Content.Root || !next.state.hasSourceBytes() {
 		d.markLoadedLocked(f.Project, published)
+		d.markNameLoadedLocked(s.directory.directoryKey, s.name, published)
 	}
 	s.base, s.loadedClaim, s.failure, s.retryTime, s.retryDelay = published, blob.Ref{}, nil, time.Time{}, 0
 	d.changes.addSlot(s)

@@ -35,8 +35,8 @@ import (
 const (
 	// maxIdentityCount bounds the published versions that keep the identity of the local file that they came from.
 	maxIdentityCount = 1 << 16
-	// maxLoadedCount bounds the files for which the drive remembers the version that a program has read.
-	maxLoadedCount = 1 << 16
+	// maxLoadedCount bounds the files and the names for which the drive remembers the version that a program has read.
+	maxLoadedCount = 1 << 17
 	// maxCachedEntryCount bounds the published directories that are cached until the next claim.
 	maxCachedEntryCount = 1 << 12
 	maxRecentCount      = 256

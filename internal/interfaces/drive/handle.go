@@ -63,7 +63,9 @@ func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result
 	case request.IsWriter && n != nil:
 		d.ensureSlotLocked(n)
 	case !request.IsWriter && !opened.isIndexer:
-		d.markLoadedLocked(f.Project, f.Source)
+		if d.markLoadedLocked(f.Project, f.Source); n != nil && n.bundle == nil && !f.Source.isZero() {
+			d.markNameLoadedLocked(directoryKey{n.project, n.parent.permanode}, n.name, f.Source)
+		}
 	}
 	if request.IsWriter && request.Truncates {
 		d.truncateLocked(f, 0)

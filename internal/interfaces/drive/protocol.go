@@ -49,6 +49,9 @@ const (
 
 func (f Failure) Error() string { return string(f) }
 
+// errUnclassified precedes the text of any other error, which must not be taken for a Failure.
+const errUnclassified Failure = "the peer reports"
+
 // GetFailure returns the text of err up to its first colon, which is its Failure if it has one.
 func GetFailure(err error) Failure {
 	text, _, _ := strings.Cut(err.Error(), ":")

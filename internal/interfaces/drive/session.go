@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (s *Session) runRequest(request func() error) error {
 	if GetFailure(err) == failure {
 		return err
 	}
-	return fmt.Errorf("%w: %w", failure, err)
+	return fmt.Errorf("%w: %w", cmp.Or(failure, errUnclassified), err)
 }
 
 func (s *Session) runLocked(request func() error) error {

@@ -31,6 +31,27 @@ func (d *Drive) markLoadedLocked(project claim.ProjectID, source version) {
 	if source.MemberPath != "" {
 		loaded.Ref = source.BundleRoot.Ref
 	}
+	d.setLoadedLocked(key, loaded)
+}
+
+// newNameKey returns the key under which a name keeps what was loaded through it, after that file has gone.
+func newNameKey(parent directoryKey, name string) loadedKey {
+	return loadedKey{parent.project, blob.ComputeRef(append(parent.permanode[:], name...))}
+}
+
+// markNameLoadedLocked is markLoadedLocked for a name in a plain directory. A zero source clears the record.
+func (d *Drive) markNameLoadedLocked(parent directoryKey, name string, source version) {
+	d.setLoadedLocked(newNameKey(parent, name), loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref})
+}
+
+// replacesUnreadFileLocked reports whether another file has taken the name of s since a program loaded that, and is unread.
+func (d *Drive) replacesUnreadFileLocked(s *slot) bool {
+	loaded, _ := d.loaded.Peek(newNameKey(s.directory.directoryKey, s.name))
+	isBaseKnown := d.loaded.Contains(loadedKey{s.directory.project, s.base.Permanode})
+	return !isBaseKnown && !s.base.IsConflict && !loaded.Ref.IsZero() && loaded.Ref != s.base.Content.Root.Ref
+}
+
+func (d *Drive) setLoadedLocked(key loadedKey, loaded loadedVersion) {
 	if previous, _ := d.loaded.Get(key); previous.Ref != loaded.Ref {
 		d.loaded.Add(key, loaded)
 		d.changes.loaded = append(d.changes.loaded, loadedState{key, loaded})
@@ -54,6 +75,9 @@ func (d *Drive) findLoadedClaimLocked(project claim.ProjectID, listed version) b
 func (d *Drive) selectBaseLocked(s *slot, value claim.Content) namespace.Base {
 	base, f := s.base.getBase(), s.file
 	isInPlace := f.SourceLength > 0 && f.Source.Permanode == s.base.Permanode
+	if !isInPlace && !f.IsDirectory && value.Root != s.base.Content.Root && d.replacesUnreadFileLocked(s) {
+		return namespace.Base{IsNone: true}
+	}
 	// A program may have read the base since the slot was created.
 	if !s.loadedClaim.IsZero() && !isInPlace && !d.findLoadedClaimLocked(f.Project, s.base).IsZero() {
 		// A save with the bytes of its base would merge as no change, and so be undone.

@@ -229,6 +229,30 @@ func TestSaveOverAnUnreadVersionIsAConflict(t *testing.T) {
 	}
 }
 
+func TestSaveOverAnUnreadReplacementIsAConflict(t *testing.T) {
+	d, other := startDrive(t)
+	d.WriteFile("film/cut.prj", "first")
+	d.waitForLocal("cut.prj", "first")
+	other.WriteFile("film/new", "second")
+	waitForPublished(t, other, "cut.prj", "first")
+	_, deleteErr := other.Delete(t.Context(), "film/cut.prj", client.DeleteOptions{})
+	_, err := other.Move(t.Context(), "film/new", "film/cut.prj")
+	testutil.RequireNoError(t, errors.Join(deleteErr, err))
+	waitForPublished(t, d.Server, "cut.prj", "second")
+	d.writeLocal("cut.prj", "third")
+	waitForPublished(t, d.Server, "cut.prj", "third")
+	testutil.RequireEqual(t, []string{"second", "third"}, listPublished(t, d.Server))
+}
+
+func TestSaveOverAnOwnMoveIsNoConflict(t *testing.T) {
+	d, _ := startDrive(t)
+	d.WriteFile("film/cut.prj", "first")
+	d.WriteFile("film/new", "second")
+	d.runScript("cat cut.prj; mv cut.prj archived; mv new cut.prj; printf third > cut.prj")
+	waitForPublished(t, d.Server, "cut.prj", "third")
+	testutil.RequireEqual(t, []string{"first", "third"}, listPublished(t, d.Server))
+}
+
 func TestRecursiveDeleteRemovesAConflict(t *testing.T) {
 	d, other := startDrive(t)
 	d.WriteFile("film/day/cut.prj", "first")
