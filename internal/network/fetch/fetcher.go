@@ -49,6 +49,8 @@ type Link interface {
 type Topology interface {
 	GetProfile(claim.DeviceID) transport.Profile
 	ListSubscribers(claim.ProjectID) []catalog.Subscriber
+	// IsHost reports whether a device lends capacity to the pool, for any project.
+	IsHost(claim.DeviceID) bool
 	ListLANDevices() []claim.DeviceID
 	// LinkDevices makes devices neighbors in project for about ten seconds.
 	LinkDevices(project claim.ProjectID, devices ...claim.DeviceID)

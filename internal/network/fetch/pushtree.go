@@ -18,6 +18,8 @@ const (
 	activeDuration = 10 * time.Minute
 	// During the first treeBuildDuration of that time, the tree may have gaps, so no download waits for a push.
 	treeBuildDuration = time.Second
+	// A link is settled after settleDuration. Until then the remote may have just started, and lack a parent itself.
+	settleDuration = 3 * time.Second
 	// leaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
 	// in each searchInterval, up to maxDialedParentCount.
 	leaseInterval        = 4 * time.Second
@@ -41,7 +43,8 @@ const (
 
 // edge is the pusher's state of one link.
 type edge struct {
-	link Link
+	link     Link
+	openTime time.Time
 	// isChild has the projects whose edits the remote has subscribed to.
 	isChild     map[claim.ProjectID]bool
 	unsentBytes int
@@ -51,7 +54,9 @@ type edge struct {
 	heartbeatStartTime, heartbeatTime time.Time
 }
 
-func newEdge(link Link) *edge { return &edge{link: link, isChild: map[claim.ProjectID]bool{}} }
+func newEdge(link Link) *edge {
+	return &edge{link: link, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
+}
 
 func (e *edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
 
@@ -81,7 +86,7 @@ type pushTree struct {
 	logger  *slog.Logger
 	project claim.ProjectID
 	edges   map[claim.DeviceID]*edge
-	// parent is the first of candidates that has an edge and is not silent, or nil.
+	// parent is one of candidates, or nil.
 	parent     *edge
 	candidates []claim.DeviceID
 	// isKeeper is false for a device that only sends its own edits to its parent. isSubscribed is what parent was told.
@@ -114,7 +119,7 @@ func (p *pusher) addEdge(project claim.ProjectID, added *edge) {
 		p.roundTrips[added.link.Remote()] = added.link.MinRoundTrip()
 	}
 	t.selectParentLocked()
-	p.scheduleUpdateLocked(t, time.Until(t.rankingExpiry))
+	p.scheduleUpdateLocked(t, min(time.Until(t.rankingExpiry), settleDuration))
 }
 
 func (p *pusher) removeEdge(project claim.ProjectID, removed *edge) {
@@ -151,14 +156,22 @@ func (p *pusher) refreshRanking(project claim.ProjectID) {
 	}
 }
 
-func (t *pushTree) selectParentLocked() {
-	var selected *edge
+// findParentLocked returns the first candidate that has an edge and is not silent, or nil. It prefers a settled edge.
+func (t *pushTree) findParentLocked() (unsettled *edge) {
 	for _, device := range t.candidates {
-		if candidate := t.edges[device]; candidate != nil && !candidate.isSilent() {
-			selected = candidate
-			break
+		switch candidate := t.edges[device]; {
+		case candidate == nil || candidate.isSilent():
+		case candidate == t.parent || time.Since(candidate.openTime) >= settleDuration:
+			return candidate
+		case unsettled == nil:
+			unsettled = candidate
 		}
 	}
+	return unsettled
+}
+
+func (t *pushTree) selectParentLocked() {
+	selected := t.findParentLocked()
 	if selected != nil && selected != t.parent {
 		remote := selected.link.Remote()
 		t.logger.Debug("selected a parent", "project", t.project, "device", remote, "preference", slices.Index(t.candidates, remote))
@@ -266,7 +279,7 @@ func (p *pusher) updateRanking(t *pushTree) {
 	v.isInOwnHousehold = func(device claim.DeviceID) bool {
 		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.Topology.GetProfile(device).Household == ownHousehold)
 	}
-	households := rankKeepers(t.project, subscribers, p.Topology.GetProfile)
+	households := rankKeepers(t.project, subscribers, p.Topology)
 	candidates, isKeeper := households.listParents(v)
 	transferPeers := households.selectTransferPeers()
 	for _, subscriber := range subscribers {

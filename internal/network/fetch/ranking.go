@@ -82,21 +82,21 @@ func (v viewpoint) getRoundTrip(home *household) time.Duration {
 // announced profiles, so all devices derive the same one without a message. Where they differ, pulling repairs it.
 type ranking []*household
 
-func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, getProfile func(claim.DeviceID) transport.Profile) (result ranking) {
+func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, topology Topology) (result ranking) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	households := map[transport.HouseholdID]*household{}
 	for _, subscriber := range subscribers {
 		if !subscriber.IsKeeper() {
 			continue
 		}
-		profile := getProfile(subscriber.Device)
+		profile := topology.GetProfile(subscriber.Device)
 		home := households[profile.Household]
 		if home == nil || profile.Household == 0 {
 			home = &household{}
 			households[profile.Household], result = home, append(result, home)
 		}
 		tieBreaker := (binary.LittleEndian.Uint64(subscriber.Device[:]) ^ binary.LittleEndian.Uint64(project[:])) * oddMultiplier
-		home.keepers = append(home.keepers, rankedKeeper{subscriber.Device, subscriber.IsHost, tieBreaker})
+		home.keepers = append(home.keepers, rankedKeeper{subscriber.Device, topology.IsHost(subscriber.Device), tieBreaker})
 		home.uploadRate = max(home.uploadRate, profile.UploadRate)
 	}
 	for _, home := range result {

@@ -38,6 +38,11 @@ func (t *topology) ListSubscribers(id claim.ProjectID) []catalog.Subscriber {
 	return t.engine.options.Catalog.ListSubscribers(id)
 }
 
+// IsHost implements fetch.Topology.
+func (t *topology) IsHost(device claim.DeviceID) bool {
+	return t.engine.options.Catalog.GetHosting(device).IsHost()
+}
+
 // ListLANDevices implements fetch.Topology.
 func (t *topology) ListLANDevices() []claim.DeviceID {
 	return t.engine.options.Transport.ListLANDevices()
