@@ -214,7 +214,9 @@ func (s *source) handleReply(id uint64, message, body []byte) error {
 		c.finishLocked(outcome{})
 		return nil
 	}
-	*s.getStallTime(c.class) = time.Time{}
+	if *s.getStallTime(c.class) = (time.Time{}); s.link.IsLAN() && c.class == transport.ClassBulk {
+		c.units[0].download.project.lanProgressTime = time.Now()
+	}
 	s.recordDeliveryLocked(int(min(sumPlainSizes(blobs), blob.MaxSize)), c.sendTime) // The window counts plain bytes.
 	downloads := make([]*download, len(c.units))
 	for index, requested := range c.units {

@@ -10,8 +10,9 @@ const (
 	maxRarityScanCount = 64
 	// maxBatchCount bounds the open batches of a source, so that the files that arrive meanwhile share the next one.
 	maxBatchCount = 8
-	// maxEditLANWait is how long an edit is left to another device on this LAN, which may have gone to sleep.
-	maxEditLANWait = 1500 * time.Millisecond
+	// An edit is left to another device on this LAN for maxEditLANWait, and any other tree until the LAN has delivered
+	// nothing for maxBulkLANWait. That device may be asleep, stuck or limited.
+	maxEditLANWait, maxBulkLANWait = 1500 * time.Millisecond, 15 * time.Second
 )
 
 // dispatchLocked sends requests in the order of their downloads until the source's window is full. A holder that yields
@@ -104,10 +105,10 @@ func (h *holder) defersToLANLocked() bool {
 	if !h.source.link.IsSlow() || current == priorityRead || !d.downloader.server.hasLANFetcher(d.key, current) {
 		return false
 	}
-	if current != priorityEdit {
-		return true
-	}
 	remaining := maxEditLANWait - time.Since(d.startTime)
+	if current != priorityEdit {
+		remaining = maxBulkLANWait - min(time.Since(d.startTime), time.Since(d.project.lanProgressTime))
+	}
 	if remaining > 0 {
 		d.setTimerLocked(remaining)
 	}

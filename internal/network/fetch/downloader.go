@@ -63,6 +63,8 @@ type projectState struct {
 	removalTimes map[claim.DeviceID]time.Time
 	// progressTimes holds when bulk content of each author last arrived.
 	progressTimes map[claim.DeviceID]time.Time
+	// lanProgressTime is when a device on this LAN last delivered bulk content.
+	lanProgressTime time.Time
 	// transferLinkTime is that of the last pusher.linkTransferPeers.
 	transferLinkTime time.Time
 	scan             scanState

@@ -105,6 +105,19 @@ func TestSilentLANNeighborIsBypassed(t *testing.T) {
 	})
 }
 
+func TestLANNeighborThatGetsNothingDoesNotHoldUpTheOthers(t *testing.T) {
+	for stuckIndex := range 2 { // Either has the lower id.
+		simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
+			createLAN(mesh, 2)
+			author, project, data := mesh.Nodes[2], mesh.CreateProject("film"), testutil.GenerateBytes(1, largeFileSize)
+			mesh.SetConditions(author, mesh.Nodes[stuckIndex], simtest.Conditions{Delay: simtest.DefaultDelay, BytesPerSecond: lowestRate, IsThrottled: true})
+			author.PutFile(project, "clip", data)
+			mesh.Advance(50 * time.Second) // A read would not wait for the neighbor.
+			mesh.Nodes[1-stuckIndex].WaitForFile(0, project, "clip", data)
+		})
+	}
+}
+
 func TestAuthorWithManyWatchersSendsEachPartOnce(t *testing.T) {
 	testutil.RequireNoError(t, checkUploadToManyWatchers(t, 4))
 }

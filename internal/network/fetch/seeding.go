@@ -18,6 +18,7 @@ const (
 	minEditSpreadDelay             = 200 * time.Millisecond
 	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
 	exportGrowthFactor             = 3
+	minStuckDuration               = 10 * time.Second
 	// A device is faster than another if its announced rate is at least fasterRatio times as high.
 	fasterRatio = 3
 	// Slower watchers are paused until no faster one has taken a part for firstHopTimeout.
@@ -129,16 +130,17 @@ func (c *client) admitExportLocked(opened *upload) bool {
 	if part == nil {
 		part = w.tree.addExportLocked(s, opened.request)
 	}
-	if part.limit == 1 {
+	if opened.isFirstCopy = part.limit == 1; opened.isFirstCopy {
 		s.firstCopyCount++
 	}
-	if part.limit == 1 && opened.request.priority != priorityEdit {
+	if opened.isFirstCopy && opened.request.priority != priorityEdit {
 		opened.request.slack -= firstCopyLead
 	}
 	opened.export, c.exportCount = part, c.exportCount+1
 	part.recipientCount, part.openCount = part.recipientCount+1, part.openCount+1
 	if part.isTaken() {
 		part.announceLocked(offerTaken)
+		part.scheduleStuckCheckLocked()
 	}
 	return true
 }
@@ -178,12 +180,14 @@ func (w *watcher) sendExportsLocked() {
 	}
 }
 
-func (e *export) endUploadLocked(recipient *client, byteCount int, wasSent bool) {
-	if s := e.server; wasSent {
-		s.exportRate, s.exportRateTime = s.getExportRateLocked()+float64(byteCount)/exportRateWindow.Seconds(), time.Now()
+func (e *export) endUploadLocked(recipient *client, ended *upload, wasSent bool) {
+	s := e.server
+	if wasSent {
+		s.exportRate = s.getExportRateLocked() + float64(ended.request.estimateReplySize())/exportRateWindow.Seconds()
+		s.exportRateTime = time.Now()
 	}
-	if e.openCount--; e.limit == 1 {
-		e.server.firstCopyCount--
+	if e.openCount--; ended.isFirstCopy {
+		s.firstCopyCount--
 	}
 	recipient.exportCount, recipient.exportTime = recipient.exportCount-1, time.Now()
 	switch wasTaken := e.isTaken(); {
@@ -207,8 +211,29 @@ func (e *export) scheduleReleaseLocked(delay time.Duration, deadline time.Time) 
 		case s.firstCopyCount > 0 && e.spreadDelay >= minSpreadDelay && time.Now().Before(deadline):
 			e.scheduleReleaseLocked(e.spreadDelay, deadline)
 		default:
-			e.limit *= exportGrowthFactor
-			e.announceLocked(offerReleased)
+			e.releaseLocked()
+		}
+	})
+}
+
+func (e *export) releaseLocked() {
+	e.limit *= exportGrowthFactor
+	e.announceLocked(offerReleased)
+}
+
+// scheduleStuckCheckLocked releases a taken part whose recipient is still receiving it when the uplink has long
+// finished no other. That recipient is the bottleneck then.
+func (e *export) scheduleStuckCheckLocked() {
+	s, limit, timeout := e.server, e.limit, max(2*e.spreadDelay, minStuckDuration)
+	s.group.RunAfter(timeout, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch {
+		case e.limit != limit || e.openCount == 0 || !e.isTaken():
+		case time.Since(s.exportRateTime) < timeout:
+			e.scheduleStuckCheckLocked()
+		default:
+			e.releaseLocked()
 		}
 	})
 }

@@ -66,7 +66,8 @@ type upload struct {
 	id      uint64
 	request request
 	// export is nil unless the request is for a part that this device seeds.
-	export *export
+	export      *export
+	isFirstCopy bool
 	// cancelSending is nil until the reply is with the link.
 	cancelSending func()
 }
@@ -159,7 +160,7 @@ func (c *client) endUploadLocked(ended *upload, wasSent bool) {
 		ended.cancelSending()
 	}
 	if ended.export != nil {
-		ended.export.endUploadLocked(c, ended.request.estimateReplySize(), wasSent)
+		ended.export.endUploadLocked(c, ended, wasSent)
 	}
 }
 
