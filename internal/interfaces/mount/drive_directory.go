@@ -166,6 +166,7 @@ func checkOwner(in *fuse.SetAttrIn) syscall.Errno {
 
 // Setattr implements fs.NodeSetattrer. An mtime lasts until the listing changes or the kernel forgets the directory.
 func (d *driveDirectory) Setattr(request context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	out.Ino = d.StableAttr().Ino // go-fuse fills it in every reply but this one.
 	if errno := checkOwner(in); errno != 0 {
 		return errno
 	}

@@ -68,6 +68,7 @@ func (f *driveFile) Getattr(request context.Context, _ fs.FileHandle, out *fuse.
 
 // Setattr implements fs.NodeSetattrer. Of the mode it keeps the owner's executable bit.
 func (f *driveFile) Setattr(request context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	out.Ino = f.StableAttr().Ino // go-fuse fills it in every reply but this one.
 	if errno := checkOwner(in); errno != 0 {
 		return errno
 	}
