@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
@@ -28,6 +29,28 @@ type groupRequests struct {
 	// offers has what each host accepts, which last changed at changeTime. waitTime is when the present wait began.
 	offers               map[claim.DeviceID]catalog.ProjectSet
 	changeTime, waitTime time.Time
+	// chosen is the result of listChosenProjects for chosenKey. Most catalog claims of a large pool do not change it.
+	chosen    catalog.ProjectSet
+	chosenKey choiceKey
+	// settingRevision counts the catalog's changes, except the subscriptions and offers of other devices.
+	settingRevision atomic.Uint64
+}
+
+type choiceKey struct {
+	offerTime       time.Time
+	projectCount    int
+	settingRevision uint64
+}
+
+// recordChanges counts the claims of self, so that a host does not join a group again by an older choice than that by
+// which it has departed.
+func (g *groupRequests) recordChanges(self claim.DeviceID, changes []catalog.Change) {
+	isRelevant := func(change catalog.Change) bool {
+		return change.Kind != catalog.SubscriptionChanged || change.Device == self
+	}
+	if slices.ContainsFunc(changes, isRelevant) {
+		g.settingRevision.Add(1)
+	}
 }
 
 func (g *groupRequests) addAsked(name string) {
@@ -43,45 +66,56 @@ func (g *groupRequests) takeAsked() (asked catalog.ProjectSet) {
 	return asked
 }
 
-// getQuietDelay returns how much longer a join has to wait for further offers.
-func (g *groupRequests) getQuietDelay(pool []catalog.Host, deviceCount int) time.Duration {
-	offers := make(map[claim.DeviceID]catalog.ProjectSet, len(pool))
+// recordOffersLocked notes whether pool differs from that of the previous call.
+func (g *groupRequests) recordOffersLocked(pool []catalog.Host, quietTime time.Duration) {
+	offers, now := make(map[claim.DeviceID]catalog.ProjectSet, len(pool)), time.Now()
 	for _, listed := range pool {
 		offers[listed.ID] = listed.Accepted
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	quietTime, now := time.Duration(deviceCount)*quietTimePerDevice, time.Now()
-	if !maps.EqualFunc(offers, g.offers, catalog.ProjectSet.Equal) {
-		if now.Sub(g.changeTime) > quietTime || now.Sub(g.waitTime) > 2*maxQuietWait {
-			g.waitTime = now
-		}
-		g.offers, g.changeTime = offers, now
+	if maps.EqualFunc(offers, g.offers, catalog.ProjectSet.Equal) {
+		return
 	}
-	if deviceCount <= placement.MaxUngroupedCount {
-		return 0
+	if now.Sub(g.changeTime) > quietTime || now.Sub(g.waitTime) > 2*maxQuietWait {
+		g.waitTime = now
 	}
-	return max(0, min(quietTime-now.Sub(g.changeTime), maxQuietWait-now.Sub(g.waitTime)))
+	g.offers, g.changeTime = offers, now
 }
 
-// listChosenProjects returns the projects for whose groups this host is chosen.
-func (s *Service) listChosenProjects(hosting catalog.Hosting, pool []catalog.Host, projects []catalog.Project) (chosen catalog.ProjectSet) {
-	if len(pool) <= placement.MaxUngroupedCount {
-		return hosting.Accepted
+// listChosenProjects returns the projects for whose groups this host is chosen, or how much longer it has to wait for
+// further offers.
+func (s *Service) listChosenProjects() (chosen catalog.ProjectSet, delay time.Duration) {
+	g, known := &s.groups, s.options.Catalog
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	settingRevision, pool, projects := g.settingRevision.Load(), known.ListHosts(), known.ListProjects()
+	deviceCount, _ := known.CountEntries()
+	quietTime := time.Duration(deviceCount) * quietTimePerDevice
+	g.recordOffersLocked(pool, quietTime)
+	hosting, isUngrouped := known.GetHosting(s.self), len(pool) <= placement.MaxUngroupedCount
+	if isUngrouped && (deviceCount <= placement.MaxUngroupedCount || hosting.Served.Includes(hosting.Accepted)) {
+		return hosting.Accepted, 0
 	}
-	for _, project := range projects {
+	if delay = min(quietTime-time.Since(g.changeTime), maxQuietWait-time.Since(g.waitTime)); delay > 0 {
+		return chosen, delay
+	}
+	if isUngrouped {
+		return hosting.Accepted, 0
+	}
+	if key := (choiceKey{g.changeTime, len(projects), settingRevision}); key != g.chosenKey {
 		isChosen := func(item applicant) bool { return item.ID == s.self && item.isChosen }
-		if s.options.Catalog.GetPooledCopyCount(project.ID) > 0 && slices.ContainsFunc(s.options.listApplicants(project, pool), isChosen) {
-			chosen.Names = append(chosen.Names, project.Name)
+		for _, project := range projects {
+			if slices.ContainsFunc(s.options.listApplicants(project, pool), isChosen) && known.GetPooledCopyCount(project.ID) > 0 {
+				chosen.Names = append(chosen.Names, project.Name)
+			}
 		}
+		g.chosen, g.chosenKey = chosen, key
 	}
-	return chosen
+	return g.chosen, 0
 }
 
 func (s *Service) hasJoinedGroups() bool {
-	known := s.options.Catalog
-	hosting := known.GetHosting(s.self)
-	return hosting.Served.Includes(s.listChosenProjects(hosting, known.ListHosts(), known.ListProjects()))
+	chosen, delay := s.listChosenProjects()
+	return delay == 0 && s.options.Catalog.GetHosting(s.self).Served.Includes(chosen)
 }
 
 // settleHosting makes this device serve the projects whose groups need it, and those of which it holds copies. It drops
@@ -93,22 +127,15 @@ func (s *Service) settleHosting(ctx context.Context) (delay time.Duration, err e
 	if !known.IsMember(s.self) || s.options.Store.IsReadOnly() {
 		return 0, nil
 	}
-	hosting, pool, projects := known.GetHosting(s.self), known.ListHosts(), known.ListProjects()
-	deviceCount, _ := known.CountEntries()
-	delay = s.groups.getQuietDelay(pool, deviceCount)
+	served, delay := s.listChosenProjects()
+	hosting, projects := known.GetHosting(s.self), known.ListProjects()
 	hasStoppedTaking := hosting.Accepted.Includes(hosting.Served) || (h != nil && h.hasStoppedTaking(hosting))
 	if !isProjectReady(s.options.Engine, known.ProjectID()) || !hasStoppedTaking {
 		return failureDelay, nil
 	}
-	var departing, served catalog.ProjectSet
+	var departing catalog.ProjectSet
 	if h != nil {
 		departing = *h.departing.Load()
-	}
-	if delay == 0 {
-		served = s.listChosenProjects(hosting, pool, projects)
-	}
-	if len(pool) <= placement.MaxUngroupedCount && hosting.Served.Includes(hosting.Accepted) {
-		served = hosting.Accepted
 	}
 	if served.IsAll && !departing.IsEmpty() {
 		served = catalog.ProjectSet{} // The next call serves all again, once the planner has forgotten its departures.

@@ -119,7 +119,8 @@ func Start(options Options) *Service {
 	options.Copies.SetLocator(s.locateTrees)
 	options.Engine.SetHolderFinder(s.findHolders)
 	options.Retention.SetReleaseTest(s.isReleasing)
-	options.Catalog.AddChangeHandler(func([]catalog.Change) {
+	options.Catalog.AddChangeHandler(func(changes []catalog.Change) {
+		s.groups.recordChanges(s.self, changes)
 		if h := s.host.Load(); h != nil {
 			h.hasCatalogChanged.Store(true)
 			h.ledger.changed.Notify()

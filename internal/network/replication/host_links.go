@@ -87,7 +87,10 @@ func (t *topology) separateHosts(rebuild *groupRebuild, subscribers []claim.Devi
 	}
 	isHostOnly, isKeeper := map[claim.DeviceID]bool{}, map[claim.DeviceID]bool{} // The first has a key for each host.
 	for _, subscriber := range e.options.Catalog.ListSubscribers(id) {
-		if isKeeper[subscriber.Device] = subscriber.IsKeeper(); subscriber.IsHost {
+		if subscriber.IsKeeper() {
+			isKeeper[subscriber.Device] = true
+		}
+		if subscriber.IsHost {
 			isHostOnly[subscriber.Device] = subscriber.IsHostOnly
 		}
 	}

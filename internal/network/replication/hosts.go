@@ -18,6 +18,17 @@ func (e *Engine) findPoolHolders(id claim.ProjectID, root tree.Root, isUrgent bo
 	}
 }
 
+// locateUnkeptTree asks the pool at once for a tree that a read needs, if no keeper can offer it.
+func (e *Engine) locateUnkeptTree(id claim.ProjectID, root tree.Root) {
+	e.mutex.Lock()
+	subscribed := e.projects[id]
+	isUnkept := subscribed != nil && len(subscribed.isHostOnly) > 0 && len(subscribed.isKeeper) == 0
+	e.mutex.Unlock()
+	if isUnkept {
+		e.findPoolHolders(id, root, true)
+	}
+}
+
 // LinkDevices makes devices sources of a project's content for about ten seconds, and for as long as they deliver some.
 func (e *Engine) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
 	e.topology.leaseLinks(id, devices...)

@@ -81,6 +81,7 @@ func (e *Engine) FetchTree(ctx context.Context, id claim.ProjectID, root tree.Ro
 	if err := e.requestKeeperLinks(id); err != nil {
 		return err
 	}
+	e.locateUnkeptTree(id, root)
 	return e.fetcher.FetchTree(ctx, id, root)
 }
 
@@ -89,6 +90,7 @@ func (e *Engine) FetchRange(ctx context.Context, request fetch.RangeRequest) err
 	if err := e.requestKeeperLinks(request.Project); err != nil {
 		return err
 	}
+	e.locateUnkeptTree(request.Project, request.Root)
 	return e.fetcher.FetchRange(ctx, request)
 }
 
