@@ -74,6 +74,7 @@ func TestPurgeFinishesOnAMemberWhoseOnlyNeighborIsItsAuthor(t *testing.T) {
 		author = hostsByID[neighbors[0]]
 		return nil
 	})
+	author.SyncProjects() // The exchange above says nothing about what the host has stored.
 	_, err := author.Purge(t.Context(), apitype.PurgeRequest{Path: apitest.Project + "/clip0", Confirm: true})
 	testutil.RequireNoError(t, err)
 	testutil.WaitUntil(t, func() error {
