@@ -83,7 +83,9 @@ type download struct {
 	isReplaced bool
 
 	isWatching, hasWideWatches bool
-	holders                    []*holder
+	// wasThrottled is set once the download limit has slowed a request.
+	wasThrottled bool
+	holders      []*holder
 	// isAwaitingPush withholds all requests until timer fires.
 	isAwaitingPush bool
 	timer          *time.Timer
@@ -226,9 +228,7 @@ func (d *download) applyPriorityLocked(previous priority) {
 	if current.isUrgent() && d.planQueue == &d.downloader.backlogPlans {
 		d.downloader.queuePlanLocked(d)
 	}
-	for _, h := range d.holders {
-		h.updateWatchLocked()
-	}
+	d.updateWatchesLocked()
 	if d.isWatching && current == priorityRead {
 		d.startWatchesLocked()
 	}

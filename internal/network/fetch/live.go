@@ -207,9 +207,7 @@ func (d *download) followPushLocked() {
 	}
 	if d.isWatching {
 		d.startWatchesLocked()
-		for _, h := range d.holders {
-			h.updateWatchLocked()
-		}
+		d.updateWatchesLocked()
 	}
 	d.refreshLocked()
 }

@@ -63,7 +63,9 @@ func (s *source) checkCallsLocked() {
 		switch {
 		case c.state == callCanceled && silence > silenceTimeout:
 			s.link.Close(fmt.Errorf("request %d and its cancel message were not answered for %v each", c.id, silenceTimeout))
-		case c.state != callSent || isThrottled:
+		case c.state != callSent:
+		case isThrottled:
+			c.units[0].download.markThrottledLocked()
 		case silence > silenceTimeout:
 			c.cancelLocked()
 		default:
@@ -79,6 +81,14 @@ func (s *source) checkCallsLocked() {
 	}
 	if hasStalled {
 		s.releaseDownloadsLocked()
+	}
+}
+
+// markThrottledLocked leaves the tree to the other devices on this LAN, which may have no download limit.
+func (d *download) markThrottledLocked() {
+	if !d.wasThrottled {
+		d.wasThrottled = true
+		d.updateWatchesLocked()
 	}
 }
 

@@ -147,9 +147,7 @@ func (d *download) setRetryCountLocked(count int) {
 		d.reportChangeLocked()
 	}
 	if (count == 0) != (previous == 0) {
-		for _, h := range d.holders {
-			h.updateWatchLocked()
-		}
+		d.updateWatchesLocked()
 	}
 }
 
