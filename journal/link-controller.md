@@ -43,6 +43,9 @@ The next rows have 40% of edits, and round trips of 20 and 40 ms.
 | As landed, four runs | 0.28 to 0.35 s, and 0.45 to 0.74 s | 560 to 910 | 46 to 50% |
 | No bulk data | 0.22 and 0.53 s | | |
 
+At full size these steps took the p99 from 1.63 to 1.33 s. Half of what remained was in the one household whose uplink was full of footage too. With bulk data in both directions,
+`linkbench` had 0.64 and 1.16 s. Since a late edit pauses both directions it has 0.47 and 0.84 s, and the upload gets 70% instead of 76%.
+
 At round trips of 75 and 150 ms Reno had a p99 of 1.6 s, and at 5% random loss it doubled the median. So it applies only to near links whose losses come with a queue.
 
 | Other case | Result |

@@ -44,13 +44,15 @@ type blockHeader struct {
 	kind                               uplink.BlockKind
 	id                                 uint32
 	length, messageSize, remainingSize int
+	isLate                             bool
 }
 
 func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
+	progress := binary.BigEndian.Uint16(data[12:])
 	return blockHeader{
 		kind: uplink.BlockKind(data[0]), length: int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
 		id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
-		remainingSize: int(binary.BigEndian.Uint16(data[12:])) << 10,
+		remainingSize: int(progress&^lateEditBit) << 10, isLate: progress&lateEditBit != 0,
 	}
 }
 
@@ -104,7 +106,7 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	if header.length > len(message.data)-message.receivedSize {
 		return fmt.Errorf("%w: block of %d bytes exceeds its message of %d", codec.ErrMalformed, header.length, len(message.data))
 	}
-	r.link.recordEditBlock(pauseDownlink, header.length, header.remainingSize)
+	r.link.recordEditBlock(pauseDownlink, header.length, header.remainingSize, header.isLate)
 	if err := r.readFull(r.class, message.data[message.receivedSize:][:header.length]); err != nil {
 		return err
 	}

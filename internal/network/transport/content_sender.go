@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -17,6 +16,8 @@ const (
 	// blockHeaderSize holds the kind (1 byte), the block's length (3), the message's id (4) and size (4), and
 	// the KiB that remain of an edit (2).
 	blockHeaderSize = 14
+	// lateEditBit is in those last two bytes.
+	lateEditBit = 1 << 15
 	// maxJoinedSize bounds the blocks that share one write, because the remote process reads none of a write before
 	// all of it has arrived.
 	maxJoinedSize = 16 << 10
@@ -112,7 +113,7 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 		}
 	}
 	for _, block := range blocks {
-		s.link.recordEditBlock(pauseUplink, len(block.Data), block.RemainingSize)
+		s.link.recordEditBlock(pauseUplink, len(block.Data), block.RemainingSize, false)
 	}
 	for len(blocks) > 0 {
 		count, size := 1, blockHeaderSize+len(blocks[0].Data)
@@ -152,7 +153,11 @@ func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<24|uint32(len(block.Data)))
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
-	return binary.BigEndian.AppendUint16(buffer, uint16(min(block.RemainingSize>>10, math.MaxUint16)))
+	progress := uint16(min(block.RemainingSize>>10, lateEditBit-1))
+	if block.IsLate {
+		progress |= lateEditBit
+	}
+	return binary.BigEndian.AppendUint16(buffer, progress)
 }
 
 // updatePath tells the scheduler and TCP what the link has learned about its path.

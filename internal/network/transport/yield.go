@@ -26,6 +26,9 @@ const (
 const (
 	// A block extends a pause by at most pauseGain times its own time on the link, so an edit that trickles pauses little.
 	pauseGain = 6
+	// A late edit shows that this was not enough. It pauses both directions, because its acknowledgments need the
+	// uplink, with latePauseGain and for up to latePause, since more edits wait behind it.
+	latePauseGain, latePause = 20, 120 * time.Millisecond
 	// An extension is passed on once it reaches minPauseStep. That also ends its flood among the devices of a LAN.
 	minPauseStep = 15 * time.Millisecond
 	maxPause     = 250 * time.Millisecond
@@ -54,9 +57,9 @@ func (p *pauseState) extend(step, limit time.Duration, now time.Time) time.Durat
 }
 
 // recordEditBlock takes a block of blockSize bytes that l has sent or received, after which its edit has remainingSize more.
-func (l *Link) recordEditBlock(direction pauseKind, blockSize, remainingSize int) {
+func (l *Link) recordEditBlock(direction pauseKind, blockSize, remainingSize int, isLate bool) {
 	t := l.transport
-	if remainingSize == 0 || !l.IsSlow() {
+	if (remainingSize == 0 && !isLate) || !l.IsSlow() {
 		return
 	}
 	profile := t.GetProfile(t.self)
@@ -64,9 +67,14 @@ func (l *Link) recordEditBlock(direction pauseKind, blockSize, remainingSize int
 	if direction == pauseDownlink {
 		rate = profile.DownloadRate
 	}
-	if rate > 0 && rate < uplink.FastRate {
-		getDuration := func(size int) time.Duration { return time.Duration(size) * time.Second / time.Duration(rate) }
-		t.pauseBulk(direction, pauseGain*getDuration(blockSize), getDuration(remainingSize), nil)
+	if rate == 0 || rate >= uplink.FastRate {
+		return
+	}
+	getDuration := func(size int) time.Duration { return time.Duration(size) * time.Second / time.Duration(rate) }
+	t.pauseBulk(direction, pauseGain*getDuration(blockSize), getDuration(remainingSize), nil)
+	if isLate {
+		t.pauseBulk(pauseDownlink, latePauseGain*getDuration(blockSize), latePause, nil)
+		t.pauseBulk(pauseUplink, latePauseGain*getDuration(blockSize), latePause, nil)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	kindEdit
 	kindDocument
 	kindBulk
+	kindReturnBulk
 	kindForeign
 	kindCount
 )
@@ -86,7 +87,7 @@ func (d *device) updateReport(change func(*report)) {
 func (d *device) HandleMessages(_ transport.Class, messages [][]byte) error {
 	for _, message := range messages {
 		kind, sendTime := message[0], time.Unix(0, int64(binary.BigEndian.Uint64(message[1:])))
-		if d.countReceived(int(kind), len(message)); kind != kindBulk && d.isMeasured(sendTime) {
+		if d.countReceived(int(kind), len(message)); kind < kindBulk && d.isMeasured(sendTime) {
 			d.updateReport(func(r *report) { r.Latencies[kind] = append(r.Latencies[kind], time.Since(sendTime)) })
 		}
 	}
@@ -123,6 +124,13 @@ func (o options) runDevice(ctx context.Context) error {
 	}
 	if o.index < o.deviceCount-1 { // The devices of a household form a chain, as on the ring of their LAN.
 		go d.connectTo(ctx, o.index+1)
+	}
+	for remote := o.deviceCount; o.hasReturnBulk && remote < len(addresses)-o.countForeignHosts(); remote++ {
+		if o.index == 0 && !o.isUpload {
+			go d.sendBulk(ctx, remote, kindReturnBulk)
+		} else if o.index == remote && o.isUpload {
+			go d.sendBulk(ctx, 0, kindReturnBulk)
+		}
 	}
 	if isHome := o.index < o.deviceCount; isHome == o.isUpload && o.index < len(addresses)-o.countForeignHosts() {
 		d.sendLoad(ctx)
@@ -199,14 +207,20 @@ func (d *device) sendLoad(ctx context.Context) {
 			go d.sendAtRandomTimes(ctx, receiver, kindControl, controlRate/linkCount)
 			go d.sendAtRandomTimes(ctx, receiver, kindEdit, d.editRate/linkCount)
 			go d.sendAtRandomTimes(ctx, receiver, kindDocument, d.documentRate/linkCount)
-			for d.hasBulk && ctx.Err() == nil {
-				if link := d.connectTo(ctx, receiver); link != nil && link.WaitForCapacity(ctx, transport.ClassBulk) == nil {
-					link.SendContent(createMessage(kindBulk, bulkMessageSize, time.Now()), transport.Priority{Class: transport.ClassBulk}, nil)
-				}
+			if d.hasBulk {
+				d.sendBulk(ctx, receiver, kindBulk)
 			}
 		}()
 	}
 	<-ctx.Done()
+}
+
+func (d *device) sendBulk(ctx context.Context, receiver int, kind byte) {
+	for timing.SleepUntil(ctx, d.loadStart) == nil && ctx.Err() == nil {
+		if link := d.connectTo(ctx, receiver); link != nil && link.WaitForCapacity(ctx, transport.ClassBulk) == nil {
+			link.SendContent(createMessage(kind, bulkMessageSize, time.Now()), transport.Priority{Class: transport.ClassBulk}, nil)
+		}
+	}
 }
 
 func createMessage(kind byte, size int, sendTime time.Time) []byte {

@@ -33,7 +33,7 @@ type options struct {
 	deviceCount, remoteCount                                      int
 	roundTrip, farRoundTrip, queueDelay, duration, warmUp         time.Duration
 	congestionControl                                             string
-	isUpload, hasBulk, hasForeignTraffic                          bool
+	isUpload, hasBulk, hasReturnBulk, hasForeignTraffic           bool
 
 	// The remaining fields are set in a child process.
 	index                   int
@@ -49,6 +49,7 @@ func main() {
 	flag.IntVar(&o.remoteCount, "remotes", 4, "number of remote devices, to each of which each device has a link")
 	flag.BoolVar(&o.isUpload, "upload", false, "send from the household instead of to it")
 	flag.BoolVar(&o.hasBulk, "bulk", true, "fill all links with bulk data")
+	flag.BoolVar(&o.hasReturnBulk, "return-bulk", false, "also send bulk data in the other direction, on the links of device 0")
 	flag.Float64Var(&o.editRate, "edit-rate", 10, "edits of 4 to 300 kB per second, in all")
 	flag.Float64Var(&o.documentRate, "document-rate", 0, "edits of 3 MB per second, in all")
 	flag.BoolVar(&o.hasForeignTraffic, "foreign", false, "add a plain TCP transfer in the same direction")
@@ -179,7 +180,8 @@ func (o options) printReports(reports []report) {
 		}
 	}
 	getShare := func(byteCount int64) float64 { return float64(byteCount) * 8e-4 / o.megabits / o.duration.Seconds() }
-	fmt.Printf("bulk %.0f%% edits %.0f%% foreign %.0f%% | closed links %d | announced Mbit/s: home %d, remote %d\n",
-		getShare(total.ReceivedBytes[kindBulk]), getShare(total.ReceivedBytes[kindEdit]+total.ReceivedBytes[kindDocument]),
+	fmt.Printf("bulk %.0f%% return %.0f%% edits %.0f%% foreign %.0f%% | closed links %d | announced Mbit/s: home %d, remote %d\n",
+		getShare(total.ReceivedBytes[kindBulk]), getShare(total.ReceivedBytes[kindReturnBulk]),
+		getShare(total.ReceivedBytes[kindEdit]+total.ReceivedBytes[kindDocument]),
 		getShare(total.ReceivedBytes[kindForeign]), total.ClosedLinkCount, reports[0].UploadRate*8/1e6, reports[o.deviceCount].UploadRate*8/1e6)
 }

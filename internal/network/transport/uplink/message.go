@@ -20,6 +20,8 @@ const (
 // ranks like a new one that is smaller by this much.
 const ageingRate = 512 << 10
 
+const lateEditAge = 300 * time.Millisecond
+
 // Priority ranks a message: by Class, and then by the least Size, with ageing. Messages of one link with equal
 // priorities are sent in order.
 type Priority struct {
@@ -114,4 +116,6 @@ type Block struct {
 	IsLast bool
 	// RemainingSize is, for ClassEdit, the number of bytes of the transfer that follow.
 	RemainingSize int
+	// IsLate is set for ClassEdit if the transfer has waited for over lateEditAge.
+	IsLate bool
 }

@@ -412,6 +412,7 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
 	if q.class == ClassEdit {
 		block.RemainingSize = max(q.countRemaining(message.Priority, size), len(rest)-size)
+		block.IsLate = now.Sub(message.Priority.Start) > lateEditAge
 	}
 	if message.isPadding() {
 		block.Kind = BlockPadding
