@@ -15,10 +15,13 @@ The runs were on tmpfs, with up to ten notes a second, on a machine with a load 
 | --- | --- | --- | --- |
 | Only removals deferred, with cgo | Not finished after 10 minutes, at 1.4 GB | | |
 | New directories and arrived content deferred too, with cgo | 3.5 minutes | 0.2 s, 0.58 s, 1.3 s | 1,333 MiB |
-| Also the two fixes below, without cgo (two runs) | 3 minutes | 0.3 s, 1.1 to 1.4 s, 2 to 3 s | 595 to 604 MiB, of which 405 to 409 anonymous |
+| Also the two fixes below, without cgo (three runs) | 3 minutes | 0.2 to 0.3 s, 0.64 to 1.4 s, 1 to 3 s | 595 to 604 MiB, of which 405 to 409 anonymous |
 
 In the second run the live Go heap was 144 MB. 68 MB of that were the emptied maps of directories, which are now dropped. 383 MB of the RSS were the mapped state file,
 which is now released once a second. Most of the rest was outside Go's heap, presumably Pebble's cache in malloc arenas.
+
+The delete took 183 s in the second run and 200 s in one of the last three; the other two were stopped unfinished after 270 s. The goal of 512 MiB is missed: the heap grows to
+its soft limit of 420 MiB, and one step's lookups map about 150 MB of the state file. With 50,000 files from folder to folder, the receiver used 17.6 to 20.2 s of CPU time with the backlog and 18.1 to 23.2 s without (three runs each).
 
 Nodes that wait for content are still unbounded, and so is one directory.
 
