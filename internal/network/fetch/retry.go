@@ -97,8 +97,9 @@ type searchLimiter map[claim.ProjectID]delayedSearch
 
 type delayedSearch struct {
 	dueTime time.Time
-	// scope is the widest of the searches that were skipped.
+	// scope is the widest of the searches that were skipped, and roots has theirs.
 	scope SearchScope
+	roots []tree.Root
 }
 
 // admitSearch reports whether to run search now, and widens it. authorCount counts the authors of the project's
@@ -111,12 +112,13 @@ func (l *searchLimiter) admitSearch(project claim.ProjectID, search *Search, aut
 	if !isDelayed {
 		delayed.dueTime = time.Now().Add(busySearchInterval)
 	}
-	search.Scope = max(search.Scope, delayed.scope)
+	search.Scope, search.Roots = max(search.Scope, delayed.scope), append(search.Roots, delayed.roots...)
+	search.Roots = search.Roots[:min(len(search.Roots), maxRootsPerSearch)]
 	if authorCount <= maxAuthorsPerSearch || search.HasReader || !time.Now().Before(delayed.dueTime) {
 		delete(*l, project)
 		return true
 	}
-	(*l)[project] = delayedSearch{dueTime: delayed.dueTime, scope: search.Scope}
+	(*l)[project] = delayedSearch{dueTime: delayed.dueTime, scope: search.Scope, roots: search.Roots}
 	return false
 }
 
@@ -125,6 +127,9 @@ func (d *download) getRetryTime() time.Time {
 		return d.retryStartTime.Add(diskFullRetryDelay)
 	}
 	delay := min(minRetryDelay<<min(d.retryCount, 16), maxRetryDelay)
+	if d.retryCount == 0 && d.hasReader() {
+		delay /= 2 // Often only a host has the tree.
+	}
 	if d.isDormant() {
 		return d.retryStartTime.Truncate(delay).Add(delay) // They share their rounds.
 	}

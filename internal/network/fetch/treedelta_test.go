@@ -14,13 +14,18 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
+func openStore(t testing.TB) *store.Store {
+	packs, err := store.Open(store.Options{FS: faultfs.New(), Directory: "/peer", Logger: slog.New(slog.DiscardHandler)})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, packs.Close()) })
+	_, err = packs.Recover(func(*pebble.Batch, []store.Record) (func(error), error) { return func(error) {}, nil })
+	testutil.RequireNoError(t, err)
+	return packs
+}
+
 // FuzzDecodeTreeDelta checks that an accepted delta yields only blobs of its tree.
 func FuzzDecodeTreeDelta(f *testing.F) {
-	packs, err := store.Open(store.Options{FS: faultfs.New(), Directory: "/peer", Logger: slog.New(slog.DiscardHandler)})
-	testutil.RequireNoError(f, err)
-	f.Cleanup(func() { testutil.RequireNoError(f, packs.Close()) })
-	_, err = packs.Recover(func(*pebble.Batch, []store.Record) (func(error), error) { return func(error) {}, nil })
-	testutil.RequireNoError(f, err)
+	packs := openStore(f)
 	storeTree := func(chunks ...[]byte) (root tree.Root, records []store.Record) {
 		var children []tree.Root
 		for _, chunk := range chunks {
