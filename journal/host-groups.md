@@ -66,6 +66,33 @@ Counting messages by type in a run of 200 peers, on an overloaded machine, found
 - An edit that was 0.5 s late made its keeper locate it and link to the hosts, which get edits last. More links made more edits late. Unless a read waits, the pool
   is now asked only after 4 s. A host's own stalled copy no longer opens a channel to every subscriber.
 
+## Figures
+
+`households` at full size, one run of each; the last is before two small changes. Other work changed the transfers in between, so the gains are not the pool's alone.
+
+| | 0.2.0 | Groups | With the fixes above | Goal |
+| --- | --- | --- | --- | --- |
+| Median host: CPU; links | 32%; 92 | 16%; 56 | 13%; 48 | 6%; 30 |
+| Control traffic of all hosts for one edit | 763 kB | 1,104 kB, in a congestion collapse | 231 kB | 20 kB |
+| A clip is on three hosts: half; 90% | 241 s; 407 s | 171 s; never | 124 s; 181 s | 200 s; 300 s |
+
+The first two goals are missed. Two thirds of the hosts also keep projects, and are the preferred forwarders of their households, which these figures include. During the load,
+the 46 hosts without such a project had a median of 6.6% and 35 links, against 1.6% and 14 for comparable devices that are no hosts. About 12 of those links carried under 30 kB in all,
+against 4, and I did not find what opens them. The control figure counts every byte that is not content, also the flooded claims of kept projects. In a run of 150 peers, a host that
+keeps nothing else received 3 kB/s of notifications, 2 kB/s of claims and 1 kB/s of announcements. At 35 hosts and 10 edits a second, that alone is 21 kB for each edit, before framing.
+Records that carry no summary, and claims that are pushed around the ring without announcements, are the next savings.
+
+Single runs of the pool's benchmarks, each beside 0.2.0 on one overloaded machine:
+
+| | 0.2.0 | Now |
+| --- | --- | --- |
+| Repair among 40 hosts, and its ratio to the holders' uplinks | 18.7 s; 2.33 | 20.6 s; 1.99 |
+| The same among 8 | 25.6 s; 1.37 | 29.5 s; 1.60 |
+| A follower's read from 40 hosts: median; slowest | 175 ms; 211 ms | 180 ms; 1,074 ms |
+
+The slowest read waited 0.5 s for an offer before it asked the pool, which it now does at once if the project has no keeper. Groups fill their first hosts to 100% while later ones are
+nearly empty, so a repair has fewer receivers, and the edits of a full host's files go to other hosts.
+
 ## Open
 
 - A departing host whose drop is refused follows the project until a retry succeeds. The retries end with the process.
