@@ -90,7 +90,9 @@ Single runs of the pool's benchmarks, each beside 0.2.0 on one overloaded machin
 | The same among 8 | 25.6 s; 1.37 | 29.5 s; 1.60 |
 | A follower's read from 40 hosts: median; slowest | 175 ms; 211 ms | 180 ms; 1,074 ms |
 
-The slowest read waited 0.5 s for an offer before it asked the pool, which it now does at once if the project has no keeper. Groups fill their first hosts to 100% while later ones are
+The slowest read waited 0.5 s for an offer before it asked the pool, which it now does at once if the project has no keeper (487 ms among 8 hosts, from 839).
+A later run among 8 hosts had a ratio of 3.44, and its lost host had held a third of its share. Any large file then preferred hosts that were measured as fast, also in a repair, and links are
+measured at different times. Now only new files avoid hosts that are known to be slow. Groups fill their first hosts to 100% while later ones are
 nearly empty, so a repair has fewer receivers, and the edits of a full host's files go to other hosts.
 
 ## Open

@@ -50,17 +50,20 @@ func TestFootagePrefersFastHostsWhileTheyHaveRoom(t *testing.T) {
 	for _, role := range roles[:3] {
 		role.Link = LinkFast
 	}
-	countTakers := func(size int64) int {
+	countTakers := func(size int64, holdings ...Holding) int {
 		takers := map[HostKey]bool{}
 		for permanode := range uint64(100) {
-			for _, key := range NewView(3, roles).Assess(Tree{Permanode: permanode, Size: size}).Takers {
+			for _, key := range NewView(3, roles).Assess(Tree{Permanode: permanode, Size: size, Holdings: holdings}).Takers {
 				takers[key] = true
 			}
 		}
 		return len(takers)
 	}
 	testutil.RequireEqual(t, []int{3, 8}, []int{countTakers(minFootageSize), countTakers(minFootageSize - 1)})
-	roles[0].RoomBytes = 1 << 30
+	testutil.RequireEqual(t, 7, countTakers(minFootageSize, Holding{0, Held}))
+	roles[3].Link = LinkUnknown
+	testutil.RequireEqual(t, 4, countTakers(minFootageSize))
+	roles[0].RoomBytes, roles[1].RoomBytes = 1<<30, 1<<30
 	testutil.RequireEqual(t, 8, countTakers(minFootageSize))
 }
 

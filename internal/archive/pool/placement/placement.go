@@ -211,14 +211,15 @@ func (v *View) countHoldings(t Tree) (a Assessment) {
 	return a
 }
 
-// The penalties of a candidate. Each outweighs all later ones, and the last outweighs the LinkClass, which applies to footage.
+// The penalties of a candidate. Each outweighs all later ones.
 const (
 	penaltyDeclined  = 16
 	penaltySurplus   = 8
 	penaltyUnrelated = 4
+	penaltySlow      = 2
 )
 
-// minFootageSize is the size from which a tree prefers fast hosts.
+// minFootageSize is the size from which a new tree avoids slow hosts.
 const minFootageSize = 4 << 20
 
 // candidate is a host with its rank for one tree.
@@ -244,7 +245,7 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 			continue
 		}
 		if state := t.GetState(role.Key); state == Declined || state == None {
-			candidates = append(candidates, candidate{role.Host, role.computeTier(t.Size, state == Declined && passesOver), computeDistance(t.Permanode, role.Host)})
+			candidates = append(candidates, candidate{role.Host, role.computeTier(t.Size >= minFootageSize && a.SourceCount == 0, state == Declined && passesOver), computeDistance(t.Permanode, role.Host)})
 		}
 	}
 	if len(candidates) > 1 && t.ListRelatedHosts != nil {
@@ -266,14 +267,11 @@ func (v *View) chooseTakers(t Tree, a *Assessment) {
 	}
 }
 
-// computeTier lets a fast host that is nearly full count as a slow one, so that its room lasts for repairs and edits.
-func (r Role) computeTier(size int64, isPassedOver bool) (tier int) {
-	switch {
-	case size < minFootageSize:
-	case r.IsNearlyFull():
-		tier = int(LinkSlow)
-	default:
-		tier = int(r.Link)
+// computeTier lets a nearly full host count as a slow one, so that its room lasts for repairs and edits. A host whose link
+// has not been measured is not passed over, and a repair spreads over all hosts, because their downlinks rarely limit it.
+func (r Role) computeTier(isNewFootage, isPassedOver bool) (tier int) {
+	if isNewFootage && (r.Link == LinkSlow || r.IsNearlyFull()) {
+		tier = penaltySlow
 	}
 	if r.IsSurplus {
 		tier += penaltySurplus
