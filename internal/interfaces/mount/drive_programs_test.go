@@ -85,7 +85,8 @@ func TestOpenDatabaseIsPublishedAsItsCommits(t *testing.T) {
 	}
 }
 
-func TestLogOfAnotherVersionIsNotApplied(t *testing.T) {
+// startDriveWithOutdatedLog publishes takes.db with two rows, beside the log of a version with one.
+func startDriveWithOutdatedLog(t *testing.T) *testDrive {
 	d, other := startDrive(t)
 	source := t.TempDir()
 	script := "pragma journal_mode = wal; create table takes(data); pragma wal_checkpoint(truncate); insert into takes values (1);"
@@ -101,6 +102,11 @@ func TestLogOfAnotherVersionIsNotApplied(t *testing.T) {
 	upload("old", "takes.db")
 	upload("log", "takes.db-wal")
 	upload("new", "takes.db")
+	return d
+}
+
+func TestLogOfAnotherVersionIsNotApplied(t *testing.T) {
+	d := startDriveWithOutdatedLog(t)
 	testutil.RequireContains(t, d.runScript("sqlite3 takes.db 'select count(*) from takes' 2>&1 || true"), "unable to open")
 	testutil.RequireEqual(t, "2\n", d.runScript("rm takes.db-wal; sqlite3 takes.db 'select count(*) from takes'"))
 	d.SyncProjects()
