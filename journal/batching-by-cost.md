@@ -51,6 +51,34 @@ The flow alone, with 100 keepers, 150 changes a second for 15 s and no faults, r
 
 The pacers and the author's batches were not timed separately.
 
+The whole product at `f6a22804` then ran alternately with `8402b36`: 1,000 peers on 32 idle cores, 12 s of load, seeds 1 to 3, no violation.
+
+| | `8402b36` | `f6a22804` |
+| --- | --- | --- |
+| `shoot-week`: p50; p99, ms; CPU, s | 16-20; 130-252; 201-233 | 25-27; **432-468**; 257-282 |
+| `three-way`: p50; p99, ms; convergence, s; CPU, s | 13; 1,226-2,573; 4.3-5.0; 271-301 | 17-21; 355-447; **5.4-6.2**; 350-368 |
+| `hot-folder`: convergence, s; CPU, s; bytes for each missing byte | 6.6-7.7; 461-497; 2.1-2.2 | **8.9-10.2**; 601-641; 4.7-4.9 |
+
+One run each of the new build there gave a p99 of 13.8 s for `retagging`, 2.5 s for `busy-client`, and 10.6 s for `shoot-week` at 200 edits a second, whose first seven seconds stayed below 1.7 s. T29 took 51 s.
+
+## The regression of the hot folder
+
+Four guesses were tried with 30 keepers, one run each on an overloaded machine, by the bytes received for each missing byte.
+
+| Variant | With it | Without | `8402b36` |
+| --- | --- | --- | --- |
+| Announce forwarded batches of over 16 claims by several authors | 3.35 | 3.92 | 2.11 |
+| A forwarder's factor of 600 | 4.22 | 3.92 | 2.11 |
+| Announce requested claims instead of pushing them on | 3.83 | 3.76 | 2.39 |
+| That, and pauses of up to 1 s | 3.67 | 3.76 | 2.39 |
+
+None explains it, and none was kept. A count by message type, for 29 MB of missing bytes, then had 46 MB of pushed claims in 45,700 messages, 29 MB of announcements and 19 MB of replies. That is about 380 pushes a second
+into each connected keeper, more than six neighbors with two paced flows would send. The likely cause is that the links to the parents, standbys and children of the push tree are channels too, so every claim
+floods them and every heal reconciles on them: the flow above had 15 to 19 links a peer, against 8. It would also explain the CPU time of `shoot-week`, to which the pings for [silent neighbors](silent-neighbors.md) add an
+unmeasured part. This was not confirmed by a run without the tree.
+
+The next step is that run. If it confirms the cause, Select should say whether a ring or only the tree needs a channel, and the latter should carry only the claims whose content is pushed.
+
 ## What stands in the way
 
 - **The return of the cut-off keepers.** Until then the sequential client keeps up, at 2.5 ms a save. At the heal each returning peer opens about 45 links, because the 24 dials of its search and those to its parents
