@@ -39,6 +39,10 @@ func (a *analysis) measureConvergence() {
 	lastScheduled, lastEnd := a.findLastChange()
 	states := a.collectStates()
 	footageTimes := a.computeFootageTimes()
+	limitText := promisedConvergence.String()
+	if a.HasHouseholds() {
+		limitText += ", plus the links' time for any footage"
+	}
 	claimsTime, contentTime := lastEnd, lastEnd
 	for _, project := range a.Projects {
 		final := &a.outages.finalState
@@ -51,7 +55,7 @@ func (a *analysis) measureConvergence() {
 		// The promise covers only connected peers.
 		for _, side := range final.SplitByGroup(running) {
 			if !a.hasConvergedBy(states, project, side, lastEnd.Add(promisedConvergence), footageTimes) {
-				a.report.AddViolation("P5", fmt.Sprintf("the %d connected subscribers of project %s were not seen to converge within %s", len(side), project, promisedConvergence))
+				a.report.AddViolation("P5", fmt.Sprintf("the %d connected subscribers of project %s were not seen to converge within %s", len(side), project, limitText))
 			}
 		}
 	}
