@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
+	"github.com/permanode-mesh/pmesh/internal/tools/cluster/schedule"
 )
-
-// hostCopyCount is the default of min_copies.
-const hostCopyCount = 3
 
 // HouseholdFootage tells when all keepers of a household that were never down had all clips, from the first clip on.
 type HouseholdFootage struct {
@@ -30,7 +28,7 @@ func (h *householdAnalysis) measureFootage() {
 		isRemote := func(peer int) bool { return h.getHousehold(peer) != source }
 		firstCopies = append(firstCopies, getDelayMS(clip.Scheduled, h.findHolderTime(clip, 1, isRemote)))
 		firstLimits = append(firstLimits, getDelayMS(clip.Scheduled, uploadEnds[source]))
-		hostCopies = append(hostCopies, getDelayMS(h.footageStart, h.findHolderTime(clip, hostCopyCount, h.isHost)))
+		hostCopies = append(hostCopies, getDelayMS(h.footageStart, h.findHolderTime(clip, schedule.HostCopyCount, h.isHost)))
 		hostLimits = append(hostLimits, getDelayMS(h.footageStart, uploadEnds[source]))
 
 		keepers := slices.DeleteFunc(slices.Clone(h.subscribers[clip.Project].Keepers), func(peer int) bool {
@@ -50,7 +48,7 @@ func (h *householdAnalysis) measureFootage() {
 		}
 	}
 	h.addPhase("clip_first_copy", firstCopies, firstLimits)
-	if h.countHosts() >= hostCopyCount {
+	if h.countHosts() >= schedule.HostCopyCount {
 		h.addPhase("clip_on_three_hosts", hostCopies, hostLimits)
 		h.measureEditsOnHosts()
 	}
@@ -72,7 +70,7 @@ func (h *householdAnalysis) addHouseholdFootage(households []HouseholdFootage) {
 func (h *householdAnalysis) measureEditsOnHosts() {
 	var times []float64
 	for _, edit := range h.edits {
-		if end := h.findHolderTime(edit, hostCopyCount, h.isHost); !h.outages.wasDown(edit.Peer, interval{edit.Scheduled, end}) {
+		if end := h.findHolderTime(edit, schedule.HostCopyCount, h.isHost); !h.outages.wasDown(edit.Peer, interval{edit.Scheduled, end}) {
 			times = append(times, getDelayMS(edit.Scheduled, end))
 		}
 	}

@@ -68,6 +68,9 @@ func (r *runner) recordEvents(ctx context.Context, driver *peerDriver, stream *c
 		if !driver.HasProcess() {
 			event.TimeUnixNano = time.Now().UnixNano() // The peer has another machine's clock.
 		}
+		if event.Type == apitype.EventReadable && r.schedule.Peers[driver.Index].Capacity > 0 {
+			r.hostCopies.addCopy(event.Claim, driver.Index)
+		}
 		if event.Type == apitype.EventReadable && rand.Float64() < confirmationProbability {
 			r.observers.Go(func() { r.confirmEvent(ctx, driver, event) })
 		}

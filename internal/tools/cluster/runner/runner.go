@@ -80,6 +80,7 @@ type runner struct {
 	featureHistory featureHistory
 
 	acknowledged      acknowledgedWrites
+	hostCopies        hostCopies
 	eventTypes        []apitype.EventType
 	eventCount        atomic.Int64
 	finishedStepCount atomic.Int64
@@ -180,6 +181,8 @@ func (r *runner) runLoad(ctx context.Context, faults *schedule.FaultState) error
 		defer cancel()
 		if err := r.waitForConvergence(ctx, faults, history.PhaseLoad); err != nil {
 			r.logger.Warn("no convergence", "error", err)
+		} else if err := r.waitForHostCopies(ctx); err != nil {
+			r.logger.Warn("the hosts lack copies", "error", err)
 		}
 		return nil
 	})

@@ -10,6 +10,8 @@ import (
 const (
 	// MaxEditSize is the size of the largest write that counts as an edit. A larger one is footage.
 	MaxEditSize = 3_000_000
+	// HostCopyCount is the default of min_copies.
+	HostCopyCount = 3
 
 	maxHouseholdSize = 200
 	minLinkMbit      = 0.1
