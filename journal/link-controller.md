@@ -62,9 +62,15 @@ At round trips of 75 and 150 ms Reno had a p99 of 1.6 s, and at 5% random loss i
 - **Floors add up.** At full size, 50 senders each had a minimal window and each learned of the short buffer by a loss of its own. The floors are now divided, and the household announces its buffer.
 - **Returning to the size before a decrease** gained one point of the link in simulation, and was dropped.
 - **An estimate of jitter** from the steps between samples took a link with 100 ms of jitter from 4% to 92% in simulation. It also took other devices' edits for jitter, and the queue of a shared downlink went from 32 to 173 ms. Dropped.
+- **Leaving the uplink's delay to the uplink's window** was meant to let the first transfer take the whole uplink. A sender whose receivers share one downlink takes that queue for its own, and the p99 of edits
+  rose to 1.5 and 2.2 s. Dropped.
 
 ## Open
 
+- **T14 is worse:** 32 to 47 s after the load, where 0.2.0 took 11 to 15 s on idle VMs. The two did not run side by side. In one run the author had finished after 91 s. In another its six keepers got 18 to 47 MB
+  each from it, so some had far more to pass on. But with an allowance of 40 ms for the send buffer the shares were 29 to 39 MB, and that run took 58 s at a load average of 800. It needs an idle machine first.
+- **T30 and T31 depend on the load.** In the calmest run the three cases that ran sent 102 to 103% of TCP's rate, and in the busiest 66 to 90%, where the pacer kept about 95%. A stall of the emulator is a real queue, and the
+  pacer had a floor at 87% of its peak for that. With eight keepers, 20 to 35 points of the sent bytes are not stored in time. The probable causes are the rate probe and one unfinished chunk on each link.
 - That link stays at 4%, where the pacer had over 80% (`TestLinkWithMuchJitterIsFull`). Its periodic drain told jitter from queues, and could return for links that stay starved.
 - The simulation's floor is 92% of the link, where the pacer's was 95%. It counts 100 bytes of headers in each block, 3.5% of the smallest.
 - Edits from several senders at once still overflow a short buffer. The receiver knows what remains of each, and could pause all but the smallest.
