@@ -60,12 +60,30 @@ The rules without a gain here answer what ideal links lack. The evidence for the
 | | An author whose only fast watcher was 150 ms away used a fifth of its uplink, because the slower watchers stayed paused. | No pause below 80% of the announced rate |
 | | A sixth of the largest project's edits took a detour of 300 ms through a distant hub. | Nearby hubs |
 | 4.0 s, with documents | On a full downlink, pushes that were merely queued were pulled as well, and the two halved each other. Replaced edits waited a minute behind footage, although a merge could need them. | Every queued push is announced and awaited for 10 s. A replaced edit ranks as a current version. |
+| 1.3 s | Laptops were hubs, because a host no longer subscribed as one to every project. A restarted hub got its children back before it had a parent. | Any host of the pool ranks first, and a new link waits 3 s. |
 
 Other wrong guesses:
 
 - After a parent's failure, its children first went to the grandparent. With a sleeping root, the next household got all 16 children whatever its rate. They now take the parent that they would have without the lost household.
 - On loopback, a gap in the tree cost the full 150 ms of waiting for a push, and the p99 of `shoot-week` doubled. A sender on a fast link is now asked after 5 ms.
 - Moving a request because it had taken longer than expected wasted 5% of the downlink and saved no time. A move now needs the measured progress to promise a gain of 2 s.
+- Leaving a tree to one device of a LAN, and a part to its first recipient, had no time limit, so one device with a download limit held up all others.
+
+## What it costs elsewhere
+
+On 32 idle cores, alternately with `8402b36`, three runs each: 2 GiB to a second peer took 4.2-4.5 s against 4.4-10.1 s, and 20,000 small files 1.02-1.27 s against 0.94-1.19 s. A 10-byte change sent 439 bytes, as before.
+
+The benchmarks with emulated links ran only on a machine with a load average of 400 to 850, once each, so they show a direction at most. Side by side at `--scale 0.3`:
+
+| `home-keepers`; `home-followers` | This design | `8402b36` |
+| --- | --- | --- |
+| New 100 kB file, p99 | 1.8 s; 2.1 s | 3.0 s; 4.5 s |
+| Backlog, of the link's rate | **21%; 18%** | 45%; 40% |
+
+The author's own uplink carried only 0.6 MB/s there, so the transport's windows probably took the stalls of the processes for queues. Another run, without the old build beside it, gave 49% and 56%.
+T32 was 1.08. T33 at half scale was 1.5 to 2.1 copies before the requests took turns, and was not repeated. T14, T15, T30 to T33 and `cooperative` need runs on an idle machine.
+
+The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. The push tree alone has 800.
 
 ## What is next
 

@@ -15,7 +15,8 @@ const (
 	// doubles with each move of its unit, up to maxMoveCount times.
 	editStallTimeout, bulkStallTimeout = 200 * time.Millisecond, time.Second
 	maxMoveCount                       = 4
-	// A move loses what has arrived, so one from a source that is sending must gain minMoveGain times that timeout.
+	// A move loses what has arrived, so a source that is sending is observed for minMoveGain times that timeout, and
+	// the move must gain as much.
 	minMoveGain = 2
 	// After silenceTimeout an overdue request is canceled in any case. A source that does not answer that either,
 	// for as long again, loses its link.
@@ -124,6 +125,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 			requested.download.updateStallLocked()
 		}
 	}
+	minGain := minMoveGain * c.getStallTimeout()
 	_, offset := c.source.link.Stats()
 	remaining := time.Duration(float64(elapsed) * min(float64(c.endOffset-offset)/float64(offset-c.startOffset+1), 100))
 	for _, requested := range c.units {
@@ -133,10 +135,10 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 				continue
 			}
 			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
-			isFaster := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0) &&
-				2*other.estimateDuration(c.request.priority, c.size)+minMoveGain*c.getStallTimeout() < remaining && h.getTier(requested) <= tierOutside
-			isNearer := other.link.IsLAN() && c.source.link.IsSlow() && elapsed > minMoveGain*c.getStallTimeout() && c.class == transport.ClassEdit
-			if c.isOverdue || isFaster || isNearer {
+			isIdle := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0)
+			isFaster := isIdle && 2*other.estimateDuration(c.request.priority, c.size)+minGain < remaining && h.getTier(requested) <= tierOutside
+			isNearer := other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit
+			if c.isOverdue || (elapsed > minGain && (isFaster || isNearer)) {
 				c.moveUnitsLocked()
 				return
 			}
