@@ -52,6 +52,9 @@ file. So a change of 4 KiB in a large clip fetches and copies nothing until it i
   waits for such a file, and a backup gets its own copy.
 - A leftover temporary file created its directory again after each delete elsewhere.
 - `unlock` did not wait for the holder's last save, which then became the conflict copy.
+- `wait` returned before a large file was published: the file counted as open during its checksum. The kernel also sends
+  a release only after `close` has returned, and that gap remains. A request in FUSE's flush closed it, but was withdrawn: tests
+  serve their own mount, and a forked child of one hung in that request.
 - A stale save with the very bytes of its base merged as no change, and was undone. It is now published without a base.
 - A stale save replaced a file that another device had deleted and created again. The loaded version is now kept for the name too.
 - A change of 9 bytes in a bundle larger than the disk made the publisher fill the disk. Such a change is now refused.

@@ -260,3 +260,18 @@ func TestBundleThatExceedsTheDiskIsNotFetchedForAChange(t *testing.T) {
 	})
 	testutil.RequireEqual(t, true, a.node.Store().Stats().StoredBytes < memberSize)
 }
+
+func TestFileIsAwaitedFromTheStartOfItsRelease(t *testing.T) {
+	a := startOnDisk(t, 1, faultfs.New())
+	handleID, part := a.createFile("render"), generateContent(1, drive.MaxIOSize)
+	for index := range 32 {
+		testutil.RequireNoError(t, a.writeAt(handleID, part, index*len(part)))
+	}
+	release := a.client.Go("Drive.Release", handleID, nil, nil)
+	for a.writeAt(handleID, "", 0) == nil {
+		continue // The write fails once the release has started.
+	}
+	a.waitUntilPublished()
+	_, err := a.node.Namespace().GetEntry(t.Context(), a.project, "render")
+	testutil.RequireNoError(t, errors.Join(err, (<-release.Done).Error))
+}

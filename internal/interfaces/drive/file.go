@@ -141,6 +141,8 @@ type file struct {
 	movedFrom *slot
 
 	handleCount, writerCount, activeWriteCount int
+	// releaseCount is the number of releases that are computing Checksum.
+	releaseCount int
 	// changeCount rises before and after each change of the bytes or attributes, also those of members and sidecar files.
 	changeCount uint64
 	changeTime  time.Time

@@ -127,6 +127,7 @@ func (d *Drive) releaseHandle(id uint64) error {
 	}
 	delete(d.handles, id)
 	f, releaseTime := released.file, time.Now()
+	f.releaseCount++
 	// The checksum is computed while the handle still counts, so no publication starts meanwhile.
 	for released.isWriter && f.writerCount == 1 && f.DataID != 0 && f.slot != nil {
 		view, changeCount := d.newViewLocked(f, extent{0, f.Size}), f.changeCount
@@ -139,6 +140,7 @@ func (d *Drive) releaseHandle(id uint64) error {
 		}
 	}
 	defer d.mutex.Unlock()
+	f.releaseCount--
 	if f.handleCount--; released.isWriter {
 		f.writerCount--
 		f.IsUnclosed = f.writerCount > 0

@@ -23,6 +23,18 @@ func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
 			return s
 		}
 	}
+	for _, f := range d.files {
+		if isClosing := f.releaseCount > 0 && f.IsChanged; !isClosing || f.slot == nil {
+			continue
+		}
+		s := f.slot
+		if root := s.directory.bundle; root != nil {
+			s = root.slot
+		}
+		if s != nil && isSelected(s) {
+			return s
+		}
+	}
 	return nil
 }
 
