@@ -161,6 +161,11 @@ func (e *eviction) confirmCandidates(ctx context.Context) error {
 	if e.candidates = e.candidates[:0]; err != nil {
 		return err
 	}
+	// A prune could erase the other devices' copies before the overlay has fetched them again.
+	err = e.service.checkOverlay(func(overlay Overlay) error { return overlay.CheckUnused(e.project, listRoots(selection.versions)) })
+	if err != nil {
+		return errcode.Conflict.Errorf("cannot evict yet, because %w", err)
+	}
 	return e.confirmVersions(selection.versions, func(added []completeness.Version) ([]completeness.Version, error) {
 		versionsByTarget := map[int][]completeness.Version{e.service.options.MinCopies: selection.claims}
 		for _, version := range added {

@@ -61,6 +61,15 @@ func TestDropIsRefusedWhileAFileIsUnpublished(t *testing.T) {
 	testutil.RequireErrorText(t, `"film/render"`, err)
 }
 
+func TestEvictIsRefusedWhileAFileHasBytesOfItsVersion(t *testing.T) {
+	d, _ := startDrive(t)
+	d.WriteFile("film/clip", apitest.GenerateContent(1, 1<<20))
+	writeAt(t, d.openLocal("clip", os.O_WRONLY), "edit", 0)
+	_, err := d.EvictPath(t.Context(), "film")
+	testutil.RequireErrorIs(t, errcode.Conflict, err)
+	testutil.RequireErrorText(t, `"film/clip" on the drive`, err)
+}
+
 func TestTemporaryFileDoesNotKeepItsDirectory(t *testing.T) {
 	d, _ := startDrive(t)
 	d.runScript("mkdir edits; printf swap > edits/cut.tmp")
