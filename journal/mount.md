@@ -61,3 +61,16 @@ fsyncs with the background's. The transfer stayed at first, so that an opened cl
 It was removed when range reads became the default. In a trial, a probe of a clip's header downloaded the whole clip, and a media
 browser would fill a small disk that way. `pin` and `fetch` make a file usable offline. Numbered files that are opened in ascending
 order are read ahead instead, because each frame of an image sequence otherwise costs its own round trips.
+
+A new follower for each test, a 40 ms round trip at 1 Gbit/s between two network namespaces, ffmpeg on a 1.7 GB MJPEG clip and on 240
+frames of 2.4 MB. Three alternating rounds at a load of 130 to 1,400, so the times are noisy.
+
+| | Read-only mount | 0.2.0 with `--stream` | rclone mount over WebDAV | Goal |
+| --- | --- | --- | --- | --- |
+| First frame, s | 1.29, 1.28, 1.40 | 1.31, 1.34, 1.44 | 0.57, 0.36, 0.46 | 0.6 |
+| Seek, median of 6, s | 0.40, 0.51, 0.55 | 0.30, 0.26, 0.79 | 0.46, 0.30, 0.42 | 0.6 |
+| Sequence, frames a second | 25.4, 25.8, 26.0 | Not run | 8.6, 10.2, 12.0 | 29, at 2 MB |
+
+The first frame misses its goal. In one trace, the first read took 0.76 s, the index at the clip's end 0.26 s and the frame 0.16 s.
+The first read waits in turn for each level of the tree and for a whole chunk on a new connection; its parts were not timed. Next,
+fetch the first and the last chunk together at `open`, and send the nodes of a range in one reply.

@@ -44,12 +44,16 @@ file. So a change of 4 KiB in a large clip fetches and copies nothing until it i
 | The whole of pjdfstest, unchanged | Most failures follow from an unsupported call in a test's setup, so it says little |
 | ffmpeg, rsync, git (`commit`, `gc`, `fsck`), sqlite3 in four journal modes | Work, and are tests |
 
+Writing is slower than its alternatives. At a load of 190 to 470, unpacking 10,000 small files took 45 s against 30 s in rclone's
+mount. `cp` of 512 MiB took 3.4 and 5.2 s, and its publication 2.9 and 3.9 s more, against 1.2 and 2.6 s for `put`. Writes have
+since bypassed gob, whose gain was not measured.
+
 ## What went wrong
 
 - A device's own save by rename did not count as loaded, so its next save conflicted with it.
 - An open through a cached name got a replaced version, and read-only handles lost their identity in a restart of the peer.
 - The overlay borrowed bytes that a prune could erase: an open database, a change in place, and an editor's backup. A purge now
-  waits for such a file, and a backup gets its own copy.
+  waits for such a file, `evict` refuses it, and a backup gets its own copy.
 - A leftover temporary file created its directory again after each delete elsewhere.
 - `unlock` did not wait for the holder's last save, which then became the conflict copy.
 - `wait` returned before a large file was published: the file counted as open during its checksum. The kernel also sends
@@ -69,6 +73,7 @@ Most of these lie where the overlay meets another command. The model test has no
 2. Adapters for Windows and macOS. `--write` only compiles on macOS.
 3. Drives in the `mixed` workload, and prunes, purges and conflicts in the model test.
 4. The read-only mount still opens a stored log of another version of its database. It needs `CheckSidecar` through the API.
-5. Tie the overlay to the store's history. A peer directory that is restored from a backup publishes its pending files again.
+5. Tie the overlay to the store's history. A peer directory that is restored from a backup publishes its pending files again,
+   and a kill between a claim and its record makes the next save conflict with that one.
 6. Announce the sources of unpublished files. A prune can erase, on all other devices, a base that this one has not fetched.
 7. Refuse a read-only member's writes in the call. `node.lockErr` is the hook.
