@@ -75,9 +75,12 @@ Four guesses were tried with 30 keepers, one run each on an overloaded machine, 
 None explains it, and none was kept. A count by message type, for 29 MB of missing bytes, then had 46 MB of pushed claims in 45,700 messages, 29 MB of announcements and 19 MB of replies. That is about 380 pushes a second
 into each connected keeper, more than six neighbors with two paced flows would send. The likely cause is that the links to the parents, standbys and children of the push tree are channels too, so every claim
 floods them and every heal reconciles on them: the flow above had 15 to 19 links a peer, against 8. It would also explain the CPU time of `shoot-week`, to which the pings for [silent neighbors](silent-neighbors.md) add an
-unmeasured part. This was not confirmed by a run without the tree.
+unmeasured part.
 
-The next step is that run. If it confirms the cause, Select should say whether a ring or only the tree needs a channel, and the latter should carry only the claims whose content is pushed.
+One run without the dials to parents had 2.61 bytes and 29.2 s of CPU time, against 3.58 and 31.1 s with them, and 2.03 and 24.8 s on `8402b36`. So the tree's links explain about 60% of the added bytes and a third
+of the added time. The rest is unexplained; the two flows and their shorter pauses are the first suspects.
+
+Next, Select should say whether a ring or only the tree needs a channel, and the latter should carry only the claims whose content is pushed.
 
 ## What stands in the way
 
