@@ -67,8 +67,9 @@ At round trips of 75 and 150 ms Reno had a p99 of 1.6 s, and at 5% random loss i
 
 ## Open
 
-- **T14 is worse:** 32 to 47 s after the load, where 0.2.0 took 11 to 15 s on idle VMs. The two did not run side by side. In one run the author had finished after 91 s. In another its six keepers got 18 to 47 MB
-  each from it, so some had far more to pass on. But with an allowance of 40 ms for the send buffer the shares were 29 to 39 MB, and that run took 58 s at a load average of 800. It needs an idle machine first.
+- **T14 is worse, and not from noise:** side by side, the last keeper was complete 29 s after the load, and 15 s with 8402b36. The cause is not known. In one run the author had finished after 91 s, so the rest is
+  forwarding among the keepers. In another its six keepers got 18 to 47 MB each from it, so some had far more to pass on. An allowance of 40 ms for the send buffer evened that to 29 to 39 MB, but took 35 s in the
+  side-by-side run. Next: log each keeper's uplink use, and which holder each request goes to.
 - **T30 and T31 depend on the load.** In the calmest run the three cases that ran sent 102 to 103% of TCP's rate, and in the busiest 66 to 90%, where the pacer kept about 95%. A stall of the emulator is a real queue, and the
   pacer had a floor at 87% of its peak for that. With eight keepers, 20 to 35 points of the sent bytes are not stored in time. The probable causes are the rate probe and one unfinished chunk on each link.
 - That link stays at 4%, where the pacer had over 80% (`TestLinkWithMuchJitterIsFull`). Its periodic drain told jitter from queues, and could return for links that stay starved.
