@@ -92,8 +92,16 @@ Single runs of the pool's benchmarks, each beside 0.2.0 on one overloaded machin
 
 The slowest read waited 0.5 s for an offer before it asked the pool, which it now does at once if the project has no keeper (487 ms among 8 hosts, from 839).
 A later run among 8 hosts had a ratio of 3.44, and its lost host had held a third of its share. Any large file then preferred hosts that were measured as fast, also in a repair, and links are
-measured at different times. Now only new files avoid hosts that are known to be slow. Groups fill their first hosts to 100% while later ones are
+measured at different times. Now only new files avoid hosts that are known to be slow. The next run took 20.6 s, with a ratio of 1.23 and a slowest read of 193 ms. Its hosts received only
+0.90 bytes for each lost one, so some files probably had a fourth copy: takers change when a link class or the first copy arrives, and two hosts can act on either side of that. I did not confirm it.
+Groups fill their first hosts to 100% while later ones are
 nearly empty, so a repair has fewer receivers, and the edits of a full host's files go to other hosts.
+
+With 1,000 peers on 32 otherwise idle cores (one run each, 30 s of load), `shoot-week-hosts` subscribed in 77 s and ended without a violation. Its p99 was 958 ms against 307 ms for `shoot-week`, which misses
+the goal of 1.5 times. Its peers used 827 s of CPU time against 552 s, so the machine had little idle time. On an overloaded machine the same setup had not ended after three minutes: hosts' claims then arrive
+further apart than the wait of a join, and hosts join too many groups.
+
+60 seeds of `pool`, 42 of `mixed`, 30 of `pool` with 24 hosts in a project, and 8 of `faults` with 22 hosts ran without a violation, spread over three builds.
 
 ## Open
 
