@@ -44,9 +44,14 @@ file. So a change of 4 KiB in a large clip fetches and copies nothing until it i
 | The whole of pjdfstest, unchanged | Most failures follow from an unsupported call in a test's setup, so it says little |
 | ffmpeg, rsync, git (`commit`, `gc`, `fsck`), sqlite3 in four journal modes | Work, and are tests |
 
-Writing is slower than its alternatives. At a load of 190 to 470, unpacking 10,000 small files took 45 s against 30 s in rclone's
-mount. `cp` of 512 MiB took 3.4 and 5.2 s, and its publication 2.9 and 3.9 s more, against 1.2 and 2.6 s for `put`. Writes have
-since bypassed gob, whose gain was not measured.
+## Write times
+
+All runs had a load of 130 to 470, which outweighs most differences. An idle machine has not been measured.
+
+| | 10,000 files of 4 KiB from `tar` | The same in rclone's mount | `cp` of 512 MiB | Its publication | `put` |
+| --- | --- | --- | --- | --- | --- |
+| Writes encoded by gob | 45 s | 30 s | 3.4, 5.2 s | 2.9, 3.9 s | 1.2, 2.6 s |
+| Raw writes, one run | 54 s | 79 s | 1.4 s | Not timed | 0.7 s |
 
 ## What went wrong
 
