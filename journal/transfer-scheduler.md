@@ -81,12 +81,15 @@ The benchmarks with emulated links ran only on a machine with a load average of 
 | Backlog, of the link's rate | **21%; 18%** | 45%; 40% |
 
 The author's own uplink carried only 0.6 MB/s there, so the transport's windows probably took the stalls of the processes for queues. Another run, without the old build beside it, gave 49% and 56%.
-T32 was 1.08. T33 at half scale was 1.5 to 2.1 copies before the requests took turns, and was not repeated. T14, T15, T30 to T33 and `cooperative` need runs on an idle machine.
+T32 was 1.08. T33 at half scale was 1.5 to 2.1 copies before the requests took turns, and was not repeated. `cooperative` with seed 2 had no wrong answer and an edit p99 of 357 ms, but its clips
+converged after 129 s, where 90 s are promised and `8402b36` took 86 to 107 s on a quieter machine. T14, T15, T30 to T33 and `cooperative` need runs on an idle machine.
 
 The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. The push tree alone has 800.
 
 ## What is next
 
+- At 200 edits a second, twice what the busiest link carries, the whole mesh still collapses. Late offers look like missing holders, so each device widens its search, links rise to 110 and the processors saturate.
+  The search should not widen while the device's own downlink or processor is the cause, but it must still end on a project that is always busy. The crew test needs a control class that shares the downlink to show this.
 - The slowest edits at full size are pushes that crawl on their last hop, while bulk data shares that downlink or the machine has no CPU time left. That is in the transport's windows.
 - Equal slow links share one clip at only 60% of their rate, where 85% is possible: requests are committed to a source seconds before it serves them. A household of three keepers then forwards 1.1 to 1.5 copies.
 - Followers pull, also for a folder that covers the whole project. They could subscribe as leaves.
