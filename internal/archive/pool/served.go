@@ -196,22 +196,12 @@ func (s *Service) replaceServed(ctx context.Context, hosting catalog.Hosting, pr
 	return nil
 }
 
-// scheduleDrop repeats a drop that too few devices have confirmed, after which the device follows the project. A
-// subscription after subscriptionTime, or a pin, is the user's and stays.
+// scheduleDrop repeats a drop that too few devices have confirmed, after which the device follows the project.
 func (s *Service) scheduleDrop(id claim.ProjectID, subscriptionTime time.Time, delay time.Duration) {
 	s.tasks.RunAfter(delay, func() {
 		s.hostingMutex.Lock()
 		defer s.hostingMutex.Unlock()
-		ctx := s.tasks.Context()
-		project, _ := s.options.Catalog.GetProject(id)
-		if project.OwnMode == catalog.ModeKeep || s.options.Catalog.IsSubscriptionAfter(id, subscriptionTime) {
-			return
-		}
-		isPinned, err := s.options.Retention.FollowIfPinned(ctx, project)
-		if !isPinned && err == nil {
-			_, err = s.options.Retention.DropProject(ctx, id)
-		}
-		if err != nil {
+		if err := s.options.Retention.DropUnlessRequested(s.tasks.Context(), id, subscriptionTime); err != nil {
 			s.scheduleDrop(id, subscriptionTime, min(2*delay, maxAskDelay))
 		}
 	})

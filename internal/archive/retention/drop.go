@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -83,6 +84,20 @@ func (s *Service) FollowIfPinned(ctx context.Context, project catalog.Project) (
 		return false, err
 	}
 	return true, s.options.SetModeIf(ctx, project.Name, catalog.ModeFollow, ctx.Err)
+}
+
+// DropUnlessRequested drops a project that this device has followed as a host, unless the user keeps it, has subscribed
+// to it after subscriptionTime, or has pinned files of it.
+func (s *Service) DropUnlessRequested(ctx context.Context, id claim.ProjectID, subscriptionTime time.Time) error {
+	project, _ := s.options.Catalog.GetProject(id)
+	if project.OwnMode == catalog.ModeKeep || s.options.Catalog.IsSubscriptionAfter(id, subscriptionTime) {
+		return nil
+	}
+	if isPinned, err := s.FollowIfPinned(ctx, project); isPinned || err != nil {
+		return err
+	}
+	_, err := s.DropProject(ctx, id)
+	return err
 }
 
 // unsubscribeProject confirms the whole project, and ends the subscription.
