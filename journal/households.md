@@ -1,10 +1,123 @@
 # The main job at full size
 
-## The question for many machines
+## The questions for many machines
 
 One machine holds 150 peers, but their CPU time and the emulated links share its cores and its disk. How long do edits and clips
 take among 600 peers in 140 households, each on a machine of its own, before and after the new transfer scheduling, and why are the last ones last?
-A rehearsal on five machines first checks the routers, the clocks and the depth of the links' queues.
+A rehearsal on five machines first checked the routers, the clocks and the depth of the links' queues.
 
 Once the default load no longer collapsed, the next question was where the limits lie at that size: with documents, 80 and 200 edits a second, and most devices behind NAT.
 The shared machine had a load average of 150 to 1,800 at the time, so 150 peers on it could not answer that.
+
+## Method
+
+`pmesh-cluster generate households --peers 600` (seed 1) ran on 140 VMs with two cores, as [the manual](../docs/cluster.md#several-machines) describes. All peer directories were on the VMs' disks.
+The VMs' network set the rates and round trips, with packets of 1,500 bytes and BBR. A flood of UDP packets showed that each uplink and downlink buffers about 50 ms and then drops.
+A further idle VM answered time probes, from which each VM set its clock before the load. After five to nine minutes the clocks were off by a median of 2 to 11 ms, and at most 24 ms.
+That VM also passed on the invites and the start time.
+
+The VMs are a large part of the noise. Their hosts took 12 to 16% of the CPU time, and over 40% on about ten of them. The network's tunnels cost more CPU time than the peers, for each packet:
+64% of a core at 6,700 packets a second. So a household saturates its machine at rates that a real one would not notice. Runs marked * had debug logs.
+
+The generator is a rewrite of the script that first defined the workload, with other random numbers. For seeds 1 and 2 both give 5,900 to 6,000 edits, 169,000 to 176,000 pairs of an edit and a keeper, and 10.8 GB of footage.
+The script's seed 1 gave release 0.2.0 a p99 of 16 to 31 s, and this seed 1 gave it 75 s. Here the two busiest writers of the largest project have 20 Mbit/s.
+
+## Each step
+
+Times are in seconds: half, 90% and, for edits, 99%. Every row is one run. Some ended 150 s (seed 2: 60 s) after the last restart, to save time, so *open* there means later than that.
+The steps differ in several commits and in their VMs, so a row gives the gain of a group of changes. [The scheduler's entry](transfer-scheduler.md) has each rule by itself.
+
+| Commit | New in it | Edit | Save, 99% | Clip's first copy | On three hosts | Household has footage | Author's copies; bytes per useful byte | Host: CPU, links, control kB per edit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| | The limit | 0.04, 0.10, 0.15 | | 18, 47 | 72, 121 | 121, 123 | 1; 1 | |
+| `8402b36` | Release 0.2.0 | 0.80, 11, 75 | 50 | 174, 347 | 241, 407 | 449, open | 2.29; 1.56 | 32%, 92, 763 |
+| `23ba1178` | Blocks, the push tree, claim batches | 0.37, 6.5, 64 | 1.75 | 111, 256 | 204, 350 | 325, open | 1.76; 1.60 | 34%, 83, 1,595 |
+| `aa15ae9d` | Groups of hosts, a connection for bulk, short buffers | 0.23, 1.5, 17 | 0.41 | 96, open | 171, open | open | 1.40; 1.63 | 16%, 56, 1,104 |
+| `c6fc5354`* | Rate probes, few watches, few sources for a downlink | 0.22, 0.62, 1.63 | 0.41 | 75, 238 | 133, 267 | 212, open | 1.14; 1.20 | 13%, 49, 385 |
+| `f6a22804`* | An edit pauses its household's bulk; nearby parents; a busy seeder | 0.16, 0.45, 1.33 | 0.43 | 56, 133 | 124, 181 | 195, 280 | 1.22; 1.14 | 13%, 48, 231 |
+| `db145caf` | Pauses in both directions, hosts as parents, fewer pulls | 0.19, 0.53, 4.9 | 0.35 | 66, 146 | 129, 186 | 212, 288 | 1.21; 1.15 | 13%, 50, 255 |
+| `db145caf`, seed 2 | | 0.17, 0.38, 0.73 | 0.22 | 50, 114 | 114, 175 | 179, open | 1.17; 1.17 | 12%, 47, 236 |
+
+Why the last ones were last, in each:
+
+1. **`8402b36`.** 99% of the slowest 1% were on saturated machines, and 35% of their time was the local save. Nine projects never converged.
+2. **`23ba1178`.** The p99 was 0.8 s until the footage started. Then one late edit made a keeper search all subscribers and hosts, and watch the edit on all of them.
+   The keepers of the largest project went from 25-45 links to 120-190. The packets saturated their machines and downlinks, so more edits were late. One household on 500 Mbit/s carried 23 Mbit/s at 100% CPU.
+   Two hosts also looped for good in the choice of a holder, at 1 to 2 GB of memory. The small local runs showed neither.
+3. **`aa15ae9d`.** The same collapse came 30 s later. It began on six slow downlinks that about 50 senders of footage kept full: an edit waited 100 s there and 0.3 s everywhere else.
+4. **`c6fc5354`.** No collapse. 71% of the slowest samples' time was the hop into the keeper's household. For 150 to 300 kB, a hop into a nearby 20 Mbit/s household added 0.06 s in the median and 0.34 s at 90%,
+   but 0.26 and 2.4 s while footage filled its downlink. Two authors sent at 4 Mbit/s for minutes, to one first hop that had announced a high rate and was busy.
+5. **`f6a22804`.** One household had 52% of the slowest 1%, and without it the p99 was 1.02 s. It uploads footage at 18 of 20 Mbit/s while it receives 8 Mbit/s of edits and more footage.
+   Its pushes sank to 3 Mbit/s, pulls from 13 sources raced them, and only 11 to 12 of the 20 Mbit/s that arrived were completed transfers.
+6. **`db145caf`**, on the same VMs. The root of the largest project's tree ran on a VM that lost 55 to 70% of its CPU time from 8 to 40 s. It still answered, so no child left it, and edits behind it took up to 11 s.
+   That project had 98% of the slowest 1%. From 50 s on, the p99 of each 10 s was 1.1 to 2.4 s. So this run cannot say what the commit itself gained or lost.
+7. **Seed 2**, on the same VMs, met the goal for the p99. 93% of its slowest 1% were over 64 kB, and 43% went to full slow downlinks. The seed matters more than any late commit did, so compare equal seeds.
+
+## Where the time goes
+
+This is `db145caf` with seed 1, the only run in which everything converged before the run ended. That took 282 s after the last restart.
+
+| Seconds | Half | 90% | 99% | Last | Limit |
+| --- | --- | --- | --- | --- | --- |
+| An edit, on each keeper (145,684 samples) | 0.19 | 0.53 | 4.9 | 35 | 0.04, 0.10, 0.15, 0.19 |
+| Its local save | 0.01 | 0.05 | 0.35 | 34 | |
+| It is on three hosts | 0.21 | 1.9 | 4.0 | 43 | |
+| A clip's first copy (137 clips) | 66 | 146 | 174 | 184 | 18, 47, 74, 80 |
+| It is on three hosts, from the first clip | 129 | 186 | 222 | 226 | 72, 121, 123, 125 |
+| A household has its footage (53) | 212 | 288 | 417 | 417 | 121, 123, 243, 243 |
+
+[The report's page](../docs/cluster-report.md#households) says how the limits are counted. They leave out the edits, which take up to 40% of a slow downlink.
+During the footage, the machines computed for 34% of the time, lost 15% to their hosts and were idle for 52%. Disks were 2% busy. The slow links were full 16% of the time upward and 18% downward.
+An edit spent 7% of its time in the save, 22% until its claim was applied, 13% until the first copy outside its household, 56% until the keeper's household had it, and 3% on the LAN.
+
+The peers mostly wait, so what stands in the way is coordination:
+
+- **The p99.** A forwarder that is slow but alive keeps its children, and a household that is full in both directions starves its pushes.
+- **The slowest saves** were queued by the runner, behind the same author's clips, on a saturated machine. One client's requests in a project run in order.
+- **First copies.** Authors sent at 70 to 85% of their uplinks, and 1.2 copies. The limit assumes 100% and one, while the schedule saves 11% faster than even that.
+- **The last households** mostly have slow links, which also carry their edits, and two of the last four upload footage as well.
+- **Two violations of P5.** A laptop that came back got its missed edits 110 to 170 s later, behind its footage. No answer was wrong in 4,288 listings and 61,557 files.
+
+## Beyond the default load
+
+These runs ended 30 s after the last restart, so they say nothing about footage.
+
+| Commit | Load | Edit | Save, 99% | Notes |
+| --- | --- | --- | --- | --- |
+| `1eb5c136`* | A document of 1 to 3 MB every 2 s | 0.21, 0.66, 4.0 | 0.33 | A document minus its upload: 1.9, 7.0, 21. 49 followers' reads: 3.2, 6.7, 12. 82% of the slowest 1% were behind full slow downlinks. |
+| `f77e96cb`* | 80 edits a second | 0.30, 2.5, 28 | 0.79 | The household that needs 16 of its 20 Mbit/s for edits had a median of 7.6 s. The overload stayed local. |
+| `f6a22804`* | 80% of the peers behind NAT | 0.18, 0.49, 1.71 | 0.20 | 0.6% of the links were relayed. These routers keep ports, so hole punching works. |
+| `86fcf8d1` | 200 edits a second | 8.1, open, open | Open; 3.6 at 90% | The whole mesh collapsed as in step 2: 110 links for each peer, machines 88% busy or stolen, 1,071 saves unsent. One peer had 158 goroutines waiting to extend a search for holders. |
+
+The last run also reported P3 and P4, because claims were still arriving during the final reads. In each of the 18 listed cases of P3, a peer applied a claim after or just before its last observation, or showed one without an earlier event.
+The script around the runner killed 16 peers there whose status took over 4 s.
+
+## The emulation on one machine
+
+The kernel here has no `netem`, and `tbf` alone gives no delay for each pair of sites. So the runner carries the packets between the routers' TUN interfaces, through a model of both queues.
+
+| Option | CPU time of the runner, for 40 peers and about 650,000 packets |
+| --- | --- |
+| Two goroutines for each link, woken by each packet | 67 s |
+| One goroutine for ten links, which polls each millisecond (chosen) | 28 to 35 s, of which 57% is the kernel's work in the write to the interface |
+
+TCP segmentation offload stays on, except with `--loss`. The default buffer is 500 ms, as in a home modem. That is ten times the VMs', and the transport behaves differently in each: it sees delay in one and loss in the other. Test both.
+
+Below 600 peers, a linear scale would leave the largest crew 15 members and its busiest link a third of the edits. Keeping the full rate would give each peer several times as many.
+With the square root, 150 peers receive about 2.2 edits a second each, against 1.65 at full size.
+
+## Wrong guesses and failures
+
+- A run failed to start on 3 of 140 machines, because the previous run's cables outlasted it while the kernel retransmitted on closed sockets. The router now removes them.
+- The VMs' network has one rate for both directions. Shaping the upload on the router's bridge, through an `ifb` interface, cut those households off. So 100 Mbit/s down has not run at full size. On one machine, 150 peers with it gave no result at a load average of 700: a quarter of the packets were late.
+- The `claim` stage looks large (a third of the time), but it includes a deliberate wait for the content, so that both share an fsync.
+- The slowest single edits are mostly versions that were already replaced, which keepers fetch last. A sample ends at a replacing write only if that is the next write of the path and its author had seen the first. That rule is unchanged, so they count in full.
+- Periodic status requests made the hosts count their copies, so the runner now samples the links alone, and the byte counts only at the phases' ends.
+- A run that ends before the footage has arrived also reports P1 and `refusal`, because the checker assumes convergence before the final reads.
+
+## Next
+
+- Let a child leave a parent whose pushes are late, bound the search for holders under overload, and rank missed edits before footage.
+- The report has no hop counts, because events do not name a source. `serve --log-level debug` does: joining `push arrived` and `request was answered` by root gave each path. Crews had 2 to 4 hops, and the project of all members 5 to 7.
+- The mesh dials 200 links a second, and each fast laptop that is down about 350 times. The founder has over 400 links. Both cost packets, and are most of what remains of the hosts' goals.
+- 2,400 peers, packet loss, households without mDNS and seeds beyond 2 have not run on many machines. Four cores for each household would separate the product from the tunnels.
