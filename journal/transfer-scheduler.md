@@ -84,6 +84,10 @@ The author's own uplink carried only 0.6 MB/s there, so the transport's windows 
 T32 was 1.08. T33 at half scale was 1.5 to 2.1 copies before the requests took turns, and was not repeated. `cooperative` with seed 2 had no wrong answer and an edit p99 of 357 ms, but its clips
 converged after 129 s, where 90 s are promised and `8402b36` took 86 to 107 s on a quieter machine. T14, T15, T30 to T33 and `cooperative` need runs on an idle machine.
 
+On `847971a6` the load turned out not to be the cause. With 72% of the CPU time idle, `home-keepers --scale 0.4` moved its backlog at 50% of the link's rate, and `8402b36` beside it at 81%.
+With 33% idle, `cooperative` took 47, 155 and 48 s for seeds 1 to 3, T33 sent 1.77 and 1.38 copies, and `link-queue-cubic` sent at 82% of TCP's rate but stored only 47%.
+So the scheduler is slower than the one that it replaced wherever no keeper has a fast uplink. T16 is unchanged at 439 B.
+
 The package has 6,500 lines, where the old one had 5,700 and the aim was fewer. The push tree alone has 800.
 
 ## What is next
