@@ -18,7 +18,6 @@ import (
 const (
 	// bodyOverhead is the room for the nodes and the blob headers of a body, beyond its chunks.
 	bodyOverhead = 4 * content.SmallFileSize
-	maxBodySize  = maxEditSize + bodyOverhead
 )
 
 // appendVersion appends the shortest body of a tree for a peer that has base, which may be zero. It appends nothing

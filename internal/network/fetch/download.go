@@ -8,6 +8,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -34,7 +35,7 @@ type job struct {
 	inlineSender Link
 	// These are set for a live edit.
 	permanode, claimRef blob.Ref
-	pushWait            pushWait
+	pushWait            push.Wait
 	// isCharged is set once an edit has been counted against its author's budget.
 	isCharged bool
 	// fileRoot is the root of the file if the tree is a part of a range.
@@ -135,7 +136,7 @@ func (q *Downloader) trackJobLocked(added job) *download {
 			d.retryCount = watchRepeatRetryCount
 		}
 		d.getPool().trackedCount++
-		d.awaitPushLocked(added.pushWait.delay)
+		d.awaitPushLocked(added.pushWait.Delay)
 		d.requestPlanLocked()
 		return d
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -19,7 +20,7 @@ import (
 type Downloader struct {
 	*environment
 	server *server
-	pusher *pusher
+	pusher *push.Pusher
 	budget editBudget
 
 	// mutex guards the fields below and the mutable fields of every download, unit, holder, source and call.
@@ -65,12 +66,12 @@ type projectState struct {
 	progressTimes map[claim.DeviceID]time.Time
 	// lanProgressTime is when a device on this LAN last delivered bulk content.
 	lanProgressTime time.Time
-	// transferLinkTime is that of the last pusher.linkTransferPeers.
+	// transferLinkTime is that of the last pusher.LinkTransferPeers.
 	transferLinkTime time.Time
 	scan             scanState
 }
 
-func newDownloader(shared *environment, server *server, pusher *pusher) *Downloader {
+func newDownloader(shared *environment, server *server, pusher *push.Pusher) *Downloader {
 	return &Downloader{
 		environment: shared, server: server, pusher: pusher,
 		projects: map[claim.ProjectID]*projectState{}, downloads: map[treeKey]*download{}, edits: map[fileKey]*download{},

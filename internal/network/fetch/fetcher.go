@@ -1,6 +1,6 @@
 // Package fetch transfers content between peers. Three types with separate locks do the work:
 //
-//   - The pusher sends each edit down a standing tree of the project's keepers, block by block.
+//   - The push.Pusher sends each edit down a standing tree of the project's keepers, block by block.
 //   - The Downloader is the one queue of all trees that this device lacks. It watches a tree on its neighbors, and
 //     requests each part from one that has offered it. That is also the repair of a push that did not arrive.
 //   - The server answers watches and requests. It lets each part of a new file leave its author's household once.
@@ -21,6 +21,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -47,14 +48,8 @@ type Link interface {
 
 // Topology describes the other devices, and adds links beyond the rings. Only GetProfile is called under a mutex.
 type Topology interface {
-	GetProfile(claim.DeviceID) transport.Profile
-	ListSubscribers(claim.ProjectID) []catalog.Subscriber
-	// IsHost reports whether a device lends capacity to the pool, for any project.
-	IsHost(claim.DeviceID) bool
-	ListLANDevices() []claim.DeviceID
-	// LinkDevices makes devices neighbors in project for about ten seconds.
-	LinkDevices(project claim.ProjectID, devices ...claim.DeviceID)
-	// RetainHolder extends that time if device is such a neighbor.
+	push.Topology
+	// RetainHolder extends the time of LinkDevices if device is such a neighbor.
 	RetainHolder(project claim.ProjectID, device claim.DeviceID)
 	// FindHolders links to devices that may hold the trees of search.
 	FindHolders(project claim.ProjectID, search Search)
@@ -97,22 +92,26 @@ type Fetcher struct {
 func New(options Options) *Fetcher {
 	shared := &environment{Options: options, group: workqueue.NewGroup(), blobs: newBlobStore(options.Store, options.Content)}
 	f := &Fetcher{}
-	f.Downloader = newDownloader(shared, newServer(shared), newPusher(shared, func(key treeKey) { f.handlePushChange(key) }))
+	f.Downloader = newDownloader(shared, newServer(shared), newPusher(options, func(key push.Key) { f.handlePushChange(key) }))
 	return f
 }
 
 // Close stops all transfers and waits for them.
-func (f *Fetcher) Close() { f.group.Close() }
+func (f *Fetcher) Close() {
+	f.group.Close()
+	f.pusher.Close()
+}
 
 // Stats returns the counters.
 func (f *Fetcher) Stats() Stats {
-	return Stats{ReceivedBlobs: f.receivedBlobCount.Load(), ReceivedBytes: f.receivedBytes.Load(), SentBytes: f.sentBytes.Load()}
+	pushedIn, pushedOut := f.pusher.Stats()
+	return Stats{ReceivedBlobs: f.receivedBlobCount.Load(), ReceivedBytes: f.receivedBytes.Load() + pushedIn, SentBytes: f.sentBytes.Load() + pushedOut}
 }
 
 // SetKept serves project, and starts or stops fetching all its missing content. Downloads with waiting readers continue.
 func (f *Fetcher) SetKept(project claim.ProjectID, isKept bool) {
 	f.server.addProject(project)
-	f.pusher.refreshRanking(project)
+	f.pusher.RefreshRanking(project)
 	f.setKept(project, isKept)
 }
 
@@ -149,25 +148,25 @@ type Session struct {
 	fetcher *Fetcher
 	source  *source
 	client  *client
-	edge    *edge
+	edge    *push.Edge
 }
 
 // NewSession returns the session of a new link. The caller closes it after the link.
 func (f *Fetcher) NewSession(link Link) *Session {
-	return &Session{fetcher: f, source: f.newSource(link), client: f.server.newClient(link), edge: newEdge(link)}
+	return &Session{fetcher: f, source: f.newSource(link), client: f.server.newClient(link), edge: push.NewEdge(link)}
 }
 
 // AddProject makes the remote a neighbor in project.
 func (s *Session) AddProject(project claim.ProjectID, isRemoteKeeper bool) {
 	s.fetcher.server.addProject(project)
 	s.fetcher.addNeighbor(project, neighbor{s.source, isRemoteKeeper})
-	s.fetcher.pusher.addEdge(project, s.edge)
+	s.fetcher.pusher.AddEdge(project, s.edge)
 }
 
 // RemoveProject undoes AddProject.
 func (s *Session) RemoveProject(project claim.ProjectID) {
 	s.fetcher.removeNeighbor(project, s.source)
-	s.fetcher.pusher.removeEdge(project, s.edge)
+	s.fetcher.pusher.RemoveEdge(project, s.edge)
 }
 
 // Close releases the state of the session. The caller has removed its projects.
@@ -179,6 +178,9 @@ func (s *Session) Close() {
 // HandleMessage processes a message whose first byte is at least MinMessageType. An error means
 // that the remote violated the protocol.
 func (s *Session) HandleMessage(message []byte) error {
+	if push.IsMessage(message) {
+		return s.fetcher.pusher.HandleMessage(s.edge, message)
+	}
 	decoder := codec.NewDecoder(message)
 	switch messageType, id := decoder.ReadUint8(), decoder.ReadUvarint(); messageType {
 	case typeRequestTree, typeRequestBlobs:
@@ -203,12 +205,6 @@ func (s *Session) HandleMessage(message []byte) error {
 	case typeOffer:
 		received := readOffer(decoder)
 		return runIfValid(decoder, func() error { s.source.handleOffer(id, received); return nil })
-	case typeSubscribe:
-		project, isSubscribed := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
-		return runIfValid(decoder, func() error { return s.fetcher.pusher.handleSubscription(s.edge, project, isSubscribed) })
-	case typePush:
-		received := readBlock(decoder)
-		return runIfValid(decoder, func() error { s.fetcher.pusher.handleBlock(s.edge, received); return nil })
 	default:
 		return fmt.Errorf("unknown message type %#x", messageType)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -14,7 +16,20 @@ const (
 	// MaxInlineSize bounds a file or a delta that travels with its claim. A limit of 16 KiB doubles the traffic;
 	// see journal/claim-dissemination.md.
 	MaxInlineSize = 4 << 10
+	// planTimeout withholds a download's requests after its pushed body has arrived. Its plan ends that wait.
+	planTimeout = 150 * time.Millisecond
 )
+
+func (k treeKey) toPushKey() push.Key { return push.Key{Project: k.project, Root: k.root} }
+
+func newPusher(options Options, onChange func(push.Key)) *push.Pusher {
+	return push.New(push.Options{
+		Self: options.Self, Topology: options.Topology, CheckAccess: options.CheckAccess, Logger: options.Logger, OnChange: onChange,
+		RankBody: func(startTime time.Time, bodySize int) transport.Priority {
+			return newRank(priorityEdit, startTime, int64(bodySize)).toTransport(transport.ClassEdit, bodySize)
+		},
+	})
+}
 
 // MayHaveDelta reports whether a claim replaces the content of one file that is not small.
 func MayHaveDelta(local *claim.Claim) bool {
@@ -51,7 +66,7 @@ func (f *Fetcher) PushEdits(claims []*claim.Claim) {
 
 func (f *Fetcher) pushEdit(local *claim.Claim, reference claim.Reference, mayBeInline bool) {
 	key, size := treeKey{local.Project, reference.Root}, reference.Root.Size
-	if reference.IsMove || !f.pusher.recordLocalEdit(local.Project) || size == 0 || (mayBeInline && size <= MaxInlineSize) {
+	if reference.IsMove || !f.pusher.RecordLocalEdit(local.Project) || size == 0 || (mayBeInline && size <= MaxInlineSize) {
 		return
 	}
 	base, isUnchanged := f.findSupersededBase(local, reference)
@@ -65,10 +80,10 @@ func (f *Fetcher) pushEdit(local *claim.Claim, reference claim.Reference, mayBeI
 	}
 	switch {
 	case len(body) == 0 && size >= minSharedTreeSize:
-		f.pusher.linkTransferPeers(local.Project) // The first hop of its parts should be a fast keeper.
-	case len(body) == 0 || len(body) > maxBodySize || (mayBeInline && IsDelta(body) && len(body) <= MaxInlineSize):
+		f.pusher.LinkTransferPeers(local.Project) // The first hop of its parts should be a fast keeper.
+	case len(body) == 0 || len(body) > push.MaxBodySize || (mayBeInline && IsDelta(body) && len(body) <= MaxInlineSize):
 	case base.Size == 0 || f.localBudget.reserveBytes(f.Self, min(int64(len(body)), maxEditSize), true):
-		f.pusher.pushBody(key, body)
+		f.pusher.PushBody(key.toPushKey(), body)
 	}
 }
 
@@ -121,12 +136,12 @@ func (q *Downloader) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) 
 
 // RecordInlineEdit keeps the push tree of project in repair after an edit that travelled with its claim.
 func (q *Downloader) RecordInlineEdit(project claim.ProjectID, sender Link) {
-	q.pusher.recordRemoteEdit(project, sender)
+	q.pusher.RecordRemoteEdit(project, sender)
 }
 
 // classifyEdit makes added the job of an edit, unless it is bulk. How much a version with a base lacks is not known yet.
 func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.Reference) (isEdit bool) {
-	wait := q.pusher.recordRemoteEdit(added.key.project, arrival.Sender)
+	wait := q.pusher.RecordRemoteEdit(added.key.project, arrival.Sender)
 	base, isUnchanged := q.findSupersededBase(arrival.Claim, reference)
 	isRewrite := len(listSuperseded(arrival.Claim, reference.Permanode)) > 0
 	added.isCharged = base.Size == 0 && arrival.Delta == nil
@@ -181,20 +196,20 @@ func (d *download) setTimerLocked(delay time.Duration) {
 	})
 }
 
-func (q *Downloader) handlePushChange(key treeKey) {
+func (q *Downloader) handlePushChange(key push.Key) {
 	q.mutex.Lock()
 	defer q.unlock()
-	if d := q.downloads[key]; d != nil {
+	if d := q.downloads[treeKey{key.Project, key.Root}]; d != nil {
 		d.followPushLocked()
 	}
 }
 
 // followPushLocked stores a body that has arrived, waits for one that is arriving, and otherwise pulls the tree.
 func (d *download) followPushLocked() {
-	isComplete, timeout := d.downloader.pusher.getProgress(d.key)
+	isComplete, timeout := d.downloader.pusher.GetProgress(d.key.toPushKey())
 	if isComplete {
 		d.requestPlanLocked()
-		timeout = pushDelay // The plan ends the wait.
+		timeout = planTimeout
 	}
 	if d.awaitPushLocked(timeout); d.isAwaitingPush {
 		cancelCallsLocked(d.units)
@@ -212,10 +227,10 @@ func (d *download) followPushLocked() {
 	d.refreshLocked()
 }
 
-// getNearbyOnlyDuration returns how much longer only pushWait.nearby is watched.
+// getNearbyOnlyDuration returns how much longer only pushWait.Nearby is watched.
 func (d *download) getNearbyOnlyDuration() time.Duration {
-	if d.project.findSource(d.pushWait.nearby) == nil {
+	if d.project.findSource(d.pushWait.Nearby) == nil {
 		return 0
 	}
-	return d.pushWait.timeout - time.Since(d.startTime)
+	return d.pushWait.Timeout - time.Since(d.startTime)
 }

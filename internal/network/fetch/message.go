@@ -14,7 +14,7 @@ import (
 
 // Every message starts with its type and a varint id. docs/protocol.md has the layouts.
 const (
-	// MinMessageType is the lowest first byte of the messages of this package.
+	// MinMessageType is the lowest first byte of the messages of this package. Those of package push have higher ones.
 	MinMessageType = typeRequestTree
 
 	typeRequestTree  byte = 0x10
@@ -24,8 +24,6 @@ const (
 	typeWatch        byte = 0x14
 	typeUnwatch      byte = 0x15
 	typeOffer        byte = 0x16
-	typeSubscribe    byte = 0x17
-	typePush         byte = 0x18
 )
 
 const (
@@ -249,28 +247,4 @@ func readOffer(decoder *codec.Decoder) offer {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}
 	return result
-}
-
-// pushBlockSize is the length of each block of a pushed body but the last.
-const pushBlockSize = 16 << 10
-
-// block is one piece of the pushed body of a tree. One without data announces the push.
-type block struct {
-	key             treeKey
-	bodySize, index int
-	data            []byte
-}
-
-func (b block) encode() []byte {
-	message := appendTreeKey(startMessage(typePush, 0, maxTreeKeySize+8+len(b.data)), b.key)
-	return append(appendUvarints(message, b.bodySize, b.index), b.data...)
-}
-
-func readBlock(decoder *codec.Decoder) block {
-	b := block{key: readTreeKey(decoder), bodySize: int(decoder.ReadBounded(maxBodySize))}
-	b.index = int(decoder.ReadBounded(maxBodySize / pushBlockSize))
-	if b.data = decoder.ReadFixed(decoder.Len()); b.bodySize == 0 || (len(b.data) > 0 && len(b.data) != min(pushBlockSize, b.bodySize-b.index*pushBlockSize)) {
-		decoder.Fail("a pushed block has the wrong length")
-	}
-	return b
 }

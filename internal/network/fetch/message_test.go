@@ -18,7 +18,6 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add(request{root: tree.Root{Depth: 1, Size: 5 << 20}, base: tree.Root{Size: 1 << 20}}.encode(0)[headerSize:])
 	f.Add(request{watchID: 300, partIndex: noPart, maxSize: 1 << 20, refs: []blob.Ref{{1}, {2}}}.encode(0)[headerSize:])
 	f.Add(watch{key: treeKey{root: tree.Root{Size: 1}}, priority: priorityOld, author: claim.DeviceID{1}}.encode(0)[headerSize:])
-	f.Add(block{bodySize: pushBlockSize + 10, index: 1, data: make([]byte, 10)}.encode()[headerSize:])
 	f.Add(offer{kind: offerTaken, partIndexes: []int{0, maxPartCount - 1}}.encode(0)[headerSize:])
 	f.Add([]byte("\x00\x00\x00\x04text\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, expected []byte) {
@@ -27,7 +26,6 @@ func FuzzDecodeMessages(f *testing.F) {
 			"blob request": func(decoder *codec.Decoder) []byte { return readRequest(typeRequestBlobs, decoder).encode(0) },
 			"watch":        func(decoder *codec.Decoder) []byte { return readWatch(decoder).encode(0) },
 			"offer":        func(decoder *codec.Decoder) []byte { return readOffer(decoder).encode(0) },
-			"block":        func(decoder *codec.Decoder) []byte { return readBlock(decoder).encode() },
 		} {
 			decoder := codec.NewDecoder(expected)
 			if actual := reencode(decoder)[headerSize:]; decoder.Finish() == nil && !bytes.Equal(expected, actual) {

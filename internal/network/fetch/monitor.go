@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
 
@@ -159,18 +160,18 @@ func (c *call) moveUnitsLocked() {
 // extendLinksLocked links to further keepers during a long transfer.
 func (c *call) extendLinksLocked() {
 	q, d := c.source.downloader, c.units[0].download
-	if time.Since(d.startTime) < longTransferDuration || time.Since(d.project.transferLinkTime) < leaseInterval {
+	if time.Since(d.startTime) < longTransferDuration || time.Since(d.project.transferLinkTime) < push.LeaseInterval {
 		return
 	}
 	if d.key.root.Size >= minSharedTreeSize || (c.source.link.IsSlow() && !isSmall(d.key.root.Size) && d.getPool().trackedCount >= minBacklogLength) {
 		d.project.transferLinkTime = time.Now()
-		q.group.Go(func() { q.pusher.linkTransferPeers(d.key.project) })
+		q.group.Go(func() { q.pusher.LinkTransferPeers(d.key.project) })
 	}
 }
 
 // retainLocked keeps a link beyond the rings while requests for project use it.
 func (s *source) retainLocked(project claim.ProjectID) {
-	if time.Since(s.retainTimes[project]) >= leaseInterval/2 {
+	if time.Since(s.retainTimes[project]) >= push.LeaseInterval/2 {
 		s.retainTimes[project] = time.Now()
 		s.downloader.group.Go(func() { s.downloader.Topology.RetainHolder(project, s.link.Remote()) })
 	}

@@ -104,7 +104,7 @@ func (d *download) needsWatchLocked(s *source) bool {
 	case d.hasWideWatches || d.wasDropped || d.getPriority() == priorityRead:
 		return true
 	case d.getNearbyOnlyDuration() > 0:
-		return remote == d.pushWait.nearby
+		return remote == d.pushWait.Nearby
 	default:
 		return remote == d.author || slices.Contains(d.likelyHolders, remote) || slices.Contains(d.downloader.listPreferredLocked(d.project), s)
 	}

@@ -110,7 +110,7 @@ func (q *Downloader) runNextPlans(queue *planQueue) bool {
 			p.err = q.blobs.checkSpace(p.write, int64(p.units[0].size))
 		}
 	}
-	likelyHolder := q.pusher.selectLikelyHolder(plans[0].key.project)
+	likelyHolder := q.pusher.SelectLikelyHolder(plans[0].key.project)
 	q.mutex.Lock()
 	defer q.unlock()
 	for _, finished := range plans {
@@ -148,7 +148,7 @@ func (q *Downloader) planTree(p *plan) (err error) {
 	project, root := p.key.project, p.key.root
 	if !p.isNodeOnly {
 		if p.isComplete, err = q.Content.Resolve(project, root); p.isComplete || err != nil {
-			q.pusher.takeBody(p.key)
+			q.pusher.TakeBody(p.key.toPushKey())
 			return err
 		}
 		if q.storeReceivedBody(p) {
@@ -176,7 +176,7 @@ func (q *Downloader) planTree(p *plan) (err error) {
 func (q *Downloader) storeReceivedBody(p *plan) bool {
 	body := p.inlineDelta
 	if body == nil {
-		body = q.pusher.takeBody(p.key)
+		body = q.pusher.TakeBody(p.key.toPushKey())
 	}
 	if body == nil || q.blobs.checkSpace(p.write, min(p.key.root.Size, delta.MaxInputSize)) != nil {
 		return false

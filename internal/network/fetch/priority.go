@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/push"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 )
 
 const (
 	// maxEditSize bounds the missing bytes of an edit. A version that lacks more is bulk.
-	maxEditSize = 3 << 20
+	maxEditSize = push.MaxBodySize - bodyOverhead
 	// maxWholeTreeSize bounds a tree, or a delta, that is requested with one message.
 	maxWholeTreeSize = 256 << 10
 	// A transfer that has waited for a second ranks as if it lacked this many fewer bytes.

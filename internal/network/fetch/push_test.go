@@ -15,7 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-const typeWatch, typePush = 0x14, 0x18
+const typeWatch, typePush = 0x14, 0x1b
 
 // slowAllPaths passes each message through filter, which gets the sending node.
 func slowAllPaths(mesh *simtest.Mesh, filter func(source *simtest.Node, message []byte) []byte) {

@@ -166,6 +166,6 @@ func (d *download) getActivityTime() time.Time {
 			addLink(open.source.link)
 		}
 	}
-	addTime(d.downloader.pusher.getBlockTime(d.key))
+	addTime(d.downloader.pusher.GetBlockTime(d.key.toPushKey()))
 	return latest
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,7 +86,7 @@ func TestEndlessMessagesNeedBoundedMemory(t *testing.T) {
 		},
 		"first blocks of pushes": func(project claim.ProjectID, index int) []byte {
 			key, sizeAndIndex := wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}), []byte{0x80, 0x80, 0x40, 0}
-			return wiretest.EncodeWithID(wiretest.TypePush, 0, key, sizeAndIndex, make([]byte, 16<<10))
+			return slices.Concat([]byte{wiretest.TypePush}, key, sizeAndIndex, make([]byte, 16<<10))
 		},
 	}
 	for name, encode := range encoders {

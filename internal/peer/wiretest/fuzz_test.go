@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,8 +78,8 @@ func FuzzFetchMessages(f *testing.F) {
 			wiretest.EncodeWithID(wiretest.TypeCancel, 2),
 			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root), []byte{2, 0}),
 			wiretest.EncodeWithID(wiretest.TypeUnwatch, 3),
-			wiretest.EncodeWithID(wiretest.TypeSubscribe, 0, project[:], []byte{1}),
-			wiretest.EncodeWithID(wiretest.TypePush, 0, wiretest.EncodeTreeKey(project, root), []byte{8, 0}, wiretest.EncodeBlobs([]byte("text"))),
+			slices.Concat([]byte{wiretest.TypeSubscribe}, project[:], []byte{1}),
+			slices.Concat([]byte{wiretest.TypePush}, wiretest.EncodeTreeKey(project, root), []byte{8, 0}, wiretest.EncodeBlobs([]byte("text"))),
 			wiretest.EncodeWithID(wiretest.TypeOffer, 1, []byte{0, 1, 2}),
 		}
 	})

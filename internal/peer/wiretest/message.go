@@ -28,8 +28,8 @@ const (
 	TypeWatch          byte = 0x14
 	TypeUnwatch        byte = 0x15
 	TypeOffer          byte = 0x16
-	TypeSubscribe      byte = 0x17
-	TypePush           byte = 0x18
+	TypeSubscribe      byte = 0x1a
+	TypePush           byte = 0x1b
 )
 
 // EncodeWithID returns a message that starts with the id of an exchange, a request or a watch.

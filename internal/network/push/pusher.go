@@ -1,12 +1,15 @@
-package fetch
+package push
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
 )
 
 const (
@@ -17,27 +20,30 @@ const (
 	pushLife = 15 * time.Second
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
-	maxEdgeBacklog = maxBodySize + 1<<20
+	maxEdgeBacklog = MaxBodySize + 1<<20
 	// A download waits for a push to be announced for pushDelay and the longest round trip to a neighbor, up to
 	// maxPushDelay. After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device.
 	pushDelay, maxPushDelay = 150 * time.Millisecond, 400 * time.Millisecond
 	nearbyPushDelay         = 5 * time.Millisecond
-	// It then waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
+	// A parent on the LAN has lanRepairTimeout to repair a failed push for its household.
+	lanRepairTimeout = 1500 * time.Millisecond
+	// A download waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
 	// The author's uplink or this device's downlink is the usual cause of such a pause, and pulling would add to it.
 	blockTimeout, maxBlockTimeout = time.Second, 10 * time.Second
 )
 
-// pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the Downloader takes
+// Pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the downloader takes
 // a whole body once it has the claim, and verifies it. So a wrong or missing block costs only the time of a pull.
-type pusher struct {
-	*environment
-	// onChange is called without the mutex when the first and when the last block of a push has arrived.
-	onChange func(treeKey)
+type Pusher struct {
+	options Options
+	group   *workqueue.Group
+
+	receivedBytes, sentBytes atomic.Int64
 
 	// mutex guards the fields below and the mutable fields of every pushTree, edge and push.
 	mutex     sync.Mutex
 	trees     map[claim.ProjectID]*pushTree
-	pushes    map[treeKey]*push
+	pushes    map[Key]*push
 	bodyBytes int
 	// roundTrips holds those of all devices outside the LAN that have been neighbors.
 	roundTrips map[claim.DeviceID]time.Duration
@@ -46,25 +52,34 @@ type pusher struct {
 // push is one body that passes this device. Further copies of it are ignored, which also ends any cycle of parents.
 type push struct {
 	// sender is nil for a local edit.
-	sender  *edge
-	targets []*edge
+	sender  *Edge
+	targets []*Edge
 	order   transport.Priority
 	// body is nil once it has been taken.
 	body                 []byte
-	blocks               partSet
+	hasBlock             []bool
 	missingBytes         int
 	startTime, blockTime time.Time
 }
 
-func newPusher(shared *environment, onChange func(treeKey)) *pusher {
-	return &pusher{
-		environment: shared, onChange: onChange,
-		trees: map[claim.ProjectID]*pushTree{}, pushes: map[treeKey]*push{}, roundTrips: map[claim.DeviceID]time.Duration{},
+// New returns a pusher without trees.
+func New(options Options) *Pusher {
+	return &Pusher{
+		options: options, group: workqueue.NewGroup(),
+		trees: map[claim.ProjectID]*pushTree{}, pushes: map[Key]*push{}, roundTrips: map[claim.DeviceID]time.Duration{},
 	}
 }
 
-// recordLocalEdit reports whether any device would get a push.
-func (p *pusher) recordLocalEdit(project claim.ProjectID) (hasTargets bool) {
+// Close stops the timers and waits for them.
+func (p *Pusher) Close() { p.group.Close() }
+
+// Stats returns the bytes of all received and sent blocks, duplicates included.
+func (p *Pusher) Stats() (receivedBytes, sentBytes int64) {
+	return p.receivedBytes.Load(), p.sentBytes.Load()
+}
+
+// RecordLocalEdit reports whether any device would get a push.
+func (p *Pusher) RecordLocalEdit(project claim.ProjectID) (hasTargets bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
@@ -72,36 +87,36 @@ func (p *pusher) recordLocalEdit(project claim.ProjectID) (hasTargets bool) {
 	return len(t.listTargetsLocked(nil, 0)) > 0
 }
 
-// pushWait says how the download of an edit waits for a push that has not been announced. The zero value does not.
-type pushWait struct {
-	// The download asks nobody for delay, and then only nearby, unless that is zero, until timeout.
-	delay, timeout time.Duration
-	nearby         claim.DeviceID
+// Wait says how the download of an edit waits for a push that has not been announced. The zero value does not.
+type Wait struct {
+	// The download asks nobody for Delay, and then only Nearby, unless that is zero, until Timeout.
+	Delay, Timeout time.Duration
+	Nearby         claim.DeviceID
 }
 
-// recordRemoteEdit follows the arrival of the claim of an edit from sender.
-func (p *pusher) recordRemoteEdit(project claim.ProjectID, sender Link) pushWait {
+// RecordRemoteEdit follows the arrival of the claim of an edit from sender.
+func (p *Pusher) RecordRemoteEdit(project claim.ProjectID, sender Link) Wait {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
 	if !t.isKeeper || p.recordEditLocked(t) || time.Since(t.activationTime) < treeBuildDuration || len(t.listTargetsLocked(nil, 0)) == 0 {
-		return pushWait{}
+		return Wait{}
 	}
 	if t.parent != nil && t.parent.link.IsLAN() { // It repairs a failed push for the household.
-		return pushWait{delay: pushDelay, timeout: maxEditLANWait, nearby: t.parent.link.Remote()}
+		return Wait{Delay: pushDelay, Timeout: lanRepairTimeout, Nearby: t.parent.link.Remote()}
 	}
 	timeout := pushDelay
 	for _, other := range t.edges {
 		timeout = max(timeout, min(pushDelay+other.link.MinRoundTrip(), maxPushDelay))
 	}
 	if sender.IsSlow() {
-		return pushWait{delay: timeout, timeout: timeout}
+		return Wait{Delay: timeout, Timeout: timeout}
 	}
-	return pushWait{delay: nearbyPushDelay, timeout: timeout, nearby: sender.Remote()}
+	return Wait{Delay: nearbyPushDelay, Timeout: timeout, Nearby: sender.Remote()}
 }
 
 // listTargetsLocked returns the edges of the tree, the parent first, that have room for a body from sender.
-func (t *pushTree) listTargetsLocked(sender *edge, bodySize int) (targets []*edge) {
+func (t *pushTree) listTargetsLocked(sender *Edge, bodySize int) (targets []*Edge) {
 	if t.parent != nil {
 		targets = append(targets, t.parent)
 	}
@@ -111,33 +126,34 @@ func (t *pushTree) listTargetsLocked(sender *edge, bodySize int) (targets []*edg
 		}
 	}
 	limit := maxEdgeBacklog
-	if isSmall(int64(bodySize)) {
+	if bodySize <= content.SmallFileSize {
 		limit *= 2
 	}
-	return slices.DeleteFunc(targets, func(target *edge) bool { return target == sender || target.unsentBytes+bodySize > limit })
+	return slices.DeleteFunc(targets, func(target *Edge) bool { return target == sender || target.unsentBytes+bodySize > limit })
 }
 
-func (p *pusher) pushBody(key treeKey, body []byte) {
+// PushBody sends the body of a local edit, which has at most MaxBodySize bytes.
+func (p *Pusher) PushBody(key Key, body []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pushes[key] != nil {
 		return
 	}
-	started := p.addPushLocked(p.getTreeLocked(key.project), key, nil, len(body), false)
-	p.Logger.Debug("pushing an edit", "root", key.root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.Topology.GetProfile(p.Self).UploadRate)
-	for index := 0; index*pushBlockSize < len(body); index++ {
-		data := body[index*pushBlockSize : min((index+1)*pushBlockSize, len(body))]
+	started := p.addPushLocked(p.getTreeLocked(key.Project), key, nil, len(body), false)
+	p.options.Logger.Debug("pushing an edit", "root", key.Root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.options.Topology.GetProfile(p.options.Self).UploadRate)
+	for index := 0; index*blockSize < len(body); index++ {
+		data := body[index*blockSize : min((index+1)*blockSize, len(body))]
 		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
 	}
 }
 
 // addPushLocked announces the push to each target at which its first block may be late.
-func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize int, isAnnounced bool) *push {
+func (p *Pusher) addPushLocked(t *pushTree, key Key, sender *Edge, bodySize int, isAnnounced bool) *push {
 	now := time.Now()
 	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), startTime: now, blockTime: now}
-	added.order = newRank(priorityEdit, now, int64(bodySize)).toTransport(transport.ClassEdit, bodySize)
+	added.order = p.options.RankBody(now, bodySize)
 	for _, target := range added.targets {
-		if mayBeLate := isAnnounced || bodySize > pushBlockSize || target.unsentBytes > 0; mayBeLate && p.CheckAccess(target.link.Remote(), key.project) == nil {
+		if mayBeLate := isAnnounced || bodySize > blockSize || target.unsentBytes > 0; mayBeLate && p.options.CheckAccess(target.link.Remote(), key.Project) == nil {
 			target.link.Send(transport.ClassControl, block{key: key, bodySize: bodySize}.encode())
 		}
 	}
@@ -146,7 +162,7 @@ func (p *pusher) addPushLocked(t *pushTree, key treeKey, sender *edge, bodySize 
 	return added
 }
 
-func (p *pusher) scheduleExpiryLocked(key treeKey, expiring *push) {
+func (p *Pusher) scheduleExpiryLocked(key Key, expiring *push) {
 	p.group.RunAfter(max(pushLife-time.Since(expiring.blockTime), time.Second), func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -159,10 +175,10 @@ func (p *pusher) scheduleExpiryLocked(key treeKey, expiring *push) {
 	})
 }
 
-func (p *pusher) forwardBlockLocked(forwarded *push, sent block) {
+func (p *Pusher) forwardBlockLocked(forwarded *push, sent block) {
 	byteCount := len(sent.data)
 	for _, target := range forwarded.targets {
-		if p.CheckAccess(target.link.Remote(), sent.key.project) != nil {
+		if p.options.CheckAccess(target.link.Remote(), sent.key.Project) != nil {
 			continue
 		}
 		target.unsentBytes += byteCount
@@ -175,18 +191,18 @@ func (p *pusher) forwardBlockLocked(forwarded *push, sent block) {
 	}
 }
 
-func (p *pusher) handleBlock(sender *edge, received block) {
+func (p *Pusher) handleBlock(sender *Edge, received block) {
 	p.receivedBytes.Add(int64(len(received.data)))
-	if p.CheckAccess(sender.link.Remote(), received.key.project) == nil && p.addBlock(sender, received) {
-		p.onChange(received.key)
+	if p.options.CheckAccess(sender.link.Remote(), received.key.Project) == nil && p.addBlock(sender, received) {
+		p.options.OnChange(received.key)
 	}
 }
 
 // addBlock reports whether received is the first or the last block of its push.
-func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
+func (p *Pusher) addBlock(sender *Edge, received block) (isFirstOrLast bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	t, current := p.trees[received.key.project], p.pushes[received.key]
+	t, current := p.trees[received.key.Project], p.pushes[received.key]
 	if isFirstOrLast = current == nil; isFirstOrLast {
 		if t == nil || !t.isKeeper || p.bodyBytes+received.bodySize > maxPushMemory || len(p.pushes) >= maxPushCount {
 			return false
@@ -194,27 +210,28 @@ func (p *pusher) addBlock(sender *edge, received block) (isFirstOrLast bool) {
 		p.recordEditLocked(t)
 		current = p.addPushLocked(t, received.key, sender, received.bodySize, len(received.data) == 0)
 		current.body, current.missingBytes = make([]byte, received.bodySize), received.bodySize
+		current.hasBlock = make([]bool, received.bodySize/blockSize+1)
 		p.bodyBytes += received.bodySize
 	}
-	if current.sender != sender || len(current.body) != received.bodySize || current.blocks.contains(received.index) {
+	if current.sender != sender || len(current.body) != received.bodySize || current.hasBlock[received.index] {
 		return false
 	}
 	if len(received.data) == 0 {
 		return isFirstOrLast
 	}
 	p.forwardBlockLocked(current, received)
-	copy(current.body[received.index*pushBlockSize:], received.data)
-	current.blocks.addParts(received.index)
+	copy(current.body[received.index*blockSize:], received.data)
+	current.hasBlock[received.index] = true
 	current.missingBytes, current.blockTime = current.missingBytes-len(received.data), time.Now()
 	sender.blockTime = current.blockTime
 	if current.missingBytes == 0 {
-		p.Logger.Debug("push arrived", "device", sender.link.Remote(), "root", received.key.root.Ref, "bytes", received.bodySize, "duration", time.Since(current.startTime))
+		p.options.Logger.Debug("push arrived", "device", sender.link.Remote(), "root", received.key.Root.Ref, "bytes", received.bodySize, "duration", time.Since(current.startTime))
 	}
 	return isFirstOrLast || current.missingBytes == 0
 }
 
-// takeBody returns the unverified body of a tree once, if all its blocks have arrived.
-func (p *pusher) takeBody(key treeKey) (body []byte) {
+// TakeBody returns the unverified body of a tree once, if all its blocks have arrived.
+func (p *Pusher) TakeBody(key Key) (body []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.pushes[key]; current != nil && current.missingBytes == 0 {
@@ -224,8 +241,8 @@ func (p *pusher) takeBody(key treeKey) (body []byte) {
 	return body
 }
 
-// getProgress reports whether takeBody would succeed, or else how long to wait for the next block of a tree.
-func (p *pusher) getProgress(key treeKey) (isComplete bool, timeout time.Duration) {
+// GetProgress reports whether TakeBody would succeed, or else how long to wait for the next block of a tree.
+func (p *Pusher) GetProgress(key Key) (isComplete bool, timeout time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.pushes[key]
@@ -251,8 +268,8 @@ func (p *push) getTimeout() time.Duration {
 	return min(timeout, heartbeatTimeout/2)
 }
 
-// getBlockTime returns when a block of a tree last arrived, or the zero time.
-func (p *pusher) getBlockTime(key treeKey) (blockTime time.Time) {
+// GetBlockTime returns when a block of a tree last arrived, or the zero time.
+func (p *Pusher) GetBlockTime(key Key) (blockTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.pushes[key]; current != nil {

@@ -1,4 +1,4 @@
-package fetch
+package push
 
 import (
 	"fmt"
@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
@@ -20,9 +19,9 @@ const (
 	treeBuildDuration = time.Second
 	// A link is settled after settleDuration. Until then the remote may have just started, and lack a parent itself.
 	settleDuration = 3 * time.Second
-	// leaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
+	// LeaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
 	// in each searchInterval, up to maxDialedParentCount.
-	leaseInterval        = 4 * time.Second
+	LeaseInterval        = 4 * time.Second
 	searchInterval       = time.Second
 	maxDialedParentCount = 16
 	// A device whose parent is far away also links briefly to up to maxMeasuredHubCount hubs, to learn their round trips.
@@ -41,8 +40,8 @@ const (
 	maxLinkedKeeperCount, fastKeeperCount = 16, 4
 )
 
-// edge is the pusher's state of one link.
-type edge struct {
+// Edge is the pusher's state of one link.
+type Edge struct {
 	link     Link
 	openTime time.Time
 	// isChild has the projects whose edits the remote has subscribed to.
@@ -54,15 +53,16 @@ type edge struct {
 	heartbeatStartTime, heartbeatTime time.Time
 }
 
-func newEdge(link Link) *edge {
-	return &edge{link: link, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
+// NewEdge returns the state of a new link.
+func NewEdge(link Link) *Edge {
+	return &Edge{link: link, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
 }
 
-func (e *edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
+func (e *Edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
 
-func (e *edge) requestHeartbeats() {
+func (e *Edge) requestHeartbeats() {
 	age := time.Since(e.heartbeatTime)
-	if age < leaseInterval || e.isLoopback() || e.isSilent() {
+	if age < LeaseInterval || e.isLoopback() || e.isSilent() {
 		return
 	}
 	if e.heartbeatTime = time.Now(); age >= heartbeatDuration {
@@ -72,7 +72,7 @@ func (e *edge) requestHeartbeats() {
 }
 
 // isSilent reports whether requested heartbeats have stopped, as they do when the remote sleeps.
-func (e *edge) isSilent() bool {
+func (e *Edge) isSilent() bool {
 	lastHeard := e.link.LastHeard()
 	if lastHeard.Before(e.heartbeatStartTime) {
 		lastHeard = e.heartbeatStartTime
@@ -85,9 +85,9 @@ func (e *edge) isSilent() bool {
 type pushTree struct {
 	logger  *slog.Logger
 	project claim.ProjectID
-	edges   map[claim.DeviceID]*edge
+	edges   map[claim.DeviceID]*Edge
 	// parent is one of candidates, or nil.
-	parent     *edge
+	parent     *Edge
 	candidates []claim.DeviceID
 	// isKeeper is false for a device that only sends its own edits to its parent. isSubscribed is what parent was told.
 	isKeeper, isSubscribed bool
@@ -104,14 +104,15 @@ type pushTree struct {
 	updateTimer *time.Timer
 }
 
-func (p *pusher) getTreeLocked(project claim.ProjectID) *pushTree {
+func (p *Pusher) getTreeLocked(project claim.ProjectID) *pushTree {
 	if p.trees[project] == nil {
-		p.trees[project] = &pushTree{logger: p.Logger, project: project, edges: map[claim.DeviceID]*edge{}, dialedCount: 1}
+		p.trees[project] = &pushTree{logger: p.options.Logger, project: project, edges: map[claim.DeviceID]*Edge{}, dialedCount: 1}
 	}
 	return p.trees[project]
 }
 
-func (p *pusher) addEdge(project claim.ProjectID, added *edge) {
+// AddEdge makes the remote a neighbor in project.
+func (p *Pusher) AddEdge(project claim.ProjectID, added *Edge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
@@ -122,7 +123,8 @@ func (p *pusher) addEdge(project claim.ProjectID, added *edge) {
 	p.scheduleUpdateLocked(t, min(time.Until(t.rankingExpiry), settleDuration))
 }
 
-func (p *pusher) removeEdge(project claim.ProjectID, removed *edge) {
+// RemoveEdge undoes AddEdge.
+func (p *Pusher) RemoveEdge(project claim.ProjectID, removed *Edge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
@@ -135,7 +137,7 @@ func (p *pusher) removeEdge(project claim.ProjectID, removed *edge) {
 	}
 }
 
-func (p *pusher) handleSubscription(sender *edge, project claim.ProjectID, isSubscribed bool) error {
+func (p *Pusher) handleSubscription(sender *Edge, project claim.ProjectID, isSubscribed bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !isSubscribed {
@@ -146,8 +148,8 @@ func (p *pusher) handleSubscription(sender *edge, project claim.ProjectID, isSub
 	return nil
 }
 
-// refreshRanking follows a change of this device's subscription.
-func (p *pusher) refreshRanking(project claim.ProjectID) {
+// RefreshRanking follows a change of this device's subscription.
+func (p *Pusher) RefreshRanking(project claim.ProjectID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if t := p.trees[project]; t != nil {
@@ -157,7 +159,7 @@ func (p *pusher) refreshRanking(project claim.ProjectID) {
 }
 
 // findParentLocked returns the first candidate that has an edge and is not silent, or nil. It prefers a settled edge.
-func (t *pushTree) findParentLocked() (unsettled *edge) {
+func (t *pushTree) findParentLocked() (unsettled *Edge) {
 	for _, device := range t.candidates {
 		switch candidate := t.edges[device]; {
 		case candidate == nil || candidate.isSilent():
@@ -186,12 +188,11 @@ func (t *pushTree) selectParentLocked() {
 
 func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
 	t.isSubscribed = isSubscribed
-	message := append(startMessage(typeSubscribe, 0, len(t.project)+1), t.project[:]...)
-	t.parent.link.Send(transport.ClassControl, codec.AppendBool(message, isSubscribed))
+	t.parent.link.Send(transport.ClassControl, subscription{t.project, isSubscribed}.encode())
 }
 
 // recordEditLocked keeps the tree in repair while its project has edits. It reports whether the parent was silent.
-func (p *pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
+func (p *Pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
 	if time.Since(t.activityTime) >= activeDuration {
 		t.activationTime = time.Now()
 		p.scheduleUpdateLocked(t, 0)
@@ -207,7 +208,7 @@ func (p *pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
 	return wasParentSilent
 }
 
-func (p *pusher) scheduleUpdateLocked(t *pushTree, delay time.Duration) {
+func (p *Pusher) scheduleUpdateLocked(t *pushTree, delay time.Duration) {
 	delay = max(delay, 0)
 	if !t.updateTime.IsZero() && time.Until(t.updateTime) <= delay {
 		return
@@ -220,7 +221,7 @@ func (p *pusher) scheduleUpdateLocked(t *pushTree, delay time.Duration) {
 }
 
 // updateTree selects the parent, and while the project is active, dials those that would be better.
-func (p *pusher) updateTree(t *pushTree) {
+func (p *Pusher) updateTree(t *pushTree) {
 	p.updateRanking(t)
 	p.mutex.Lock()
 	t.updateTime = time.Time{}
@@ -230,7 +231,7 @@ func (p *pusher) updateTree(t *pushTree) {
 		return
 	}
 	neededCount := t.countNeededCandidatesLocked()
-	dialed, delay := t.candidates[:min(t.dialedCount, neededCount)], leaseInterval
+	dialed, delay := t.candidates[:min(t.dialedCount, neededCount)], LeaseInterval
 	if t.dialedCount = max(1, min(2*t.dialedCount, neededCount)); len(dialed) < neededCount {
 		delay = searchInterval
 	}
@@ -238,7 +239,7 @@ func (p *pusher) updateTree(t *pushTree) {
 	p.scheduleUpdateLocked(t, delay)
 	p.mutex.Unlock()
 	if len(dialed) > 0 {
-		p.Topology.LinkDevices(t.project, dialed...)
+		p.options.Topology.LinkDevices(t.project, dialed...)
 	}
 }
 
@@ -266,20 +267,20 @@ func (t *pushTree) countNeededCandidatesLocked() int {
 	return limit
 }
 
-func (p *pusher) updateRanking(t *pushTree) {
+func (p *Pusher) updateRanking(t *pushTree) {
 	p.mutex.Lock()
 	if time.Now().Before(t.rankingExpiry) {
 		p.mutex.Unlock()
 		return
 	}
-	v := viewpoint{self: p.Self, roundTrips: maps.Clone(p.roundTrips)}
+	v := viewpoint{self: p.options.Self, roundTrips: maps.Clone(p.roundTrips)}
 	p.mutex.Unlock()
-	subscribers, lanDevices := p.Topology.ListSubscribers(t.project), p.Topology.ListLANDevices()
-	ownHousehold := p.Topology.GetProfile(p.Self).Household
+	subscribers, lanDevices := p.options.Topology.ListSubscribers(t.project), p.options.Topology.ListLANDevices()
+	ownHousehold := p.options.Topology.GetProfile(p.options.Self).Household
 	v.isInOwnHousehold = func(device claim.DeviceID) bool {
-		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.Topology.GetProfile(device).Household == ownHousehold)
+		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.options.Topology.GetProfile(device).Household == ownHousehold)
 	}
-	households := rankKeepers(t.project, subscribers, p.Topology)
+	households := rankKeepers(t.project, subscribers, p.options.Topology)
 	candidates, isKeeper := households.listParents(v)
 	transferPeers := households.selectTransferPeers()
 	for _, subscriber := range subscribers {
@@ -313,8 +314,8 @@ func (r ranking) selectTransferPeers() (devices []claim.DeviceID) {
 	return devices
 }
 
-// linkTransferPeers links to the fast keepers of project, and to its subscribers in this household.
-func (p *pusher) linkTransferPeers(project claim.ProjectID) {
+// LinkTransferPeers links to the fast keepers of project, and to its subscribers in this household.
+func (p *Pusher) LinkTransferPeers(project claim.ProjectID) {
 	p.mutex.Lock()
 	t := p.getTreeLocked(project)
 	p.mutex.Unlock()
@@ -322,11 +323,11 @@ func (p *pusher) linkTransferPeers(project claim.ProjectID) {
 	p.mutex.Lock()
 	devices := t.transferPeers
 	p.mutex.Unlock()
-	p.Topology.LinkDevices(project, devices...)
+	p.options.Topology.LinkDevices(project, devices...)
 }
 
-// selectLikelyHolder returns the parent, or else any neighbor, or the zero id.
-func (p *pusher) selectLikelyHolder(project claim.ProjectID) (device claim.DeviceID) {
+// SelectLikelyHolder returns the parent, or else any neighbor, or the zero id.
+func (p *Pusher) SelectLikelyHolder(project claim.ProjectID) (device claim.DeviceID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
