@@ -339,3 +339,14 @@ func (p *Pusher) SelectLikelyHolder(project claim.ProjectID) (device claim.Devic
 	}
 	return device
 }
+
+// IsTreeEdge reports whether device is the parent or a child in the tree of project.
+func (p *Pusher) IsTreeEdge(project claim.ProjectID, device claim.DeviceID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	t := p.trees[project]
+	if t == nil || t.edges[device] == nil {
+		return false
+	}
+	return t.edges[device] == t.parent || t.edges[device].isChild[project]
+}
