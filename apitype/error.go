@@ -12,6 +12,7 @@ type ErrorCode = errcode.Code
 const (
 	CodeInvalid         = errcode.Invalid
 	CodeUnauthorized    = errcode.Unauthorized
+	CodeForbidden       = errcode.Forbidden
 	CodeNotFound        = errcode.NotFound
 	CodeConflict        = errcode.Conflict
 	CodeLocked          = errcode.Locked

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -24,7 +25,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	if err != nil {
 		return nil, errcode.Invalid.Errorf("copies query: %w", err)
 	}
-	if err := s.options.Catalog.CheckAccess(remote, decoded.project); err != nil {
+	if err := s.checkAccess(ctx, remote, decoded); err != nil {
 		return nil, err
 	}
 	if !s.isSubscribed(decoded.project) {
@@ -50,6 +51,16 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		return nil, errcode.NotSubscribed
 	}
 	return response.encode(), err
+}
+
+// checkAccess also admits a device whose access has ended to queries about versions. Those name a claim, which it cannot guess.
+func (s *Service) checkAccess(ctx context.Context, remote claim.DeviceID, q query) error {
+	err := s.options.Catalog.WaitForAccess(ctx, remote, q.project)
+	namesClaims := q.kind != queryProject && q.kind != querySource
+	if errors.Is(err, errcode.Forbidden) && namesClaims && s.options.Catalog.HasEverHadRole(remote, q.project, catalog.RoleRead) {
+		return nil
+	}
+	return err
 }
 
 // answerQuery reads the incarnation first, so a verification is never attributed to a later one.

@@ -52,7 +52,7 @@ type applicant struct {
 }
 
 func isAccepting(known *catalog.Catalog, device claim.DeviceID, hosting catalog.Hosting, project catalog.Project) bool {
-	return hosting.Accepted.Contains(project.Name) && known.CheckAccess(device, project.ID) == nil
+	return hosting.Accepted.Contains(project.Name) && known.GetRole(device, project.ID) != catalog.RoleNone
 }
 
 // listApplicants returns the hosts of pool that accept a project: the chosen ones and then the others, each in the host order.

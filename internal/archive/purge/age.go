@@ -42,12 +42,12 @@ type endingCheck struct {
 // claimAges has one device's results of GetClaimAge for an endingCheck.
 type claimAges struct{ version, ending time.Duration }
 
-func (s *Service) handleAgeCall(_ context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
+func (s *Service) handleAgeCall(ctx context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
 	var request ageRequest
 	if err := json.Unmarshal(data, &request); err != nil || len(request.Claims) > maxAgeClaims {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed or names more than %d claims", len(data), maxAgeClaims)
 	}
-	if err := s.catalog.CheckAccess(remote, claim.ProjectID(request.Project)); err != nil {
+	if err := s.catalog.WaitForAccess(ctx, remote, claim.ProjectID(request.Project)); err != nil {
 		return nil, err
 	}
 	ages, err := s.readClaimAges(request)

@@ -19,13 +19,13 @@ import (
 // listServiceName ends in the version of the messages, which are a project's id with the ref of a list, and that claim.
 const listServiceName = "purge-lists/1"
 
-func (s *Service) handleListCall(_ context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
+func (s *Service) handleListCall(ctx context.Context, remote claim.DeviceID, request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	project, ref := claim.ProjectID(decoder.ReadRef()), decoder.ReadRef()
 	if err := decoder.Finish(); err != nil {
 		return nil, errcode.Invalid.Errorf("list request: %w", err)
 	}
-	if err := s.catalog.CheckAccess(remote, project); err != nil {
+	if err := s.catalog.WaitForAccess(ctx, remote, project); err != nil {
 		return nil, err
 	}
 	list, err := s.listing.readList(project, ref)

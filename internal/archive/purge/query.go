@@ -50,7 +50,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []
 	}
 	for _, id := range request.Purges {
 		if purge, isKnown := s.catalog.GetPurge(id); isKnown {
-			if err := s.catalog.CheckAccess(remote, purge.Project); err != nil {
+			if err := s.catalog.WaitForAccess(ctx, remote, purge.Project); err != nil {
 				return nil, err
 			}
 		}

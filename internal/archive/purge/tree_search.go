@@ -56,7 +56,7 @@ func (s *Service) handleSearchCall(ctx context.Context, remote claim.DeviceID, d
 		return json.Marshal([]searchResult{{}})
 	}
 	project := claim.ProjectID(request.Project)
-	if err := s.catalog.CheckAccess(remote, project); err != nil {
+	if err := s.catalog.WaitForAccess(ctx, remote, project); err != nil {
 		return nil, err
 	}
 	readyContext, cancel := context.WithTimeout(ctx, syncTimeout)

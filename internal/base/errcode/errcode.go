@@ -13,6 +13,7 @@ type Code string
 const (
 	Invalid         Code = "invalid"
 	Unauthorized    Code = "unauthorized"
+	Forbidden       Code = "forbidden"
 	NotFound        Code = "not_found"
 	Conflict        Code = "conflict"
 	Locked          Code = "locked"

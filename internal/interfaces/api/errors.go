@@ -33,6 +33,8 @@ func selectStatus(code errcode.Code) int {
 		return http.StatusBadRequest
 	case errcode.Unauthorized:
 		return http.StatusUnauthorized
+	case errcode.Forbidden:
+		return http.StatusForbidden
 	case errcode.NotFound:
 		return http.StatusNotFound
 	case errcode.Conflict, errcode.NotSubscribed:

@@ -56,6 +56,8 @@ func (c *Catalog) selectAdmittingGrant(memberName string, isAdministrator bool) 
 	switch {
 	case err != nil:
 		return nil, err
+	case authority.IsGuest:
+		return nil, errcode.Forbidden.Errorf("member %q is a guest, so it cannot invite: ask an administrator for an invite", authority.MemberName)
 	case !authority.canAdmit(memberName, isAdministrator):
 		return nil, errcode.Invalid.Errorf("cannot invite with member %q and admin %t: this device is not an administrator, "+
 			"so it can only invite ordinary devices of member %q", memberName, isAdministrator, authority.MemberName)

@@ -1,5 +1,5 @@
-// Package catalog evaluates the built-in project that holds a mesh's devices, projects and
-// subscriptions. Its state is a function of the set of claims applied, in any order and with any
+// Package catalog evaluates the built-in project that holds a mesh's devices, projects,
+// subscriptions and access. Its state is a function of the set of claims applied, in any order and with any
 // repetition. It opens no file or socket and reads no clock.
 package catalog
 
@@ -26,6 +26,7 @@ type Catalog struct {
 	subscriptions
 	poolSettings
 	purgeTable
+	accessState
 	// canceledInvites holds the invites that this device has canceled.
 	canceledInvites    map[InviteID]bool
 	credentialsVersion uint64
@@ -64,6 +65,8 @@ func New(self claim.DeviceID, credentials Credentials) (*Catalog, error) {
 		devices: map[claim.DeviceID]*device{}, membership: newMembership(), subscriptions: newSubscriptions(),
 		poolSettings: poolSettings{copySettings: map[claim.ProjectID][]copySetting{}}, purgeTable: newPurgeTable(), canceledInvites: map[InviteID]bool{},
 	}
+	c.restrictedProjects = map[claim.ProjectID]*project{}
+	c.agreement = agreement{remoteDigests: map[claim.DeviceID]AccessDigests{}, accessChanged: make(chan struct{})}
 	c.self = c.ensureDevice(self)
 	c.addRootGrants()
 	c.Apply(claims)
@@ -98,10 +101,12 @@ func (c *Catalog) Apply(claims []*claim.Claim) {
 				c.applyClaim(signed)
 			}
 		}
-		if c.needsEvaluation {
+		hasNewVerdicts := c.needsEvaluation
+		if hasNewVerdicts {
 			c.evaluateGrants()
 			firstAffectedIndex = 0
 		}
+		c.evaluateAccess(hasNewVerdicts)
 		for _, g := range c.orderedGrants[firstAffectedIndex:] {
 			c.recordMembership(c.devices[g.Device])
 		}

@@ -26,6 +26,9 @@ const (
 	CopiesChanged
 	// PurgesChanged reports a new purge or cancel.
 	PurgesChanged
+	// AccessChanged reports that roles in Project, or its access digest, may have changed. A SubscriptionChanged
+	// for this device accompanies it.
+	AccessChanged
 )
 
 // Change is one change of the catalog.
@@ -35,7 +38,7 @@ type Change struct {
 	// Claim and Author are set for AdmissionAdded, RevocationAdded and RecoveryAdded.
 	Claim  blob.Ref
 	Author claim.DeviceID
-	// Project is set for SubscriptionChanged and CopiesChanged.
+	// Project is set for SubscriptionChanged, CopiesChanged and AccessChanged.
 	Project claim.ProjectID
 }
 

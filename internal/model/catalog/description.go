@@ -8,10 +8,13 @@ import (
 )
 
 // DescribeSharedChange describes an applied claim that concerns more than its author and this device: an admission,
-// a revocation, a purge, a cancel of a purge or a setting of copies. It returns "" for any other.
+// a revocation, a purge, a cancel of a purge, or a setting of copies or access. It returns "" for any other.
 func (c *Catalog) DescribeSharedChange(signed *claim.Claim) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	if hasAccessSetting(signed) {
+		return c.formatDevice(signed.Author) + " changes the access to a project"
+	}
 	key := getMembershipKey(signed)
 	if key == "" {
 		return ""

@@ -20,6 +20,7 @@ type Device struct {
 	Name            string
 	MemberName      string
 	IsAdministrator bool
+	IsGuest         bool
 	IsRevoked       bool
 	// Admission is the ref of the admission that the other fields describe.
 	Admission blob.Ref
@@ -28,7 +29,7 @@ type Device struct {
 	AdmissionTime time.Time
 }
 
-// WasAdmitted reports whether claims by id are valid: it was ever admitted, or is the recovery key. An administrator's
+// WasAdmitted reports whether id can be the author of valid claims: it was ever admitted, or is the recovery key. An administrator's
 // revocation stands in for an admission that every device has lost. The result never changes from true to false.
 func (c *Catalog) WasAdmitted(id claim.DeviceID) bool {
 	c.mutex.RLock()
@@ -38,7 +39,8 @@ func (c *Catalog) WasAdmitted(id claim.DeviceID) bool {
 
 func (c *Catalog) wasAdmittedLocked(id claim.DeviceID) bool {
 	entry := c.devices[id]
-	return (entry != nil && len(entry.grants) > 0) || id == c.mesh.RecoveryKey || slices.ContainsFunc(c.revocationsByTarget[id], c.isByAdministrator)
+	return (entry != nil && len(entry.grants) > 0) || id == c.mesh.RecoveryKey ||
+		slices.ContainsFunc(c.revocationsByTarget[id], func(r *revocation) bool { return c.isByAdministrator(r.origin) })
 }
 
 // IsRevoked reports whether id is known to be no member. That is not so if its admission is lost and a recovery has
@@ -50,7 +52,9 @@ func (c *Catalog) IsRevoked(id claim.DeviceID) bool {
 		return !entry.isMember()
 	}
 	return len(c.recoveriesByTarget[id]) > 0 ||
-		slices.ContainsFunc(c.revocationsByTarget[id], func(r *revocation) bool { return c.isByAdministrator(r) && !c.grants[r.authority].isVoidFor(r.ref) })
+		slices.ContainsFunc(c.revocationsByTarget[id], func(r *revocation) bool {
+			return c.isByAdministrator(r.origin) && !c.grants[r.authority].isVoidFor(r.ref)
+		})
 }
 
 // ListUnadmittedAuthors returns, in order of id, the devices whose subscriptions are stored but whose admission is lost.
@@ -81,7 +85,7 @@ func (c *Catalog) GetDevice(id claim.DeviceID) (Device, bool) {
 	if entry == nil || len(entry.grants) == 0 {
 		return Device{}, false
 	}
-	return slices.MinFunc(entry.grants, compareGrants).describeDevice(), true
+	return entry.describe(), true
 }
 
 // ListDevices returns every device that was ever admitted, ordered by member, name and id.
@@ -95,7 +99,7 @@ func (c *Catalog) listDevicesLocked() []Device {
 	devices := make([]Device, 0, len(c.devices))
 	for _, entry := range c.devices {
 		if len(entry.grants) > 0 {
-			devices = append(devices, slices.MinFunc(entry.grants, compareGrants).describeDevice())
+			devices = append(devices, entry.describe())
 		}
 	}
 	return sortDevices(devices)
@@ -153,10 +157,13 @@ func (c *Catalog) FindDevice(text string) (Device, error) {
 	}
 }
 
+// describe needs a device that has an admission.
+func (d *device) describe() Device { return slices.MinFunc(d.grants, compareGrants).describeDevice() }
+
 func (g *grant) describeDevice() Device {
 	described := Device{
 		ID: g.Device, Name: g.DeviceName, MemberName: g.MemberName,
-		IsAdministrator: g.IsAdministrator, IsRevoked: !g.isInForce(), Admission: g.ref, Issuer: g.author,
+		IsAdministrator: g.IsAdministrator, IsGuest: g.IsGuest, IsRevoked: !g.isInForce(), Admission: g.ref, Issuer: g.author,
 	}
 	if g.parent != nil {
 		described.AdmissionTime = time.Unix(0, g.timestamp).UTC()
@@ -170,6 +177,7 @@ func compareGrants(a, b *grant) int {
 	return cmp.Or(
 		orderTrueFirst(a.isInForce(), b.isInForce()),
 		orderTrueFirst(a.IsAdministrator, b.IsAdministrator),
+		orderTrueFirst(!a.IsGuest, !b.IsGuest),
 		orderTrueFirst(a.parent == nil || a.parent.IsAdministrator, b.parent == nil || b.parent.IsAdministrator),
 		cmp.Compare(a.depth, b.depth),
 		cmp.Compare(b.timestamp, a.timestamp),

@@ -24,7 +24,7 @@ func (c *Catalog) listRemovableLocked(memberName string) ([]Device, error) {
 	devices := slices.DeleteFunc(c.listPartlyRevokedLocked(), func(d Device) bool { return d.MemberName != memberName })
 	for _, entry := range c.devices {
 		if entry.isMember() && c.isDeviceOfMember(entry, memberName) {
-			devices = append(devices, slices.MinFunc(entry.grants, compareGrants).describeDevice())
+			devices = append(devices, entry.describe())
 		}
 	}
 	if len(devices) == 0 {
@@ -90,7 +90,7 @@ func (c *Catalog) ListMemberRemovals(memberName string) (refs []blob.Ref) {
 	defer c.mutex.RUnlock()
 	for _, revocations := range c.revocationsByTarget {
 		for _, r := range revocations {
-			if r.removedMember == memberName && c.isByAdministrator(r) && !c.grants[r.authority].isVoidFor(r.ref) {
+			if r.removedMember == memberName && c.isByAdministrator(r.origin) && !c.grants[r.authority].isVoidFor(r.ref) {
 				refs = append(refs, r.ref)
 			}
 		}

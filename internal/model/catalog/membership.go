@@ -32,10 +32,10 @@ type membership struct {
 	orphans map[blob.Ref]map[blob.Ref]*grant
 
 	revocationsByTarget map[claim.DeviceID][]*revocation
-	// revokingAuthorities holds the refs of the grants that revocations name as their authority.
-	revokingAuthorities map[blob.Ref]bool
-	recoveries          map[blob.Ref]*recovery
-	recoveriesByTarget  map[claim.DeviceID][]*recovery
+	// awaitedAuthorities holds the refs of the grants that revocations and access settings name as their authority.
+	awaitedAuthorities map[blob.Ref]bool
+	recoveries         map[blob.Ref]*recovery
+	recoveriesByTarget map[claim.DeviceID][]*recovery
 
 	needsEvaluation bool
 }
@@ -94,7 +94,7 @@ func newMembership() membership {
 		grants:              map[blob.Ref]*grant{},
 		orphans:             map[blob.Ref]map[blob.Ref]*grant{},
 		revocationsByTarget: map[claim.DeviceID][]*revocation{},
-		revokingAuthorities: map[blob.Ref]bool{},
+		awaitedAuthorities:  map[blob.Ref]bool{},
 		recoveries:          map[blob.Ref]*recovery{},
 		recoveriesByTarget:  map[claim.DeviceID][]*recovery{},
 	}
@@ -110,7 +110,7 @@ func (g *grant) isVoidFor(claimRef blob.Ref) bool {
 }
 
 func (g *grant) canAdmit(memberName string, isAdministrator bool) bool {
-	return g.IsAdministrator || (memberName == g.MemberName && !isAdministrator)
+	return g.IsAdministrator || (memberName == g.MemberName && !isAdministrator && !g.IsGuest)
 }
 
 func (g *grant) canRevoke(target *grant) bool {
@@ -182,7 +182,7 @@ func (c *Catalog) insertGrant(linked *grant) {
 	entry := c.ensureDevice(linked.Device)
 	entry.grants = append(entry.grants, linked)
 	c.recordChange(Change{Kind: AdmissionAdded, Device: linked.Device, Claim: linked.ref, Author: linked.author})
-	c.needsEvaluation = c.needsEvaluation || c.revokingAuthorities[linked.ref]
+	c.needsEvaluation = c.needsEvaluation || c.awaitedAuthorities[linked.ref]
 	for _, orphan := range c.orphans[linked.ref] {
 		if c.linkGrant(orphan, linked) {
 			c.insertGrant(orphan)
@@ -198,7 +198,7 @@ func (c *Catalog) applyRevocation(signed *claim.Claim) {
 		return
 	}
 	c.revocationsByTarget[target] = append(c.revocationsByTarget[target], decoded)
-	c.revokingAuthorities[decoded.authority] = true
+	c.awaitedAuthorities[decoded.authority] = true
 	c.recordChange(Change{Kind: RevocationAdded, Device: target, Claim: signed.Ref, Author: signed.Author})
 	c.needsEvaluation = true
 }
@@ -276,7 +276,7 @@ func (m *membership) getScope(r *revocation, target *grant) scope {
 	}
 }
 
-func (m *membership) isByAdministrator(r *revocation) bool {
-	authority := m.grants[r.authority]
-	return authority != nil && authority.Device == r.author && authority.IsAdministrator
+func (m *membership) isByAdministrator(o origin) bool {
+	authority := m.grants[o.authority]
+	return authority != nil && authority.Device == o.author && authority.IsAdministrator
 }

@@ -20,6 +20,7 @@ const (
 	keyKeepAll   claim.Key = "keep_all"
 	// keySubscribeIfExists has the value of keySubscribe, but does not create the project.
 	keySubscribeIfExists claim.Key = "subscribe_if_exists"
+	keyAccess            claim.Key = "access"
 	// These are also the only operations of their claims.
 	keyHost         claim.Key = "host"
 	keyCopies       claim.Key = "copies"
@@ -37,6 +38,8 @@ type Admission struct {
 	DeviceName      string
 	MemberName      string
 	IsAdministrator bool
+	// IsGuest gives the device access only by grants, and no right to admit.
+	IsGuest bool
 }
 
 // getMembershipKey returns the key of a claim's only operation, or "" if it has more or none.
@@ -49,7 +52,10 @@ func getMembershipKey(signed *claim.Claim) claim.Key {
 
 func encodeAdmission(authority blob.Ref, admission Admission) claim.Operation {
 	value := codec.AppendBytes(codec.AppendBytes(authority[:], admission.DeviceName), admission.MemberName)
-	return claim.Operation{Permanode: blob.Ref(admission.Device), Key: keyAdmit, Value: codec.AppendBool(value, admission.IsAdministrator)}
+	if value = codec.AppendBool(value, admission.IsAdministrator); admission.IsGuest {
+		value = codec.AppendBool(value, true)
+	}
+	return claim.Operation{Permanode: blob.Ref(admission.Device), Key: keyAdmit, Value: value}
 }
 
 // decodeAdmission returns a grant that is not yet linked to its parent.
@@ -63,8 +69,9 @@ func decodeAdmission(signed *claim.Claim) (decoded *grant, isValid bool) {
 		DeviceName:      readName(decoder),
 		MemberName:      readName(decoder),
 		IsAdministrator: decoder.ReadBool(),
+		IsGuest:         decoder.Len() > 0 && decoder.ReadBool(),
 	}}
-	return decoded, decoder.Finish() == nil
+	return decoded, decoder.Finish() == nil && (!decoded.IsAdministrator || !decoded.IsGuest)
 }
 
 func encodeRevocation(authority blob.Ref, target claim.DeviceID, retained []blob.Ref) claim.Operation {
@@ -137,15 +144,19 @@ func readRefSet(decoder *codec.Decoder) refSet {
 	return refs
 }
 
-// IsOrder reports whether body is a purge, its cancel or a setting of copies, which is meant for the other devices.
+// IsOrder reports whether body is a purge, its cancel, or a setting of copies or access, which is meant for the other devices.
 func IsOrder(body claim.Body) bool {
 	return slices.ContainsFunc(body.Operations, func(o claim.Operation) bool {
-		return o.Key == keyPurge || o.Key == keyCancelPurge || o.Key == keyCopies
+		return o.Key == keyPurge || o.Key == keyCancelPurge || o.Key == keyCopies || o.Key == keyAccess
 	})
 }
 
-// IsMembershipClaim reports whether a catalog claim is an admission, a revocation or a recovery statement.
+// IsMembershipClaim reports whether a catalog claim is an admission, a revocation or a recovery statement, or sets access.
 func IsMembershipClaim(signed *claim.Claim) bool {
 	key := getMembershipKey(signed)
-	return key == keyAdmit || key == keyRevoke || key == keyRecover
+	return key == keyAdmit || key == keyRevoke || key == keyRecover || hasAccessSetting(signed)
+}
+
+func hasAccessSetting(signed *claim.Claim) bool {
+	return slices.ContainsFunc(signed.Operations, func(o claim.Operation) bool { return o.Key == keyAccess })
 }

@@ -180,8 +180,8 @@ func (c *Catalog) ListHosts() (hosts []Host) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, entry := range c.hostDevices {
-		if entry.isMember() && entry.hosting.IsHost() {
-			hosts = append(hosts, Host{slices.MinFunc(entry.grants, compareGrants).describeDevice(), entry.hosting.Hosting})
+		if entry.isMember() && entry.hosting.IsHost() && !entry.isGuest() {
+			hosts = append(hosts, Host{entry.describe(), entry.hosting.Hosting})
 		}
 	}
 	slices.SortFunc(hosts, func(a, b Host) int { return a.ID.Compare(b.ID) })
@@ -257,14 +257,15 @@ func (c *Catalog) getCopyCountLocked(id claim.ProjectID) int {
 	return DefaultCopyCount
 }
 
-// GetCopyCount returns a project's setting for the number of copies in the pool, and the number of hosts that accept or serve it.
+// GetCopyCount returns a project's setting for the number of copies in the pool, and the number of hosts with access
+// that accept or serve it.
 func (c *Catalog) GetCopyCount(id claim.ProjectID) (copyCount, hostCount int) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	copyCount = c.getCopyCountLocked(id)
 	if entry := c.projects[id]; entry != nil {
 		for _, host := range c.hostDevices {
-			if (entry.isServedBy(host) || entry.isAcceptedBy(host)) && host.isMember() {
+			if (entry.isServedBy(host) || entry.isAcceptedBy(host)) && host.isMember() && c.hasRole(host, entry) {
 				hostCount++
 			}
 		}
@@ -280,6 +281,10 @@ func (c *Catalog) GetPooledCopyCount(id claim.ProjectID) int {
 	return 0
 }
 
-func (p *project) isServedBy(host *device) bool { return host.hosting.Served.Contains(p.name) }
+func (p *project) isServedBy(host *device) bool {
+	return host.hosting.Served.Contains(p.name) && !host.isGuest()
+}
 
-func (p *project) isAcceptedBy(host *device) bool { return host.hosting.Accepted.Contains(p.name) }
+func (p *project) isAcceptedBy(host *device) bool {
+	return host.hosting.Accepted.Contains(p.name) && !host.isGuest()
+}

@@ -12,7 +12,7 @@ import (
 
 // BuildProvisionalSubscriptions is BuildSubscriptions, but creates no project.
 func (c *Catalog) BuildProvisionalSubscriptions(names []string, mode Mode, now time.Time) []claim.Body {
-	operations := encodeSubscriptions(names, mode)
+	operations := c.encodeOwnSubscriptions(names, mode)
 	for index, name := range names {
 		if known, isKnown := c.GetProject(claim.ComputeProjectID(c.meshID, name)); !isKnown || known.IsProvisional {
 			operations[index].Key = keySubscribeIfExists
@@ -58,5 +58,11 @@ func (c *Catalog) isListed(entry *project) bool {
 }
 
 func (c *Catalog) describeProject(id claim.ProjectID, entry *project) Project {
-	return Project{ID: id, Name: entry.name, Mode: entry.getMode(c.self), OwnMode: entry.getOwnMode(c.self), IsHosted: entry.isServedBy(c.self), IsProvisional: !entry.exists}
+	described := Project{
+		ID: id, Name: entry.name, IsProvisional: !entry.exists, IsPrivate: entry.access.isPrivate, Role: c.computeRole(c.self, &entry.access),
+	}
+	if c.isSubscriptionInForce(c.self, id, entry) {
+		described.Mode, described.OwnMode, described.IsHosted = entry.getMode(c.self), entry.getOwnMode(c.self), entry.isServedBy(c.self)
+	}
+	return described
 }

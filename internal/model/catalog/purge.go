@@ -51,12 +51,12 @@ type purgeClaim struct {
 type purgeTable struct {
 	purges          map[blob.Ref]*purgeClaim
 	purgesByProject map[claim.ProjectID][]*purgeClaim
-	// cancels maps the id of a purge, which may not have arrived, to the least author of its cancels.
-	cancels map[blob.Ref]claim.DeviceID
+	// cancels maps the id of a purge, which may not have arrived, to the authors of its cancels, in order of id.
+	cancels map[blob.Ref][]claim.DeviceID
 }
 
 func newPurgeTable() purgeTable {
-	return purgeTable{purges: map[blob.Ref]*purgeClaim{}, purgesByProject: map[claim.ProjectID][]*purgeClaim{}, cancels: map[blob.Ref]claim.DeviceID{}}
+	return purgeTable{purges: map[blob.Ref]*purgeClaim{}, purgesByProject: map[claim.ProjectID][]*purgeClaim{}, cancels: map[blob.Ref][]claim.DeviceID{}}
 }
 
 // BuildPurge returns the claim body of a purge, if this device is an administrator.
@@ -73,7 +73,7 @@ func (c *Catalog) BuildPurge(order PurgeOrder, now time.Time) (claim.Body, error
 	return c.buildBody(now.UnixNano(), claim.Operation{Permanode: blob.Ref(order.Project), Key: keyPurge, Value: appendRefs(value, order.Lists)}), nil
 }
 
-// BuildPurgeCancel returns the claim body that cancels a purge. Every device may write one, because it can only keep data.
+// BuildPurgeCancel returns the claim body that cancels a purge. Every device but a guest's may write one, because it can only keep data.
 func (c *Catalog) BuildPurgeCancel(id blob.Ref, now time.Time) claim.Body {
 	return c.buildBody(now.UnixNano(), claim.Operation{Permanode: id, Key: keyCancelPurge, Value: []byte{}})
 }
@@ -94,10 +94,20 @@ func (c *Catalog) applyPurge(signed *claim.Claim) {
 
 func (c *Catalog) applyPurgeCancel(signed *claim.Claim) {
 	id := signed.Operations[0].Permanode
-	if previous, isCanceled := c.cancels[id]; !isCanceled || signed.Author.Compare(previous) < 0 {
-		c.cancels[id] = signed.Author
+	if index, isKnown := slices.BinarySearchFunc(c.cancels[id], signed.Author, claim.DeviceID.Compare); !isKnown {
+		c.cancels[id] = slices.Insert(c.cancels[id], index, signed.Author)
 		c.recordChange(Change{Kind: PurgesChanged, Claim: signed.Ref, Author: signed.Author})
 	}
+}
+
+// findCancelAuthor returns the least author of a purge's cancels that is no guest.
+func (c *Catalog) findCancelAuthor(id blob.Ref) (_ claim.DeviceID, hasCancel bool) {
+	for _, author := range c.cancels[id] {
+		if !c.devices[author].isGuest() {
+			return author, true
+		}
+	}
+	return claim.DeviceID{}, false
 }
 
 // describePurge reports false for nil, and for a claim that was not written under an administrator's admission.
@@ -109,7 +119,7 @@ func (c *Catalog) describePurge(p *purgeClaim) (Purge, bool) {
 	if authority == nil || authority.Device != p.author || !authority.IsAdministrator || authority.ref.IsZero() {
 		return Purge{}, false
 	}
-	canceledBy, hasCancel := c.cancels[p.ref]
+	canceledBy, hasCancel := c.findCancelAuthor(p.ref)
 	return Purge{
 		PurgeOrder: p.PurgeOrder, ID: p.ref, Author: p.author, Time: time.Unix(0, p.timestamp).UTC(),
 		IsCanceled: hasCancel || !c.isAuthorityInForce(authority, p.ref), CanceledBy: canceledBy,
@@ -159,7 +169,7 @@ func (c *Catalog) ComputeCancelDigest(project claim.ProjectID) (digest blob.Ref)
 // listRetainedPurges returns the purges by author that isRetained accepts.
 func (c *Catalog) listRetainedPurges(author claim.DeviceID, isRetained func(id blob.Ref) bool) (refs []blob.Ref) {
 	for id, p := range c.purges {
-		_, hasCancel := c.cancels[id]
+		_, hasCancel := c.findCancelAuthor(id)
 		if _, isValid := c.describePurge(p); (isValid || c.grants[p.authority] == nil) && p.author == author && !hasCancel && isRetained(id) {
 			refs = append(refs, id)
 		}

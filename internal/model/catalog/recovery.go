@@ -39,6 +39,7 @@ func (c *Catalog) BuildRecovery(options RecoveryOptions, now time.Time) (claim.B
 	}
 	options.Trusted = append(slices.Clone(options.Trusted), c.self.id)
 	retained := slices.Concat(c.selectRetainedAdmissions(options), c.selectRetainedRevocations(options), c.listCopySettingsBefore(options.Device, options.Since))
+	retained = append(retained, c.listAccessSettingsBefore(options.Device, options.Since)...)
 	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.TrustedPurges[id] })...)
 	if len(retained) > maxRetainedCount {
 		return claim.Body{}, Effect{}, errcode.TooLarge.Errorf("the recovery would keep %d admissions and revocations in force; the limit is %d: "+
@@ -100,7 +101,7 @@ func (c *Catalog) BuildPromotion(now time.Time) claim.Body {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	admission := c.selectOwnGrant().Admission
-	admission.IsAdministrator = true
+	admission.IsAdministrator, admission.IsGuest = true, false
 	return c.buildBody(now.UnixNano(), encodeAdmission(blob.Ref{}, admission))
 }
 

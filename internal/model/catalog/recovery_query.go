@@ -24,7 +24,7 @@ const (
 	maxAnswerSize = 8 << 20
 )
 
-// listEarlierClaims returns the revocations, admissions and settings of copies by author that are dated before cutoff,
+// listEarlierClaims returns the revocations, admissions and settings of copies and access by author that are dated before cutoff,
 // and the admissions of author by the recovery key, under which it may have written them.
 func (c *Catalog) listEarlierClaims(author claim.DeviceID, cutoff time.Time) (refs []blob.Ref) {
 	c.mutex.RLock()
@@ -49,7 +49,7 @@ func (c *Catalog) listEarlierClaims(author claim.DeviceID, cutoff time.Time) (re
 			addClaim(setting.origin)
 		}
 	}
-	return refs
+	return append(refs, c.listAccessSettingsBefore(author, cutoff)...)
 }
 
 // isEarlierClaim reports whether listEarlierClaims selects signed for options.
@@ -58,7 +58,8 @@ func (c *Catalog) isEarlierClaim(signed *claim.Claim, options RecoveryOptions) b
 	if signed.Author == c.mesh.RecoveryKey {
 		return key == keyAdmit && claim.DeviceID(signed.Operations[0].Permanode) == options.Device
 	}
-	return signed.Author == options.Device && (key == keyAdmit || key == keyRevoke || key == keyCopies) && origin{timestamp: signed.Timestamp}.isBefore(options.Since)
+	isRetainable := key == keyAdmit || key == keyRevoke || key == keyCopies || hasAccessSetting(signed)
+	return signed.Author == options.Device && isRetainable && origin{timestamp: signed.Timestamp}.isBefore(options.Since)
 }
 
 // encodeSignedQuery returns the bytes that the recovery key signs. They name the requester, so that no other device can replay the query.

@@ -48,7 +48,7 @@ func (c *Catalog) buildRevocationLocked(options RevocationOptions, now time.Time
 				"so it can only revoke devices of member %q", g.DeviceName, g.MemberName, authority.MemberName)
 		}
 	}
-	retained := c.listCopySettingsBefore(options.Device, options.Since)
+	retained := slices.Concat(c.listCopySettingsBefore(options.Device, options.Since), c.listAccessSettingsBefore(options.Device, options.Since))
 	retained = append(retained, c.listRetainedPurges(options.Device, func(id blob.Ref) bool { return options.Since.IsZero() || options.TrustedPurges[id] })...)
 	known := slices.Clone(c.orderedGrants)
 	if len(target.grants) == 0 { // Its admission may yet arrive, with a device that it admitted.

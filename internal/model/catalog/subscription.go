@@ -33,6 +33,8 @@ type subscriptions struct {
 	ownClaims          map[claim.ProjectID][]byte
 	latestOwnTimestamp int64
 	hidesProvisional   bool
+	// heldProjects holds the projects of which this device has claims.
+	heldProjects map[claim.ProjectID]bool
 }
 
 type project struct {
@@ -40,22 +42,35 @@ type project struct {
 	// exists is false while all subscriptions are provisional.
 	exists        bool
 	subscriptions map[*device]subscription
+	settings      accessSettings
+	// access is the result of settings, unless needsEvaluation is set.
+	access          accessTable
+	needsEvaluation bool
 }
 
 // subscription is a last-writer-wins register. At equal timestamps the mode that holds more wins.
 type subscription struct {
 	timestamp int64
 	mode      Mode
+	// hasCreated is set if any subscription of the device, current or not, would create the project.
+	hasCreated bool
 }
 
 func newSubscriptions() subscriptions {
 	return subscriptions{
 		projects: map[claim.ProjectID]*project{}, ownClaims: map[claim.ProjectID][]byte{}, latestOwnTimestamp: math.MinInt64,
+		heldProjects: map[claim.ProjectID]bool{},
 	}
 }
 
 func (s subscription) isAfter(other subscription) bool {
 	return cmp.Or(cmp.Compare(s.timestamp, other.timestamp), cmp.Compare(s.mode, other.mode)) > 0
+}
+
+// isSubscriptionInForce reports whether a device's subscription to a project counts. That needs a role, except that
+// this device stays subscribed to what it holds.
+func (c *Catalog) isSubscriptionInForce(subscriber *device, id claim.ProjectID, p *project) bool {
+	return c.hasRole(subscriber, p) || (subscriber == c.self && c.heldProjects[id])
 }
 
 // getMode is getOwnMode, except that a host follows the projects that it serves.
@@ -66,7 +81,7 @@ func (p *project) getMode(subscriber *device) Mode {
 	return ModeFollow
 }
 
-// getOwnMode returns the later of the device's subscription to p and its keep-all operation, ignoring revocation.
+// getOwnMode returns the later of the device's subscription to p and its keep-all operation, ignoring revocation and access.
 func (p *project) getOwnMode(subscriber *device) Mode {
 	explicit, isSet := p.subscriptions[subscriber]
 	if subscriber.keepAll.mode == ModeKeep && (!isSet || subscriber.keepAll.isAfter(explicit)) {
@@ -88,6 +103,8 @@ func (c *Catalog) applySubscriptions(signed *claim.Claim) {
 			isCurrent = c.setKeepAll(author, signed.Timestamp)
 		case keySubscribe, keySubscribeIfExists:
 			projectID, isCurrent, isCreated = c.setSubscription(author, signed.Timestamp, operation)
+		case keyAccess:
+			c.applyAccessSetting(signed, operation)
 		}
 		if isCurrent && author == c.self {
 			c.ownClaims[projectID] = ownData
@@ -119,10 +136,12 @@ func (c *Catalog) setSubscription(author *device, timestamp int64, operation cla
 	if !entry.exists && operation.Key == keySubscribe {
 		entry.exists, isCreated = true, true
 	}
+	previous, isSet := entry.subscriptions[author]
 	updated := subscription{timestamp: timestamp, mode: mode}
-	if previous, isSet := entry.subscriptions[author]; isSet && !updated.isAfter(previous) {
-		return id, false, isCreated
+	if isCurrent = !isSet || updated.isAfter(previous); !isCurrent {
+		updated = previous
 	}
+	updated.hasCreated = previous.hasCreated || operation.Key == keySubscribe
 	entry.subscriptions[author] = updated
-	return id, true, isCreated
+	return id, isCurrent, isCreated
 }

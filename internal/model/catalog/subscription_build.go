@@ -9,7 +9,18 @@ import (
 // BuildSubscriptions returns the claim bodies that set their author's subscription to the projects with
 // the given normalized names. It returns one body unless they exceed the size of a claim.
 func (c *Catalog) BuildSubscriptions(names []string, mode Mode, now time.Time) []claim.Body {
-	return c.packOperations(encodeSubscriptions(names, mode), now)
+	return c.packOperations(c.encodeOwnSubscriptions(names, mode), now)
+}
+
+// encodeOwnSubscriptions does not state that a project was open if it is known to have been private.
+func (c *Catalog) encodeOwnSubscriptions(names []string, mode Mode) []claim.Operation {
+	operations := encodeSubscriptions(names, mode)
+	for index, name := range names {
+		if c.WasEverPrivate(claim.ComputeProjectID(c.meshID, name)) {
+			operations[index].Key = keySubscribeIfExists
+		}
+	}
+	return operations
 }
 
 func (c *Catalog) packOperations(operations []claim.Operation, now time.Time) []claim.Body {
@@ -37,7 +48,7 @@ func (c *Catalog) BuildFollowAfterDrop(id claim.ProjectID) (_ claim.Body, isDrop
 	}
 	drop, isSet := entry.subscriptions[c.self]
 	operation := encodeSubscription(entry.name, ModeFollow)
-	if !entry.exists {
+	if !entry.exists || entry.access.wasPrivate {
 		operation.Key = keySubscribeIfExists
 	}
 	return c.buildBody(drop.timestamp, operation), isSet && entry.getOwnMode(c.self) == ModeNone

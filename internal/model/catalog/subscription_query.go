@@ -29,6 +29,9 @@ type Project struct {
 	IsHosted bool
 	// IsProvisional is set if the project is not known to exist.
 	IsProvisional bool
+	IsPrivate     bool
+	// Role is this device's.
+	Role Role
 }
 
 // IsSubscriptionAfter reports whether this device's subscription to a project is dated after limit.
@@ -40,7 +43,7 @@ func (c *Catalog) IsSubscriptionAfter(id claim.ProjectID, limit time.Time) bool 
 }
 
 // GetMode returns a device's subscription to a project. Every member keeps the catalog project, and a
-// revoked device subscribes to nothing.
+// revoked device subscribes to nothing. Another device subscribes only while it has a role.
 func (c *Catalog) GetMode(deviceID claim.DeviceID, projectID claim.ProjectID) Mode {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -51,30 +54,51 @@ func (c *Catalog) GetMode(deviceID claim.DeviceID, projectID claim.ProjectID) Mo
 	if projectID == c.projectID {
 		return ModeKeep
 	}
-	if entry := c.projects[projectID]; entry != nil {
+	if entry := c.projects[projectID]; entry != nil && c.isSubscriptionInForce(subscriber, projectID, entry) {
 		return entry.getMode(subscriber)
 	}
 	return ModeNone
 }
 
-// GetLastMode is GetMode for a project other than the catalog, except that it ignores a revocation of the device.
+// GetLastMode is GetMode for a project other than the catalog, except that it ignores a revocation of the device
+// and the end of its access.
 func (c *Catalog) GetLastMode(deviceID claim.DeviceID, projectID claim.ProjectID) Mode {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if subscriber, entry := c.devices[deviceID], c.projects[projectID]; subscriber != nil && entry != nil {
+	if subscriber, entry := c.devices[deviceID], c.projects[projectID]; subscriber != nil && entry != nil && entry.hasEverHadRole(subscriber, RoleRead) {
 		return entry.getMode(subscriber)
 	}
 	return ModeNone
 }
 
-// ListSubscribers returns the unrevoked subscribers of a project, including this device, in no particular order.
+// ListSubscribers returns the unrevoked subscribers of a project that have a role in it, including this device, in no
+// particular order.
 func (c *Catalog) ListSubscribers(projectID claim.ProjectID) []Subscriber {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	entry := c.projects[projectID]
+	return c.listSubscribersLocked(projectID, func(subscriber *device) bool { return projectID == c.projectID || c.hasRole(subscriber, entry) })
+}
+
+// ListFormerSubscribers returns the unrevoked subscribers of a project whose access has ended, in no particular order.
+// They count as no copy, but may still hold content.
+func (c *Catalog) ListFormerSubscribers(projectID claim.ProjectID) []Subscriber {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.restrictedProjects[projectID]
+	if entry == nil {
+		return nil
+	}
+	return c.listSubscribersLocked(projectID, func(subscriber *device) bool {
+		return !c.hasRole(subscriber, entry) && entry.hasEverHadRole(subscriber, RoleRead)
+	})
+}
+
+func (c *Catalog) listSubscribersLocked(projectID claim.ProjectID, isSelected func(*device) bool) []Subscriber {
 	var subscribers []Subscriber
 	entry := c.projects[projectID]
 	addSubscriber := func(subscriber *device, mode Mode) {
-		if mode != ModeNone && subscriber.isMember() {
+		if mode != ModeNone && subscriber.isMember() && isSelected(subscriber) {
 			isHost := entry != nil && entry.isServedBy(subscriber)
 			subscribers = append(subscribers, Subscriber{
 				Device: subscriber.id, Mode: mode, IsHost: isHost, IsHostOnly: isHost && entry.getOwnMode(subscriber) == ModeNone,
@@ -111,7 +135,7 @@ func (c *Catalog) ListSubscriptions() map[claim.ProjectID]Mode {
 	defer c.mutex.RUnlock()
 	modes := map[claim.ProjectID]Mode{c.projectID: ModeKeep}
 	for id, entry := range c.projects {
-		if mode := entry.getMode(c.self); mode != ModeNone && c.isListed(entry) {
+		if mode := entry.getMode(c.self); mode != ModeNone && c.isListed(entry) && c.isSubscriptionInForce(c.self, id, entry) {
 			modes[id] = mode
 		}
 	}

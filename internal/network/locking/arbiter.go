@@ -42,7 +42,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []
 	if err != nil || len(decoded.Permanodes) == 0 || max(len(decoded.Permanodes), len(decoded.Queried)) > maxRequestRefCount {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed, or has more than %d permanodes or claims", len(data), maxRequestRefCount)
 	}
-	if err := s.options.Catalog.CheckAccess(remote, claim.ProjectID(decoded.Project)); err != nil {
+	if err := s.options.Catalog.WaitForAccess(ctx, remote, claim.ProjectID(decoded.Project)); err != nil {
 		return nil, err
 	}
 	state, err := s.answerRequest(ctx, remote, decoded)

@@ -47,7 +47,7 @@ func (t *topology) handleCatalogChanges(changes []catalog.Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, change := range changes {
-		affectsOneProject := change.Kind == catalog.SubscriptionChanged || change.Kind == catalog.CopiesChanged
+		affectsOneProject := change.Kind == catalog.SubscriptionChanged || change.Kind == catalog.CopiesChanged || change.Kind == catalog.AccessChanged
 		if !affectsOneProject || change.Project == t.engine.options.Catalog.ProjectID() {
 			for id := range t.groupStates {
 				t.invalidateProjectLocked(id)
