@@ -136,7 +136,8 @@ func (q *Downloader) trackJobLocked(added job) *download {
 			d.retryCount = watchRepeatRetryCount
 		}
 		d.getPool().trackedCount++
-		d.awaitPushLocked(added.pushWait.Delay)
+		_, blockTimeout := q.pusher.GetProgress(added.key.toPushKey()) // A push may start before its claim arrives.
+		d.awaitPushLocked(max(added.pushWait.Delay, blockTimeout))
 		d.requestPlanLocked()
 		return d
 	}

@@ -67,6 +67,32 @@ func TestDownloadLimitCausesNoRepeatedRequests(t *testing.T) {
 	}
 }
 
+func TestPushThatPrecedesItsClaimIsNotPulled(t *testing.T) {
+	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+		const size, typeClaims = 1_500_000, 0x02
+		author, laptop, project, data := mesh.Nodes[0], mesh.Nodes[2], mesh.CreateProject("film"), testutil.GenerateBytes(1, size)
+		withoutClaims := slowestPath
+		withoutClaims.Filter = func(message []byte) []byte {
+			if message[0] == typeClaims {
+				return nil
+			}
+			return message
+		}
+		setPaths := func(path simtest.Conditions) {
+			mesh.SetConditions(author, laptop, path)
+			mesh.SetConditions(mesh.Nodes[1], laptop, path)
+		}
+		setPaths(withoutClaims)
+		initialBytes := laptop.ReceivedBytes()
+		author.PutFile(project, "clip", data)
+		mesh.Advance(time.Second)
+		setPaths(slowestPath) // The next exchange brings the claim, long before the last block.
+		mesh.Advance(3 * time.Minute)
+		laptop.WaitForFile(0, project, "clip", data)
+		requireAtMost(t, "received bytes", size*105/100, laptop.ReceivedBytes()-initialBytes)
+	})
+}
+
 func TestRangeTimesOutOnlyIfNothingArrives(t *testing.T) {
 	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
 		keeper, follower, project := mesh.Nodes[0], mesh.Nodes[1], createFollowedProject(mesh)
