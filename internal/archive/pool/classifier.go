@@ -145,6 +145,8 @@ type rowBatch struct {
 	mayHaveErased bool
 	// changed has the open rows that the batch has written.
 	changed []changedTree
+	// isRoutine is set if the planner need not see the batch before its next step.
+	isRoutine bool
 }
 
 type changedTree struct {
@@ -195,8 +197,9 @@ func (b *rowBatch) commitRows(applyLocked func()) error {
 	for _, item := range b.changed {
 		l.changes.addTree(item)
 	}
-	applyLocked()
-	l.changed.Notify()
+	if applyLocked(); !b.isRoutine {
+		l.changed.Notify()
+	}
 	return nil
 }
 

@@ -241,6 +241,7 @@ func (l *ledger) writeRecord(r record, received receivedRecord, heldChange copyT
 	current, batch := l.findLogLocked(r.logKey), l.newRowBatch(l.projects[r.project])
 	defer batch.Close()
 	log := *current
+	batch.isRoutine = r.flags.has(flagRoutine)
 	switch {
 	case r.project == summaryProject:
 	case r.sequence == 1:

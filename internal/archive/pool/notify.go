@@ -33,7 +33,7 @@ func (h *host) startNotifications(ctx context.Context) (nextTime time.Time) {
 	for device, n := range x.neighbors {
 		for key, isRoutine := range appended {
 			switch {
-			case isRoutine && n.takesRoutine(key.project):
+			case isRoutine && h.ledger.isLogOfAny(key, n.takesRoutine):
 				n.addGrown(key, routineTime)
 			case !isRoutine && h.ledger.isLogOfAny(key, n.sharesProject):
 				n.addGrown(key, now)

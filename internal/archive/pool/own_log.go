@@ -155,11 +155,17 @@ func (p *planner) publishSummary() error {
 	difference := max(current.roomBytes-previous.roomBytes, previous.roomBytes-current.roomBytes)
 	// Other hosts may be waiting for this one to take a tree that no longer fits.
 	isAwaitedInVain := current.roomBytes < min(previous.roomBytes, p.scan.largestOpenSize)
-	if !p.own.needsHeartbeat && age < heartbeatInterval && difference <= previous.roomBytes/16 && !isAwaitedInVain && current.link == previous.link {
+	hasChanged := difference > previous.roomBytes/16 || isAwaitedInVain || current.link != previous.link
+	var flags recordFlags
+	switch {
+	case hasChanged || p.own.needsHeartbeat:
+	case age >= heartbeatInterval:
+		flags = flagRoutine
+	default:
 		return nil
 	}
 	p.own.published, p.own.publishTime, p.own.needsHeartbeat = current, time.Now(), false
-	return p.appendRecord(summaryProject, nil, 0, false)
+	return p.appendRecord(summaryProject, nil, flags, false)
 }
 
 func (p *planner) getOwnLog(project projectKey) holdingLog {
@@ -325,6 +331,10 @@ func (p *planner) checkCopies(ctx context.Context) error {
 	if p.checkedLossEpoch == lossEpoch {
 		return nil
 	}
+	p.announceHeld(true)
+	if err := p.publishEntries(); err != nil {
+		return err
+	}
 	for _, plan := range p.plans {
 		err := p.options.Retention.ScanPooled(plan.id, func(root tree.Root) error {
 			err := p.correctRow(plan.id, root, true)
@@ -380,14 +390,14 @@ func (p *planner) resetAnnouncements() error {
 }
 
 // applyHoldChanges announces the holds that have begun or ended. It waits for a running release, whose room must not
-// be offered before it is free.
+// be offered before it is free. The items of a project with unannounced copies stay queued, so that a start announces those.
 func (p *planner) applyHoldChanges() error {
 	if p.release.isRunning {
 		return nil
 	}
-	queue := p.options.Queue
+	queue, isUnannounced := p.options.Queue, p.taking.listUnannouncedProjects()
 	for _, f := range queue.listFeeds() {
-		for hasItems := p.plans[computeProjectKey(f.project)] != nil; hasItems; {
+		for hasItems := p.plans[computeProjectKey(f.project)] != nil && !isUnannounced[f.project]; hasItems; {
 			var err error
 			if hasItems, err = queue.consumePage(f, &f.holds, func(items [][]byte) error { return p.correctRows(f.project, items) }); err != nil {
 				return err

@@ -39,6 +39,8 @@ type projectPlan struct {
 	withoutNeighborTime        time.Duration
 	// coverageRevision is that of the ledger when the classifier was last compared with the group.
 	coverageRevision uint64
+	// routineTime is when routine downloads were last announced.
+	routineTime time.Time
 	groupNeeds
 }
 
@@ -88,11 +90,15 @@ func (p *planner) runSteps(ctx context.Context) {
 			_ = timing.Sleep(ctx, failureDelay)
 		}
 		_ = timing.Sleep(ctx, p.ledger.scaleDelay(minStepInterval))
+		holdsAdded := p.options.Queue.holdsAdded
+		if p.taking.heldCount > 0 {
+			holdsAdded = nil // Most are those of the unannounced copies.
+		}
 		select {
 		case apply := <-p.results:
 			p.applyResults(apply)
 		case <-p.ledger.changed:
-		case <-p.options.Queue.holdsAdded:
+		case <-holdsAdded:
 		case <-time.After(p.getStepInterval()):
 		case <-ctx.Done():
 		}
@@ -120,11 +126,15 @@ func (p *planner) recoverFromError(err error) {
 }
 
 func (p *planner) getStepInterval() time.Duration {
-	hasWork := len(p.taking.downloads)+len(p.taking.queue)+len(p.release.queue)+len(p.handoff.victims) > 0 || p.scan.isRequested
+	hasWork := len(p.taking.downloads)-p.taking.heldCount+len(p.taking.queue)+len(p.release.queue)+len(p.handoff.victims) > 0 || p.scan.isRequested
 	if hasWork && (len(*p.informedProjects.Load()) > 0 || len(p.options.Transport.ListLinks()) > 0) {
 		return busyInterval
 	}
-	return max(busyInterval, min(idleInterval, p.options.RepairAfter/8))
+	interval := min(idleInterval, p.options.RepairAfter/8)
+	if p.taking.heldCount > 0 {
+		interval = min(interval, routineIntervalRatio*p.ledger.getRoutineDelay()/2)
+	}
+	return max(busyInterval, interval)
 }
 
 // runInBackground runs work on another goroutine, and then its result on the planner's.

@@ -26,6 +26,8 @@ const (
 	routineDelayStep = 125 * time.Millisecond
 	maxRoutineDelay  = time.Second
 	maxHopCount      = 10
+	// A host signs the routine records of a project routineIntervalRatio times that delay apart.
+	routineIntervalRatio = 6
 	// reportProbeTimeout is how long a report waits for its probes.
 	reportProbeTimeout = 700 * time.Millisecond
 	hostSaveInterval   = time.Minute
@@ -67,7 +69,7 @@ func (l *ledger) getProbeDelay() time.Duration {
 }
 
 func (l *ledger) getProbeDelayLocked() time.Duration {
-	return l.scaleDelayLocked(baseProbeDelay) + maxHopCount*l.getRoutineDelayLocked()
+	return l.scaleDelayLocked(baseProbeDelay) + (routineIntervalRatio+maxHopCount)*l.getRoutineDelayLocked()
 }
 
 // getRoutineDelay returns how long a routine record waits on each hop. In a small pool it does not wait.

@@ -3,20 +3,16 @@ package pool
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/permanode-mesh/pmesh/internal/archive/copies"
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/archive/retention"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -25,6 +21,8 @@ const (
 	maxDownloadCount = 1024
 	maxLargeCount    = 12
 	smallTreeSize    = 256 << 10
+	// maxRoutineEditSize bounds a further version of a file that is fetched like a small tree. It is the limit of a pushed edit.
+	maxRoutineEditSize = 3 << 20
 	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
 	maxRequestCount = 3
 	// relinkInterval renews the links to the holders, whose leases would end while a download waits for its turn.
@@ -72,21 +70,6 @@ func compareBools(a, b bool) int {
 	return 1
 }
 
-// download is a reservation. It has not been requested while requestCount is 0.
-type download struct {
-	*candidate
-	requestCount int
-	requestTime  time.Time
-	// announcedState is Reserved, or None for a routine download, which no other host needs to know of.
-	announcedState placement.State
-	// keepers has the linked keepers that are taken to have the tree.
-	keepers []claim.DeviceID
-	// isWaiting is set while a handoff makes room for it.
-	isWaiting bool
-	// endReservation lets the cache free the tree again.
-	endReservation func()
-}
-
 // foundSource is the outcome of a search for one tree. It has no devices while the search runs.
 type foundSource struct {
 	devices []claim.DeviceID
@@ -102,7 +85,9 @@ type takingState struct {
 	downloads                  map[treeKey]*download
 	reservedBytes              int64
 	largeCount, announcedCount int
-	sources                    map[treeKey]foundSource
+	// heldCount is the number of downloads with isHeld.
+	heldCount int
+	sources   map[treeKey]foundSource
 	// deliveryTimes has when each author last confirmed or delivered a tree.
 	deliveryTimes map[claim.DeviceID]time.Time
 	// failureTimes has when a routine download of each project last found no source.
@@ -271,7 +256,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			}
 		}
 		// Others know that this host takes the tree. They need its reservation only to fetch parts from it, or to share scarce room.
-		isRoutine := item.Size <= smallTreeSize && item.own == placement.None && maxRank == math.MaxInt && !p.hosts.hosts[p.key].IsNearlyFull()
+		isRoutine := hasRoutineSize(item, next.version.Author, keepers[project]) && item.own == placement.None && maxRank == math.MaxInt && !p.hosts.hosts[p.key].IsNearlyFull()
 		if usesKeeper := isRoutine && len(keepers[project]) > 0; !usesKeeper && !p.hasSource(item) {
 			unsourced = append(unsourced, next)
 			continue
@@ -285,6 +270,13 @@ func (p *planner) startDownloads(ctx context.Context) error {
 	}
 	p.searchSources(unsourced)
 	return p.requestDownloads(ctx)
+}
+
+// hasRoutineSize reports whether the takers of a tree gain nothing by passing its parts to each other. That holds for a
+// small tree, and for an edit that one of keepers has received from author.
+func hasRoutineSize(item examined, author claim.DeviceID, keepers []claim.DeviceID) bool {
+	isEdit := item.Size <= maxRoutineEditSize && item.ListRelatedHosts != nil
+	return item.Size <= smallTreeSize || (isEdit && slices.ContainsFunc(keepers, func(keeper claim.DeviceID) bool { return keeper != author }))
 }
 
 // hasSource reports whether this device, a reachable host or a device that was just asked has a tree.
@@ -354,161 +346,4 @@ func (p *planner) finishSearch(group []*candidate, sources [][]claim.DeviceID) e
 		}
 	}
 	return p.publishEntries()
-}
-
-// reserveTree begins a download, and announces it. own is this host's state.
-func (p *planner) reserveTree(next *candidate, own placement.State) *download {
-	p.taking.announcedCount++
-	p.setState(next.key, next.version.Root.Size, own, placement.Reserved)
-	return p.trackDownload(next, placement.Reserved)
-}
-
-func (p *planner) trackDownload(next *candidate, announcedState placement.State) *download {
-	t := &p.taking
-	t.downloads[next.key] = &download{
-		candidate: next, announcedState: announcedState, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root),
-	}
-	if t.reservedBytes += next.version.Root.Size - next.sharedBytes; next.version.Root.Size > smallTreeSize {
-		t.largeCount++
-	}
-	return t.downloads[next.key]
-}
-
-// endDownload ends a reservation with the given state.
-func (p *planner) endDownload(d *download, state placement.State) {
-	t, root := &p.taking, d.version.Root
-	delete(t.downloads, d.key)
-	d.endReservation()
-	if state == placement.Held && slices.Contains(t.sources[d.key].devices, d.version.Author) {
-		t.deliveryTimes[d.version.Author] = time.Now()
-	}
-	delete(t.sources, d.key)
-	if t.reservedBytes -= root.Size - d.sharedBytes; root.Size > smallTreeSize {
-		t.largeCount--
-	}
-	if state != placement.Held && d.requestCount > 0 {
-		p.options.Retention.AbortPoolDownload(d.key.project, root)
-	}
-	p.setState(d.key, root.Size, d.announcedState, state)
-	switch {
-	case d.announcedState == placement.Reserved:
-		t.announcedCount--
-	case state == placement.Held:
-		p.own.pending[len(p.own.pending)-1].isRoutine = true
-	case state == placement.Declined && len(d.keepers) > 0:
-		t.failureTimes[d.key.project] = time.Now()
-	}
-}
-
-// requestDownloads passes the new reservations to the fetcher, and links to those who have or are fetching their trees.
-func (p *planner) requestDownloads(ctx context.Context) error {
-	t, devices := &p.taking, map[claim.ProjectID][]claim.DeviceID{}
-	isRelinkDue := time.Since(t.relinkTime) > relinkInterval
-	if isRelinkDue {
-		t.relinkTime = time.Now()
-	}
-	holders := map[*download][]claim.DeviceID{} // It has a key for each download to request.
-	for key, d := range t.downloads {
-		if d.isWaiting || (!isRelinkDue && !d.requestTime.IsZero()) {
-			continue
-		}
-		row, err := readRow(p.ledger.index, key)
-		if err != nil {
-			return err
-		}
-		if !row.isClaimed() {
-			p.endDownload(d, placement.None)
-			continue
-		}
-		holdings := p.hosts.listHoldings(key.project, row)
-		if len(d.keepers) > 0 {
-			holdings = nil // A link to a holder costs more than a small tree.
-		}
-		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
-		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(holdings, func(state placement.State) bool {
-			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
-		})...)
-		if d.requestTime.IsZero() {
-			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
-			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-			holders[d] = slices.Concat(d.keepers, known)
-		}
-	}
-	for project, linked := range devices {
-		slices.SortFunc(linked, claim.DeviceID.Compare)
-		p.options.Engine.LinkDevices(project, slices.Compact(linked)...)
-	}
-	// The fetcher's queue may be full, and the planner must not wait for it.
-	ctx, cancel := context.WithCancel(ctx)
-	cancel()
-	var submissions errgroup.Group
-	submissions.SetLimit(maxSubmissionCount) // Each looks its version up in the fold.
-	for d, known := range holders {
-		if isErased, err := p.isErased(d.candidate); err != nil {
-			return errors.Join(err, submissions.Wait())
-		} else if isErased {
-			p.endDownload(d, placement.None)
-			continue
-		}
-		submissions.Go(func() error {
-			request := fetch.Request{
-				Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, Holders: known, OnChange: p.ledger.changed.Notify,
-			}
-			if p.options.Engine.SubmitDownload(ctx, request) == nil {
-				d.requestCount, d.requestTime = d.requestCount+1, time.Now()
-			}
-			return nil
-		})
-	}
-	return submissions.Wait()
-}
-
-// finishDownloads holds the trees that have arrived, and cancels the reservations that make no progress or are not allowed any more.
-func (p *planner) finishDownloads(ctx context.Context) error {
-	ended, isOverCapacity := map[claim.ProjectID][]tree.Root{}, p.getSpareBytes() < 0 && !p.handoff.isActive()
-	for key, d := range p.taking.downloads {
-		role, isServed := p.hosts.getView(key.project).FindRole(p.key)
-		switch state := p.options.Engine.GetDownloadState(key.project, d.version.Root); {
-		case !isServed || role.IsLeaving || (isOverCapacity && p.getSpareBytes() < 0):
-			p.endDownload(d, placement.Declined)
-		case d.requestTime.IsZero():
-		case state == fetch.DownloadNone:
-			ended[key.project] = append(ended[key.project], d.version.Root)
-		case state != fetch.DownloadActive || p.options.Store.AreWritesFailing():
-			if err := p.declineDownload(d); err != nil {
-				return err
-			}
-		}
-	}
-	for project, roots := range ended {
-		held, err := p.options.Retention.HoldPooled(ctx, project, roots)
-		if err != nil {
-			return err
-		}
-		for _, root := range held {
-			p.endDownload(p.taking.downloads[treeKey{project, computeTreeID(root)}], placement.Held)
-		}
-		for _, root := range roots {
-			if d := p.taking.downloads[treeKey{project, computeTreeID(root)}]; d != nil && d.requestCount >= maxRequestCount {
-				p.endDownload(d, placement.Declined)
-			} else if d != nil {
-				d.requestTime = time.Time{}
-			}
-		}
-	}
-	return nil
-}
-
-// declineDownload also probes the hosts that should have been sources.
-func (p *planner) declineDownload(d *download) error {
-	p.endDownload(d, placement.Declined)
-	row, err := readRow(p.ledger.index, d.key)
-	p.ledger.mutex.Lock()
-	defer p.ledger.mutex.Unlock()
-	for _, holding := range row.holdings {
-		if state := p.ledger.hosts[holding.Host]; state != nil && holding.State.HasBytes() && state.ID != p.self && time.Since(state.probeTime) > baseProbeDelay {
-			p.startProbeLocked(state, func() {})
-		}
-	}
-	return err
 }

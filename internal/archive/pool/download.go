@@ -1,0 +1,241 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/network/fetch"
+	"github.com/permanode-mesh/pmesh/internal/storage/tree"
+)
+
+// maxUnannouncedCount bounds the copies whose entries wait for a record.
+const maxUnannouncedCount = 256
+
+// download is a reservation. It has not been requested while requestCount is 0.
+type download struct {
+	*candidate
+	requestCount int
+	requestTime  time.Time
+	// announcedState is Reserved, or None for a routine download, which no other host needs to know of.
+	announcedState placement.State
+	// keepers has the linked keepers that are taken to have the tree.
+	keepers []claim.DeviceID
+	// isWaiting is set while a handoff makes room for it.
+	isWaiting bool
+	// isHeld is set once a routine download is a durable copy, whose entry waits for the project's next record.
+	isHeld bool
+	// endReservation lets the cache free the tree again.
+	endReservation func()
+}
+
+// reserveTree begins a download, and announces it. own is this host's state.
+func (p *planner) reserveTree(next *candidate, own placement.State) *download {
+	p.taking.announcedCount++
+	p.setState(next.key, next.version.Root.Size, own, placement.Reserved)
+	return p.trackDownload(next, placement.Reserved)
+}
+
+func (p *planner) trackDownload(next *candidate, announcedState placement.State) *download {
+	t := &p.taking
+	t.downloads[next.key] = &download{
+		candidate: next, announcedState: announcedState, endReservation: p.options.Retention.ReserveTree(next.key.project, next.version.Root),
+	}
+	if t.reservedBytes += next.version.Root.Size - next.sharedBytes; next.version.Root.Size > smallTreeSize {
+		t.largeCount++
+	}
+	return t.downloads[next.key]
+}
+
+// endDownload ends a reservation with the given state.
+func (p *planner) endDownload(d *download, state placement.State) {
+	t, root := &p.taking, d.version.Root
+	delete(t.downloads, d.key)
+	d.endReservation()
+	if state == placement.Held && slices.Contains(t.sources[d.key].devices, d.version.Author) {
+		t.deliveryTimes[d.version.Author] = time.Now()
+	}
+	delete(t.sources, d.key)
+	if t.reservedBytes -= root.Size - d.sharedBytes; d.isHeld {
+		t.heldCount--
+	} else if root.Size > smallTreeSize {
+		t.largeCount--
+	}
+	if state != placement.Held && d.requestCount > 0 {
+		p.options.Retention.AbortPoolDownload(d.key.project, root)
+	}
+	p.setState(d.key, root.Size, d.announcedState, state)
+	switch {
+	case d.announcedState == placement.Reserved:
+		t.announcedCount--
+	case state == placement.Held:
+		p.own.pending[len(p.own.pending)-1].isRoutine = true
+	case state == placement.Declined && len(d.keepers) > 0:
+		t.failureTimes[d.key.project] = time.Now()
+	}
+}
+
+// requestDownloads passes the new reservations to the fetcher, and links to those who have or are fetching their trees.
+func (p *planner) requestDownloads(ctx context.Context) error {
+	t, devices := &p.taking, map[claim.ProjectID][]claim.DeviceID{}
+	isRelinkDue := time.Since(t.relinkTime) > relinkInterval
+	if isRelinkDue {
+		t.relinkTime = time.Now()
+	}
+	holders := map[*download][]claim.DeviceID{} // It has a key for each download to request.
+	for key, d := range t.downloads {
+		if d.isWaiting || d.isHeld || (!isRelinkDue && !d.requestTime.IsZero()) {
+			continue
+		}
+		row, err := readRow(p.ledger.index, key)
+		if err != nil {
+			return err
+		}
+		if !row.isClaimed() {
+			p.endDownload(d, placement.None)
+			continue
+		}
+		holdings := p.hosts.listHoldings(key.project, row)
+		if len(d.keepers) > 0 {
+			holdings = nil // A link to a holder costs more than a small tree.
+		}
+		// Hosts that fetch a large tree at the same time pass its parts to each other, which spares the author's uplink.
+		devices[key.project] = append(append(devices[key.project], t.sources[key].devices...), p.hosts.listDevices(holdings, func(state placement.State) bool {
+			return state.HasBytes() || (state == placement.Reserved && row.root.Size > smallTreeSize)
+		})...)
+		if d.requestTime.IsZero() {
+			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
+			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+			holders[d] = slices.Concat(d.keepers, known)
+		}
+	}
+	for project, linked := range devices {
+		slices.SortFunc(linked, claim.DeviceID.Compare)
+		p.options.Engine.LinkDevices(project, slices.Compact(linked)...)
+	}
+	// The fetcher's queue may be full, and the planner must not wait for it.
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	var submissions errgroup.Group
+	submissions.SetLimit(maxSubmissionCount) // Each looks its version up in the fold.
+	for d, known := range holders {
+		if isErased, err := p.isErased(d.candidate); err != nil {
+			return errors.Join(err, submissions.Wait())
+		} else if isErased {
+			p.endDownload(d, placement.None)
+			continue
+		}
+		submissions.Go(func() error {
+			request := fetch.Request{
+				Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, Holders: known, OnChange: p.ledger.changed.Notify,
+			}
+			if p.options.Engine.SubmitDownload(ctx, request) == nil {
+				d.requestCount, d.requestTime = d.requestCount+1, time.Now()
+			}
+			return nil
+		})
+	}
+	return submissions.Wait()
+}
+
+// finishDownloads holds the trees that have arrived, and cancels the reservations that make no progress or are not allowed any more.
+func (p *planner) finishDownloads(ctx context.Context) error {
+	ended, isOverCapacity := map[claim.ProjectID][]tree.Root{}, p.getSpareBytes() < 0 && !p.handoff.isActive()
+	for key, d := range p.taking.downloads {
+		if d.isHeld {
+			continue
+		}
+		role, isServed := p.hosts.getView(key.project).FindRole(p.key)
+		switch state := p.options.Engine.GetDownloadState(key.project, d.version.Root); {
+		case !isServed || role.IsLeaving || (isOverCapacity && p.getSpareBytes() < 0):
+			p.endDownload(d, placement.Declined)
+		case d.requestTime.IsZero():
+		case state == fetch.DownloadNone:
+			ended[key.project] = append(ended[key.project], d.version.Root)
+		case state != fetch.DownloadActive || p.options.Store.AreWritesFailing():
+			if err := p.declineDownload(d); err != nil {
+				return err
+			}
+		}
+	}
+	for project, roots := range ended {
+		held, err := p.options.Retention.HoldPooled(ctx, project, roots)
+		if err != nil {
+			return err
+		}
+		for _, root := range held {
+			p.markHeld(p.taking.downloads[treeKey{project, computeTreeID(root)}])
+		}
+		for _, root := range roots {
+			switch d := p.taking.downloads[treeKey{project, computeTreeID(root)}]; {
+			case d == nil || d.isHeld:
+			case d.requestCount >= maxRequestCount:
+				p.endDownload(d, placement.Declined)
+			default:
+				d.requestTime = time.Time{}
+			}
+		}
+	}
+	p.announceHeld(p.taking.heldCount >= maxUnannouncedCount || isOverCapacity)
+	return nil
+}
+
+// markHeld ends a reservation at once, and leaves a routine download to announceHeld.
+func (p *planner) markHeld(d *download) {
+	if d.announcedState == placement.Reserved {
+		p.endDownload(d, placement.Held)
+		return
+	}
+	if d.isHeld, p.taking.heldCount = true, p.taking.heldCount+1; d.version.Root.Size > smallTreeSize {
+		p.taking.largeCount--
+	}
+}
+
+// announceHeld ends the held downloads of the projects whose next routine record is due, or of all. A record costs each
+// host of the group as much as seven entries, and a signature check.
+func (p *planner) announceHeld(includesAll bool) {
+	now, interval := time.Now(), routineIntervalRatio*p.ledger.getRoutineDelay()
+	for _, d := range p.taking.downloads {
+		if !d.isHeld {
+			continue
+		}
+		plan := p.plans[computeProjectKey(d.key.project)]
+		if plan != nil && !includesAll && !plan.routineTime.Equal(now) && now.Sub(plan.routineTime) < interval {
+			continue
+		}
+		if p.endDownload(d, placement.Held); plan != nil {
+			plan.routineTime = now
+		}
+	}
+}
+
+// listUnannouncedProjects returns the projects that have a download with isHeld.
+func (t *takingState) listUnannouncedProjects() map[claim.ProjectID]bool {
+	isUnannounced := map[claim.ProjectID]bool{}
+	for key, d := range t.downloads {
+		if d.isHeld {
+			isUnannounced[key.project] = true
+		}
+	}
+	return isUnannounced
+}
+
+// declineDownload also probes the hosts that should have been sources.
+func (p *planner) declineDownload(d *download) error {
+	p.endDownload(d, placement.Declined)
+	row, err := readRow(p.ledger.index, d.key)
+	p.ledger.mutex.Lock()
+	defer p.ledger.mutex.Unlock()
+	for _, holding := range row.holdings {
+		if state := p.ledger.hosts[holding.Host]; state != nil && holding.State.HasBytes() && state.ID != p.self && time.Since(state.probeTime) > baseProbeDelay {
+			p.startProbeLocked(state, func() {})
+		}
+	}
+	return err
+}
