@@ -81,6 +81,14 @@ func (p *planner) endDownload(d *download, state placement.State) {
 	}
 }
 
+// cancelRedundantDownload declines the tree, so that a release frees the parts that have arrived.
+func (p *planner) cancelRedundantDownload(item examined) {
+	d := p.taking.downloads[item.key]
+	if d != nil && d.announcedState == placement.Reserved && !d.isWaiting && item.View.IsReservationRedundant(item.Tree, p.key) {
+		p.endDownload(d, placement.Declined)
+	}
+}
+
 // requestDownloads passes the new reservations to the fetcher, and links to those who have or are fetching their trees.
 func (p *planner) requestDownloads(ctx context.Context) error {
 	t, devices := &p.taking, map[claim.ProjectID][]claim.DeviceID{}

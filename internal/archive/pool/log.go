@@ -324,7 +324,7 @@ func (l *ledger) recordAppendLocked(r record, silence time.Duration) {
 	if author.roomBytes != previous.roomBytes {
 		l.changes.leastRoomBytes = min(l.changes.leastRoomBytes, previous.roomBytes, author.roomBytes)
 	}
-	if author.link != previous.link || !author.disks.Equal(previous.disks) {
+	if author.link != previous.link || author.isOpen(author.CapacityBytes) != previous.isOpen(author.CapacityBytes) || !author.disks.Equal(previous.disks) {
 		l.recordHostChangeLocked()
 	}
 	isRoutine, isListed := l.appendedLogs[r.logKey]

@@ -155,7 +155,8 @@ func (p *planner) publishSummary() error {
 	difference := max(current.roomBytes-previous.roomBytes, previous.roomBytes-current.roomBytes)
 	// Other hosts may be waiting for this one to take a tree that no longer fits.
 	isAwaitedInVain := current.roomBytes < min(previous.roomBytes, p.scan.largestOpenSize)
-	hasChanged := difference > previous.roomBytes/16 || isAwaitedInVain || current.link != previous.link
+	hasChanged := difference > previous.roomBytes/16 || isAwaitedInVain || current.link != previous.link ||
+		current.isOpen(p.hosting.CapacityBytes) != previous.isOpen(p.hosting.CapacityBytes)
 	var flags recordFlags
 	switch {
 	case hasChanged || p.own.needsHeartbeat:

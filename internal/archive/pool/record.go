@@ -88,6 +88,11 @@ type summary struct {
 	disks disk.Identity
 }
 
+// isOpen is placement.Host.HasOpenRoom, on which a host's share of the new trees depends.
+func (s summary) isOpen(capacityBytes int64) bool {
+	return (&placement.Host{CapacityBytes: capacityBytes, RoomBytes: s.roomBytes}).HasOpenRoom()
+}
+
 func (s summary) appendTo(buffer []byte) []byte {
 	for _, value := range []int64{s.roomBytes, s.usedBytes, s.reservedBytes, s.treeCount, int64(s.link)} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))

@@ -247,6 +247,8 @@ func (x *examination) addTree(item examined) error {
 	}
 	switch {
 	case role.Host == nil:
+	case item.own == placement.Reserved:
+		x.cancelRedundantDownload(item)
 	case item.own.HasBytes():
 		if role.IsLeaving || item.own != placement.Held {
 			x.addReleasedCopy(item)

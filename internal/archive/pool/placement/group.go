@@ -14,6 +14,8 @@ const (
 	// Groups that grow later leave the last room of the pool on too few members.
 	openRoomDivisor   = 4
 	nearlyFullDivisor = 16
+	// closedWeightDivisor lowers the share of a host that is not open.
+	closedWeightDivisor = 16
 )
 
 // LinkClass ranks the internet link of a host. The values are stored and sent.

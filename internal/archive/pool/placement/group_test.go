@@ -107,6 +107,15 @@ func (p *groupedProject) completeGroup(waiting Tree) {
 	}
 }
 
+func (s *simulation) countNearlyFull() (count int) {
+	for _, host := range s.hosts {
+		if host.IsNearlyFull() {
+			count++
+		}
+	}
+	return count
+}
+
 func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 	for seed := range uint64(testutil.SelectSize(1, 10)) {
 		for _, size := range [][3]int{{40, 25, 1}, {40, 25, 50}, {200, 125, 200}}[:testutil.SelectSize(2, 3)] {
@@ -116,12 +125,16 @@ func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 				projects = append(projects, s.addProject())
 			}
 			zipf, fill, meanSize := rand.NewZipf(s.random, 1.1, 1, uint64(projectCount-1)), 0.0, 0.0
+			nearlyFullCount := 0
 			for isPlaced := true; isPlaced; {
 				if fill = s.getFill(); fill < 0.8 {
 					meanSize = 0
 					for _, p := range projects {
 						meanSize += float64(len(p.view.Roles)) / float64(projectCount)
 					}
+				}
+				if fill < 0.6 {
+					nearlyFullCount = s.countNearlyFull()
 				}
 				s.addTree()
 				index, p := len(s.trees)-1, projects[zipf.Uint64()]
@@ -132,7 +145,11 @@ func TestGroupsFillThePoolAsFarAsOneGroupOfAllHosts(t *testing.T) {
 			if fill < 0.98 {
 				t.Errorf("seed %d, %d projects: expected a fill of 98%%, actual %.2f%%", seed, projectCount, 100*fill)
 			}
-			t.Logf("seed %d, %d projects: groups of %.1f hosts at a fill of 80%%; the first short tree came at %.2f%%", seed, projectCount, meanSize, 100*fill)
+			if nearlyFullCount > len(s.hosts)/8 {
+				t.Errorf("seed %d, %d projects: expected few nearly full hosts at a fill of 60%%, actual %d", seed, projectCount, nearlyFullCount)
+			}
+			t.Logf("seed %d, %d projects: %d nearly full hosts at a fill of 60%%; groups of %.1f hosts at 80%%; the first short tree came at %.2f%%",
+				seed, projectCount, nearlyFullCount, meanSize, 100*fill)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (v *View) KeepsReservation(t Tree, host HostKey) bool {
 	others := t
 	for _, holding := range t.Holdings {
 		if role, isHost := v.FindRole(holding.Host); isHost && holding.State == Reserved && role.isWilling() {
-			contenders, others = append(contenders, candidate{role.Host, 0, computeDistance(t.Permanode, role.Host)}), others.WithState(holding.Host, None)
+			contenders, others = append(contenders, candidate{role.Host, 0, computeBaseDistance(t.Permanode, role.Host)}), others.WithState(holding.Host, None)
 		}
 	}
 	a := v.countHoldings(others)
@@ -96,4 +96,26 @@ func SelectVictims(copies []Copy, giver HostKey, minHeldCount int, byteCount int
 		}
 	}
 	return victims, freedBytes
+}
+
+// IsReservationRedundant reports whether a tree gets all of its copies without the reservation of host. Hosts that chose
+// by different records can both reserve the last copy. Only better ranked reservations count, so the best are all kept.
+func (v *View) IsReservationRedundant(t Tree, host HostKey) bool {
+	own, isHost := v.FindRole(host)
+	if !isHost || len(t.Holdings) <= v.CopyCount {
+		return false
+	}
+	rank := func(role Role) candidate {
+		ranked := candidate{Host: role.Host, distance: computeBaseDistance(t.Permanode, role.Host)}
+		if role.Link == LinkSlow {
+			ranked.tier = penaltySlow
+		}
+		return ranked
+	}
+	t.Holdings = slices.DeleteFunc(slices.Clone(t.Holdings), func(holding Holding) bool {
+		role, isHost := v.FindRole(holding.Host)
+		return !isHost || (holding.State == Reserved && !rank(role).precedes(rank(own)))
+	})
+	a := v.countHoldings(t)
+	return a.CountCopies() >= v.CopyCount && (len(a.members) >= v.CopyCount || slices.Contains(a.members, own.Member))
 }

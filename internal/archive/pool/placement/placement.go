@@ -310,8 +310,17 @@ func (v *View) ComputeRelativeDistance(t Tree, host HostKey) float64 {
 	return ownDistance / leastDistance
 }
 
-// computeDistance is weighted rendezvous hashing: a host has the least distance with a probability proportional to its capacity.
+// computeDistance is weighted rendezvous hashing: a host has the least distance with a probability proportional to its weight.
+// That is its capacity, or a part of it once the host is not open, so the hosts that join a group later catch up.
 func computeDistance(permanode uint64, host *Host) float64 {
+	if !host.HasOpenRoom() {
+		return closedWeightDivisor * computeBaseDistance(permanode, host)
+	}
+	return computeBaseDistance(permanode, host)
+}
+
+// computeBaseDistance depends only on the catalog.
+func computeBaseDistance(permanode uint64, host *Host) float64 {
 	hash := mixBits(permanode ^ mixBits(uint64(host.Key)))
 	return -math.Log((float64(hash>>11)+0.5)/(1<<53)) / float64(host.CapacityBytes)
 }

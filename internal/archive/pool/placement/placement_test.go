@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -117,4 +119,36 @@ func TestOnlyAHostThatLacksAStuckTreeMakesRoomAndOnlyOneKeepsItsReservation(t *t
 	testutil.RequireEqual(t, 1, keptCount)
 	// Otherwise handoffs could cause each other forever.
 	testutil.RequireEqual(t, false, view.Assess(newTestTree(Held, Handing)).IsStuck())
+}
+
+func TestHostsThatReserveTooManyCopiesKeepExactlyEnough(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		var roles []Role
+		tree, heldCount := Tree{Permanode: random.Uint64(), Size: 1}, random.IntN(3)
+		for index := range 4 + random.IntN(3) {
+			host := &Host{Key: HostKey(random.Uint64()), Member: fmt.Sprint(index), CapacityBytes: 100, Link: LinkClass(random.IntN(3))}
+			if roles, tree = append(roles, Role{Host: host}), tree.WithState(host.Key, Reserved); index < heldCount {
+				tree = tree.WithState(host.Key, Held)
+			}
+		}
+		view, keptCount := NewView(3, roles), heldCount
+		for _, role := range roles[heldCount:] {
+			if !view.IsReservationRedundant(tree, role.Key) {
+				keptCount++
+			}
+		}
+		testutil.RequireEqual(t, 3, keptCount)
+	}
+}
+
+func TestReservationOfAFurtherMemberIsNotRedundant(t *testing.T) {
+	var roles []Role
+	for index, member := range "aabc" {
+		roles = append(roles, Role{Host: &Host{Key: HostKey(index), Member: string(member), CapacityBytes: 100}})
+	}
+	tree := Tree{Size: 1, Holdings: []Holding{{0, Held}, {1, Held}, {2, Held}, {3, Reserved}}}
+	testutil.RequireEqual(t, false, NewView(3, roles).IsReservationRedundant(tree, 3))
+	roles[3].Member = "b"
+	testutil.RequireEqual(t, true, NewView(3, roles).IsReservationRedundant(tree, 3))
 }

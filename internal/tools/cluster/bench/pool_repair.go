@@ -60,6 +60,9 @@ func (t *Trial) measureRepair(ctx context.Context, layout poolLayout, projectByt
 	if err := m.waitUntilHealthy(ctx, m.writer, time.Second); err != nil {
 		return err
 	}
+	if err := m.recordPlacement(ctx, t); err != nil {
+		return err
+	}
 	_, err = m.writer.Client().EvictPath(ctx, projectName)
 	for _, peer := range m.cluster.Peers() {
 		err = cmp.Or(err, peer.Stop(), t.lab.GetHost(peer.Index).LimitUplink(homeUplink.BitsPerSecond, homeUplink.QueueDelay))
@@ -77,6 +80,20 @@ func (t *Trial) measureRepair(ctx context.Context, layout poolLayout, projectByt
 		return err
 	}
 	return m.verifyCopies(ctx, poolCopyCount)
+}
+
+// recordPlacement shows needless copies, and how evenly the hosts have filled.
+func (m *poolMesh) recordPlacement(ctx context.Context, t *Trial) error {
+	status, err := m.writer.Client().GetPoolStatus(ctx)
+	var copyCount int64
+	var greatestFill float64
+	for _, host := range status.Hosts {
+		copyCount, greatestFill = copyCount+host.VersionCount, max(greatestFill, float64(host.UsedBytes)/float64(host.CapacityBytes))
+	}
+	label := fmt.Sprintf("%d hosts: ", len(m.hosts))
+	t.RecordValue(Metric{"T24", label + "copies of a file", "", "3", ""}, float64(copyCount)/float64(len(m.files)))
+	t.RecordValue(Metric{"T24", label + "fill of the fullest host", "%", "", ""}, 100*greatestFill)
+	return err
 }
 
 // recordFirstBytes reads the smallest files, whose transfer takes less than a round trip.
