@@ -49,6 +49,7 @@ type Link interface {
 // Topology describes the other devices, and adds links beyond the rings. Only GetProfile is called under a mutex.
 type Topology interface {
 	push.Topology
+	IsKeeper(claim.ProjectID, claim.DeviceID) bool
 	// RetainHolder extends the time of LinkDevices if device is such a neighbor.
 	RetainHolder(project claim.ProjectID, device claim.DeviceID)
 	// FindHolders links to devices that may hold the trees of search.
@@ -157,9 +158,9 @@ func (f *Fetcher) NewSession(link Link) *Session {
 }
 
 // AddProject makes the remote a neighbor in project.
-func (s *Session) AddProject(project claim.ProjectID, isRemoteKeeper bool) {
+func (s *Session) AddProject(project claim.ProjectID) {
 	s.fetcher.server.addProject(project)
-	s.fetcher.addNeighbor(project, neighbor{s.source, isRemoteKeeper})
+	s.fetcher.addNeighbor(project, neighbor{s.source, s.fetcher.Topology.IsKeeper(project, s.source.link.Remote())})
 	s.fetcher.pusher.AddEdge(project, s.edge)
 }
 

@@ -10,8 +10,8 @@ import (
 
 // Plan is what the caller of ComputePlan has to do.
 type Plan struct {
-	// Neighbors holds the connected devices to use.
-	Neighbors map[Neighbor]bool
+	// Neighbors holds the connected devices to use. ContentNeighbors holds those that have a content lease.
+	Neighbors, ContentNeighbors map[Neighbor]bool
 	// Dials lists the devices to dial now. The caller reports each end with FinishDial.
 	Dials []claim.DeviceID
 	// NextUpdate is when to compute a plan again if nothing else changes. Zero means never.
@@ -20,16 +20,20 @@ type Plan struct {
 
 // ComputePlan selects the neighbors and starts the dials that are due at now.
 func (s *Selector) ComputePlan(now time.Time) Plan {
-	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings))}, now: now}
+	builder := planBuilder{Plan: Plan{Neighbors: make(map[Neighbor]bool, len(s.rings)), ContentNeighbors: map[Neighbor]bool{}}, now: now}
 	builder.absentCount, builder.slowDialDelay = s.countAbsent(), s.dialSamples.computeSlowDialDelay(now)
 	for ring := range s.iterateRings {
-		builder.addRing(ring)
+		builder.addRing(ring, builder.Neighbors)
 	}
-	for neighbor, expiry := range s.leases {
+	for leased, expiry := range s.leases {
+		selected := builder.Neighbors
+		if leased.isContentOnly {
+			selected = builder.ContentNeighbors
+		}
 		if builder.isDue(expiry) {
-			delete(s.leases, neighbor)
+			delete(s.leases, leased)
 		} else {
-			builder.addRing(ring{project: neighbor.Project, successors: []*candidate{s.getCandidate(neighbor.Device)}})
+			builder.addRing(ring{project: leased.Project, successors: []*candidate{s.getCandidate(leased.Device)}}, selected)
 		}
 	}
 	slices.SortStableFunc(builder.dueDials, func(a, b dueDial) int { return cmp.Compare(a.priority, b.priority) })
@@ -80,20 +84,20 @@ func (b *planBuilder) isDue(deadline time.Time) bool {
 	return true
 }
 
-// addRing selects the first connected successor and finds the due dials before it. Each skipped
+// addRing adds the first connected successor to selected, and finds the due dials before it. Each skipped
 // successor allows one more first dial in parallel, so the search widens exponentially. Once the first
 // successor has had slowDialDelay, the recent devices are dialed out of turn.
-func (b *planBuilder) addRing(ring ring) {
+func (b *planBuilder) addRing(ring ring, selected map[Neighbor]bool) {
 	connectedIndex := ring.findFirstConnected()
 	isClosed := connectedIndex < len(ring.successors)
 	if isClosed {
-		b.Neighbors[Neighbor{Project: ring.project, Device: ring.successors[connectedIndex].device}] = true
+		selected[Neighbor{Project: ring.project, Device: ring.successors[connectedIndex].device}] = true
 	}
 	firstDialBudget := 1
 	for rank, member := range ring.successors[:connectedIndex] {
 		switch {
 		case member.isConnected: // It is silent, and may only be slow.
-			b.Neighbors[Neighbor{Project: ring.project, Device: member.device}] = true
+			selected[Neighbor{Project: ring.project, Device: member.device}] = true
 			firstDialBudget++
 		case member.isRecent && rank > 0 && member.attempts == nil && b.isOverdue(ring.successors[0]):
 			firstDialBudget = max(0, firstDialBudget-1)

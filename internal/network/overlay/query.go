@@ -3,7 +3,7 @@ package overlay
 import "github.com/permanode-mesh/pmesh/internal/model/claim"
 
 // HasPendingNeighbor reports whether a ring or lease of project has a device for which isDone returns false,
-// and that is selected or may still be, because no dial to it has failed.
+// and that is selected or may still be, because no dial to it has failed. Content leases do not count.
 func (s *Selector) HasPendingNeighbor(project claim.ProjectID, isDone func(claim.DeviceID) bool) bool {
 	isPending := func(member *candidate) bool { return !member.hasFailed() && !isDone(member.device) }
 	for _, ring := range s.rings[project] {
@@ -13,8 +13,8 @@ func (s *Selector) HasPendingNeighbor(project claim.ProjectID, isDone func(claim
 			}
 		}
 	}
-	for neighbor := range s.leases {
-		if neighbor.Project == project && isPending(s.getCandidate(neighbor.Device)) {
+	for leased := range s.leases {
+		if leased.Project == project && !leased.isContentOnly && isPending(s.getCandidate(leased.Device)) {
 			return true
 		}
 	}

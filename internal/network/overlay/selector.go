@@ -50,6 +50,11 @@ type Neighbor struct {
 	Device  claim.DeviceID
 }
 
+type lease struct {
+	Neighbor
+	isContentOnly bool
+}
+
 // Selector is the state machine of neighbor selection. It is not safe for concurrent use.
 //
 // Every successor before the first connected one is retried for as long as it is skipped. So each
@@ -61,7 +66,7 @@ type Selector struct {
 	// recent lists the devices whose links closed last, the latest first.
 	recent []*candidate
 	// leases holds the expiry of each neighbor that is needed apart from the rings.
-	leases      map[Neighbor]time.Time
+	leases      map[lease]time.Time
 	dialCount   int
 	dialSamples dialSamples
 	// hubs is sorted.
@@ -74,21 +79,30 @@ type Selector struct {
 func NewSelector(self claim.DeviceID) *Selector {
 	return &Selector{
 		self: self, absent: map[*candidate]bool{},
-		candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[Neighbor]time.Time{},
+		candidates: map[claim.DeviceID]*candidate{}, rings: map[claim.ProjectID][]ring{}, leases: map[lease]time.Time{},
 	}
 }
 
 // AddLease selects neighbor until expiry, whatever its ring positions.
 func (s *Selector) AddLease(neighbor Neighbor, expiry time.Time) {
 	if neighbor.Device != s.self {
-		s.leases[neighbor] = expiry
+		s.leases[lease{Neighbor: neighbor}] = expiry
 	}
 }
 
-// RenewLease sets the expiry of the lease of neighbor, if it has one.
+// AddContentLease is AddLease for a neighbor that is needed only for content.
+func (s *Selector) AddContentLease(neighbor Neighbor, expiry time.Time) {
+	if neighbor.Device != s.self {
+		s.leases[lease{Neighbor: neighbor, isContentOnly: true}] = expiry
+	}
+}
+
+// RenewLease sets the expiry of the leases that neighbor has.
 func (s *Selector) RenewLease(neighbor Neighbor, expiry time.Time) {
-	if _, ok := s.leases[neighbor]; ok {
-		s.leases[neighbor] = expiry
+	for _, renewed := range []lease{{neighbor, false}, {neighbor, true}} {
+		if _, ok := s.leases[renewed]; ok {
+			s.leases[renewed] = expiry
+		}
 	}
 }
 

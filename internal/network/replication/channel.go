@@ -6,12 +6,22 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
-	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
-// channel is one project on one link. It is open while this device subscribes to the project and
-// either side selects the other as a neighbor for it.
+// selection is what one side of a link needs it for in a project. The values are those of the Select message.
+type selection byte
+
+const (
+	selectionNone selection = iota
+	// selectionClaims opens a channel, and includes content.
+	selectionClaims
+	// selectionContent is that of the push tree's links. Flooding and reconciling on them would multiply the messages.
+	selectionContent
+)
+
+// channel carries the claims of one project on one link. It is open while this device subscribes to the project and
+// either side's selection is selectionClaims.
 type channel struct {
 	session  *session
 	project  *project
@@ -39,52 +49,71 @@ func (s *session) findSharedProjectLocked(id claim.ProjectID) *project {
 }
 
 func (s *session) handleSelect(decoder *codec.Decoder) error {
-	id, isSelected := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
+	id, selected := claim.ProjectID(decoder.ReadRef()), selection(decoder.ReadUint8())
+	if selected > selectionContent {
+		decoder.Fail("the selection is unknown")
+	}
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	if setSelection(s.remoteSelections, id, isSelected); len(s.remoteSelections) > maxProjectsPerLink {
+	if setSelection(s.remoteSelections, id, selected); len(s.remoteSelections) > maxProjectsPerLink {
 		return fmt.Errorf("the remote selected more than %d projects", maxProjectsPerLink)
 	}
-	if isSelected {
+	if selected != selectionNone {
 		s.engine.topology.setDeclined(id, s.link.Remote(), false)
 	}
 	s.updateChannelLocked(id, false)
 	return nil
 }
 
-// selectProjectLocked records and announces whether the overlay uses this link for a project.
-func (s *session) selectProjectLocked(id claim.ProjectID, isSelected bool) {
-	if s.localSelections[id] != isSelected {
-		setSelection(s.localSelections, id, isSelected)
+// selectProjectLocked records and announces what the overlay uses this link for in a project.
+func (s *session) selectProjectLocked(id claim.ProjectID, selected selection) {
+	if s.localSelections[id] != selected {
+		setSelection(s.localSelections, id, selected)
 		s.link.SetNeeded(len(s.localSelections) > 0)
-		s.sendMessage(encodeProjectFlag(typeSelect, id, isSelected))
-		if s.updateChannelLocked(id, true); isSelected {
+		s.sendMessage(append(append([]byte{typeSelect}, id[:]...), byte(selected)))
+		if s.updateChannelLocked(id, true); selected == selectionClaims {
 			s.engine.silence.expectAnswerLocked(s)
 		}
 	}
 }
 
-func setSelection(selections map[claim.ProjectID]bool, id claim.ProjectID, isSelected bool) {
-	if isSelected {
-		selections[id] = true
+func setSelection(selections map[claim.ProjectID]selection, id claim.ProjectID, selected selection) {
+	if selected != selectionNone {
+		selections[id] = selected
 	} else {
 		delete(selections, id)
 	}
 }
 
-// updateChannelLocked opens or closes the channel of a project. Pushes start at once, and an exchange
+// shareContentLocked makes the remote a neighbor of the fetcher in a project, or ends that.
+func (s *session) shareContentLocked(id claim.ProjectID, isShared bool) {
+	switch {
+	case isShared == s.contentProjects[id]:
+	case isShared:
+		s.contentProjects[id] = true
+		s.content.AddProject(id)
+	default:
+		delete(s.contentProjects, id)
+		s.content.RemoveProject(id)
+	}
+}
+
+// updateChannelLocked applies the selections of a project. Pushes start at once, and an exchange
 // covers the claims from before. The side whose change opens the channel starts it. The other side
 // starts one after a delay if none has begun, which happens when two selections cross.
 func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	subscribed, current := s.findSharedProjectLocked(id), s.channels[id]
-	isNeeded := subscribed != nil && !s.isClosed && (s.localSelections[id] || s.remoteSelections[id])
-	if isNeeded && subscribed.isSuspended {
+	local, remote := s.localSelections[id], s.remoteSelections[id]
+	isShared := subscribed != nil && !s.isClosed && (local != selectionNone || remote != selectionNone)
+	if isShared && subscribed.isSuspended {
 		s.sendMessage(append([]byte{typeDecline}, id[:]...))
-		isNeeded = false
+		isShared = false
 	}
+	s.shareContentLocked(id, isShared && subscribed != s.engine.catalog)
+	isNeeded := isShared && (local == selectionClaims || remote == selectionClaims)
 	if current != nil && !isNeeded {
 		current.closeLocked()
 	}
@@ -95,8 +124,6 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 	s.channels[id], subscribed.channels = opened, append(subscribed.channels, opened)
 	if subscribed == s.engine.catalog {
 		s.link.SetGossip(true)
-	} else {
-		s.content.AddProject(id, s.engine.options.Catalog.GetMode(s.link.Remote(), id) == catalog.ModeKeep)
 	}
 	opened.reportStoreFailureLocked()
 	if isLocalChange {
@@ -113,8 +140,6 @@ func (c *channel) closeLocked() {
 	c.project.channels = slices.DeleteFunc(c.project.channels, func(other *channel) bool { return other == c })
 	if c.project == s.engine.catalog {
 		s.link.SetGossip(false)
-	} else {
-		s.content.RemoveProject(c.project.id)
 	}
 	for _, exchange := range slices.Clone(c.exchanges) {
 		s.sendMessage(exchange.id.startMessage(typeExchangeRefuse))

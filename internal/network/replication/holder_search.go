@@ -43,6 +43,11 @@ func (t *topology) IsHost(device claim.DeviceID) bool {
 	return t.engine.options.Catalog.GetHosting(device).IsHost()
 }
 
+// IsKeeper implements fetch.Topology.
+func (t *topology) IsKeeper(id claim.ProjectID, device claim.DeviceID) bool {
+	return t.engine.options.Catalog.GetMode(device, id) == catalog.ModeKeep
+}
+
 // ListLANDevices implements fetch.Topology.
 func (t *topology) ListLANDevices() []claim.DeviceID {
 	return t.engine.options.Transport.ListLANDevices()
@@ -54,7 +59,7 @@ func (t *topology) LinkDevices(id claim.ProjectID, devices ...claim.DeviceID) {
 		for _, device := range devices {
 			neighbor := overlay.Neighbor{Project: id, Device: device}
 			if t.groupStates[id] != nil && !time.Now().Before(t.declined[neighbor]) {
-				t.selector.AddLease(neighbor, time.Now().Add(leaseDuration))
+				t.selector.AddContentLease(neighbor, time.Now().Add(leaseDuration))
 			}
 		}
 	})

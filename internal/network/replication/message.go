@@ -29,10 +29,6 @@ const (
 // maxListLength is the most claims, ranks or refs in one message.
 const maxListLength = 4096
 
-func encodeProjectFlag(messageType byte, project claim.ProjectID, flag bool) []byte {
-	return codec.AppendBool(append([]byte{messageType}, project[:]...), flag)
-}
-
 // startClaims begins a message to which claims of one project are added with appendClaim.
 // isLive distinguishes a push of new claims from the answer to a request.
 func startClaims(isLive bool, capacity int) []byte {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/batching"
@@ -84,8 +83,8 @@ func (e *Engine) applySubscriptions() error {
 		}
 		if subscribed.mode == catalog.ModeNone {
 			delete(e.projects, id)
-			for _, channel := range slices.Clone(subscribed.channels) {
-				channel.closeLocked()
+			for session := range e.iterateSessionsLocked {
+				session.updateChannelLocked(id, true)
 			}
 		} else {
 			e.updateSuspensionLocked(subscribed)

@@ -81,7 +81,7 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 			}
 			channel.session.sendMessage(message)
 		}
-		if len(unknown) > 0 && channel.session.localSelections[p.id] {
+		if len(unknown) > 0 && channel.session.localSelections[p.id] == selectionClaims {
 			channel.session.engine.silence.expectAnswerLocked(channel.session)
 		}
 	}

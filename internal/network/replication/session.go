@@ -30,10 +30,12 @@ type session struct {
 	// queue runs the tasks that read the disk or wait for the link, in the order of their messages.
 	queue *workqueue.Queue
 
-	isClosed          bool
-	queuedTaskBytes   int
-	localSelections   map[claim.ProjectID]bool
-	remoteSelections  map[claim.ProjectID]bool
+	isClosed         bool
+	queuedTaskBytes  int
+	localSelections  map[claim.ProjectID]selection
+	remoteSelections map[claim.ProjectID]selection
+	// contentProjects has the projects in which the remote is a neighbor of the fetcher.
+	contentProjects   map[claim.ProjectID]bool
 	channels          map[claim.ProjectID]*channel
 	exchanges         map[exchangeID]*exchange
 	lastExchangeIndex uint64
@@ -55,8 +57,9 @@ type session struct {
 func (e *Engine) AttachLink(link Link) transport.Session {
 	opened := &session{
 		engine: e, link: link, content: e.fetcher.NewSession(link), openTime: time.Now(), queue: e.group.NewQueue(),
-		localSelections: map[claim.ProjectID]bool{}, remoteSelections: map[claim.ProjectID]bool{},
-		channels: map[claim.ProjectID]*channel{}, exchanges: map[exchangeID]*exchange{},
+		localSelections: map[claim.ProjectID]selection{}, remoteSelections: map[claim.ProjectID]selection{},
+		contentProjects: map[claim.ProjectID]bool{},
+		channels:        map[claim.ProjectID]*channel{}, exchanges: map[exchangeID]*exchange{},
 		replyStreams: map[claim.ProjectID]*replyStream{}, owedCredit: map[claim.ProjectID]int{}, creditReturned: sync.NewCond(&e.mutex),
 	}
 	e.mutex.Lock()
@@ -85,6 +88,9 @@ func (s *session) Close() {
 	s.creditReturned.Broadcast()
 	for _, channel := range s.channels {
 		channel.closeLocked()
+	}
+	for id := range s.contentProjects {
+		s.shareContentLocked(id, false)
 	}
 	for _, exchange := range s.exchanges {
 		exchange.endLocked(false)

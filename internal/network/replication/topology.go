@@ -131,7 +131,7 @@ func (t *topology) maintainLinks() {
 		for _, device := range plan.Dials {
 			t.engine.group.Go(func() { t.dialDevice(device) })
 		}
-		t.applyNeighbors(plan.Neighbors)
+		t.applyPlan(plan)
 		if delay := (time.Duration(len(plan.Neighbors)) * planDelayPerNeighbor).Truncate(planDelayStep); delay > 0 {
 			_ = timing.Sleep(t.engine.group.Context(), delay) // runLoop checks the context.
 		}
@@ -208,18 +208,29 @@ func (t *topology) dialDevice(device claim.DeviceID) {
 	t.engine.readinessChanged.Notify()
 }
 
-func (t *topology) applyNeighbors(neighbors map[overlay.Neighbor]bool) {
+func (t *topology) applyPlan(plan overlay.Plan) {
+	getSelection := func(neighbor overlay.Neighbor) selection {
+		switch {
+		case plan.Neighbors[neighbor]:
+			return selectionClaims
+		case plan.ContentNeighbors[neighbor]:
+			return selectionContent
+		}
+		return selectionNone
+	}
 	e := t.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for neighbor := range neighbors {
-		for _, session := range e.sessions[neighbor.Device] {
-			session.selectProjectLocked(neighbor.Project, true)
+	for _, neighbors := range []map[overlay.Neighbor]bool{plan.Neighbors, plan.ContentNeighbors} {
+		for neighbor := range neighbors {
+			for _, session := range e.sessions[neighbor.Device] {
+				session.selectProjectLocked(neighbor.Project, getSelection(neighbor))
+			}
 		}
 	}
 	for session := range e.iterateSessionsLocked {
 		for id := range session.localSelections {
-			session.selectProjectLocked(id, neighbors[overlay.Neighbor{Project: id, Device: session.link.Remote()}])
+			session.selectProjectLocked(id, getSelection(overlay.Neighbor{Project: id, Device: session.link.Remote()}))
 		}
 	}
 }

@@ -63,7 +63,6 @@ func TestOnlyRetentionDecidesFromTheSubscriptionMode(t *testing.T) {
 		"copies/summary.go":            "counts keepers",
 		"copies/replica_query.go":      "orders the devices to ask",
 		"peer/subscription_state.go":   "remembers subscriptions across a wipe",
-		"replication/channel.go":       "ranks the sources of content",
 		"replication/groups.go":        "selects neighbors",
 		"replication/holder_search.go": "orders the devices to ask",
 		"replication/topology.go":      "selects neighbors",
