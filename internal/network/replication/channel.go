@@ -88,15 +88,18 @@ func setSelection(selections map[claim.ProjectID]selection, id claim.ProjectID, 
 	}
 }
 
-// shareContentLocked makes the remote a neighbor of the fetcher in a project, or ends that.
-func (s *session) shareContentLocked(id claim.ProjectID, isShared bool) {
-	switch {
-	case isShared == s.contentProjects[id]:
-	case isShared:
-		s.contentProjects[id] = true
-		s.content.AddProject(id)
-	default:
+// startContentLocked makes the remote a neighbor of the fetcher in a project, unless it is one.
+func (s *session) startContentLocked(shared *project) {
+	if s.contentProjects[shared.id] == nil {
+		s.contentProjects[shared.id], shared.contentSessions = shared, append(shared.contentSessions, s)
+		s.content.AddProject(shared.id)
+	}
+}
+
+func (s *session) stopContentLocked(id claim.ProjectID) {
+	if shared := s.contentProjects[id]; shared != nil {
 		delete(s.contentProjects, id)
+		shared.contentSessions = slices.DeleteFunc(shared.contentSessions, func(other *session) bool { return other == s })
 		s.content.RemoveProject(id)
 	}
 }
@@ -112,7 +115,11 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 		s.sendMessage(append([]byte{typeDecline}, id[:]...))
 		isShared = false
 	}
-	s.shareContentLocked(id, isShared && subscribed != s.engine.catalog)
+	if isShared && subscribed != s.engine.catalog {
+		s.startContentLocked(subscribed)
+	} else {
+		s.stopContentLocked(id)
+	}
 	isNeeded := isShared && (local == selectionClaims || remote == selectionClaims)
 	if current != nil && !isNeeded {
 		current.closeLocked()

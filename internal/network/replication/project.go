@@ -16,6 +16,8 @@ type project struct {
 	// mode is catalog.ModeNone once the subscription has ended.
 	mode     catalog.Mode
 	channels []*channel
+	// contentSessions are the neighbors of the fetcher: those with a channel, and those that only content needs.
+	contentSessions []*session
 	readiness
 	// isSuspended is set while the project needs a feature that this device lacks. It is guarded like readiness.
 	isSuspended bool

@@ -36,7 +36,7 @@ func (e *Engine) pushLocalClaims(claims []*claim.Claim) {
 func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 	batches := map[claim.ProjectID][]*inboundClaim{}
 	for _, local := range claims {
-		entry := &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local)}
+		entry := &inboundClaim{rank: local.Rank(), claim: local, content: e.readInlineContent(local), isLive: true}
 		if usesDeltas && fetch.MayHaveDelta(local) {
 			entry.content = e.fetcher.EncodeInlineDelta(local)
 		}
@@ -55,10 +55,9 @@ func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 
 // pushClaimsLocked sends verified claims to every neighbor that is not known to have them.
 func (p *project) pushClaimsLocked(batch []*inboundClaim) {
-	const lengthPrefixSize = 6
-	batchSize := 0
-	for _, entry := range batch {
-		batchSize += lengthPrefixSize + len(entry.claim.Data) + len(entry.content)
+	isEager := measureClaims(batch) <= maxEagerBytes+fetch.MaxInlineSize
+	if isEager {
+		p.pushOnTreeLocked(batch)
 	}
 	unknown := make([]*inboundClaim, 0, len(batch))
 	p.announceImportsLocked(batch)
@@ -72,19 +71,52 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 			channel.requestExchangeLocked(0)
 		case channel.isBatchedLocked():
 			channel.addToHostBatchLocked(unknown)
-		case batchSize > maxEagerBytes+fetch.MaxInlineSize || channel.isAnnouncedLocked(unknown[0]):
+		case !isEager || channel.isAnnouncedLocked(unknown[0]):
 			channel.announceEntries(unknown)
 		default:
-			message := startClaims(true, batchSize)
-			for _, entry := range unknown {
-				message = appendClaim(message, entry.claim.Data, entry.content)
-			}
-			channel.session.sendMessage(message)
+			channel.session.sendLiveClaims(unknown)
 		}
 		if len(unknown) > 0 && channel.session.localSelections[p.id] == selectionClaims {
 			channel.session.engine.silence.expectAnswerLocked(channel.session)
 		}
 	}
+}
+
+// pushOnTreeLocked sends the claims of live edits on the edges of the push tree that have no channel. The tree has fewer
+// and faster hops than the rings, and a keeper stores a pushed body only once it has the claim.
+func (p *project) pushOnTreeLocked(batch []*inboundClaim) {
+	for _, s := range p.contentSessions {
+		if s.channels[p.id] != nil || !s.engine.fetcher.IsTreeEdge(p.id, s.link.Remote()) {
+			continue
+		}
+		edits := slices.DeleteFunc(slices.Clone(batch), func(entry *inboundClaim) bool {
+			return !entry.isLiveEdit() || slices.ContainsFunc(entry.holders, func(holder *channel) bool { return holder.session == s })
+		})
+		if len(edits) > 0 && s.link.QueuedBytes(transport.ClassControl) <= maxPushBacklog {
+			s.sendLiveClaims(edits)
+		}
+	}
+}
+
+// measureClaims returns an upper bound on the size of entries in a message.
+func measureClaims(entries []*inboundClaim) (byteCount int) {
+	const lengthPrefixSize = 6
+	for _, entry := range entries {
+		byteCount += lengthPrefixSize + len(entry.claim.Data) + len(entry.content)
+	}
+	return byteCount
+}
+
+func (s *session) sendLiveClaims(entries []*inboundClaim) {
+	message := startClaims(true, measureClaims(entries))
+	for _, entry := range entries {
+		message = appendClaim(message, entry.claim.Data, entry.content)
+	}
+	s.sendMessage(message)
+}
+
+func (c *inboundClaim) isLiveEdit() bool {
+	return c.isLive && !c.isImport() && len(c.claim.ListReferences()) > 0
 }
 
 func (c *inboundClaim) isImport() bool { return len(c.claim.Data) >= minImportSize }

@@ -35,7 +35,7 @@ type session struct {
 	localSelections  map[claim.ProjectID]selection
 	remoteSelections map[claim.ProjectID]selection
 	// contentProjects has the projects in which the remote is a neighbor of the fetcher.
-	contentProjects   map[claim.ProjectID]bool
+	contentProjects   map[claim.ProjectID]*project
 	channels          map[claim.ProjectID]*channel
 	exchanges         map[exchangeID]*exchange
 	lastExchangeIndex uint64
@@ -58,7 +58,7 @@ func (e *Engine) AttachLink(link Link) transport.Session {
 	opened := &session{
 		engine: e, link: link, content: e.fetcher.NewSession(link), openTime: time.Now(), queue: e.group.NewQueue(),
 		localSelections: map[claim.ProjectID]selection{}, remoteSelections: map[claim.ProjectID]selection{},
-		contentProjects: map[claim.ProjectID]bool{},
+		contentProjects: map[claim.ProjectID]*project{},
 		channels:        map[claim.ProjectID]*channel{}, exchanges: map[exchangeID]*exchange{},
 		replyStreams: map[claim.ProjectID]*replyStream{}, owedCredit: map[claim.ProjectID]int{}, creditReturned: sync.NewCond(&e.mutex),
 	}
@@ -90,7 +90,7 @@ func (s *session) Close() {
 		channel.closeLocked()
 	}
 	for id := range s.contentProjects {
-		s.shareContentLocked(id, false)
+		s.stopContentLocked(id)
 	}
 	for _, exchange := range s.exchanges {
 		exchange.endLocked(false)
