@@ -146,3 +146,41 @@ func TestAuthorOfAnImportSendsFewCopiesOfItsClaimOnSlowLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestPushTreeLinkCarriesOnlyTheClaimsOfEdits(t *testing.T) {
+	simtest.Run(t, 24, func(t *testing.T, mesh *simtest.Mesh) {
+		author, project := mesh.Nodes[0], mesh.CreateProject("film")
+		mesh.Advance(2 * time.Minute) // The links of the setup close.
+		var claimMessageCount, exchangeMessageCount atomic.Int64
+		counting := simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
+			switch message[0] {
+			case typeClaims:
+				claimMessageCount.Add(1)
+			case typeExchangeStep:
+				exchangeMessageCount.Add(1)
+			}
+			return message
+		}}
+		for _, source := range mesh.Nodes {
+			for _, destination := range mesh.Nodes {
+				if source != destination && !mesh.AreRingNeighbors(source, destination) {
+					mesh.SetConditions(source, destination, counting)
+				}
+			}
+		}
+		author.PutFile(project, "first", oldText) // The keepers link to their parents.
+		mesh.Advance(10 * time.Second)
+		testutil.RequireEqual(t, 0, exchangeMessageCount.Load())
+
+		claimMessageCount.Store(0)
+		_, err := author.Namespace.CreateDirectory(t.Context(), project, "directory")
+		testutil.RequireNoError(t, err)
+		mesh.Advance(time.Second)
+		testutil.RequireEqual(t, 0, claimMessageCount.Load())
+
+		author.PutFile(project, "second", newText)
+		if mesh.Advance(time.Second); claimMessageCount.Load() == 0 {
+			t.Fatal("expected the claim of an edit on a link of the push tree, actual none")
+		}
+	})
+}
