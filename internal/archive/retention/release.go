@@ -167,9 +167,20 @@ func (p *cachePass) releaseFiles(ctx context.Context, project claim.ProjectID, f
 			}
 		}
 	}
+	// The caller may erase its original of any confirmed file, and freeEntries verifies only what it frees.
+	var unfreed []cacheEntry
+	for index, entries := range entriesByFile {
+		if len(entries) == 0 && states[index] != apitype.ReleaseUnconfirmed {
+			unfreed = append(unfreed, written[index])
+		}
+	}
+	isRefused, err := p.findUnverified(ctx, unfreed)
+	if err != nil {
+		return err
+	}
 	isFreed, err := p.freeEntries(ctx, slices.Concat(entriesByFile...))
 	for index, entries := range entriesByFile {
-		if slices.ContainsFunc(entries, func(entry cacheEntry) bool { return !isFreed[entry.Version] }) {
+		if isRefused[files[index][0]] || slices.ContainsFunc(entries, func(entry cacheEntry) bool { return !isFreed[entry.Version] }) {
 			states[index] = apitype.ReleaseUnconfirmed
 		}
 	}
@@ -179,6 +190,21 @@ func (p *cachePass) releaseFiles(ctx context.Context, project claim.ProjectID, f
 		result.CanConfirm = confirmer.CountKeepersAndHosts() >= result.RequiredCount
 	}
 	return err
+}
+
+// findUnverified returns the versions of entries that too few other devices verify.
+func (p *cachePass) findUnverified(ctx context.Context, entries []cacheEntry) (map[completeness.Version]bool, error) {
+	isRefused := map[completeness.Version]bool{}
+	for group, versions := range groupEntries(entries) {
+		refused, err := p.listUnconfirmed(ctx, group, versions)
+		if err != nil {
+			return nil, err
+		}
+		for _, version := range refused {
+			isRefused[version] = true
+		}
+	}
+	return isRefused, nil
 }
 
 // selectReleased returns the entries that free file, and its state once they are freed.

@@ -147,7 +147,7 @@ func (c *contentSearch) countCopies(ctx context.Context, minimum int, best map[b
 	if len(versions) == 0 {
 		return nil
 	}
-	report, err := c.server.peer.Copies().CountVersionCopies(ctx, c.project.ID, versions, copies.CountOptions{Minimum: minimum})
+	report, err := c.server.peer.Copies().CountVersionCopies(ctx, c.project.ID, versions, copies.CountOptions{Minimum: minimum, NeedsVerification: true})
 	for index, counted := range report.Versions {
 		if previous, isFound := best[refs[index]]; !isFound || counted.CopyCount > previous.CopyCount {
 			best[refs[index]] = apitype.ContentCopies{CopyCount: counted.CopyCount, RemotePath: versions[index].Path}

@@ -24,8 +24,8 @@ func newCheckCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check LOCAL",
 		Short: "List the local files whose bytes have too few copies in the mesh",
-		Long: `Hash a local file, or every file in a directory, and ask the devices of the subscribed projects how many copies
-its bytes have, under any name and in any version. It saves nothing. The exit code is 4 if a file has too few.`,
+		Long: `Hash a local file, or every file in a directory, and have the devices of the subscribed projects read and hash their copies
+of its bytes, under any name and in any version. It saves nothing. The exit code is 4 if a file has too few.`,
 		Example:           "  pmesh check /media/old-archive --minimum 2",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeArguments(completeLocalPath),

@@ -86,6 +86,25 @@ func TestCheckListsTheFilesWithTooFewCopies(t *testing.T) {
 	runners[1].requireNotices(4, []string{"1 file has fewer than 1 copy"}, "check", "--minimum", "1", filepath.Join(directory, "unsaved"))
 }
 
+func TestCheckAndRepeatedPutEvictCountNoDamagedCopy(t *testing.T) {
+	t.Parallel()
+	mesh := peertest.NewMesh(t, 3)
+	mesh.CreateProject("film", mesh.Nodes...)
+	runner := newRunner(t, apitest.StartServer(t, mesh.Nodes[0]))
+	files := map[string]string{"checked": apitest.GenerateContent(1, 20<<10), "imported": apitest.GenerateContent(2, 20<<10)}
+	directory := createLocalTree(t, t.TempDir(), files)
+	runner.requireSuccess("wait")
+	runner.requireSuccess("put", "--evict", directory, "film/saved")
+	for _, keeper := range mesh.Nodes[1:] {
+		for _, content := range files {
+			keeper.FlipStoredBit([]byte(content[:64]), 10)
+		}
+	}
+	runner.requireNotices(4, []string{"1 file has fewer than 1 copy"}, "check", "--minimum", "1", filepath.Join(directory, "checked"))
+	runner.requireSuccess("put", "--evict", filepath.Join(directory, "imported"), "film/saved/imported")
+	runner.requireSuccess("check", "--minimum", "2", filepath.Join(directory, "imported"))
+}
+
 func TestCheckNeedsAProjectThatIsCatchingUpOnlyForFilesWithTooFewCopies(t *testing.T) {
 	t.Parallel()
 	mesh := peertest.NewMesh(t, 2)
