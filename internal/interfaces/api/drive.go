@@ -31,8 +31,9 @@ func (s *Server) attachDrive(call *call) error {
 // waitForDrive returns once the drive has published the files at or below path that programs have closed.
 func (s *Server) waitForDrive(ctx context.Context, project claim.ProjectID, path string) error {
 	var reason string
+	requestTime := time.Now()
 	if pollUntil(ctx, func() bool {
-		reason = s.drive.DescribeAwaited(project, path)
+		reason = s.drive.DescribeAwaited(project, path, requestTime)
 		return reason == ""
 	}) != nil {
 		return errcode.Incomplete.Errorf("timed out: %s", reason)

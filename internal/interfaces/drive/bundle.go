@@ -29,11 +29,12 @@ func getBundleName(member *slot) string {
 
 // isTransient reports whether s is in a bundle and is, or is below, a name that the bundle's versions omit.
 func isTransient(s *slot) bool {
-	if s.directory.bundle == nil {
-		return false
-	}
-	for path := s.getPath(); path != ""; path = slashpath.GetParent(path) {
-		if bundle.IsTransient(getBundleName(s), path) {
+	return s.directory.bundle != nil && isTransientPath(getBundleName(s), s.getPath())
+}
+
+func isTransientPath(bundleName, path string) bool {
+	for ; path != ""; path = slashpath.GetParent(path) {
+		if bundle.IsTransient(bundleName, path) {
 			return true
 		}
 	}

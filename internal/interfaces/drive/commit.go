@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -104,6 +105,7 @@ func (d *Drive) commitRemovalsLocked(ctx context.Context, slots []*slot) {
 		switch project := s.directory.project; {
 		case err == nil && !s.base.isZero():
 			change := namespace.Change{Kind: namespace.ChangeDelete, Path: slashpath.Join(path, s.name), Parent: permanode, Base: s.base.getBase()}
+			change.DriveMark = encodeMark(change.Kind, s.sealRuns())
 			changes[project], deleted[project] = append(changes[project], change), append(deleted[project], s)
 		case err == nil || errors.Is(err, ErrNotFound):
 			d.removeSlotLocked(s)
@@ -140,6 +142,7 @@ func (d *Drive) commitMoveLocked(ctx context.Context, from *slot, source string)
 	}
 	moved, err := d.commitChangeLocked(ctx, project, namespace.Change{
 		Kind: namespace.ChangeMove, Source: source, Path: slashpath.Join(path, to.name), Parent: permanode, Base: newVersion(listed).getBase(),
+		DriveMark: encodeMark(namespace.ChangeMove, to.sealRuns()),
 	})
 	if err != nil {
 		return err
@@ -149,6 +152,7 @@ func (d *Drive) commitMoveLocked(ctx context.Context, from *slot, source string)
 		to.base = newVersion(*moved)
 	}
 	from.base = version{}
+	d.movedInodes.Remove(to.file.InodeNumber)
 	d.markNameLoadedLocked(to.directory.directoryKey, to.name, version{})
 	d.changes.addSlot(to)
 	return nil
@@ -210,6 +214,7 @@ func (d *Drive) planSaveLocked(ctx context.Context, next *save) (change namespac
 		return change, false, err
 	}
 	change = namespace.Change{Kind: namespace.ChangePut, Path: slashpath.Join(path, s.name), Parent: permanode, Content: next.value}
+	change.DriveMark = encodeMark(change.Kind, next.runs)
 	// A save without a base is a new permanode, which takes the tags and attributes of the listed one.
 	if change.Base = d.selectBaseLocked(s, next.value); change.Base.IsNone && !s.base.isZero() {
 		change.Template, err = d.getEntryLocked(ctx, f.Project, change.Path, d.getRemotePath(f.Project, change.Path))
@@ -249,20 +254,28 @@ func (d *Drive) failSaveLocked(next *save, err error) {
 
 // finishSaveLocked makes published the base of the slot, and the source of its file if that has not changed since.
 func (d *Drive) finishSaveLocked(next *save, published version) {
-	f, s := next.file, next.file.slot
-	// A change of only the attributes does not load the bytes.
-	if published.Content.Root != s.base.Content.Root || !next.state.hasSourceBytes() {
-		d.markLoadedLocked(f.Project, published)
-		d.markNameLoadedLocked(s.directory.directoryKey, s.name, published)
+	s := next.file.slot
+	if !next.state.hasSourceBytes() {
+		d.markSlotLoadedLocked(s, published)
 	}
-	s.base, s.loadedClaim, s.failure, s.retryTime, s.retryDelay = published, blob.Ref{}, nil, time.Time{}, 0
-	d.changes.addSlot(s)
+	d.setBaseLocked(s, published)
+	s.removeRuns(func(run changeRun) bool { return slices.Contains(next.runs, run) })
 	if next.bundle != nil {
 		d.finishBundleLocked(next, published)
 	} else {
 		d.finishFileLocked(next, published)
 	}
 	d.settleSlotLocked(s)
+}
+
+// setBaseLocked follows a publication of s, which has resulted in published. That is zero after a delete.
+func (d *Drive) setBaseLocked(s *slot, published version) {
+	// A change of only the attributes does not load the bytes.
+	if !published.isZero() && published.Content.Root != s.base.Content.Root {
+		d.markSlotLoadedLocked(s, published)
+	}
+	s.base, s.loadedClaim, s.failure, s.retryTime, s.retryDelay = published, blob.Ref{}, nil, time.Time{}, 0
+	d.changes.addSlot(s)
 }
 
 func (d *Drive) finishFileLocked(next *save, published version) {

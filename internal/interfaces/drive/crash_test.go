@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer/peertest"
 	"github.com/permanode-mesh/pmesh/internal/storage/store/faultfs"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -82,6 +84,13 @@ func (a *adapter) writeAt(handleID uint64, data string, offset int) error {
 	return a.client.Call("Drive.Write", drive.WriteRequest{HandleID: handleID, Offset: int64(offset), Data: []byte(data)}, nil)
 }
 
+func (a *adapter) saveFile(name, content string) {
+	a.t.Helper()
+	handleID := a.createFile(name)
+	testutil.RequireNoError(a.t, a.writeAt(handleID, content, 0))
+	call(a, "Release", handleID)
+}
+
 // readFile returns "" for an absent file.
 func (a *adapter) readFile(name string) string {
 	a.t.Helper()
@@ -99,7 +108,7 @@ func (a *adapter) readFile(name string) string {
 func (a *adapter) waitUntilPublished() {
 	a.t.Helper()
 	testutil.WaitUntil(a.t, func() error {
-		if reason := a.core.DescribeAwaited(a.project, ""); reason != "" {
+		if reason := a.core.DescribeAwaited(a.project, "", time.Time{}); reason != "" {
 			return errors.New(reason)
 		}
 		return nil
@@ -183,12 +192,63 @@ func TestPowerLossAtEachStepKeepsSyncedBytesAndPublishesNoPart(t *testing.T) {
 				t.Fatalf("state %d: expected at least save %d of %s, actual %d", index, state.syncedSave, name, actual)
 			}
 		}
+		for _, name := range []string{"cut", "unsynced"} {
+			if versions, _ := a.node.Namespace().ListHistory(t.Context(), a.project, name); len(versions) > saveCount {
+				t.Fatalf("state %d: expected at most %d versions of %s, actual %d", index, saveCount, name, len(versions))
+			}
+		}
 		for _, name := range []string{"cut", "unsynced", "log"} {
 			actual, err := a.node.ReadFile(a.project, name)
 			if isWhole := name != "log" && slices.Contains(saves[1:], string(actual)); !isWhole && !errors.Is(err, errcode.NotFound) {
 				t.Fatalf("state %d: expected a whole version of %s or none, actual %d bytes and error %v", index, name, len(actual), err)
 			}
 		}
+	}
+}
+
+func TestKillAfterAClaimPublishesNoChangeAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		change       func(a *adapter)
+		path         string
+		versionCount int
+	}{
+		"new file": {func(a *adapter) { a.saveFile("new", "second") }, "new", 1},
+		"save":     {func(a *adapter) { a.saveFile("cut", "second") }, "cut", 2},
+		"move": {func(a *adapter) {
+			call(a, "Rename", drive.RenameRequest{Source: "film/cut", Destination: "film/moved"})
+		}, "moved", 1},
+		"bundle": {func(a *adapter) {
+			call(a, "MakeDirectory", "film/a.fcpbundle")
+			a.saveFile("a.fcpbundle/member", "second")
+		}, "a.fcpbundle", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := faultfs.New()
+			a := startOnDisk(t, 1, disk)
+			a.node.PutFile(a.project, "cut", []byte("first"))
+			// The first change of the journal after the claim is its record.
+			var killed atomic.Pointer[faultfs.FS]
+			disk.SetInjector(func(operation faultfs.Operation) error {
+				if strings.Contains(operation.Path, "drive/journal") && operation.IsMutation() && killed.Load() == nil {
+					if versions, _ := a.node.Namespace().ListHistory(t.Context(), a.project, test.path); len(versions) == test.versionCount {
+						killed.Store(disk.CloneAfterCrash(faultfs.CrashProcess, 0))
+					}
+				}
+				return nil
+			})
+			test.change(a)
+			a.waitUntilPublished()
+			expected, err := a.node.Namespace().ListEntries(t.Context(), a.project, "", namespace.ListOptions{})
+			testutil.RequireNoError(t, err)
+			disk.SetInjector(func(faultfs.Operation) error { return nil })
+			a.restartOn(killed.Load())
+			a.waitUntilPublished()
+			actual, listErr := a.node.Namespace().ListEntries(t.Context(), a.project, "", namespace.ListOptions{})
+			versions, err := a.node.Namespace().ListHistory(t.Context(), a.project, test.path)
+			testutil.RequireNoError(t, errors.Join(listErr, err, a.core.CheckEmpty(a.project)))
+			testutil.RequireEqual(t, expected.Entries, actual.Entries)
+			testutil.RequireEqual(t, test.versionCount, len(versions))
+		})
 	}
 }
 
@@ -249,15 +309,11 @@ func TestBundleThatExceedsTheDiskIsNotFetchedForAChange(t *testing.T) {
 		_, err := a.node.Namespace().GetEntry(t.Context(), a.project, "cut.fcpbundle")
 		return err
 	})
-	err = a.client.Call("Drive.Open", drive.OpenRequest{Target: drive.Target{Path: "film/cut.fcpbundle/new"}, HandleID: 1, IsWriter: true, Creates: true}, nil)
+	err = a.client.Call("Drive.Open", drive.OpenRequest{Target: drive.Target{Path: "film/cut.fcpbundle/new"}, HandleID: 100, IsWriter: true, Creates: true}, nil)
 	testutil.RequireEqual(t, drive.ErrNoSpace, drive.GetFailure(err))
-	call(a, "MakeDirectory", "film/cut.fcpbundle/event")
-	testutil.WaitUntil(t, func() error {
-		if warnings := strings.Join(a.core.ListWarnings(), "\n"); !strings.Contains(warnings, "a change needs all") {
-			return fmt.Errorf("expected a warning of the size, actual %q", warnings)
-		}
-		return nil
-	})
+	err = a.client.Call("Drive.MakeDirectory", "film/cut.fcpbundle/event", nil)
+	testutil.RequireEqual(t, drive.ErrNoSpace, drive.GetFailure(err))
+	call(a, "Release", a.createFile("cut.fcpbundle/.lock"))
 	testutil.RequireEqual(t, true, a.node.Store().Stats().StoredBytes < memberSize)
 }
 

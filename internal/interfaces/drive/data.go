@@ -187,41 +187,40 @@ func (d *Drive) writeFile(ctx context.Context, f *file, data []byte, offset int6
 
 // beginWrite waits for space, and returns the data file of f. The caller then decrements activeWriteCount.
 func (d *Drive) beginWrite(ctx context.Context, f *file, written extent) (dataID uint64, err error) {
-	d.mutex.Lock()
-	byteCount := 2 * f.extents.countAbsent(written) // The store gets the bytes while the data file still has them.
-	lacksSource := f.lacksSource
-	if f.DataID == 0 && f.SourceLength > 0 {
-		isComplete, _ := d.peer.Content().IsComplete(f.Project, f.Source.Content.Root) // A failure only reserves more.
-		if lacksSource = !isComplete; lacksSource {
-			byteCount += f.SourceLength
-		}
+	var byteCount int64
+	err = d.runLocked(ctx, func() error {
+		byteCount = 2 * f.extents.countAbsent(written) // The store gets the bytes while the data file still has them.
+		return d.requireSourcesLocked(f)
+	})
+	if err == nil {
+		err = d.waitForSpace(ctx, byteCount)
 	}
-	d.mutex.Unlock()
-	if err := d.waitForSpace(ctx, byteCount); err != nil {
+	if err != nil {
 		return 0, err
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if f.DataID == 0 {
-		if f.SourceLength > 0 {
-			d.markLoadedLocked(f.Project, f.Source)
-		}
-		if f.DataID, f.lacksSource = newID(), lacksSource; lacksSource {
-			// The fetch starts now, because a prune on the other devices does not wait for this file. The publisher repeats it.
-			source := f.Source
-			d.tasks.Go(func() { _ = d.fetchSource(d.tasks.Context(), f.Project, source) })
-		}
-		d.changes.addFile(f)
-	}
-	f.activeWriteCount++
-	f.writeCount.Add(1)
-	d.markChangedLocked(f)
+	isCounted := false
 	// The journal must say that the file is changed before an earlier extent is overwritten.
-	if err := d.writeChangesLocked(); err != nil {
+	err = d.runLocked(ctx, func() error {
+		if err := d.requireSourcesLocked(f); err != nil {
+			return err
+		}
+		if f.DataID == 0 {
+			if f.DataID = newID(); f.SourceLength > 0 {
+				d.markLoadedLocked(f.Project, f.Source)
+			}
+			d.changes.addFile(f)
+		}
+		f.activeWriteCount, dataID, isCounted = f.activeWriteCount+1, f.DataID, true
+		f.writeCount.Add(1)
+		d.markChangedLocked(f)
+		return nil
+	})
+	if err != nil && isCounted {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		f.activeWriteCount--
-		return 0, err
 	}
-	return f.DataID, nil
+	return dataID, err
 }
 
 func (d *Drive) truncateLocked(f *file, size int64) {

@@ -9,6 +9,8 @@
 //   - Each change of the overlay is in the journal before its request returns, so it survives a kill. Sync makes it durable.
 //   - A data file is removed only after a durable journal no longer refers to it.
 //   - A claim saves bytes that a file had at one moment, at which no writer had it open or its database was consistent.
+//   - No change is published twice, even from a journal that is older than the store.
+//   - A change of a part of a file or bundle is accepted only once this device has the rest.
 //   - A version that arrives changes no file. It only changes which file a name without a slot has.
 package drive
 
@@ -27,6 +29,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/config"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/peer"
@@ -87,6 +90,10 @@ type Drive struct {
 	// queue has the slots outside bundles that may have something to publish.
 	queue       map[*slot]struct{}
 	hasSmallJob bool
+	// unreconciled has the projects with recovered slots for which reconcileLocked has yet to succeed.
+	unreconciled map[claim.ProjectID]struct{}
+	// movedInodes has the inode numbers that renamed files have taken from their names.
+	movedInodes *simplelru.LRU[uint64, struct{}]
 	identities  *simplelru.LRU[versionKey, identity]
 	loaded      *simplelru.LRU[loadedKey, loadedVersion]
 	// takenLocks has the locks that lock files have taken, each with the time at which that was found removed, or zero.
@@ -117,10 +124,12 @@ func Open(options Options) *Drive {
 		awaitsAttach: true, handles: map[uint64]*handle{}, files: map[uint64]*file{}, queue: map[*slot]struct{}{},
 		directories: map[directoryKey]*directory{}, directoriesByPath: map[string]*directory{}, entryCache: map[string]namespace.Entry{},
 		pendingLockFiles: map[string]struct{}{}, lockFileChanged: workqueue.NewSignal(), takenLocks: map[loadedKey]time.Time{},
+		unreconciled: map[claim.ProjectID]struct{}{},
 		// Generations must differ from those of the previous process.
 		generation: uint64(time.Now().UnixNano()),
 	}
 	d.identities, _ = simplelru.NewLRU[versionKey, identity](maxIdentityCount, nil) // It fails only for a size below 1.
+	d.movedInodes, _ = simplelru.NewLRU[uint64, struct{}](maxIdentityCount, nil)
 	d.recent, _ = simplelru.NewLRU[uint64, *file](maxRecentCount, nil)
 	d.loaded, _ = simplelru.NewLRU[loadedKey, loadedVersion](maxLoadedCount, nil)
 	d.mutex.Lock()
@@ -148,8 +157,8 @@ func (d *Drive) Close() {
 	}
 }
 
-// runLocked calls request under the mutex, and journals its changes. If it lacks the manifest of a bundle, it
-// must have changed nothing, and is repeated once that is fetched.
+// runLocked calls request under the mutex, and journals its changes. If it lacks the manifest of a bundle or a source,
+// it must have changed nothing, and is repeated once that is fetched.
 func (d *Drive) runLocked(ctx context.Context, request func() error) error {
 	for {
 		d.mutex.Lock()
@@ -159,11 +168,15 @@ func (d *Drive) runLocked(ctx context.Context, request func() error) error {
 			err = journalErr
 		}
 		d.mutex.Unlock()
-		missing, isMissing := errors.AsType[*manifestError](err)
-		if !isMissing {
+		if missing, isMissing := errors.AsType[*manifestError](err); isMissing {
+			_, err = d.options.Bundles.FetchManifest(ctx, missing.project, missing.version)
+		} else if missing, isMissing := errors.AsType[*sourceError](err); isMissing {
+			defer d.peer.Retention().BeginRead(missing.project, missing.source.getOwnerRoot())()
+			err = d.fetchSource(ctx, missing.project, missing.source, d.getIdleTimeout())
+		} else {
 			return err
 		}
-		if _, err := d.options.Bundles.FetchManifest(ctx, missing.project, missing.version); err != nil {
+		if err != nil {
 			return err
 		}
 	}

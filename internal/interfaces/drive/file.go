@@ -92,15 +92,26 @@ func (k lineageKey) computeInodeNumber() uint64 {
 	return toInodeNumber(xxhash.Sum64(append(data, k.memberPath...)))
 }
 
+// selectInodeNumberLocked returns the inode number of the versions of key, which no file under another name has.
+func (d *Drive) selectInodeNumberLocked(key lineageKey) uint64 {
+	number := key.computeInodeNumber()
+	for d.movedInodes.Contains(number) {
+		number = toInodeNumber(xxhash.Sum64(binary.BigEndian.AppendUint64(nil, number)))
+	}
+	return number
+}
+
 // getIdentityLocked returns the identity of a published version. No live file with other bytes has it.
 func (d *Drive) getIdentityLocked(key versionKey) identity {
 	found, isKnown := d.identities.Get(key)
 	if !isKnown {
-		found.InodeNumber = key.computeInodeNumber()
+		found.InodeNumber = d.selectInodeNumberLocked(key.lineageKey)
 		found.ID = xxhash.Sum64(binary.BigEndian.AppendUint64(key.content.Encode(), found.InodeNumber)) | 1
 	}
 	if live := d.files[found.ID]; live != nil && !live.isVersion(key) {
-		found.ID = newID()
+		if found.ID = newID(); d.movedInodes.Contains(found.InodeNumber) {
+			found.InodeNumber = d.selectInodeNumberLocked(key.lineageKey)
+		}
 		d.identities.Add(key, found)
 	}
 	return found
@@ -159,8 +170,6 @@ type file struct {
 	// isDataListed is set once the directory entry of the data file is durable.
 	isDataListed  bool
 	reservedBytes int64
-	// lacksSource is set if Source was incomplete at the first write.
-	lacksSource bool
 	// sourceReader is nil until a read. It keeps the last chunks.
 	sourceReader *content.Reader
 	lastReadEnd  int64
@@ -234,7 +243,7 @@ func (d *Drive) setSourceLocked(f *file, source version) {
 		d.garbage = append(d.garbage, f.DataID)
 		d.wake.Notify()
 	}
-	f.Source, f.DataID, f.Checksum, f.extents, f.isDataListed, f.lacksSource, f.needsVerification = source, 0, 0, extentSet{}, false, false, false
+	f.Source, f.DataID, f.Checksum, f.extents, f.isDataListed, f.needsVerification = source, 0, 0, extentSet{}, false, false
 	if f.sourceReader = nil; !f.IsDirectory {
 		f.Size, f.SourceLength = source.Content.Root.Size, source.Content.Root.Size
 	}

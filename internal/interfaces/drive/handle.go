@@ -57,6 +57,11 @@ func (d *Drive) openFileLocked(ctx context.Context, request OpenRequest) (result
 	if err != nil {
 		return result, err
 	}
+	if request.IsWriter && request.Truncates && n != nil {
+		if err := d.requireBundleLocked(n); err != nil {
+			return result, err
+		}
+	}
 	opened := &handle{file: f, isWriter: request.IsWriter, isIndexer: saverule.IsIndexer(request.Program)}
 	d.addHandleLocked(request.HandleID, opened)
 	switch {
@@ -91,9 +96,6 @@ func (d *Drive) resolveOpenLocked(ctx context.Context, request OpenRequest) (n *
 		}
 	} else if n, err = d.resolveNameLocked(ctx, request.Path); err == nil {
 		f = n.file
-	}
-	if err == nil && (request.IsWriter || request.Creates) {
-		err = d.checkBundleFits(n)
 	}
 	switch {
 	case err != nil:
@@ -185,8 +187,17 @@ func (d *Drive) changeAttributes(ctx context.Context, request ChangeRequest) (re
 		}
 		if n != nil && n.lockErr != nil && f.writerCount == 0 {
 			return n.lockErr
-		} else if n != nil {
-			d.ensureSlotLocked(n)
+		}
+		if request.SetsSize && request.Size > 0 {
+			err = d.requireSourceLocked(f)
+		}
+		if n != nil && err == nil {
+			if err = d.requireBundleLocked(n); err == nil {
+				d.ensureSlotLocked(n)
+			}
+		}
+		if err != nil {
+			return err
 		}
 		if request.SetsSize {
 			d.addHandleLocked(handleID, &handle{file: f, isWriter: true})

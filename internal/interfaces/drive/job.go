@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/permanode-mesh/pmesh/internal/base/pipeline"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
-	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -24,6 +22,8 @@ type save struct {
 	hasExplicitModTime      bool
 	view                    *fileView
 	needsVerification       bool
+	// runs are those of the file's slot that the save covers.
+	runs []changeRun
 	// bundle is set for the root of a bundle.
 	bundle *bundleSave
 
@@ -56,6 +56,7 @@ func (d *Drive) startJobLocked(ctx context.Context, files []*file, isSmall bool)
 		if f.isPublishing, saves[index] = true, d.newSaveLocked(f); f.IsDirectory {
 			saves[index].bundle = d.newBundleSaveLocked(f)
 		}
+		saves[index].runs = f.slot.sealRuns()
 	}
 	d.hasSmallJob = d.hasSmallJob || isSmall
 	d.tasks.Go(func() {
@@ -123,23 +124,11 @@ func (d *Drive) fetchSources(ctx context.Context, next *save) error {
 		sources = []version{next.state.Source}
 	}
 	for _, source := range sources {
-		if err := d.checkSourceFits(next.state.Project, source); err != nil {
+		if err := d.fetchSource(ctx, next.state.Project, source, fetchIdleTimeout); err != nil {
 			return err
-		}
-		if err := d.fetchSource(ctx, next.state.Project, source); err != nil {
-			return fmt.Errorf("it needs the rest of the version that was changed, and no reachable device has sent that: %w", err)
 		}
 	}
 	return nil
-}
-
-func (d *Drive) fetchSource(ctx context.Context, project claim.ProjectID, source version) error {
-	root := source.Content.Root
-	if isComplete, err := d.peer.Content().IsComplete(project, root); isComplete || err != nil {
-		return err
-	}
-	d.peer.Retention().MakeRoomForFetch(ctx, root.Size)
-	return d.peer.Replication().FetchRange(ctx, fetch.RangeRequest{Project: project, Root: root, Author: source.Author, Length: root.Size, IdleTimeout: fetchIdleTimeout})
 }
 
 var errUnsynced = errors.New("a loss of power has damaged bytes that were not synced")

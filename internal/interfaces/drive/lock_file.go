@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -147,7 +148,10 @@ func (d *Drive) releaseLockIfUnused(ctx context.Context, key loadedKey) error {
 	path, isListed, err := d.peer.Fold().GetPath(key.Project, key.Permanode)
 	isUnused := !isListed
 	if isListed && err == nil {
-		isSaved := d.DescribeAwaited(key.Project, path) == ""
+		d.mutex.Lock()
+		removalTime := cmp.Or(d.takenLocks[key], time.Now())
+		d.mutex.Unlock()
+		isSaved := d.DescribeAwaited(key.Project, path, removalTime) == ""
 		err = d.runLocked(ctx, func() error {
 			parentPath, name := slashpath.Split(path)
 			parent, err := d.requireEntryLocked(ctx, d.getRemotePath(key.Project, parentPath))
@@ -158,9 +162,7 @@ func (d *Drive) releaseLockIfUnused(ctx context.Context, key loadedKey) error {
 				d.takenLocks[key] = time.Time{}
 				return nil
 			}
-			if d.takenLocks[key].IsZero() {
-				d.takenLocks[key] = time.Now()
-			}
+			d.takenLocks[key] = removalTime
 			isUnused = isSaved || time.Since(d.takenLocks[key]) > handoverTimeout
 			return nil
 		})

@@ -28,9 +28,12 @@ func (d *Drive) resolveNameLocked(ctx context.Context, remotePath string) (*node
 	case !n.exists() && len(n.name) > namespace.MaxNameSize:
 		return nil, ErrNameTooLong
 	case n.bundle != nil && !n.exists():
-		return n, cmp.Or(n.lockErr, bundle.Draft{}.PutMember(bundle.Member{Path: n.getMemberPath()}))
+		err = bundle.Draft{}.PutMember(bundle.Member{Path: n.getMemberPath()})
 	}
-	return n, n.lockErr
+	if err = cmp.Or(n.lockErr, err); err != nil {
+		return n, err
+	}
+	return n, d.requireBundleLocked(n)
 }
 
 // createFileLocked gives the absent name n a new file.
@@ -249,7 +252,11 @@ func (d *Drive) moveMembersLocked(ctx context.Context, source, destination *node
 // swapNameLocked gives the name of destination to the file of source, and hides the name of source.
 func (d *Drive) swapNameLocked(source, destination *node) {
 	from, to := d.ensureSlotLocked(source), d.ensureSlotLocked(destination)
+	if to.directory.bundle == nil {
+		moveRuns(from, to)
+	}
 	moved := d.setFileLocked(from, nil)
+	d.movedInodes.Add(moved.InodeNumber, struct{}{})
 	d.discardFileLocked(d.setFileLocked(to, moved))
 	d.settleSlotLocked(from)
 }

@@ -3,13 +3,17 @@ package drive
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
+	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 )
 
@@ -53,6 +57,11 @@ func (d *Drive) runPublisher(ctx context.Context) {
 		hasGarbage := false
 		_ = d.runLocked(ctx, func() error { // The sync below repeats a failure of the journal.
 			if now := time.Now(); now.After(nextCheckTime) {
+				for project := range d.unreconciled {
+					if !d.peer.Replication().IsCatchingUp(project) {
+						_ = d.reconcileLocked(ctx, project) // Each request for the project reports the error.
+					}
+				}
 				d.checkDirectoriesLocked(ctx)
 				nextCheckTime = now.Add(directoryCheckInterval)
 			}
@@ -88,15 +97,48 @@ func (d *Drive) checkDirectoriesLocked(ctx context.Context) {
 	}
 	d.hasUncheckedClaims = false
 	for _, parent := range d.directories {
+		if _, isUnreconciled := d.unreconciled[parent.project]; isUnreconciled {
+			d.hasUncheckedClaims = true
+			continue
+		}
 		hasChange := false
 		for _, s := range parent.slots {
 			hasChange = hasChange || (s.file != nil && s.file.IsChanged && !isLocalOnly(s))
 		}
 		_, _, err := d.locateDirectoryLocked(ctx, parent, hasChange)
-		if parent.isDeleted = errors.Is(err, ErrNotFound); err != nil && !parent.isDeleted {
-			d.hasUncheckedClaims = true
+		if errors.Is(err, ErrNotFound) {
+			err = d.recoverLocalFilesLocked(ctx, parent)
+		}
+		d.hasUncheckedClaims = d.hasUncheckedClaims || err != nil
+	}
+}
+
+// recoverLocalFilesLocked moves the files that are never published from a deleted directory to its deepest listed
+// ancestor, where the user can reach them. They keep temporary names.
+func (d *Drive) recoverLocalFilesLocked(ctx context.Context, deleted *directory) (err error) {
+	project, path := deleted.project, deleted.path
+	var ancestor namespace.Entry
+	for isRoot := false; ancestor.Type != apitype.TypeDirectory && !isRoot; isRoot = path == "" {
+		path = slashpath.GetParent(path)
+		if ancestor, err = d.getEntryLocked(ctx, project, path, d.getRemotePath(project, path)); err != nil {
+			return err
 		}
 	}
+	for _, s := range slices.Collect(maps.Values(deleted.slots)) {
+		switch f := s.file; {
+		case f == nil || !f.IsChanged || !s.base.isZero() || findDatabaseSlot(s) != nil:
+		case f.handleCount > 0:
+			err = errChanged // The next check repeats it.
+		default:
+			name := s.getRecoveredName()
+			if !isTemporaryName(name) {
+				name += ".tmp"
+			}
+			d.relinkSlotLocked(s, directoryKey{project, ancestor.Permanode}, path, name)
+			d.options.Logger.Warn("moved a temporary file of the drive out of a deleted directory", "path", d.getSlotPath(s))
+		}
+	}
+	return err
 }
 
 // getDueTime returns when s can be published. isPending is false if that needs a further change of s.
@@ -166,7 +208,7 @@ func (d *Drive) startJobsLocked(ctx context.Context) (wakeTime time.Time) {
 	var smallBytes int64
 	for s := range d.queue {
 		f := s.file
-		if f != nil && f.isPublishing {
+		if _, isUnreconciled := d.unreconciled[s.directory.project]; isUnreconciled || (f != nil && f.isPublishing) {
 			continue
 		}
 		dueTime, isPending := getDueTime(s)
@@ -240,5 +282,5 @@ func (d *Drive) isAdvancingLocked() bool {
 	if d.syncErr == nil && (len(d.garbage) > 0 || d.removalCount > 0) {
 		return true
 	}
-	return d.findAwaitedLocked(func(s *slot) bool { return s.failure == nil && s.file != nil }) != nil
+	return d.findAwaitedLocked(time.Time{}, func(s *slot) bool { return s.failure == nil && s.file != nil }) != nil
 }

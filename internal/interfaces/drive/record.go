@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
@@ -38,10 +39,11 @@ type slotState struct {
 	Parent           blob.Ref `json:",omitzero"`
 	BundleID         uint64   `json:",omitzero"`
 	ParentPath, Name string
-	FileID           uint64   `json:",omitzero"`
-	Base             version  `json:",omitzero"`
-	LoadedClaim      blob.Ref `json:",omitzero"`
-	IsDisplaced      bool     `json:",omitzero"`
+	FileID           uint64      `json:",omitzero"`
+	Base             version     `json:",omitzero"`
+	LoadedClaim      blob.Ref    `json:",omitzero"`
+	IsDisplaced      bool        `json:",omitzero"`
+	Runs             []changeRun `json:",omitempty"`
 }
 
 type loadedState struct {
@@ -76,7 +78,7 @@ func (s *slot) getState() slotState {
 	parent := s.directory
 	state := slotState{
 		ID: s.id, Project: parent.project, Parent: parent.permanode, ParentPath: parent.path, Name: s.name,
-		Base: s.base, LoadedClaim: s.loadedClaim, IsDisplaced: s.isDisplaced,
+		Base: s.base, LoadedClaim: s.loadedClaim, IsDisplaced: s.isDisplaced, Runs: s.runs,
 	}
 	if parent.bundle != nil {
 		state.BundleID = parent.bundle.ID
@@ -260,13 +262,19 @@ func (d *Drive) replayRecordLocked(next record, slots map[uint64]slotState) {
 
 func (d *Drive) restoreSlotLocked(state slotState) {
 	s := &slot{id: state.ID, name: state.Name, file: d.files[state.FileID], base: state.Base, loadedClaim: state.LoadedClaim, isDisplaced: state.IsDisplaced}
-	s.changeTime = time.Now()
+	s.changeTime, s.runs = time.Now(), state.Runs
 	root := d.files[state.BundleID]
 	if (state.FileID != 0 && s.file == nil) || (state.BundleID != 0 && root == nil) {
 		return // Only damage separates a slot from its files.
 	}
 	if s.file != nil {
-		s.file.slot = s
+		own := s.base
+		if root != nil && s.file.Source.MemberPath == slashpath.Join(state.ParentPath, s.name) {
+			own = s.file.Source
+		}
+		if s.file.slot = s; own.getKey(state.Project).computeInodeNumber() != s.file.InodeNumber {
+			d.movedInodes.Add(s.file.InodeNumber, struct{}{})
+		}
 	}
 	if root != nil {
 		if root.members == nil {
@@ -279,5 +287,5 @@ func (d *Drive) restoreSlotLocked(state slotState) {
 		s.file.members = map[string]*directory{}
 	}
 	d.linkSlotLocked(s, d.getPlainDirectoryLocked(directoryKey{state.Project, state.Parent}, state.ParentPath))
-	d.queue[s] = struct{}{}
+	d.queue[s], d.unreconciled[state.Project] = struct{}{}, struct{}{}
 }

@@ -99,6 +99,9 @@ func (d *Drive) resolvePathLocked(ctx context.Context, remotePath string) (n *no
 		switch {
 		case n == nil:
 			n = d.findProject(name)
+			if err := d.reconcileLocked(ctx, n.project); err != nil {
+				return nil, err
+			}
 		case !n.exists():
 			return nil, ErrNotFound
 		case !n.isDirectory():
@@ -284,7 +287,7 @@ func (d *Drive) findMemberFileLocked(root *file, member bundle.Member) *file {
 	if !member.IsDirectory {
 		return d.findPublishedFileLocked(root.Project, source)
 	}
-	known := identity{ID: newID(), InodeNumber: source.getKey(root.Project).computeInodeNumber()}
+	known := identity{ID: newID(), InodeNumber: d.selectInodeNumberLocked(source.getKey(root.Project).lineageKey)}
 	return &file{fileState: fileState{identity: known, Project: root.Project, IsDirectory: true}}
 }
 

@@ -122,7 +122,9 @@ func (d *Drive) restoreHandlesLocked(handles []Handle) {
 	}
 	for _, f := range d.files {
 		if key := f.Source.getKey(f.Project); f.handleCount > 0 && f.isVersion(key) {
-			d.identities.Add(key, f.identity)
+			if d.identities.Add(key, f.identity); f.InodeNumber != key.computeInodeNumber() {
+				d.movedInodes.Add(f.InodeNumber, struct{}{})
+			}
 		}
 		s := f.slot
 		if f.IsUnclosed && f.writerCount == 0 && (!f.IsChanged || s == nil || isSidecar(s) || isTransient(s)) {
@@ -131,7 +133,7 @@ func (d *Drive) restoreHandlesLocked(handles []Handle) {
 		}
 		if s != nil && s.isDisplaced && f.isInterrupted() {
 			d.unlinkSlotLocked(s)
-			s.isDisplaced, s.name, s.base = false, fmt.Sprintf("%s%08x-%s", recoveredName, uint32(s.id), s.name), version{}
+			s.isDisplaced, s.name, s.base = false, s.getRecoveredName(), version{}
 			d.linkSlotLocked(s, d.getPlainDirectoryLocked(s.directory.directoryKey, s.directory.path))
 		}
 	}

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -25,8 +26,6 @@ type directory struct {
 	// path is relative to bundle, or else it is the last known path in the project.
 	path  string
 	slots map[string]*slot
-	// isDeleted is set if the last check has found no such directory in the project.
-	isDeleted bool
 }
 
 // slot gives a name to a local file, or without one hides the published entry.
@@ -41,6 +40,10 @@ type slot struct {
 	loadedClaim blob.Ref
 	// isDisplaced is set if a version from elsewhere has taken the name while the file was open. Its saves then merge or conflict.
 	isDisplaced bool
+
+	// runs has the unpublished changes of a slot outside bundles, oldest first. hasOpenRun is set if the last can get more.
+	runs       []changeRun
+	hasOpenRun bool
 
 	// movedFile is the file whose movedFrom is this slot, or nil.
 	movedFile *file
@@ -59,6 +62,11 @@ func (s *slot) getKey() string {
 		return s.name + "/" + strconv.FormatUint(s.id, 16)
 	}
 	return s.name
+}
+
+// getRecoveredName returns a name for the file of s that no other entry has.
+func (s *slot) getRecoveredName() string {
+	return fmt.Sprintf("%s%08x-%s", recoveredName, uint32(s.id), s.name)
 }
 
 func (s *slot) isLive() bool { return s.directory.slots[s.getKey()] == s }
@@ -181,6 +189,7 @@ func (d *Drive) touchSlotLocked(s *slot) {
 	root := s.directory.bundle
 	switch {
 	case root == nil:
+		d.recordChangeLocked(s)
 		d.queueSlotLocked(s)
 	case isSharedMemory(s):
 	case isTransient(s):

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
-	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
 
 const (
@@ -21,9 +20,6 @@ func (d *Drive) updateReservationLocked(f *file) {
 	if f.DataID != 0 {
 		byteCount = min(f.Size, f.extents.byteCount+int64(len(f.extents.extents))*rewrittenBytesPerExtent)
 		byteCount = min(byteCount, f.extents.byteCount+f.SourceLength)
-	}
-	if f.lacksSource {
-		byteCount += f.SourceLength
 	}
 	d.reservedBytes, f.reservedBytes = d.reservedBytes+byteCount-f.reservedBytes, byteCount
 }
@@ -52,25 +48,4 @@ func (d *Drive) waitForSpace(ctx context.Context, byteCount int64) error {
 		}
 	}
 	return nil
-}
-
-// checkSourceFits returns ErrNoSpace if source, which may be zero, can never be whole on this device. A change to a part
-// of it could then not be published.
-func (d *Drive) checkSourceFits(project claim.ProjectID, source version) error {
-	root := source.Content.Root
-	if source.isZero() || d.peer.Retention().CouldFit(root.Size) {
-		return nil
-	}
-	if isComplete, err := d.peer.Content().IsComplete(project, root); isComplete || err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: a change needs all %d bytes of the file or bundle on the peer's disk", ErrNoSpace, root.Size)
-}
-
-// checkBundleFits is checkSourceFits for the bundle that contains n, if there is one. n may be nil.
-func (d *Drive) checkBundleFits(n *node) error {
-	if n == nil || n.bundle == nil {
-		return nil
-	}
-	return d.checkSourceFits(n.project, n.bundle.file.Source)
 }

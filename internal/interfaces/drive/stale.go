@@ -44,6 +44,11 @@ func (d *Drive) markNameLoadedLocked(parent directoryKey, name string, source ve
 	d.setLoadedLocked(newNameKey(parent, name), loadedVersion{Claim: source.Claim, Ref: source.Content.Root.Ref})
 }
 
+func (d *Drive) markSlotLoadedLocked(s *slot, source version) {
+	d.markLoadedLocked(s.directory.project, source)
+	d.markNameLoadedLocked(s.directory.directoryKey, s.name, source)
+}
+
 // replacesUnreadFileLocked reports whether another file has taken the name of s since a program loaded that, and is unread.
 func (d *Drive) replacesUnreadFileLocked(s *slot) bool {
 	loaded, _ := d.loaded.Peek(newNameKey(s.directory.directoryKey, s.name))

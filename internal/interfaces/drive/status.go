@@ -12,8 +12,18 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// findAwaitedLocked returns a slot that isSelected accepts and whose publication waits for no program, or nil.
-func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
+// releaseDelay bounds the time from the return of a close to its Release, which the kernel sends in the background.
+const releaseDelay = 2 * time.Second
+
+// mayBeClosedLocked reports whether the last writer of f may have closed it before requestTime, or is closing it.
+func (d *Drive) mayBeClosedLocked(f *file, requestTime time.Time) bool {
+	hasWriter := f.writerCount > 0 || (f.IsUnclosed && d.awaitsAttach)
+	return f.releaseCount > 0 || (hasWriter && f.changeTime.Before(requestTime) && time.Since(requestTime) < releaseDelay)
+}
+
+// findAwaitedLocked returns a slot that isSelected accepts and whose publication waits for no program, or nil. That
+// includes the files that were closed before requestTime, which may be zero.
+func (d *Drive) findAwaitedLocked(requestTime time.Time, isSelected func(*slot) bool) *slot {
 	const maxAwaitedDelay = time.Minute
 	for s := range d.queue {
 		if !isSelected(s) || needsCopy(s) {
@@ -24,7 +34,7 @@ func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
 		}
 	}
 	for _, f := range d.files {
-		if isClosing := f.releaseCount > 0 && f.IsChanged; !isClosing || f.slot == nil {
+		if !f.IsChanged || f.slot == nil || !d.mayBeClosedLocked(f, requestTime) || isTransient(f.slot) || isLocalOnly(f.slot) {
 			continue
 		}
 		s := f.slot
@@ -38,11 +48,12 @@ func (d *Drive) findAwaitedLocked(isSelected func(*slot) bool) *slot {
 	return nil
 }
 
-// DescribeAwaited returns "" once every file at, above or below path that programs have closed is published, and else the reason.
-func (d *Drive) DescribeAwaited(project claim.ProjectID, path string) string {
+// DescribeAwaited returns "" once every file at, above or below path that programs had closed at requestTime is
+// published, and else the reason.
+func (d *Drive) DescribeAwaited(project claim.ProjectID, path string, requestTime time.Time) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	s := d.findAwaitedLocked(func(s *slot) bool {
+	s := d.findAwaitedLocked(requestTime, func(s *slot) bool {
 		return s.directory.project == project && (slashpath.Contains(path, s.getPath()) || slashpath.Contains(s.getPath(), path))
 	})
 	switch {
@@ -69,8 +80,6 @@ func (d *Drive) describeSlotLocked(s *slot) string {
 		return fmt.Sprintf("%q on the drive is not published yet: %v", d.getSlotPath(s), s.failure)
 	case s.file == nil:
 		return ""
-	case s.directory.isDeleted && s.file.IsChanged && !isSidecar(s):
-		return fmt.Sprintf("the temporary file %q is only on the drive, and its directory was deleted; create that again to reach the file", d.getSlotPath(s))
 	}
 	for _, next := range append(s.file.listMemberSlots(), s) {
 		isPublishable := !isTransient(next) && !isSidecar(next) && (next != s || !isLocalOnly(s))

@@ -75,16 +75,58 @@ func TestTemporaryFileDoesNotKeepItsDirectory(t *testing.T) {
 	d.runScript("mkdir edits; printf swap > edits/cut.tmp")
 	_, err := d.Delete(t.Context(), "film/edits", client.DeleteOptions{Recursive: true})
 	testutil.RequireNoError(t, err)
+	var names []string
 	testutil.WaitUntil(t, func() error {
-		if status, err := d.GetStatus(t.Context()); !strings.Contains(strings.Join(status.Warnings, "\n"), `"film/edits/cut.tmp"`) {
-			return fmt.Errorf("expected a warning, actual %q, error %w", status.Warnings, err)
+		if names = listNames(t, d.film); len(names) != 1 {
+			return fmt.Errorf("expected one recovered file, actual %q", names)
 		}
 		return nil
 	})
+	d.waitForLocal(names[0], "swap")
 	testutil.RequireEqual(t, 0, len(listPublished(t, d.Server)))
-	_, err = d.CreateDirectory(t.Context(), "film/edits")
+	_, err = d.DropProject(t.Context(), "film")
+	testutil.RequireErrorText(t, names[0], err)
+	testutil.RequireNoError(t, os.Remove(d.getPath(names[0])))
+	testutil.RequireNoError(t, d.Node.Retention().CheckPublished(d.Node.Catalog().ListSubscribedProjects()[0].ID))
+}
+
+func TestWaitCoversAFileThatWasJustClosed(t *testing.T) {
+	d, _ := startDrive(t)
+	for number := range 10 {
+		d.writeLocal("cut", fmt.Sprint(number))
+		_, err := d.WaitUntilSynced(t.Context(), apitype.WaitRequest{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, fmt.Sprint(number), d.ReadFile("film/cut"))
+	}
+}
+
+func TestRestoredJournalPublishesNoSaveAgain(t *testing.T) {
+	const clipSize = 17 << 20 // Its publication starts a second after its close.
+	d, other := startDrive(t)
+	d.ImportFiles("film", "replaced", "first", "deleted", "first", "open", "first")
+	d.runScript(fmt.Sprintf("truncate -s %d replaced deleted new", clipSize))
+	open := d.openLocal("open", os.O_WRONLY|os.O_TRUNC)
+	writeAt(t, open, "part", 0)
+	d.Stop()
+	restore := d.Node.BackUpDirectory()
+	d.Server = d.Restart()
+	writeAt(t, open, " and rest", 4)
+	testutil.RequireNoError(t, open.Close())
+	_, err := d.WaitUntilSynced(t.Context(), apitype.WaitRequest{})
 	testutil.RequireNoError(t, err)
-	d.waitForLocal("edits/cut.tmp", "swap")
+	other.WriteFile("film/replaced", "later")
+	for _, name := range []string{"deleted", "new"} {
+		_, err := other.Delete(t.Context(), "film/"+name, client.DeleteOptions{})
+		testutil.RequireNoError(t, err)
+	}
+	d.unmount()
+	d.Stop()
+	restore()
+	d = mountDrive(t, d.Restart())
+	d.SyncProjects()
+	testutil.RequireEqual(t, []string{"open", "replaced"}, listNames(t, d.film))
+	d.waitForLocal("open", "part and rest")
+	testutil.RequireEqual(t, []string{"later", "part and rest"}, listPublished(t, d.Server))
 }
 
 func TestLockFileTakesTheLockUntilTheLastSaveIsPublished(t *testing.T) {

@@ -34,3 +34,21 @@ func TestInodeNumberOutlastsAChangeOfAttributes(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupHasAnInodeNumberOfItsOwn(t *testing.T) {
+	for _, backupName := range []string{"notes~", "notes.bak"} {
+		t.Run(backupName, func(t *testing.T) {
+			d, other := startDrive(t)
+			d.WriteFile("film/notes", "first")
+			d.runScript("mv notes " + backupName + "; printf second > notes")
+			waitForPublished(t, other, "notes", "second")
+			for _, content := range []string{"third", "after a restart"} {
+				other.WriteFile("film/notes", content)
+				d.waitForLocal("notes", content)
+				d.waitForLocal(backupName, "first")
+				testutil.RequireEqual(t, false, os.SameFile(statPath(t, d.getPath(backupName)), statPath(t, d.getPath("notes"))))
+				d.Server = d.Restart()
+			}
+		})
+	}
+}

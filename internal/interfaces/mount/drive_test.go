@@ -302,12 +302,34 @@ func TestPartialWriteOnAFollowerHasTheTreeOfPut(t *testing.T) {
 	keeper, follower := startFollower(t, content)
 	d := mountDrive(t, follower)
 	file := d.openLocal("clip", os.O_WRONLY)
-	keeper.Stop()
 	writeAt(t, file, "timecode", 3<<20)
+	keeper.Stop()
 	testutil.RequireNoError(t, errors.Join(file.Sync(), file.Close()))
+	testutil.RequireEqual(t, true, isClipComplete(t, follower))
 	keeper = keeper.Restart()
 	expected := content[:3<<20] + "timecode" + content[3<<20+8:]
 	testutil.RequireEqual(t, keeper.WriteFile("film/copy", expected).Ref, waitForPublished(t, keeper, "clip", expected).Ref)
+}
+
+// A prune elsewhere could erase the rest before this device returns.
+func TestPartialChangeIsRefusedWhileNoDeviceSendsTheRest(t *testing.T) {
+	keeper, follower := startFollower(t, apitest.GenerateContent(1, 1<<20))
+	keeper.Stop()
+	film, _ := startMount(t, follower, mount.Options{IsWritable: true, IsStreaming: true, Timeout: shortTimeout})
+	d := &testDrive{Server: follower, t: t, film: film}
+	file := d.openLocal("clip", os.O_WRONLY)
+	_, err := file.WriteAt([]byte("timecode"), 100)
+	testutil.RequireErrorIs(t, syscall.EIO, err)
+	testutil.RequireErrorIs(t, syscall.EIO, file.Truncate(100))
+	testutil.RequireNoError(t, file.Close())
+	d.writeLocal("clip", "replacement")
+	testutil.WaitUntil(t, func() error {
+		if actual := countVersions(t, follower, "clip"); actual != 2 {
+			return fmt.Errorf("expected 2 versions, actual %d", actual)
+		}
+		return nil
+	})
+	testutil.RequireEqual(t, "replacement", follower.ReadFile("film/clip"))
 }
 
 func TestLockedFileRefusesChanges(t *testing.T) {

@@ -51,6 +51,8 @@ type Change struct {
 	StaleSave *claim.StaleSave
 	// IsConcurrent makes a put add a new file that ranks by its write time alone, so it need not become primary.
 	IsConcurrent bool
+	// DriveMark, if set, is the value of an operation with KeyDriveMark on the file that is saved, moved or deleted.
+	DriveMark []byte
 }
 
 // ChangeResult is the outcome of a Change.
@@ -72,6 +74,9 @@ type PublishOptions struct {
 
 // keyFolderMark is unknown to the fold, which ignores the operation.
 const keyFolderMark claim.Key = "folder"
+
+// KeyDriveMark is ignored by the fold too.
+const KeyDriveMark claim.Key = "drive"
 
 // GetFolderMark returns the PublishOptions.FolderMark of written, or nil.
 func GetFolderMark(written *claim.Claim) []byte {
@@ -120,6 +125,12 @@ func (p *plan) planIndependentChange(change Change) (*Entry, error) {
 	earlier := *p
 	p.body.Operations, p.bodySize, p.isAssigned, p.excess, p.unsignedEntries = nil, 0, map[registerID]bool{}, nil, nil
 	entry, err := p.planChange(change)
+	if marked := change.Base.Permanode; change.DriveMark != nil && len(p.body.Operations) > 0 && err == nil {
+		if change.Kind == ChangePut {
+			marked = entry.Permanode
+		}
+		p.addOperations(newOperation(marked, KeyDriveMark, change.DriveMark, nil))
+	}
 	added := *p
 	p.body.Operations, p.bodySize, p.isAssigned, p.excess, p.unsignedEntries = earlier.body.Operations, earlier.bodySize, earlier.isAssigned, earlier.excess, earlier.unsignedEntries
 	isDependent := p.bodySize > 0 && p.bodySize+added.bodySize > maxOperationsSize
