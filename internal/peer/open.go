@@ -166,7 +166,7 @@ func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 	p.store, err = store.Open(store.Options{
 		FS: fileSystem, Directory: p.readOnly.originalDirectory, ScratchDirectory: p.getScratchDirectory(), KeepsBallast: true,
 		Logger: p.logger, OnClaimLoss: p.catchUp.RecordLoss, OnClaimDropped: p.restartCatchUp, Owners: replica.ListIndexOwners(),
-		ListClaimChunks: listClaimChunks, IsClaim: isClaim,
+		ListClaimChunks: listClaimChunks, IsClaim: isClaim, GetPrivacy: p.getPrivacy,
 		ReserveBytes: max(1, p.config.ReserveBytes), // The store reads 0 as its default.
 	})
 	if err != nil {
@@ -192,15 +192,12 @@ func (p *Peer) openStore(fileSystem vfs.FS) (err error) {
 func (p *Peer) openReplica() (err error) {
 	p.replica, p.recovery, err = replica.Open(replica.Options{
 		Store: p.store, Sets: p.sets, Fold: p.fold, Content: p.content, Bus: &p.bus,
-		Key: p.key, CatalogID: p.catalog.ProjectID(), Logger: p.logger,
+		Key: p.key, CatalogID: p.catalog.ProjectID(), ApplyCatalog: p.catalog.Apply, Logger: p.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("recover store in %s: %w", p.readOnly.originalDirectory, err)
 	}
 	p.content.Start()
-	if err := p.replica.ObserveCatalog(p.catalog.Apply); err != nil {
-		return err
-	}
 	p.catalog.AddChangeHandler(p.logMembershipChanges)
 	// A peer must start on a full disk, and the next start repeats the import and the conversion.
 	p.logFailure("convert the evictions of storage format 1", p.fetchPlanner.ConvertRootEvictions(p.tasks.Context(), p.content))

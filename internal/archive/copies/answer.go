@@ -192,7 +192,7 @@ func (s *Service) verifyCopies(ctx context.Context, q query, statuses []Status) 
 		}
 	}
 	roots := slices.Collect(maps.Keys(isTreeIntact))
-	results, err := s.options.Content.VerifyOnMedium(ctx, roots)
+	results, err := s.options.Content.GetTrees(q.project).VerifyOnMedium(ctx, roots)
 	for position, result := range results {
 		isTreeIntact[roots[position]] = result
 	}

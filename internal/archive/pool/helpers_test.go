@@ -128,7 +128,7 @@ func (f *fixture) writeFiles(count int) {
 func (f *fixture) listHolders(name string, hosts []*apitest.Server) (holders []*apitest.Server) {
 	root := f.files[name].Content.Root
 	for _, host := range hosts {
-		if isPooled, _ := host.Node.Retention().IsPooled(f.project, root); isPooled && host.Node.Content().VerifyTree(f.t.Context(), root) == nil {
+		if isPooled, _ := host.Node.Retention().IsPooled(f.project, root); isPooled && host.Node.Content().GetAllTrees().VerifyTree(f.t.Context(), root) == nil {
 			holders = append(holders, host)
 		}
 	}

@@ -75,7 +75,7 @@ func TestKeepAfterADropOnAHostFetchesTheEarlierFiles(t *testing.T) {
 		return err
 	})
 	f.subscribe(host, apitype.ModeKeep)
-	testutil.RequireNoError(t, host.Node.Content().VerifyTree(t.Context(), f.files["clip0"].Content.Root))
+	testutil.RequireNoError(t, host.Node.Content().GetAllTrees().VerifyTree(t.Context(), f.files["clip0"].Content.Root))
 }
 
 func TestLeavingHostGoesOnFollowingAProjectWithAPin(t *testing.T) {

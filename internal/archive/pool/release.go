@@ -117,7 +117,7 @@ func (p *planner) isReleasable(item examined) bool {
 func (p *planner) addToBatch(batch *releaseBatch, item examined) error {
 	versions, err := listVersions(p.ledger.index, item.key, item.root, math.MaxInt)
 	isPooled, pooledErr := p.options.Retention.IsPooled(item.key.project, item.root)
-	_, isStarted, statErr := p.options.Store.Stat(item.root.Ref)
+	_, isStarted, statErr := p.options.Store.ForProject(item.key.project).Stat(item.root.Ref)
 	if err := errors.Join(err, pooledErr, statErr); err != nil || len(versions) == 0 {
 		return err
 	}

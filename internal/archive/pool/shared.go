@@ -56,7 +56,7 @@ func (p *planner) measureStuckTree(context.Context) error {
 
 // mayHaveChunks reports whether this host holds another version of the file, or has begun a download of the tree.
 func (p *planner) mayHaveChunks(item examined) bool {
-	_, isStarted, _ := p.options.Store.Stat(item.root.Ref) // After an error the tree is examined again.
+	_, isStarted, _ := p.options.Store.ForProject(item.key.project).Stat(item.root.Ref) // After an error the tree is examined again.
 	return isStarted || (item.ListRelatedHosts != nil && slices.Contains(item.ListRelatedHosts(), p.key))
 }
 
@@ -72,7 +72,7 @@ func (p *planner) measureTree(ctx context.Context, next *candidate) (apply func(
 	var absentBytes int64
 	measureErr := p.options.Engine.FetchNodes(ctx, next.key.project, next.version.Version)
 	if measureErr == nil {
-		absentBytes, measureErr = p.options.Retention.MeasureAbsentBytes(ctx, next.version.Root)
+		absentBytes, measureErr = p.options.Retention.MeasureAbsentBytes(ctx, next.key.project, next.version.Root)
 	}
 	isMeasured := measureErr == nil
 	return func() error {

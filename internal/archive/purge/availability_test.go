@@ -32,7 +32,9 @@ func TestOfflineMoveOfAPrunedVersionListsNoUnavailableFile(t *testing.T) {
 
 	_, err := d.Node.Namespace().GetEntry(t.Context(), mesh.project, "moved")
 	var violation error
-	if err == nil && !slices.ContainsFunc(keepers, func(keeper *device) bool { return keeper.Node.Content().VerifyTree(t.Context(), root) == nil }) {
+	if err == nil && !slices.ContainsFunc(keepers, func(keeper *device) bool {
+		return keeper.Node.Content().GetAllTrees().VerifyTree(t.Context(), root) == nil
+	}) {
 		violation = errors.New("film/moved is listed, and no keeper has its content")
 	}
 	testutil.ExpectFailure(t, violation)

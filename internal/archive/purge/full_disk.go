@@ -80,7 +80,7 @@ func (s *Service) fetchList(ctx context.Context, project claim.ProjectID, ref bl
 func (s *Service) storeInBallast(ctx context.Context, claims ...*claim.Claim) error {
 	packs, request, byteCount := s.listing.options.Store, store.WriteRequest{PackClass: store.PackClassSmall, UsesBallast: true}, int64(0)
 	for _, signed := range claims {
-		request.Records = append(request.Records, store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data})
+		request.Records = append(request.Records, store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data, Project: store.ClaimScope(signed.Project)})
 		byteCount += int64(len(signed.Data))
 	}
 	if len(claims) == 0 || packs.IsReadOnly() || !packs.HasSpareBallast(byteCount) {

@@ -78,7 +78,7 @@ func TestPurgeErasesTheChunksThatAnInterruptedRemovalLeft(t *testing.T) {
 	// No eviction is recorded, so the fetcher may find the released version complete again first. Nothing is then removed.
 	testutil.WaitUntil(t, func() error {
 		testutil.RequireNoError(t, tracker.ReleaseVersions(mesh.project, []completeness.Version{{Root: root, Permanode: entry.Permanode, Claim: entry.Claim}}))
-		if err := tracker.RemoveUnreferenced(t.Context(), []tree.Root{root}, &interruptingGuard{remainingCount: int(root.Depth)}); err != nil {
+		if err := tracker.RemoveUnreferenced(t.Context(), d.Node.Store().ForProject(mesh.project), []tree.Root{root}, &interruptingGuard{remainingCount: int(root.Depth)}); err != nil {
 			testutil.RequireErrorIs(t, context.Canceled, err)
 			return nil
 		}

@@ -111,7 +111,7 @@ func (d *device) damageRoots(paths ...string) (nodes []store.Record) {
 func (d *device) requireRepairedBy(node store.Record, root tree.Root) {
 	d.t.Helper()
 	testutil.RequireNoError(d.t, d.Node.Store().Write(d.t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: []store.Record{node}}))
-	testutil.RequireNoError(d.t, d.Node.Content().VerifyTree(d.t.Context(), root))
+	testutil.RequireNoError(d.t, d.Node.Content().GetAllTrees().VerifyTree(d.t.Context(), root))
 }
 
 func TestPurgeErasesOrphansAndSparesThoseOfADamagedFile(t *testing.T) {

@@ -214,7 +214,7 @@ func TestBlobOfAPurgedFileIsRefusedDuringTheDelayUnlessAnotherFileHasIt(t *testi
 	root := d.Node.PutFile(mesh.project, "a", []byte(generateClip(1))).Content.Root
 	d.WriteFile("archive/twin", generateClip(1))
 	_, moveErr := d.Node.Namespace().Move(t.Context(), mesh.project, "a", mesh.project, "b", namespace.MoveOptions{})
-	children, err := d.Node.Content().ReadChildren(root)
+	children, err := d.Node.Content().GetAllTrees().ReadChildren(root)
 	testutil.RequireNoError(t, errors.Join(moveErr, err))
 	requireResult := func(expected error) {
 		t.Helper()

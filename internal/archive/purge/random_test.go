@@ -111,7 +111,7 @@ func TestRandomFreesKeepEveryUnpurgedVersion(t *testing.T) {
 				isPurged, err := devices[0].Node.Fold().IsPurged(mesh.project, version.Permanode, version.Claim)
 				testutil.RequireNoError(t, err)
 				if !isPurged && !slices.ContainsFunc(devices, func(d *device) bool {
-					reader := d.Node.Content().OpenPartialTree(version.Root)
+					reader := d.Node.Content().GetAllTrees().OpenPartialTree(version.Root)
 					defer reader.Close()
 					actual, err := io.ReadAll(reader)
 					return err == nil && string(actual) == expected

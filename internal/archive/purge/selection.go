@@ -174,7 +174,7 @@ func (s *selection) finishPlan(ctx context.Context, isConfirmed bool) (_ apitype
 
 // listMemberRoots returns the trees of the files in a bundle that are not empty, or none if its manifest is not stored.
 func (s *selection) listMemberRoots(info claim.BundleInfo) (roots []tree.Root) {
-	manifest, _ := bundle.ReadManifest(s.options.Content.OpenPartialTree, info)
+	manifest, _ := bundle.ReadManifest(s.options.Content.GetTrees(s.project.ID).OpenPartialTree, info)
 	for _, member := range manifest {
 		if !member.IsDirectory && !member.Content.Root.IsEmpty() {
 			roots = append(roots, member.Content.Root)

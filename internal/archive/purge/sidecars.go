@@ -36,7 +36,7 @@ func (s *Service) walkSidecars(ctx context.Context, purge catalog.Purge, databas
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
 		err := s.walkSidecarName(ctx, purge.Project, purge.Path+suffix, func(file namespace.FileHistory) error {
 			for head := range file.View.ScanHistory(file.Permanode, claim.KeyContent) {
-				if bundleview.MayFormImage(s.options.Content, image, head.Content()) {
+				if bundleview.MayFormImage(s.options.Content.GetTrees(purge.Project), image, head.Content()) {
 					return visit(file)
 				}
 			}
@@ -53,7 +53,7 @@ func (s *Service) walkSidecars(ctx context.Context, purge catalog.Purge, databas
 func (s *selection) visitPairs(ctx context.Context, path string, isIncluded func(namespace.Version) bool, visit func(database, sidecar *namespace.Entry)) error {
 	names, project := s.options.Namespace, s.project.ID
 	isPaired := func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-		return bundleview.MayFormImage(s.options.Content, database.Content, sidecar.Content) && bundleview.GetPairing(mirror, database, sidecar) == bundleview.PairingCurrent
+		return bundleview.MayFormImage(s.options.Content.GetTrees(s.project.ID), database.Content, sidecar.Content) && bundleview.GetPairing(mirror, database, sidecar) == bundleview.PairingCurrent
 	}
 	versions, err := names.ListHistory(ctx, project, path)
 	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Invalid) {
@@ -92,7 +92,7 @@ func (s *selection) visitPairs(ctx context.Context, path string, isIncluded func
 func (s *selection) addSidecars(ctx context.Context) error {
 	pairedClaims := map[blob.Ref]fold.ClaimSet{}
 	err := s.visitPairs(ctx, s.order.Path, func(namespace.Version) bool { return true }, func(database, sidecar *namespace.Entry) {
-		if bundleview.IsStoredDatabase(s.options.Content, database.Content) && bundleview.IsStoredSidecar(s.options.Content, sidecar.Content, database.Content) {
+		if bundleview.IsStoredDatabase(s.options.Content.GetTrees(s.project.ID), database.Content) && bundleview.IsStoredSidecar(s.options.Content.GetTrees(s.project.ID), sidecar.Content, database.Content) {
 			if pairedClaims[sidecar.VersionOwner] == nil {
 				pairedClaims[sidecar.VersionOwner] = fold.ClaimSet{}
 			}
@@ -129,7 +129,7 @@ func (s *selection) listObsoleteSidecarClaims(file namespace.FileHistory) fold.C
 	for _, key := range listVersionKeys() {
 		for head := range file.View.ScanHistory(file.Permanode, key) {
 			value := head.Content()
-			if bundleview.MayBeStoredSidecar(s.options.Content, value) && (value.Root.IsEmpty() || !isListed[value.Root.Ref]) {
+			if bundleview.MayBeStoredSidecar(s.options.Content.GetTrees(s.project.ID), value) && (value.Root.IsEmpty() || !isListed[value.Root.Ref]) {
 				claims[head.Claim] = struct{}{}
 			}
 		}

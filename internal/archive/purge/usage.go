@@ -26,8 +26,9 @@ type usageCounter struct {
 	meter  *retention.StorageMeter
 	result apitype.DiskUsage
 	// entry is the one that is being counted. Its StoredBytes lacks pendingRoots.
-	entry        apitype.SpaceUsage
-	pendingRoots []tree.Root
+	entry          apitype.SpaceUsage
+	pendingRoots   []tree.Root
+	pendingProject claim.ProjectID
 	// isCounted has the current trees at filePath. Files with one path and equal bytes are one listed entry.
 	filePath  string
 	isCounted map[tree.Root]bool
@@ -66,12 +67,10 @@ func (s *Service) MeasureProjects(ctx context.Context) (apitype.DiskUsage, error
 }
 
 func (s *Service) countUsage(ctx context.Context, addFiles func(*usageCounter) error) (apitype.DiskUsage, error) {
-	meter, err := s.options.Retention.NewStorageMeter()
-	if err != nil {
-		return apitype.DiskUsage{}, err
-	}
+	meter := s.options.Retention.NewStorageMeter()
 	c := &usageCounter{Service: s, meter: meter, result: apitype.DiskUsage{Entries: []apitype.SpaceUsage{}}}
-	if err = addFiles(c); err == nil {
+	err := addFiles(c)
+	if err == nil {
 		err = c.startEntry(ctx, "")
 	}
 	c.truncateEntries()
@@ -83,6 +82,12 @@ func (c *usageCounter) addFile(ctx context.Context, project claim.ProjectID, ent
 		if err := c.startEntry(ctx, entryPath); err != nil {
 			return err
 		}
+	}
+	if project != c.pendingProject {
+		if err := c.measurePending(ctx); err != nil {
+			return err
+		}
+		c.pendingProject = project
 	}
 	if c.filePath != file.Path || c.isCounted == nil {
 		c.filePath, c.isCounted = file.Path, map[tree.Root]bool{}
@@ -122,7 +127,7 @@ func (c *usageCounter) addFile(ctx context.Context, project claim.ProjectID, ent
 }
 
 func (c *usageCounter) measurePending(ctx context.Context) error {
-	byteCount, err := c.meter.AddTrees(ctx, c.pendingRoots)
+	byteCount, err := c.meter.AddTrees(ctx, c.pendingProject, c.pendingRoots)
 	c.entry.StoredBytes, c.pendingRoots = c.entry.StoredBytes+byteCount, c.pendingRoots[:0]
 	return err
 }

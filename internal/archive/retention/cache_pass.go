@@ -197,7 +197,7 @@ func (p *cachePass) measureCachedBytes(ctx context.Context, entry cacheEntry) (i
 	if isComplete, err := p.tracker.IsComplete(entry.project, entry.Root); isComplete || err != nil {
 		return entry.Root.Size, err
 	}
-	absentBytes, err := p.MeasureAbsentBytes(ctx, entry.Root)
+	absentBytes, err := p.MeasureAbsentBytes(ctx, entry.project, entry.Root)
 	return entry.Root.Size - absentBytes, err
 }
 

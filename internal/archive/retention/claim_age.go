@@ -38,7 +38,7 @@ func (p *Policy) IndexClaim(update completeness.Update, source *claim.Claim) err
 
 // GetClaimAge returns for how long this device has had a claim, by its own clock. The loss of the index resets it to 0.
 func (p *Policy) GetClaimAge(project claim.ProjectID, claimRef blob.Ref) (time.Duration, error) {
-	if _, isStored, err := p.options.Store.Stat(claimRef); !isStored {
+	if _, isStored, err := p.options.Store.ForProject(project).Stat(claimRef); !isStored {
 		return AgeAbsent, err
 	}
 	value, isKnown, err := indexrow.Read(p.index, encodeArrivalKey(project, claimRef))

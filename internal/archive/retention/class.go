@@ -166,7 +166,7 @@ func (c *classifier) findHiddenReason(version completeness.Version, acceptsEqual
 	if !isHidden || err != nil {
 		return 0, err
 	}
-	if _, isStored, err := c.policy.options.Store.Stat(version.Root.Ref); !isStored {
+	if _, isStored, err := c.policy.options.Store.ForProject(c.state.id).Stat(version.Root.Ref); !isStored {
 		return 0, err
 	}
 	return reasonPinHidden, nil
@@ -182,6 +182,6 @@ func (c *classifier) isFetched(root tree.Root, result holding) bool {
 		return false
 	}
 	// After an index rebuild, only what is left of a version shows that this store had it.
-	_, isStored, err := c.policy.options.Store.Stat(root.Ref)
+	_, isStored, err := c.policy.options.Store.ForProject(c.state.id).Stat(root.Ref)
 	return isStored || err != nil
 }

@@ -49,7 +49,10 @@ type collector struct {
 // collection is one run of the collector. It implements completeness.Guard.
 type collection struct {
 	*collector
-	live *liveSet
+	// blobs is the view from which the collection removes. trees sees all scopes, so its marks cover those of any project.
+	blobs *store.Store
+	trees *content.Manager
+	live  *liveSet
 	// unreadableCount counts the tree nodes that the marking could not read.
 	unreadableCount atomic.Int64
 	// absentNodes, unless it is nil, collects the nodes of marked trees that are not stored. absentMutex guards it during the marking.
@@ -63,8 +66,9 @@ type collection struct {
 	blocker *UnconfirmedVersionError
 }
 
-// runCollection installs a live set, marks the writers' trees, calls markProject for each project and then remove.
-func (c *collector) runCollection(ctx context.Context, markProject func(*collection, claim.ProjectID) error, remove func(*collection) error) error {
+// runCollection installs a live set, marks the writers' trees, calls markProject for each project that can have a
+// blob of the view blobs, and then remove.
+func (c *collector) runCollection(ctx context.Context, blobs *store.Store, markProject func(*collection, claim.ProjectID) error, remove func(*collection) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	projects, err := c.tracker.ListProjects()
@@ -75,16 +79,19 @@ func (c *collector) runCollection(ctx context.Context, markProject func(*collect
 	for _, project := range projects {
 		elementCount += 2 * c.tracker.CountMissing(project) // its root and that root's absence key
 	}
-	run := &collection{collector: c, live: newLiveSet(elementCount)}
+	run := &collection{collector: c, blobs: blobs, trees: c.tracker.GetAllTrees(), live: newLiveSet(elementCount)}
 	c.tracker.InstallObserver(run.live)
 	defer c.tracker.InstallObserver(nil)
-	if err := run.markTrees(ctx, c.tracker.ListWriterTrees()...); err != nil {
+	if err := run.markTrees(ctx, run.trees.ListWriterTrees()...); err != nil {
 		return err
 	}
 	if projects, err = c.tracker.ListProjects(); err != nil {
 		return err
 	}
 	for _, project := range projects {
+		if !blobs.SharesScopeWith(c.store.ForProject(project)) {
+			continue
+		}
 		if err := markProject(run, project); err != nil {
 			return err
 		}
@@ -108,7 +115,7 @@ func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, c
 	if err := confirmed.visitPages(func(page []completeness.Version) error { return c.tracker.ReleaseVersions(project, page) }); err != nil {
 		return err
 	}
-	return c.runCollection(ctx, func(run *collection, marked claim.ProjectID) error {
+	return c.runCollection(ctx, c.store.ForProject(project), func(run *collection, marked claim.ProjectID) error {
 		if marked != project {
 			return run.markUnresolved(ctx, marked, exemption{hasConfirmation: true})
 		}
@@ -123,7 +130,7 @@ func (c *collector) freeVersions(ctx context.Context, project claim.ProjectID, c
 
 // freeClaims removes the claims of a dropped project. One whose bytes are a chunk of another project stays.
 func (c *collector) freeClaims(ctx context.Context, request completeness.ClaimRemoval) error {
-	return c.runCollection(ctx, func(run *collection, marked claim.ProjectID) error {
+	return c.runCollection(ctx, c.store.ForProject(request.Project), func(run *collection, marked claim.ProjectID) error {
 		if marked == request.Project {
 			return nil
 		}
@@ -149,7 +156,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			return err
 		}
 		lossCount := c.policy.lossCount.Load()
-		err := c.runCollection(ctx, func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
+		err := c.runCollection(ctx, c.store.InAllScopes(), func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
 			if err := checkClaims(ctx); err != nil {
 				return err
 			}
@@ -242,19 +249,19 @@ func (c *collection) markMembers(ctx context.Context, source *claim.Claim, isMar
 		}
 		value, _ := claim.DecodeContent(operation.Value) // A delete or an unsupported value is no bundle.
 		if isMarked[value.Root] {
-			roots = append(roots, listBundleTrees(c.tracker, value.Bundle)...)
+			roots = append(roots, listBundleTrees(c.trees, value.Bundle)...)
 		}
 	}
 	return c.markTrees(ctx, roots...)
 }
 
 // listBundleTrees returns the manifest of a bundle and the members that it lists, or nothing for the zero value.
-func listBundleTrees(tracker *completeness.Tracker, info claim.BundleInfo) []tree.Root {
+func listBundleTrees(trees *content.Manager, info claim.BundleInfo) []tree.Root {
 	if info == (claim.BundleInfo{}) {
 		return nil
 	}
 	roots := []tree.Root{info.Manifest}
-	manifest, _ := bundle.ReadManifest(tracker.OpenPartialTree, info) // No member is fetched without a readable manifest.
+	manifest, _ := bundle.ReadManifest(trees.OpenPartialTree, info) // No member is fetched without a readable manifest.
 	for _, member := range manifest {
 		if !member.IsDirectory {
 			roots = append(roots, member.Content.Root)
@@ -329,7 +336,7 @@ func (c *collection) markMissing(ctx context.Context, project claim.ProjectID, e
 
 func (c *collection) markStoredTrees(ctx context.Context, nodes []tree.Root) error {
 	nodes = slices.Compact(nodes)
-	located, err := c.store.LocateBlobs(tree.ListRefs(nodes))
+	located, err := c.store.InAllScopes().LocateBlobs(tree.ListRefs(nodes))
 	for index, result := range located {
 		if !result.IsPresent() {
 			c.addAbsentNode(nodes[index])
@@ -351,12 +358,12 @@ func (c *collection) markTrees(ctx context.Context, roots ...tree.Root) error {
 			c.addAbsentNode(node)
 			c.live.AddBlob(deriveAbsenceKey(node.Ref))
 			// The node may have arrived, and been checked, just before that.
-			children, _ := c.tracker.ReadChildren(node)
+			children, _ := c.trees.ReadChildren(node)
 			return c.markTrees(ctx, children...)
 		},
 	}
 	for _, root := range roots {
-		if err := c.tracker.WalkTree(ctx, root, walk); err != nil {
+		if err := c.trees.WalkTree(ctx, root, walk); err != nil {
 			return err
 		}
 	}
@@ -376,7 +383,7 @@ func (c *collection) sweepStore(ctx context.Context) error {
 
 func (c *collection) removeUnmarked(ctx context.Context) error {
 	var candidates []tree.Root
-	err := c.store.ScanContent(ctx, func(ref blob.Ref, _ int) (err error) {
+	err := c.blobs.ScanContent(ctx, func(ref blob.Ref, _ int) (err error) {
 		if !c.live.mayContain(ref) {
 			candidates = append(candidates, tree.Root{Ref: ref})
 		}
@@ -396,7 +403,7 @@ func (c *collection) removeTrees(ctx context.Context, roots []tree.Root) error {
 	if err := c.markTrees(ctx, c.live.takeTrees()...); err != nil {
 		return err
 	}
-	return c.tracker.RemoveUnreferenced(ctx, roots, c)
+	return c.tracker.RemoveUnreferenced(ctx, c.blobs, roots, c)
 }
 
 // FilterUnused implements completeness.Guard.

@@ -153,11 +153,11 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 		}
 		roots := listErasedRoots(page)
 		for _, version := range page {
-			roots = append(roots, listBundleTrees(s.tracker, version.Bundle)...)
+			roots = append(roots, listBundleTrees(s.tracker.GetTrees(erasure.Project), version.Bundle)...)
 		}
-		return s.walkNewBlobs(ctx, visited, roots, func(blobs []completeness.Version) error {
+		return s.walkNewBlobs(ctx, erasure.Project, visited, roots, func(blobs []completeness.Version) error {
 			_, err := candidates.addVersions(blobs...)
-			isRequested, requestErr := s.requestSweepIfAbsent(listRoots(blobs))
+			isRequested, requestErr := s.requestSweepIfAbsent(erasure.Project, listRoots(blobs))
 			needsSweep = needsSweep || isRequested
 			return errors.Join(err, requestErr)
 		})
@@ -165,7 +165,7 @@ func (s *Service) EraseVersions(ctx context.Context, erasure Erasure) (needsSwee
 	if err != nil {
 		return false, err
 	}
-	if err := s.collector.freeErased(ctx, candidates, erasure.Check); err != nil {
+	if err := s.collector.freeErased(ctx, s.store.ForProject(erasure.Project), candidates, erasure.Check); err != nil {
 		return false, err
 	}
 	return needsSweep, indexrow.DeletePrefix(s.index, candidates.prefix)
@@ -179,7 +179,7 @@ func (s *Service) ForgetAbsentVersions(ctx context.Context, erasure Erasure) (st
 	err = erasure.ScanVersions(func(page []ErasedVersion) error {
 		var absent []ErasedVersion
 		for _, version := range page {
-			located, err := s.store.LocateBlobs([]blob.Ref{version.Root.Ref, version.Bundle.Manifest.Ref})
+			located, err := s.store.ForProject(erasure.Project).LocateBlobs([]blob.Ref{version.Root.Ref, version.Bundle.Manifest.Ref})
 			switch {
 			case err != nil:
 				return err
@@ -345,7 +345,7 @@ func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, pu
 
 // freeErased removes the candidates that no version needs. It runs again if any is left, because a live set has
 // false positives.
-func (c *collector) freeErased(ctx context.Context, candidates *versionSet, check func() error) error {
+func (c *collector) freeErased(ctx context.Context, blobs *store.Store, candidates *versionSet, check func() error) error {
 	_ = c.tracker.ResolveQueuedTrees(ctx) // A tree that stays queued is marked as missing.
 	hasQuarantined, err := c.store.RestoreQuarantined(ctx)
 	if err == nil || platform.IsDiskFull(err) {
@@ -353,10 +353,10 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 	}
 	for runCount := 0; runCount < 2 && err == nil; runCount++ {
 		// The marking reads every missing version, and most hosts of a project have nothing of a purged file.
-		if isStored, err := c.isAnyStored(candidates); err != nil || (!isStored && !hasQuarantined && !c.mayLackNodes()) {
+		if isStored, err := isAnyStored(blobs, candidates); err != nil || (!isStored && !hasQuarantined && !c.mayLackNodes()) {
 			return err
 		}
-		err = c.runCollection(ctx, func(run *collection, project claim.ProjectID) error {
+		err = c.runCollection(ctx, blobs, func(run *collection, project claim.ProjectID) error {
 			if run.absentNodes == nil && c.mayLackNodes() {
 				run.absentNodes = completeness.NodeSet{}
 			}
@@ -369,12 +369,12 @@ func (c *collector) freeErased(ctx context.Context, candidates *versionSet, chec
 	return err
 }
 
-func (c *collector) isAnyStored(candidates *versionSet) (isStored bool, err error) {
+func isAnyStored(blobs *store.Store, candidates *versionSet) (isStored bool, err error) {
 	err = candidates.visitPages(func(page []completeness.Version) error {
 		if isStored {
 			return nil
 		}
-		located, err := c.store.LocateBlobs(tree.ListRefs(listRoots(page)))
+		located, err := blobs.LocateBlobs(tree.ListRefs(listRoots(page)))
 		isStored = slices.ContainsFunc(located, store.LocatedBlob.IsPresent)
 		return err
 	})
@@ -401,7 +401,7 @@ func (c *collection) removeCandidates(ctx context.Context, candidates *versionSe
 }
 
 func (c *collection) removeStored(ctx context.Context, roots []tree.Root, visitAbsent func(tree.Root)) error {
-	located, err := c.store.LocateBlobs(tree.ListRefs(roots))
+	located, err := c.blobs.LocateBlobs(tree.ListRefs(roots))
 	var stored []tree.Root
 	for index, result := range located {
 		if result.IsPresent() || c.removesAbsent {

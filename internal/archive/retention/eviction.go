@@ -226,7 +226,7 @@ func (e *eviction) selectVersions() (selection evictionSelection, err error) {
 		roots[index] = item.Root
 	}
 	c, classifierErr := s.newClassifier(e.project)
-	located, err := s.store.LocateBlobs(tree.ListRefs(roots))
+	located, err := s.store.ForProject(e.project).LocateBlobs(tree.ListRefs(roots))
 	if err := errors.Join(err, classifierErr); err != nil {
 		return selection, err
 	}

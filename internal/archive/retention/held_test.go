@@ -276,7 +276,7 @@ func testReclaimAfterNodeLoss(t *testing.T, loseNode func(d *device, node []byte
 	notices := d.reclaim().Notices
 	records := []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: node}}
 	testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), store.WriteRequest{PackClass: store.PackClassBulk, Records: records}))
-	testutil.RequireNoError(t, d.Node.Content().VerifyTree(t.Context(), root))
+	testutil.RequireNoError(t, d.Node.Content().GetAllTrees().VerifyTree(t.Context(), root))
 	testutil.RequireContains(t, fmt.Sprint(notices), `"clip"`)
 }
 
@@ -293,7 +293,7 @@ func TestFollowerReportsAWrittenFileAfterLosingItsRootAndIndex(t *testing.T) {
 	report, err := follower.Node.Scrubber().Verify(t.Context(), time.Millisecond)
 	testutil.RequireNoError(t, err)
 	var violation error
-	if err := follower.Node.Content().VerifyTree(t.Context(), root); err != nil && len(report.Files) == 0 {
+	if err := follower.Node.Content().GetAllTrees().VerifyTree(t.Context(), root); err != nil && len(report.Files) == 0 {
 		violation = fmt.Errorf("film/clip is neither fetched nor reported: %w", err)
 	}
 	testutil.ExpectFailure(t, violation)
@@ -310,7 +310,7 @@ func TestFollowerFetchesAWrittenFileWhoseRootAnIndexRebuildFindsDamaged(t *testi
 	follower.Stop()
 	follower.Node.FlipStoredBit(node, 0)
 	follower.restartWithoutIndex()
-	testutil.WaitUntil(t, func() error { return follower.Node.Content().VerifyTree(t.Context(), root) })
+	testutil.WaitUntil(t, func() error { return follower.Node.Content().GetAllTrees().VerifyTree(t.Context(), root) })
 }
 
 func TestInterruptedFetchOfAFileThatWasWrittenBeforeADropIsFinished(t *testing.T) {

@@ -77,7 +77,7 @@ func (f *FetchPlanner) scanStoredVersions(ctx context.Context, project claim.Pro
 		for index, item := range page {
 			refs[index] = item.Root.Ref
 		}
-		located, err := f.options.Store.LocateBlobs(refs)
+		located, err := f.options.Store.ForProject(project).LocateBlobs(refs)
 		for index := 0; index < len(located) && err == nil; index++ {
 			if located[index].IsPresent() {
 				err = visit(page[index])

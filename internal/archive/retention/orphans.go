@@ -75,7 +75,7 @@ func (c *collection) findOrphans(ctx context.Context) (err error) {
 		parents, err = c.tracker.ScanRecordedChildren(ctx, parents, c.markBlobs)
 	}
 	if err == nil {
-		err = c.store.ScanContent(ctx, func(ref blob.Ref, _ int) error {
+		err = c.blobs.ScanContent(ctx, func(ref blob.Ref, _ int) error {
 			if c.live.mayContain(ref) {
 				return nil
 			}
@@ -89,8 +89,8 @@ func (c *collection) findOrphans(ctx context.Context) (err error) {
 }
 
 // requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
-func (s *Service) requestSweepIfAbsent(blobs []tree.Root) (isRequested bool, err error) {
-	located, err := s.store.LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
+func (s *Service) requestSweepIfAbsent(project claim.ProjectID, blobs []tree.Root) (isRequested bool, err error) {
+	located, err := s.store.ForProject(project).LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
 	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
 		return false, err
 	}

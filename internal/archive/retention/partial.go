@@ -56,7 +56,7 @@ func (p *partialVersions) isOldPartialDownload(item candidate) (bool, error) {
 		return false, nil
 	}
 	s, project := p.eviction.service, p.eviction.project
-	if _, isPresent, err := s.store.Stat(item.Root.Ref); !isPresent {
+	if _, isPresent, err := s.store.ForProject(p.eviction.project).Stat(item.Root.Ref); !isPresent {
 		return false, err
 	}
 	if isComplete, err := s.tracker.IsComplete(project, item.Root); isComplete || err != nil {

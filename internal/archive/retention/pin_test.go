@@ -160,7 +160,7 @@ func TestMembersOfABundleThatAFollowerReadsAreCached(t *testing.T) {
 	stored, err := keeper.Node.Namespace().GetEntry(t.Context(), claim.ComputeProjectID(keeper.Node.Catalog().MeshID(), "film"), "cut.fcpbundle")
 	testutil.RequireNoError(t, err)
 	testutil.WaitUntil(t, func() error {
-		return follower.Node.Content().WalkTree(t.Context(), stored.Content.Root, content.TreeWalk{
+		return follower.Node.Content().GetAllTrees().WalkTree(t.Context(), stored.Content.Root, content.TreeWalk{
 			VisitBlob: func(tree.Root) error { return nil }, VisitUnreadable: func(_ tree.Root, cause error) error { return cause },
 		})
 	})

@@ -51,7 +51,7 @@ func (p *purgedVersions) isStoredAndPurged(item candidate) (isPurged bool, err e
 	if s.options.Catalog.GetPurgeRevision() == 0 {
 		return false, nil
 	}
-	if _, isStored, err := s.store.Stat(item.Root.Ref); !isStored {
+	if _, isStored, err := s.store.ForProject(p.eviction.project).Stat(item.Root.Ref); !isStored {
 		return false, err
 	}
 	err = s.Policy.options.Fold.Read(p.eviction.project, func(view *fold.View) error {

@@ -83,7 +83,7 @@ func (s *Service) RecordBundleRead(project claim.ProjectID, entry namespace.Entr
 	if !s.mayHaveCache(project) {
 		return
 	}
-	if _, isRootStored, err := s.store.Stat(entry.Content.Root.Ref); !hasFetchedManifest && (isRootStored || err != nil) {
+	if _, isRootStored, err := s.store.ForProject(project).Stat(entry.Content.Root.Ref); !hasFetchedManifest && (isRootStored || err != nil) {
 		return
 	}
 	key := treeKey{project, entry.Content.Root}

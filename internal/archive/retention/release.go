@@ -209,7 +209,7 @@ func (p *cachePass) findUnverified(ctx context.Context, entries []cacheEntry) (m
 
 // selectReleased returns the entries that free file, and its state once they are freed.
 func (p *cachePass) selectReleased(c *classifier, file savedFile) (state apitype.ReleaseState, entries []cacheEntry, err error) {
-	if _, isStored, err := p.store.Stat(file[0].Root.Ref); !isStored || file[0].Root.IsEmpty() {
+	if _, isStored, err := p.store.ForProject(c.state.id).Stat(file[0].Root.Ref); !isStored || file[0].Root.IsEmpty() {
 		return apitype.ReleaseFreed, nil, err
 	}
 	// The reasons of a keeper do not include its pins.

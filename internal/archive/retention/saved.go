@@ -74,7 +74,7 @@ func (p *Policy) findEntryVersions(claimRef blob.Ref, entries []namespace.Entry)
 }
 
 func (p *Policy) readClaim(ref blob.Ref) (*claim.Claim, error) {
-	data, err := p.options.Store.Read(ref)
+	data, err := p.options.Store.InAllScopes().Read(ref)
 	if err != nil {
 		return nil, err
 	}

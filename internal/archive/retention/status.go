@@ -107,7 +107,7 @@ const maxOriginCount = 64
 // findOriginReason returns reasonOriginHeld if the device requires or has fetched an unpurged version from which version has its tree:
 // an earlier one of its file, or one of a file that was moved onto it.
 func (c *claimClassifier) findOriginReason(version completeness.Version) (found reason, err error) {
-	if _, isStored, err := c.policy.options.Store.Stat(version.Root.Ref); !isStored {
+	if _, isStored, err := c.policy.options.Store.ForProject(c.state.id).Stat(version.Root.Ref); !isStored {
 		return 0, err
 	}
 	err = c.policy.options.Fold.Read(c.state.id, func(view *fold.View) error {

@@ -115,7 +115,7 @@ func TestReclaimKeepsATreeWhoseNodeIsRepairedBeforeTheReindex(t *testing.T) {
 		rootRecord := records[len(records)-1]
 		f.PutFile(f.Project, data)
 		if f.DamageBlob(rootRecord.Data); isDamageKnown {
-			testutil.RequireErrorIs(t, errcode.Incomplete, f.VerifyTree(t.Context(), root))
+			testutil.RequireErrorIs(t, errcode.Incomplete, f.GetTrees(f.Project).VerifyTree(t.Context(), root))
 		}
 		f.reclaimWithCallback(func() {
 			f.WriteRecords(rootRecord)

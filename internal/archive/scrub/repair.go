@@ -48,9 +48,9 @@ func (s *search) repairTree(ctx context.Context, project claim.ProjectID, root t
 
 // fetchAbsentBlobs waits for each absent blob below root in turn, because the tree needs all of them.
 func (s *search) fetchAbsentBlobs(ctx context.Context, project claim.ProjectID, root tree.Root) error {
-	return s.options.Content.WalkTree(ctx, root, content.TreeWalk{
+	return s.options.Content.GetTrees(project).WalkTree(ctx, root, content.TreeWalk{
 		VisitBlob: func(subtree tree.Root) error {
-			if _, isPresent, err := s.options.Store.Stat(subtree.Ref); isPresent || subtree == root || err != nil {
+			if _, isPresent, err := s.options.Store.ForProject(project).Stat(subtree.Ref); isPresent || subtree == root || err != nil {
 				return err
 			}
 			defer s.options.Content.ReportWrittenTrees(project, root) // The download reports only subtree.

@@ -55,7 +55,7 @@ func (s *search) addMissingFiles(ctx context.Context) error {
 	for _, project := range s.options.Catalog.ListProjects() {
 		if s.options.Retention.MayLackHeldContent(project.ID) && err == nil {
 			err = s.addFiles(ctx, project, apitype.DefectMissing, func(ref blob.Ref) (bool, error) {
-				_, isPresent, err := s.options.Store.Stat(ref)
+				_, isPresent, err := s.options.Store.ForProject(project.ID).Stat(ref)
 				return !isPresent, err
 			})
 		}
@@ -70,7 +70,7 @@ func (s *search) addFiles(ctx context.Context, project catalog.Project, defect a
 		if s.files[key] != nil || s.isTruncated {
 			return nil
 		}
-		refs, err := s.options.Content.FindBlobs(ctx, reference.Root, maxListedBlobs, isAffected)
+		refs, err := s.options.Content.GetTrees(project.ID).FindBlobs(ctx, reference.Root, maxListedBlobs, isAffected)
 		if s.isTruncated = len(refs) > 0 && len(s.files) == maxListedFiles; len(refs) == 0 || s.isTruncated || err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (s *Scrubber) waitForClaims(ctx context.Context, damaged damageSet) damageS
 	lost := maps.Clone(damaged)
 	for {
 		maps.DeleteFunc(lost, func(ref blob.Ref, kind store.Kind) bool {
-			_, isPresent, err := s.options.Store.Stat(ref)
+			_, isPresent, err := s.options.Store.InAllScopes().Stat(ref)
 			return kind != store.KindClaim || (isPresent && err == nil)
 		})
 		if s.countLostClaims() == 0 || ctx.Err() != nil {

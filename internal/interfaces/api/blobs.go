@@ -31,7 +31,7 @@ func (s *Server) readBlob(ref blob.Ref) ([]byte, error) {
 	if ref == blob.ComputeRef(nil) {
 		return nil, nil
 	}
-	data, err := s.peer.Store().Read(ref)
+	data, err := s.peer.Store().InAllScopes().Read(ref)
 	if errors.Is(err, errcode.NotFound) {
 		return s.peer.Fold().GetAnchor(ref)
 	}

@@ -109,7 +109,7 @@ func (c *contentSearch) addMembers(ctx context.Context, source *claim.Claim, per
 	if isCurrent {
 		manifest, err = c.server.bundles.FetchManifest(ctx, c.project.ID, namespace.Version{Claim: source.Ref, Permanode: permanode, Author: source.Author, Content: value})
 	} else {
-		manifest, err = c.server.bundles.ReadManifest(value.Bundle)
+		manifest, err = c.server.bundles.ReadManifest(c.project.ID, value.Bundle)
 	}
 	if errors.Is(err, errcode.Incomplete) {
 		return nil

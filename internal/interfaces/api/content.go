@@ -76,7 +76,7 @@ func (s *Server) getContent(call *call) error {
 	}
 	call.writer.Header().Set("Content-Type", binaryContentType)
 	call.writer.Header().Set("Content-Length", strconv.FormatInt(request.Length, 10))
-	reader := s.peer.Content().OpenPartialTree(request.Root)
+	reader := s.peer.Content().GetTrees(request.Project).OpenPartialTree(request.Root)
 	defer reader.Close()
 	if _, err := reader.Seek(request.Offset, io.SeekStart); err != nil || call.request.Method == http.MethodHead {
 		return err

@@ -44,7 +44,7 @@ func runForEachRemoteClip(t *testing.T, test func(*testing.T, remoteClip)) {
 
 func (c remoteClip) countFetchedBytes() int {
 	c.t.Helper()
-	byteCount, err := c.reader.Node.Content().CountStoredBytes(c.t.Context(), c.root)
+	byteCount, err := c.reader.Node.Content().GetAllTrees().CountStoredBytes(c.t.Context(), c.root)
 	testutil.RequireNoError(c.t, err)
 	return int(byteCount)
 }

@@ -71,7 +71,7 @@ func (s *Server) addPendingFiles(ctx context.Context, project catalog.Project, t
 func (s *Server) describePendingFile(ctx context.Context, project catalog.Project, version pendingVersion) (apitype.PendingFile, error) {
 	path, _, pathErr := s.peer.Fold().GetPath(project.ID, version.Permanode)
 	isCurrent, currentErr := s.peer.Fold().IsCurrent(project.ID, version.Permanode, version.Root)
-	storedBytes, storedErr := s.peer.Content().CountStoredBytes(ctx, version.Root)
+	storedBytes, storedErr := s.peer.Content().GetTrees(project.ID).CountStoredBytes(ctx, version.Root)
 	availability, availabilityErr := s.peer.Retention().GetAvailability(project.ID, version.Claim, version.Root)
 	sources := version.transfer.Sources
 	if len(sources) == 0 {

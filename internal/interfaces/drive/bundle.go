@@ -187,7 +187,8 @@ func (d *Drive) isEquivalent(bundleName string, previous bundle.Member, member *
 	case !bundle.MayBeGitIndex(bundleName, previous.Path) || max(before.Root.Size, after.Root.Size) > bundle.MaxGitIndexSize:
 		return false
 	}
-	readTree := func(root tree.Root) ([]byte, error) { return io.ReadAll(d.peer.Content().OpenPartialTree(root)) }
+	trees := d.peer.Content().GetTrees(member.state.Project)
+	readTree := func(root tree.Root) ([]byte, error) { return io.ReadAll(trees.OpenPartialTree(root)) }
 	left, leftErr := readTree(before.Root)
 	right, err := readTree(after.Root)
 	return errors.Join(err, leftErr) == nil && !member.hasExplicitModTime && bundle.AreGitIndexesEquivalent(left, right)

@@ -44,7 +44,7 @@ type fileView struct {
 // newViewLocked returns a view of the bytes of f in selected. The caller closes it.
 func (d *Drive) newViewLocked(f *file, selected extent) *fileView {
 	if selected.end = max(selected.start, min(selected.end, f.Size)); f.sourceReader == nil && f.SourceLength > 0 {
-		f.sourceReader = d.peer.Content().OpenPartialTree(f.Source.Content.Root)
+		f.sourceReader = d.peer.Content().GetTrees(f.Project).OpenPartialTree(f.Source.Content.Root)
 	}
 	return &fileView{
 		drive: d, project: f.Project, extent: selected, source: f.Source, sourceLength: f.SourceLength, sourceReader: f.sourceReader,

@@ -102,7 +102,7 @@ func (d *Drive) holdDatabaseLocked(ctx context.Context, n *node) {
 	if f := database.file; f.Header == headerUnknown && f.SourceLength >= minHeaderSize {
 		// Without that chunk, no program has opened the database.
 		header := make([]byte, minHeaderSize)
-		if _, err := d.peer.Content().OpenPartialTree(f.Source.Content.Root).ReadAt(header, 0); err == nil {
+		if _, err := d.peer.Content().GetTrees(f.Project).OpenPartialTree(f.Source.Content.Root).ReadAt(header, 0); err == nil {
 			d.classifyHeaderLocked(f, header, 0)
 		}
 	}

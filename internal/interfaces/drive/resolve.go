@@ -83,7 +83,7 @@ func (d *Drive) readManifest(project claim.ProjectID, source version) (bundle.Ma
 	if source.isZero() {
 		return nil, nil
 	}
-	manifest, err := d.options.Bundles.ReadManifest(source.Content.Bundle)
+	manifest, err := d.options.Bundles.ReadManifest(project, source.Content.Bundle)
 	if errors.Is(err, errcode.Incomplete) {
 		err = &manifestError{project, namespace.Version{Claim: source.Claim, Permanode: source.Permanode, Author: source.Author, Content: source.Content}}
 	}

@@ -75,7 +75,7 @@ func (p *peerProject) HasClaim(version state.Version) (bool, error) {
 }
 
 func (p *peerProject) HasBlob(ref blob.Ref) (bool, error) {
-	_, isPresent, err := p.peer.Store().Stat(ref)
+	_, isPresent, err := p.peer.Store().ForProject(p.id).Stat(ref)
 	return isPresent, err
 }
 

@@ -60,7 +60,7 @@ func TestLastCopyOfAnEvictedFileIsStoredBeforeItsRemoval(t *testing.T) {
 	testutil.RequireEqual(t, false, isComplete)
 	a.startSync()
 	a.waitForFiles(snapshot{})
-	a.requireNoError(a.node.Content().VerifyTree(t.Context(), entry.Content.Root))
+	a.requireNoError(a.node.Content().GetAllTrees().VerifyTree(t.Context(), entry.Content.Root))
 }
 
 // startChangesAfterBackup leaves a stopped, with a backup in ../backup of a state that b has since changed.

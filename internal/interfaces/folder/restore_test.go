@@ -167,7 +167,7 @@ func checkFetchFromWipedFollower(t *testing.T, expected []byte) {
 	keeper.stopSync()
 	keeper.node.FlipStoredBit(expected[:16], 0)
 	root := keeper.getEntry("clip").Content.Root
-	testutil.RequireEqual(t, true, errors.Is(keeper.node.Content().VerifyTree(t.Context(), root), errcode.Incomplete))
+	testutil.RequireEqual(t, true, errors.Is(keeper.node.Content().GetAllTrees().VerifyTree(t.Context(), root), errcode.Incomplete))
 	// The keeper asks the follower before that has the content, and then only watches it.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

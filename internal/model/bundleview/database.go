@@ -60,16 +60,18 @@ func (d storedFiles) closeFiles() (err error) {
 	return err
 }
 
-func (v *View) mayBeDatabase(entry namespace.Entry) bool {
-	return sqlitefile.IsDatabaseSize(entry.Content.Root.Size) && mayStartWith(v.content, entry.Content, sqlitefile.MayBeDatabase)
+func (v *View) mayBeDatabase(project claim.ProjectID, entry namespace.Entry) bool {
+	return sqlitefile.IsDatabaseSize(entry.Content.Root.Size) && mayStartWith(v.content.GetTrees(project), entry.Content, sqlitefile.MayBeDatabase)
 }
 
-func (v *View) mayHavePages(sidecar namespace.Entry) bool {
-	return sidecar.Content.Root.Size > 0 && mayStartWith(v.content, sidecar.Content, sqlitefile.HasSidecarHeader)
+func (v *View) mayHavePages(project claim.ProjectID, sidecar namespace.Entry) bool {
+	return sidecar.Content.Root.Size > 0 && mayStartWith(v.content.GetTrees(project), sidecar.Content, sqlitefile.HasSidecarHeader)
 }
 
-func (v *View) isPaired(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-	return v.mayHavePages(*sidecar) && v.mayBeDatabase(*database) && GetPairing(mirror, database, sidecar) == PairingCurrent
+func (v *View) newPairingTest(project claim.ProjectID) namespace.PairingTest {
+	return func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
+		return v.mayHavePages(project, *sidecar) && v.mayBeDatabase(project, *database) && GetPairing(mirror, database, sidecar) == PairingCurrent
+	}
 }
 
 // ListSidecars returns the log and the journal that belong to the version database, whose content may not have arrived.
@@ -78,7 +80,7 @@ func (v *View) ListSidecars(ctx context.Context, project claim.ProjectID, databa
 		return nil, nil
 	}
 	if database.BundlePath == "" {
-		return v.namespace.ListSidecars(project, database, v.isPaired)
+		return v.namespace.ListSidecars(project, database, v.newPairingTest(project))
 	}
 	at, err := v.findBundle(ctx, project, database.Path, database.GetVersionID())
 	if at == nil || err != nil {
@@ -87,7 +89,7 @@ func (v *View) ListSidecars(ctx context.Context, project claim.ProjectID, databa
 	manifest, err := v.fetchManifest(ctx, project, at.bundle, 0)
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
 		if member, isMember := manifest.FindMember(at.memberPath + suffix); isMember {
-			if sidecar := describeMember(at.bundle, member); v.mayHavePages(sidecar) && v.mayBeDatabase(database) {
+			if sidecar := describeMember(at.bundle, member); v.mayHavePages(project, sidecar) && v.mayBeDatabase(project, database) {
 				sidecars = append(sidecars, sidecar)
 			}
 		}
@@ -175,7 +177,7 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 	if len(sidecars) > 0 {
 		return errcode.Conflict.Errorf("database %.200q is not whole without %.200q; move their directory; %s", moved.Path, sidecars[0].Path, imageAdvice)
 	}
-	if err = cmp.Or(err, v.CheckSidecarRemoval(ctx, sourceProject, source)); err != nil || !v.mayBeDatabase(moved) {
+	if err = cmp.Or(err, v.CheckSidecarRemoval(ctx, sourceProject, source)); err != nil || !v.mayBeDatabase(sourceProject, moved) {
 		return err
 	}
 	if err := v.checkAbandonedSidecars(sourceProject, moved); err != nil {
@@ -186,7 +188,7 @@ func (v *View) CheckDatabaseMove(ctx context.Context, sourceProject claim.Projec
 		return nil
 	}
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
-		if sidecar := v.findListedEntry(ctx, destinationProject, destination+suffix); v.mayHavePages(sidecar) {
+		if sidecar := v.findListedEntry(ctx, destinationProject, destination+suffix); v.mayHavePages(destinationProject, sidecar) {
 			return errcode.Conflict.Errorf("file %.200q may belong to another database, and SQLite would apply it to the moved one; delete it first", sidecar.Path)
 		}
 	}
@@ -200,7 +202,7 @@ func (v *View) checkAbandonedSidecars(project claim.ProjectID, moved namespace.E
 		return nil
 	}
 	sidecars, err := v.namespace.ListSidecars(project, moved, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) && len(mirror.ListOccupants(database.Path, nil)) > 1 &&
+		return IsStoredDatabase(v.content.GetTrees(project), database.Content) && v.mayHavePages(project, *sidecar) && len(mirror.ListOccupants(database.Path, nil)) > 1 &&
 			GetPairing(mirror, database, sidecar) != PairingCurrent && len(ListPairedConflictCopies(mirror, sidecar)) == 0
 	})
 	if len(sidecars) > 0 {
@@ -227,17 +229,17 @@ func (v *View) checkDescendantSidecars(ctx context.Context, project claim.Projec
 // ListReplacedSidecars returns the sidecar files of the database at destination that a move of source would replace.
 func (v *View) ListReplacedSidecars(ctx context.Context, sourceProject claim.ProjectID, source string, destinationProject claim.ProjectID, destination string) ([]namespace.Entry, error) {
 	moved, replaced := v.findListedEntry(ctx, sourceProject, source), v.findListedEntry(ctx, destinationProject, destination)
-	if !v.mayBeDatabase(moved) || sourceProject == destinationProject && moved.Path == replaced.Path {
+	if !v.mayBeDatabase(destinationProject, moved) || sourceProject == destinationProject && moved.Path == replaced.Path {
 		return nil, nil
 	}
 	// This fetches the headers of a paired one.
-	if _, err := v.listRequiredSidecars(ctx, destinationProject, replaced); err != nil || !IsStoredDatabase(v.content, replaced.Content) || replaced.IsConflict {
+	if _, err := v.listRequiredSidecars(ctx, destinationProject, replaced); err != nil || !IsStoredDatabase(v.content.GetTrees(destinationProject), replaced.Content) || replaced.IsConflict {
 		return nil, err
 	}
 	var sidecars []namespace.Entry
 	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} {
 		sidecar := v.findListedEntry(ctx, destinationProject, replaced.Path+suffix)
-		if !IsStoredSidecar(v.content, sidecar.Content, replaced.Content) {
+		if !IsStoredSidecar(v.content.GetTrees(destinationProject), sidecar.Content, replaced.Content) {
 			continue
 		}
 		if err := v.CheckConflictCopies(ctx, destinationProject, sidecar.Path); err == nil {
@@ -255,12 +257,12 @@ func (v *View) CheckConflictCopies(ctx context.Context, project claim.ProjectID,
 		return nil
 	}
 	sidecar := v.findListedEntry(ctx, project, path)
-	if sidecar.BundlePath != "" || !v.mayHavePages(sidecar) {
+	if sidecar.BundlePath != "" || !v.mayHavePages(project, sidecar) {
 		return nil
 	}
 	return v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
 		for _, database := range ListPairedConflictCopies(mirror, &sidecar) {
-			if MayFormImage(v.content, database.Content, sidecar.Content) {
+			if MayFormImage(v.content.GetTrees(project), database.Content, sidecar.Content) {
 				return errcode.Conflict.Errorf("file %.200q is part of the conflict copy %.200q; resolve that conflict first", sidecar.Path, database.Path)
 			}
 		}
@@ -294,7 +296,7 @@ func (v *View) CheckUnpairedSidecars(project claim.ProjectID, database namespace
 		return nil
 	}
 	sidecars, err := v.namespace.ListSidecars(project, database, func(mirror *namespace.Mirror, database, sidecar *namespace.Entry) bool {
-		return IsStoredDatabase(v.content, database.Content) && v.mayHavePages(*sidecar) &&
+		return IsStoredDatabase(v.content.GetTrees(project), database.Content) && v.mayHavePages(project, *sidecar) &&
 			slices.Contains([]Pairing{PairingUnknown, PairingAmbiguous}, GetPairing(mirror, database, sidecar))
 	})
 	if len(sidecars) > 0 && !sidecars[0].IsDeleted {
@@ -325,11 +327,11 @@ func (v *View) findLogReplacement(project claim.ProjectID, entry namespace.Entry
 	if entry.BundlePath != "" || !sqlitefile.IsDatabaseSize(entry.Content.Root.Size) {
 		return false, nil, nil
 	}
-	if log, err := v.namespace.FindReplacedLog(project, entry, v.isPaired); log == nil {
+	if log, err := v.namespace.FindReplacedLog(project, entry, v.newPairingTest(project)); log == nil {
 		return false, nil, err
 	}
 	sidecars, err := v.namespace.ListSidecars(project, entry, func(mirror *namespace.Mirror, _, sidecar *namespace.Entry) bool {
-		return v.mayHavePages(*sidecar) && len(listPairedVersions(mirror, sidecar)) == 0
+		return v.mayHavePages(project, *sidecar) && len(listPairedVersions(mirror, sidecar)) == 0
 	})
 	if len(sidecars) > 0 {
 		unpaired = &sidecars[0]

@@ -82,7 +82,7 @@ func (v *View) attemptEdit(ctx context.Context, e edit) (saved namespace.Entry, 
 	if _, err := v.fetchVersion(ctx, e.project, e.bundle, namespace.OpenOptions{}); err != nil {
 		return saved, err
 	}
-	removeOutdatedSidecars(v.content, manifest, draft)
+	removeOutdatedSidecars(v.content.GetTrees(e.project), manifest, draft)
 	value, err := bundle.WriteBundle(ctx, e.writer, draft.BuildManifest())
 	if err != nil {
 		return saved, err

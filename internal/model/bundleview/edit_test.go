@@ -54,7 +54,7 @@ func (f *fixture) listSizes() (bundles []map[string]int64) {
 	page, err := f.names.ListEntries(f.t.Context(), f.project, "", namespace.ListOptions{})
 	testutil.RequireNoError(f.t, err)
 	for _, entry := range page.Entries {
-		manifest, err := f.ReadManifest(entry.Content.Bundle)
+		manifest, err := f.ReadManifest(f.project, entry.Content.Bundle)
 		testutil.RequireNoError(f.t, err)
 		sizes := map[string]int64{}
 		for _, member := range manifest {

@@ -47,7 +47,7 @@ func (v *View) ListEntries(ctx context.Context, project claim.ProjectID, path st
 		return namespace.Page{Entry: at.bundle}, nil
 	}
 	if options.Limit == 1 && options.Cursor == "" && at.memberPath == "" {
-		if _, err := v.ReadManifest(at.bundle.Content.Bundle); errors.Is(err, errcode.Incomplete) {
+		if _, err := v.ReadManifest(at.project, at.bundle.Content.Bundle); errors.Is(err, errcode.Incomplete) {
 			return namespace.Page{Entry: at.bundle, NextCursor: cursorPrefix}, nil
 		}
 	}
@@ -189,7 +189,7 @@ func (v *View) listSubtree(ctx context.Context, at *location, options namespace.
 	if isPrevious, err = v.selectCompleteVersion(ctx, at, options); err != nil {
 		return nil, false, err
 	}
-	manifest, err := v.ReadManifest(at.bundle.Content.Bundle)
+	manifest, err := v.ReadManifest(at.project, at.bundle.Content.Bundle)
 	if err != nil {
 		return nil, false, err
 	}
@@ -234,7 +234,7 @@ func listBundles(source *claim.Claim) (bundles []claim.Content) {
 // Both are zero if there is none.
 func (v *View) FindMemberByRef(source *claim.Claim, ref blob.Ref) (claim.Content, bundle.Member) {
 	for _, value := range listBundles(source) {
-		manifest, _ := v.ReadManifest(value.Bundle) // No client has listed the members of an unreadable manifest.
+		manifest, _ := v.ReadManifest(source.Project, value.Bundle) // No client has listed the members of an unreadable manifest.
 		if index := slices.IndexFunc(manifest, func(member bundle.Member) bool { return member.Content.Root.Ref == ref }); index >= 0 {
 			return value, manifest[index]
 		}

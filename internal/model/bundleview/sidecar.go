@@ -224,16 +224,16 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 	if entry.BundlePath != "" || strings.HasSuffix(entry.Name, sqlitefile.SuffixSharedMemory) {
 		return nil
 	}
-	if !mayStartWith(v.content, entry.Content, sqlitefile.HasSidecarHeader) {
+	if !mayStartWith(v.content.GetTrees(project), entry.Content, sqlitefile.HasSidecarHeader) {
 		return nil
 	}
 	return v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
 		for _, database := range mirror.ListChildren(slashpath.GetParent(entry.Path), []string{databaseName}) {
 			if entry.IsConflict {
-				if v.needsConflictCopy(mirror, database.Entry, &entry) {
+				if v.needsConflictCopy(project, mirror, database.Entry, &entry) {
 					return errcode.Conflict.Errorf("file %.200q is part of the database %.200q, but SQLite would not find it under that name; get that database on its own", entry.Path, database.Path)
 				}
-			} else if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content, database.Content, sqlitefile.HasHeader) &&
+			} else if !database.IsConflict && sqlitefile.IsDatabaseSize(database.Content.Root.Size) && mayStartWith(v.content.GetTrees(project), database.Content, sqlitefile.HasHeader) &&
 				slices.Contains([]Pairing{PairingOutdated, PairingAmbiguous}, GetPairing(mirror, &database.Entry, &entry)) {
 				if copies := ListPairedConflictCopies(mirror, &entry); len(copies) > 0 {
 					return errcode.Conflict.Errorf("file %.200q belongs to another version of its database, the conflict copy %.200q; get that on its own, or resolve the conflict", entry.Path, copies[0].Path)
@@ -246,21 +246,21 @@ func (v *View) CheckSidecar(ctx context.Context, project claim.ProjectID, entry 
 }
 
 // needsConflictCopy reports whether a read of the listed version database selects sidecar among the files with its real name.
-func (v *View) needsConflictCopy(mirror *namespace.Mirror, database namespace.Entry, sidecar *namespace.Entry) bool {
+func (v *View) needsConflictCopy(project claim.ProjectID, mirror *namespace.Mirror, database namespace.Entry, sidecar *namespace.Entry) bool {
 	database.Path = slashpath.Join(slashpath.GetParent(database.Path), database.RealName)
-	selected := mirror.FindListedSidecar(&database, strings.TrimPrefix(sidecar.RealName, database.RealName), v.isPaired)
+	selected := mirror.FindListedSidecar(&database, strings.TrimPrefix(sidecar.RealName, database.RealName), v.newPairingTest(project))
 	return selected != nil && selected.Path == sidecar.Path
 }
 
 // MatchSidecar tells whether sidecar is the log or the journal of the version database.
 func (v *View) MatchSidecar(ctx context.Context, project claim.ProjectID, database, sidecar namespace.Entry) (match namespace.SidecarMatch, err error) {
-	if !MayFormImage(v.content, database.Content, sidecar.Content) {
+	if !MayFormImage(v.content.GetTrees(project), database.Content, sidecar.Content) {
 		return namespace.SidecarUnrelated, nil
 	}
 	err = v.namespace.ReadMirror(ctx, project, func(mirror *namespace.Mirror) error {
 		switch {
 		case GetPairing(mirror, &database, &sidecar) != PairingCurrent:
-		case IsStoredDatabase(v.content, database.Content) && IsStoredSidecar(v.content, sidecar.Content, database.Content):
+		case IsStoredDatabase(v.content.GetTrees(project), database.Content) && IsStoredSidecar(v.content.GetTrees(project), sidecar.Content, database.Content):
 			match = namespace.SidecarCertain
 		default:
 			match = namespace.SidecarPossible

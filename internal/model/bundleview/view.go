@@ -34,7 +34,7 @@ const (
 
 // Content is the part of the peer's content manager that a View uses.
 type Content interface {
-	OpenPartialTree(root tree.Root) *content.Reader
+	GetTrees(project claim.ProjectID) *content.Manager
 	NewWriter(project claim.ProjectID) *content.Writer
 	AreComplete(project claim.ProjectID, roots []tree.Root) ([]bool, error)
 }
@@ -46,19 +46,25 @@ type Cache interface {
 	BeginRead(project claim.ProjectID, root tree.Root) (endRead func())
 }
 
+// manifestKey has the project, so that no project reads a manifest of a private one from the cache.
+type manifestKey struct {
+	project claim.ProjectID
+	root    tree.Root
+}
+
 // View is safe for concurrent use.
 type View struct {
 	namespace *namespace.Namespace
 	content   Content
 	cache     Cache
-	manifests *lru.Cache[tree.Root, bundle.Manifest]
+	manifests *lru.Cache[manifestKey, bundle.Manifest]
 	// editMutexes make each change of a member start from the previous one. A bundle's permanode selects one.
 	editMutexes [64]sync.Mutex
 }
 
 // New returns a view of names.
 func New(names *namespace.Namespace, trees Content, cache Cache) *View {
-	manifests, _ := lru.New[tree.Root, bundle.Manifest](maxCachedManifestCount) // It fails only for a size below 1.
+	manifests, _ := lru.New[manifestKey, bundle.Manifest](maxCachedManifestCount) // It fails only for a size below 1.
 	return &View{namespace: names, content: trees, cache: cache, manifests: manifests}
 }
 
@@ -152,29 +158,30 @@ func (v *View) findMemberAfter(ctx context.Context, project claim.ProjectID, pat
 }
 
 // ReadManifest returns the stored manifest of a bundle, or errcode.Incomplete.
-func (v *View) ReadManifest(info claim.BundleInfo) (bundle.Manifest, error) {
-	if manifest, isCached := v.manifests.Get(info.Manifest); isCached {
+func (v *View) ReadManifest(project claim.ProjectID, info claim.BundleInfo) (bundle.Manifest, error) {
+	key := manifestKey{project, info.Manifest}
+	if manifest, isCached := v.manifests.Get(key); isCached {
 		return manifest, nil
 	}
-	manifest, err := bundle.ReadManifest(v.content.OpenPartialTree, info)
+	manifest, err := bundle.ReadManifest(v.content.GetTrees(project).OpenPartialTree, info)
 	if err != nil {
 		return nil, err
 	}
 	memberCount := 0
-	for _, root := range slices.Backward(v.manifests.Keys()) {
-		cached, _ := v.manifests.Peek(root)
+	for _, cachedKey := range slices.Backward(v.manifests.Keys()) {
+		cached, _ := v.manifests.Peek(cachedKey)
 		if memberCount += len(cached); memberCount > maxCachedMemberCount {
-			v.manifests.Remove(root)
+			v.manifests.Remove(cachedKey)
 		}
 	}
-	v.manifests.Add(info.Manifest, manifest)
+	v.manifests.Add(key, manifest)
 	return manifest, nil
 }
 
 // fetchManifest returns the manifest of a bundle, and waits for it up to timeout, or fetchTimeout for zero.
 func (v *View) fetchManifest(ctx context.Context, project claim.ProjectID, entry namespace.Entry, timeout time.Duration) (bundle.Manifest, error) {
 	info := entry.Content.Bundle
-	if manifest, err := v.ReadManifest(info); !errors.Is(err, errcode.Incomplete) {
+	if manifest, err := v.ReadManifest(project, info); !errors.Is(err, errcode.Incomplete) {
 		v.cache.RecordBundleRead(project, entry, false)
 		return manifest, err
 	}
@@ -184,7 +191,7 @@ func (v *View) fetchManifest(ctx context.Context, project claim.ProjectID, entry
 		return nil, err
 	}
 	v.cache.RecordBundleRead(project, entry, true)
-	return v.ReadManifest(info)
+	return v.ReadManifest(project, info)
 }
 
 // fetchVersion returns entry once it is complete, or the previous version if options allow that.

@@ -68,7 +68,7 @@ func (t *Tracker) IsComplete(project claim.ProjectID, root tree.Root) (bool, err
 func (t *Tracker) AreComplete(project claim.ProjectID, roots []tree.Root) ([]bool, error) {
 	isChunk := func(root tree.Root) bool { return root.Depth == 0 && root.Size > 0 }
 	chunks := slices.DeleteFunc(slices.Clone(roots), func(root tree.Root) bool { return !isChunk(root) })
-	located, err := t.store.LocateBlobs(tree.ListRefs(chunks))
+	located, err := t.store.ForProject(project).LocateBlobs(tree.ListRefs(chunks))
 	results := make([]bool, len(roots))
 	for index := 0; index < len(roots) && err == nil; index++ {
 		if root := roots[index]; isChunk(root) {
@@ -80,11 +80,11 @@ func (t *Tracker) AreComplete(project claim.ProjectID, roots []tree.Root) ([]boo
 	return results, err
 }
 
-func (t *Tracker) checkChunk(chunk tree.Root) (isStored bool, err error) {
+func (c *checker) checkChunk(chunk tree.Root) (isStored bool, err error) {
 	if chunk.IsEmpty() {
 		return true, nil
 	}
-	size, isPresent, err := t.store.Stat(chunk.Ref)
+	size, isPresent, err := c.project.store.Stat(chunk.Ref)
 	if isPresent && err == nil {
 		err = tree.ValidateChunkSize(chunk, size)
 	}
@@ -94,7 +94,7 @@ func (t *Tracker) checkChunk(chunk tree.Root) (isStored bool, err error) {
 // checkTree walks root up to its first absent blob.
 func (c *checker) checkTree(ctx context.Context, root tree.Root) (isStored bool, err error) {
 	if root.Depth == 0 {
-		return c.tracker.checkChunk(root)
+		return c.checkChunk(root)
 	}
 	if _, isVisited := c.unsaved[root]; isVisited {
 		return true, nil
@@ -102,7 +102,7 @@ func (c *checker) checkTree(ctx context.Context, root tree.Root) (isStored bool,
 	if nodeState, err := c.readNodeState(root); nodeState != unknown || err != nil {
 		return err == nil, err
 	}
-	children, err := c.tracker.ReadChildren(root)
+	children, err := c.project.trees.ReadChildren(root)
 	if err := errors.Join(err, ctx.Err()); children == nil || err != nil {
 		return false, err
 	}
@@ -132,7 +132,7 @@ func (c *checker) checkChildren(ctx context.Context, children []tree.Root) (isSt
 		}
 		return true, nil
 	}
-	located, err := c.tracker.store.LocateBlobs(tree.ListRefs(children))
+	located, err := c.project.store.LocateBlobs(tree.ListRefs(children))
 	for index := 0; index < len(located) && err == nil; index++ {
 		if !located[index].IsPresent() {
 			return false, nil

@@ -110,11 +110,29 @@ func (t *Tracker) removeClaimPage(ctx context.Context, request ClaimRemoval, pro
 		}
 		return err
 	}
-	batchSize, err := t.computeRemovalBatchSize()
-	for refs := range slices.Chunk(slices.Collect(maps.Keys(ranksByRef)), batchSize) {
-		if err == nil {
-			err = t.removeBlobs(ctx, removal{kind: store.KindClaim, guard: request.Guard, ignoredProject: project, addChanges: addChanges}, refs)
+	refsByScope, err := groupByScope(project.store, slices.Collect(maps.Keys(ranksByRef)))
+	batchSize, sizeErr := t.computeRemovalBatchSize()
+	err = errors.Join(err, sizeErr)
+	for scope, refs := range refsByScope {
+		for batch := range slices.Chunk(refs, batchSize) {
+			if err == nil {
+				err = t.removeFromScope(ctx, removal{kind: store.KindClaim, guard: request.Guard, ignoredProject: project, addChanges: addChanges}, scope, batch)
+			}
 		}
 	}
 	return err
+}
+
+// groupByScope lets a claim leave its set in the batch that removes it from the store. An absent one gets the first scope.
+func groupByScope(blobs *store.Store, refs []blob.Ref) (map[store.Scope][]blob.Ref, error) {
+	located, err := blobs.LocateBlobs(refs)
+	refsByScope, firstScope := map[store.Scope][]blob.Ref{}, blobs.ListScopes()[0]
+	for index, result := range located {
+		scope := firstScope
+		if result.IsPresent() {
+			scope = result.Scope()
+		}
+		refsByScope[scope] = append(refsByScope[scope], refs[index])
+	}
+	return refsByScope, err
 }

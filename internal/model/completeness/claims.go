@@ -14,6 +14,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -81,7 +82,7 @@ func (t *Tracker) indexClaim(tx *transaction, source *claim.Claim, resolvedRefs 
 			return nil, err
 		}
 	}
-	isChunkStored, err := t.findStoredChunks(references)
+	isChunkStored, err := checker.findStoredChunks(references)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +136,7 @@ func (c *checker) isResolved(root tree.Root) (bool, error) {
 		nodeState, err := c.readNodeState(root)
 		return nodeState == resolved && err == nil, err
 	}
-	isStored, err := c.tracker.checkChunk(root)
+	isStored, err := c.checkChunk(root)
 	if errors.Is(err, errcode.Invalid) {
 		return false, nil
 	}
@@ -144,13 +145,13 @@ func (c *checker) isResolved(root tree.Root) (bool, error) {
 
 // findStoredChunks reports for each reference whether it is one chunk that the store has or is committing. One sorted
 // lookup costs a fraction of as many single ones.
-func (t *Tracker) findStoredChunks(references []claim.Reference) (isStored []bool, err error) {
+func (c *checker) findStoredChunks(references []claim.Reference) (isStored []bool, err error) {
 	var indexes []int
 	var refs []blob.Ref
 	isStored = make([]bool, len(references))
 	for index, reference := range references {
 		if root := reference.Root; root.Depth == 0 && !root.IsEmpty() {
-			if isStored[index] = t.store.IsCommitting(root.Ref, root.Size); !isStored[index] {
+			if isStored[index] = c.project.store.IsCommitting(root.Ref, root.Size); !isStored[index] {
 				indexes, refs = append(indexes, index), append(refs, root.Ref)
 			}
 		}
@@ -158,7 +159,7 @@ func (t *Tracker) findStoredChunks(references []claim.Reference) (isStored []boo
 	if len(refs) == 0 {
 		return isStored, nil
 	}
-	located, err := t.store.LocateBlobs(refs)
+	located, err := c.project.store.LocateBlobs(refs)
 	for position, found := range located {
 		index := indexes[position]
 		isStored[index] = found.IsPresent() && int64(found.Size()) == references[index].Root.Size
@@ -197,11 +198,7 @@ func listDistinctReferences(source *claim.Claim) []claim.Reference {
 // claims, and queues the other trees whose root blob is stored. It returns the trees that stay missing.
 func (t *Tracker) recheckMissingLocked(trees []projectTree) (remaining []projectTree) {
 	err := t.commitTransactionLocked(t.index.NewIndexedBatch(), func(tx *transaction) error {
-		refs := make([]blob.Ref, len(trees))
-		for index, missing := range trees {
-			refs[index] = missing.Root.Ref
-		}
-		located, err := t.store.LocateBlobs(refs)
+		located, err := locateRootBlobs(trees)
 		if err != nil {
 			return err
 		}
@@ -224,6 +221,21 @@ func (t *Tracker) recheckMissingLocked(trees []projectTree) (remaining []project
 		return trees
 	}
 	return remaining
+}
+
+// locateRootBlobs looks up each run of trees of one project together.
+func locateRootBlobs(trees []projectTree) (located []store.LocatedBlob, err error) {
+	for len(located) < len(trees) && err == nil {
+		var refs []blob.Ref
+		var run []store.LocatedBlob
+		remaining := trees[len(located):]
+		for len(refs) < len(remaining) && remaining[len(refs)].project == remaining[0].project {
+			refs = append(refs, remaining[len(refs)].Root.Ref)
+		}
+		run, err = remaining[0].project.store.LocateBlobs(refs)
+		located = append(located, run...)
+	}
+	return located, err
 }
 
 func (t *Tracker) reportNewMissingTrees(trees []projectTree) {
@@ -251,7 +263,7 @@ func (t *Tracker) ScanClaims(ctx context.Context, project claim.ProjectID, visit
 	err = scanSetPages(ctx, t.sets.GetClaimSet(project), func(keys [][]byte) error {
 		for _, key := range keys {
 			ref := claim.DecodeRank([claim.RankSize]byte(key)).Ref
-			decoded, err := t.readClaim(ref)
+			decoded, err := t.readClaim(project, ref)
 			if err != nil {
 				return err
 			}
@@ -269,8 +281,8 @@ func (t *Tracker) ScanClaims(ctx context.Context, project claim.ProjectID, visit
 }
 
 // readClaim returns nil for a claim whose blob is lost.
-func (t *Tracker) readClaim(ref blob.Ref) (*claim.Claim, error) {
-	data, err := t.store.Read(ref)
+func (t *Tracker) readClaim(project claim.ProjectID, ref blob.Ref) (*claim.Claim, error) {
+	data, err := t.store.ForProject(project).Read(ref)
 	if errors.Is(err, errcode.NotFound) {
 		return nil, nil
 	}

@@ -134,10 +134,10 @@ func TestRepeatedSubtreesAreVisitedOnce(t *testing.T) {
 	}
 	f.WriteRecords(append(records, f.SignClaim(f.Project, root))...)
 	f.ExpectResolved(f.Project, root, true)
-	isIntact, err := f.VerifyOnMedium(t.Context(), []tree.Root{root})
-	testutil.RequireNoError(t, errors.Join(err, f.VerifyTree(t.Context(), root)))
+	isIntact, err := f.GetTrees(f.Project).VerifyOnMedium(t.Context(), []tree.Root{root})
+	testutil.RequireNoError(t, errors.Join(err, f.GetTrees(f.Project).VerifyTree(t.Context(), root)))
 	testutil.RequireEqual(t, []bool{true}, isIntact)
-	storedBytes, err := f.CountStoredBytes(t.Context(), root)
+	storedBytes, err := f.GetTrees(f.Project).CountStoredBytes(t.Context(), root)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, root.Size, storedBytes)
 	testutil.RequireEqual(t, 5, f.CountContent(f.Project))

@@ -133,7 +133,7 @@ func (t *Tracker) MeasureExclusive(ctx context.Context, project claim.ProjectID,
 		slices.SortFunc(candidates, func(a, b tree.Root) int { return a.Ref.Compare(b.Ref) })
 		for page := range slices.Chunk(candidates, maxBatchBlobs) {
 			isReferenced, referrerErr := simulation.findReferenced(page)
-			located, err := t.store.LocateBlobs(tree.ListRefs(page))
+			located, err := t.store.ForProject(project).LocateBlobs(tree.ListRefs(page))
 			if err := errors.Join(err, referrerErr, ctx.Err()); err != nil {
 				return 0, err
 			}
@@ -143,7 +143,7 @@ func (t *Tracker) MeasureExclusive(ctx context.Context, project claim.ProjectID,
 				} else if located[index].IsPresent() {
 					byteCount += located[index].StoredSize()
 					simulation.isRemoved[referrer{kind: referrerParent, parentPrefix: [parentPrefixSize]byte(root.Ref[:])}] = true
-					for _, child := range t.listStoredChildren(root) {
+					for _, child := range t.listStoredChildren(project, root) {
 						addCandidate(child)
 					}
 				}
@@ -154,9 +154,9 @@ func (t *Tracker) MeasureExclusive(ctx context.Context, project claim.ProjectID,
 }
 
 // listStoredChildren returns the children of root, or none if it is a chunk or an unreadable node.
-func (t *Tracker) listStoredChildren(root tree.Root) (children []tree.Root) {
+func (t *Tracker) listStoredChildren(project claim.ProjectID, root tree.Root) (children []tree.Root) {
 	if root.Depth > 0 {
-		children, _ = t.ReadChildren(root)
+		children, _ = t.GetTrees(project).ReadChildren(root)
 	}
 	return children
 }
@@ -171,6 +171,9 @@ func (s *removalSimulation) findReferenced(roots []tree.Root) ([]bool, error) {
 		project, loadErr := s.tracker.loadProject(id)
 		if err := errors.Join(err, loadErr); err != nil {
 			return nil, err
+		}
+		if !project.store.SharesScopeWith(s.tracker.store.ForProject(s.project)) {
+			continue
 		}
 		visitErr := s.tracker.sets.GetContentSet(id).VisitRows(keys, func(index int, row []byte) bool {
 			_, isReleased := s.releasedRows[string(row)]

@@ -132,7 +132,7 @@ func (t *Tracker) FindIncomplete(project claim.ProjectID, claimRef blob.Ref, roo
 	if err := collectRows(nil); len(missing)+len(deferred) == 0 || err != nil {
 		return nil, nil, err
 	}
-	source, err := t.readClaim(claimRef)
+	source, err := t.readClaim(project, claimRef)
 	if source == nil {
 		return nil, nil, err
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 // reindexState records how much of the store's history of removals a project's rows reflect.
@@ -21,6 +23,9 @@ type reindexState struct {
 // projectState caches a project's rows. It changes only under Tracker.commitMutex.
 type projectState struct {
 	id claim.ProjectID
+	// store and trees are the views of the project.
+	store *store.Store
+	trees *content.Manager
 	// reindex is nil until the project has a row in tableProject.
 	reindex      atomic.Pointer[reindexState]
 	missingCount atomic.Int64
@@ -48,7 +53,7 @@ func (t *Tracker) loadProject(id claim.ProjectID) (*projectState, error) {
 	if project := t.projects[id]; project != nil {
 		return project, nil
 	}
-	project := &projectState{id: id}
+	project := &projectState{id: id, store: t.store.ForProject(id), trees: t.GetTrees(id)}
 	hasDeferred, err := indexrow.Exists(t.index, id.AppendIndexPrefix(nil, tableDeferred))
 	project.mayHaveDeferred.Store(hasDeferred)
 	usage, _, usageErr := indexrow.Read(t.index, id.AppendIndexPrefix(nil, tableUsage))

@@ -131,24 +131,20 @@ func (t *Tracker) findRootRows(project claim.ProjectID, claimRef blob.Ref, refer
 	return hasRow, t.sets.GetContentSet(project).VisitContained(slices.Values(rows), func(row []byte) { hasRow[referencesByRow[string(row)]] = true })
 }
 
-// filterUnreferenced returns the keys that are neither the root of a complete version of the
-// project nor the child of a node in its content set.
-func (t *Tracker) filterUnreferenced(project *projectState, keys [][]byte) (unreferenced [][]byte, err error) {
-	isReferenced, isLive := make([]bool, len(keys)), map[referrer]bool{{}: false}
+// findReferenced returns the keys that are the root of a complete version of the project, or the child of a node in its content set.
+func (t *Tracker) findReferenced(project *projectState, keys [][]byte) (isReferenced map[blob.Ref]bool, err error) {
+	isReferenced, isLive := map[blob.Ref]bool{}, map[referrer]bool{{}: false}
 	visitErr := t.sets.GetContentSet(project.id).VisitRows(keys, func(index int, row []byte) bool {
 		decoded := decodeReferrer(row)
 		if _, isChecked := isLive[decoded]; !isChecked && err == nil {
 			isLive[decoded], err = t.checkReferrer(project, decoded)
 		}
-		isReferenced[index] = isLive[decoded]
-		return !isReferenced[index] && err == nil
-	})
-	for index, key := range keys {
-		if !isReferenced[index] {
-			unreferenced = append(unreferenced, key)
+		if isLive[decoded] {
+			isReferenced[blob.Ref(keys[index])] = true
 		}
-	}
-	return unreferenced, errors.Join(err, visitErr)
+		return !isLive[decoded] && err == nil
+	})
+	return isReferenced, errors.Join(err, visitErr)
 }
 
 func (t *Tracker) checkReferrer(project *projectState, source referrer) (isLive bool, err error) {

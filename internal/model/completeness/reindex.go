@@ -8,6 +8,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
 // ReindexProjects brings every project up to date with the blobs that the store has removed: it takes
@@ -66,12 +67,12 @@ func (t *Tracker) reindexProject(ctx context.Context, id claim.ProjectID, epoch 
 	})
 }
 
-func (t *Tracker) filterAbsent(keys [][]byte) (absent [][]byte, err error) {
+func filterAbsent(blobs *store.Store, keys [][]byte) (absent [][]byte, err error) {
 	refs := make([]blob.Ref, len(keys))
 	for index, key := range keys {
 		refs[index] = blob.Ref(key)
 	}
-	located, err := t.store.LocateBlobs(refs)
+	located, err := blobs.LocateBlobs(refs)
 	for index, result := range located {
 		if !result.IsPresent() {
 			absent = append(absent, keys[index])
@@ -83,13 +84,13 @@ func (t *Tracker) filterAbsent(keys [][]byte) (absent [][]byte, err error) {
 // pruneContentSet removes the keys whose blobs are absent. The same batch deletes the project's
 // node states and requests the scan, so a crash cannot separate them.
 func (t *Tracker) pruneContentSet(project *projectState, keys [][]byte) error {
-	keys, err := t.filterAbsent(keys)
+	keys, err := filterAbsent(project.store, keys)
 	if len(keys) == 0 {
 		return err
 	}
 	return t.commitTransaction(t.index.NewBatch(), func(tx *transaction) error {
 		// A blob may have been stored and resolved again before the lock was taken.
-		keys, err := t.filterAbsent(keys)
+		keys, err := filterAbsent(project.store, keys)
 		_, removeErr := t.removeFromContentSet(tx, project, keys)
 		return errors.Join(err, removeErr, deleteRows(tx.batch, tableCompleteness, project.id), tx.requestScan(project))
 	})

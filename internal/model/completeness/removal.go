@@ -36,7 +36,7 @@ type Guard interface {
 func (t *Tracker) InstallObserver(observer content.Observer) {
 	t.commitMutex.Lock()
 	defer t.commitMutex.Unlock()
-	t.SetObserver(observer)
+	t.trees.SetObserver(observer)
 }
 
 // ReleaseVersions records versions as incomplete, so that their root rows no longer keep their blobs.
@@ -81,18 +81,18 @@ func (t *Tracker) releaseRootRow(tx *transaction, project *projectState, rootRow
 	return errors.Join(err, countErr, tx.insertIncompleteRow(project, row))
 }
 
-// RemoveUnreferenced drops the blobs of subtrees that no complete version refers to and that guard does not
+// RemoveUnreferenced drops from the view blobs those blobs of subtrees that no complete version refers to and that guard does not
 // keep. It removes parents first, and examines a blob with several parents again after each one's removal.
 // Its cost follows the number of removed blobs. The caller then compacts the store.
-func (t *Tracker) RemoveUnreferenced(ctx context.Context, subtrees []tree.Root, guard Guard) error {
+func (t *Tracker) RemoveUnreferenced(ctx context.Context, blobs *store.Store, subtrees []tree.Root, guard Guard) error {
 	batchSize, err := t.computeRemovalBatchSize()
 	for batch := range slices.Chunk(subtrees, batchSize) {
 		var nodes, orphans []tree.Root
 		if err == nil {
-			nodes, orphans, err = t.removeTopBlobs(ctx, batch, guard)
+			nodes, orphans, err = t.removeTopBlobs(ctx, blobs, batch, guard)
 		}
 		if err == nil {
-			err = t.RemoveUnreferenced(ctx, orphans, guard)
+			err = t.RemoveUnreferenced(ctx, blobs, orphans, guard)
 		}
 		if err == nil {
 			err = t.deleteRemovedNodes(nodes)
@@ -107,14 +107,14 @@ func (t *Tracker) computeRemovalBatchSize() (int, error) {
 }
 
 // removeTopBlobs removes the root blobs of subtrees, and returns the removed nodes and their children.
-func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guard Guard) (removedNodes, orphans []tree.Root, err error) {
+func (t *Tracker) removeTopBlobs(ctx context.Context, blobs *store.Store, subtrees []tree.Root, guard Guard) (removedNodes, orphans []tree.Root, err error) {
 	nodesByRef, childrenByRef := map[blob.Ref]tree.Root{}, map[blob.Ref][]tree.Root{}
 	readNodes := func(nodes []tree.Root) error {
 		for _, node := range nodes {
 			if node.Depth == 0 || childrenByRef[node.Ref] != nil {
 				continue
 			}
-			children, err := t.ReadKnownChildren(node)
+			children, err := t.ReadKnownChildren(blobs, node)
 			if err != nil && !errors.Is(err, errcode.Invalid) {
 				return err
 			}
@@ -129,21 +129,21 @@ func (t *Tracker) removeTopBlobs(ctx context.Context, subtrees []tree.Root, guar
 		// A blob that was passed as a chunk can be a node of another tree, whose rows keep its children.
 		err := readNodes(recordedNodes)
 		for _, ref := range removed {
-			if node, children := nodesByRef[ref], childrenByRef[ref]; children != nil {
+			if node, children := nodesByRef[ref], childrenByRef[ref]; children != nil && !slices.Contains(removedNodes, node) {
 				removedNodes, orphans = append(removedNodes, node), append(orphans, children...)
 				err = errors.Join(err, writeRemovedNode(tx.batch, node, children))
 			}
 		}
 		return err
 	}}
-	for {
-		if err := t.removeBlobs(ctx, request, tree.ListRefs(subtrees)); !errors.Is(err, errNotReindexed) {
-			return removedNodes, orphans, err
-		}
-		if err := t.ReindexProjects(ctx); err != nil {
-			return nil, nil, err
+	for scopes := blobs.ListScopes(); len(scopes) > 0 && err == nil; {
+		if err = t.removeFromScope(ctx, request, scopes[0], tree.ListRefs(subtrees)); errors.Is(err, errNotReindexed) {
+			err = t.ReindexProjects(ctx)
+		} else {
+			scopes = scopes[1:]
 		}
 	}
+	return removedNodes, orphans, err
 }
 
 // removal describes the batches of one call.
@@ -156,9 +156,9 @@ type removal struct {
 	addChanges func(tx *transaction, removed []blob.Ref, recordedNodes []tree.Root) error
 }
 
-// removeBlobs drops the candidates that nothing uses, in one batch with their rows. No tree with a resolved
+// removeFromScope drops the candidates that nothing uses, in one batch with their rows. No tree with a resolved
 // node state loses a blob, so the projects stay reindexed.
-func (t *Tracker) removeBlobs(ctx context.Context, request removal, candidates []blob.Ref) error {
+func (t *Tracker) removeFromScope(ctx context.Context, request removal, scope store.Scope, candidates []blob.Ref) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (t *Tracker) removeBlobs(ctx context.Context, request removal, candidates [
 	defer t.commitMutex.Unlock()
 	defer lockCommits()
 	slices.SortFunc(candidates, blob.Ref.Compare)
-	err := t.store.DropBlobs(request.kind, func(batch *pebble.Batch) ([]blob.Ref, error) {
+	err := t.store.InScope(scope).DropBlobs(request.kind, func(batch *pebble.Batch) ([]blob.Ref, error) {
 		unused, end, err := request.guard.FilterUnused(ctx, slices.Compact(candidates))
 		if err != nil {
 			return nil, err
@@ -183,7 +183,7 @@ func (t *Tracker) removeBlobs(ctx context.Context, request removal, candidates [
 			return nil, err
 		}
 		var recordedNodes []tree.Root
-		if removed, recordedNodes, err = t.deleteUnreferencedRows(tx, projects, unused); err != nil {
+		if removed, recordedNodes, err = t.deleteUnreferencedRows(tx, scope, projects, unused); err != nil {
 			return nil, err
 		}
 		return removed, errors.Join(request.addChanges(tx, removed, recordedNodes), tx.writeUsages())
@@ -220,22 +220,29 @@ func (t *Tracker) listReindexedProjects(epoch uint64, ignored *projectState) (pr
 	return projects, err
 }
 
-// deleteUnreferencedRows returns the candidates that no project refers to, and deletes their content set
+// deleteUnreferencedRows returns the candidates in scope that no project refers to, and deletes their content set
 // rows and node states.
-func (t *Tracker) deleteUnreferencedRows(tx *transaction, projects []*projectState, candidates []blob.Ref) (unreferenced []blob.Ref, recordedNodes []tree.Root, err error) {
+func (t *Tracker) deleteUnreferencedRows(tx *transaction, scope store.Scope, projects []*projectState, candidates []blob.Ref) (unreferenced []blob.Ref, recordedNodes []tree.Root, err error) {
 	keys := make([][]byte, len(candidates))
 	for index := range candidates {
 		keys[index] = candidates[index][:]
 	}
 	for _, project := range projects {
-		if keys, err = t.filterUnreferenced(project, keys); err != nil {
+		used, err := t.selectKeysInScope(project, scope, keys)
+		if err != nil {
 			return nil, nil, err
 		}
+		referenced, err := t.findReferenced(project, used)
+		if err != nil {
+			return nil, nil, err
+		}
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return referenced[blob.Ref(key)] })
 	}
 	for _, project := range projects {
-		members, err := t.removeFromContentSet(tx, project, keys)
+		used, scopeErr := t.selectKeysInScope(project, scope, keys)
+		members, err := t.removeFromContentSet(tx, project, used)
 		nodes, nodeStatesErr := t.deleteNodeStates(tx, project.id, members)
-		if err := errors.Join(err, nodeStatesErr); err != nil {
+		if err := errors.Join(scopeErr, err, nodeStatesErr); err != nil {
 			return nil, nil, err
 		}
 		recordedNodes = append(recordedNodes, nodes...)
@@ -244,6 +251,19 @@ func (t *Tracker) deleteUnreferencedRows(tx *transaction, projects []*projectSta
 		unreferenced = append(unreferenced, blob.Ref(key))
 	}
 	return unreferenced, recordedNodes, nil
+}
+
+// selectKeysInScope returns the keys for which the rows of project describe the blob in scope. In the open scope, those
+// are the ones that the project's own scope lacks. That does not depend on the catalog, which may have lost a claim.
+func (t *Tracker) selectKeysInScope(project *projectState, scope store.Scope, keys [][]byte) ([][]byte, error) {
+	own := store.DeriveScope(project.id)
+	switch {
+	case scope == own || (scope.IsOpen() && !slices.Contains(t.store.ListStoredScopes(), own)):
+		return keys, nil
+	case scope.IsOpen():
+		return filterAbsent(t.store.InScope(own), keys)
+	}
+	return nil, nil
 }
 
 // deleteNodeStates looks each ref up, because the bytes of a chunk can be a node of another tree.

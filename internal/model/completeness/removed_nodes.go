@@ -7,6 +7,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/storage/indexrow"
+	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -38,9 +39,9 @@ func (t *Tracker) deleteRemovedNodes(nodes []tree.Root) (err error) {
 	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
-// ReadKnownChildren is ReadChildren that also returns the children of an absent node whose removal was interrupted.
-func (t *Tracker) ReadKnownChildren(node tree.Root) ([]tree.Root, error) {
-	children, err := t.ReadChildren(node)
+// ReadKnownChildren reads a node from the view blobs. It also returns the children of an absent node whose removal was interrupted.
+func (t *Tracker) ReadKnownChildren(blobs *store.Store, node tree.Root) ([]tree.Root, error) {
+	children, err := t.trees.WithStore(blobs).ReadChildren(node)
 	if children != nil || err != nil {
 		return children, err
 	}

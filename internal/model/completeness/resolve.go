@@ -141,7 +141,7 @@ func (u *setUpdate) addDescendants(ctx context.Context, root tree.Root) (wasReso
 	if nodeState, err := u.readNodeState(root); nodeState == resolved || err != nil {
 		return true, err
 	}
-	children, err := u.tracker.ReadChildren(root)
+	children, err := u.project.trees.ReadChildren(root)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return false, err
 	}

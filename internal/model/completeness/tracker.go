@@ -38,7 +38,8 @@ type Options struct {
 
 // Tracker adds the state of each project to the trees of a content.Manager. It is safe for concurrent use.
 type Tracker struct {
-	*content.Manager
+	// trees and store see only the open scope. GetTrees and Store.ForProject give the views of a project.
+	trees  *content.Manager
 	store  *store.Store
 	index  *pebble.DB
 	sets   *reconcile.Sets
@@ -82,7 +83,7 @@ func New(options Options) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{
-		Manager: trees, store: options.Store, index: options.Store.Index(), sets: options.Sets, bus: options.Bus,
+		trees: trees, store: options.Store, index: options.Store.Index(), sets: options.Sets, bus: options.Bus,
 		policy:   cmp.Or[Policy](options.Policy, noPolicy{}),
 		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		projects: map[claim.ProjectID]*projectState{},
@@ -94,6 +95,20 @@ func New(options Options) (*Tracker, error) {
 	t.store.SetRestoreHandler(t.handleRestore)
 	return t, nil
 }
+
+// GetTrees returns the manager through which the trees of a project are read.
+func (t *Tracker) GetTrees(project claim.ProjectID) *content.Manager {
+	return t.trees.WithStore(t.store.ForProject(project))
+}
+
+// GetAllTrees is GetTrees for store.Store.InAllScopes.
+func (t *Tracker) GetAllTrees() *content.Manager { return t.trees.WithStore(t.store.InAllScopes()) }
+
+// Observer returns the observer of InstallObserver, or one that does nothing.
+func (t *Tracker) Observer() content.Observer { return t.trees.Observer() }
+
+// CheckPacks returns an error unless the store's packs are still on the disk. It precedes each confirmation of a copy.
+func (t *Tracker) CheckPacks() error { return t.store.CheckPacks() }
 
 func (t *Tracker) handleDamage(damage store.Damage) {
 	t.reindexer.RequestRun()
@@ -140,7 +155,7 @@ func (t *Tracker) Close() {
 // NewWriter returns a writer for one command. Its Close resolves the trees that a claim references by then,
 // so that a command's files are in the content set when it returns, and those of an aborted command never are.
 func (t *Tracker) NewWriter(project claim.ProjectID) *content.Writer {
-	writer := t.OpenWriter(func(roots []tree.Root) {
+	writer := t.GetTrees(project).OpenWriter(func(roots []tree.Root) {
 		for _, root := range roots {
 			if err := t.resolveIfMissing(project, root); err != nil && !errors.Is(err, context.Canceled) {
 				t.logger.Warn("cannot resolve a written tree", "root", root.Ref, "error", err)
@@ -176,7 +191,7 @@ func (t *Tracker) resolveIfMissing(project claim.ProjectID, root tree.Root) erro
 
 // OpenIncompleteTree returns a reader of the stored ranges of root. The cache frees none of them until its Close.
 func (t *Tracker) OpenIncompleteTree(project claim.ProjectID, root tree.Root) *content.Reader {
-	return t.OpenReader(root, t.policy.BeginRead(project, root))
+	return t.GetTrees(project).OpenReader(root, t.policy.BeginRead(project, root))
 }
 
 // OpenTree returns a reader of root, or errcode.Incomplete.

@@ -125,16 +125,16 @@ func (b *Batch) planPut(p *plan, path string, root tree.Root, options PutOptions
 
 // AddDirectory adds a CreateDirectory.
 func (b *Batch) AddDirectory(ctx context.Context, path string) error {
-	return b.addCopy(ctx, path, Entry{Type: apitype.TypeDirectory}, Base{}, nil)
+	return b.addCopy(ctx, b.project, path, Entry{Type: apitype.TypeDirectory}, Base{}, nil)
 }
 
-// addCopy adds a file or an empty directory with the stored content and the metadata of template. checkTarget,
+// addCopy adds a file or an empty directory with the stored content and the metadata of template, an entry of source. checkTarget,
 // unless it is nil, can refuse the item while its path is locked.
-func (b *Batch) addCopy(ctx context.Context, path string, template Entry, base Base, checkTarget func(*resolver) error) error {
+func (b *Batch) addCopy(ctx context.Context, source claim.ProjectID, path string, template Entry, base Base, checkTarget func(*resolver) error) error {
 	isDirectory := template.Type == apitype.TypeDirectory
 	return b.addItem(ctx, isDirectory, []string{path}, func(g *batchGroup, paths []string) (_ planStep, err error) {
 		if !isDirectory {
-			err = g.writer.AdoptTree(ctx, template.Content.Root)
+			err = g.writer.CopyTree(ctx, b.namespace.options.Content.GetTrees(source), template.Content.Root)
 		}
 		return func(p *plan) (result outcome, err error) {
 			if checkTarget != nil {

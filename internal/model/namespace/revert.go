@@ -77,7 +77,7 @@ func (n *Namespace) RevertDevice(ctx context.Context, project claim.ProjectID, d
 
 // ReadClaim returns a stored claim.
 func (n *Namespace) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
-	data, err := n.options.Store.Read(ref)
+	data, err := n.options.Store.InAllScopes().Read(ref)
 	if err != nil {
 		return nil, err
 	}

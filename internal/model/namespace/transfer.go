@@ -123,9 +123,9 @@ func (n *Namespace) copySubtree(ctx context.Context, r *resolver, source *item, 
 	_, err = n.runBatch(ctx, project, options, func(batch *Batch) error {
 		return r.walkEntries(ctx, source, func(entry Entry) error {
 			if entry.Path == source.path {
-				return batch.addCopy(ctx, destination, entry, target.base, func(locked *resolver) error { return target.checkDestination(locked, source) })
+				return batch.addCopy(ctx, r.project, destination, entry, target.base, func(locked *resolver) error { return target.checkDestination(locked, source) })
 			}
-			return batch.addCopy(ctx, destination+entry.Path[len(source.path):], entry, Base{IsNone: true}, nil)
+			return batch.addCopy(ctx, r.project, destination+entry.Path[len(source.path):], entry, Base{IsNone: true}, nil)
 		})
 	})
 	return copies, err
@@ -330,7 +330,7 @@ func (n *Namespace) applyStrandedChange(ctx context.Context, r *resolver, change
 		err = n.fetchTree(ctx, r.project, entry, cmp.Or(timeout, OnDemandTimeout))
 	}
 	if err == nil && needsCopy {
-		_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error { return batch.addCopy(ctx, destination, entry, base, nil) })
+		_, err = n.runBatch(ctx, project, BatchOptions{}, func(batch *Batch) error { return batch.addCopy(ctx, r.project, destination, entry, base, nil) })
 	}
 	if err == nil && len(update.AddTags)+len(update.RemoveTags)+len(update.Attributes) > 0 {
 		_, err = n.UpdateMetadata(ctx, project, destination, update)

@@ -22,7 +22,8 @@ func (r *Replica) HasClaim(project claim.ProjectID, rank claim.Rank) (bool, erro
 
 // FindStoredClaims returns the refs of the ranks, which it overwrites, that are durable and visible in project.
 func (r *Replica) FindStoredClaims(project claim.ProjectID, ranks []claim.Rank) (map[blob.Ref]bool, error) {
-	ranks = slices.DeleteFunc(ranks, func(rank claim.Rank) bool { return !r.options.Store.MayContain(rank.Ref) })
+	blobs := r.options.Store.ForProject(project)
+	ranks = slices.DeleteFunc(ranks, func(rank claim.Rank) bool { return !blobs.MayContain(rank.Ref) })
 	if len(ranks) == 0 {
 		return nil, nil
 	}
@@ -37,20 +38,17 @@ func (r *Replica) FindStoredClaims(project claim.ProjectID, ranks []claim.Rank) 
 	})
 }
 
-// ReadClaim returns a stored claim, or an error of class errcode.NotFound.
+// ReadClaim returns a stored claim of any project, or an error of class errcode.NotFound.
 func (r *Replica) ReadClaim(ref blob.Ref) (*claim.Claim, error) {
-	data, err := r.options.Store.Read(ref)
+	data, err := r.options.Store.InAllScopes().Read(ref)
 	if err != nil {
 		return nil, err
 	}
 	return claim.DecodeWithRef(data, ref)
 }
 
-// ObserveCatalog calls apply with all stored catalog claims, and later with each newly durable
-// group of them, serially and before the writer of the group returns.
-func (r *Replica) ObserveCatalog(apply func([]*claim.Claim)) error {
-	r.catalogMutex.Lock()
-	defer r.catalogMutex.Unlock()
+// loadCatalog passes the indexed catalog claims to Options.ApplyCatalog.
+func (r *Replica) loadCatalog() error {
 	var claims []*claim.Claim
 	err := r.scanClaimSet(r.options.CatalogID, func(rank claim.Rank) error {
 		stored, err := r.ReadClaim(rank.Ref)
@@ -63,8 +61,7 @@ func (r *Replica) ObserveCatalog(apply func([]*claim.Claim)) error {
 	if err != nil {
 		return fmt.Errorf("load the catalog: %w", err)
 	}
-	apply(claims)
-	r.catalogObserver = apply
+	r.notifyCatalog(claims)
 	return nil
 }
 
@@ -89,7 +86,7 @@ func (r *Replica) PruneLostClaims(project claim.ProjectID, report func(lost []cl
 	}
 	var lost []claim.Rank
 	err := r.scanClaimSet(project, func(rank claim.Rank) error {
-		_, isPresent, err := r.options.Store.Stat(rank.Ref)
+		_, isPresent, err := r.options.Store.ForProject(project).Stat(rank.Ref)
 		if !isPresent {
 			lost = append(lost, rank)
 		}
@@ -110,7 +107,7 @@ func (r *Replica) PruneLostClaims(project claim.ProjectID, report func(lost []cl
 // removeIfLost excludes the indexer, which may be adding the claim again.
 func (r *Replica) removeIfLost(project claim.ProjectID, rank claim.Rank) error {
 	return r.options.Store.UpdateIndex(func(batch *pebble.Batch) (func(error), error) {
-		if _, isPresent, err := r.options.Store.Stat(rank.Ref); isPresent || err != nil {
+		if _, isPresent, err := r.options.Store.ForProject(project).Stat(rank.Ref); isPresent || err != nil {
 			return nil, err
 		}
 		r.options.Store.AssignLostClaim(rank.Ref, store.ClaimScope(project))

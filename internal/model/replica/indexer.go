@@ -164,9 +164,7 @@ func (r *Replica) indexContent(batch *pebble.Batch, group *recordGroup) error {
 }
 
 func (r *Replica) notifyCatalog(claims []*claim.Claim) {
-	r.catalogMutex.Lock()
-	defer r.catalogMutex.Unlock()
-	if len(claims) > 0 && r.catalogObserver != nil {
-		r.catalogObserver(claims)
+	if len(claims) > 0 && r.options.ApplyCatalog != nil {
+		r.options.ApplyCatalog(claims)
 	}
 }

@@ -31,6 +31,9 @@ type Options struct {
 	Key       ed25519.PrivateKey
 	CatalogID claim.ProjectID
 	Logger    *slog.Logger
+	// ApplyCatalog, which may be nil, gets all stored catalog claims during Open, and later each newly durable
+	// group of them, serially and before the writer of the group returns.
+	ApplyCatalog func([]*claim.Claim)
 }
 
 // Replica is the local copy of the claims of all projects. It is safe for concurrent use.
@@ -38,10 +41,6 @@ type Replica struct {
 	options      Options
 	selectOwners func() ownerSelection
 	pushHandler  atomic.Pointer[func([]*claim.Claim)]
-
-	// catalogMutex serializes the calls of catalogObserver.
-	catalogMutex    sync.Mutex
-	catalogObserver func([]*claim.Claim)
 
 	// submitted holds the claims that are being written, so that indexing need not decode them again.
 	submittedMutex sync.Mutex
@@ -56,6 +55,10 @@ type submittedClaim struct {
 // Open recovers the store and returns its replica.
 func Open(options Options) (*Replica, store.RecoveryReport, error) {
 	replica := &Replica{options: options, selectOwners: newOwnerSelector(options.Store), submitted: map[blob.Ref]submittedClaim{}}
+	// The replay needs the catalog, which decides the scopes of each project.
+	if err := replica.loadCatalog(); err != nil {
+		return nil, store.RecoveryReport{}, err
+	}
 	report, err := options.Store.Recover(replica.indexRecords)
 	if err != nil {
 		return nil, report, fmt.Errorf("recover the store: %w", err)
@@ -147,7 +150,7 @@ func (r *Replica) prepareWrite(claims []*claim.Claim, isLocal bool) store.WriteR
 	r.submittedMutex.Lock()
 	defer r.submittedMutex.Unlock()
 	for index, signed := range claims {
-		request.Records[index] = store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data}
+		request.Records[index] = store.Record{Kind: store.KindClaim, Ref: signed.Ref, Data: signed.Data, Project: store.ClaimScope(signed.Project)}
 		request.Project, request.OperationCount = store.ClaimScope(signed.Project), request.OperationCount+signed.CountWork()
 		r.submitted[signed.Ref] = submittedClaim{claim: signed, isLocal: isLocal}
 	}

@@ -99,12 +99,12 @@ func TestLocalClaimsAreDistinctPushedAndSurviveAPowerCut(t *testing.T) {
 func TestCatalogHasAClaimBeforeItsClaimSet(t *testing.T) {
 	f := openFixture(t, faultfs.New())
 	var actual []bool
-	testutil.RequireNoError(t, f.ObserveCatalog(func(claims []*claim.Claim) {
+	f.options.ApplyCatalog = func(claims []*claim.Claim) {
 		for _, signed := range claims {
 			isInSet, err := f.HasClaim(signed.Project, signed.Rank())
 			actual = append(actual, isInSet || err != nil)
 		}
-	}))
+	}
 	f.commitBodies(buildBody(f.options.CatalogID, "text"))
 	testutil.RequireEqual(t, []bool{false}, actual)
 }
@@ -124,7 +124,7 @@ func TestCatalogGetsNoClaimOfAGroupWhoseIndexingFails(t *testing.T) {
 	f.options.Fold = fold.New(db) // Its cache is empty, so it reads the malformed rows.
 
 	observedCount := 0
-	testutil.RequireNoError(t, f.ObserveCatalog(func(claims []*claim.Claim) { observedCount += len(claims) }))
+	f.options.ApplyCatalog = func(claims []*claim.Claim) { observedCount += len(claims) }
 	_, err = f.CommitLocal(t.Context(), buildBody(f.options.CatalogID, "text"), fileBody)
 	testutil.RequireErrorText(t, "fold 1 claims", err)
 	testutil.RequireEqual(t, 0, observedCount)
@@ -176,11 +176,12 @@ func TestCatalogObserverGetsEachCatalogClaimOnce(t *testing.T) {
 	f, counts := openFixture(t, faultfs.New()), map[blob.Ref]int{}
 	bodies := []claim.Body{buildBody(f.options.CatalogID, "catalog"), buildBody(f.project, "file")}
 	earlier := f.commitBodies(bodies...)
-	testutil.RequireNoError(t, f.ObserveCatalog(func(claims []*claim.Claim) {
+	f.options.ApplyCatalog = func(claims []*claim.Claim) {
 		for _, observed := range claims {
 			counts[observed.Ref]++
 		}
-	}))
+	}
+	testutil.RequireNoError(t, f.loadCatalog())
 	later := f.commitBodies(bodies...)
 	testutil.RequireNoError(t, f.ImportClaims(t.Context(), earlier))
 	testutil.RequireEqual(t, true, maps.Equal(map[blob.Ref]int{earlier[0].Ref: 1, later[0].Ref: 1}, counts))

@@ -28,7 +28,9 @@ func newBlobStore(packs *store.Store, content *completeness.Tracker) *blobStore 
 }
 
 // selectStore returns the view of the store that holds the blobs of a project.
-func (b *blobStore) selectStore(claim.ProjectID) *store.Store { return b.store }
+func (b *blobStore) selectStore(project claim.ProjectID) *store.Store {
+	return b.store.ForProject(project)
+}
 
 func (b *blobStore) isComplete(key treeKey) bool {
 	isComplete, err := b.content.IsComplete(key.project, key.root)

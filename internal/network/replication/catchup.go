@@ -89,7 +89,7 @@ func (e *Engine) checkRecord(id claim.ProjectID, suspects []claim.Rank) (hasNewL
 		if isListed, err := e.options.Replica.HasClaim(id, rank); !isListed || err != nil {
 			return false, err
 		}
-		_, isStored, err := e.options.Store.Stat(rank.Ref)
+		_, isStored, err := e.options.Store.ForProject(id).Stat(rank.Ref)
 		return isStored, err
 	})
 }

@@ -49,7 +49,7 @@ func (s *session) sendRequestedClaims(subscribed *project, stream *replyStream, 
 	sender := claimSender{session: s, stream: stream, omitsContent: subscribed.isHostOnly[s.link.Remote()]}
 	s.engine.mutex.Unlock()
 	// The store reports a damaged claim, and the requester turns to another neighbor.
-	err := s.engine.options.Store.ReadByArrival(refs, func(ref blob.Ref, data []byte) bool {
+	err := s.engine.options.Store.ForProject(subscribed.id).ReadByArrival(refs, func(ref blob.Ref, data []byte) bool {
 		stored, err := claim.DecodeWithRef(data, ref)
 		return err != nil || stored.Project != subscribed.id || sender.addClaim(data, s.engine.readInlineContent(stored))
 	})

@@ -39,7 +39,7 @@ func TestStalledStreamsTakeBoundedMemoryAndStopNoOthers(t *testing.T) {
 		var streams sync.WaitGroup
 		stream, heapBefore := stalledStream{make(chan struct{}), make(chan struct{})}, measureHeap()
 		for range 40 {
-			streams.Go(func() { _, _ = f.OpenPartialTree(expected).WriteTo(stream) })
+			streams.Go(func() { _, _ = f.GetTrees(f.Project).OpenPartialTree(expected).WriteTo(stream) })
 			streams.Go(func() {
 				writer := f.NewWriter(project)
 				defer writer.Close()
@@ -53,7 +53,7 @@ func TestStalledStreamsTakeBoundedMemoryAndStopNoOthers(t *testing.T) {
 		}
 		testutil.RequireEqual(t, expected, f.PutFile(project, data))
 		var actual bytes.Buffer
-		_, err := f.OpenPartialTree(expected).WriteTo(&actual)
+		_, err := f.GetTrees(f.Project).OpenPartialTree(expected).WriteTo(&actual)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, true, bytes.Equal(data, actual.Bytes()))
 		close(stream.released)

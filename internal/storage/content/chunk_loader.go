@@ -15,14 +15,20 @@ func newIncompleteError(subtree tree.Root) error {
 // appendChunk appends the verified bytes of chunk. The store removes a damaged blob and raises its
 // removal epoch, which invalidates the completeness marks and starts a reindex.
 func (m *Manager) appendChunk(buffer []byte, chunk tree.Root) ([]byte, error) {
-	extended, err := m.store.AppendBlob(buffer, chunk.Ref)
-	if errors.Is(err, errcode.NotFound) {
-		return buffer, newIncompleteError(chunk)
-	}
+	extended, err := m.appendBlob(buffer, chunk)
 	if err != nil {
 		return buffer, err
 	}
 	return extended, tree.ValidateChunk(chunk, extended[len(buffer):])
+}
+
+// appendBlob appends the top blob of subtree.
+func (m *Manager) appendBlob(buffer []byte, subtree tree.Root) ([]byte, error) {
+	extended, err := m.store.AppendBlob(buffer, subtree.Ref)
+	if errors.Is(err, errcode.NotFound) {
+		return buffer, newIncompleteError(subtree)
+	}
+	return extended, err
 }
 
 // longReadSegmentSize is the segment size once a read is this long. It saves goroutine wake-ups.

@@ -14,9 +14,14 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-// Manager holds the buffers and the open writers of one peer. It is safe for concurrent use.
+// Manager writes and reads trees through one view of the store. It is safe for concurrent use.
 type Manager struct {
-	store   *store.Store
+	*sharedState
+	store *store.Store
+}
+
+// sharedState holds the buffers and the open writers of one peer.
+type sharedState struct {
 	chunker *tree.Chunker
 
 	hasher       blob.Hasher
@@ -36,14 +41,19 @@ func New(packs *store.Store, chunkSize int) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Manager{
-		store: packs, chunker: chunker, writers: map[*Writer]struct{}{},
+	return &Manager{store: packs, sharedState: &sharedState{
+		chunker: chunker, writers: map[*Writer]struct{}{},
 		streamMemory: semaphore.NewWeighted(streamMemory), stepSlots: make(chan struct{}, maxStepCount),
 		writeSlots: map[store.PackClass]chan struct{}{
 			store.PackClassSmall: make(chan struct{}, writeSlotCount),
 			store.PackClassBulk:  make(chan struct{}, writeSlotCount),
 		},
-	}, nil
+	}}, nil
+}
+
+// WithStore returns a manager for another view of the same store. It shares the buffers, writers and observer of m.
+func (m *Manager) WithStore(view *store.Store) *Manager {
+	return &Manager{sharedState: m.sharedState, store: view}
 }
 
 // Observer learns of the blobs that come into use while the garbage collector runs, which then keeps them.

@@ -86,6 +86,3 @@ func (m *Manager) findIntactTrees(ctx context.Context, roots []tree.Root, hasFai
 	}
 	return isIntact, nil
 }
-
-// CheckPacks returns an error unless the store's packs are still on the disk. It precedes each confirmation of a copy.
-func (m *Manager) CheckPacks() error { return m.store.CheckPacks() }

@@ -34,21 +34,27 @@ type CompactReport struct {
 // maxCopiedPerFreedByte keeps Compact from rewriting a large pack for one small file.
 const maxCopiedPerFreedByte = 4096
 
-// ScanContent visits a snapshot of the blobs of KindContent in ref order, until visit returns an error.
+// ScanContent visits a snapshot of the blobs of KindContent in each scope, in ref order, until visit returns an error.
 func (s *Store) ScanContent(ctx context.Context, visit func(ref blob.Ref, size int) error) error {
 	if err := s.operations.begin(); err != nil {
 		return err
 	}
 	defer s.operations.end()
-	return s.locations.scanLocationRows(ctx, appendScopePrefix(nil, s.scope), func(ref blob.Ref, stored location) error {
-		if stored.kind != KindContent {
-			return nil
+	for _, scope := range s.ListScopes() {
+		err := s.locations.scanLocationRows(ctx, appendScopePrefix(nil, scope), func(ref blob.Ref, stored location) error {
+			if stored.kind != KindContent {
+				return nil
+			}
+			return visit(ref, stored.getPlainSize())
+		})
+		if err != nil {
+			return err
 		}
-		return visit(ref, stored.getPlainSize())
-	})
+	}
+	return nil
 }
 
-// DropBlobs removes from the index the blobs of the given kind among those that selectRefs returns, in one
+// DropBlobs removes from each scope of the view the blobs of the given kind among those that selectRefs returns, in one
 // batch with the rows that selectRefs writes. It raises the removal epoch by one unless selectRefs returns none.
 //
 // No Indexer and no deduplication lookup runs between selectRefs and the removal, so a writer that pins a
@@ -75,13 +81,18 @@ func (s *Store) DropBlobs(kind Kind, selectRefs func(*pebble.Batch) ([]blob.Ref,
 	refs = slices.Compact(slices.SortedFunc(slices.Values(refs), blob.Ref.Compare))
 	return s.locations.commitUpdate(batch, func(update *locationUpdate) error {
 		update.hasRemoval, update.isDrop = len(refs) > 0, true
-		found, err := s.findLocations(refs)
-		for i, stored := range found {
-			if stored.isPresent() && stored.kind == kind {
-				update.setLocation(refs[i], stored, location{})
+		for _, scope := range s.ListScopes() {
+			found, err := s.locations.findLocations(buildKeys(scope, refs))
+			for i, stored := range found {
+				if stored.isPresent() && stored.kind == kind {
+					update.setLocation(refs[i], stored, location{})
+				}
+			}
+			if err := errors.Join(err, update.freeQuarantined(kind, scope, refs)); err != nil {
+				return err
 			}
 		}
-		return errors.Join(err, update.freeQuarantined(kind, s.scope, refs))
+		return nil
 	})
 }
 

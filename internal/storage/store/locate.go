@@ -10,6 +10,9 @@ type LocatedBlob struct{ stored location }
 // IsPresent reports whether the blob was stored at the time of the lookup.
 func (b LocatedBlob) IsPresent() bool { return b.stored.isPresent() }
 
+// Scope returns the scope of a present blob.
+func (b LocatedBlob) Scope() Scope { return b.stored.scope }
+
 // Size returns the length of a present blob in bytes.
 func (b LocatedBlob) Size() int { return b.stored.getPlainSize() }
 

@@ -30,6 +30,8 @@ type locationTable struct {
 	claimLossCount          atomic.Uint64
 	recent                  recentLocations
 	filter                  refFilter
+	// scopes is sorted, and starts with the open scope.
+	scopes atomic.Pointer[[]Scope]
 
 	// The pack rows are also in memory. A pack is in packs before any location refers to it.
 	packsMutex       sync.RWMutex
@@ -42,9 +44,11 @@ func loadLocationTable(x *index, lost *lostClaims) (*locationTable, error) {
 	table := &locationTable{index: x, lost: lost, packs: map[packID]packRow{}}
 	err := errors.Join(table.loadCounter(tableRemovalEpoch, &table.removalEpoch), table.loadCounter(tableLossEpoch, &table.lossEpoch),
 		table.loadCounter(tableClaimLossCount, &table.claimLossCount))
-	if err != nil {
+	scopes, scopesErr := table.listScopes()
+	if err := errors.Join(err, scopesErr); err != nil {
 		return nil, err
 	}
+	table.scopes.Store(&scopes)
 	return table, table.scanRows(context.Background(), tablePacks, func(key, value []byte) error {
 		row, err := decodePackRow(key, value)
 		table.publishRows(row)

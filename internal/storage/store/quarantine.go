@@ -143,6 +143,7 @@ func (s *Store) reviewRecord(ref blob.Ref, stored location, discardsDamaged bool
 }
 
 func (s *Store) restoreRecord(record Record, stored location) error {
+	s.locations.registerScope(record.Scope)
 	var claims []Record
 	if record.Kind == KindClaim {
 		claims = []Record{record}

@@ -10,6 +10,7 @@ import (
 
 type pendingWrite struct {
 	WriteRequest
+	view      view
 	byteCount int64
 	done      func(error)
 	err       error // the result, set by commitQueue.commit

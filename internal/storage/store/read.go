@@ -113,7 +113,7 @@ func (s *Store) findFollowingRecord(previous location, ref blob.Ref) location {
 		if err != nil {
 			break
 		}
-		if previous = header.getLocation(position{previous.pack, offset}, nil); header.getKey() == (blobKey{s.scope, ref}) {
+		if previous = header.getLocation(position{previous.pack, offset}, nil); header.ref == ref && slices.Contains(s.ListScopes(), header.scope) {
 			return previous
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Store) ReadRun(refs []blob.Ref, visit func(compression.Payload)) int {
 	if readFull(packReader{s.handles, row.name}, records, first.offset) != nil {
 		return 0
 	}
-	payloads := matchRecords(records, row.name.salt, first.offset, s.scope, refs)
+	payloads := matchRecords(records, row.name.salt, first.offset, first.scope, refs)
 	payloads = payloads[:blob.CountMatching(s.Codec().ComputeRefs(nil, payloads...), refs)]
 	for _, payload := range payloads {
 		visit(payload)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"github.com/permanode-mesh/pmesh/internal/base/bloom"
@@ -41,7 +42,7 @@ func (f *refFilter) mayContain(key blobKey) bool {
 
 // MayContain is false only for an absent blob. It reads only memory.
 func (s *Store) MayContain(ref blob.Ref) bool {
-	return s.locations.filter.mayContain(blobKey{s.scope, ref})
+	return slices.ContainsFunc(s.ListScopes(), func(scope Scope) bool { return s.locations.filter.mayContain(blobKey{scope, ref}) })
 }
 
 // updateFilterLocked precedes the commit of changes.

@@ -2,13 +2,11 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
@@ -30,18 +28,35 @@ func (s Scope) getEncodedSize() int64 {
 	return ScopeSize
 }
 
-// InScope returns a view of the same store, whose methods that take or visit refs apply to scope. All other methods,
-// such as Compact, Scrub, Stats and Close, apply to the whole store. A view needs no release.
-func (s *Store) InScope(scope Scope) *Store { return &Store{sharedState: s.sharedState, scope: scope} }
+// DeriveScope returns the scope that belongs to a project. It has blobs only if the project has been private.
+func DeriveScope(project [blob.RefSize]byte) Scope { return Scope(project[:ScopeSize]) }
 
-// ListScopes returns the open scope, and then each other one that has an indexed blob.
-func (s *Store) ListScopes() ([]Scope, error) {
-	if err := s.operations.begin(); err != nil {
-		return nil, err
+// ListStoredScopes returns the open scope, and then each other one that has had a blob since Open.
+// The caller must not change the result.
+func (s *Store) ListStoredScopes() []Scope { return *s.locations.scopes.Load() }
+
+// registerScopes precedes the indexing of entries.
+func (t *locationTable) registerScopes(entries []entry) {
+	for i := range entries {
+		t.registerScope(entries[i].Scope)
 	}
-	defer s.operations.end()
-	return s.locations.listScopes()
 }
+
+func (t *locationTable) registerScope(scope Scope) {
+	for !t.hasScope(scope) {
+		previous := t.scopes.Load()
+		if index, isPresent := slices.BinarySearchFunc(*previous, scope, Scope.compare); !isPresent {
+			t.scopes.CompareAndSwap(previous, new(slices.Insert(slices.Clone(*previous), index, scope)))
+		}
+	}
+}
+
+func (t *locationTable) hasScope(scope Scope) bool {
+	_, isPresent := slices.BinarySearchFunc(*t.scopes.Load(), scope, Scope.compare)
+	return isPresent
+}
+
+func (s Scope) compare(other Scope) int { return bytes.Compare(s[:], other[:]) }
 
 func (t *locationTable) listScopes() ([]Scope, error) {
 	iterator, err := t.index.db.NewIter(&pebble.IterOptions{LowerBound: []byte{tableScopedLocations}, UpperBound: []byte{tableScopedLocations + 1}})
@@ -60,24 +75,6 @@ func (t *locationTable) listScopes() ([]Scope, error) {
 	return scopes, iterator.Close()
 }
 
-// assignScope gives the scope of the view to the blobs among records that name none. It does not change its argument.
-func (s *Store) assignScope(records []Record) ([]Record, error) {
-	if s.scope.IsOpen() {
-		return records, nil
-	}
-	records = slices.Clone(records)
-	for i := range records {
-		record := &records[i]
-		if !record.Scope.IsOpen() && record.Scope != s.scope {
-			return nil, errcode.Invalid.Errorf("record %s has scope %x, and the view has scope %x", record.Ref, record.Scope, s.scope)
-		}
-		if record.Kind != KindDecision {
-			record.Scope = s.scope
-		}
-	}
-	return records, nil
-}
-
 // blobKey identifies a blob within the store.
 type blobKey struct {
 	scope Scope
@@ -89,7 +86,7 @@ func (k blobKey) compare(other blobKey) int {
 	if k.scope == other.scope {
 		return k.ref.Compare(other.ref)
 	}
-	return cmp.Compare(string(k.scope[:]), string(other.scope[:]))
+	return k.scope.compare(other.scope)
 }
 
 func (r Record) getKey() blobKey { return blobKey{r.Scope, r.Ref} }
@@ -102,14 +99,4 @@ func buildKeys(scope Scope, refs []blob.Ref) []blobKey {
 		keys[i] = blobKey{scope, ref}
 	}
 	return keys
-}
-
-// findLocation looks ref up in the scope of the view.
-func (s *Store) findLocation(ref blob.Ref) (location, error) {
-	return s.locations.findLocation(blobKey{s.scope, ref})
-}
-
-// findLocations looks refs up in the scope of the view.
-func (s *Store) findLocations(refs []blob.Ref) ([]location, error) {
-	return s.locations.findLocations(buildKeys(s.scope, refs))
 }

@@ -133,7 +133,7 @@ func TestScopedClaimIsNoContentOfAnotherScope(t *testing.T) {
 	f.requireIndexed(t, claim, decision)
 	f.requireAbsent(t, claim)
 	f.requireStored(t, withScope(Scope{1}, claim)...)
-	scopes, err := f.ListScopes()
+	scopes, err := f.locations.listScopes()
 	testutil.RequireNoError(t, err)
 	requireEqual(t, "scopes", []Scope{{}, {1}}, scopes)
 	testutil.RequireErrorIs(t, errcode.Invalid, f.InScope(Scope{2}).Write(t.Context(), WriteRequest{Records: withScope(Scope{1}, claim)}))

@@ -50,7 +50,9 @@ type Record struct {
 	Kind Kind
 	Ref  blob.Ref
 	Data []byte
-	// Scope is that of the view through which the record is written, unless it is set. A decision has none.
+	// Project, unless it is zero, selects the scope in place of the view. It lets one request mix projects.
+	Project ClaimScope
+	// Scope is set by the store. A decision has none.
 	Scope Scope
 	// IsCompressed is set for content whose Data is in the format of package compression. The store itself
 	// compresses other content.
@@ -65,7 +67,7 @@ type WriteRequest struct {
 	// IsLocal reads new records back, verifies deduplicated ones again, and allows use of the free-space reserve.
 	IsLocal bool
 	// Project is that of the records, or zero. Projects share the store's time equally, and so do the local and the
-	// received requests of each.
+	// received requests of each. It also selects the scopes of a request that is not written through a view.
 	Project ClaimScope
 	// OperationCount is the work of the Indexer for the claims among Records. It bounds the duration of a group.
 	OperationCount int
@@ -116,6 +118,8 @@ type Options struct {
 	ListClaimChunks func(claim []byte) []blob.Ref
 	// IsClaim, which may be nil, reports whether data is a claim. With it, a replay identifies a record whose header is damaged.
 	IsClaim func(data []byte) bool
+	// GetPrivacy selects the scopes of ForProject; nil makes all projects open. It runs under the store's locks.
+	GetPrivacy func(project ClaimScope) Privacy
 
 	packSize      int64 // overrides spacePolicy.packSize in tests
 	minSealedSize int64 // overrides defaultMinSealedSize in tests
@@ -133,7 +137,7 @@ var ErrClosed = errors.New("store is closed")
 // Store is safe for concurrent use. The lock order is indexerMutex, deduplicationMutex, packTables.mutex, locationTable.mutex.
 type Store struct {
 	*sharedState
-	scope Scope // see InScope
+	view view
 }
 
 // sharedState is common to all views of a store.
@@ -143,6 +147,7 @@ type sharedState struct {
 	onClaimDropped  func()
 	listClaimChunks func([]byte) []blob.Ref
 	isClaim         func([]byte) bool
+	getPrivacy      func(ClaimScope) Privacy
 	damageHandler   atomic.Pointer[func(Damage)]
 	restoreHandler  atomic.Pointer[func()]
 
@@ -195,6 +200,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{sharedState: &sharedState{logger: options.Logger, onClaimLoss: options.OnClaimLoss, onClaimDropped: options.OnClaimDropped, owners: options.Owners, unreadablePacks: map[packName]bool{}, punchedPacks: map[packName]punchedPack{}}}
 	s.holeMarkers, s.saltOffset, s.listClaimChunks, s.isClaim = map[packName]bool{}, generateSalt(), options.ListClaimChunks, options.IsClaim
+	s.getPrivacy = options.GetPrivacy
 	if err := s.open(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store in %s: %w", options.Directory, classifyError(err)), s.closeFiles())
 	}

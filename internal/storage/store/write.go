@@ -75,11 +75,10 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 	if request.PackClass >= packClassCount {
 		return nil, errcode.Invalid.Errorf("lane %d is unknown", request.PackClass)
 	}
-	var err error
-	if request.Records, err = s.assignScope(request.Records); err != nil {
-		return nil, err
+	if s.view.kind == viewAllScopes {
+		return nil, errcode.Invalid.Errorf("a view of all scopes cannot be written")
 	}
-	write := &pendingWrite{WriteRequest: request, done: func(err error) {
+	write := &pendingWrite{WriteRequest: request, view: s.view, done: func(err error) {
 		done(err)
 		s.writes.end()
 	}}
@@ -92,6 +91,9 @@ func (s *Store) prepareWrite(request WriteRequest, done func(error)) (*pendingWr
 		}
 		if record.Kind == KindDecision && !record.Scope.IsOpen() {
 			return nil, errcode.Invalid.Errorf("a decision cannot have scope %x", record.Scope)
+		}
+		if !record.Scope.IsOpen() && s.view != (view{}) && s.view != (view{scope: record.Scope}) {
+			return nil, errcode.Invalid.Errorf("record %s has scope %x, which is not that of the view", record.Ref, record.Scope)
 		}
 		if record.IsCompressed && (record.Kind != KindContent || record.Payload().PlainSize() == 0) {
 			return nil, errcode.Invalid.Errorf("compressed record %s must be content and state a valid size", record.Ref)
@@ -110,10 +112,13 @@ func getEncodedSize(record Record) int64 {
 
 // commitGroup deduplicates, compresses, appends, fsyncs and indexes the records of writes, and sets their results.
 func (s *Store) commitGroup(packClass PackClass, writes []*pendingWrite) groupTimes {
+	err := s.assignScopes(writes)
 	group := newGroup(writes)
 	s.activeGroups.register(packClass, group)
 	defer s.activeGroups.register(packClass, nil)
-	err := s.index.waitForBacklog(lightBacklogFactor) // The queue has held back all but light groups.
+	if err == nil {
+		err = s.index.waitForBacklog(lightBacklogFactor) // The queue has held back all but light groups.
+	}
 	if err == nil {
 		err = s.selectEntries(group)
 	}
@@ -234,6 +239,7 @@ func (s *Store) closeWriter(packClass PackClass) error {
 func (s *Store) indexEntries(entries []entry, cursor position, needsLookup func() bool) (err error) {
 	var records []Record
 	var replayCost int64
+	s.locations.registerScopes(entries)
 	for i := range entries {
 		replayCost += recordReplayCost + int64(entries[i].location.getPlainSize())
 		if entries[i].isForIndexer() {
@@ -330,6 +336,8 @@ func findPreviousLocations(table *locationTable, entries []entry) error {
 // IsCommitting reports whether the batch of the running Indexer, the only valid caller, makes the
 // content ref of the given size present.
 func (s *Store) IsCommitting(ref blob.Ref, size int64) bool {
-	committingSize, ok := s.committingSizes[blobKey{s.scope, ref}]
-	return ok && committingSize == size
+	return slices.ContainsFunc(s.ListScopes(), func(scope Scope) bool {
+		committingSize, ok := s.committingSizes[blobKey{scope, ref}]
+		return ok && committingSize == size
+	})
 }

@@ -74,7 +74,7 @@ func getBaselinePath(cachePath string, value claim.Content) string {
 
 // loadBaseline returns the baseline of value, or else the trees that it needs.
 func (h *Handler) loadBaseline(cachePath, bundleName string, value claim.Content) (loaded baseline, absent []tree.Root, err error) {
-	manifest, err := bundle.ReadManifest(h.options.Store.OpenPartialTree, value.Bundle)
+	manifest, err := bundle.ReadManifest(h.trees.OpenPartialTree, value.Bundle)
 	if loaded, absent = h.buildBaseline(bundleName, manifest); err == nil && len(absent) == 0 {
 		return loaded, nil, nil
 	}

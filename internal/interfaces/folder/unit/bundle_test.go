@@ -163,7 +163,7 @@ func (f *fixture) installVersion(value claim.Content) error {
 	temporaryName := localfs.NewTemporaryName()
 	staged, err := f.Stage(f.t.Context(), f.getLocation(), temporaryName, value, func(root tree.Root) (leaf.Reader, error) {
 		f.writtenBytes.Add(root.Size)
-		return f.options.Store.OpenPartialTree(root), nil
+		return f.trees.OpenPartialTree(root), nil
 	})
 	testutil.RequireNoError(f.t, err)
 	if err = f.Install(f.getLocation(), temporaryName, staged, replaced); err == nil {

@@ -128,7 +128,7 @@ func (s *scan) hasOnlyEntries(expected map[string]localfs.StatSignature) bool {
 
 // IsStoredImage reports whether image has the bytes of database with sidecar applied. It is false if the store lacks one of the three.
 func (h *Handler) IsStoredImage(image, database, sidecar claim.Content) bool {
-	expected, err := sqlitefile.OpenImage(storedDirectory{store: h.options.Store, database: database.Root, sidecar: sidecar.Root}, "")
+	expected, err := sqlitefile.OpenImage(storedDirectory{store: h.trees, database: database.Root, sidecar: sidecar.Root}, "")
 	if err != nil {
 		return false
 	}
@@ -136,7 +136,7 @@ func (h *Handler) IsStoredImage(image, database, sidecar claim.Content) bool {
 	if expected.Size() != image.Root.Size {
 		return false
 	}
-	actual, expectedDigest, actualDigest := h.options.Store.OpenPartialTree(image.Root), sha256.New(), sha256.New()
+	actual, expectedDigest, actualDigest := h.trees.OpenPartialTree(image.Root), sha256.New(), sha256.New()
 	defer actual.Close()
 	_, expectedErr := io.Copy(expectedDigest, expected)
 	_, actualErr := io.Copy(actualDigest, actual)
@@ -145,7 +145,7 @@ func (h *Handler) IsStoredImage(image, database, sidecar claim.Content) bool {
 
 // ListFiles returns the members of a bundle that are not directories, or none if the store lacks its manifest.
 func (h *Handler) ListFiles(value claim.Content) bundle.Manifest {
-	manifest, _ := h.options.Bundles.ReadManifest(value.Bundle)
+	manifest, _ := h.options.Bundles.ReadManifest(h.options.Project, value.Bundle)
 	return slices.DeleteFunc(slices.Clone(manifest), func(member bundle.Member) bool { return member.IsDirectory })
 }
 

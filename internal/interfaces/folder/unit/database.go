@@ -86,17 +86,17 @@ func (h *Handler) FindOwner(at leaf.Location) string {
 // version than the database beside it.
 func (h *Handler) IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool {
 	databaseName, hasSuffix := sqlitefile.CutSuffix(name)
-	return hasSuffix && bundleview.IsStoredSidecar(h.options.Store, value, findSibling(databaseName))
+	return hasSuffix && bundleview.IsStoredSidecar(h.trees, value, findSibling(databaseName))
 }
 
 // IsStoredDatabase reports whether a file of the project is known to be a database.
 func (h *Handler) IsStoredDatabase(value claim.Content) bool {
-	return bundleview.IsStoredDatabase(h.options.Store, value)
+	return bundleview.IsStoredDatabase(h.trees, value)
 }
 
 // MayFormImage is bundleview.MayFormImage.
 func (h *Handler) MayFormImage(database, sidecar claim.Content) bool {
-	return bundleview.MayFormImage(h.options.Store, database, sidecar)
+	return bundleview.MayFormImage(h.trees, database, sidecar)
 }
 
 // addSidecars returns the info of a file with the state of its log and its journal. Those are empty while

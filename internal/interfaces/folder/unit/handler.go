@@ -27,7 +27,7 @@ const workerCount = 16
 
 // Store is the part of the peer's content manager that a Handler reads.
 type Store interface {
-	OpenPartialTree(root tree.Root) *content.Reader
+	GetTrees(project claim.ProjectID) *content.Manager
 	AreComplete(project claim.ProjectID, roots []tree.Root) ([]bool, error)
 }
 
@@ -52,6 +52,7 @@ type Options struct {
 type Handler struct {
 	files   leaf.Files
 	options Options
+	trees   *content.Manager
 	// sessionID is random.
 	sessionID int64
 	twins     *twinIndex
@@ -71,7 +72,7 @@ func NewHandler(options Options) *Handler {
 		options.GetRemovalAge = time.Since
 	}
 	pruneCaches(options.CacheDirectory)
-	return &Handler{options: options, sessionID: rand.Int64(), twins: &twinIndex{cacheDirectory: options.CacheDirectory}}
+	return &Handler{options: options, trees: options.Store.GetTrees(options.Project), sessionID: rand.Int64(), twins: &twinIndex{cacheDirectory: options.CacheDirectory}}
 }
 
 // getBundleName returns the last name of path without its conflict markers.

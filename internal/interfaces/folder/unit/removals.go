@@ -33,7 +33,7 @@ type removal struct {
 // findRemoval returns the zero value if a manifest is unavailable. The edit is then published as a concurrent version.
 func (h *Handler) findRemoval(edit Edit) (found removal) {
 	previous, _, previousErr := h.loadBaseline(h.getCachePath(edit.Path, edit.Inode), "", edit.Previous)
-	current, err := h.options.Bundles.ReadManifest(edit.Current.Bundle)
+	current, err := h.options.Bundles.ReadManifest(h.options.Project, edit.Current.Bundle)
 	if previousErr != nil || err != nil {
 		return found
 	}

@@ -55,11 +55,11 @@ type filter struct {
 	// path is that of the bundle, relative to the folder.
 	path, bundleName string
 	rules            *ignore.Rules
-	store            Store
+	store            bundleview.TreeOpener
 }
 
 func (h *Handler) newFilter(at leaf.Location) filter {
-	return filter{path: at.Path, bundleName: getBundleName(at.Path), rules: h.options.GetRules(), store: h.options.Store}
+	return filter{path: at.Path, bundleName: getBundleName(at.Path), rules: h.options.GetRules(), store: h.trees}
 }
 
 // classifyPath returns the role of a path whose parent is a member. As in git itself, no rule applies inside a

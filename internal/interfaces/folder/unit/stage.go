@@ -80,7 +80,7 @@ func useProbeFile(parent localfs.Directory, name string, use func()) error {
 }
 
 func (h *Handler) stageBundle(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content, open leaf.OpenTree) (localfs.StatSignature, error) {
-	manifest, err := bundle.ReadManifest(h.options.Store.OpenPartialTree, value.Bundle)
+	manifest, err := bundle.ReadManifest(h.trees.OpenPartialTree, value.Bundle)
 	if err != nil {
 		return localfs.StatSignature{}, err
 	}

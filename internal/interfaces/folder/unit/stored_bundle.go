@@ -13,7 +13,7 @@ import (
 
 // CountFiles returns the number of members of a bundle that are not directories, or 0 if the store lacks its manifest.
 func (h *Handler) CountFiles(value claim.Content) int {
-	manifest, _ := h.options.Bundles.ReadManifest(value.Bundle)
+	manifest, _ := h.options.Bundles.ReadManifest(h.options.Project, value.Bundle)
 	return countFiles(manifest)
 }
 
@@ -32,7 +32,7 @@ func (h *Handler) IsBundleCopy(ctx context.Context, path string, local claim.Con
 	if !stored.Content.IsBundle() || stored.Content.Bundle.Size != local.Bundle.Size {
 		return false
 	}
-	actual, err := h.options.Bundles.ReadManifest(local.Bundle)
+	actual, err := h.options.Bundles.ReadManifest(h.options.Project, local.Bundle)
 	if err != nil {
 		return false
 	}
@@ -50,7 +50,7 @@ func (h *Handler) readGitIndex(root tree.Root) []byte {
 	if root.Size > bundle.MaxGitIndexSize {
 		return nil
 	}
-	reader := h.options.Store.OpenPartialTree(root)
+	reader := h.trees.OpenPartialTree(root)
 	defer reader.Close()
 	data, err := io.ReadAll(reader)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
+	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 	"github.com/permanode-mesh/pmesh/internal/storage/content"
@@ -23,7 +24,7 @@ func (f storedFile) GetState() (sqlitefile.State, error) {
 // sidecar file both suffixes, because only the one that fits its header has an effect.
 type storedDirectory struct {
 	sqlitefile.Directory
-	store             Store
+	store             bundleview.TreeOpener
 	database, sidecar tree.Root
 }
 
@@ -40,7 +41,7 @@ func (r imageReader) WriteTo(output io.Writer) (int64, error) { return io.Copy(o
 
 // stageImage stages the image of the database value and at.Sidecar, with the later of their mtimes.
 func (h *Handler) stageImage(ctx context.Context, at leaf.Location, temporaryName string, value claim.Content) (localfs.StatSignature, error) {
-	image, err := sqlitefile.OpenImage(storedDirectory{store: h.options.Store, database: value.Root, sidecar: at.Sidecar.Root}, "")
+	image, err := sqlitefile.OpenImage(storedDirectory{store: h.trees, database: value.Root, sidecar: at.Sidecar.Root}, "")
 	if err != nil {
 		return localfs.StatSignature{}, err
 	}

@@ -117,11 +117,10 @@ func (n *Node) Start() {
 	n.Content, err = completeness.New(completeness.Options{Store: n.Store, Sets: n.Sets, Bus: bus, Policy: policy, ChunkSize: n.mesh.chunkSize, Logger: logger})
 	testutil.RequireNoError(t, err)
 	n.Replica, _, err = replica.Open(replica.Options{
-		Store: n.Store, Sets: n.Sets, Fold: registers, Content: n.Content, Bus: bus, Key: n.Key, CatalogID: n.Catalog.ProjectID(), Logger: logger,
+		Store: n.Store, Sets: n.Sets, Fold: registers, Content: n.Content, Bus: bus, Key: n.Key, CatalogID: n.Catalog.ProjectID(), ApplyCatalog: n.Catalog.Apply, Logger: logger,
 	})
 	testutil.RequireNoError(t, err)
 	n.Content.Start()
-	testutil.RequireNoError(t, n.Replica.ObserveCatalog(n.Catalog.Apply))
 	ownClaims, err := n.credentials.VerifyClaims()
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, n.Replica.ImportClaims(t.Context(), ownClaims))
