@@ -8,6 +8,7 @@ type Device struct {
 	Name    string `json:"name"`
 	Member  string `json:"member"`
 	Admin   bool   `json:"admin"`
+	Guest   bool   `json:"guest,omitempty"`
 	Revoked bool   `json:"revoked"`
 	// Self marks the device that answers.
 	Self bool `json:"self"`
@@ -77,6 +78,7 @@ type OpenInvite struct {
 	ID     string `json:"id"`
 	Member string `json:"member"`
 	Admin  bool   `json:"admin"`
+	Guest  bool   `json:"guest,omitempty"`
 	// Uses is the number of devices that can join, and Used the number that have.
 	Uses      int       `json:"uses"`
 	Used      int       `json:"used"`

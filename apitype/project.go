@@ -28,8 +28,11 @@ const (
 
 // Project is the response of GET /v1/projects/PROJECT.
 type Project struct {
-	Name string `json:"name"`
-	Mode Mode   `json:"mode"`
+	Name    string `json:"name"`
+	Mode    Mode   `json:"mode"`
+	Private bool   `json:"private,omitempty"`
+	// Role is the access of this peer's member. It is absent for the catalog.
+	Role Role `json:"role,omitempty"`
 	// State is empty if Mode is ModeNone.
 	State              State  `json:"state"`
 	ClaimCount         int64  `json:"claim_count"`
@@ -66,6 +69,8 @@ type CreateProjectsRequest struct {
 	Names []string `json:"names"`
 	// Exclusive fails with the code "conflict" if a name is in use, instead of keeping that project.
 	Exclusive bool `json:"exclusive,omitempty"`
+	// Private gives only the creator's member access. It needs an administrator.
+	Private bool `json:"private,omitempty"`
 }
 
 // SubscriptionRequest is the body of POST /v1/subscriptions.
@@ -81,6 +86,8 @@ type InviteRequest struct {
 	// Member is the member that the new device belongs to. The default is the issuer's member.
 	Member string `json:"member,omitempty"`
 	Admin  bool   `json:"admin,omitempty"`
+	// Guest gives the member access only by grants.
+	Guest bool `json:"guest,omitempty"`
 	// Uses is the number of devices that can join. The default is 1.
 	Uses int `json:"uses,omitempty"`
 	// Expires is a duration such as "90m" or "7d". The default is 24 hours.

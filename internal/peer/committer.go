@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
@@ -9,7 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 )
 
-// subscribedCommitter refuses a command that outlasted the drop of its project, such as a long
+// subscribedCommitter refuses a command that outlasted the drop of its project or the write access to it, such as a long
 // upload. Its claim would be acknowledged but never replicated.
 type subscribedCommitter struct{ peer *Peer }
 
@@ -20,9 +21,17 @@ func (c subscribedCommitter) CommitWithContent(ctx context.Context, body claim.B
 	if project.Mode == catalog.ModeNone {
 		return nil, errcode.NotSubscribed.Errorf("project %q was dropped during the request", project.Name)
 	}
+	if err := c.peer.catalog.CheckWriteAccess(body.Project); err != nil {
+		return nil, err
+	}
+	c.peer.catalog.MarkHeld(body.Project)
 	// A write creates a provisional project, so that other devices can subscribe to it.
 	if project.IsProvisional {
-		if _, err := c.peer.commitRequest(ctx, []string{project.Name}, project.Mode, c.peer.catalog.BuildSubscriptions); err != nil {
+		names := []string{project.Name}
+		build := func(now time.Time) ([]claim.Body, error) {
+			return c.peer.catalog.BuildSubscriptions(names, project.Mode, now), nil
+		}
+		if _, err := c.peer.commitRequest(ctx, names, project.Mode, build); err != nil {
 			return nil, err
 		}
 	}

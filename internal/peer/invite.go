@@ -25,6 +25,8 @@ type InviteOptions struct {
 	// MemberName is the member that the new devices belong to. The default is this device's member.
 	MemberName      string
 	IsAdministrator bool
+	// IsGuest gives the member access only by grants. It is implied for a member that is a guest.
+	IsGuest bool
 	// UseCount is the number of devices that can join. The default is 1.
 	UseCount int
 	// Lifetime is the time until the invite expires by this device's clock. The default is 24 hours.
@@ -49,9 +51,17 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 	if err := p.catalog.CheckAdmission(memberName, options.IsAdministrator); err != nil {
 		return "", err
 	}
+	switch isKnown, isGuest := p.catalog.LookUpMember(memberName); {
+	case options.IsGuest && isKnown && !isGuest:
+		return "", errcode.Invalid.Errorf("member %q is no guest: give the guest another name with --member", memberName)
+	case options.IsAdministrator && (options.IsGuest || isGuest):
+		return "", errcode.Invalid.Errorf("member %q cannot be both a guest and an administrator", memberName)
+	case isGuest:
+		options.IsGuest = true
+	}
 	token := inviteToken{meshID: p.catalog.MeshID(), issuer: p.DeviceID(), secret: claim.NewNonce(), addresses: p.transport.ListAddresses()}
 	record := inviteRecord{
-		MemberName: memberName, IsAdministrator: options.IsAdministrator, UseCount: cmp.Or(options.UseCount, 1),
+		MemberName: memberName, IsAdministrator: options.IsAdministrator, IsGuest: options.IsGuest, UseCount: cmp.Or(options.UseCount, 1),
 		ExpiryTime: p.Now().Add(cmp.Or(options.Lifetime, defaultInviteLifetime)).UTC(), EarlierRemovals: p.catalog.ListMemberRemovals(memberName), isNew: true,
 	}
 	if err := p.invites.addInvite(token.secret, record, p.Now()); err != nil {
@@ -62,9 +72,9 @@ func (p *Peer) CreateInvite(options InviteOptions) (string, error) {
 
 // Invite describes an invite that this device issued, without its secret.
 type Invite struct {
-	ID              catalog.InviteID
-	MemberName      string
-	IsAdministrator bool
+	ID                       catalog.InviteID
+	MemberName               string
+	IsAdministrator, IsGuest bool
 	// UseCount is the number of devices that can join, and UsedCount the number that have.
 	UseCount, UsedCount int
 	ExpiryTime          time.Time
@@ -150,7 +160,7 @@ func (a authenticator) RedeemInvite(ctx context.Context, remote claim.DeviceID, 
 		return nil, err
 	}
 	body, credentials, err := p.catalog.BuildAdmission(catalog.Admission{
-		Device: remote, DeviceName: deviceName, MemberName: record.MemberName, IsAdministrator: record.IsAdministrator,
+		Device: remote, DeviceName: deviceName, MemberName: record.MemberName, IsAdministrator: record.IsAdministrator, IsGuest: record.IsGuest,
 	}, p.Now())
 	if err != nil {
 		return nil, errcode.Unauthorized.Errorf("the invite's issuer refuses: %w", err)

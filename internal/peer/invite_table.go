@@ -26,6 +26,7 @@ const expiredInviteRetention = 30 * 24 * time.Hour
 type inviteRecord struct {
 	MemberName      string    `json:"member"`
 	IsAdministrator bool      `json:"admin"`
+	IsGuest         bool      `json:"guest,omitempty"`
 	UseCount        int       `json:"uses"`
 	ExpiryTime      time.Time `json:"expires"`
 	// Devices holds the keys that have taken a use.
@@ -182,7 +183,7 @@ func (t *inviteTable) removeInvite(idText string) (removed Invite, err error) {
 
 func (r *inviteRecord) describeInvite(secretHash blob.Ref) Invite {
 	return Invite{
-		ID: catalog.InviteID(secretHash[:]), MemberName: r.MemberName, IsAdministrator: r.IsAdministrator,
+		ID: catalog.InviteID(secretHash[:]), MemberName: r.MemberName, IsAdministrator: r.IsAdministrator, IsGuest: r.IsGuest,
 		UseCount: r.UseCount, UsedCount: len(r.Devices), ExpiryTime: r.ExpiryTime, devices: r.Devices,
 	}
 }

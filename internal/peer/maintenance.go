@@ -34,6 +34,7 @@ func (p *Peer) startMaintenance() {
 			p.logFailure("repeat overridden subscriptions", p.repeatOverriddenSubscriptions(ctx))
 		}
 	})
+	p.tasks.Go(func() { p.expireGrants(p.tasks.Context()) })
 	p.tasks.Go(func() { p.settleSubscriptions(p.tasks.Context()) })
 	p.tasks.Go(func() { p.probeWhileIsolated(p.tasks.Context(), revocationsChanged) })
 }

@@ -96,8 +96,8 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	listing := p.newPurgeListing()
 	p.namespace = namespace.New(namespace.Options{
 		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
-		DescribeDevice: p.formatMemberDevice,
-		IsRevoked:      func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
+		DescribeDevice: p.formatMemberDevice, CheckWriteAccess: p.catalog.CheckWriteAccess,
+		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		ListProjects: func() (ids []claim.ProjectID) {
 			for _, project := range p.catalog.ListProjects() {
 				ids = append(ids, project.ID)
@@ -198,6 +198,10 @@ func (p *Peer) openReplica() (err error) {
 		return fmt.Errorf("recover store in %s: %w", p.readOnly.originalDirectory, err)
 	}
 	p.content.Start()
+	p.catalog.SetTime(p.Now())
+	if err := p.markHeldProjects(); err != nil {
+		return err
+	}
 	p.catalog.AddChangeHandler(p.logMembershipChanges)
 	// A peer must start on a full disk, and the next start repeats the import and the conversion.
 	p.logFailure("convert the evictions of storage format 1", p.fetchPlanner.ConvertRootEvictions(p.tasks.Context(), p.content))

@@ -27,13 +27,25 @@ func (p *Peer) CreateProjects(ctx context.Context, names []string) (blob.Ref, er
 		return blob.Ref{}, err
 	}
 	p.waitForCatalog(ctx, nil)
+	if self := p.Device(); self.IsGuest && slices.ContainsFunc(names, p.isUnknownProject) {
+		return blob.Ref{}, errcode.Forbidden.Errorf("member %q is a guest, so it cannot create a project: ask an administrator", self.MemberName)
+	}
+	if err := p.checkSubscribable(ctx, names); err != nil {
+		return blob.Ref{}, err
+	}
+	return p.createProjects(ctx, names, func(now time.Time) ([]claim.Body, error) {
+		return p.catalog.BuildSubscriptions(names, catalog.ModeKeep, now), nil
+	})
+}
+
+// createProjects commits the result of build, which keeps the named projects.
+func (p *Peer) createProjects(ctx context.Context, names []string, build requestBuilder) (ref blob.Ref, err error) {
 	ids := make([]claim.ProjectID, len(names))
 	for index, name := range names {
 		ids[index] = p.computeProjectID(name)
 	}
-	var ref blob.Ref
 	err = p.replication.CreateProjects(ids, func() (err error) {
-		ref, err = p.commitRequest(ctx, names, catalog.ModeKeep, p.catalog.BuildSubscriptions)
+		ref, err = p.commitRequest(ctx, names, catalog.ModeKeep, build)
 		return err
 	})
 	return ref, err
@@ -50,6 +62,9 @@ func (p *Peer) Subscribe(ctx context.Context, names []string, mode catalog.Mode)
 	isCaughtUp := p.waitForCatalog(ctx, names)
 	if index := slices.IndexFunc(names, p.isUnknownProject); index >= 0 && isCaughtUp {
 		return blob.Ref{}, newUnknownProjectError(names[index])
+	}
+	if err := p.checkSubscribable(ctx, names); err != nil {
+		return blob.Ref{}, err
 	}
 	return p.commitSubscriptions(ctx, names, mode)
 }

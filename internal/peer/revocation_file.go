@@ -15,7 +15,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
-// loadRevocations applies the copies of the revocations that are kept outside the store, so that a peer whose store is
+// loadRevocations applies the copies of the revocations and access settings that are kept outside the store, so that a peer whose store is
 // wiped, old or damaged still refuses those devices. The file has the encoding of the credentials.
 func (p *Peer) loadRevocations() error {
 	p.savedRevocations = map[blob.Ref][]byte{}

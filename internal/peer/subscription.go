@@ -40,20 +40,29 @@ type subscriptionRequests struct {
 // KeepAllProjects keeps every project, present or future, and returns the ref of the claim.
 func (p *Peer) KeepAllProjects(ctx context.Context) (blob.Ref, error) {
 	p.waitForCatalog(ctx, nil)
-	return p.commitRequest(ctx, nil, catalog.ModeKeep, func(_ []string, _ catalog.Mode, now time.Time) []claim.Body {
-		return []claim.Body{p.catalog.BuildKeepAll(now)}
+	return p.commitRequest(ctx, nil, catalog.ModeKeep, func(now time.Time) ([]claim.Body, error) {
+		return []claim.Body{p.catalog.BuildKeepAll(now)}, nil
 	})
 }
 
 // commitSubscriptions creates no project.
 func (p *Peer) commitSubscriptions(ctx context.Context, names []string, mode catalog.Mode) (blob.Ref, error) {
-	return p.commitRequest(ctx, names, mode, p.catalog.BuildProvisionalSubscriptions)
+	return p.commitRequest(ctx, names, mode, func(now time.Time) ([]claim.Body, error) {
+		return p.catalog.BuildProvisionalSubscriptions(names, mode, now), nil
+	})
 }
 
-func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.Mode, build func([]string, catalog.Mode, time.Time) []claim.Body) (blob.Ref, error) {
+// requestBuilder returns the claim bodies of a change of this device's subscriptions.
+type requestBuilder func(now time.Time) ([]claim.Body, error)
+
+func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.Mode, build requestBuilder) (blob.Ref, error) {
 	p.requests.mutex.Lock()
 	defer p.requests.mutex.Unlock()
-	ref, err := p.commitOwnClaims(ctx, build(names, mode, p.Now())...)
+	bodies, err := build(p.Now())
+	if err != nil {
+		return blob.Ref{}, err
+	}
+	ref, err := p.commitOwnClaims(ctx, bodies...)
 	if ref.IsZero() {
 		return ref, err
 	}
@@ -72,7 +81,7 @@ func (p *Peer) commitRequest(ctx context.Context, names []string, mode catalog.M
 func (p *Peer) followAfterDrop(ctx context.Context, project catalog.Project) error {
 	p.commitMutex.Lock()
 	defer p.commitMutex.Unlock()
-	if p.catalog.GetMode(p.DeviceID(), project.ID) != catalog.ModeNone {
+	if p.catalog.MarkHeld(project.ID); p.catalog.GetMode(p.DeviceID(), project.ID) != catalog.ModeNone {
 		return nil
 	}
 	p.requests.mutex.Lock()
@@ -112,7 +121,7 @@ func (p *Peer) repeatOverriddenSubscriptions(ctx context.Context) error {
 func (p *Peer) repeatOverriddenSubscriptionsLocked(ctx context.Context) error {
 	overriddenNames := map[catalog.Mode][]string{}
 	for _, project := range p.catalog.ListProjects() {
-		if mode, isRequested := p.getRequestedModeLocked(project); isRequested && mode != project.OwnMode {
+		if mode, isRequested := p.getRequestedModeLocked(project); isRequested && mode != project.OwnMode && project.Role != catalog.RoleNone {
 			overriddenNames[mode] = append(overriddenNames[mode], project.Name)
 		}
 	}

@@ -220,6 +220,12 @@ func (s *Service) ListProjectsAtRisk(ctx context.Context, devices []claim.Device
 			return s.options.Catalog.GetMode(device, project.ID) != catalog.ModeNone
 		})
 	})
+	return s.CheckProjectsWithout(ctx, projects, devices)
+}
+
+// CheckProjectsWithout returns those of projects that have a listed file which no device but devices confirms, or that
+// cannot be checked.
+func (s *Service) CheckProjectsWithout(ctx context.Context, projects []catalog.Project, devices []claim.DeviceID) []apitype.ProjectHealth {
 	return slices.DeleteFunc(s.collectHealth(ctx, projects, healthQuery{minimum: 1, without: devices}).Projects, func(project apitype.ProjectHealth) bool {
 		return project.State == apitype.HealthHealthy
 	})

@@ -48,6 +48,15 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	return parsed, nil
 }
 
+// ParseDeadline is ParseTime, except that a duration counts forward from now.
+func ParseDeadline(text string, now time.Time) (time.Time, error) {
+	_, isAmbiguous := ParseAmbiguousMinutes(text)
+	if duration, err := ParseDuration(text); err == nil && !isAmbiguous {
+		return now.Add(duration), nil
+	}
+	return ParseTime(text, now)
+}
+
 // ParseAmbiguousMinutes returns the count of a duration such as "6m", which may have been meant as months.
 func ParseAmbiguousMinutes(text string) (count int, isAmbiguous bool) {
 	number, hasUnit := strings.CutSuffix(strings.ToUpper(strings.TrimSpace(text)), "M")

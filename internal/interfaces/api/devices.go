@@ -161,7 +161,7 @@ func (s *Server) describeDevices(devices []catalog.Device) []apitype.Device {
 	described := make([]apitype.Device, len(devices))
 	for index, device := range devices {
 		described[index] = apitype.Device{
-			ID: device.ID.String(), Name: device.Name, Member: device.MemberName, Admin: device.IsAdministrator,
+			ID: device.ID.String(), Name: device.Name, Member: device.MemberName, Admin: device.IsAdministrator, Guest: device.IsGuest,
 			Revoked: device.IsRevoked, Self: device.ID == s.peer.DeviceID(), AdmittedAt: device.AdmissionTime,
 		}
 		if device.Issuer != (claim.DeviceID{}) {

@@ -20,7 +20,7 @@ func (s *Server) cancelInvite(call *call) (apitype.OpenInvite, error) {
 
 func describeInvite(invite peer.Invite) apitype.OpenInvite {
 	return apitype.OpenInvite{
-		ID: invite.ID.String(), Member: invite.MemberName, Admin: invite.IsAdministrator,
+		ID: invite.ID.String(), Member: invite.MemberName, Admin: invite.IsAdministrator, Guest: invite.IsGuest,
 		Uses: invite.UseCount, Used: invite.UsedCount, ExpiresAt: invite.ExpiryTime,
 	}
 }

@@ -47,6 +47,9 @@ func (s *Server) resolveProject(ctx context.Context, name string) (catalog.Proje
 		return catalog.Project{}, err
 	}
 	project, _ := s.peer.Catalog().GetProject(id)
+	if project.Mode == catalog.ModeNone && project.Role == catalog.RoleNone {
+		return project, s.peer.Catalog().CheckOwnRole(id, catalog.RoleRead)
+	}
 	if project.Mode == catalog.ModeNone {
 		return project, errcode.NotSubscribed.Errorf(`this device does not subscribe to project %q; see "pmesh project keep" and "follow"`, name)
 	}

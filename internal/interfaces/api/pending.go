@@ -22,6 +22,9 @@ func (s *Server) getState(project catalog.Project) apitype.State {
 	if state == apitype.StateSynced && s.peer.IsRevoked() { // Its neighbors are revoked too, or have not heard of it.
 		return apitype.StateOffline
 	}
+	if state != apitype.StateCatchingUp && s.describeAccessProblem(project) != "" {
+		return apitype.StateOffline
+	}
 	if state == apitype.StateSynced && len(s.listOutdatedSubscribers(project)) > 0 {
 		return apitype.StateSyncing
 	}
@@ -50,11 +53,13 @@ func (s *Server) describePending(ctx context.Context, project catalog.Project, t
 	err = s.addPendingFiles(ctx, project, transfers, &pending)
 	missingVersions := english.Plural(int(pending.MissingCount), "file version", "")
 	storeErr, outdated := s.peer.Replication().GetStoreError(project.ID), s.listOutdatedSubscribers(project)
-	switch {
+	switch accessProblem := s.describeAccessProblem(project); {
 	case pending.State == apitype.StateUpgradeRequired:
 		pending.Reason, pending.Files = "not syncing until this device is upgraded", nil
 	case s.peer.IsRevoked():
 		pending.Reason = "not syncing, because this device is revoked"
+	case accessProblem != "":
+		pending.Reason, pending.Files = "not syncing: "+accessProblem, nil
 	case s.peer.Store().IsReadOnly() && pending.State == apitype.StateSyncing:
 		pending.Reason = "not receiving changes, because this device is read-only"
 	case errors.Is(storeErr, errcode.DiskFull):

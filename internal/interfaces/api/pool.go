@@ -10,7 +10,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/units"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
-	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 )
 
@@ -101,10 +100,7 @@ func (s *Server) getHealth(call *call) (apitype.Health, error) {
 
 // checkRemoval describes the dry run of a removal, with the projects that it puts at risk.
 func (s *Server) checkRemoval(call *call, change peer.MembershipChange) apitype.MemberRemoval {
-	ids := make([]claim.DeviceID, len(change.Revoked))
-	for index, device := range change.Revoked {
-		ids[index] = device.ID
-	}
+	ids := listDeviceIDs(change.Revoked)
 	removal := apitype.MemberRemoval{
 		Devices: s.describeDevices(change.Revoked), AtRisk: s.peer.Pool().ListProjectsAtRisk(call.ctx, ids), Warnings: s.formatSideEffects(change),
 	}

@@ -14,6 +14,7 @@ import (
 func (s *Server) describeProject(project catalog.Project) (apitype.Project, error) {
 	described := apitype.Project{Name: project.Name, Mode: apitype.Mode(project.Mode.String()), Hosted: project.IsHosted}
 	if project.ID != s.peer.Catalog().ProjectID() {
+		described.Private, described.Role = project.IsPrivate, apitype.Role(project.Role.String())
 		described.Copies, described.HostCount = s.peer.Catalog().GetCopyCount(project.ID)
 	}
 	for _, subscriber := range s.peer.Catalog().ListSubscribers(project.ID) {
@@ -71,6 +72,9 @@ func (s *Server) createProjects(call *call, request apitype.CreateProjectsReques
 			return apitype.Mutation{}, err
 		}
 	}
+	if request.Private {
+		return describeMutation(s.peer.CreatePrivateProjects(call.ctx, request.Names))
+	}
 	return describeMutation(s.peer.CreateProjects(call.ctx, request.Names))
 }
 
@@ -121,7 +125,7 @@ func (s *Server) createInvite(_ *call, request apitype.InviteRequest) (apitype.I
 		return apitype.Invite{}, errcode.Invalid.Errorf("field expires is %q, but an invite needs a positive lifetime", request.Expires)
 	}
 	invite, err := s.peer.CreateInvite(peer.InviteOptions{
-		MemberName: request.Member, IsAdministrator: request.Admin, UseCount: request.Uses, Lifetime: lifetime,
+		MemberName: request.Member, IsAdministrator: request.Admin, IsGuest: request.Guest, UseCount: request.Uses, Lifetime: lifetime,
 	})
 	return apitype.Invite{Invite: invite}, err
 }

@@ -56,6 +56,8 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/projects", respondJSON(s.listProjects)},
 		{http.MethodPost, "/v1/projects", exchangeJSON(s.createProjects)},
 		{http.MethodGet, "/v1/projects/", respondJSON(s.getProject)},
+		{http.MethodGet, "/v1/access/", respondJSON(s.getAccess)},
+		{http.MethodPost, "/v1/access/", exchangeJSON(s.changeAccess)},
 		{http.MethodPost, "/v1/subscriptions", exchangeJSON(s.subscribeProjects)},
 		{http.MethodPost, "/v1/accept/", respondJSON(s.acceptProject)},
 		{http.MethodPost, "/v1/invites", exchangeJSON(s.createInvite)},

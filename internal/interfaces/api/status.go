@@ -31,7 +31,7 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 	status.Health = s.peer.Pool().GetSummary(call.ctx)
 	status.Purges = s.peer.Purges().ListUnfinishedPurges()
 	status.Revoked = s.peer.IsRevoked()
-	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings(), s.drive.ListWarnings(), s.listOutdatedWarnings())...)
+	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings(), s.listAccessWarnings(), s.drive.ListWarnings(), s.listOutdatedWarnings())...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {
 		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
 	}

@@ -136,12 +136,15 @@ func addDeviceRow(rows table, device apitype.Device, lastCells ...string) {
 	if !device.AdmittedAt.IsZero() {
 		admissionTime = formatTime(device.AdmittedAt)
 	}
-	rows.addRow(append([]string{device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, formatRole(device.Admin), admissionTime}, lastCells...)...)
+	rows.addRow(append([]string{device.Name, fmt.Sprintf("%.12s", device.ID), device.Member, formatRole(device.Admin, device.Guest), admissionTime}, lastCells...)...)
 }
 
-func formatRole(isAdministrator bool) string {
-	if isAdministrator {
+func formatRole(isAdministrator, isGuest bool) string {
+	switch {
+	case isAdministrator:
 		return "admin"
+	case isGuest:
+		return "guest"
 	}
 	return "member"
 }

@@ -137,16 +137,22 @@ func (a *application) printMemberRemoval(removal apitype.MemberRemoval, result s
 		a.printNotice("%s", warning)
 	}
 	return printResult(a, removal, func(rows table) {
-		if len(removal.AtRisk) > 0 {
-			rows.addRow("Only these devices may hold the following files. The counts leave them out.")
-			for _, project := range removal.AtRisk {
-				addHealthDetailRows(rows, project, apitype.MaxListedCopies)
-			}
-			rows.addRow()
-		}
+		addRiskRows(rows, removal.AtRisk)
 		addDeviceHeader(rows, "RESULT")
 		addDeviceRows(rows, result, removal.Devices...)
 	})
+}
+
+// addRiskRows precedes a list of devices.
+func addRiskRows(rows table, atRisk []apitype.ProjectHealth) {
+	if len(atRisk) == 0 {
+		return
+	}
+	rows.addRow("Only these devices may hold the following files. The counts leave them out.")
+	for _, project := range atRisk {
+		addHealthDetailRows(rows, project, apitype.MaxListedCopies)
+	}
+	rows.addRow()
 }
 
 // formatDeviceStatus returns the cells for the last contact, the release and the free space.

@@ -41,11 +41,12 @@ func newInviteCommand(app *application) *cobra.Command {
 	}
 	command.Flags().StringVar(&request.Member, "member", "", "the `name` of the member who owns the new device (default: yourself)")
 	command.Flags().BoolVar(&request.Admin, "admin", false, "make the new device an administrator")
+	command.Flags().BoolVar(&request.Guest, "guest", false, "give the member access only by grants, and no right to invite or host")
 	command.Flags().IntVar(&request.Uses, "uses", 1, "the number of devices that can join")
 	addDurationFlag(command, &lifetime, "expires", "how long the invite is valid (default 24h)")
 	command.Flags().BoolVar(&isList, "list", false, "list the open invites of this device")
 	command.Flags().StringVar(&canceledID, "cancel", "", "cancel the invite with this `id`, which --list shows")
-	for _, name := range []string{"member", "admin", "uses", "expires"} {
+	for _, name := range []string{"member", "admin", "guest", "uses", "expires"} {
 		command.MarkFlagsMutuallyExclusive("list", "cancel", name)
 	}
 	return command
@@ -59,7 +60,7 @@ func runInviteList(ctx context.Context, app *application, api *client.Client) er
 	return printResult(app, apitype.InviteList{Invites: invites}, func(rows table) {
 		rows.addRow("ID", "MEMBER", "ROLE", "USED", "EXPIRES")
 		for _, invite := range invites {
-			rows.addRow(invite.ID, invite.Member, formatRole(invite.Admin), fmt.Sprintf("%d of %d", invite.Used, invite.Uses), formatTime(invite.ExpiresAt))
+			rows.addRow(invite.ID, invite.Member, formatRole(invite.Admin, invite.Guest), fmt.Sprintf("%d of %d", invite.Used, invite.Uses), formatTime(invite.ExpiresAt))
 		}
 	})
 }

@@ -119,12 +119,21 @@ func formatLastSeen(lastSeen time.Time) string {
 
 func newProjectSetCommand(app *application) *cobra.Command {
 	var copyCount int
-	command := &cobra.Command{
-		Use:               "set NAME --copies N",
-		Short:             "Set a project's number of copies in the pool; needs an administrator",
+	var isPrivate, isConfirmed bool
+	var command *cobra.Command
+	command = &cobra.Command{
+		Use:   "set NAME {--copies N | --private[=false]}",
+		Short: "Set a project's number of copies in the pool, or make it private or open; needs an administrator",
+		Long: `Set a project's number of copies in the pool, or make it private or open. It needs an administrator.
+
+Only you and the members with a grant have access to a private project, so grant first. The devices of the others keep
+what they have. If only they hold some files, the command names those and changes nothing, unless --yes is given.`,
 		Args:              cobra.MatchAll(cobra.ExactArgs(1), requireUTF8),
 		ValidArgsFunction: completeArguments(app.completeProject),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, names []string) error {
+			if command.Flags().Changed("private") {
+				return app.changeAccess(ctx, api, names[0], apitype.AccessRequest{Private: &isPrivate, Force: isConfirmed})
+			}
 			return app.printMutation(api.SetProjectCopies(ctx, names[0], copyCount))
 		}),
 	}
@@ -134,7 +143,10 @@ func newProjectSetCommand(app *application) *cobra.Command {
 			return 0, fmt.Errorf("%.80q is not a number of copies", text)
 		}
 		return count, nil
-	}}, "copies", "the copies on hosts, 3 at first; 0 takes the project out of the pool (required)")
-	_ = command.MarkFlagRequired("copies") // It fails only for an undefined flag.
+	}}, "copies", "the copies on hosts, 3 at first; 0 takes the project out of the pool")
+	command.Flags().BoolVar(&isPrivate, "private", false, "give access only to the members with a grant")
+	command.Flags().BoolVar(&isConfirmed, "yes", false, exclusionFlagUsage)
+	command.MarkFlagsOneRequired("copies", "private")
+	command.MarkFlagsMutuallyExclusive("copies", "private")
 	return command
 }

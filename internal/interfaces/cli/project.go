@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,14 +12,20 @@ import (
 )
 
 func newProjectCreateCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var isPrivate bool
+	command := &cobra.Command{
 		Use:   "create NAME...",
 		Short: "Create projects and keep them; an existing project is only kept",
 		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), requireUTF8),
 		RunE: app.runWithClient(func(ctx context.Context, api *client.Client, names []string) error {
+			if isPrivate {
+				return app.printMutation(api.CreatePrivateProjects(ctx, names...))
+			}
 			return app.printMutation(api.CreateProjects(ctx, names...))
 		}),
 	}
+	command.Flags().BoolVar(&isPrivate, "private", false, "give only yourself access, and others by grants; needs an administrator")
+	return command
 }
 
 func newProjectKeepCommand(app *application) *cobra.Command {
@@ -96,8 +103,20 @@ func (a *application) printProjects(projects []apitype.Project, err error) error
 }
 
 func addProjectRows(rows table, projects []apitype.Project) {
-	rows.addRow("PROJECT", "MODE", "STATE", "KEEPERS", "FOLLOWERS")
+	header := []string{"PROJECT", "MODE", "STATE", "KEEPERS", "FOLLOWERS", "ACCESS"}
+	columnCount := len(header)
+	if !slices.ContainsFunc(projects, func(project apitype.Project) bool { return project.Private || project.Role != apitype.RoleWrite }) {
+		columnCount--
+	}
+	rows.addRow(header[:columnCount]...)
 	for _, project := range projects {
-		rows.addRow(project.Name, string(project.Mode), cmp.Or(string(project.State), "-"), formatCount(project.KeeperCount), formatCount(project.FollowerCount))
+		access := string(project.Role)
+		if project.Private {
+			access += " (private)"
+		}
+		cells := []string{
+			project.Name, string(project.Mode), cmp.Or(string(project.State), "-"), formatCount(project.KeeperCount), formatCount(project.FollowerCount), access,
+		}
+		rows.addRow(cells[:columnCount]...)
 	}
 }

@@ -184,7 +184,7 @@ func (c *Catalog) MarkHeld(id claim.ProjectID) {
 	c.updateState(func() {
 		c.heldProjects[id] = true
 		if c.getRoleLocked(c.self.id, id) == RoleNone {
-			c.recordChange(Change{Kind: SubscriptionChanged, Device: c.self.id, Project: id})
+			c.recordAccessChange(id)
 		}
 	})
 }

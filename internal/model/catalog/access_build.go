@@ -62,11 +62,17 @@ func (b *accessBuilder) addSetting(projectName, subject string, role Role, expir
 	})
 }
 
-func (b *accessBuilder) buildChange(timestamp int64) AccessChange {
-	change := AccessChange{Body: b.buildBody(timestamp)}
+func (b *accessBuilder) buildSettings(timestamp int64) claim.Body {
+	body := b.buildBody(timestamp)
 	for _, setting := range b.proposed {
-		change.Body.Operations = append(change.Body.Operations, setting.encodeOperation())
+		body.Operations = append(body.Operations, setting.encodeOperation())
 	}
+	return body
+}
+
+// buildChange needs settings of one project.
+func (b *accessBuilder) buildChange(timestamp int64) AccessChange {
+	change := AccessChange{Body: b.buildSettings(timestamp)}
 	if entry := b.findProject(b.proposed[0].projectName); entry != nil {
 		change.ExcludedDevices = b.listExcludedDevices(entry)
 	}
@@ -92,7 +98,7 @@ func (b *accessBuilder) listExcludedDevices(entry *project) (excluded []Device) 
 }
 
 // BuildPrivateProjects returns the one claim body that creates private projects, gives this device's member access to
-// them and keeps them.
+// them and keeps them. A private project that exists is only kept.
 func (c *Catalog) BuildPrivateProjects(names []string, now time.Time) (claim.Body, error) {
 	timestamp := c.selectTimestamp(now)
 	c.mutex.RLock()
@@ -102,13 +108,15 @@ func (c *Catalog) BuildPrivateProjects(names []string, now time.Time) (claim.Bod
 		return claim.Body{}, err
 	}
 	for _, name := range names {
-		if entry := c.findProject(name); entry != nil && entry.exists {
-			return claim.Body{}, errcode.Conflict.Errorf(`project %.80q exists: see "pmesh project set --private"`, name)
+		switch entry := c.findProject(name); {
+		case entry == nil || !entry.exists:
+			b.addSetting(name, allMembers, RoleNone, noExpiry)
+			b.addSetting(name, b.authority.MemberName, RoleWrite, noExpiry)
+		case !entry.access.isPrivate:
+			return claim.Body{}, errcode.Conflict.Errorf(`project %.80q exists and is open: see "pmesh project set --private"`, name)
 		}
-		b.addSetting(name, allMembers, RoleNone, noExpiry)
-		b.addSetting(name, b.authority.MemberName, RoleWrite, noExpiry)
 	}
-	body := b.buildChange(timestamp).Body
+	body := b.buildSettings(timestamp)
 	for _, operation := range encodeSubscriptions(names, ModeKeep) {
 		operation.Key = keySubscribeIfExists
 		body.Operations = append(body.Operations, operation)
@@ -177,13 +185,9 @@ func (c *Catalog) BuildGrant(granted Grant, now time.Time) (AccessChange, error)
 // given cutoff keeps in force. Without the bound, a device could prevent its revocation by writing settings.
 func (c *Catalog) listAccessSettingsBefore(author claim.DeviceID, cutoff time.Time) (refs []blob.Ref) {
 	var earlier []*accessSetting
-	for _, entry := range c.restrictedProjects {
-		for _, settings := range entry.settings {
-			for _, setting := range settings {
-				if setting.author == author && setting.isBefore(cutoff) {
-					earlier = append(earlier, setting)
-				}
-			}
+	for setting := range c.iterateAccessSettings {
+		if setting.author == author && setting.isBefore(cutoff) {
+			earlier = append(earlier, setting)
 		}
 	}
 	slices.SortFunc(earlier, func(a, b *accessSetting) int {

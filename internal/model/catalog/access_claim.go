@@ -80,3 +80,15 @@ func (c *Catalog) applyAccessSetting(signed *claim.Claim, operation claim.Operat
 	c.awaitedAuthorities[setting.authority] = true
 	entry.needsEvaluation = true
 }
+
+func (c *Catalog) iterateAccessSettings(yield func(*accessSetting) bool) {
+	for _, entry := range c.restrictedProjects {
+		for _, settings := range entry.settings {
+			for _, setting := range settings {
+				if !yield(setting) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -55,13 +55,17 @@ func (c *Catalog) LookUpMember(name string) (isKnown, isGuest bool) {
 	return isKnown, member.IsGuest
 }
 
-// AreOfOneMember reports whether two devices have admissions for the same member name.
-func (c *Catalog) AreOfOneMember(a, b claim.DeviceID) bool {
+// MayPassOn reports whether sender may send a project's claims by author. A member that cannot write may pass on all
+// claims but its own, because nothing else tells its new claims from those that it wrote while it could.
+func (c *Catalog) MayPassOn(sender, author claim.DeviceID, id claim.ProjectID) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	first, second := c.devices[a], c.devices[b]
-	if first == nil || second == nil || len(first.grants) == 0 || len(second.grants) == 0 {
-		return a == b
+	if c.getRoleLocked(sender, id) == RoleWrite {
+		return true
 	}
-	return first.describe().MemberName == second.describe().MemberName
+	first, second := c.devices[sender], c.devices[author]
+	if first == nil || second == nil || len(first.grants) == 0 || len(second.grants) == 0 {
+		return sender != author
+	}
+	return first.describe().MemberName != second.describe().MemberName
 }

@@ -42,6 +42,9 @@ type Change struct {
 	Project claim.ProjectID
 }
 
+// IsAccessChange reports whether Kind is AccessChanged.
+func (c Change) IsAccessChange() bool { return c.Kind == AccessChanged }
+
 // AddChangeHandler registers a function that is called with the changes of each update, with no lock of
 // the catalog held. It must not block or modify its argument. Calls may be concurrent and out of order, so
 // a handler reads the current state from the catalog.

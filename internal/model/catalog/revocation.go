@@ -85,21 +85,29 @@ func (c *Catalog) previewRevocationsLocked(bodies ...claim.Body) Effect {
 	})
 }
 
-// ListRevocationClaims returns, in no order, the refs of the revocations that were written under an admission of their
-// authors, and of the chains of those admissions.
+// ListRevocationClaims returns, in no order, the refs of the revocations and access settings that were written under an
+// admission of their authors, and of the chains of those admissions.
 func (c *Catalog) ListRevocationClaims() []blob.Ref {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	isListed := map[blob.Ref]bool{}
+	addClaim := func(o origin) {
+		authority := c.grants[o.authority]
+		if authority == nil || authority.Device != o.author {
+			return
+		}
+		for isListed[o.ref] = true; authority.parent != nil; authority = authority.parent {
+			isListed[authority.ref] = true
+		}
+	}
 	for _, revocations := range c.revocationsByTarget {
 		for _, r := range revocations {
-			authority := c.grants[r.authority]
-			if authority == nil || authority.Device != r.author {
-				continue
-			}
-			for isListed[r.ref] = true; authority.parent != nil; authority = authority.parent {
-				isListed[authority.ref] = true
-			}
+			addClaim(r.origin)
+		}
+	}
+	for setting := range c.iterateAccessSettings {
+		if c.isByAdministrator(setting.origin) {
+			addClaim(setting.origin)
 		}
 	}
 	return slices.Collect(maps.Keys(isListed))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/mergegraph"
@@ -179,6 +180,9 @@ func (a *attempt) run() error {
 	project, permanode := a.id.project, a.id.permanode
 	if err := a.options.Engine.WaitUntilReady(a.ctx, project); err != nil {
 		return err
+	}
+	if a.options.Catalog.GetRole(a.options.Self, project) != catalog.RoleWrite {
+		return nil
 	}
 	heads, err := a.loadHeads()
 	if err != nil || !a.isWorthMerging(heads) {

@@ -136,7 +136,9 @@ func (s *Service) computeTurnDelay(id fileID, versions []fold.Head) time.Duratio
 			turnInterval += time.Duration(value.Root.Size) * time.Duration(max(1, len(version.Inputs))) * turnDurationPerByte
 		}
 	}
-	subscribers := s.options.Catalog.ListSubscribers(id.project)
+	subscribers := slices.DeleteFunc(s.options.Catalog.ListSubscribers(id.project), func(subscriber catalog.Subscriber) bool {
+		return s.options.Catalog.GetRole(subscriber.Device, id.project) != catalog.RoleWrite
+	})
 	ownIndex := slices.IndexFunc(subscribers, func(subscriber catalog.Subscriber) bool { return subscriber.Device == s.options.Self })
 	if ownIndex < 0 || len(s.options.Transport.ListLinks()) == 0 {
 		return turnInterval

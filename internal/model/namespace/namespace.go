@@ -51,6 +51,9 @@ type Retention interface {
 
 // Options holds the dependencies of a Namespace.
 type Options struct {
+	// CheckWriteAccess, if set, refuses a save before its bytes are stored. Committer decides in the end.
+	CheckWriteAccess func(claim.ProjectID) error
+
 	Self      claim.DeviceID
 	Fold      *fold.Fold
 	Content   *completeness.Tracker
@@ -91,6 +94,11 @@ func New(options Options) *Namespace {
 
 // admitCatchUpWrite is WaitUntilReady for the requests that a project accepts while it is catching up.
 func (n *Namespace) admitCatchUpWrite(ctx context.Context, project claim.ProjectID) (isCatchingUp bool, err error) {
+	if n.options.CheckWriteAccess != nil {
+		if err := n.options.CheckWriteAccess(project); err != nil {
+			return false, err
+		}
+	}
 	err = n.options.Syncer.WaitUntilReady(ctx, project)
 	if errors.Is(err, errcode.CatchingUp) {
 		return true, nil

@@ -26,6 +26,8 @@ type channel struct {
 	session  *session
 	project  *project
 	isClosed bool
+	// isDeclined is set once the remote has declined the project. It then answers no request.
+	isDeclined bool
 	// exchanges holds the unfinished exchanges of claim sets.
 	exchanges []*exchange
 	// isExchangeNeeded is set from a request for an exchange until that exchange starts.
@@ -39,10 +41,10 @@ type channel struct {
 	wasRemoteReady bool
 }
 
-// findSharedProjectLocked returns nil unless this device subscribes to the project and the remote has access to it.
+// findSharedProjectLocked returns nil unless this device subscribes to the project and both sides have access to it.
 // Every message that names a project finds it here.
 func (s *session) findSharedProjectLocked(id claim.ProjectID) *project {
-	if s.engine.options.CheckAccess(s.link.Remote(), id) != nil {
+	if s.engine.options.CheckAccess(s.link.Remote(), id) != nil || !s.engine.hasRole(id) {
 		return nil
 	}
 	return s.engine.projects[id]
@@ -63,6 +65,9 @@ func (s *session) handleSelect(decoder *codec.Decoder) error {
 	}
 	if selected != selectionNone {
 		s.engine.topology.setDeclined(id, s.link.Remote(), false)
+		if current := s.channels[id]; current != nil {
+			current.isDeclined = false
+		}
 	}
 	s.updateChannelLocked(id, false)
 	return nil
@@ -115,8 +120,15 @@ func (s *session) updateChannelLocked(id claim.ProjectID, isLocalChange bool) {
 		s.sendMessage(append([]byte{typeDecline}, id[:]...))
 		isShared = false
 	}
+	if isShared && s.isWithholdingLocked(subscribed) {
+		s.sendMessage(append([]byte{typeDecline}, id[:]...))
+		s.engine.topology.setDeclined(id, s.link.Remote(), true)
+		isShared = false
+	}
 	if isShared && subscribed != s.engine.catalog {
 		s.startContentLocked(subscribed)
+	} else if held := s.findFormerHolderProjectLocked(id); held != nil {
+		s.startContentLocked(held)
 	} else {
 		s.stopContentLocked(id)
 	}

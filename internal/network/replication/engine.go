@@ -76,8 +76,11 @@ type Engine struct {
 	projects map[claim.ProjectID]*project
 	catalog  *project
 	sessions map[claim.DeviceID][]*session
-	recent   recentClaims
-	silence  silenceDetector
+	// accessAnnouncement is the last Access message of this device. remoteAccess holds those of the linked devices that have any settings.
+	accessAnnouncement []byte
+	remoteAccess       map[claim.DeviceID]remoteAccess
+	recent             recentClaims
+	silence            silenceDetector
 	// catalogSyncTime is when the catalog last became ready through a neighbor.
 	catalogSyncTime time.Time
 	// hasUnreconciledDevices is set if the catalog's wait has not had an exchange with every other device.
@@ -92,8 +95,8 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options: options, group: workqueue.NewGroup(), verifier: claim.NewVerifier(),
 		creating: map[claim.ProjectID]bool{}, rememberedDevices: options.CatchUp.GetSubscriptions().OtherDevices,
-		readinessChanged: workqueue.NewSignal(),
-		projects:         map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
+		readinessChanged: workqueue.NewSignal(), remoteAccess: map[claim.DeviceID]remoteAccess{},
+		projects: map[claim.ProjectID]*project{}, sessions: map[claim.DeviceID][]*session{},
 	}
 	e.processorProbe, e.afterCommit = batching.NewProcessorProbe(), e.group.NewQueue()
 	e.silence = silenceDetector{engine: e, pings: map[*session]*ping{}}
@@ -119,6 +122,10 @@ func New(options Options) (*Engine, error) {
 	e.catalog = e.projects[options.Catalog.ProjectID()]
 	options.Replica.SetPushHandler(e.queueLocalClaims)
 	options.Catalog.AddChangeHandler(e.topology.handleCatalogChanges)
+	options.Catalog.AddChangeHandler(e.handleAccessChanges)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.accessAnnouncement = e.encodeAccessLocked()
 	return e, nil
 }
 

@@ -111,5 +111,8 @@ func (s *session) handleDecline(decoder *codec.Decoder) error {
 	if s.engine.projects[id] != nil && id != s.engine.catalog.id {
 		s.engine.topology.setDeclined(id, s.link.Remote(), true)
 	}
+	if declined := s.channels[id]; declined != nil {
+		declined.isDeclined = true
+	}
 	return nil
 }

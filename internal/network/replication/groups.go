@@ -93,6 +93,14 @@ func (t *topology) setDeclined(project claim.ProjectID, device claim.DeviceID, i
 	}
 }
 
+// clearDeclines follows a change of access, which may have ended their cause.
+func (t *topology) clearDeclines(project claim.ProjectID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.declined, func(neighbor overlay.Neighbor, _ time.Time) bool { return neighbor.Project == project })
+	t.invalidateProjectLocked(project)
+}
+
 // bypassNeighbor adds rings without device, so that it does not cut them. It remains a neighbor, because it still serves.
 func (t *topology) bypassNeighbor(project claim.ProjectID, device claim.DeviceID) {
 	t.mutex.Lock()
@@ -210,6 +218,10 @@ func (t *topology) beginRebuilds(now time.Time) (rebuilds []*groupRebuild) {
 
 func (t *topology) buildGroups(rebuild *groupRebuild) {
 	e, id := t.engine, rebuild.project
+	if !e.hasRole(id) {
+		rebuild.groups = []overlay.Group{{Project: id}}
+		return
+	}
 	subscribers, hostGroups := t.separateHosts(rebuild, t.excludeNeighbors(rebuild, e.listOtherSubscribers(id), t.declined))
 	rebuild.groups, rebuild.subscriberCount = slices.Concat(hostGroups, []overlay.Group{{Project: id, Devices: subscribers}}), len(subscribers)
 	keepers := slices.DeleteFunc(slices.Clone(subscribers), func(device claim.DeviceID) bool {

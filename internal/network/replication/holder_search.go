@@ -76,7 +76,9 @@ func (t *topology) RetainHolder(project claim.ProjectID, device claim.DeviceID) 
 // that: first the authors and the hosts that the pool names, and then all subscribers.
 func (t *topology) FindHolders(id claim.ProjectID, search fetch.Search) {
 	e := t.engine
-	t.leaseLinks(id, slices.DeleteFunc(search.Devices, func(device claim.DeviceID) bool { return !e.options.Catalog.IsMember(device) })...)
+	t.leaseLinks(id, slices.DeleteFunc(search.Devices, func(device claim.DeviceID) bool {
+		return !e.options.Catalog.IsMember(device) || !e.hasRole(id)
+	})...)
 	for _, root := range search.Roots {
 		e.findPoolHolders(id, root, search.HasReader)
 	}
@@ -163,7 +165,7 @@ func (h *holderSearches) refillPassLocked(id claim.ProjectID, search *holderSear
 		return
 	}
 	changeTime := e.topology.getNetworkChangeTime()
-	search.pending = slices.DeleteFunc(e.listOtherSubscribers(id), func(device claim.DeviceID) bool {
+	search.pending = slices.DeleteFunc(e.listHolders(id), func(device claim.DeviceID) bool {
 		return time.Since(search.linkTimes[device]) < askAgainDelay && search.linkTimes[device].After(changeTime)
 	})
 	search.passSize = len(search.pending)

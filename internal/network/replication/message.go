@@ -22,6 +22,7 @@ const (
 	typeDecline        byte = 0x0b
 	typeStoreFailure   byte = 0x0c
 	typeCredit         byte = 0x0d
+	typeAccess         byte = 0x0e
 	// The types from minFeatureType on belong to optional features. A device ignores those that it does not know.
 	minFeatureType byte = 0x20
 )

@@ -25,6 +25,8 @@ type project struct {
 	// which keep it. Both are immutable, and empty for a project without hosts.
 	isHostOnly, isKeeper map[claim.DeviceID]bool
 	hostBatch            hostBatch
+	// withholdingTimes holds when each neighbor last asked for a claim that this device may not pass on.
+	withholdingTimes map[claim.DeviceID]time.Time
 	// storeFailure is nil unless received claims wait to be stored again.
 	storeFailure *storeFailure
 	// keeperLinkExpiry is until when a follower also links to keepers. It is zero once that has ended.

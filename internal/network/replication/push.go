@@ -47,7 +47,7 @@ func (e *Engine) pushWithContent(claims []*claim.Claim, usesDeltas bool) {
 	for id, batch := range batches {
 		if subscribed := e.projects[id]; subscribed != nil {
 			e.expediteUnkeptClaimsLocked(subscribed)
-			subscribed.pushClaimsLocked(batch)
+			subscribed.pushClaimsLocked(e.removeWithheld(id, batch))
 			e.extendKeeperLinksLocked(subscribed)
 		}
 	}
@@ -86,7 +86,7 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 // and faster hops than the rings, and a keeper stores a pushed body only once it has the claim.
 func (p *project) pushOnTreeLocked(batch []*inboundClaim) {
 	for _, s := range p.contentSessions {
-		if s.channels[p.id] != nil || !s.engine.fetcher.IsTreeEdge(p.id, s.link.Remote()) {
+		if s.channels[p.id] != nil || !s.engine.fetcher.IsTreeEdge(p.id, s.link.Remote()) || s.findSharedProjectLocked(p.id) == nil {
 			continue
 		}
 		edits := slices.DeleteFunc(slices.Clone(batch), func(entry *inboundClaim) bool {

@@ -51,15 +51,17 @@ func (s *session) sendRequestedClaims(subscribed *project, stream *replyStream, 
 	// The store reports a damaged claim, and the requester turns to another neighbor.
 	err := s.engine.options.Store.ForProject(subscribed.id).ReadByArrival(refs, func(ref blob.Ref, data []byte) bool {
 		stored, err := claim.DecodeWithRef(data, ref)
-		return err != nil || stored.Project != subscribed.id || sender.addClaim(data, s.engine.readInlineContent(stored))
+		return err != nil || stored.Project != subscribed.id || sender.addClaim(stored, s.engine.readInlineContent(stored))
 	})
 	if err != nil {
 		return err
 	}
 	for _, entry := range unstored {
-		sender.addClaim(entry.claim.Data, entry.content)
+		sender.addClaim(entry.claim, entry.content)
 	}
-	sender.flushMessage()
+	if sender.flushMessage(); sender.hasWithheld {
+		s.declineProject(subscribed)
+	}
 	return nil
 }
 
@@ -72,10 +74,16 @@ type claimSender struct {
 	memorySize int
 	// omitsContent is set for a host, which takes few of the files.
 	omitsContent bool
+	hasWithheld  bool
 }
 
 // addClaim reports whether the link is still open.
-func (c *claimSender) addClaim(data, content []byte) bool {
+func (c *claimSender) addClaim(signed *claim.Claim, content []byte) bool {
+	if c.session.engine.withholdsClaim(signed) {
+		c.hasWithheld = true
+		return true
+	}
+	data := signed.Data
 	if c.omitsContent {
 		content = nil
 	}

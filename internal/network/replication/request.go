@@ -68,7 +68,8 @@ func (e *Engine) sweepInbound(subscribed *project) {
 		// The answer of another holder would share the download limit.
 		transferSilence := min(time.Since(remote.link.LastBacklogProgress()), time.Since(remote.link.LastReceived(transport.ClassEdit)))
 		isThrottled := remote.link.IsThrottled() && transferSilence < claimTimeout
-		if !remote.isClosed && (remote.isBlocked || subscribed.throttledSessions[remote] || isThrottled || isActive) {
+		isAbandoned := remote.isClosed || request.channel.isDeclined
+		if !isAbandoned && (remote.isBlocked || subscribed.throttledSessions[remote] || isThrottled || isActive) {
 			// Replies are nearly in order, so this costs little however long the request is.
 			for len(request.entries) > 0 && !request.isAwaited(request.entries[0]) {
 				request.entries[0], request.entries = nil, request.entries[1:]
@@ -81,7 +82,7 @@ func (e *Engine) sweepInbound(subscribed *project) {
 				return true
 			}
 			next := entry.findNextHolder()
-			isExpired := next == nil && (remote.isClosed || linkSilence > claimTimeout)
+			isExpired := next == nil && (isAbandoned || linkSilence > claimTimeout)
 			if isExpired {
 				expired = append(expired, entry)
 			} else if next != nil {

@@ -65,6 +65,7 @@ func (e *Engine) AttachLink(link Link) transport.Session {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.sessions[link.Remote()] = append(e.sessions[link.Remote()], opened)
+	opened.startAccessLocked()
 	e.topology.markConnected(link.Remote())
 	return opened
 }
@@ -100,6 +101,7 @@ func (s *session) Close() {
 	e.sessions[remote] = slices.DeleteFunc(e.sessions[remote], func(other *session) bool { return other == s })
 	if len(e.sessions[remote]) == 0 {
 		delete(e.sessions, remote)
+		e.setRemoteAccessLocked(remote, remoteAccess{})
 		e.topology.markDisconnected(remote, len(s.localSelections) > 0 || time.Since(s.openTime) < time.Second)
 	}
 }
@@ -149,6 +151,8 @@ func (s *session) handleMessage(class transport.Class, message []byte) error {
 		return s.handleDecline(decoder)
 	case typeStoreFailure:
 		return s.handleStoreFailure(decoder)
+	case typeAccess:
+		return s.handleAccess(decoder)
 	case typeCredit:
 		return s.handleCredit(decoder)
 	default:

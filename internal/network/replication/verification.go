@@ -20,7 +20,7 @@ const (
 	// of the request. maxContentWaitDelay bounds their sum.
 	contentWaitDelay    = 30 * time.Millisecond
 	maxContentWaitDelay = 200 * time.Millisecond
-	// maxDeferredBytes bounds the claims of one project that wait for their author's admission.
+	// maxDeferredBytes bounds the claims of one project that wait for their author's admission or access.
 	maxDeferredBytes = 2 << 20
 )
 
@@ -29,10 +29,11 @@ const (
 func (e *Engine) processBatch(subscribed *project, batch []*inboundClaim) {
 	verified, unknown, forged := e.verifyBatch(batch)
 	if verified = e.refuseUnsupported(subscribed, verified); len(verified) > 0 {
+		e.options.Catalog.MarkHeld(subscribed.id)
 		// A download must exist before a neighbor that gets the claim from us asks for the content.
 		commits := e.prepareCommits(subscribed, verified)
 		e.mutex.Lock()
-		subscribed.pushClaimsLocked(verified)
+		subscribed.pushClaimsLocked(e.removeWithheld(subscribed.id, verified))
 		for _, entry := range verified {
 			entry.isVerified = true
 		}
@@ -100,7 +101,8 @@ func (e *Engine) submitCommit(subscribed *project, commit receivedCommit) {
 func (e *Engine) verifyBatch(batch []*inboundClaim) (verified, unknown, forged []*inboundClaim) {
 	claims := make([]*claim.Claim, 0, len(batch))
 	verified = slices.DeleteFunc(batch, func(entry *inboundClaim) bool {
-		if !e.options.Catalog.WasAdmitted(entry.claim.Author) {
+		author, id, sender := entry.claim.Author, entry.claim.Project, entry.sender.session.link.Remote()
+		if !e.options.Catalog.IsValidAuthor(author, id) || !e.options.Catalog.MayPassOn(sender, author, id) {
 			unknown = append(unknown, entry)
 			return true
 		}
