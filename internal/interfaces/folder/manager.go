@@ -23,6 +23,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/engine"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/watch"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
@@ -94,7 +95,19 @@ func Open(options Options) (*Manager, error) {
 		f.group.Go(f.runSessions)
 	}
 	options.Peer.Purges().SetFolders(m)
+	options.Peer.Catalog().AddChangeHandler(m.handleCatalogChanges)
 	return m, nil
+}
+
+// handleCatalogChanges must not wait for mutex, which is held during a write to the disk.
+func (m *Manager) handleCatalogChanges(changes []catalog.Change) {
+	if slices.ContainsFunc(changes, catalog.Change.IsAccessChange) {
+		go func() {
+			for _, f := range m.ListFolders() {
+				f.wake.Notify()
+			}
+		}()
+	}
 }
 
 // Close stops all folders.

@@ -106,7 +106,8 @@ func (f *Folder) runSession(ctx context.Context) (err error) {
 		CopyID: f.peer.CatchUp().CopyID(), State: records, Project: s.project, Binding: engine.Binding{Permanode: f.RemoteDirectory, Path: f.RemotePath}, SaveBinding: f.saveBinding,
 		OpenRoot: func() (localfs.Directory, error) { return options.OpenRoot(f.LocalPath) },
 		Leaves:   units, Units: units, Watcher: s.watcher, Jobs: jobs, Now: time.Now, FindMetadata: s.findMetadata, IsMergePending: s.project.isMergePending,
-		ReportStaleSave: f.addStaleSave, NoteLockFile: s.lockFiles.NotePath, MaxQueuedCount: maxQueuedCount,
+		CheckWriteAccess: func() error { return f.peer.Catalog().CheckWriteAccess(f.Project) },
+		ReportStaleSave:  f.addStaleSave, NoteLockFile: s.lockFiles.NotePath, MaxQueuedCount: maxQueuedCount,
 		VerifyLeaf: verifier.AddLeaf, ClaimTimeout: options.ClaimTimeout, WorkerCount: workerCount, MaxInlineSize: maxInlineSize, AcceptsUnmarkedRoot: f.takeDecision() == DecisionRestore,
 	})
 	if err != nil {

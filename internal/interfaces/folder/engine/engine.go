@@ -59,6 +59,8 @@ type Options struct {
 	Now     func() time.Time
 	// SaveBinding is called when the remote directory has moved or was first identified.
 	SaveBinding func(Binding) error
+	// CheckWriteAccess, if set, says why this device may not change the project.
+	CheckWriteAccess func() error
 	// FindMetadata, if set, returns the tags and attributes that a new local entry had in another folder.
 	FindMetadata func(localfs.Info) namespace.Entry
 	// IsMergePending, if set, reports whether the versions of permanode may be about to merge. An event for permanode follows when that ends.
@@ -83,6 +85,9 @@ type Options struct {
 
 // Engine is for one goroutine, except for GetStatus and GetRules. After an error of Step it can only be closed.
 type Engine struct {
+	// writeRefusal is the result of Options.CheckWriteAccess at the start of the step.
+	writeRefusal error
+
 	options Options
 	ctx     context.Context
 	state   *state.Store
@@ -168,6 +173,7 @@ func (e *Engine) Step() (next time.Time, err error) {
 		e.isReconciled = isReconciled
 		e.scheduler.wakeCondition(plan.ConditionReconciled)
 	}
+	e.observeAccess()
 	if e.trees != nil {
 		e.collectEvents()
 	}

@@ -161,6 +161,7 @@ const minRoundDirectories = 4
 func (r *round) planNode(planned *plan.Node) {
 	r.recognizeImage(planned)
 	operation := r.guardRemovedMembers(r.guardBundle(r.guardRemoval(r.guardRenumbering(r.guardRules(r.guardMergedFile(r.planner.PlanNode(planned)))))))
+	operation = r.guardAccess(operation)
 	node := operation.Node
 	if node != planned {
 		r.scheduler.setWait(planned, &plan.Wait{Cause: plan.CauseIncomplete, Blocker: node})

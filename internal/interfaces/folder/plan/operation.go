@@ -104,6 +104,7 @@ const (
 	ConditionReconciled
 	ConditionConfirmed
 	ConditionRulesChanged
+	ConditionWritable
 	ConditionCount
 )
 
