@@ -163,10 +163,10 @@ type SidecarMode string
 
 // The sidecar modes.
 const (
-	// SidecarsApply reads the database as SQLite would recover it.
+	// SidecarsApply reads a member of a bundle as SQLite would recover it.
 	SidecarsApply SidecarMode = "apply"
 	// SidecarsIgnore reads or deletes just the stored file.
 	SidecarsIgnore SidecarMode = "ignore"
-	// SidecarsOutdated deletes the sidecar file of a database that was replaced, unless a conflict copy of that needs it.
+	// SidecarsOutdated is SidecarsIgnore for the sidecar file of a database that was replaced.
 	SidecarsOutdated SidecarMode = "outdated"
 )

@@ -44,6 +44,7 @@ describe the code of their time. The [manual](../README.md#documentation) descri
 - [Readmitting a revoked device](readmission.md)
 - [How far a revocation reaches](revocation-scope.md)
 - [Storing a SQLite database as one image](sqlite-images.md)
+- [Linking a database to its log when it is saved](database-links.md)
 - [Resolutions, restores and reverts follow ancestry](true-ancestry.md)
 - [The diff and the three-way merge of text](text-merge.md)
 - [Locks: arbiters, and lock levels in place of timestamps](locks.md)

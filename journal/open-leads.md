@@ -11,11 +11,6 @@ Model testers noted these while reading or running the code. A lead is not a con
 - [The store's load](store-load.md), seed 41020: two `evict` requests got no response in 60 s. A confirmation query may have held `evictionLock`.
 - A former host, restored from a backup from before its `pool leave`, stayed at "reconciling claims" for a whole check of 70 s. 147 further restores did not repeat it.
 
-## Databases with a stored log
-
-- A purge takes a past version of another database's log that was moved by hand to this log's name and then overwritten (seen).
-- On a follower, an unfetched ordinary `X-journal` may count as a log in `copies`, `fetch` or `evict` of `X`.
-
 ## Folders, bundles and tables
 
 - Folder simulation 301835, also on 8402b36: after a restore and the loss of its claim in all stores, a folder publishes another device's edit as its own, on the right base.

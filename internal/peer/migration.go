@@ -51,13 +51,14 @@ func readFormatVersion(directory string) (int, error) {
 func (p *Peer) beginMigration(fileSystem vfs.FS) error {
 	isReadAsItIs := p.formatVersion > 1 && p.formatVersion < formatVersion // Each component reads its files of formats 2 and 3.
 	if isReadAsItIs && p.readOnly.cause == nil {
-		return p.runMigrationSteps([]migrationStep{{"record the format", (*Peer).writeFormatFile}})
+		return p.runMigrationSteps([]migrationStep{{"schedule the links of databases", (*Peer).scheduleDatabaseLinks}, {"record the format", (*Peer).writeFormatFile}})
 	}
 	if p.formatVersion > 1 {
 		return nil
 	}
 	var steps []migrationStep
 	if p.readOnly.cause == nil { // Otherwise only the scratch directory is converted.
+		steps = append(steps, migrationStep{"schedule the links of databases", (*Peer).scheduleDatabaseLinks})
 		steps = append(steps, migrationStep{"upgrade the store", func(p *Peer) error { return store.UpgradeFormat(fileSystem, p.directory) }})
 	}
 	return p.runMigrationSteps(append(steps, listFileMigrationSteps()...))

@@ -115,6 +115,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.startMaintenance()
 	p.startSavingRevocations()
 	p.repeatAcceptances()
+	p.startDatabaseLinks()
 	return p, false, nil
 }
 

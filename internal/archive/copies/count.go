@@ -25,8 +25,6 @@ type CountOptions struct {
 	PreferredDevices []claim.DeviceID
 	// ExcludedDevices, which may include this one, are not counted by CountCopies.
 	ExcludedDevices []claim.DeviceID
-	// SidecarPaths are further files that CountCopies counts, because the database at its path needs them.
-	SidecarPaths []string
 }
 
 // SavedVersion names the tree that a claim saved, by the ref of its root. Path only labels it in a report.
@@ -53,12 +51,7 @@ type counter struct {
 // CountCopies asks this device and the project's other subscribers which of the files at or below path they hold.
 func (s *Service) CountCopies(ctx context.Context, project claim.ProjectID, path string, options CountOptions) (apitype.Copies, error) {
 	c := s.newCounter(s.newReplicaQuery(project, replicaQueryOptions{asksAllFollowers: true, preferred: options.PreferredDevices, excluded: options.ExcludedDevices}), project, options)
-	for _, path := range append([]string{path}, options.SidecarPaths...) {
-		if err := c.addFiles(ctx, path, func() bool { return false }); err != nil {
-			return c.finishReport(ctx, err)
-		}
-	}
-	return c.finishReport(ctx, nil)
+	return c.finishReport(ctx, c.addFiles(ctx, path, func() bool { return false }))
 }
 
 // CountVersionCopies is CountCopies for given versions, whether or not they are still listed. Of the followers it

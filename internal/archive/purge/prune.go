@@ -95,9 +95,6 @@ func (s *Service) PrunePath(ctx context.Context, project catalog.Project, path s
 	if err == nil {
 		selected.plan.UnsearchedProjects, err = finder.spareSources(ctx, files, isConfirmed)
 	}
-	if err == nil {
-		err = selected.spareSidecars(ctx, files)
-	}
 	for ; len(files) > 0 && err == nil; files = files[1:] {
 		err = selected.addPrunedFile(files[0])
 	}

@@ -73,10 +73,7 @@ func (s *Service) syncProjects(ctx context.Context, projects ...claim.ProjectID)
 func (s *Service) PurgePath(ctx context.Context, project catalog.Project, path string, isConfirmed bool) (apitype.PurgePlan, error) {
 	selected, err := s.startSelection(ctx, project, path, false, isConfirmed)
 	if err == nil {
-		err = s.options.Namespace.WalkPurgedHistories(ctx, project.ID, path, selected.addWholeFile)
-	}
-	if err == nil {
-		err = selected.addSidecars(ctx)
+		err = s.options.Namespace.WalkPurgedHistories(ctx, project.ID, path, selected.addFileWithSidecars)
 	}
 	if err != nil {
 		return apitype.PurgePlan{}, err

@@ -18,25 +18,24 @@ import (
 
 // EvictPath ends all reasons to hold the files at or below path and their earlier versions, and frees the
 // space. Unless enough other devices verify all of them, it changes nothing and returns errcode.Conflict.
-// It includes sidecarPaths, the normalized paths of the files that a database at path needs.
-func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path string, sidecarPaths ...string) (apitype.Eviction, error) {
+func (s *Service) EvictPath(ctx context.Context, project claim.ProjectID, path string) (apitype.Eviction, error) {
 	path, err := namespace.NormalizePath(path)
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	return s.runEviction(ctx, project, s.newPathSteps(ctx, project, path, sidecarPaths...))
+	return s.runEviction(ctx, project, s.newPathSteps(ctx, project, path))
 }
 
-func (s *Service) newPathSteps(ctx context.Context, project claim.ProjectID, path string, sidecarPaths ...string) evictionSteps {
+func (s *Service) newPathSteps(ctx context.Context, project claim.ProjectID, path string) evictionSteps {
 	return evictionSteps{
-		confirm: func(e *eviction) error { return e.confirmPath(ctx, path, sidecarPaths...) },
+		confirm: func(e *eviction) error { return e.confirmPath(ctx, path) },
 		record: func(confirmed *versionSet) error {
-			return s.recordEvictionLocked(ctx, project, path, confirmed, sidecarPaths...)
+			return s.recordEvictionLocked(ctx, project, path, confirmed)
 		},
 	}
 }
 
-func (e *eviction) confirmPath(ctx context.Context, path string, sidecarPaths ...string) error {
+func (e *eviction) confirmPath(ctx context.Context, path string) error {
 	addCandidate := func(item fileVersion) error {
 		if item.Root.IsEmpty() {
 			return nil
@@ -44,9 +43,6 @@ func (e *eviction) confirmPath(ctx context.Context, path string, sidecarPaths ..
 		return e.purged.addCandidate(ctx, candidate{Version: item.Version, isMove: item.isMove, includesAbsent: item.isListed})
 	}
 	err := e.service.walkVersions(ctx, e.project, path, true, addCandidate)
-	for index := 0; index < len(sidecarPaths) && err == nil; index++ {
-		err = e.service.walkVersions(ctx, e.project, sidecarPaths[index], true, addCandidate)
-	}
 	if err == nil {
 		err = e.purged.flushCandidates(ctx)
 	}
@@ -62,14 +58,12 @@ func (e *eviction) confirmPath(ctx context.Context, path string, sidecarPaths ..
 	return err
 }
 
-func (s *Service) recordEvictionLocked(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet, sidecarPaths ...string) error {
+func (s *Service) recordEvictionLocked(ctx context.Context, project claim.ProjectID, path string, confirmed *versionSet) error {
 	remainingPins, err := s.listUserPinnedPaths(project)
 	if err != nil {
 		return err
 	}
-	remainingPins = slices.DeleteFunc(remainingPins, func(pinned string) bool {
-		return slashpath.Contains(path, pinned) || slices.Contains(sidecarPaths, pinned)
-	})
+	remainingPins = slices.DeleteFunc(remainingPins, func(pinned string) bool { return slashpath.Contains(path, pinned) })
 	pinned, unpinned := s.newRecordWriter(project, actionEvict), s.newRecordWriter(project, actionEvictUnpinned)
 	err = confirmed.visitPages(func(page []completeness.Version) (err error) {
 		for ; len(page) > 0 && err == nil; page = page[1:] {
@@ -84,9 +78,6 @@ func (s *Service) recordEvictionLocked(ctx context.Context, project claim.Projec
 	})
 	if err == nil {
 		err = errors.Join(pinned.flushVersions(ctx), unpinned.flushVersions(ctx))
-	}
-	for index := 0; index < len(sidecarPaths) && err == nil; index++ {
-		err = s.removeUserPinsLocked(ctx, project, sidecarPaths[index])
 	}
 	if err != nil {
 		return err

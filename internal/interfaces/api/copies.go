@@ -16,9 +16,6 @@ func (s *Server) countCopies(call *call) (apitype.Copies, error) {
 	query := call.parseQuery()
 	options := copies.CountOptions{Minimum: parseOption(query, "minimum", parseLimit), NeedsVerification: parseOption(query, "verify", units.ParseBool)}
 	target, err := s.resolveOperand(call, query)
-	if err == nil {
-		options.SidecarPaths, err = s.listSidecarPaths(call, target)
-	}
 	if err != nil {
 		return apitype.Copies{}, err
 	}

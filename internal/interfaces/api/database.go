@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
@@ -22,7 +23,12 @@ func parseSidecarMode(text string) (apitype.SidecarMode, error) {
 
 // sendImage answers a read of database, which is not whole without its sidecar files. The image has no ref, so the
 // response has no ETag, and ignores a Range.
-func sendImage(call *call, database *namespace.File, image *bundleview.StoredImage, options readOptions) error {
+func (s *Server) sendImage(call *call, project claim.ProjectID, database *namespace.File, image *bundleview.StoredImage, options readOptions) error {
+	for _, sidecar := range image.Sidecars {
+		if sidecar.BundlePath == "" && (database.Entry.IsConflict || !s.peer.IsLinkDeferred(call.ctx, project, sidecar)) {
+			return bundleview.NewUnlinkedError(database.Entry, sidecar)
+		}
+	}
 	if options.sidecars != apitype.SidecarsApply {
 		return errcode.Conflict.Errorf("database %.200q is not whole without %.200q; read it with sidecars=%s for the whole database, or with sidecars=%s for the stored bytes",
 			database.Entry.Path, image.Sidecars[0].Path, apitype.SidecarsApply, apitype.SidecarsIgnore)

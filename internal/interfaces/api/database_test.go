@@ -16,13 +16,13 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func TestIncludedDatabaseComesWithItsLog(t *testing.T) {
+func TestIncludedDatabaseOfABundleComesWithItsLog(t *testing.T) {
 	server := startPeer(t)
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
-	server.ImportFiles("film/card", "a", "1", "takes.db", database, "takes.db-wal", log)
+	server.ImportFiles("film/Cut.fcpbundle", "a", "1", "takes.db", database, "takes.db-wal", log)
 	for _, query := range []string{"include=a&include=takes.db", "include=a&include=takes.db&include=takes.db-wal"} {
 		var names []string
-		archive := tar.NewReader(openRoute(t, server, "/v1/trees/film/card?"+query))
+		archive := tar.NewReader(openRoute(t, server, "/v1/trees/film/Cut.fcpbundle?"+query))
 		for header, err := archive.Next(); err != io.EOF; header, err = archive.Next() {
 			testutil.RequireNoError(t, err)
 			names = append(names, header.Name)
@@ -40,11 +40,10 @@ func TestFollowerFetchesTheLogOfADatabaseThatItReadsOrMoves(t *testing.T) {
 	image, err := follower.Client.ReadFile(t.Context(), "film/card/takes.db", client.ReadOptions{Sidecars: apitype.SidecarsApply})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, image))
-	stored, err := follower.Client.ReadFile(t.Context(), "film/card/takes.db", client.ReadOptions{Sidecars: apitype.SidecarsIgnore})
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, database, string(stored))
+	keeper.WriteFile("film/card/other.db-wal", log)
+	follower.SyncProjects()
 	_, err = follower.Move(t.Context(), "film/card/other.db", "film/other.db")
-	testutil.RequireErrorText(t, "not whole without", err)
+	testutil.RequireErrorText(t, "not saved together", err)
 	_, err = follower.Move(t.Context(), "film/card/shoot", "film/shoot")
 	testutil.RequireNoError(t, err)
 }
@@ -54,6 +53,7 @@ func TestDatabaseKeepsItsLogWhenAnotherDeviceUndoesItsDelete(t *testing.T) {
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
 	const path = "film/card/takes.db"
 	servers[0].ImportFiles("film/card", "takes.db", database, "takes.db-wal", log)
+	servers[1].SyncProjects()
 	for index, undoDelete := range []func() (apitype.ChangeSummary, error){
 		func() (apitype.ChangeSummary, error) {
 			return servers[2].RevertDevice(t.Context(), apitype.RevertRequest{Device: "peer1", Since: "1h"})
@@ -67,7 +67,7 @@ func TestDatabaseKeepsItsLogWhenAnotherDeviceUndoesItsDelete(t *testing.T) {
 			return err
 		})
 		testutil.WaitUntil(t, func() error {
-			if versions, err := servers[2].ListHistory(t.Context(), path); err != nil || !versions[0].Deleted || len(versions) != 2*index+2 {
+			if versions, err := servers[2].ListHistory(t.Context(), path); err != nil || !versions[0].Deleted || len(versions) != 2*index+3 {
 				return errors.Join(errors.New("the delete has not arrived"), err)
 			}
 			return nil
@@ -77,5 +77,39 @@ func TestDatabaseKeepsItsLogWhenAnotherDeviceUndoesItsDelete(t *testing.T) {
 		image, err := servers[2].Client.ReadFile(t.Context(), path, client.ReadOptions{Sidecars: apitype.SidecarsApply, Wait: time.Minute})
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, image))
+	}
+}
+
+func TestUploadLinksADatabaseAndItsLogAcrossRequests(t *testing.T) {
+	database, log := sqlitetest.GenerateLoggedDatabase(t)
+	contents := map[string]string{"takes.db": database, "takes.db-wal": log, "takes.db-shm": "", "takes.db-journal": "a diary"}
+	for _, order := range [][]string{
+		{"takes.db", "takes.db-journal", "takes.db-shm", "takes.db-wal"},
+		{"takes.db-wal", "takes.db-shm", "takes.db-journal", "takes.db", "takes.db", "takes.db-wal"}, // The page repeats a request whose response was lost.
+	} {
+		server := apitest.StartMesh(t, 1)[0]
+		declaration := apitype.UploadDeclaration{Path: "film/card", Source: "card", CopyCount: 1}
+		for name, content := range contents {
+			declaration.Files = append(declaration.Files, apitype.DeclaredFile{Path: name, Size: int64(len(content))})
+		}
+		declared, err := server.DeclareUpload(t.Context(), declaration)
+		testutil.RequireNoError(t, err)
+		for _, name := range order {
+			result, err := server.SendUpload(t.Context(), declared.ID, apitest.CreateArchive(t, name, contents[name]))
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, 1, result.SavedCount)
+		}
+		server = server.Restart()
+		testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(server.ReadFile("film/card/takes.db"))))
+		directory, err := server.GetEntry(t.Context(), "film/card", client.ListOptions{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, 2, len(directory.Entries))
+		verdict, err := server.GetVerdict(t.Context(), declared.ID, true)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, apitype.VerdictSafe, verdict.State)
+		server.WriteFile("film/card/takes.db", database)
+		verdict, err = server.GetVerdict(t.Context(), declared.ID, true)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, apitype.VerdictChanged, verdict.State)
 	}
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -117,9 +116,7 @@ func (s *Server) deleteEntry(call *call) (apitype.Mutation, error) {
 	}
 	sidecars := parseOption(query, "sidecars", parseSidecarMode)
 	target, err := s.resolveOperand(call, query)
-	if err == nil && sidecars == apitype.SidecarsOutdated {
-		err = s.bundles.CheckConflictCopies(call.ctx, target.project.ID, target.path)
-	} else if err == nil && sidecars != apitype.SidecarsIgnore {
+	if err == nil && sidecars != apitype.SidecarsOutdated && sidecars != apitype.SidecarsIgnore {
 		err = s.bundles.CheckSidecarRemoval(call.ctx, target.project.ID, target.path)
 	}
 	if err != nil {
@@ -165,14 +162,7 @@ func (s *Server) moveEntry(call *call, request apitype.MoveRequest) (apitype.Mut
 	if err := s.bundles.CheckDatabaseMove(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path); err != nil {
 		return apitype.Mutation{}, err
 	}
-	sidecars, err := s.bundles.ListReplacedSidecars(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path)
-	if err != nil {
-		return apitype.Mutation{}, err
-	}
 	options := namespace.MoveOptions{Expected: expected, IsExclusive: request.Exclusive}
 	claimRef, err := s.bundles.Move(call.ctx, source.project.ID, source.path, destination.project.ID, destination.path, options)
-	if err == nil {
-		err = s.bundles.DeleteSidecars(context.WithoutCancel(call.ctx), destination.project.ID, sidecars)
-	}
 	return s.describeOutcome(call.ctx, destination, claimRef, err)
 }

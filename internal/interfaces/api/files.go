@@ -123,10 +123,7 @@ func (s *Server) getFile(call *call) error {
 		}
 		if image != nil {
 			defer image.Close()
-			return sendImage(call, file, image, options)
-		}
-		if err := s.bundles.CheckUnpairedSidecars(project, file.Entry); err != nil {
-			return err
+			return s.sendImage(call, project, file, image, options)
 		}
 	}
 	setFileHeaders(call.writer.Header(), file, options.mediaType)

@@ -16,6 +16,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/tarstream"
 	"github.com/permanode-mesh/pmesh/internal/model/bundle"
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 )
 
@@ -36,7 +37,8 @@ type treeImport struct {
 	root      location
 	result    apitype.ImportResult
 	// bundles takes the members of bundles. It is nil if isExclusive is set, because a bundle is replaced as a whole.
-	bundles *bundleview.Import
+	bundles   *bundleview.Import
+	databases importedDatabases
 	// isExclusive refuses to replace a file that has other content.
 	isExclusive bool
 	// versionsMutex guards result.Versions and unrecorded, which the open batch and the committing one extend.
@@ -77,6 +79,7 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 		return apitype.ImportResult{}, err
 	}
 	importer := &treeImport{namespace: s.peer.Namespace(), retention: s.peer.Retention(), root: root, isExclusive: isExclusive}
+	importer.databases.files = map[string]claim.FileContent{}
 	importer.listsVersions, importer.evicts, importer.copyCount = listsVersions, evicts, copyCount
 	if listsVersions || evicts || copyCount > 0 {
 		importer.onSaved = importer.recordVersion
@@ -102,7 +105,9 @@ func (s *Server) putTree(call *call) (apitype.ImportResult, error) {
 	if importer.batch != nil {
 		importer.batch.Close()
 	}
-	if err = cmp.Or(importer.commits.Wait(), err); err == nil && isPartial {
+	err = cmp.Or(importer.commits.Wait(), err)
+	// An interrupted import links the files that it has saved too.
+	if err = cmp.Or(err, importer.applySidecars(context.WithoutCancel(call.ctx))); err == nil && isPartial {
 		err = importer.refusals.applyTo(&importer.result)
 	}
 	if err == nil && importer.bundles != nil {
@@ -142,7 +147,11 @@ func (i *treeImport) commitBundles(ctx context.Context) error {
 }
 
 func (i *treeImport) openBatch(ctx context.Context) (err error) {
-	options := namespace.BatchOptions{OnSaved: i.onSaved, ConfirmUnchanged: true}
+	options := namespace.BatchOptions{ConfirmUnchanged: true, OnSaved: func(entry namespace.Entry) {
+		if i.databases.recordSaved(entry); i.onSaved != nil {
+			i.onSaved(entry)
+		}
+	}}
 	if i.bundles != nil {
 		options.Start = i.bundles.Start
 	}
@@ -214,6 +223,9 @@ func (i *treeImport) addFile(ctx context.Context, path string, member tarstream.
 		if isAdded, err := i.bundles.AddFile(ctx, path, content, options); isAdded || err != nil {
 			return false, err
 		}
+	}
+	if content, err = i.databases.inspectMember(path, member.Size, content); err != nil {
+		return false, err
 	}
 	return true, i.batch.AddFile(ctx, path, content, options)
 }

@@ -12,11 +12,7 @@ func (s *Server) evictPath(call *call, request apitype.PathRequest) (apitype.Evi
 	if err != nil {
 		return apitype.Eviction{}, err
 	}
-	sidecarPaths, err := s.listSidecarPaths(call, target)
-	if err != nil {
-		return apitype.Eviction{}, err
-	}
-	result, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path, sidecarPaths...)
+	result, err := s.peer.Retention().EvictPath(call.ctx, target.project.ID, target.path)
 	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
@@ -26,15 +22,7 @@ func (s *Server) fetchPath(call *call, request apitype.PathRequest) (apitype.Fet
 		return apitype.FetchResult{}, err
 	}
 	result, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, target.path)
-	if err != nil {
-		return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
-	}
-	err = s.visitSidecars(call, target, func(path string) error {
-		fetched, err := s.peer.Retention().FetchPath(call.ctx, target.project.ID, path)
-		result.FileCount, result.ByteCount = result.FileCount+fetched.FileCount, result.ByteCount+fetched.ByteCount
-		return err
-	})
-	return result, err
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 // dropProject accepts a project without a subscription, whose drop may have been interrupted.
@@ -64,30 +52,7 @@ func (s *Server) pinPath(call *call, request apitype.PathRequest) (apitype.PinRe
 		return apitype.PinResult{}, err
 	}
 	result, err := s.peer.Retention().PinPath(call.ctx, target.project.ID, target.path)
-	if err != nil {
-		return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
-	}
-	return result, s.visitSidecars(call, target, func(path string) error {
-		_, err := s.peer.Retention().PinPath(call.ctx, target.project.ID, path)
-		return err
-	})
-}
-
-// listSidecarPaths returns the paths of the stored log and journal without which the database at target cannot be read.
-func (s *Server) listSidecarPaths(call *call, target location) (paths []string, _ error) {
-	sidecars, err := s.bundles.ListSidecarsAt(call.ctx, target.project.ID, target.path)
-	for _, sidecar := range sidecars {
-		paths = append(paths, sidecar.Path)
-	}
-	return paths, err
-}
-
-func (s *Server) visitSidecars(call *call, target location, visit func(path string) error) error {
-	paths, err := s.listSidecarPaths(call, target)
-	for index := 0; index < len(paths) && err == nil; index++ {
-		err = visit(paths[index])
-	}
-	return err
+	return result, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 }
 
 func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.PinList, error) {
@@ -96,12 +61,6 @@ func (s *Server) unpinPath(call *call, request apitype.PathRequest) (apitype.Pin
 		return apitype.PinList{}, err
 	}
 	hasChanged, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, target.path)
-	if err == nil {
-		err = s.visitSidecars(call, target, func(path string) error {
-			_, err := s.peer.Retention().UnpinPath(call.ctx, target.project.ID, path)
-			return err
-		})
-	}
 	if err != nil {
 		return apitype.PinList{}, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err)
 	}

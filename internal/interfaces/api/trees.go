@@ -22,6 +22,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
+	"github.com/permanode-mesh/pmesh/internal/peer"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
@@ -44,7 +45,7 @@ type treeExport struct {
 	isPartial bool
 	// failures has the error of each entry that prepareFiles could not read, by name, if isPartial is set.
 	failures map[string]error
-	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, and the databases that lack their logs, by name.
+	// sidecars has the entries with the suffix of a sidecar file that prepareFiles has found, by name.
 	sidecars map[string]namespace.Entry
 	waiter   *contentWaiter
 	// cache is nil unless the files do not fit on the disk together.
@@ -70,7 +71,7 @@ func (s *Server) getTree(call *call) error {
 		if err != nil {
 			return 0, err
 		}
-		refusedBytes, err := export.refuseOutdatedSidecars(call.ctx)
+		refusedBytes, err := export.refuseUnlinkedSidecars(call.ctx, s.peer)
 		return byteCount - refusedBytes, err
 	})
 	if err != nil {
@@ -168,7 +169,7 @@ func (e *treeExport) prepareFiles(ctx context.Context, cache *cacheReader) (byte
 	e.failures, e.sidecars = map[string]error{}, map[string]namespace.Entry{}
 	isOversized := false
 	err = e.walkDescendants(ctx, func(name string, entry namespace.Entry) error {
-		if _, hasSuffix := sqlitefile.CutSuffix(entry.RealName); hasSuffix || e.bundles.CheckReplacedLog(e.root.project.ID, entry) != nil {
+		if _, hasSuffix := sqlitefile.CutSuffix(entry.RealName); hasSuffix {
 			e.sidecars[name] = entry
 		}
 		if byteCount += entry.Content.GetSize(); entry.IsComplete {
@@ -218,9 +219,12 @@ func (e *treeExport) visitIncomplete(ctx context.Context, cache *cacheReader, vi
 	})
 }
 
-// refuseOutdatedSidecars treats the sidecar files that would corrupt their databases as unreadable, and returns their total size.
-func (e *treeExport) refuseOutdatedSidecars(ctx context.Context) (byteCount int64, _ error) {
+// refuseUnlinkedSidecars treats the sidecar files that could corrupt their databases as unreadable, and returns their total size.
+func (e *treeExport) refuseUnlinkedSidecars(ctx context.Context, node *peer.Peer) (byteCount int64, _ error) {
 	for name, entry := range e.sidecars {
+		if node.IsLinkDeferred(ctx, e.root.project.ID, entry) {
+			continue
+		}
 		err := e.bundles.CheckSidecar(ctx, e.root.project.ID, entry)
 		if err != nil && (!e.isPartial || !errors.Is(err, errcode.Conflict)) {
 			return 0, err

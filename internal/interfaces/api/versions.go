@@ -30,9 +30,6 @@ func (s *Server) restoreEntry(call *call, request apitype.RestoreRequest) (apity
 	realTarget := s.findRealLocation(call.ctx, target)
 	summary, err := s.peer.Namespace().Restore(call.ctx, target.project.ID, target.path, namespace.RestoreOptions{
 		Version: version, At: at, DeleteNewer: request.DeleteNewer, IsDeleted: request.Deleted, Expected: expected, Wait: wait,
-		MatchSidecar: func(database, sidecar namespace.Entry) (namespace.SidecarMatch, error) {
-			return s.bundles.MatchSidecar(call.ctx, target.project.ID, database, sidecar)
-		},
 	})
 	outcome, err := s.describeOutcome(call.ctx, realTarget, summary.Claim, s.bundles.ExplainRefusal(call.ctx, target.project.ID, target.path, err))
 	return apitype.ChangeSummary{Claim: outcome.Claim, ChangedCount: summary.ChangedCount, PurgedCount: summary.PurgedCount, OmittedCount: summary.OmittedCount, Entry: outcome.Entry}, err

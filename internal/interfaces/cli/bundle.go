@@ -124,7 +124,7 @@ func (s *databaseSet) removeUnsaved(root string, failedNames, skippedBundles []s
 }
 
 // deleteSidecars deletes the sidecar files that were stored beside earlier versions of the databases. One that
-// stays, as while the project is catching up, is no longer paired with its database.
+// stays, as while the project is catching up, is never applied to its database.
 func (s *databaseSet) deleteSidecars(ctx context.Context, app *application, api *client.Client) error {
 	for remotePath := range s.paths {
 		for _, suffix := range sqlitefile.ListSuffixes() {
@@ -141,7 +141,7 @@ func (s *databaseSet) deleteSidecars(ctx context.Context, app *application, api 
 	return nil
 }
 
-// deleteSidecar deletes the file at remotePath if its first bytes are those of a sidecar file, and no conflict copy needs it.
+// deleteSidecar deletes the file at remotePath if its first bytes are those of a sidecar file.
 func deleteSidecar(ctx context.Context, api *client.Client, remotePath string) error {
 	entry, err := statEntry(ctx, api, remotePath)
 	if err != nil || entry.Type != apitype.TypeFile {

@@ -325,14 +325,13 @@ func TestGetOfANestedBundleReplacesTheLocalOne(t *testing.T) {
 func TestRestoreOfADatabaseBringsBackOnlyItsOwnLog(t *testing.T) {
 	runner := startRunners(t, 1)[0]
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
-	first := runner.server.WriteFile("film/takes.db", database)
-	runner.server.WriteFile("film/takes.db-wal", log)
-	expected := map[string]string{"takes.db": database, "takes.db-wal": log}
+	runner.server.ImportFiles("film", "takes.db", database, "takes.db-wal", log)
+	first, err := runner.server.GetEntry(t.Context(), "film/takes.db", client.ListOptions{})
+	testutil.RequireNoError(t, err)
 	for range 2 {
 		runner.requireSuccess("rm", "film/takes.db")
-		runner.requireSuccess("rm", "film/takes.db-wal")
 		runner.requireSuccess("restore", "film/takes.db")
-		runner.requireOutput("takes.db\ntakes.db-wal\n", "ls", "film")
+		testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/takes.db"))
 	}
 	newer := filepath.Join(t.TempDir(), "takes.db")
 	sqlitetest.Run(t, newer, sqlitetest.Schema)
@@ -341,5 +340,5 @@ func TestRestoreOfADatabaseBringsBackOnlyItsOwnLog(t *testing.T) {
 	runner.requireSuccess("restore", "film/takes.db")
 	runner.requireOutput("takes.db\n", "ls", "film")
 	runner.requireSuccess("restore", "film/takes.db", "--version", first.Version)
-	testutil.RequireEqual(t, expected, runner.readLibrary("film"))
+	testutil.RequireEqual(t, []string{"0", "log"}, readLabels(t, runner, "film/takes.db"))
 }

@@ -40,6 +40,9 @@ func formatMergeMark(version apitype.Version) string {
 	if !version.Merged {
 		return ""
 	}
+	if len(version.Inputs) == 1 {
+		return "  (database merged with its log)"
+	}
 	return fmt.Sprintf("  (merge of %d versions)", len(version.Inputs))
 }
 

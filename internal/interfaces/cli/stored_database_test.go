@@ -28,8 +28,11 @@ func TestReadOfAStoredDatabaseHasTheCommitsOfItsLog(t *testing.T) {
 		path := directory + "/takes.db"
 		runner.server.ImportFiles(directory, "takes.db", database, "takes.db-wal", log)
 		requireCommits(path)
-		_, err := runner.server.Client.ReadFile(t.Context(), path, client.ReadOptions{})
-		testutil.RequireErrorText(t, "not whole without", err)
+		if _, err := runner.server.Client.ReadFile(t.Context(), path, client.ReadOptions{}); directory == libraryPath {
+			testutil.RequireErrorText(t, "not whole without", err)
+		} else {
+			testutil.RequireNoError(t, err)
+		}
 		entry, err := runner.server.GetEntry(t.Context(), path, client.ListOptions{})
 		testutil.RequireNoError(t, err)
 
@@ -50,17 +53,15 @@ func TestCommandsDoNotSeparateAStoredDatabaseAndItsLog(t *testing.T) {
 		testutil.RequireEqual(t, true, exitCode != 0)
 		testutil.RequireContains(t, stderr, expected)
 	}
-	for _, directory := range []string{"film/card", libraryPath} {
-		path := directory + "/takes.db"
-		runner.server.ImportFiles(directory, "takes.db", database, "takes.db-wal", log, "other.db", database, "other.db-wal", "", "other.db-journal", "a diary")
-		requireRefusal("not whole without", "mv", path, directory+"/day1.db")
-		requireRefusal("part of the database", "mv", path+"-wal", directory+"/day1.db-wal")
-		requireRefusal("part of the database", "rm", path+"-wal")
-		runner.requireSuccess("rm", path)
-		requireRefusal("another database", "mv", directory+"/other.db", path)
-		runner.requireSuccess("rm", path+"-wal", directory+"/other.db-journal")
-		runner.requireSuccess("mv", directory+"/other.db", path)
-	}
+	path := libraryPath + "/takes.db"
+	runner.server.ImportFiles(libraryPath, "takes.db", database, "takes.db-wal", log, "other.db", database, "other.db-wal", "", "other.db-journal", "a diary")
+	requireRefusal("not whole without", "mv", path, libraryPath+"/day1.db")
+	requireRefusal("part of the database", "mv", path+"-wal", libraryPath+"/day1.db-wal")
+	requireRefusal("part of the database", "rm", path+"-wal")
+	runner.requireSuccess("rm", path)
+	requireRefusal("another database", "mv", libraryPath+"/other.db", path)
+	runner.requireSuccess("rm", path+"-wal", libraryPath+"/other.db-journal")
+	runner.requireSuccess("mv", libraryPath+"/other.db", path)
 	source := createLocalTree(t, t.TempDir(), map[string]string{"takes.db": database, "takes.db-wal": log})
 	runner.requireSuccess("put", filepath.Join(source, "takes.db"), "film/")
 	requireRefusal("part of the database", "put", filepath.Join(source, "takes.db-wal"), "film/")

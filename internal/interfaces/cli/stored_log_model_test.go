@@ -52,12 +52,9 @@ type logHistory struct {
 	random    *rand.Rand
 	directory string
 	samples   []loggedDatabase
-	// expectedImages maps the stored bytes of each version to the result of its read.
-	expectedImages map[string]string
 	// staleBases has a replaced version of each path.
-	staleBases              map[string]string
-	steps                   []string
-	readCount, refusalCount int
+	staleBases map[string]string
+	steps      []string
 }
 
 func (h *logHistory) getPath() string { return h.directory + "/takes.db" }
@@ -101,12 +98,10 @@ func (h *logHistory) storeSample(step int) {
 	databaseTime, logTime := time.Unix(int64(1000*step+100), 0), time.Unix(int64(1000*step+500), 0)
 	backupTime := time.Unix(int64(1+h.random.IntN(1000*step+1000)), 0)
 	h.steps = append(h.steps, fmt.Sprintf("sample %d: %s, concurrent %t, backup mtime %d", step, method, isConcurrent, backupTime.Unix()))
-	if h.expectedImages[sample.database] = sample.database; slices.Contains(methods[:3], method) {
-		h.expectedImages[sample.database] = sample.image
-	}
 	switch method {
 	case "import":
 		h.importPair(sample, databaseTime, logTime)
+		h.checkImage("import", sample.image, h.checkRead(path, ""))
 	case "database first":
 		h.putFile(path, sample.database, databaseTime, isConcurrent)
 		h.putFile(path+"-wal", sample.log, logTime, isConcurrent)
@@ -177,24 +172,25 @@ func (h *logHistory) runStep(step int) {
 	}
 }
 
-// checkRead requires that a read gives the image of the version, or is refused. It returns the stored bytes.
+// checkRead requires that a read gives the stored bytes, which it returns, or is refused beside a log without a link.
 func (h *logHistory) checkRead(path, version string) string {
 	stored, err := h.runner.server.Client.ReadFile(h.t.Context(), path, client.ReadOptions{Version: version, Sidecars: apitype.SidecarsIgnore})
 	testutil.RequireNoError(h.t, err)
 	image, err := h.runner.server.Client.ReadFile(h.t.Context(), path, client.ReadOptions{Version: version, Sidecars: apitype.SidecarsApply})
-	if h.readCount++; err != nil {
+	if err != nil {
 		testutil.RequireErrorIs(h.t, apitype.CodeConflict, err)
-		h.refusalCount++
+		_, err = h.runner.server.GetEntry(h.t.Context(), h.getPath()+"-wal", client.ListOptions{})
+		testutil.RequireNoError(h.t, err)
 	} else {
 		h.checkImage(fmt.Sprintf("read of %s with the version %.8q", path, version), string(stored), string(image))
 	}
 	return string(stored)
 }
 
-func (h *logHistory) checkImage(request, stored, image string) {
-	if image != h.expectedImages[stored] {
-		index := slices.IndexFunc(h.samples, func(sample loggedDatabase) bool { return sample.database == stored })
-		h.t.Fatalf("%s: wrong image of sample %d, log applied: %t\n%s", request, index, image != stored, strings.Join(h.steps, "\n"))
+func (h *logHistory) checkImage(request, expected, actual string) {
+	isWhole := slices.ContainsFunc(h.samples, func(sample loggedDatabase) bool { return actual == sample.database || actual == sample.image })
+	if actual != expected || !isWhole {
+		h.t.Fatalf("%s: wrong image, is a sample: %t\n%s", request, isWhole, strings.Join(h.steps, "\n"))
 	}
 }
 
@@ -205,9 +201,8 @@ func (h *logHistory) checkReads() {
 			continue
 		}
 		output := h.t.TempDir()
-		if exitCode, _, _ := h.runner.runCommand("get", h.directory, output); exitCode == 0 {
-			h.checkImage("get of the directory", stored, readLocalImage(h.t, filepath.Join(output, "takes.db")))
-		}
+		h.runner.runCommand("get", h.directory, output) // It fails for a log without a link, and writes the database.
+		h.checkImage("get of the directory", stored, readLocalImage(h.t, filepath.Join(output, "takes.db")))
 	}
 	for _, version := range h.listVersions() {
 		h.checkRead(h.getPath(), version.Claim)
@@ -216,21 +211,16 @@ func (h *logHistory) checkReads() {
 
 func TestRandomHistoriesKeepEachDatabaseWithItsLog(t *testing.T) {
 	runner, samples := startRunners(t, 1)[0], generateLoggedDatabases(t, logHistoryLength)
-	readCount, refusalCount := 0, 0
 	for seed := range testutil.SelectSize(40, 300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			history := logHistory{
 				t: t, runner: runner, random: rand.New(rand.NewPCG(uint64(seed), 0)), directory: fmt.Sprint("film/", seed),
-				samples: samples, expectedImages: map[string]string{}, staleBases: map[string]string{},
+				samples: samples, staleBases: map[string]string{},
 			}
 			for step := range logHistoryLength {
 				history.runStep(step)
 				history.checkReads()
 			}
-			readCount, refusalCount = readCount+history.readCount, refusalCount+history.refusalCount
 		})
-	}
-	if t.Logf("%d of %d reads were refused", refusalCount, readCount); refusalCount*50 > readCount {
-		t.Error("expected that at most 2% are refused")
 	}
 }

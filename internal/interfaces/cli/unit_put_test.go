@@ -27,7 +27,6 @@ func TestGetDoesNotWriteTheStoredLogOfAnotherVersion(t *testing.T) {
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
 	runner.server.WriteFile("film/takes.db", database)
 	runner.server.WriteFile("film/takes.db-wal", log)
-	testutil.RequireEqual(t, 2, len(runner.readLibrary("film")))
 	newer, _ := sqlitetest.GenerateLoggedDatabase(t)
 	runner.server.WriteFile("film/takes.db", newer)
 	destination := t.TempDir()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/model/logpairing"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/saverule"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
@@ -32,6 +33,7 @@ func TestIdleDatabaseWithItsStoredLogDoesNotReplaceANewerOne(t *testing.T) {
 			for _, suffix := range []string{"", "-wal"} {
 				a.putLocalFile(test.path+suffix, source+suffix)
 			}
+			a.requireNoError(logpairing.LinkDatabase(t.Context(), a.node.Namespace(), a.project, test.path, time.Minute))
 			syncDevices(a, b)
 			if b.stopSync(); test.hasLostState {
 				b.requireNoError(os.RemoveAll(b.getPeerPath("folders")))

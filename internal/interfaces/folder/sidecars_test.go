@@ -92,6 +92,7 @@ func (d *device) uploadLoggedDatabase(path string) {
 	database, log := sqlitetest.GenerateLoggedDatabase(d.T)
 	d.putFile(path, database)
 	d.putFile(path+"-wal", log)
+	d.linkLog(path)
 }
 
 func TestOlderVersionOfADatabaseDoesNotGetTheLogOfANewerOne(t *testing.T) {

@@ -33,6 +33,7 @@ func TestRenameOrMetadataChangeKeepsTheCommitsOfAStoredLog(t *testing.T) {
 			b.stopSync()
 			a.putLocalFile(original+"-wal", source+"-wal")
 			a.putLocalFile(original, source)
+			a.linkLog(original)
 			syncDevices(a)
 			if test.path != original {
 				a.RenamePath(original, test.path)
@@ -47,7 +48,11 @@ func TestRenameOrMetadataChangeKeepsTheCommitsOfAStoredLog(t *testing.T) {
 			syncDevices(a, b)
 			testutil.RequireEqual(t, []string{"ok 0 log"}, b.readDatabases(test.path))
 			testutil.RequireEqual(t, test.mode != 0, b.getEntry(test.path).Content.IsExecutable)
-			testutil.RequireEqual(t, 2, b.countVersions(test.path))
+			expectedCount := 2 // The uploaded database and its image
+			if test.mode != 0 {
+				expectedCount++
+			}
+			testutil.RequireEqual(t, expectedCount, b.countVersions(test.path))
 		})
 	}
 }

@@ -4,16 +4,14 @@ package folder_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/foldertest"
-	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile/sqlitetest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -28,6 +26,9 @@ func TestLateLogWithTheModTimeOfItsDatabaseIsAppliedOnce(t *testing.T) {
 		a.putLocalFile("takes.db"+suffix, source+suffix)
 		syncDevices(a, b)
 	}
+	testutil.RequireEqual(t, []string{"ok 0"}, b.readDatabases("takes.db"))
+	a.linkLog("takes.db")
+	syncDevices(a, b)
 	testutil.RequireEqual(t, []string{"ok 0 log"}, b.readDatabases("takes.db"))
 	expected, err := os.Stat(b.GetPath("takes.db"))
 	b.requireNoError(err)
@@ -59,16 +60,10 @@ func TestRestoreOfADirectoryThatAFolderDeletedBringsBackItsStoredLog(t *testing.
 	syncDevices(a, b)
 	a.RemovePath("day1")
 	expectFiles(snapshot{"notes": "text"}, a, b)
-	view := bundleview.New(b.node.Namespace(), b.node.Content(), b.node.Retention())
-	summary, err := b.node.Namespace().Restore(t.Context(), b.project, "day1", namespace.RestoreOptions{
-		MatchSidecar: func(database, sidecar namespace.Entry) (namespace.SidecarMatch, error) {
-			return view.MatchSidecar(t.Context(), b.project, database, sidecar)
-		},
-	})
+	_, err := b.node.Namespace().Restore(t.Context(), b.project, "day1", namespace.RestoreOptions{})
 	b.requireNoError(err)
 	syncDevices(a, b)
 	testutil.RequireEqual(t, []string{"ok 0 log"}, a.readDatabases("day1/takes.db"))
-	testutil.RequireEqual(t, true, summary.OmittedCount == 0)
 }
 
 func TestFolderAddRevivesNoFormerBundleWithoutAPattern(t *testing.T) {
@@ -110,13 +105,7 @@ func TestRenameOfADatabaseWithAStoredLogKeepsAConcurrentEdit(t *testing.T) {
 	})
 	b.setConnected(true)
 	syncDevices(a, b)
-	actual := a.readDatabases("*.db")
-	testutil.RequireEqual(t, true, slices.Contains(actual, "ok 0 log edit"))
-	var violation error
-	if len(actual) > 1 {
-		violation = fmt.Errorf("expected only the edited database, actual %q", actual)
-	}
-	testutil.ExpectFailure(t, violation)
+	testutil.RequireEqual(t, []string{"ok 0 log edit"}, a.readDatabases("*.db"))
 }
 
 func TestConflictCopyOfADatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
@@ -143,7 +132,6 @@ func TestConflictCopyOfADatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
 			}
 			sqlitetest.Run(t, b.GetPath("takes.db"), sqlitetest.Insert("edit"))
 			syncDevices(a, b)
-			a.getEntry("takes.db-wal")
 			if copyName := b.listConflictCopies()[0]; test.destination == "" {
 				b.RemovePath(copyName)
 			} else {
@@ -174,16 +162,7 @@ func TestFolderGetsTheReplacedLogOfADatabase(t *testing.T) {
 	b.uploadLoggedDatabase("takes.db")
 	b.startSync()
 	syncDevices(a, b)
-	actual := b.readDatabases("takes.conflict-*.db")
-	testutil.RequireEqual(t, 1, len(actual))
-	testutil.ExpectFailure(t, checkLoggedCommits(actual))
-}
-
-func checkLoggedCommits(databases []string) error {
-	if slices.ContainsFunc(databases, func(labels string) bool { return labels != "ok 0 log" }) {
-		return fmt.Errorf("expected the commits of each log, actual %q", databases)
-	}
-	return nil
+	testutil.RequireEqual(t, []string{"ok 0 log"}, b.readDatabases("takes.conflict-*.db"))
 }
 
 func TestUploadThatIsConcurrentWithARenameKeepsItsLog(t *testing.T) {
@@ -197,9 +176,7 @@ func TestUploadThatIsConcurrentWithARenameKeepsItsLog(t *testing.T) {
 	})
 	b.setConnected(true)
 	syncDevices(a, b)
-	actual := b.readDatabases("takes.db")
-	testutil.RequireEqual(t, 1, len(actual))
-	testutil.ExpectFailure(t, checkLoggedCommits(actual))
+	testutil.RequireEqual(t, []string{"ok 0 log"}, b.readDatabases("takes.db"))
 }
 
 func TestBundleThatIsMovedOnFATStaysOneUnderANameWithoutAPattern(t *testing.T) {
@@ -226,4 +203,16 @@ func TestMembersThatSwapNamesOfflineArePublished(t *testing.T) {
 			}
 		})
 	}
+}
+
+// linkLog does what an upload does once it has saved the database at path and its log.
+func (d *device) linkLog(path string) {
+	getContent := func(path string) claim.FileContent {
+		entry := d.getEntry(path)
+		return claim.FileContent{Permanode: entry.Permanode, Ref: entry.Content.Root.Ref}
+	}
+	files := namespace.DatabaseFiles{Database: getContent(path), Sidecars: map[string]claim.FileContent{"-wal": getContent(path + "-wal")}}
+	applied, err := d.node.Namespace().ApplySidecars(d.T.Context(), d.project, files)
+	d.requireNoError(err)
+	testutil.RequireEqual(d.T, []string{"-wal"}, applied.Suffixes)
 }

@@ -146,7 +146,9 @@ func TestCommitsOfAStoredLogAreReceivedAndSurviveTheNextSave(t *testing.T) {
 					a.putLocalFile(path+suffix, source+suffix)
 					syncDevices(a, b)
 				}
-				testutil.RequireEqual(t, []any{[]string{"ok 0 log"}, 1}, []any{b.readDatabases(path), a.countVersions(path)})
+				a.linkLog(path)
+				syncDevices(a, b)
+				testutil.RequireEqual(t, []any{[]string{"ok 0 log"}, 2}, []any{b.readDatabases(path), a.countVersions(path)})
 				b.WriteFile(filepath.Join(filepath.Dir(path), "other"), "a change beside it")
 				syncDevices(a, b)
 				sqlitetest.Run(t, a.GetPath(path), sqlitetest.Insert("A"))

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"io"
 	"syscall"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/client"
+	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
 )
 
 const maxStaleOpenCount = 4096
@@ -54,10 +56,34 @@ func (f *fileNode) Open(request context.Context, flags uint32) (fs.FileHandle, u
 			return api.FetchContent(ctx, apitype.GetProjectName(f.remotePath), f.entry, f.system.options.Timeout)
 		})
 	}
+	if errno == 0 {
+		errno = f.rejectUnlinkedSidecar(request)
+	}
 	if errno != 0 {
 		return nil, 0, errno
 	}
 	return newReader(f), fuse.FOPEN_KEEP_CACHE, 0
+}
+
+// rejectUnlinkedSidecar fails for a log or a journal that may belong to another version of the database beside it, which
+// SQLite would corrupt in a copy of both. The peer then refuses to read that database.
+func (f *fileNode) rejectUnlinkedSidecar(request context.Context) syscall.Errno {
+	databasePath, hasSuffix := sqlitefile.CutSuffix(f.remotePath)
+	if !hasSuffix || f.entry.BundlePath != "" || f.remotePath == databasePath+sqlitefile.SuffixSharedMemory {
+		return 0
+	}
+	if database, errno := f.system.getEntry(request, databasePath); errno != 0 || database.Type != apitype.TypeFile || !sqlitefile.IsDatabaseSize(database.Size) {
+		return 0
+	}
+	return f.system.runRequest(request, f.remotePath, func(ctx context.Context, api *client.Client) error {
+		database, err := api.OpenFile(ctx, databasePath, client.ReadOptions{Length: 1, Wait: f.system.options.Timeout})
+		if errors.Is(err, apitype.CodeConflict) {
+			return errors.New(err.Error()) // The code would give ENOENT.
+		} else if err != nil {
+			return err
+		}
+		return database.Close()
+	})
 }
 
 // rejectStaleOpen returns ESTALE if the kernel resolved the name from its cache to a superseded

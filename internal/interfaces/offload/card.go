@@ -35,6 +35,10 @@ type cardFile struct {
 	// changeTime is the ctime, or zero if the system reports none.
 	changeTime time.Time
 
+	// sidecars has, by suffix, the files that are stored as one image with this database. Each of them has isApplied set.
+	sidecars  map[string]*cardFile
+	isApplied bool
+
 	// hashedFile has the bytes that manifests describe under this name: the file itself, or the file of the card
 	// that a symlink leads to. It is nil for any other symlink.
 	hashedFile *cardFile
@@ -184,6 +188,9 @@ func (f *cardFile) openMember() (tarstream.Member, error) {
 func (f *cardFile) openOnMedium() (tarstream.Member, error) {
 	if f.isSymlink {
 		return f.openMember()
+	}
+	if f.sidecars != nil {
+		return f.openImage()
 	}
 	file, err := uncached.Open(f.localPath)
 	if err != nil {

@@ -88,19 +88,17 @@ func (j *job) hashFiles(ctx context.Context, description string, files []*cardFi
 	defer finish()
 	buffer := make([]byte, comparisonBufferSize)
 	for index := 0; index < len(files) && err == nil; index++ {
-		files[index].digests, err = files[index].computeDigests(ctx, buffer, addBytes)
+		files[index].digests, err = files[index].computeDigests(ctx, j.newHasher(files[index]), buffer, addBytes)
 	}
 	return err
 }
 
-// computeDigests hashes the file with XXH64 and in the formats of its storedRecords.
-func (f *cardFile) computeDigests(ctx context.Context, buffer []byte, addBytes func(int64)) (mhl.Digests, error) {
+func (f *cardFile) computeDigests(ctx context.Context, hasher mhl.Hasher, buffer []byte, addBytes func(int64)) (mhl.Digests, error) {
 	member, err := f.openMember()
 	if err != nil {
 		return nil, err
 	}
 	defer member.Content.Close()
-	hasher := mhl.NewHasher(f.storedRecords, mhl.XXH64)
 	for ctx.Err() == nil {
 		byteCount, err := io.CopyBuffer(hasher, io.LimitReader(member.Content, int64(len(buffer))), buffer)
 		if err != nil || byteCount == 0 {

@@ -96,7 +96,7 @@ func Run(ctx context.Context, api *client.Client, options Options) (Result, erro
 	j := &job{api: api, options: options, requiredFiles: map[string]apitype.DeclaredFile{}}
 	for _, runStep := range []func(context.Context) error{
 		j.readCreator, j.declarePlaceholder, j.checkPeerOutsideCard, j.checkCardNotSynced, j.loadCard, j.refreshListing, j.checkNoBundle,
-		j.loadManifests, j.loadOtherHistories, j.transferFiles, j.writeManifests,
+		j.loadManifests, j.loadOtherHistories, j.hashDatabases, j.transferFiles, j.writeManifests,
 		j.checkMismatches, j.checkNoPeerDirectory, j.checkReadsUncached, j.checkListingUnchanged, j.waitForVerdict,
 	} {
 		if err := runStep(ctx); err != nil {
@@ -128,6 +128,7 @@ func (j *job) loadCard(ctx context.Context) (err error) {
 	for _, name := range j.card.skippedNames {
 		j.options.Observer.ReportWarning(fmt.Sprintf("skipped the system directory %q", name))
 	}
+	j.card.groupDatabases()
 	j.result.FileCount, j.result.ByteCount = len(j.card.files), sumSizes(j.card.files)
 	return nil
 }

@@ -56,10 +56,10 @@ func (j *job) partitionFiles() (existing, missing []*cardFile, err error) {
 			return nil, nil, j.newCollisionError(name)
 		}
 	}
-	for _, file := range j.card.files {
+	for _, file := range j.card.listStoredFiles() {
 		switch entry, isListed := j.storedEntries[file.name]; {
 		case j.isExtendedChain(file.name):
-		case isListed && (entry.Type == apitype.TypeDirectory || (!file.isSymlink && entry.Size != file.size)):
+		case isListed && (entry.Type == apitype.TypeDirectory || (!file.isSymlink && file.sidecars == nil && entry.Size != file.size)):
 			return nil, nil, j.newCollisionError(file.name)
 		case entry.Complete:
 			existing = append(existing, file)
@@ -80,9 +80,9 @@ func (j *job) importFiles(ctx context.Context, files []*cardFile) error {
 	}
 	for _, file := range files {
 		if _, isListed := j.storedEntries[file.name]; isListed {
-			listedOpeners = append(listedOpeners, file.openMember)
+			listedOpeners = append(listedOpeners, file.listOpeners(true)...)
 		} else {
-			openers = append(openers, file.openMember)
+			openers = append(openers, file.listOpeners(false)...)
 		}
 	}
 	if j.result.ImportedCount = len(files); len(listedOpeners)+len(openers) == 0 {
@@ -144,12 +144,19 @@ func (j *job) compareFile(ctx context.Context, file *cardFile, addBytes func(int
 		return newReadBackError(file.name, err)
 	}
 	defer stored.Close()
-	hasher := mhl.NewHasher(slices.Concat(file.records, file.linkRecords, file.storedRecords), j.hashFormats...)
+	hasher := j.newHasher(file)
 	if err := compareContent(member, io.TeeReader(stored, hasher), addBytes); err != nil {
 		return err
 	}
-	file.digests, file.storedEntry = hasher.ComputeDigests(), entry
+	if file.storedEntry = entry; file.sidecars == nil {
+		file.digests = hasher.ComputeDigests()
+	}
 	return nil
+}
+
+// newHasher computes the formats of the new generation and of all records of file.
+func (j *job) newHasher(file *cardFile) mhl.Hasher {
+	return mhl.NewHasher(slices.Concat(file.records, file.linkRecords, file.storedRecords), j.hashFormats...)
 }
 
 func newReadBackError(name string, cause error) error {

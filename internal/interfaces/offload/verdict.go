@@ -79,7 +79,7 @@ func (j *job) isGenerated(name string) bool {
 // waitForVerdict declares the upload only after all checks of the card have passed, so that no other client of the
 // peer can call a card safe that this command would not.
 func (j *job) waitForVerdict(ctx context.Context) error {
-	for _, file := range j.card.files {
+	for _, file := range j.card.listStoredFiles() {
 		if _, isReplacedChain := j.requiredFiles[file.name]; !isReplacedChain {
 			j.requireFile(file.name, file.storedEntry, file.isImported)
 		}

@@ -74,6 +74,9 @@ func (d *declaration) findEntry(locator namespace.Locator, saved savedFile) (ent
 	if saved.Ref.IsZero() {
 		return entry, false
 	}
+	if saved.Image != nil {
+		saved = *saved.Image
+	}
 	path, _ := locator.GetPath(saved.Permanode)
 	if entry, _ = locator.FindEntry(path); entry.Content.Root.Ref == saved.Ref {
 		return entry, true

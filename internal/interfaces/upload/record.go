@@ -64,12 +64,16 @@ type savedFile struct {
 	Index     int      `json:"index"`
 	Permanode blob.Ref `json:"permanode"`
 	Ref       blob.Ref `json:"ref"`
+	// Image, if set, is the image of a database that has replaced this file, which was that database or a sidecar file of it.
+	Image *savedFile `json:"image,omitempty"`
 }
 
 // record is one upload.
 type record struct {
 	declaration
-	path string
+	// imageMutex serializes the requests that replace a database by its image.
+	imageMutex sync.Mutex
+	path       string
 	// verificationLock is held while the copies are verified.
 	verificationLock *semaphore.Weighted
 
@@ -158,16 +162,16 @@ func (r *record) applySavedLocked(files []savedFile) {
 	}
 }
 
+func (r *record) getSaved(index int) savedFile {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.saved[index]
+}
+
 func (r *record) listSaved() []savedFile {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.saved)
-}
-
-func (r *record) getSavedRef(index int) blob.Ref {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.saved[index].Ref
 }
 
 func (r *record) isSaved() bool {

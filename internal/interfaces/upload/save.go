@@ -37,6 +37,8 @@ type saver struct {
 	files     []namespace.BoundFile
 	indexes   []int
 	byteCount int64
+	// repeatedCount is the number of files that were not saved again.
+	repeatedCount int
 	// commits runs at most one commit, which updates result.
 	commits errgroup.Group
 	result  apitype.UploadResult
@@ -80,7 +82,7 @@ func (s *saver) addMember(ctx context.Context, member tarstream.Member) error {
 	}
 	return s.addFile(ctx, index, func(batch *namespace.BoundBatch) (claim.Content, error) {
 		root, err := batch.WriteContent(ctx, source)
-		switch savedRef := s.upload.getSavedRef(index); {
+		switch savedRef := s.upload.getSaved(index).Ref; {
 		case errors.Is(err, io.ErrUnexpectedEOF) || (err == nil && root.Size != member.Size):
 			err = errcode.Invalid.Errorf("the tar stream ends within file %.200q", member.Name)
 		case err == nil && !savedRef.IsZero() && savedRef != root.Ref:
@@ -102,6 +104,10 @@ func (s *saver) addFile(ctx context.Context, index int, storeContent func(*names
 	file.Directory, file.Name = s.upload.getLocation(index)
 	if file.Content, err = storeContent(s.batch); err != nil {
 		return err
+	}
+	if s.upload.getSaved(index).Image != nil { // The request is a repeat, and the image has replaced the file.
+		s.repeatedCount++
+		return nil
 	}
 	s.files, s.indexes, s.byteCount = append(s.files, file), append(s.indexes, index), s.byteCount+file.Content.Root.Size
 	if len(s.files) == maxBatchLength || s.byteCount >= maxBatchBytes {
@@ -126,7 +132,7 @@ func (s *saver) startCommit(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return s.recordResults(indexes, results)
+		return s.recordResults(ctx, indexes, results)
 	})
 	return nil
 }
@@ -140,7 +146,7 @@ func (s *saver) requestCopies(ctx context.Context, files []namespace.BoundFile) 
 	return s.options.RequestCopies(ctx, s.upload.getProject(), versions, s.upload.CopyCount)
 }
 
-func (s *saver) recordResults(indexes []int, results []namespace.ItemResult) error {
+func (s *saver) recordResults(ctx context.Context, indexes []int, results []namespace.ItemResult) error {
 	var saved []savedFile
 	for position, result := range results {
 		index := indexes[position]
@@ -155,13 +161,16 @@ func (s *saver) recordResults(indexes []int, results []namespace.ItemResult) err
 		s.result.Failures = append(s.result.Failures, failure)
 	}
 	s.result.SavedCount += len(saved)
-	return s.upload.appendSaved(saved)
+	if err := s.upload.appendSaved(saved); err != nil {
+		return err
+	}
+	return s.applySidecars(ctx, saved)
 }
 
 // finish commits the open batch and returns the result of all batches.
 func (s *saver) finish(ctx context.Context) (apitype.UploadResult, error) {
 	err := cmp.Or(s.startCommit(ctx), s.commits.Wait())
-	if s.result.Failures == nil {
+	if s.result.SavedCount += s.repeatedCount; s.result.Failures == nil {
 		s.result.Failures = []apitype.UploadFailure{}
 	}
 	return s.result, err

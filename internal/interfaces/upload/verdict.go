@@ -196,7 +196,7 @@ func (r *Registry) checkFiles(ctx context.Context, upload *record) (verdict apit
 		}
 		for index, saved := range savedFiles {
 			if entry, isIntact := upload.findEntry(locator, saved); isIntact {
-				versions = append(versions, copies.SavedVersion{Path: slashpath.Join(project.Name, entry.Path), Claim: entry.Claim, Ref: saved.Ref})
+				versions = append(versions, copies.SavedVersion{Path: slashpath.Join(project.Name, entry.Path), Claim: entry.Claim, Ref: entry.Content.Root.Ref})
 			} else {
 				changedPaths = append(changedPaths, upload.Files[index].Path)
 			}

@@ -14,10 +14,6 @@ func TestDownloadedDatabaseHasTheCommitsOfItsStoredLog(t *testing.T) {
 	server.ImportFiles("film", "takes.db", database, "takes.db-wal", log)
 	page := openPage(t, server, "film", "takes.db", "Download")
 	testutil.RequireEqual(t, []string{"0", "log"}, sqlitetest.ReadLabels(t, []byte(page.takeDownload(".db"))))
-	page.activateControls("takes.db-wal")
-	page.waitForText("#details", "takes.db-wal")
-	page.activateControls("Download")
-	testutil.RequireEqual(t, log, page.takeDownload(".db-wal"))
 }
 
 func TestPartialCopyIsAConflictUntilItIsRenamed(t *testing.T) {
@@ -42,7 +38,8 @@ func TestPartialCopyIsAConflictUntilItIsRenamed(t *testing.T) {
 func TestSelectedDatabaseIsDeletedBeforeItsLog(t *testing.T) {
 	server := startPeers(t, 1)[0]
 	database, log := sqlitetest.GenerateLoggedDatabase(t)
-	server.ImportFiles("film", "takes.db", database, "takes.db-wal", log, "notes", "text")
+	server.ImportFiles("film", "takes.db", database, "notes", "text")
+	server.WriteFile("film/takes.db-wal", log)
 	page := openPage(t, server, "film", "Sort by name")
 	page.waitForEntries("takes.db-wal", "takes.db", "notes")
 	page.selectEntries("takes.db-wal", "takes.db")

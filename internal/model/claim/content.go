@@ -24,6 +24,8 @@ const (
 	fieldMerged       protowire.Number = 2
 	fieldMergeBarrier protowire.Number = 4
 	fieldLockLevel    protowire.Number = 6
+	// fieldImageSource may be repeated.
+	fieldImageSource protowire.Number = 8
 )
 
 // MarkMerged appends to an encoded Content the field that labels it as the result of a merge. The field is no
@@ -203,7 +205,7 @@ func (b *Body) IgnoresContent(value []byte) bool {
 const MaxMergeInputCount = 1000
 
 // IgnoresMerge reports whether an operation of this claim on KeyMerge has no effect. A merge record needs format
-// version 2 and a Rank, and has from 2 to MaxMergeInputCount inputs in Repeats, in strictly ascending order.
+// version 2 and a Rank, and has from 1 to MaxMergeInputCount inputs in Repeats, in strictly ascending order.
 func (b *Body) IgnoresMerge(operation *Operation) bool {
 	inputs := operation.Repeats
 	if b.IsVersion1 || operation.Value == nil {
@@ -214,7 +216,7 @@ func (b *Body) IgnoresMerge(operation *Operation) bool {
 			return true
 		}
 	}
-	return operation.Rank == nil || len(inputs) < 2 || len(inputs) > MaxMergeInputCount
+	return operation.Rank == nil || len(inputs) == 0 || len(inputs) > MaxMergeInputCount
 }
 
 // Reference is a tree that a claim assigns to a permanode.

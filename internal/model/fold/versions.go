@@ -25,7 +25,7 @@ type derivedVersions struct {
 // A record applies if all of its inputs are among heads and it has the precedence of the greatest. Applicable
 // records are taken in the order of CompareMerges, and one that shares an input with a taken one is skipped.
 func ApplyMerges(heads, records []Head) []Head {
-	if len(heads) < 2 || len(records) == 0 {
+	if len(records) == 0 {
 		return heads
 	}
 	unmerged := make(map[blob.Ref]Precedence, len(heads))
@@ -117,11 +117,11 @@ func (r *reader) listHeadsFrom(id registerID, source *register, changes *overflo
 func (r *reader) listContentVersions(n *node, overflows map[registerID]*overflowChanges) []Head {
 	contentID, mergeID := registerID{permanode: n.ref, key: claim.KeyContent}, registerID{permanode: n.ref, key: claim.KeyMerge}
 	heads := r.listHeadsFrom(contentID, &n.content, overflows[contentID], GetLowestPrecedence())
-	if len(heads) < 2 {
+	if len(heads) == 0 || !n.merge.hasHeads() {
 		return heads
 	}
-	// An applicable record outranks at least one head, so the records of earlier merges are not read.
-	return ApplyMerges(heads, r.listHeadsFrom(mergeID, &n.merge, overflows[mergeID], heads[len(heads)-2].Precedence()))
+	// An applicable record has the precedence of a head, so the records of earlier merges are not read.
+	return ApplyMerges(heads, r.listHeadsFrom(mergeID, &n.merge, overflows[mergeID], heads[len(heads)-1].Precedence()))
 }
 
 // deriveVersions updates node.derived once for each node whose versions the transaction has changed.
@@ -134,8 +134,8 @@ func (t *transaction) deriveVersions() {
 			continue
 		}
 		wasListed := n.isListed()
-		if n.derived = nil; n.merge.hasHeads() && n.content.countHeads() > 1 {
-			if versions := t.listContentVersions(n, t.overflows); len(versions) > 0 && len(versions) < n.content.countHeads() {
+		if n.derived = nil; n.merge.hasHeads() && n.content.hasHeads() {
+			if versions := t.listContentVersions(n, t.overflows); slices.ContainsFunc(versions, func(version Head) bool { return version.IsMerge() }) {
 				n.derived = &derivedVersions{primary: versions[0], count: len(versions)}
 			}
 		}

@@ -35,23 +35,28 @@ func (n *Namespace) RecordMerge(ctx context.Context, project claim.ProjectID, pe
 
 // RecordMergedValue is RecordMerge on a ready project, for a value whose tree is stored or is that of an input.
 func (n *Namespace) RecordMergedValue(ctx context.Context, project claim.ProjectID, permanode blob.Ref, inputs []fold.Head, value claim.Content) error {
-	record := claim.Operation{
-		Permanode: permanode, Key: claim.KeyMerge, Value: claim.SetLockLevel(claim.MarkMerged(value.Encode()), inputs[0].LockLevel),
-		Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...),
-	}
-	slices.SortFunc(record.Repeats, blob.Ref.Compare)
 	// A record supersedes nothing, so it needs no lock: after a concurrent command it merely does not apply.
 	return n.readSnapshot(project, func(r *resolver) error {
 		if !r.view.WouldApplyMerge(permanode, inputs) {
 			return nil
 		}
 		_, err := n.runPlan(ctx, r, commandOptions{timestamp: n.options.Now().UnixNano()}, func(p *plan) error {
-			p.addOperations(record)
-			p.exceedHeads(inputs...)
+			p.addMergeRecord(permanode, inputs, claim.MarkMerged(value.Encode()))
 			return nil
 		})
 		return err
 	})
+}
+
+// addMergeRecord adds the record of inputs, primary first. value is a result of claim.MarkMerged.
+func (p *plan) addMergeRecord(permanode blob.Ref, inputs []fold.Head, value []byte) {
+	record := claim.Operation{
+		Permanode: permanode, Key: claim.KeyMerge, Value: claim.SetLockLevel(value, inputs[0].LockLevel),
+		Rank: new(inputs[0].Rank), Repeats: fold.ListClaims(inputs...),
+	}
+	slices.SortFunc(record.Repeats, blob.Ref.Compare)
+	p.addOperations(record)
+	p.exceedHeads(inputs...)
 }
 
 // mergeModTimeOffset is the nanoseconds by which a merge's mtime exceeds those of its inputs. Editors detect
@@ -126,7 +131,7 @@ func removeDuplicateMerges(revisions []revision) []revision {
 
 // applyMergesAt is fold.ApplyMerges with the records of permanode that were written by writeTime and are not void.
 func (r *resolver) applyMergesAt(permanode blob.Ref, heads []fold.Head, writeTime int64) []fold.Head {
-	if len(heads) < 2 {
+	if len(heads) == 0 {
 		return heads
 	}
 	records := slices.Clone(r.view.ListHeads(permanode, claim.KeyMerge))

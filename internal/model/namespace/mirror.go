@@ -37,6 +37,9 @@ func (m *Mirror) Err() error { return m.resolver.view.Err() }
 // View returns the snapshot.
 func (m *Mirror) View() *fold.View { return m.resolver.view }
 
+// Locator looks entries up in the snapshot.
+func (m *Mirror) Locator() Locator { return Locator{m.resolver} }
+
 // FindDirectory returns the members of the directory that is listed at path, or nil.
 func (m *Mirror) FindDirectory(path string) []blob.Ref {
 	if found := m.resolver.findAncestor(path); found != nil && found.isDirectory() {

@@ -26,9 +26,6 @@ type restoration struct {
 	passes [][]func()
 	// destinations has the writes that took over the bytes of the pruned files, which the restore skips.
 	destinations *destinationFinder
-	databases    []restoredDatabase
-	// isSidecarSet has the arguments of noteSidecarPath.
-	isSidecarSet map[string]bool
 }
 
 // Restore writes new versions with a past state of the file or directory at path, which may be deleted.
@@ -47,11 +44,8 @@ func (n *Namespace) Restore(ctx context.Context, project claim.ProjectID, path s
 
 func (n *Namespace) planRestore(p *plan, path string, options RestoreOptions) error {
 	r := &restoration{plan: p, options: options, check: contentCheck{resolver: p.resolver}, undeleted: contentCheck{resolver: p.resolver}}
-	r.destinations, r.isSidecarSet = p.newDestinationFinder(map[writeID]bool{}), map[string]bool{}
+	r.destinations = p.newDestinationFinder(map[writeID]bool{})
 	if err := r.collectSteps(n, path); err != nil {
-		return err
-	}
-	if err := r.restoreSidecars(); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.undeleted.err, r.check.getError()); err != nil {
@@ -170,7 +164,8 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 			files, keptInputs = current.members, r.listKeptInputs(r.findHeadOwner(&current.version).Permanode, &current.head)
 		}
 		selected = r.findNewest(files, func(head *fold.Head) bool {
-			return hasValue(head) && (current == nil || getContentID(head) != getContentID(&current.head)) && !slices.Contains(keptInputs, head.Claim)
+			return hasValue(head) && (current == nil || getContentID(head) != getContentID(&current.head)) && !slices.Contains(keptInputs, head.Claim) &&
+				(current == nil || !isImageSource(head, &current.head))
 		})
 	}
 	switch {
@@ -186,9 +181,7 @@ func (r *restoration) restoreFile(path string, current *item, files []fold.Child
 		r.undeleteVersions([]revision{*selected})
 	default:
 		r.overwriteFile(current, selected)
-		path = current.getRealPath()
 	}
-	r.noteRestored(path, *selected, &r.check)
 	return nil
 }
 
@@ -271,9 +264,6 @@ func (r *restoration) undeleteDescendant(parentPath string, revisions []revision
 	for index := range revisions {
 		r.undeleted.addVersion(slashpath.Join(parentPath, revisions[index].owner.Name), &revisions[index].Head)
 	}
-	if len(revisions) > 0 {
-		r.noteRestored(slashpath.Join(parentPath, revisions[0].owner.Name), revisions[0], &r.undeleted)
-	}
 	r.undeleteVersions(revisions)
 }
 
@@ -312,7 +302,6 @@ func (r *restoration) undeleteEntry(path string, current *item, deletions []*del
 	})
 	r.check.addVersion(path, &revisions[0].Head)
 	r.undeleteVersions(revisions)
-	r.noteRestored(path, revisions[0], &r.check)
 	return nil
 }
 
@@ -331,7 +320,6 @@ func (r *restoration) undeleteDirectories(path string, directories []fold.Child,
 		if len(revisions)+len(subdirectories) == 0 {
 			if !slices.ContainsFunc(group, isListedChild) {
 				r.summary.OmittedCount++
-				r.noteSidecarPath(childPath, false)
 			}
 			continue
 		}
@@ -422,9 +410,7 @@ func (r *restoration) restoreFiles(parentPath string, files []fold.Child, writeT
 		r.undeleteDescendant(parentPath, revisions)
 	case len(revisions) > 0:
 		r.overwriteFile(r.getRealItem(&item{path: parentPath}, listed), &revisions[0])
-		r.noteRestored(slashpath.Join(parentPath, listed[0].Name), revisions[0], &r.check)
 	case r.options.DeleteNewer:
-		r.noteSidecarPath(slashpath.Join(parentPath, listed[0].Name), true)
 		r.addStep(0, func() { r.removeNewerFiles(listed) })
 	default:
 		r.summary.UnchangedCount++

@@ -241,8 +241,6 @@ type RestoreOptions struct {
 	DeleteNewer bool
 	// IsDeleted selects the entry that was deleted last, and refuses to change one that has its name since.
 	IsDeleted bool
-	// MatchSidecar, if set, selects the log or journal that comes back with a restored file, or goes with the replaced one.
-	MatchSidecar func(database, sidecar Entry) (SidecarMatch, error)
 	// Expected may also have just the Permanode of a deleted entry, which selects that one like IsDeleted.
 	Expected Precondition
 	// Wait is how long to wait for content. Zero selects 30 seconds.

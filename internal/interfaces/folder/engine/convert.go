@@ -273,7 +273,7 @@ func (r *round) describeDescendants(directory *plan.Node, path string, conversio
 			conversion.Unchanged[slashpath.Join(path, local.Name)] = local.StatSignature
 		}
 		// The value of a database may lack its stored sidecar file.
-		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !hasStoredSidecar(node) && !r.options.Units.IsStoredDatabase(*local.Content) {
+		if local := node.Local; local != nil && local.Parent == directory && local.Content != nil && !r.options.Units.IsStoredDatabase(*local.Content) {
 			conversion.Files = append(conversion.Files, unit.PlainFile{Path: slashpath.Join(path, local.Name), StatSignature: local.StatSignature, Content: *local.Content})
 		}
 		if node.SyncedParent != directory {

@@ -56,7 +56,7 @@ func describeNode(node *plan.Node) (location leaf.Location) {
 		return location
 	}
 	if location.Known = node.GetKnownContent(); node.Remote != nil {
-		location.Remote, location.Sidecar = node.Remote.Content, node.Remote.Sidecar.Content
+		location.Remote = node.Remote.Content
 	}
 	location.Record, location.WasBundle = node.Synced, node.Local != nil && node.Local.Kind == localfs.KindUnit
 	location.IsDirectory = node.IsDirectory && (node.Synced != nil || node.Remote != nil)

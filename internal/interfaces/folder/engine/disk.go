@@ -440,7 +440,7 @@ func (r *round) buildDiskRecord(done *task, local *plan.Local) *state.Record {
 	record.Parent, record.Name, record.LocalName, record.Doubt, record.Intended = local.Parent.ID, local.Name, local.LocalName, state.DoubtNone, nil
 	if done.Kind != plan.KindRename {
 		if record.SetVersion(node.Remote.Version); done.Kind == plan.KindInstall {
-			record.AppliedSidecar, record.Loaded = node.Remote.Sidecar.Content.Root.Ref, done.loaded
+			record.Loaded = done.loaded
 		}
 		record.Ancestry = cmp.Or(record.Ancestry, r.findInstalledAncestry(node))
 		record.StatSignature = cmp.Or(done.before, local.StatSignature)

@@ -32,12 +32,11 @@ func (p *pin) release() {
 	}
 }
 
-// jobKey identifies what a job does. A read has a stat signature, and a write has a parent, a value and its stored sidecar file.
+// jobKey identifies what a job does. A read has a stat signature, and a write has a parent and a value.
 type jobKey struct {
 	signature localfs.StatSignature
 	parent    *plan.Node
 	value     claim.Content
-	sidecar   claim.Content
 }
 
 // job reads or stages one large leaf while steps go on. It changes no tree and no visible file.
@@ -133,7 +132,7 @@ func (e *Engine) startRead(operation plan.Operation) {
 // Storing those again would also read them back.
 func (e *Engine) isProbablyUnchanged(node *plan.Node) bool {
 	local, record := node.Local, node.Synced
-	if record == nil || local.Content != nil || local.Kind != localfs.KindFile || local.Inode == 0 || local.Signature != 0 || hasStoredSidecar(node) {
+	if record == nil || local.Content != nil || local.Kind != localfs.KindFile || local.Inode == 0 || local.Signature != 0 {
 		return false
 	}
 	recorded := record.StatSignature

@@ -227,7 +227,6 @@ func (e *Engine) observeGroup(location plan.Location) {
 		return
 	}
 	e.remote.isObserved[location] = true
-	e.markDatabase(location)
 	slot, names := location.GetSlot(), appendSourceNames(nil, location.Name)
 	// A node can be in the slot on another side only.
 	group := slices.DeleteFunc(e.trees.ListGroup(slot), func(node *plan.Node) bool {
@@ -309,7 +308,6 @@ func (e *Engine) convertEntry(parent *plan.Node, entry *namespace.MirrorEntry) *
 	if remote.Seen = string(entry.Seen); len(entry.Members) > 1 {
 		remote.Members = entry.Members
 	}
-	remote.Sidecar = e.findStoredSidecar(parent, &entry.Entry)
 	remote.IsMergePending = entry.HasOtherVersions && e.options.IsMergePending != nil && slices.ContainsFunc(entry.Members, e.isMergePending)
 	// Claims that arrive out of order cause conflict copies and orphans that soon disappear.
 	if entry.IsConflict {

@@ -22,8 +22,6 @@ type publication struct {
 	location plan.Location
 	// ancestry is that of the version which an edit creates.
 	ancestry state.Ancestry
-	// keepsRecordedLocation marks the image of a database, which is published before a local move of it.
-	keepsRecordedLocation bool
 }
 
 // publishChanges commits the deletes apart, because all of one review share a write time. Restore then sees them as one command.
@@ -128,7 +126,6 @@ func (r *round) buildPublication(planned *task, isPublished func(blob.Ref) bool)
 			p.change.Source, p.change.Base = r.getRemotePath(node.Remote.Location), namespace.Base{Claim: node.Remote.Claim, Permanode: node.Remote.Permanode}
 		}
 	case plan.KindPublishContent:
-		p.keepsRecordedLocation = hasStoredSidecar(node)
 		r.setEditBase(p)
 	default:
 		if node.IsDirectory {
@@ -260,9 +257,6 @@ func (r *round) buildPublishedRecord(p *publication, entry *namespace.Entry) (re
 	if p.Kind != plan.KindPublishMove {
 		record = node.BuildRecord(r.convertVersion(entry))
 		record.Ancestry = p.ancestry
-		if p.keepsRecordedLocation {
-			record.Parent, record.Name, record.LocalName = node.Synced.Parent, node.Synced.Name, node.Synced.LocalName
-		}
 	} else if record = node.BuildMovedRecord(node.Local.Location, node.Local.LocalName); entry.Content == record.Content {
 		record.Version = r.convertVersion(entry)
 	}

@@ -180,7 +180,7 @@ func (r *round) planNode(planned *plan.Node) {
 	case operation.Kind == plan.KindFetch:
 		wait := &operation.Wait
 		wait.Cause, wait.Reason = plan.CauseIncomplete, "waiting for its content"
-		if err := r.requestContent(node.Remote); err != nil {
+		if err := r.options.Project.RequestContent(node.Remote.Version); err != nil {
 			wait = r.classifyError(err, 0)
 		}
 		r.scheduler.setWait(node, wait)
@@ -200,7 +200,6 @@ func (r *round) awaitJob(operation plan.Operation) bool {
 		key.signature = node.Local.StatSignature
 	case plan.KindInstall:
 		key.parent, key.value, activity = node.GetLocation().Parent, node.Remote.Content, "being written to the disk"
-		key.sidecar = node.Remote.Sidecar.Content
 	}
 	if max(key.signature.Size, key.value.Root.Size) <= r.options.MaxInlineSize {
 		r.discardJob(node)

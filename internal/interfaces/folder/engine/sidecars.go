@@ -7,8 +7,6 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/leaf"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/localfs"
 	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/plan"
-	"github.com/permanode-mesh/pmesh/internal/interfaces/folder/state"
-	"github.com/permanode-mesh/pmesh/internal/model/bundleview"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/sqlitefile"
@@ -78,31 +76,6 @@ func (o *localObserver) discardForeignSidecars(at leaf.Location, occupant, node 
 	return err
 }
 
-// findStoredSidecar returns the log or journal that belongs to the version of a database, or the zero version. Content
-// that has not arrived counts as matching, so that the database is not written before it.
-func (e *Engine) findStoredSidecar(parent *plan.Node, database *namespace.Entry) state.Version {
-	if e.options.Units == nil || !e.mayHaveStoredSidecar(getRealPath(database), database.Content) {
-		return state.Version{}
-	}
-	names := []string{database.RealName + sqlitefile.SuffixJournal, database.RealName + sqlitefile.SuffixWAL}
-	for _, entry := range e.remote.mirror.ListChildren(slashpath.GetParent(database.Path), names) {
-		if e.isRecorded(plan.Location{Parent: parent, Name: entry.Name}) && (!e.isStoredSidecar(&entry.Entry) || !e.options.Units.IsStoredDatabase(database.Content)) {
-			continue // The disk has two ordinary files, whose content may have been evicted.
-		}
-		if e.options.Units.MayFormImage(database.Content, entry.Content) && bundleview.GetPairing(e.remote.mirror, database, &entry.Entry) == bundleview.PairingCurrent {
-			return e.convertVersion(&entry.Entry)
-		}
-	}
-	return state.Version{}
-}
-
-func getRealPath(entry *namespace.Entry) string {
-	if !entry.IsConflict {
-		return entry.Path
-	}
-	return slashpath.Join(slashpath.GetParent(entry.Path), entry.RealName)
-}
-
 // mayHaveStoredSidecar saves most lookups for the many files, such as frames, that merely have the size of a database.
 func (e *Engine) mayHaveStoredSidecar(projectPath string, value claim.Content) bool {
 	parentPath, name := slashpath.Split(projectPath)
@@ -114,25 +87,8 @@ func isSidecarName(name string) bool {
 	return hasSuffix
 }
 
-func hasStoredSidecar(node *plan.Node) bool {
-	return node.Remote != nil && node.Remote.Sidecar != state.Version{}
-}
-
-// markDatabase schedules the database, if there is one, whose sidecar file would be at a location that has changed.
-func (e *Engine) markDatabase(sidecar plan.Location) {
-	name, hasSuffix := sqlitefile.CutSuffix(sidecar.Name)
-	if !hasSuffix {
-		return
-	}
-	location := plan.Location{Parent: sidecar.Parent, Name: name}
-	e.scanner.markRemote(location)
-	if node := e.trees.FindInGroup(location, hasStoredSidecar); node != nil {
-		e.scheduler.enqueueNode(node)
-	}
-}
-
 // deleteStoredSidecars deletes the sidecar files beside each database that publications have replaced or
-// deleted. Together with the new version, they would corrupt a copy that "pmesh get" writes.
+// deleted. They have no link to the new version, and would make its reads fail.
 func (r *round) deleteStoredSidecars(publications []*publication) error {
 	var deletes []namespace.Change
 	for _, p := range publications {
@@ -140,15 +96,15 @@ func (r *round) deleteStoredSidecars(publications []*publication) error {
 			continue
 		}
 		parentPath, name := slashpath.Split(p.change.Path)
-		// The snapshot is from before p. A version that p has not superseded stays listed, and needs its sidecar files.
+		// The snapshot is from before p. A version that p has not superseded stays listed, and they may be its sidecar files.
 		if slices.ContainsFunc(r.remote.mirror.ListChildren(parentPath, []string{name}), func(listed namespace.MirrorEntry) bool {
-			return !listed.IsConflict && listed.Claim != p.change.Base.Claim
+			return listed.Claim != p.change.Base.Claim
 		}) {
 			continue
 		}
 		for _, suffix := range sqlitefile.ListSuffixes() {
 			for _, entry := range r.remote.mirror.ListChildren(parentPath, []string{name + suffix}) {
-				if r.isOutdatedSidecar(&entry.Entry, p) && !r.isSidecarOfConflictCopy(&entry.Entry, p) {
+				if r.isOutdatedSidecar(&entry.Entry, p) {
 					base := namespace.Base{Claim: entry.Claim, Permanode: entry.Permanode}
 					deletes = append(deletes, namespace.Change{Kind: namespace.ChangeDelete, Path: entry.Path, Parent: p.change.Parent, Base: base})
 				}
@@ -172,11 +128,4 @@ func (r *round) isOutdatedSidecar(entry *namespace.Entry, p *publication) bool {
 	}
 	parentPath, name := slashpath.Split(p.change.Path)
 	return len(r.remote.mirror.ListChildren(parentPath, []string{name})) > 0 && r.isSkippedSidecar(p.location.Parent, entry)
-}
-
-// isSidecarOfConflictCopy reports whether entry belongs to a conflict copy that p leaves listed.
-func (r *round) isSidecarOfConflictCopy(entry *namespace.Entry, p *publication) bool {
-	return slices.ContainsFunc(bundleview.ListPairedConflictCopies(r.remote.mirror, entry), func(database namespace.Entry) bool {
-		return database.Claim != p.change.Base.Claim && r.options.Units.MayFormImage(database.Content, entry.Content)
-	})
 }

@@ -23,7 +23,6 @@ type Units interface {
 	HasBundleName(path string) bool
 	IsStoredSidecar(name string, value claim.Content, findSibling func(name string) claim.Content) bool
 	IsStoredDatabase(value claim.Content) bool
-	MayFormImage(database, sidecar claim.Content) bool
 	IsBundleCopy(ctx context.Context, path string, local claim.Content, stored namespace.Version) bool
 	IsStoredImage(image, database, sidecar claim.Content) bool
 	ListFiles(value claim.Content) bundle.Manifest
@@ -38,14 +37,6 @@ type Units interface {
 
 func (e *Engine) hasBundleName(name string) bool {
 	return e.options.Units != nil && e.options.Units.HasBundleName(name)
-}
-
-func (e *Engine) requestContent(remote *plan.Remote) error {
-	err := e.options.Project.RequestContent(remote.Version)
-	if err == nil && remote.Sidecar != (state.Version{}) {
-		err = e.options.Project.RequestContent(remote.Sidecar)
-	}
-	return err
 }
 
 // isBindingInBundle reports whether a listed bundle contains or is the directory at path.

@@ -28,8 +28,6 @@ type Location struct {
 	Record *state.Record
 	// Remote is the project's value at this name. It is zero if there is none.
 	Remote claim.Content
-	// Sidecar is the log or journal that the project stores with Remote, a database. It is zero if there is none.
-	Sidecar claim.Content
 	// IsDirectory reports that the record at this name, or else the project, has a plain directory.
 	IsDirectory bool
 	// WasBundle reports that a directory at this name is a bundle although Known is none, because the project once had one there.

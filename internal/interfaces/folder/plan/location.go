@@ -58,11 +58,6 @@ func (p *Planner) planLocalMove(node *Node) Operation {
 			return waitForNode(moved)
 		}
 		return record // The move would close a cycle with a remote one, which wins.
-	case remote.Sidecar.Content.Root.Size > 0 && HasEqualBytes(remote.Content, node.Synced.Content):
-		// The stored sidecar file does not move, so the image is first published at the old location.
-		if operation := p.planEdit(node); operation.Kind != KindPublishContent || !HasEqualBytes(operation.Content, remote.Content) {
-			return operation
-		}
 	}
 	return p.takeRemoteName(node, KindPublishMove)
 }

@@ -38,8 +38,6 @@ type Remote struct {
 	state.Version
 	// Members are the permanodes that the entry merges. It is nil if there is only Permanode.
 	Members []blob.Ref
-	// Sidecar is the log or journal of a database, if the project stores that as a file. The disk gets the two as one.
-	Sidecar state.Version
 	// IsProvisional marks an entry that a claim which has not arrived may remove or move.
 	IsProvisional bool
 	// IsMergePending marks a version that may be about to merge with the file's other versions.
@@ -53,7 +51,7 @@ func (r *Remote) HasMember(permanode blob.Ref) bool {
 
 // Equal compares all fields.
 func (r *Remote) Equal(other *Remote) bool {
-	return r.Location == other.Location && r.Version == other.Version && slices.Equal(r.Members, other.Members) && r.Sidecar == other.Sidecar &&
+	return r.Location == other.Location && r.Version == other.Version && slices.Equal(r.Members, other.Members) &&
 		r.IsProvisional == other.IsProvisional && r.IsMergePending == other.IsMergePending
 }
 
@@ -233,14 +231,6 @@ func (n *Node) HasLocalChange() bool {
 	return n.Local.Location != n.GetSyncedLocation() || (!n.IsDirectory && (n.Local.StatSignature != n.Synced.StatSignature || n.Local.Content == nil))
 }
 
-// IsOutdated reports whether the local leaf of a node with all three sides lacks a part of its remote value, although
-// it has the recorded one. A database that was written without its sidecar file still has its own mtime.
-func (n *Node) IsOutdated() bool {
-	local, sidecar := n.Local, n.Remote.Sidecar.Content.Root
-	return local.IsOutdated || (sidecar.Size > 0 && sidecar.Ref != n.Synced.AppliedSidecar && local.Signature == 0 &&
-		(!n.Synced.AppliedSidecar.IsZero() || HasModTime(local.StatSignature, n.Remote.Content.ModTime)))
-}
-
 // GetKnownContent returns the synced value, or else the remote one.
 func (n *Node) GetKnownContent() claim.Content {
 	switch {
@@ -263,7 +253,6 @@ func (n *Node) BuildRecord(version state.Version) *state.Record {
 		record.Ancestry = n.Synced.Ancestry
 	}
 	if n.Synced != nil && HasEqualBytes(n.Synced.Content, version.Content) {
-		record.AppliedSidecar = n.Synced.AppliedSidecar
 		// A program that has written the same bytes as a new file has them in memory.
 		if local.Inode == n.Synced.StatSignature.Inode {
 			record.Loaded = n.Synced.Loaded

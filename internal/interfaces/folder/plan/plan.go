@@ -137,7 +137,7 @@ func (p *Planner) IsSynced(node *Node) bool {
 	if node.IsDirectory {
 		return !isReplacedDirectory(node)
 	}
-	return HasEqualBytes(*local.Content, synced.Content) && !node.IsOutdated() && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
+	return HasEqualBytes(*local.Content, synced.Content) && !local.IsOutdated && (node.IsStored || !p.Store.NeedsRepair(synced.Version))
 }
 
 // hasRemoteVersion reports whether the record of node describes its remote entry. A directory keeps its own
@@ -192,14 +192,10 @@ func (p *Planner) planIncoming(node *Node) Operation {
 	if node.IsDirectory {
 		return p.takeLocalName(node, KindCreateDirectory)
 	}
-	if !p.isComplete(node.Remote) {
+	if !p.Store.IsComplete(node.Remote.Content.Root) {
 		return Operation{Kind: KindFetch}
 	}
 	return p.takeLocalName(node, KindInstall)
-}
-
-func (p *Planner) isComplete(remote *Remote) bool {
-	return p.Store.IsComplete(remote.Content.Root) && (remote.Sidecar.Content.Root.Size == 0 || p.Store.IsComplete(remote.Sidecar.Content.Root))
 }
 
 // planUnrecorded handles a local entry without a record.
@@ -212,7 +208,7 @@ func (p *Planner) planUnrecorded(node *Node) Operation {
 		return waitForNode(node)
 	case local.HasOnlyIgnoredFiles && remote == nil:
 		return newNotice("not synced: all files of the bundle are ignored")
-	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle() && !p.isComplete(remote):
+	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle() && !p.Store.IsComplete(remote.Content.Root):
 		return Operation{Kind: KindFetch}
 	case local.HasOnlyIgnoredFiles && remote.Content.IsBundle():
 		return Operation{Kind: KindInstall}

@@ -35,7 +35,7 @@ func (p *Planner) planValue(node *Node) Operation {
 		return p.planEdit(node)
 	case local.StatSignature != synced.StatSignature:
 		return p.planMetadataEdit(node, isRemoteEqual)
-	case !isRemoteEqual || node.IsOutdated():
+	case !isRemoteEqual || node.Local.IsOutdated:
 		return p.planReplacement(node)
 	case IsLostEditOfOtherFile(node, p.Store):
 		return p.planLostVersion(node)
@@ -181,11 +181,6 @@ func (p *Planner) planMetadataEdit(node *Node, isRemoteEqual bool) Operation {
 		return newRecord(node.BuildRecord(node.Remote.Version))
 	case !hasNewMode && !p.IsReconciled:
 		return waitForReconciliation("its new mtime waits for a connection, so that it cannot conflict with an edit")
-	case node.Remote.Sidecar.Content.Root.Size > 0:
-		// The new version replaces the stored sidecar file, so it needs the root of the image.
-		if operation := p.requireStableContent(node); operation.Kind != KindNone {
-			return operation
-		}
 	}
 	return p.CheckPublishable(node, Operation{Kind: KindPublishContent, Content: value})
 }
@@ -207,7 +202,7 @@ func (p *Planner) planReplacement(node *Node) Operation {
 		return p.planLostVersion(node)
 	case remote != nil && remote.IsMergePending:
 		return newWait(Wait{Cause: CauseIncomplete, Reason: "kept while concurrent edits are being merged"})
-	case remote != nil && !p.isComplete(remote):
+	case remote != nil && !p.Store.IsComplete(remote.Content.Root):
 		return Operation{Kind: KindFetch}
 	case !node.IsStored && (node.Local.Inode == 0 || (!p.Store.IsComplete(synced.Content.Root) && !p.Store.IsErased(synced.Version))):
 		// The stat signature may hide a change, or the file may be the last copy of an evicted version.

@@ -83,8 +83,6 @@ type Record struct {
 	Doubt      Doubt
 	// Intended is the version that the folder was about to write over this one, or nil.
 	Intended *Version
-	// AppliedSidecar is the root of the stored log or journal with which the folder has written the database, or zero.
-	AppliedSidecar blob.Ref
 	// Loaded is set if the folder has written this version over one that a program may still have in memory.
 	Loaded *Loaded
 }
@@ -108,13 +106,10 @@ func (r *Record) DescendsFrom(version Version) bool {
 	return !r.Ancestry.Base.IsZero() && (version.Claim == r.Ancestry.Base || (version.IsOwn && version.Timestamp > r.Ancestry.Timestamp && version.Timestamp < r.Timestamp))
 }
 
-// SetVersion also drops the ancestry and the sidecar file if they are those of another version.
+// SetVersion also drops the ancestry if it is that of another version.
 func (r *Record) SetVersion(version Version) {
 	if version.Claim != r.Claim {
 		r.Ancestry = Ancestry{}
-	}
-	if version.Content.Root != r.Content.Root {
-		r.AppliedSidecar = blob.Ref{}
 	}
 	r.Version = version
 }
@@ -221,10 +216,6 @@ func appendRecord(data []byte, record *Record) []byte {
 		data[flagsIndex] |= recordHasFormerPath
 		data = codec.AppendBytes(data, record.FormerPath)
 	}
-	if !record.AppliedSidecar.IsZero() {
-		data[flagsIndex] |= recordHasSidecar
-		data = append(data, record.AppliedSidecar[:]...)
-	}
 	if record.Intended != nil {
 		data = appendVersion(data, record.Intended)
 	}
@@ -257,7 +248,7 @@ func readRecord(decoder *codec.Decoder, record *Record) {
 		record.FormerPath = string(decoder.ReadBytes())
 	}
 	if flags&recordHasSidecar != 0 {
-		record.AppliedSidecar = decoder.ReadRef()
+		decoder.ReadRef() // Format 3 recorded the stored log that the folder had applied.
 	}
 	if flags&recordHasIntended != 0 {
 		record.Intended = new(readVersion(decoder))

@@ -128,7 +128,12 @@ func (s *scan) hasOnlyEntries(expected map[string]localfs.StatSignature) bool {
 
 // IsStoredImage reports whether image has the bytes of database with sidecar applied. It is false if the store lacks one of the three.
 func (h *Handler) IsStoredImage(image, database, sidecar claim.Content) bool {
-	expected, err := sqlitefile.OpenImage(storedDirectory{store: h.trees, database: database.Root, sidecar: sidecar.Root}, "")
+	directory := sqlitefile.StoredDirectory{"": {StoredReader: h.trees.OpenPartialTree(database.Root)}}
+	defer directory.Close()
+	for _, suffix := range []string{sqlitefile.SuffixWAL, sqlitefile.SuffixJournal} { // Only the one that fits its header has an effect.
+		directory[suffix] = sqlitefile.StoredFile{StoredReader: h.trees.OpenPartialTree(sidecar.Root)}
+	}
+	expected, err := sqlitefile.OpenImage(directory, "")
 	if err != nil {
 		return false
 	}

@@ -94,11 +94,6 @@ func (h *Handler) IsStoredDatabase(value claim.Content) bool {
 	return bundleview.IsStoredDatabase(h.trees, value)
 }
 
-// MayFormImage is bundleview.MayFormImage.
-func (h *Handler) MayFormImage(database, sidecar claim.Content) bool {
-	return bundleview.MayFormImage(h.trees, database, sidecar)
-}
-
 // addSidecars returns the info of a file with the state of its log and its journal. Those are empty while
 // programs only read the database, which therefore changes no stat signature.
 func addSidecars(directory localfs.Directory, name string, info localfs.Info) localfs.Info {

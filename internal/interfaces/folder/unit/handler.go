@@ -126,9 +126,6 @@ func (h *Handler) Stage(ctx context.Context, at leaf.Location, temporaryName str
 	if value.IsBundle() {
 		return h.stageBundle(ctx, at, temporaryName, value, open)
 	}
-	if value == at.Remote && h.MayFormImage(value, at.Sidecar) {
-		return h.stageImage(ctx, at, temporaryName, value)
-	}
 	return h.files.Stage(ctx, at, temporaryName, value, open)
 }
 

@@ -3,8 +3,8 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/internal/interfaces/mount"
@@ -13,9 +13,8 @@ import (
 
 func TestReadOnlyMountRefusesTheLogOfAnotherVersion(t *testing.T) {
 	film, _ := startMount(t, startDriveWithOutdatedLog(t).Server, mount.Options{IsStreaming: true, Timeout: longTimeout})
-	var violation error
-	if _, err := os.ReadFile(film + "/takes.db-wal"); err == nil {
-		violation = errors.New("expected an error, actual the bytes of the outdated log")
-	}
-	testutil.ExpectFailure(t, violation)
+	_, err := os.ReadFile(film + "/takes.db-wal")
+	testutil.RequireErrorIs(t, syscall.EIO, err)
+	_, err = os.ReadFile(film + "/takes.db")
+	testutil.RequireNoError(t, err)
 }
