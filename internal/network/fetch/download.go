@@ -365,6 +365,9 @@ func (d *download) finishLocked(err error) {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
+	if isLiveEdit := d.claimRef != (blob.Ref{}); isLiveEdit {
+		q.pusher.Decline(d.key.toPushKey())
+	}
 	d.setDiskFullLocked(false)
 	d.clearStallLocked()
 	d.getPool().releaseLocked()

@@ -106,14 +106,21 @@ func (q *Downloader) PrefetchClaim(arrival Arrival) (isSmallWriteExpected bool) 
 	isLive := arrival.IsLive && len(references) <= MaxLiveReferenceCount
 	var jobs []job
 	for _, reference := range references {
-		if arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode) {
-			continue
-		}
 		added := job{key: treeKey{arrival.Claim.Project, reference.Root}, priority: priorityCurrent, author: arrival.Claim.Author}
-		if isLive && q.blobs.isComplete(added.key) {
+		mayBePushed := isLive && !reference.IsMove
+		if arrival.IsFetched != nil && !arrival.IsFetched(reference.Permanode) {
+			if mayBePushed {
+				q.pusher.RecordSkippedEdit(added.key.toPushKey())
+			}
 			continue
 		}
-		if isLive && !reference.IsMove && q.classifyEdit(&added, arrival, reference) {
+		if isLive && q.blobs.isComplete(added.key) {
+			if mayBePushed {
+				q.pusher.Decline(added.key.toPushKey())
+			}
+			continue
+		}
+		if mayBePushed && q.classifyEdit(&added, arrival, reference) {
 			jobs = append(jobs, added)
 		} else if isSmall(reference.Root.Size) {
 			added.likelyHolders = []claim.DeviceID{arrival.Sender.Remote()}
@@ -163,7 +170,11 @@ func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
 	previous := edits[file]
 	if previous != nil && previous != d && slices.Contains(superseded, previous.claimRef) {
 		previous.isReplaced = true
-		previous.demoteIfReplacedLocked()
+		if previous.isAwaitingPush && !previous.hasReader() && d.downloader.pusher.DeclineIfDelayed(previous.key.toPushKey()) {
+			previous.followPushLocked()
+		} else {
+			previous.demoteIfReplacedLocked()
+		}
 	}
 	if d.isReplaced = false; d.permanode == (blob.Ref{}) || d.permanode == edit.permanode {
 		d.permanode, d.claimRef, edits[file] = edit.permanode, edit.claimRef, d

@@ -3,6 +3,8 @@ package push
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -13,6 +15,8 @@ import (
 
 // Every message starts with its type and its project. docs/protocol.md has the layouts.
 const (
+	typeNotice    byte = 0x18
+	typeOverload  byte = 0x19
 	typeSubscribe byte = 0x1a
 	typeBlock     byte = 0x1b
 )
@@ -21,11 +25,15 @@ const (
 	// blockSize is the length of each block of a body but the last.
 	blockSize = 16 << 10
 	// maxHeaderSize bounds a message without its data.
-	maxHeaderSize = 2*blob.RefSize + 4*binary.MaxVarintLen64
+	maxHeaderSize = 2*blob.RefSize + 6*binary.MaxVarintLen64
+	// maxQueueTime keeps the differences of stamps from overflowing.
+	maxQueueTime = 100 * 365 * 24 * time.Hour
 )
 
 // IsMessage reports whether message belongs to this package.
-func IsMessage(message []byte) bool { return len(message) > 0 && message[0] >= typeSubscribe }
+func IsMessage(message []byte) bool {
+	return len(message) > 0 && message[0] >= typeNotice && message[0] <= typeBlock
+}
 
 // HandleMessage processes a message for which IsMessage holds. An error means that the remote violated the protocol.
 func (p *Pusher) HandleMessage(sender *Edge, message []byte) error {
@@ -38,6 +46,14 @@ func (p *Pusher) HandleMessage(sender *Edge, message []byte) error {
 	case typeBlock:
 		if received := readBlock(decoder); decoder.Finish() == nil {
 			p.handleBlock(sender, received)
+		}
+	case typeNotice:
+		if received := readNotice(decoder); decoder.Finish() == nil {
+			p.handleNotice(sender, received)
+		}
+	case typeOverload:
+		if project := claim.ProjectID(decoder.ReadRef()); decoder.Finish() == nil {
+			p.handleOverload(sender, project)
 		}
 	default:
 		return fmt.Errorf("unknown message type %#x", messageType)
@@ -63,26 +79,77 @@ func readSubscription(decoder *codec.Decoder) subscription {
 	return subscription{project: claim.ProjectID(decoder.ReadRef()), isSubscribed: decoder.ReadBool()}
 }
 
+func startKeyMessage(messageType byte, key Key, dataSize int) []byte {
+	return tree.AppendRoot(startMessage(messageType, key.Project, dataSize), key.Root)
+}
+
+func readKey(decoder *codec.Decoder) Key {
+	return Key{Project: claim.ProjectID(decoder.ReadRef()), Root: tree.ReadRoot(decoder)}
+}
+
+// stamp describes the sender's queue when a block entered it.
+type stamp struct {
+	// queueTime is the sender's monotonic clock.
+	queueTime time.Duration
+	// backlogBytes includes the block itself.
+	backlogBytes int
+}
+
 // block is one piece of a body. One without data announces the push.
 type block struct {
 	key             Key
 	bodySize, index int
+	stamp           stamp
 	data            []byte
 }
 
 func (b block) encode() []byte {
-	message := tree.AppendRoot(startMessage(typeBlock, b.key.Project, len(b.data)), b.key.Root)
-	message = binary.AppendUvarint(binary.AppendUvarint(message, uint64(b.bodySize)), uint64(b.index))
+	message := startKeyMessage(typeBlock, b.key, len(b.data))
+	for _, value := range [...]int64{int64(b.bodySize), int64(b.index), b.stamp.queueTime.Milliseconds(), int64(b.stamp.backlogBytes)} {
+		message = binary.AppendUvarint(message, uint64(value))
+	}
 	return append(message, b.data...)
 }
 
 func readBlock(decoder *codec.Decoder) block {
-	b := block{key: Key{Project: claim.ProjectID(decoder.ReadRef()), Root: tree.ReadRoot(decoder)}}
-	b.bodySize = int(decoder.ReadBounded(MaxBodySize))
+	b := block{key: readKey(decoder), bodySize: int(decoder.ReadBounded(MaxBodySize))}
 	b.index = int(decoder.ReadBounded(int64(b.bodySize / blockSize)))
+	b.stamp.queueTime = time.Duration(decoder.ReadBounded(maxQueueTime.Milliseconds())) * time.Millisecond
+	b.stamp.backlogBytes = int(decoder.ReadBounded(math.MaxInt32))
 	b.data = decoder.ReadFixed(decoder.Len())
 	if b.bodySize == 0 || (len(b.data) > 0 && len(b.data) != min(blockSize, b.bodySize-b.index*blockSize)) {
 		decoder.Fail("a pushed block has the wrong length")
 	}
 	return b
+}
+
+type noticeKind uint8
+
+const (
+	// noticeOffer says that the sender has the whole body, of value bytes.
+	noticeOffer noticeKind = iota
+	// noticeRequest answers an offer, and asks for the blocks from index value on.
+	noticeRequest
+	// noticeDecline asks for no further block.
+	noticeDecline
+)
+
+// notice is a control message about one push.
+type notice struct {
+	key   Key
+	kind  noticeKind
+	value int
+}
+
+func (n notice) encode() []byte {
+	return binary.AppendUvarint(append(startKeyMessage(typeNotice, n.key, 0), byte(n.kind)), uint64(n.value))
+}
+
+func readNotice(decoder *codec.Decoder) notice {
+	n := notice{key: readKey(decoder), kind: noticeKind(decoder.ReadBounded(int64(noticeDecline)))}
+	maxValues := [...]int64{noticeOffer: MaxBodySize, noticeRequest: MaxBodySize / blockSize, noticeDecline: 0}
+	if n.value = int(decoder.ReadBounded(maxValues[n.kind])); n.kind == noticeOffer && n.value == 0 {
+		decoder.Fail("an offered body is empty")
+	}
+	return n
 }

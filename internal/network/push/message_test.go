@@ -11,9 +11,11 @@ import (
 func FuzzDecodeMessages(f *testing.F) {
 	f.Add(block{bodySize: blockSize + 10, index: 1, data: make([]byte, 10)}.encode()[1:])
 	f.Add(subscription{isSubscribed: true}.encode()[1:])
+	f.Add(notice{kind: noticeOffer, value: MaxBodySize}.encode()[1:])
 	f.Fuzz(func(t *testing.T, expected []byte) {
 		for name, reencode := range map[string]func(*codec.Decoder) []byte{
 			"subscription": func(decoder *codec.Decoder) []byte { return readSubscription(decoder).encode() },
+			"notice":       func(decoder *codec.Decoder) []byte { return readNotice(decoder).encode() },
 			"block":        func(decoder *codec.Decoder) []byte { return readBlock(decoder).encode() },
 		} {
 			decoder := codec.NewDecoder(expected)

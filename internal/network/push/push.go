@@ -52,11 +52,11 @@ type Topology interface {
 type Options struct {
 	Self     claim.DeviceID
 	Topology Topology
-	// CheckAccess is asked for each sent and received block.
+	// CheckAccess is asked for each parent, and for each sent and received block and notice. It must not block.
 	CheckAccess catalog.AccessCheck
 	// RankBody orders the blocks of a body among the other content on a link.
 	RankBody func(startTime time.Time, bodySize int) transport.Priority
-	// OnChange is called without the mutex when the first and when the last block of a push has arrived.
+	// OnChange is called without the mutex when a push starts, and when it is complete or has ended.
 	OnChange func(Key)
 	Logger   *slog.Logger
 }

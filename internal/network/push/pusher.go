@@ -14,22 +14,13 @@ import (
 
 const (
 	// maxPushMemory bounds the bodies that are arriving or wait for their claim, and maxPushCount the remembered pushes.
-	maxPushMemory = 32 << 20
+	maxPushMemory = 24 << 20
 	maxPushCount  = 1 << 14
 	// pushLife is how long a push is remembered after its last block.
 	pushLife = 15 * time.Second
 	// An edge that is behind by maxEdgeBacklog bytes is skipped, or by twice that for a small body. The devices behind
 	// it then pull, which leaves out the versions that have been replaced.
 	maxEdgeBacklog = MaxBodySize + 1<<20
-	// A download waits for a push to be announced for pushDelay and the longest round trip to a neighbor, up to
-	// maxPushDelay. After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device.
-	pushDelay, maxPushDelay = 150 * time.Millisecond, 400 * time.Millisecond
-	nearbyPushDelay         = 5 * time.Millisecond
-	// A parent on the LAN has lanRepairTimeout to repair a failed push for its household.
-	lanRepairTimeout = 1500 * time.Millisecond
-	// A download waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
-	// The author's uplink or this device's downlink is the usual cause of such a pause, and pulling would add to it.
-	blockTimeout, maxBlockTimeout = time.Second, 10 * time.Second
 )
 
 // Pusher sends and forwards edits. It forwards each block at once, unverified, and stores nothing: the downloader takes
@@ -37,36 +28,57 @@ const (
 type Pusher struct {
 	options Options
 	group   *workqueue.Group
+	// startTime is the origin of the stamps of blocks.
+	startTime time.Time
 
 	receivedBytes, sentBytes atomic.Int64
 
-	// mutex guards the fields below and the mutable fields of every pushTree, edge and push.
+	// mutex guards the fields below and the mutable fields of every pushTree, Edge and push.
 	mutex     sync.Mutex
 	trees     map[claim.ProjectID]*pushTree
 	pushes    map[Key]*push
 	bodyBytes int
+	// retained has the pushes with a retainedBody, oldest first.
+	retained      []*push
+	retainedBytes int
+	avoidance     avoidance
 	// roundTrips holds those of all devices outside the LAN that have been neighbors.
 	roundTrips map[claim.DeviceID]time.Duration
 }
 
-// push is one body that passes this device. Further copies of it are ignored, which also ends any cycle of parents.
+// push is one body that passes this device. Further copies of it are declined, which also ends any cycle of parents.
 type push struct {
+	key  Key
+	tree *pushTree
+	// bodySize is 0 while the push has only been declined in advance.
+	bodySize int
 	// sender is nil for a local edit.
 	sender  *Edge
-	targets []*Edge
-	order   transport.Priority
-	// body is nil once it has been taken.
-	body                 []byte
+	targets []*target
+	// informed has each edge that has sent, was sent or was offered the body. offeredTo may still request it.
+	informed, offeredTo []*Edge
+	order               transport.Priority
+	// body is nil once it has been taken or declined. retainedBody is the same bytes while they are on offer.
+	body, retainedBody   []byte
 	hasBlock             []bool
 	missingBytes         int
+	isUnneeded           bool
 	startTime, blockTime time.Time
+}
+
+// target is an edge to which a push is sent.
+type target struct {
+	edge *Edge
+	// cancels has an entry for each block in the link's queue.
+	cancels map[int]func()
 }
 
 // New returns a pusher without trees.
 func New(options Options) *Pusher {
 	return &Pusher{
-		options: options, group: workqueue.NewGroup(),
+		options: options, group: workqueue.NewGroup(), startTime: time.Now(),
 		trees: map[claim.ProjectID]*pushTree{}, pushes: map[Key]*push{}, roundTrips: map[claim.DeviceID]time.Duration{},
+		avoidance: avoidance{expiries: map[claim.DeviceID]time.Time{}},
 	}
 }
 
@@ -78,45 +90,64 @@ func (p *Pusher) Stats() (receivedBytes, sentBytes int64) {
 	return p.receivedBytes.Load(), p.sentBytes.Load()
 }
 
+func (p *push) isStarted() bool { return p.bodySize > 0 }
+
+func (p *push) isArriving() bool { return p.missingBytes > 0 && p.body != nil }
+
+func (p *push) addInformedLocked(edge *Edge) {
+	if !slices.Contains(p.informed, edge) {
+		p.informed = append(p.informed, edge)
+	}
+}
+
+func (p *push) addTargetLocked(edge *Edge) *target {
+	added := &target{edge: edge, cancels: map[int]func(){}}
+	p.targets = append(p.targets, added)
+	p.addInformedLocked(edge)
+	return added
+}
+
+// removeTargetLocked drops the blocks that are queued for edge, and sends it no further ones.
+func (p *push) removeTargetLocked(edge *Edge) {
+	index := slices.IndexFunc(p.targets, func(next *target) bool { return next.edge == edge })
+	if index < 0 {
+		return
+	}
+	for _, cancel := range p.targets[index].cancels {
+		cancel()
+	}
+	clear(p.targets[index].cancels)
+	p.targets = slices.Delete(p.targets, index, index+1)
+}
+
+func (e *Edge) hasRoom(bodySize int) bool {
+	if bodySize <= content.SmallFileSize {
+		return e.unsentBytes+bodySize <= 2*maxEdgeBacklog
+	}
+	return e.unsentBytes+bodySize <= maxEdgeBacklog
+}
+
+func (p *Pusher) hasAccess(edge *Edge, project claim.ProjectID) bool {
+	return p.options.CheckAccess(edge.link.Remote(), project) == nil
+}
+
+func (p *Pusher) sendControlLocked(receiver *Edge, project claim.ProjectID, message []byte) {
+	if p.hasAccess(receiver, project) {
+		receiver.link.Send(transport.ClassControl, message)
+	}
+}
+
 // RecordLocalEdit reports whether any device would get a push.
 func (p *Pusher) RecordLocalEdit(project claim.ProjectID) (hasTargets bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t := p.getTreeLocked(project)
 	p.recordEditLocked(t)
-	return len(t.listTargetsLocked(nil, 0)) > 0
+	return len(p.listTargetsLocked(t, 0)) > 0
 }
 
-// Wait says how the download of an edit waits for a push that has not been announced. The zero value does not.
-type Wait struct {
-	// The download asks nobody for Delay, and then only Nearby, unless that is zero, until Timeout.
-	Delay, Timeout time.Duration
-	Nearby         claim.DeviceID
-}
-
-// RecordRemoteEdit follows the arrival of the claim of an edit from sender.
-func (p *Pusher) RecordRemoteEdit(project claim.ProjectID, sender Link) Wait {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	t := p.getTreeLocked(project)
-	if !t.isKeeper || p.recordEditLocked(t) || time.Since(t.activationTime) < treeBuildDuration || len(t.listTargetsLocked(nil, 0)) == 0 {
-		return Wait{}
-	}
-	if t.parent != nil && t.parent.link.IsLAN() { // It repairs a failed push for the household.
-		return Wait{Delay: pushDelay, Timeout: lanRepairTimeout, Nearby: t.parent.link.Remote()}
-	}
-	timeout := pushDelay
-	for _, other := range t.edges {
-		timeout = max(timeout, min(pushDelay+other.link.MinRoundTrip(), maxPushDelay))
-	}
-	if sender.IsSlow() {
-		return Wait{Delay: timeout, Timeout: timeout}
-	}
-	return Wait{Delay: nearbyPushDelay, Timeout: timeout, Nearby: sender.Remote()}
-}
-
-// listTargetsLocked returns the edges of the tree, the parent first, that have room for a body from sender.
-func (t *pushTree) listTargetsLocked(sender *Edge, bodySize int) (targets []*Edge) {
+// listTargetsLocked returns the edges of the tree, the parent first, that have access and room for a body.
+func (p *Pusher) listTargetsLocked(t *pushTree, bodySize int) (targets []*Edge) {
 	if t.parent != nil {
 		targets = append(targets, t.parent)
 	}
@@ -125,75 +156,116 @@ func (t *pushTree) listTargetsLocked(sender *Edge, bodySize int) (targets []*Edg
 			targets = append(targets, other)
 		}
 	}
-	limit := maxEdgeBacklog
-	if bodySize <= content.SmallFileSize {
-		limit *= 2
-	}
-	return slices.DeleteFunc(targets, func(target *Edge) bool { return target == sender || target.unsentBytes+bodySize > limit })
+	return slices.DeleteFunc(targets, func(next *Edge) bool { return !next.hasRoom(bodySize) || !p.hasAccess(next, t.project) })
 }
 
-// PushBody sends the body of a local edit, which has at most MaxBodySize bytes.
+// PushBody sends the body of a local edit, which has 1 to MaxBodySize bytes and must not change afterwards.
 func (p *Pusher) PushBody(key Key, body []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.pushes[key] != nil {
+	if known := p.pushes[key]; known != nil && known.isStarted() {
 		return
 	}
-	started := p.addPushLocked(p.getTreeLocked(key.Project), key, nil, len(body), false)
-	p.options.Logger.Debug("pushing an edit", "root", key.Root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", p.options.Topology.GetProfile(p.options.Self).UploadRate)
-	for index := 0; index*blockSize < len(body); index++ {
-		data := body[index*blockSize : min((index+1)*blockSize, len(body))]
-		p.forwardBlockLocked(started, block{key: key, bodySize: len(body), index: index, data: data})
-	}
+	started := p.startPushLocked(p.getTreeLocked(key.Project), key, nil, len(body), false)
+	uploadRate := p.options.Topology.GetProfile(p.options.Self).UploadRate
+	p.options.Logger.Debug("pushing an edit", "root", key.Root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", uploadRate)
+	p.sendBodyLocked(started, body, 0, started.targets)
+	p.retainBodyLocked(started, body)
 }
 
-// addPushLocked announces the push to each target at which its first block may be late.
-func (p *Pusher) addPushLocked(t *pushTree, key Key, sender *Edge, bodySize int, isAnnounced bool) *push {
-	now := time.Now()
-	added := &push{sender: sender, targets: t.listTargetsLocked(sender, bodySize), startTime: now, blockTime: now}
-	added.order = p.options.RankBody(now, bodySize)
-	for _, target := range added.targets {
-		if mayBeLate := isAnnounced || bodySize > blockSize || target.unsentBytes > 0; mayBeLate && p.options.CheckAccess(target.link.Remote(), key.Project) == nil {
-			target.link.Send(transport.ClassControl, block{key: key, bodySize: bodySize}.encode())
-		}
-	}
+// addPushLocked returns the new entry of a push that has not started.
+func (p *Pusher) addPushLocked(t *pushTree, key Key) *push {
+	added := &push{key: key, tree: t, blockTime: time.Now()}
 	p.pushes[key] = added
-	p.scheduleExpiryLocked(key, added)
+	p.scheduleExpiryLocked(added)
 	return added
 }
 
-func (p *Pusher) scheduleExpiryLocked(key Key, expiring *push) {
+// startPushLocked announces the push to each target at which its first block may be late.
+func (p *Pusher) startPushLocked(t *pushTree, key Key, sender *Edge, bodySize int, isAnnounced bool) *push {
+	started, now := p.pushes[key], time.Now()
+	if started == nil {
+		started = p.addPushLocked(t, key)
+	}
+	started.sender, started.bodySize, started.startTime, started.blockTime = sender, bodySize, now, now
+	started.order = p.options.RankBody(now, bodySize)
+	for _, edge := range p.listTargetsLocked(t, bodySize) {
+		if edge == sender {
+			continue
+		}
+		started.addTargetLocked(edge)
+		if mayBeLate := isAnnounced || bodySize > blockSize || edge.unsentBytes > 0; mayBeLate {
+			announcement := block{key: key, bodySize: bodySize, stamp: stamp{queueTime: now.Sub(p.startTime)}}
+			edge.link.Send(transport.ClassControl, announcement.encode())
+		}
+	}
+	return started
+}
+
+// startRemotePushLocked returns nil if this device takes no pushes of the project, or has no room for the body.
+func (p *Pusher) startRemotePushLocked(sender *Edge, key Key, bodySize int, isAnnounced bool) *push {
+	t := p.trees[key.Project]
+	if t == nil || !t.isReceivingLocked() || p.bodyBytes+bodySize > maxPushMemory || len(p.pushes) >= maxPushCount {
+		return nil
+	}
+	p.recordEditLocked(t)
+	started := p.startPushLocked(t, key, sender, bodySize, isAnnounced)
+	started.addInformedLocked(sender)
+	started.body, started.missingBytes = make([]byte, bodySize), bodySize
+	started.hasBlock = make([]bool, (bodySize+blockSize-1)/blockSize)
+	p.bodyBytes += bodySize
+	return started
+}
+
+func (p *Pusher) scheduleExpiryLocked(expiring *push) {
 	p.group.RunAfter(max(pushLife-time.Since(expiring.blockTime), time.Second), func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if time.Since(expiring.blockTime) < pushLife || expiring.getTimeout() > 0 {
-			p.scheduleExpiryLocked(key, expiring)
+			p.scheduleExpiryLocked(expiring)
 			return
 		}
-		p.bodyBytes -= len(expiring.body)
-		delete(p.pushes, key)
+		p.releaseBodyLocked(expiring)
+		p.trimRetainedLocked()
+		delete(p.pushes, expiring.key)
 	})
 }
 
-func (p *Pusher) forwardBlockLocked(forwarded *push, sent block) {
-	byteCount := len(sent.data)
-	for _, target := range forwarded.targets {
-		if p.options.CheckAccess(target.link.Remote(), sent.key.Project) != nil {
+func (p *Pusher) releaseBodyLocked(current *push) (body []byte) {
+	body, current.body = current.body, nil
+	p.bodyBytes -= len(body)
+	return body
+}
+
+func (p *Pusher) sendBodyLocked(sent *push, body []byte, firstIndex int, targets []*target) {
+	for index := firstIndex; index*blockSize < len(body); index++ {
+		p.sendBlockLocked(sent, index, body[index*blockSize:min((index+1)*blockSize, len(body))], targets)
+	}
+}
+
+func (p *Pusher) sendBlockLocked(sent *push, index int, data []byte, targets []*target) {
+	byteCount, queueTime := len(data), time.Since(p.startTime)
+	for _, next := range targets {
+		if !p.hasAccess(next.edge, sent.key.Project) {
 			continue
 		}
-		target.unsentBytes += byteCount
-		p.sentBytes.Add(int64(byteCount))
-		target.link.SendContent(sent.encode(), forwarded.order, func() {
+		next.edge.unsentBytes += byteCount
+		queued := block{key: sent.key, bodySize: sent.bodySize, index: index, stamp: stamp{queueTime, next.edge.unsentBytes}, data: data}
+		next.cancels[index] = next.edge.link.SendContent(queued.encode(), sent.order, func() {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			target.unsentBytes -= byteCount
+			next.edge.unsentBytes -= byteCount
+			if _, wasSent := next.cancels[index]; wasSent {
+				p.sentBytes.Add(int64(byteCount))
+			}
+			delete(next.cancels, index)
 		})
 	}
 }
 
 func (p *Pusher) handleBlock(sender *Edge, received block) {
 	p.receivedBytes.Add(int64(len(received.data)))
-	if p.options.CheckAccess(sender.link.Remote(), received.key.Project) == nil && p.addBlock(sender, received) {
+	if p.hasAccess(sender, received.key.Project) && p.addBlock(sender, received) {
 		p.options.OnChange(received.key)
 	}
 }
@@ -202,78 +274,55 @@ func (p *Pusher) handleBlock(sender *Edge, received block) {
 func (p *Pusher) addBlock(sender *Edge, received block) (isFirstOrLast bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	t, current := p.trees[received.key.Project], p.pushes[received.key]
-	if isFirstOrLast = current == nil; isFirstOrLast {
-		if t == nil || !t.isKeeper || p.bodyBytes+received.bodySize > maxPushMemory || len(p.pushes) >= maxPushCount {
+	if t := p.trees[received.key.Project]; t != nil {
+		p.measureBlockLocked(t, sender, received.stamp)
+	}
+	current := p.pushes[received.key]
+	if isFirstOrLast = current == nil || !current.isStarted(); isFirstOrLast {
+		current = p.startRemotePushLocked(sender, received.key, received.bodySize, len(received.data) == 0)
+		if current == nil {
+			p.declineCopyLocked(sender, received)
 			return false
 		}
-		p.recordEditLocked(t)
-		current = p.addPushLocked(t, received.key, sender, received.bodySize, len(received.data) == 0)
-		current.body, current.missingBytes = make([]byte, received.bodySize), received.bodySize
-		current.hasBlock = make([]bool, received.bodySize/blockSize+1)
-		p.bodyBytes += received.bodySize
+		p.pruneLocked(current)
 	}
-	if current.sender != sender || len(current.body) != received.bodySize || current.hasBlock[received.index] {
-		return false
+	if current.sender != sender {
+		current.addInformedLocked(sender)
+		if len(received.data) == 0 && current.canMove(received.bodySize) && current.sender.isFailing() {
+			p.moveLocked(current, sender)
+		} else {
+			p.declineCopyLocked(sender, received)
+		}
 	}
-	if len(received.data) == 0 {
+	if len(received.data) == 0 || !current.isArriving() || current.bodySize != received.bodySize || current.hasBlock[received.index] {
 		return isFirstOrLast
 	}
-	p.forwardBlockLocked(current, received)
+	p.sendBlockLocked(current, received.index, received.data, current.targets)
 	copy(current.body[received.index*blockSize:], received.data)
 	current.hasBlock[received.index] = true
 	current.missingBytes, current.blockTime = current.missingBytes-len(received.data), time.Now()
 	sender.blockTime = current.blockTime
 	if current.missingBytes == 0 {
 		p.options.Logger.Debug("push arrived", "device", sender.link.Remote(), "root", received.key.Root.Ref, "bytes", received.bodySize, "duration", time.Since(current.startTime))
+		p.retainBodyLocked(current, current.body)
 	}
 	return isFirstOrLast || current.missingBytes == 0
 }
 
-// TakeBody returns the unverified body of a tree once, if all its blocks have arrived.
-func (p *Pusher) TakeBody(key Key) (body []byte) {
+// declineCopyLocked answers the announcement of a push that this device does not take from sender. Only a single block
+// on an idle edge has no announcement.
+func (p *Pusher) declineCopyLocked(sender *Edge, received block) {
+	if len(received.data) == 0 {
+		p.sendNoticeLocked(sender, notice{key: received.key, kind: noticeDecline})
+	}
+}
+
+// TakeBody returns the unverified body of a tree once, if all its blocks have arrived. The caller must not change it.
+func (p *Pusher) TakeBody(key Key) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.pushes[key]; current != nil && current.missingBytes == 0 {
-		body, current.body = current.body, nil
-		p.bodyBytes -= len(body)
+		return p.releaseBodyLocked(current)
 	}
-	return body
-}
-
-// GetProgress reports whether TakeBody would succeed, or else how long to wait for the next block of a tree.
-func (p *Pusher) GetProgress(key Key) (isComplete bool, timeout time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	current := p.pushes[key]
-	if current == nil || current.missingBytes == 0 {
-		return current != nil && current.body != nil, 0
-	}
-	return false, current.getTimeout()
-}
-
-// getTimeout returns how long to wait for the next block before another call. On a very slow link, one block takes many seconds.
-func (p *push) getTimeout() time.Duration {
-	if p.missingBytes == 0 || p.sender.isSilent() {
-		return 0
-	}
-	link := p.sender.link
-	timeout := blockTimeout - min(time.Since(p.blockTime), time.Since(link.LastReceived(transport.ClassEdit)))
-	if link.IsThrottled() {
-		timeout = max(timeout, blockTimeout)
-	}
-	if p.sender.blockTime.After(p.blockTime) {
-		timeout = min(timeout, maxBlockTimeout-time.Since(p.blockTime))
-	}
-	return min(timeout, heartbeatTimeout/2)
-}
-
-// GetBlockTime returns when a block of a tree last arrived, or the zero time.
-func (p *Pusher) GetBlockTime(key Key) (blockTime time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if current := p.pushes[key]; current != nil {
-		return current.blockTime
-	}
-	return blockTime
+	return nil
 }

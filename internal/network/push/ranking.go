@@ -60,6 +60,20 @@ func (h *household) getChildCount(householdCount int) int {
 
 func (h *household) isHub() bool { return h.uploadRate >= hubChildCount*ratePerChild }
 
+// candidate is a device that may be the parent.
+type candidate struct {
+	device claim.DeviceID
+	home   *household
+}
+
+// appendCandidates appends the first count keepers.
+func (h *household) appendCandidates(candidates []candidate, count int) []candidate {
+	for _, keeper := range h.keepers[:count] {
+		candidates = append(candidates, candidate{keeper.device, h})
+	}
+	return candidates
+}
+
 // viewpoint is what a device knows about its position among the others.
 type viewpoint struct {
 	self             claim.DeviceID
@@ -122,28 +136,33 @@ func (r ranking) findParentIndex(index, householdCount int) int {
 // listParents returns the devices that may be the parent of self, best first: the preferred keepers of its own
 // household, then those of its parent household, then those of the parent that it would have without that one, and so on.
 // All rank before self, so the parents form no cycle, and the first running keeper is the root. A device that keeps
-// nothing ranks last.
-func (r ranking) listParents(v viewpoint) (parents []claim.DeviceID, isKeeper bool) {
+// nothing prefers the root, from which its edits take the fewest hops.
+func (r ranking) listParents(v viewpoint) (parents []candidate, isKeeper bool) {
 	var preceding ranking
 	isHub := false
 	for _, home := range r {
 		position := slices.IndexFunc(home.keepers, func(keeper rankedKeeper) bool { return keeper.device == v.self })
 		if isKeeper = position >= 0; isKeeper {
-			parents, isHub = appendDevices(parents, home.keepers[:position]), home.isHub()
+			parents, isHub = home.appendCandidates(parents, position), home.isHub()
 			break
 		}
 		if slices.ContainsFunc(home.keepers, func(keeper rankedKeeper) bool { return v.isInOwnHousehold(keeper.device) }) {
-			parents = appendDevices(parents, home.keepers)
+			parents = home.appendCandidates(parents, len(home.keepers))
 		} else {
 			preceding = append(preceding, home)
 		}
 	}
 	for count := 0; len(preceding) > 0 && count < maxDialedParentCount; count++ {
-		index := preceding.avoidDetour(preceding.findParentIndex(len(preceding), len(r)), v, isHub)
-		parents, preceding = appendDevices(parents, preceding[index].keepers), slices.Delete(preceding, index, index+1)
+		index := 0
+		if isKeeper {
+			index = preceding.findParentIndex(len(preceding), len(r))
+		}
+		index = preceding.avoidDetour(index, v, isHub)
+		home := preceding[index]
+		parents, preceding = home.appendCandidates(parents, len(home.keepers)), slices.Delete(preceding, index, index+1)
 	}
 	for _, home := range preceding {
-		parents = appendDevices(parents, home.keepers)
+		parents = home.appendCandidates(parents, len(home.keepers))
 	}
 	return parents, isKeeper
 }

@@ -1,8 +1,8 @@
 package push
 
 import (
+	"cmp"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -29,10 +29,8 @@ const (
 	// A ranking is used for rankingLifePerDevice times its subscribers, within these bounds.
 	rankingLifePerDevice           = 10 * time.Millisecond
 	minRankingLife, maxRankingLife = 2 * time.Second, 30 * time.Second
-	// Each edit asks for heartbeats on the link to the parent, which last for over heartbeatDuration. Meanwhile the
-	// parent is skipped once it has been silent for heartbeatTimeout and a round trip.
-	heartbeatDuration = 25 * time.Second
-	heartbeatTimeout  = 600 * time.Millisecond
+	// A follower subscribes only at a parent on its LAN, or with an uplink of minLeafParentRate bytes a second.
+	minLeafParentRate = 4 * ratePerChild
 	// maxSubscriptionCount bounds the projects of one link.
 	maxSubscriptionCount = 1 << 16
 	// A long transfer links to all keepers if there are at most maxLinkedKeeperCount, and otherwise to
@@ -40,57 +38,19 @@ const (
 	maxLinkedKeeperCount, fastKeeperCount = 16, 4
 )
 
-// Edge is the pusher's state of one link.
-type Edge struct {
-	link     Link
-	openTime time.Time
-	// isChild has the projects whose edits the remote has subscribed to.
-	isChild     map[claim.ProjectID]bool
-	unsentBytes int
-	// blockTime is when a pushed block last arrived.
-	blockTime time.Time
-	// The link has had heartbeats since heartbeatStartTime, and they were last requested at heartbeatTime.
-	heartbeatStartTime, heartbeatTime time.Time
-}
-
-// NewEdge returns the state of a new link.
-func NewEdge(link Link) *Edge {
-	return &Edge{link: link, openTime: time.Now(), isChild: map[claim.ProjectID]bool{}}
-}
-
-func (e *Edge) isLoopback() bool { return !e.link.IsSlow() && !e.link.IsLAN() }
-
-func (e *Edge) requestHeartbeats() {
-	age := time.Since(e.heartbeatTime)
-	if age < LeaseInterval || e.isLoopback() || e.isSilent() {
-		return
-	}
-	if e.heartbeatTime = time.Now(); age >= heartbeatDuration {
-		e.heartbeatStartTime = e.heartbeatTime
-	}
-	e.link.KeepAlive()
-}
-
-// isSilent reports whether requested heartbeats have stopped, as they do when the remote sleeps.
-func (e *Edge) isSilent() bool {
-	lastHeard := e.link.LastHeard()
-	if lastHeard.Before(e.heartbeatStartTime) {
-		lastHeard = e.heartbeatStartTime
-	}
-	return lastHeard.Before(e.heartbeatTime.Add(heartbeatDuration)) && time.Since(lastHeard) > heartbeatTimeout+e.link.RoundTrip()
-}
-
 // pushTree is this device's place in the tree of one project. An edit crosses each of the tree's edges once, in either
 // direction, so it reaches all keepers from any author.
 type pushTree struct {
-	logger  *slog.Logger
 	project claim.ProjectID
 	edges   map[claim.DeviceID]*Edge
 	// parent is one of candidates, or nil.
 	parent     *Edge
-	candidates []claim.DeviceID
-	// isKeeper is false for a device that only sends its own edits to its parent. isSubscribed is what parent was told.
+	candidates []candidate
+	// isKeeper is false for a device that is no other's parent. isSubscribed is what parent was told.
 	isKeeper, isSubscribed bool
+	// fetchedEditCount is the number of edits whose content this device has fetched since it last skipped one.
+	fetchedEditCount int
+	isWatchScheduled bool
 	// transferPeers are the devices to which a long transfer links.
 	transferPeers    []claim.DeviceID
 	unmeasuredHubs   []claim.DeviceID
@@ -106,7 +66,7 @@ type pushTree struct {
 
 func (p *Pusher) getTreeLocked(project claim.ProjectID) *pushTree {
 	if p.trees[project] == nil {
-		p.trees[project] = &pushTree{logger: p.options.Logger, project: project, edges: map[claim.DeviceID]*Edge{}, dialedCount: 1}
+		p.trees[project] = &pushTree{project: project, edges: map[claim.DeviceID]*Edge{}, dialedCount: 1}
 	}
 	return p.trees[project]
 }
@@ -119,7 +79,7 @@ func (p *Pusher) AddEdge(project claim.ProjectID, added *Edge) {
 	if t.edges[added.link.Remote()] = added; added.link.IsSlow() {
 		p.roundTrips[added.link.Remote()] = added.link.MinRoundTrip()
 	}
-	t.selectParentLocked()
+	p.selectParentLocked(t)
 	p.scheduleUpdateLocked(t, min(time.Until(t.rankingExpiry), settleDuration))
 }
 
@@ -132,8 +92,7 @@ func (p *Pusher) RemoveEdge(project claim.ProjectID, removed *Edge) {
 		delete(t.edges, removed.link.Remote())
 	}
 	if t.parent == removed {
-		t.selectParentLocked()
-		p.scheduleUpdateLocked(t, 0)
+		p.replaceParentLocked(t)
 	}
 }
 
@@ -142,9 +101,12 @@ func (p *Pusher) handleSubscription(sender *Edge, project claim.ProjectID, isSub
 	defer p.mutex.Unlock()
 	if !isSubscribed {
 		delete(sender.isChild, project)
-	} else if sender.isChild[project] = true; len(sender.isChild) > maxSubscriptionCount {
+		return nil
+	}
+	if sender.isChild[project] = true; len(sender.isChild) > maxSubscriptionCount {
 		return fmt.Errorf("the remote subscribed to more than %d projects", maxSubscriptionCount)
 	}
+	p.offerRecentBodiesLocked(project, sender)
 	return nil
 }
 
@@ -158,32 +120,61 @@ func (p *Pusher) RefreshRanking(project claim.ProjectID) {
 	}
 }
 
-// findParentLocked returns the first candidate that has an edge and is not silent, or nil. It prefers a settled edge.
-func (t *pushTree) findParentLocked() (unsettled *Edge) {
-	for _, device := range t.candidates {
-		switch candidate := t.edges[device]; {
-		case candidate == nil || candidate.isSilent():
-		case candidate == t.parent || time.Since(candidate.openTime) >= settleDuration:
-			return candidate
-		case unsettled == nil:
-			unsettled = candidate
-		}
+// isReceivingLocked reports whether this device takes the pushes of the project.
+func (t *pushTree) isReceivingLocked() bool { return t.isKeeper || t.isSubscribed }
+
+// getUsableEdgeLocked returns the edge to device if that has access and is not silent, or nil.
+func (p *Pusher) getUsableEdgeLocked(t *pushTree, device claim.DeviceID) *Edge {
+	if edge := t.edges[device]; edge != nil && !edge.isSilent() && p.hasAccess(edge, t.project) {
+		return edge
 	}
-	return unsettled
+	return nil
 }
 
-func (t *pushTree) selectParentLocked() {
-	selected := t.findParentLocked()
-	if selected != nil && selected != t.parent {
-		remote := selected.link.Remote()
-		t.logger.Debug("selected a parent", "project", t.project, "device", remote, "preference", slices.Index(t.candidates, remote))
+// findParentLocked returns the first candidate with a usable edge, or nil. It prefers one that is not avoided, and
+// then one that is settled.
+func (p *Pusher) findParentLocked(t *pushTree) *Edge {
+	var unsettled, avoided *Edge
+	for _, next := range t.candidates {
+		switch edge := p.getUsableEdgeLocked(t, next.device); {
+		case edge == nil:
+		case p.avoidance.isAvoided(next.device):
+			avoided = cmp.Or(avoided, edge)
+		case edge == t.parent || time.Since(edge.openTime) >= settleDuration:
+			return edge
+		default:
+			unsettled = cmp.Or(unsettled, edge)
+		}
 	}
-	if t.isSubscribed && (selected != t.parent || !t.isKeeper) {
+	return cmp.Or(unsettled, avoided)
+}
+
+func (p *Pusher) selectParentLocked(t *pushTree) {
+	previous, selected := t.parent, p.findParentLocked(t)
+	needsEdits := selected != nil && (t.isKeeper || (t.fetchedEditCount >= minFetchedEditCount && p.hasRoomForLeaf(selected)))
+	if t.isSubscribed && (selected != previous || !needsEdits) {
 		t.sendSubscriptionLocked(false)
 	}
-	if t.parent = selected; selected != nil && t.isKeeper && !t.isSubscribed {
+	if t.parent = selected; needsEdits && !t.isSubscribed {
 		t.sendSubscriptionLocked(true)
 	}
+	if selected != nil && selected != previous {
+		remote := selected.link.Remote()
+		preference := slices.IndexFunc(t.candidates, func(next candidate) bool { return next.device == remote })
+		p.options.Logger.Debug("selected a parent", "project", t.project, "device", remote, "preference", preference)
+		p.offerRecentBodiesLocked(t.project, selected)
+	}
+}
+
+// hasRoomForLeaf reports whether parent can push to a follower, which the ranking does not count among its children.
+func (p *Pusher) hasRoomForLeaf(parent *Edge) bool {
+	return !parent.link.IsSlow() || p.options.Topology.GetProfile(parent.link.Remote()).UploadRate >= minLeafParentRate
+}
+
+// replaceParentLocked follows the failure of the parent. The standby takes over, and a further one is dialed.
+func (p *Pusher) replaceParentLocked(t *pushTree) {
+	p.selectParentLocked(t)
+	p.scheduleUpdateLocked(t, 0)
 }
 
 func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
@@ -191,21 +182,37 @@ func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
 	t.parent.link.Send(transport.ClassControl, subscription{t.project, isSubscribed}.encode())
 }
 
-// recordEditLocked keeps the tree in repair while its project has edits. It reports whether the parent was silent.
-func (p *Pusher) recordEditLocked(t *pushTree) (wasParentSilent bool) {
+// recordEditLocked keeps the tree in repair while its project has edits.
+func (p *Pusher) recordEditLocked(t *pushTree) {
 	if time.Since(t.activityTime) >= activeDuration {
 		t.activationTime = time.Now()
 		p.scheduleUpdateLocked(t, 0)
 	}
 	t.activityTime = time.Now()
-	if wasParentSilent = t.parent != nil && t.parent.isSilent(); wasParentSilent {
-		t.selectParentLocked()
-		p.scheduleUpdateLocked(t, 0)
+	p.watchParentLocked(t)
+}
+
+// watchParentLocked replaces a silent parent. It repeats that check until the parent is heard after the last edit, since
+// no further edit may follow one that the parent has swallowed.
+func (p *Pusher) watchParentLocked(t *pushTree) {
+	if t.parent != nil && t.parent.isSilent() {
+		p.replaceParentLocked(t)
 	}
-	if t.parent != nil {
-		t.parent.requestHeartbeats()
+	if t.parent == nil {
+		return
 	}
-	return wasParentSilent
+	t.parent.requestHeartbeats()
+	deadline := t.parent.getSilenceDeadline()
+	if t.isWatchScheduled || deadline.IsZero() || t.parent.link.LastHeard().After(t.activityTime.Add(t.parent.link.RoundTrip())) {
+		return
+	}
+	t.isWatchScheduled = true
+	p.group.RunAfter(time.Until(deadline), func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		t.isWatchScheduled = false
+		p.watchParentLocked(t)
+	})
 }
 
 func (p *Pusher) scheduleUpdateLocked(t *pushTree, delay time.Duration) {
@@ -225,14 +232,14 @@ func (p *Pusher) updateTree(t *pushTree) {
 	p.updateRanking(t)
 	p.mutex.Lock()
 	t.updateTime = time.Time{}
-	if t.selectParentLocked(); time.Since(t.activityTime) >= activeDuration {
+	if p.selectParentLocked(t); time.Since(t.activityTime) >= activeDuration {
 		t.dialedCount, t.measuredHubCount = 1, 0
 		p.mutex.Unlock()
 		return
 	}
-	neededCount := t.countNeededCandidatesLocked()
-	dialed, delay := t.candidates[:min(t.dialedCount, neededCount)], LeaseInterval
-	if t.dialedCount = max(1, min(2*t.dialedCount, neededCount)); len(dialed) < neededCount {
+	needed := p.listNeededCandidatesLocked(t)
+	dialed, delay := needed[:min(t.dialedCount, len(needed))], LeaseInterval
+	if t.dialedCount = max(1, min(2*t.dialedCount, len(needed))); len(dialed) < len(needed) {
 		delay = searchInterval
 	}
 	dialed = slices.Concat(dialed, t.takeHubsToMeasureLocked())
@@ -253,18 +260,29 @@ func (t *pushTree) takeHubsToMeasureLocked() (taken []claim.DeviceID) {
 	return taken
 }
 
-// countNeededCandidatesLocked returns the length of the prefix of candidates that has the parent and a standby, which
-// takes over without a dial. Devices on one machine need none.
-func (t *pushTree) countNeededCandidatesLocked() int {
-	limit, linkedCount := min(len(t.candidates), maxDialedParentCount), 0
-	for index, device := range t.candidates[:limit] {
-		if linked := t.edges[device]; linked != nil && !linked.isSilent() {
+// listNeededCandidatesLocked returns the parent, a standby that takes over without a dial, and the candidates that
+// would be better than either. The standby shares no remote household with the parent. Devices on one machine need none.
+func (p *Pusher) listNeededCandidatesLocked(t *pushTree) (needed []claim.DeviceID) {
+	var parentHome *household
+	linkedCount := 0
+	for _, next := range t.candidates {
+		isParent := t.parent != nil && next.device == t.parent.link.Remote()
+		isAvoided := p.avoidance.isAvoided(next.device)
+		if !isParent && (isAvoided || next.home == parentHome) {
+			continue
+		}
+		if needed = append(needed, next.device); len(needed) == maxDialedParentCount {
+			break
+		}
+		if linked := p.getUsableEdgeLocked(t, next.device); linked != nil && !isAvoided {
 			if linkedCount++; linkedCount == 2 || linked.isLoopback() {
-				return index + 1
+				break
+			} else if linked.link.IsSlow() {
+				parentHome = next.home
 			}
 		}
 	}
-	return limit
+	return needed
 }
 
 func (p *Pusher) updateRanking(t *pushTree) {
@@ -293,7 +311,7 @@ func (p *Pusher) updateRanking(t *pushTree) {
 	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
 	t.unmeasuredHubs = households.listUnmeasuredHubs(v)
 	t.rankingExpiry = time.Now().Add(min(max(time.Duration(len(subscribers))*rankingLifePerDevice, minRankingLife), maxRankingLife))
-	t.selectParentLocked()
+	p.selectParentLocked(t)
 }
 
 // selectTransferPeers returns the keepers that are worth a link during a long transfer. On the rings alone, a keeper

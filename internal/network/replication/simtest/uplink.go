@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
@@ -16,6 +17,8 @@ import (
 type Household struct {
 	profile transport.Profile
 	uplink  uplink
+	// uplinkRate and downlinkRate are the real rates, in bytes per second.
+	uplinkRate, downlinkRate atomic.Int64
 
 	mutex sync.Mutex
 	// downlinkIdleTime is when the blocks that are on their way have passed the downlink, less their latency.
@@ -43,7 +46,7 @@ func (h *Household) addBlock(byteCount int, startTime time.Time) time.Duration {
 	if h.downlinkIdleTime.Before(startTime) {
 		h.downlinkIdleTime = startTime
 	}
-	h.downlinkIdleTime = h.downlinkIdleTime.Add(time.Duration(byteCount) * time.Second / time.Duration(h.profile.UploadRate))
+	h.downlinkIdleTime = h.downlinkIdleTime.Add(time.Duration(byteCount) * time.Second / time.Duration(h.downlinkRate.Load()))
 	h.receivedBytes += int64(byteCount)
 	return max(time.Until(h.downlinkIdleTime), 0)
 }
@@ -71,6 +74,7 @@ func (m *Mesh) CreateHousehold(bytesPerSecond int, nodes ...*Node) *Household {
 	created := &Household{profile: transport.Profile{
 		Household: transport.HouseholdID(1 + slices.Index(m.Nodes, nodes[0])), UploadRate: int64(bytesPerSecond),
 	}}
+	created.SetRates(bytesPerSecond, bytesPerSecond)
 	for _, node := range nodes {
 		node.household.Store(created)
 		m.profiles.Store(node.ID, created.profile)
@@ -81,6 +85,12 @@ func (m *Mesh) CreateHousehold(bytesPerSecond int, nodes ...*Node) *Household {
 		}
 	}
 	return created
+}
+
+// SetRates changes the bytes per second that the link carries, but not the announced rate.
+func (h *Household) SetRates(uplinkRate, downlinkRate int) {
+	h.uplinkRate.Store(int64(uplinkRate))
+	h.downlinkRate.Store(int64(downlinkRate))
 }
 
 // SentBytes returns the size of the content that has left the household.
@@ -172,7 +182,7 @@ func (u *uplink) sendBlock(m *contentMessage) (isDone bool) {
 	conditions := m.link.local.mesh.getConditions(m.link.local, m.link.remote)
 	rate := conditions.BytesPerSecond
 	if home := m.link.findHousehold(); home != nil {
-		rate = int(home.profile.UploadRate)
+		rate = int(home.uplinkRate.Load())
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -1,0 +1,182 @@
+package push
+
+import (
+	"maps"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/model/claim"
+)
+
+// A forwarder that answers its heartbeats can still be short of processor time or bandwidth. Each block carries the time
+// at which it was queued, so its receiver measures the delay of that one hop, whatever happened upstream.
+const (
+	// A block is late if its hop took lateDelay, a round trip and rateShortfall times the expected time of the sender's
+	// backlog longer than the fastest block.
+	lateDelay     = 300 * time.Millisecond
+	rateShortfall = 3
+	// An edge is late once its late blocks span minLateDuration, which a single stall of either process does not cause.
+	// It is punctual again after lateMemory without one.
+	minLateDuration = 400 * time.Millisecond
+	lateMemory      = 3 * time.Second
+	// The fastest delay rises by one part in driftDivisor of the elapsed time, which covers the drift of two clocks.
+	driftDivisor = 5000
+	// The interval between two moves away from late parents doubles within these bounds, because the cause may be this
+	// device's own downlink. The parent's household is avoided for avoidanceFactor times that interval.
+	minMoveInterval, maxMoveInterval = 4 * time.Second, 4 * time.Minute
+	avoidanceFactor                  = 15
+)
+
+// delayMeter holds the delays of the blocks that arrive on one edge.
+type delayMeter struct {
+	// minOffset is the least difference between the local clock and the sender's stamps, as of sampleTime.
+	minOffset  time.Duration
+	sampleTime time.Time
+	// Late blocks have arrived from lateStartTime until lateTime, without a gap of lateMemory.
+	lateStartTime, lateTime time.Time
+}
+
+// addSample returns by how much offset exceeds the least one.
+func (m *delayMeter) addSample(offset time.Duration) time.Duration {
+	if m.sampleTime.IsZero() {
+		m.minOffset = offset
+	} else {
+		m.minOffset = min(offset, m.minOffset+time.Since(m.sampleTime)/driftDivisor)
+	}
+	m.sampleTime = time.Now()
+	return offset - m.minOffset
+}
+
+func (m *delayMeter) recordLateBlock() {
+	if time.Since(m.lateTime) > lateMemory {
+		m.lateStartTime = time.Now()
+	}
+	m.lateTime = time.Now()
+}
+
+func (m *delayMeter) isLate() bool {
+	return time.Since(m.lateTime) <= lateMemory && m.lateTime.Sub(m.lateStartTime) >= minLateDuration
+}
+
+// avoidance holds the forwarders that were late.
+type avoidance struct {
+	// expiries holds until when each device is a parent only if no other candidate is linked.
+	expiries map[claim.DeviceID]time.Time
+	// No further parent is left for moveInterval after moveTime.
+	moveTime     time.Time
+	moveInterval time.Duration
+	// noticeTime is when this device last told its children that it is overloaded.
+	noticeTime time.Time
+}
+
+func (a *avoidance) isAvoided(device claim.DeviceID) bool {
+	return time.Now().Before(a.expiries[device])
+}
+
+// measureBlockLocked leaves a late parent. If most edges are late, the cause is here, and the children leave instead.
+func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
+	if !sender.link.IsSlow() {
+		return
+	}
+	delay := sender.delays.addSample(time.Since(p.startTime) - received.queueTime)
+	if delay <= lateDelay || !p.isBlockLate(sender.link, delay, received.backlogBytes) {
+		return
+	}
+	if sender.delays.recordLateBlock(); !sender.delays.isLate() {
+		return
+	}
+	if t.areMostEdgesLateLocked() {
+		p.notifyOverloadLocked()
+	} else if sender == t.parent {
+		p.avoidParentLocked(t)
+	}
+}
+
+// isBlockLate is false while a rate is unknown, or while this device's own limit sets the pace.
+func (p *Pusher) isBlockLate(link Link, delay time.Duration, backlogBytes int) bool {
+	own, remote := p.options.Topology.GetProfile(p.options.Self), p.options.Topology.GetProfile(link.Remote())
+	rate := min(ratePerChild, max(own.UploadRate, own.DownloadRate), remote.UploadRate)
+	if rate == 0 || link.IsThrottled() {
+		return false
+	}
+	backlogTime := time.Duration(backlogBytes) * time.Second / time.Duration(rate)
+	return delay > lateDelay+link.MinRoundTrip()+rateShortfall*backlogTime
+}
+
+func (t *pushTree) areMostEdgesLateLocked() bool {
+	lateCount, punctualCount := 0, 0
+	for _, other := range t.edges {
+		if other.delays.isLate() {
+			lateCount++
+		} else if time.Since(other.delays.sampleTime) <= lateMemory && time.Since(other.delays.lateTime) > lateMemory {
+			punctualCount++
+		}
+	}
+	return lateCount > max(1, punctualCount)
+}
+
+func (p *Pusher) notifyOverloadLocked() {
+	if time.Since(p.avoidance.noticeTime) < minMoveInterval {
+		return
+	}
+	p.avoidance.noticeTime = time.Now()
+	p.options.Logger.Debug("pushes arrive late on most edges")
+	for _, t := range p.trees {
+		for _, child := range t.edges {
+			if child.isChild[t.project] && child.link.IsSlow() {
+				p.sendControlLocked(child, t.project, startMessage(typeOverload, t.project, 0))
+			}
+		}
+	}
+}
+
+func (p *Pusher) handleOverload(sender *Edge, project claim.ProjectID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if t := p.trees[project]; t != nil && t.parent == sender {
+		p.avoidParentLocked(t)
+	}
+}
+
+// avoidParentLocked moves all trees away from the household of the parent in t, unless t has no other candidate.
+func (p *Pusher) avoidParentLocked(t *pushTree) {
+	a, now := &p.avoidance, time.Now()
+	if now.Sub(a.moveTime) < a.moveInterval {
+		return
+	}
+	avoided, hasAlternative := t.listParentHouseholdLocked(a)
+	if !hasAlternative {
+		return
+	}
+	if now.Sub(a.moveTime) > avoidanceFactor*a.moveInterval+maxMoveInterval {
+		a.moveInterval = 0
+	}
+	a.moveTime, a.moveInterval = now, min(max(2*a.moveInterval, minMoveInterval), maxMoveInterval)
+	maps.DeleteFunc(a.expiries, func(_ claim.DeviceID, expiry time.Time) bool { return now.After(expiry) })
+	for _, device := range avoided {
+		a.expiries[device] = now.Add(avoidanceFactor * a.moveInterval)
+	}
+	p.options.Logger.Debug("leaving a late parent", "project", t.project, "device", t.parent.link.Remote())
+	for _, other := range p.trees {
+		if other.parent != nil && a.isAvoided(other.parent.link.Remote()) {
+			p.replaceParentLocked(other)
+		}
+	}
+}
+
+// listParentHouseholdLocked also reports whether a candidate outside that household is not avoided.
+func (t *pushTree) listParentHouseholdLocked(a *avoidance) (devices []claim.DeviceID, hasAlternative bool) {
+	var home *household
+	for _, next := range t.candidates {
+		if next.device == t.parent.link.Remote() {
+			home = next.home
+		}
+	}
+	for _, next := range t.candidates {
+		if next.home == home {
+			devices = append(devices, next.device)
+		} else {
+			hasAlternative = hasAlternative || !a.isAvoided(next.device)
+		}
+	}
+	return devices, hasAlternative
+}
