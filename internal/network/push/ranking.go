@@ -172,6 +172,9 @@ func (r ranking) listParents(v viewpoint) (parents []candidate, isKeeper bool) {
 func (r ranking) avoidDetour(index int, v viewpoint, isOwnHouseholdHub bool) int {
 	var nearer []int
 	nearest := v.getRoundTrip(r[index]) - minDetour
+	if nearest <= 0 {
+		return index
+	}
 	for other, home := range r {
 		switch roundTrip := v.getRoundTrip(home); {
 		case !home.isHub() || roundTrip == 0 || roundTrip > nearest+minDetour/2:

@@ -47,7 +47,7 @@ func (p *Pusher) offerRecentBodiesLocked(project claim.ProjectID, target *Edge) 
 }
 
 func (p *Pusher) offerBodyLocked(offered *push, target *Edge) {
-	if !slices.Contains(offered.informed, target) {
+	if !slices.Contains(offered.informed, target) && p.hasAccess(target, offered.key.Project) {
 		offered.informed, offered.offeredTo = append(offered.informed, target), append(offered.offeredTo, target)
 		p.sendNoticeLocked(target, notice{key: offered.key, kind: noticeOffer, value: offered.bodySize})
 	}

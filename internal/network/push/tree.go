@@ -15,7 +15,11 @@ import (
 const (
 	// For activeDuration after an edit, a device dials its preferred parent. Otherwise it uses the links that it has.
 	activeDuration = 10 * time.Minute
-	// During the first treeBuildDuration of that time, the tree may have gaps, so no download waits for a push.
+	// In a project of over maxPromptSubscriberCount subscribers, the dials are spread over dialDelayPerDevice for each, up
+	// to maxDialDelay, so that their handshakes do not slow the first edit.
+	maxPromptSubscriberCount         = 32
+	dialDelayPerDevice, maxDialDelay = 8 * time.Millisecond, 1800 * time.Millisecond
+	// Until treeBuildDuration after that, the tree may have gaps, so no download waits for a push from outside the LAN.
 	treeBuildDuration = time.Second
 	// A link is settled after settleDuration. Until then the remote may have just started, and lack a parent itself.
 	settleDuration = 3 * time.Second
@@ -26,9 +30,10 @@ const (
 	maxDialedParentCount = 16
 	// A device whose parent is far away also links briefly to up to maxMeasuredHubCount hubs, to learn their round trips.
 	maxMeasuredHubCount = 6
-	// A ranking is used for rankingLifePerDevice times its subscribers, within these bounds.
-	rankingLifePerDevice           = 10 * time.Millisecond
-	minRankingLife, maxRankingLife = 2 * time.Second, 30 * time.Second
+	// A ranking is used for rankingLifePerDevice times its subscribers, or idleRankingFactor times as long while the
+	// project has no edits, and at least for minRankingLife.
+	rankingLifePerDevice, minRankingLife = 10 * time.Millisecond, 2 * time.Second
+	idleRankingFactor                    = 10
 	// A follower subscribes only at a parent on its LAN, or with an uplink of minLeafParentRate bytes a second.
 	minLeafParentRate = 4 * ratePerChild
 	// maxSubscriptionCount bounds the projects of one link.
@@ -55,10 +60,12 @@ type pushTree struct {
 	transferPeers    []claim.DeviceID
 	unmeasuredHubs   []claim.DeviceID
 	measuredHubCount int
-	rankingExpiry    time.Time
-	// The project has had edits from activationTime until activityTime.
-	activationTime, activityTime time.Time
-	dialedCount                  int
+	// The ranking of subscriberCount devices was computed at rankingTime.
+	rankingTime     time.Time
+	subscriberCount int
+	// activityTime is that of the last edit, and the tree has no gaps from builtTime on.
+	activityTime, builtTime time.Time
+	dialedCount             int
 	// updateTime is zero while no update is scheduled.
 	updateTime  time.Time
 	updateTimer *time.Timer
@@ -80,7 +87,7 @@ func (p *Pusher) AddEdge(project claim.ProjectID, added *Edge) {
 		p.roundTrips[added.link.Remote()] = added.link.MinRoundTrip()
 	}
 	p.selectParentLocked(t)
-	p.scheduleUpdateLocked(t, min(time.Until(t.rankingExpiry), settleDuration))
+	p.scheduleUpdateLocked(t, min(time.Until(t.getRankingExpiry()), settleDuration))
 }
 
 // RemoveEdge undoes AddEdge.
@@ -115,9 +122,19 @@ func (p *Pusher) RefreshRanking(project claim.ProjectID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if t := p.trees[project]; t != nil {
-		t.rankingExpiry = time.Time{}
+		t.rankingTime = time.Time{}
 		p.scheduleUpdateLocked(t, 0)
 	}
+}
+
+func (t *pushTree) isActive() bool { return time.Since(t.activityTime) < activeDuration }
+
+func (t *pushTree) getRankingExpiry() time.Time {
+	life := time.Duration(t.subscriberCount) * rankingLifePerDevice
+	if !t.isActive() {
+		life *= idleRankingFactor
+	}
+	return t.rankingTime.Add(max(life, minRankingLife))
 }
 
 // isReceivingLocked reports whether this device takes the pushes of the project.
@@ -184,9 +201,14 @@ func (t *pushTree) sendSubscriptionLocked(isSubscribed bool) {
 
 // recordEditLocked keeps the tree in repair while its project has edits.
 func (p *Pusher) recordEditLocked(t *pushTree) {
-	if time.Since(t.activityTime) >= activeDuration {
-		t.activationTime = time.Now()
-		p.scheduleUpdateLocked(t, 0)
+	if !t.isActive() {
+		var delay, maxDelay time.Duration
+		if t.subscriberCount > maxPromptSubscriberCount {
+			maxDelay = min(time.Duration(t.subscriberCount)*dialDelayPerDevice, maxDialDelay)
+			delay = maxDelay - rand.N(maxDelay*5/6)
+		}
+		t.builtTime = time.Now().Add(maxDelay + treeBuildDuration)
+		p.scheduleUpdateLocked(t, delay)
 	}
 	t.activityTime = time.Now()
 	p.watchParentLocked(t)
@@ -232,7 +254,7 @@ func (p *Pusher) updateTree(t *pushTree) {
 	p.updateRanking(t)
 	p.mutex.Lock()
 	t.updateTime = time.Time{}
-	if p.selectParentLocked(t); time.Since(t.activityTime) >= activeDuration {
+	if p.selectParentLocked(t); !t.isActive() {
 		t.dialedCount, t.measuredHubCount = 1, 0
 		p.mutex.Unlock()
 		return
@@ -261,8 +283,11 @@ func (t *pushTree) takeHubsToMeasureLocked() (taken []claim.DeviceID) {
 }
 
 // listNeededCandidatesLocked returns the parent, a standby that takes over without a dial, and the candidates that
-// would be better than either. The standby shares no remote household with the parent. Devices on one machine need none.
+// would be better than either. The standby shares no remote household with the parent. Any parent on this machine is good enough.
 func (p *Pusher) listNeededCandidatesLocked(t *pushTree) (needed []claim.DeviceID) {
+	if t.parent != nil && t.parent.isLoopback() {
+		return []claim.DeviceID{t.parent.link.Remote()}
+	}
 	var parentHome *household
 	linkedCount := 0
 	for _, next := range t.candidates {
@@ -275,7 +300,7 @@ func (p *Pusher) listNeededCandidatesLocked(t *pushTree) (needed []claim.DeviceI
 			break
 		}
 		if linked := p.getUsableEdgeLocked(t, next.device); linked != nil && !isAvoided {
-			if linkedCount++; linkedCount == 2 || linked.isLoopback() {
+			if linkedCount++; linkedCount == 2 {
 				break
 			} else if linked.link.IsSlow() {
 				parentHome = next.home
@@ -287,7 +312,7 @@ func (p *Pusher) listNeededCandidatesLocked(t *pushTree) (needed []claim.DeviceI
 
 func (p *Pusher) updateRanking(t *pushTree) {
 	p.mutex.Lock()
-	if time.Now().Before(t.rankingExpiry) {
+	if time.Now().Before(t.getRankingExpiry()) {
 		p.mutex.Unlock()
 		return
 	}
@@ -310,7 +335,7 @@ func (p *Pusher) updateRanking(t *pushTree) {
 	defer p.mutex.Unlock()
 	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
 	t.unmeasuredHubs = households.listUnmeasuredHubs(v)
-	t.rankingExpiry = time.Now().Add(min(max(time.Duration(len(subscribers))*rankingLifePerDevice, minRankingLife), maxRankingLife))
+	t.rankingTime, t.subscriberCount = time.Now(), len(subscribers)
 	p.selectParentLocked(t)
 }
 

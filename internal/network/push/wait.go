@@ -9,9 +9,10 @@ import (
 
 const (
 	// A download waits for a push to be announced for pushDelay and the longest round trip to a neighbor, up to
-	// maxPushDelay. After nearbyPushDelay it already asks a sender of the claim that no uplink separates from this device.
-	pushDelay, maxPushDelay = 150 * time.Millisecond, 400 * time.Millisecond
-	nearbyPushDelay         = 5 * time.Millisecond
+	// maxPushDelay. It asks a sender of the claim that no uplink separates from this device already after nearbyPushDelay,
+	// or after gapDelay if the tree may not reach this device.
+	pushDelay, maxPushDelay   = 150 * time.Millisecond, 400 * time.Millisecond
+	nearbyPushDelay, gapDelay = 50 * time.Millisecond, time.Millisecond
 	// A parent on the LAN has lanRepairTimeout to repair a failed push for its household.
 	lanRepairTimeout = 1500 * time.Millisecond
 	// A download waits for each block for blockTimeout, or up to maxBlockTimeout while the sender delivers other edits.
@@ -41,8 +42,12 @@ func (p *Pusher) RecordRemoteEdit(project claim.ProjectID, sender Link) Wait {
 		return Wait{}
 	}
 	p.recordEditLocked(t)
-	if !wasReceiving || time.Since(t.activationTime) < treeBuildDuration || len(p.listTargetsLocked(t, 0)) == 0 {
+	mayHaveGap := time.Now().Before(t.builtTime) || len(p.listTargetsLocked(t, 0)) == 0
+	switch {
+	case !wasReceiving || (mayHaveGap && sender.IsSlow()):
 		return Wait{}
+	case mayHaveGap:
+		return Wait{Delay: gapDelay, Timeout: pushDelay, Nearby: sender.Remote()}
 	}
 	if t.parent != nil && t.parent.link.IsLAN() { // It repairs a failed push for the household.
 		return Wait{Delay: pushDelay, Timeout: lanRepairTimeout, Nearby: t.parent.link.Remote()}
