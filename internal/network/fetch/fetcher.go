@@ -93,7 +93,7 @@ type Fetcher struct {
 func New(options Options) *Fetcher {
 	shared := &environment{Options: options, group: workqueue.NewGroup(), blobs: newBlobStore(options.Store, options.Content)}
 	f := &Fetcher{}
-	f.Downloader = newDownloader(shared, newServer(shared), newPusher(options, func(key push.Key) { f.handlePushChange(key) }))
+	f.Downloader = newDownloader(shared, newServer(shared), newPusher(shared, func(key push.Key) { f.handlePushChange(key) }))
 	return f
 }
 

@@ -22,9 +22,11 @@ const (
 
 func (k treeKey) toPushKey() push.Key { return push.Key{Project: k.project, Root: k.root} }
 
-func newPusher(options Options, onChange func(push.Key)) *push.Pusher {
+func newPusher(shared *environment, onChange func(push.Key)) *push.Pusher {
+	options := shared.Options
 	return push.New(push.Options{
 		Self: options.Self, Topology: options.Topology, CheckAccess: options.CheckAccess, Logger: options.Logger, OnChange: onChange,
+		HasContent: func(key push.Key) bool { return shared.blobs.isComplete(treeKey{key.Project, key.Root}) },
 		RankBody: func(startTime time.Time, bodySize int) transport.Priority {
 			return newRank(priorityEdit, startTime, int64(bodySize)).toTransport(transport.ClassEdit, bodySize)
 		},

@@ -54,6 +54,8 @@ type Options struct {
 	Topology Topology
 	// CheckAccess is asked for each parent, and for each sent and received block and notice. It must not block.
 	CheckAccess catalog.AccessCheck
+	// HasContent reports whether an offered tree is stored already. It is called without the mutex.
+	HasContent func(Key) bool
 	// RankBody orders the blocks of a body among the other content on a link.
 	RankBody func(startTime time.Time, bodySize int) transport.Priority
 	// OnChange is called without the mutex when a push starts, and when it is complete or has ended.

@@ -79,7 +79,8 @@ func runFixture(t *testing.T, topology fixedTopology, test func(t *testing.T, f 
 		f := &fixture{link: recordingLink{remoteDevice, make(chan []byte, 1024)}}
 		f.Pusher = New(Options{
 			Self: localDevice, Topology: topology, Logger: slog.New(slog.DiscardHandler), OnChange: func(Key) {},
-			RankBody: func(time.Time, int) transport.Priority { return transport.Priority{} },
+			HasContent: func(Key) bool { return false },
+			RankBody:   func(time.Time, int) transport.Priority { return transport.Priority{} },
 			CheckAccess: func(claim.DeviceID, claim.ProjectID) error {
 				if f.isRefused.Load() {
 					return errors.ErrUnsupported

@@ -58,7 +58,10 @@ func (p *Pusher) sendNoticeLocked(target *Edge, sent notice) {
 }
 
 func (p *Pusher) handleNotice(sender *Edge, received notice) {
-	if p.hasAccess(sender, received.key.Project) && p.applyNotice(sender, received) {
+	if !p.hasAccess(sender, received.key.Project) || (received.kind == noticeOffer && p.options.HasContent(received.key)) {
+		return
+	}
+	if p.applyNotice(sender, received) {
 		p.options.OnChange(received.key)
 	}
 }

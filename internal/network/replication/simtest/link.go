@@ -233,6 +233,9 @@ func (l *link) LastHeard() (heardTime time.Time) {
 	if time.Since(l.keepAliveTime) < keepAliveDuration && l.ctx.Err() == nil && !l.remote.isAsleep.Load() {
 		return time.Now()
 	}
+	if endTime := l.keepAliveTime.Add(keepAliveDuration); endTime.After(heardTime) && l.ctx.Err() == nil && !l.remote.isAsleep.Load() {
+		heardTime = endTime
+	}
 	if l.pongTime.After(heardTime) && !l.pongTime.After(time.Now()) {
 		return l.pongTime
 	}
