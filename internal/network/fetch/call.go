@@ -53,7 +53,7 @@ type call struct {
 
 func (s *source) startCallLocked(h *holder, units []*unit) {
 	q, d, first := s.downloader, h.download, units[0]
-	current := d.getRank()
+	current := h.rank
 	c := &call{source: s, units: units, isBatch: first.isBatchable(), wasPresumed: h.isPresumed, write: d.newWriteRequest(), request: request{
 		project: d.key.project, priority: current.priority, slack: min(max(time.Until(current.deadline), 0), maxSlack),
 		watchID: h.watchID, partIndex: first.partIndex,
@@ -74,6 +74,7 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 	if c.isBatch {
 		s.batchCount++
 	}
+	s.isGranted = s.isGranted && first.partIndex == noPart
 	for _, requested := range units {
 		requested.call = c
 	}
@@ -322,7 +323,7 @@ func (c *call) recordRefusalLocked(refused *unit) {
 	switch {
 	case index >= 0 && d.holders[index].isPresumed:
 		d.startWatchesLocked()
-	case index >= 0 && (d.holders[index].isPaused || d.holders[index].takenParts.contains(refused.getExportIndex())) && c.request.priority != priorityRead:
+	case index >= 0 && d.holders[index].isWithholding(refused):
 	case len(c.units) > 1 || c.wasPresumed:
 		refused.moveCount++
 	default:

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// maxRarityScanCount bounds the units among which one request selects the rarest.
-	maxRarityScanCount = 64
+	// One request selects the rarest among up to maxRarityScanCount units of each of maxRarityTreeCount trees.
+	maxRarityScanCount, maxRarityTreeCount = 64, 32
 	// maxBatchCount bounds the open batches of a source, so that the files that arrive meanwhile share the next one.
 	maxBatchCount = 8
 	// An edit is left to another device on this LAN for maxEditLANWait, and any other tree until the LAN has delivered
@@ -24,17 +24,37 @@ func (s *source) dispatchLocked() {
 		switch {
 		case selected == nil:
 			s.queue.removeItem(first)
-		case !s.hasDownlinkRoomLocked(first.rank):
+		case selected.partIndex != noPart && s.isBusy(first.rank.priority), !s.hasDownlinkRoomLocked(first.rank):
 			return
 		case !selected.isBatchable():
+			if isMetered(s.link, first.rank.priority, selected.partIndex) && (s.isGranted || !s.outpacesDownlink()) {
+				first, selected = s.selectRarestLocked(first, selected)
+			}
 			s.startCallLocked(first, []*unit{selected})
-			s.queue.putItem(first, first.download.getRank())
+			first.markReadyLocked()
 		case s.batchCount < maxBatchCount || first.rank.priority.isUrgent():
 			s.startCallLocked(first, s.takeBatchLocked(first, selected))
 		default:
 			return
 		}
 	}
+}
+
+// selectRarestLocked returns the rarest unit among those of the first trees in the queue. A scarce uplink is
+// of most use with a part that no other has.
+func (s *source) selectRarestLocked(first *holder, selected *unit) (*holder, *unit) {
+	lowestCount := first.download.countCopies(selected)
+	for _, h := range slices.Clone(s.queue[1:min(len(s.queue), maxRarityTreeCount)]) {
+		if lowestCount <= 1 || h.rank.priority != first.rank.priority {
+			continue
+		}
+		if candidate := h.selectUnitLocked(); candidate != nil && candidate.partIndex != noPart {
+			if copyCount := h.download.countCopies(candidate); copyCount < lowestCount {
+				first, selected, lowestCount = h, candidate, copyCount
+			}
+		}
+	}
+	return first, selected
 }
 
 // isBatchable excludes a file that a batch has failed to deliver: its declared size may be wrong, which would
@@ -69,7 +89,12 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 	if d.isAwaitingPush || h.defersToLANLocked() {
 		return nil
 	}
-	lowestCount, scanCount, isRead := 0, 0, d.getPriority() == priorityRead
+	lowestCount, scanCount, completeCount, isRead := 0, 0, 0, d.getPriority() == priorityRead
+	for _, other := range d.holders {
+		if other.isComplete {
+			completeCount++
+		}
+	}
 	for _, pending := range d.units {
 		if pending.call != nil || pending.blocker != nil || !h.canSupply(pending) {
 			continue
@@ -78,7 +103,7 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		if selected == nil || copyCount < lowestCount {
 			selected, lowestCount = pending, copyCount
 		}
-		if scanCount++; isRead || copyCount <= 1 || scanCount == maxRarityScanCount {
+		if scanCount++; isRead || copyCount <= max(completeCount, 1) || scanCount == maxRarityScanCount {
 			break
 		}
 	}
@@ -91,6 +116,7 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		best = better
 	}
 	if best != h {
+		best.isPreferred = true
 		best.markReadyLocked()
 		return nil
 	}
@@ -115,21 +141,17 @@ func (h *holder) defersToLANLocked() bool {
 	return remaining > 0
 }
 
-// countCopies estimates how widespread a unit is. Complete holders count once together, since
-// they do not distinguish units.
+// countCopies estimates how widespread a unit is.
 func (d *download) countCopies(pending *unit) (copyCount int) {
-	completeCount := 0
 	for _, h := range d.holders {
 		if h.exportedParts.contains(pending.getExportIndex()) {
 			copyCount++
 		}
-		if h.isComplete {
-			completeCount = 1
-		} else if h.hasUnit(pending) {
+		if h.hasUnit(pending) {
 			copyCount++
 		}
 	}
-	return copyCount + completeCount
+	return copyCount
 }
 
 // sourceTier orders the holders of a unit. One is asked only if no lower tier has the unit.
@@ -177,6 +199,9 @@ func (h *holder) findBetterHolder(pending *unit) *holder {
 // unless a read waits or the direct source is slower.
 func (h *holder) isFasterThan(other *holder, pending *unit) bool {
 	current := h.download.getPriority()
+	if h.source.isBusy(current) && !other.source.isRelayed() {
+		return false
+	}
 	if h.source.isRelayed() != other.source.isRelayed() && current != priorityRead {
 		return other.source.isRelayed() && h.source.getRate() >= other.source.getRate()
 	}

@@ -66,6 +66,8 @@ type download struct {
 	// units holds the unfinished units of the last plan in order of preference.
 	units          []*unit
 	remainingBytes int64
+	// isShort is set while the last plan lacked, or a delta may need, at most maxEditSize bytes.
+	isShort bool
 	// usesLevels is set once a request for the whole tree has not completed it.
 	usesLevels bool
 	// announcedCount is the size of the last announcement of stored parts.
@@ -130,7 +132,7 @@ func (q *Downloader) trackJobLocked(added job) *download {
 	if d == nil {
 		d = &download{
 			job: added, downloader: q, project: q.getProjectLocked(added.key.project), startTime: time.Now(), done: make(chan struct{}),
-			remainingBytes: added.key.root.Size,
+			remainingBytes: added.key.root.Size, isShort: added.key.root.Size <= maxEditSize || added.base.Size > 0,
 		}
 		if q.downloads[added.key] = d; added.wasDropped {
 			d.retryCount = watchRepeatRetryCount
@@ -170,6 +172,9 @@ func (d *download) renewLocked(author claim.DeviceID) {
 // getPriority is that of the job, unless a reader or a deep tree above this one needs more.
 func (d *download) getPriority() priority {
 	result := d.priority
+	if result == priorityCurrent && d.isShort && d.getFileRoot() == d.key.root {
+		result = priorityDocument
+	}
 	if d.readerCount > 0 || d.nodeReaders != nil {
 		result = min(result, priorityRead)
 	}

@@ -10,7 +10,6 @@
 package fetch
 
 import (
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -179,9 +178,6 @@ func (s *Session) Close() {
 // HandleMessage processes a message whose first byte is at least MinMessageType. An error means
 // that the remote violated the protocol.
 func (s *Session) HandleMessage(message []byte) error {
-	if push.IsMessage(message) {
-		return s.fetcher.pusher.HandleMessage(s.edge, message)
-	}
 	decoder := codec.NewDecoder(message)
 	switch messageType, id := decoder.ReadUint8(), decoder.ReadUvarint(); messageType {
 	case typeRequestTree, typeRequestBlobs:
@@ -206,8 +202,14 @@ func (s *Session) HandleMessage(message []byte) error {
 	case typeOffer:
 		received := readOffer(decoder)
 		return runIfValid(decoder, func() error { s.source.handleOffer(id, received); return nil })
+	case typeBusy:
+		return runIfValid(decoder, func() error { s.source.handleBusy(id); return nil })
+	case typeGrant:
+		return runIfValid(decoder, func() error { s.source.handleGrant(); return nil })
+	case typeDecline:
+		return runIfValid(decoder, func() error { s.client.handleDecline(); return nil })
 	default:
-		return fmt.Errorf("unknown message type %#x", messageType)
+		return s.fetcher.pusher.HandleMessage(s.edge, message)
 	}
 }
 

@@ -30,8 +30,9 @@ type holder struct {
 
 	hasRoot, isComplete bool
 	parts               partSet
-	// A source that seeds the tree withholds takenParts, or all while isPaused. It has already sent exportedParts.
-	isPaused                  bool
+	// isPreferred is set once another holder has left a unit to this one.
+	isPreferred bool
+	// A source that seeds the tree withholds takenParts. It has already sent exportedParts.
 	takenParts, exportedParts partSet
 }
 
@@ -42,8 +43,7 @@ func (h *holder) hasUnit(pending *unit) bool {
 }
 
 func (h *holder) isWithholding(pending *unit) bool {
-	partIndex := pending.getExportIndex()
-	return partIndex != noPart && (h.isPaused || h.takenParts.contains(partIndex)) && h.download.getPriority() != priorityRead
+	return h.takenParts.contains(pending.getExportIndex()) && h.download.getPriority() != priorityRead
 }
 
 func (h *holder) canSupply(pending *unit) bool {
@@ -51,10 +51,16 @@ func (h *holder) canSupply(pending *unit) bool {
 }
 
 func (h *holder) markReadyLocked() {
-	if (h.hasRoot || h.isPresumed) && len(h.download.units) > 0 {
-		h.source.queue.putItem(h, h.download.getRank())
-		h.source.markReadyLocked()
+	d := h.download
+	if (!h.hasRoot && !h.isPresumed) || len(d.units) == 0 {
+		return
 	}
+	queued := d.getRank()
+	if first := d.units[0]; first.partIndex == noPart && !isSmall(d.key.root.Size) && !queued.priority.isUrgent() {
+		queued.deadline = queued.deadline.Add(-2 * maxSlack) // Nodes and deltas are short, and need no slot.
+	}
+	h.source.queue.putItem(h, queued)
+	h.source.markReadyLocked()
 }
 
 // presumeHolderLocked saves the watches of a small tree, which cost as much as its transfer.
@@ -198,8 +204,6 @@ func (s *source) handleOffer(watchID uint64, received offer) {
 	case offerReleased:
 		h.takenParts.removeParts(received.partIndexes...)
 		h.exportedParts.addParts(received.partIndexes...)
-	case offerPaused, offerResumed:
-		h.isPaused = received.kind == offerPaused
 	}
 	d.refreshLocked()
 }

@@ -151,26 +151,24 @@ func checkUploadToManyWatchers(t *testing.T, transferSeconds int) (violation err
 
 // Parts that share the uplink all arrive at the end, so none spreads while the others are sent.
 func TestSlowAuthorSendsFewPartsAtOnce(t *testing.T) {
-	simtest.Run(t, 20, func(t *testing.T, mesh *simtest.Mesh) {
-		const maxReplyCount = 8
-		createLAN(mesh, 0)
+	simtest.RunWithChunkSize(t, 20, partSize, func(t *testing.T, mesh *simtest.Mesh) {
+		const maxReplyCount, secondsPerPart = 4, 10
 		author, project := mesh.Nodes[0], mesh.CreateProject("film")
 		var replyCount atomic.Int64
+		mesh.CreateHousehold(partSize/secondsPerPart, author)
 		for _, keeper := range mesh.Nodes[1:] {
-			mesh.SetConditions(author, keeper, simtest.Conditions{Delay: 900 * time.Millisecond, BytesPerSecond: 1 << 20, Filter: func(message []byte) []byte {
-				if isContent(message) && len(message) > 64<<10 {
+			mesh.CreateHousehold(homeRate, keeper)
+			mesh.SetConditions(author, keeper, filterReplies(func(reply []byte) []byte {
+				if len(reply) > 64<<10 {
 					replyCount.Add(1)
-					return nil // The part is still on its way when the test ends.
 				}
-				return message
-			}})
+				return reply
+			}))
 		}
 		author.PutFile(project, "clip", testutil.GenerateBytes(1, 8<<20))
-		mesh.Advance(15 * time.Second)
-		var violation error
-		if actual := replyCount.Load(); actual > maxReplyCount {
-			violation = fmt.Errorf("expected at most %d parts in transit, actual %d", maxReplyCount, actual)
+		mesh.Advance(secondsPerPart * time.Second / 2)
+		if actual := replyCount.Load(); actual == 0 || actual > maxReplyCount {
+			t.Errorf("expected 1 to %d parts in transit, actual %d", maxReplyCount, actual)
 		}
-		testutil.ExpectFailure(t, violation)
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 // Every message starts with its type and a varint id. docs/protocol.md has the layouts.
 const (
-	// MinMessageType is the lowest first byte of the messages of this package. Those of package push have higher ones.
+	// MinMessageType is the lowest first byte of the messages of this package and of package push.
 	MinMessageType = typeRequestTree
 
 	typeRequestTree  byte = 0x10
@@ -24,6 +24,9 @@ const (
 	typeWatch        byte = 0x14
 	typeUnwatch      byte = 0x15
 	typeOffer        byte = 0x16
+	typeBusy         byte = 0x1c
+	typeGrant        byte = 0x1d
+	typeDecline      byte = 0x1e
 )
 
 const (
@@ -227,9 +230,6 @@ const (
 	// offerTaken withholds the listed parts, which other devices are getting, until offerReleased lists them.
 	offerTaken
 	offerReleased
-	// offerPaused withholds all parts, which faster devices are getting, until offerResumed.
-	offerPaused
-	offerResumed
 )
 
 type offer struct {
@@ -242,7 +242,7 @@ func (o offer) encode(watchID uint64) []byte {
 }
 
 func readOffer(decoder *codec.Decoder) offer {
-	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerResumed)))}
+	result := offer{kind: offerKind(decoder.ReadBounded(int64(offerReleased)))}
 	for decoder.Len() > 0 && len(result.partIndexes) < maxPartCount {
 		result.partIndexes = append(result.partIndexes, int(decoder.ReadBounded(maxPartCount-1)))
 	}

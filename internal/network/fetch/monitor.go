@@ -74,7 +74,7 @@ func (s *source) checkCallsLocked() {
 			c.extendLinksLocked()
 			s.retainLocked(c.request.project)
 			wasOverdue := c.isOverdue
-			if c.isOverdue = silence > c.getStallTimeout(); c.isOverdue {
+			if c.isOverdue = silence > c.getStallTimeout()+c.estimateQueueDelay(); c.isOverdue {
 				hasStalled = hasStalled || !s.isStalled(c.class)
 				*s.getStallTime(c.class) = time.Now()
 			}
@@ -102,6 +102,15 @@ func (c *call) getStallTimeout() time.Duration {
 	return (timeout + 2*c.source.link.RoundTrip()) << min(c.units[0].moveCount, maxMoveCount)
 }
 
+// estimateQueueDelay returns how long the reply may wait at its source behind those of the other slots.
+func (c *call) estimateQueueDelay() time.Duration {
+	q, link := c.source.downloader, c.source.link
+	if !isMetered(link, c.request.priority, c.request.partIndex) {
+		return 0
+	}
+	return q.estimateSlotDuration(link.Remote(), q.Self, c.size)
+}
+
 // releaseDownloadsLocked lets other sources take the units that were left to this one, which has stalled.
 func (s *source) releaseDownloadsLocked() {
 	for _, h := range s.holders {
@@ -116,7 +125,7 @@ func (s *source) releaseDownloadsLocked() {
 // other is idle and would finish in half the time. A unit is never requested twice at once.
 func (c *call) moveIfSlowLocked(wasOverdue bool) {
 	elapsed := time.Since(c.sendTime)
-	if elapsed <= c.getStallTimeout() {
+	if elapsed <= c.getStallTimeout()+c.estimateQueueDelay() {
 		return
 	}
 	if c.isOverdue && !wasOverdue {
@@ -136,7 +145,7 @@ func (c *call) moveIfSlowLocked(wasOverdue bool) {
 				continue
 			}
 			// After one move, a slow reply more probably means that this device's downlink is the bottleneck.
-			isIdle := other.countRequestedBytes(c.request.priority) == 0 && (other.isMeasured() || requested.moveCount == 0)
+			isIdle := other.countRequestedBytes(c.request.priority) == 0 && !other.isBusy(c.request.priority) && (other.isMeasured() || requested.moveCount == 0)
 			isFaster := isIdle && 2*other.estimateDuration(c.request.priority, c.size)+minGain < remaining && h.getTier(requested) <= tierOutside
 			isNearer := other.link.IsLAN() && c.source.link.IsSlow() && c.class == transport.ClassEdit
 			if c.isOverdue || (elapsed > minGain && (isFaster || isNearer)) {

@@ -301,7 +301,7 @@ func (d *download) adoptPlanLocked(p *plan, likelyHolder claim.DeviceID) {
 		return
 	}
 	if p.units[0].partIndex != noPart {
-		d.remainingBytes = plannedBytes
+		d.changePriorityLocked(func() { d.remainingBytes, d.isShort = plannedBytes, plannedBytes <= maxEditSize })
 		d.chargeEditLocked()
 	}
 	// The keepers of a new file then ask its author for different parts, also when they ask at the same moment.
@@ -336,6 +336,7 @@ func (d *download) delegateLocked(subtrees []tree.Root) {
 		})
 	}
 	d.dropUnitsLocked()
+	d.isShort = false
 	d.setChildrenLocked(children)
 	d.startWatchesLocked() // The watches tell which devices hold the tree.
 }

@@ -32,11 +32,14 @@ type priority uint8
 const (
 	priorityEdit priority = iota
 	priorityRead
+	// priorityDocument is that of a current version that lacks at most maxEditSize bytes, such as a missed edit. No job
+	// has it: getPriority derives it.
+	priorityDocument
 	priorityCurrent
 	priorityHostCopy
 	priorityOld
 
-	priorityCount = 5
+	priorityCount = 6
 )
 
 func (p priority) isUrgent() bool { return p <= priorityRead }

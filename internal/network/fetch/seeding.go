@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -14,21 +13,13 @@ import (
 const (
 	// A part that has been sent is released after spreadFactor times the duration of one copy, within these bounds.
 	// It then has exportGrowthFactor times as many recipients.
-	spreadFactor                   = 4
+	spreadFactor                   = 8
 	minEditSpreadDelay             = 200 * time.Millisecond
 	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
 	exportGrowthFactor             = 3
 	minStuckDuration               = 10 * time.Second
 	// A device is faster than another if its announced rate is at least fasterRatio times as high.
 	fasterRatio = 3
-	// Slower watchers are paused until no faster one has taken a part for firstHopTimeout.
-	firstHopTimeout = 2 * time.Second
-	// They are not paused while this device has seeded at less than minUplinkShare of its announced rate, on average
-	// over about exportRateWindow.
-	minUplinkShare   = 0.8
-	exportRateWindow = 5 * time.Second
-	// A first copy ranks as if it had waited for firstCopyLead, because nobody else can send it.
-	firstCopyLead = time.Hour
 	// assumedUploadRate, in bytes per second, stands for a rate that a device has not announced.
 	assumedUploadRate = 2 << 20
 )
@@ -84,65 +75,42 @@ func (w *watcher) isSeededLocked() bool {
 	})
 }
 
-// getFirstHopRate discounts a host, which only keeps a copy, and a device for which the version is old.
-func (w *watcher) getFirstHopRate() int64 {
-	rate := w.client.server.getUploadRate(w.client.link.Remote())
-	if w.priority > priorityCurrent {
-		return rate / (fasterRatio + 1)
+// findSeededWatcherLocked returns the watcher for which a request counts as an export, or nil.
+func (c *client) findSeededWatcherLocked(received request) *watcher {
+	w := c.watchers[received.watchID]
+	if w == nil || received.getExportIndex() == noPart || received.priority == priorityRead || !w.isSeededLocked() {
+		return nil
 	}
-	return rate
+	return w
 }
 
-// getExportRateLocked returns the recent rate of seeding in bytes per second.
-func (s *server) getExportRateLocked() float64 {
-	if time.Since(s.exportRateTime) > maxSpreadDelay { // A new transfer starts with the fastest watchers.
-		s.exportRate, s.exportRateTime = 2*float64(s.getUploadRate(s.Self)), time.Now()
-	}
-	return s.exportRate * math.Exp(-time.Since(s.exportRateTime).Seconds()/exportRateWindow.Seconds())
-}
-
-// hasFasterPeerLocked reports whether a faster watcher of the tree is taking parts from this device, or is about to.
-func (w *watcher) hasFasterPeerLocked() bool {
-	s, ownRate := w.client.server, w.getFirstHopRate()
-	return !w.priority.isUrgent() && s.getExportRateLocked() >= minUplinkShare*float64(s.getUploadRate(s.Self)) && slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
-		isAdvancing := other.client.exportCount > 0 || min(time.Since(other.client.exportTime), time.Since(other.startTime)) < firstHopTimeout
-		return isAdvancing && other.author == w.author && other.getFirstHopRate() >= fasterRatio*ownRate
-	})
-}
-
-// admitExportLocked reports whether to serve a request. Otherwise the client has been sent the reason.
-func (c *client) admitExportLocked(opened *upload) bool {
-	s, w, partIndex := c.server, c.watchers[opened.request.watchID], opened.request.getExportIndex()
-	if w == nil || partIndex == noPart || opened.request.priority == priorityRead || !w.isSeededLocked() {
-		return true
-	}
+// refuseIfTakenLocked reports whether other devices are getting a part, and then tells the watcher so.
+func (w *watcher) refuseIfTakenLocked(partIndex int) bool {
 	part := w.tree.exports[partIndex]
-	if part != nil && part.isTaken() {
-		w.sendOfferLocked(offer{kind: offerTaken, partIndexes: []int{partIndex}})
+	if part == nil || !part.isTaken() {
 		return false
 	}
-	if w.hasFasterPeerLocked() {
-		w.isPaused = true
-		w.sendOfferLocked(offer{kind: offerPaused})
-		w.tree.scheduleResumeLocked(s)
-		return false
-	}
+	w.sendOfferLocked(offer{kind: offerTaken, partIndexes: []int{partIndex}})
+	return true
+}
+
+func (t *watchedTree) isUnsent(partIndex int) bool {
+	return t.exports[partIndex] == nil || t.exports[partIndex].recipientCount == 0
+}
+
+func (t *watchedTree) addRecipientLocked(s *server, opened *upload) {
+	part := t.exports[opened.request.getExportIndex()]
 	if part == nil {
-		part = w.tree.addExportLocked(s, opened.request)
+		part = t.addExportLocked(s, opened.request)
 	}
 	if opened.isFirstCopy = part.limit == 1; opened.isFirstCopy {
 		s.firstCopyCount++
 	}
-	if opened.isFirstCopy && opened.request.priority != priorityEdit {
-		opened.request.slack -= firstCopyLead
-	}
-	opened.export, c.exportCount = part, c.exportCount+1
-	part.recipientCount, part.openCount = part.recipientCount+1, part.openCount+1
+	opened.export, part.recipientCount, part.openCount = part, part.recipientCount+1, part.openCount+1
 	if part.isTaken() {
 		part.announceLocked(offerTaken)
 		part.scheduleStuckCheckLocked()
 	}
-	return true
 }
 
 func (t *watchedTree) addExportLocked(s *server, received request) *export {
@@ -180,16 +148,11 @@ func (w *watcher) sendExportsLocked() {
 	}
 }
 
-func (e *export) endUploadLocked(recipient *client, ended *upload, wasSent bool) {
+func (e *export) endUploadLocked(ended *upload, wasSent bool) {
 	s := e.server
-	if wasSent {
-		s.exportRate = s.getExportRateLocked() + float64(ended.request.estimateReplySize())/exportRateWindow.Seconds()
-		s.exportRateTime = time.Now()
-	}
 	if e.openCount--; ended.isFirstCopy {
 		s.firstCopyCount--
 	}
-	recipient.exportCount, recipient.exportTime = recipient.exportCount-1, time.Now()
 	switch wasTaken := e.isTaken(); {
 	case !wasSent:
 		if e.recipientCount--; wasTaken {
@@ -230,36 +193,10 @@ func (e *export) scheduleStuckCheckLocked() {
 		defer s.mutex.Unlock()
 		switch {
 		case e.limit != limit || e.openCount == 0 || !e.isTaken():
-		case time.Since(s.exportRateTime) < timeout:
+		case time.Since(s.lastSentTime) < timeout:
 			e.scheduleStuckCheckLocked()
 		default:
 			e.releaseLocked()
 		}
 	})
-}
-
-func (t *watchedTree) scheduleResumeLocked(s *server) {
-	if t.isResumeScheduled {
-		return
-	}
-	t.isResumeScheduled = true
-	s.group.RunAfter(firstHopTimeout/2, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if t.isResumeScheduled = false; t.resumeWatchersLocked() {
-			t.scheduleResumeLocked(s)
-		}
-	})
-}
-
-// resumeWatchersLocked reports whether a watcher remains paused.
-func (t *watchedTree) resumeWatchersLocked() (hasPaused bool) {
-	for _, other := range t.watchers {
-		if other.isPaused && !other.hasFasterPeerLocked() {
-			other.isPaused = false
-			other.sendOfferLocked(offer{kind: offerResumed})
-		}
-		hasPaused = hasPaused || other.isPaused
-	}
-	return hasPaused
 }

@@ -35,9 +35,7 @@ type server struct {
 	blockedClients map[*client]struct{}
 	// firstCopyCount counts the open uploads of parts that have not left this household yet.
 	firstCopyCount int
-	// exportRate was the result of getExportRateLocked at exportRateTime.
-	exportRate     float64
-	exportRateTime time.Time
+	admissionState
 	// links holds the open links to each device.
 	links map[claim.DeviceID][]Link
 }
@@ -55,16 +53,18 @@ type client struct {
 	unsentBytes [priorityCount]int
 	readerCount int
 	watchers    map[uint64]*watcher
-	// exportCount counts the open uploads that have an export, and exportTime is when one last ended.
-	exportCount int
-	exportTime  time.Time
+	// ranked is the client's position among those that wait for a grant.
+	ranked
+	grantExpiry    time.Time
+	meteredUploads []*upload
 }
 
 // upload is one request of a client, until its reply is sent.
 type upload struct {
 	ranked
-	id      uint64
-	request request
+	id        uint64
+	request   request
+	startTime time.Time
 	// export is nil unless the request is for a part that this device seeds.
 	export      *export
 	isFirstCopy bool
@@ -76,6 +76,7 @@ func newServer(shared *environment) *server {
 	return &server{
 		environment: shared, isServed: map[claim.ProjectID]bool{}, trees: map[treeKey]*watchedTree{},
 		blockedClients: map[*client]struct{}{}, links: map[claim.DeviceID][]Link{},
+		admissionState: admissionState{slotClients: map[*client]struct{}{}},
 	}
 }
 
@@ -101,6 +102,8 @@ func (c *client) close() (keys []treeKey) {
 		keys = append(keys, closed.key)
 		closed.removeLocked()
 	}
+	s.waitingClients.removeItem(c)
+	c.grantExpiry = time.Time{}
 	for _, open := range c.uploads {
 		c.endUploadLocked(open, false)
 	}
@@ -125,10 +128,18 @@ func (c *client) handleRequest(id uint64, received request) error {
 	if c.uploads[id] != nil || len(c.uploads) >= maxOpenCallCount {
 		return fmt.Errorf("request %d is already open or exceeds the limit of %d open requests", id, maxOpenCallCount)
 	}
-	opened := &upload{id: id, request: received}
-	if !c.mayAccessLocked(received.project) || !c.admitExportLocked(opened) {
+	opened := &upload{id: id, request: received, startTime: time.Now()}
+	seeded := c.findSeededWatcherLocked(received)
+	if !c.mayAccessLocked(received.project) || (seeded != nil && seeded.refuseIfTakenLocked(received.getExportIndex())) {
 		c.sendEmptyReply(id)
 		return nil
+	}
+	isFirstCopy := seeded != nil && seeded.tree.isUnsent(received.getExportIndex())
+	if isMetered(c.link, received.priority, received.partIndex) && !c.admitUploadLocked(opened, isFirstCopy) {
+		return nil
+	}
+	if seeded != nil {
+		seeded.tree.addRecipientLocked(c.server, opened)
 	}
 	c.uploads[id] = opened
 	c.queue.putItem(opened, c.rankUploadLocked(opened))
@@ -160,8 +171,9 @@ func (c *client) endUploadLocked(ended *upload, wasSent bool) {
 		ended.cancelSending()
 	}
 	if ended.export != nil {
-		ended.export.endUploadLocked(c, ended, wasSent)
+		ended.export.endUploadLocked(ended, wasSent)
 	}
+	c.releaseSlotLocked(ended, wasSent)
 }
 
 // startUploadsLocked reads the queued replies for which the link and the memory have room.

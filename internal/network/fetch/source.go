@@ -42,6 +42,10 @@ type source struct {
 	calls          map[uint64]*call
 	requestedBytes [priorityCount]int
 	batchCount     int
+	// busyTimer runs from a busy message for busyPriority until the grant. isGranted is set while that is being used.
+	busyTimer    *time.Timer
+	busyPriority priority
+	isGranted    bool
 	// callTime is that of the last request.
 	callTime time.Time
 	// retainTimes holds when the link was last retained for each project.
@@ -66,6 +70,7 @@ func (s *source) close() {
 		open.cancelLocked()
 	}
 	clear(s.calls)
+	s.clearBusyLocked()
 	delete(q.busySources, s)
 	delete(q.blockedSources, s)
 }
@@ -115,6 +120,12 @@ func (s *source) getRate() float64 {
 		return assumedUploadRate
 	}
 	return float64(s.downloader.getUploadRate(s.link.Remote()))
+}
+
+// outpacesDownlink reports whether the source announces a far higher rate than this device can receive.
+func (s *source) outpacesDownlink() bool {
+	q := s.downloader
+	return q.getUploadRate(s.link.Remote()) >= fasterRatio*q.getDownloadRate(q.Self)
 }
 
 func (s *source) isRelayed() bool { return s.link.Relay() != claim.DeviceID{} }

@@ -19,8 +19,8 @@ func TestEqualLinksShareFootage(t *testing.T) {
 		fileCount, fileSize        int
 		minRateShare, maxCopyCount float64
 	}{
-		"backlog":           {13, 1, 60, 1_200_000, 0.6, 1.3},
-		"author on the LAN": {21, 3, 1, 64 << 20, 0.5, 1.3},
+		"backlog":           {13, 1, 60, 1_200_000, 0.7, 1.2},
+		"author on the LAN": {21, 3, 1, 64 << 20, 0.6, 1.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunWithChunkSize(t, test.nodeCount, tree.DefaultMeanChunkSize, func(t *testing.T, mesh *simtest.Mesh) {

@@ -14,21 +14,16 @@ type watchedTree struct {
 	watchers []*watcher
 	// exports holds the parts that this device has seeded, by index.
 	exports map[int]*export
-	// deadline is that of the first request for a part to forward. requestCounts counts those for each part.
-	deadline      time.Time
+	// requestCounts counts the admitted requests for each part.
 	requestCounts map[int]int
-	// isResumeScheduled is set while a timer runs for the paused watchers.
-	isResumeScheduled bool
 }
 
 // watcher is a watch of a remote peer.
 type watcher struct {
 	watch
-	client    *client
-	id        uint64
-	tree      *watchedTree
-	startTime time.Time
-	isPaused  bool
+	client *client
+	id     uint64
+	tree   *watchedTree
 }
 
 // handleWatch registers the watch before it reads the store, so no progress goes unreported.
@@ -63,32 +58,23 @@ func (c *client) addWatcherLocked(id uint64, key treeKey) *watcher {
 	if s.trees[key] == nil {
 		s.trees[key] = &watchedTree{key: key}
 	}
-	added := &watcher{client: c, id: id, tree: s.trees[key], startTime: time.Now()}
+	added := &watcher{client: c, id: id, tree: s.trees[key]}
 	c.watchers[id], added.tree.watchers = added, append(added.tree.watchers, added)
 	return added
 }
 
-// rankUploadLocked serves the devices that download one tree in the order of their requests, and prefers the parts that
-// this device has forwarded least. By remaining bytes, those that lack most would be last, and have no part to pass on.
+// rankUploadLocked sends metered replies in the order of their admission, but the parts that this device has sent least first.
 func (c *client) rankUploadLocked(opened *upload) rank {
-	const repeatDelay, slackStepRatio = time.Second, 4
-	received := opened.request
-	result, w := rank{received.priority, time.Now().Add(received.slack)}, c.watchers[received.watchID]
-	if w == nil || opened.export != nil || received.priority != priorityCurrent || received.partIndex == noPart || !c.link.IsSlow() {
-		return result
+	const repeatDelay = time.Second
+	received, w := opened.request, c.watchers[opened.request.watchID]
+	if w == nil || !isMetered(c.link, received.priority, received.partIndex) {
+		return rank{received.priority, time.Now().Add(received.slack)}
 	}
-	t := w.tree
-	if t.requestCounts == nil {
-		t.requestCounts, t.deadline = map[int]int{}, result.deadline
+	if w.tree.requestCounts == nil {
+		w.tree.requestCounts = map[int]int{}
 	}
-	// The slack of the tree falls in steps, so that it orders trees but not the requests for one.
-	slack := time.Duration(0)
-	for step := slackStepRatio * repeatDelay; step <= time.Until(t.deadline); step *= slackStepRatio {
-		slack = step
-	}
-	result.deadline = time.Now().Add(slack + time.Duration(t.requestCounts[received.partIndex])*repeatDelay)
-	t.requestCounts[received.partIndex]++
-	return result
+	w.tree.requestCounts[received.partIndex]++
+	return rank{received.priority, time.Now().Add(time.Duration(w.tree.requestCounts[received.partIndex]) * repeatDelay)}
 }
 
 // handleUnwatch returns the tree that was watched, if any.
@@ -108,7 +94,6 @@ func (w *watcher) removeLocked() {
 	if w.tree.watchers = slices.DeleteFunc(w.tree.watchers, func(other *watcher) bool { return other == w }); len(w.tree.watchers) == 0 {
 		delete(w.client.server.trees, w.tree.key)
 	}
-	w.tree.resumeWatchersLocked()
 }
 
 // queueOfferLocked reads the store and tells the watcher what it holds. It returns the length of the client's queue.

@@ -30,12 +30,7 @@ const (
 	maxQueueTime = 100 * 365 * 24 * time.Hour
 )
 
-// IsMessage reports whether message belongs to this package.
-func IsMessage(message []byte) bool {
-	return len(message) > 0 && message[0] >= typeNotice && message[0] <= typeBlock
-}
-
-// HandleMessage processes a message for which IsMessage holds. An error means that the remote violated the protocol.
+// HandleMessage processes a message that package fetch does not know. An error means that the remote violated the protocol.
 func (p *Pusher) HandleMessage(sender *Edge, message []byte) error {
 	decoder := codec.NewDecoder(message)
 	switch messageType := decoder.ReadUint8(); messageType {

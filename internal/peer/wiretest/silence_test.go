@@ -106,7 +106,12 @@ func TestSilentSourceIsReplacedAndThenDisconnected(t *testing.T) {
 	member := wiretest.NewMember(t)
 	member.SetHandler(wiretest.TypeWatch, offerEveryTree)
 	link := member.Connect(t)
-	for requestType, size := range map[byte]int{wiretest.TypeRequestTree: 20 << 10, wiretest.TypeRequestBlobs: 2 << 20} {
+	// The small file is first, because a source that has just stalled is not asked for one without an offer.
+	for _, file := range []struct {
+		requestType byte
+		size        int
+	}{{wiretest.TypeRequestTree, 20 << 10}, {wiretest.TypeRequestBlobs, 2 << 20}} {
+		requestType, size := file.requestType, file.size
 		data, path := testutil.GenerateBytes(int(requestType), size), fmt.Sprint(size)
 		root := tree.ComputeChunkRoot(data)
 		request := store.WriteRequest{Records: []store.Record{{Kind: store.KindContent, Ref: root.Ref, Data: data}}}
