@@ -23,6 +23,8 @@ func listPoolBenchmarks() []Benchmark {
 		{Name: "pool-repair", Targets: []string{"T25"}, Description: "repair among 40 hosts on home links", Pmesh: measureUnevenRepair},
 		{Name: "pool-repair-8", Targets: []string{"T25"}, Description: "repair among 8 equal hosts on home links", Pmesh: measureEvenRepair},
 		{Name: "pool-million", Targets: []string{"T27"}, Description: "10 hosts with a million files", Pmesh: measureMillionFilePool},
+		{Name: "pool-backlog", Targets: []string{"T43"}, Description: "placing a million files, and then a purge and a restart", Pmesh: measurePoolBacklog},
+		{Name: "pool-projects", Targets: []string{"T44"}, Description: "60 hosts with ten million files in 200 projects (200 GB of disk)", Pmesh: measureManyProjects},
 	}
 }
 

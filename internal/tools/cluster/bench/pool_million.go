@@ -3,26 +3,21 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
-	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/launcher"
 )
 
 func measureMillionFilePool(ctx context.Context, t *Trial) error {
-	m, err := t.startPool(ctx, poolLayout{slices.Repeat([]int64{10e9}, 10), 10})
+	m, err := t.startPool(ctx, poolLayout{slices.Repeat([]int64{ampleCapacityBytes}, 10), 10})
 	if err != nil {
 		return err
 	}
-	fileCount, salt, start := t.ScaleCount(1_000_000, 100), rand.Text(), time.Now()
-	generate := func(index int) (path, content string) {
-		return fmt.Sprintf("%s/%d/%d", payloadName, index/1000, index), fmt.Sprintf("%s%174d", salt, index)
-	}
+	fileCount, generate, start := t.ScaleCount(1_000_000, 100), newFrameGenerator(), time.Now()
 	if err := putGeneratedTree(ctx, m.writer, projectName, fileCount, generate); err != nil {
 		return err
 	}
@@ -40,13 +35,7 @@ func measureMillionFilePool(ctx context.Context, t *Trial) error {
 		return cmp.Or(err, fmt.Errorf("the health is %+v, expected %d healthy versions", health, fileCount))
 	}
 	t.RecordValue(Metric{"T27", "A million files: health", "s", "2 s", ""}, time.Since(start).Seconds())
-	for range 100 {
-		path, expected := generate(m.random.IntN(fileCount))
-		if actual, err := m.reader.Client().ReadFile(ctx, projectName+"/"+path, client.ReadOptions{}); err != nil || string(actual) != expected {
-			return cmp.Or(err, fmt.Errorf("%s has the content %q, expected %q", path, actual, expected))
-		}
-	}
-	return nil
+	return m.verifyFrames(ctx, m.reader, projectName, fileCount, generate)
 }
 
 // recordIdleHosts first waits for as long as it measures, so that the compactions of the index end.

@@ -60,7 +60,7 @@ func (t *Trial) measureRepair(ctx context.Context, layout poolLayout, projectByt
 	if err := m.waitUntilHealthy(ctx, m.writer, time.Second); err != nil {
 		return err
 	}
-	if err := m.recordPlacement(ctx, t); err != nil {
+	if err := m.recordPlacement(ctx, t, len(m.files)); err != nil {
 		return err
 	}
 	_, err = m.writer.Client().EvictPath(ctx, projectName)
@@ -83,7 +83,7 @@ func (t *Trial) measureRepair(ctx context.Context, layout poolLayout, projectByt
 }
 
 // recordPlacement shows needless copies, and how evenly the hosts have filled.
-func (m *poolMesh) recordPlacement(ctx context.Context, t *Trial) error {
+func (m *poolMesh) recordPlacement(ctx context.Context, t *Trial, fileCount int) error {
 	status, err := m.writer.Client().GetPoolStatus(ctx)
 	var copyCount int64
 	var greatestFill float64
@@ -91,7 +91,7 @@ func (m *poolMesh) recordPlacement(ctx context.Context, t *Trial) error {
 		copyCount, greatestFill = copyCount+host.VersionCount, max(greatestFill, float64(host.UsedBytes)/float64(host.CapacityBytes))
 	}
 	label := fmt.Sprintf("%d hosts: ", len(m.hosts))
-	t.RecordValue(Metric{"T24", label + "copies of a file", "", "3", ""}, float64(copyCount)/float64(len(m.files)))
+	t.RecordValue(Metric{"T24", label + "copies of a file", "", "3", ""}, float64(copyCount)/float64(fileCount))
 	t.RecordValue(Metric{"T24", label + "fill of the fullest host", "%", "", ""}, 100*greatestFill)
 	return err
 }
