@@ -96,8 +96,10 @@ type PurgeProgress struct {
 type Purge struct {
 	ID string `json:"id"`
 	// Kind is "purge" or "prune".
-	Kind         string    `json:"kind"`
+	Kind string `json:"kind"`
+	// Path is only the project's name if PathUnknown is set, because this device lacks the purge's lists.
 	Path         string    `json:"path"`
+	PathUnknown  bool      `json:"path_unknown,omitempty"`
 	DeviceID     string    `json:"device_id"`
 	Device       string    `json:"device"`
 	Member       string    `json:"member"`

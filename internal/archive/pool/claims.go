@@ -106,9 +106,9 @@ func (s *Service) fetchDeviceClaims(ctx context.Context, project claim.ProjectID
 }
 
 // answerClaims returns the fingerprint of the claims of a project.
-func (s *Service) answerClaims(remote claim.DeviceID, decoder *codec.Decoder) ([]byte, error) {
+func (s *Service) answerClaims(ctx context.Context, remote claim.DeviceID, decoder *codec.Decoder) ([]byte, error) {
 	project := claim.ProjectID(decoder.ReadRef())
-	if err := s.finishRequest(decoder, remote, project); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote, project); err != nil {
 		return nil, err
 	}
 	if s.options.Catalog.GetMode(s.self, project) == catalog.ModeNone {

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
 )
@@ -85,6 +87,8 @@ type exchange struct {
 	neighbors map[claim.DeviceID]*neighbor
 	// linkedHosts is the input from which the neighbors were selected.
 	linkedHosts map[claim.DeviceID]*transport.Link
+	// hasRefusedHost is set if the selection skipped a linked host, whose access settings may arrive at any time.
+	hasRefusedHost bool
 	// offers holds the ends of the neighbors that this host has not reached.
 	offers map[claim.DeviceID]positions
 }
@@ -115,9 +119,9 @@ func (h *host) updateNeighbors(groups map[projectKey]*projectPlan, hasGroupChang
 		}
 	}
 	maps.DeleteFunc(x.neighbors, func(device claim.DeviceID, _ *neighbor) bool { return !isLinked[device] })
-	if hasGroupChanged || !maps.Equal(linkedHosts, x.linkedHosts) {
+	if hasGroupChanged || x.hasRefusedHost || !maps.Equal(linkedHosts, x.linkedHosts) {
 		x.linkedHosts = linkedHosts
-		hasNew = x.selectNeighborsLocked(groups, hasGroupChanged)
+		hasNew = x.selectNeighborsLocked(groups, hasGroupChanged, h.options.Catalog.CheckAccess)
 	}
 	for device, n := range x.neighbors {
 		if n.link != nil && !n.isPulling && time.Now().After(n.nextPullTime) {
@@ -130,11 +134,18 @@ func (h *host) updateNeighbors(groups map[projectKey]*projectPlan, hasGroupChang
 }
 
 // selectNeighborsLocked selects the hosts to which package replication links, as far as those links are open.
-func (x *exchange) selectNeighborsLocked(groups map[projectKey]*projectPlan, hasGroupChanged bool) (hasNew bool) {
+func (x *exchange) selectNeighborsLocked(groups map[projectKey]*projectPlan, hasGroupChanged bool, checkAccess catalog.AccessCheck) (hasNew bool) {
 	selections := map[claim.DeviceID]selection{}
+	x.hasRefusedHost = false
 	for key, plan := range groups {
+		isUsable := func(device claim.DeviceID) bool {
+			isLinked := x.linkedHosts[device] != nil
+			isRefused := isLinked && checkAccess(device, plan.id) != nil
+			x.hasRefusedHost = x.hasRefusedHost || isRefused
+			return isLinked && !isRefused
+		}
 		for chordIndex, chord := range plan.chords {
-			index := slices.IndexFunc(chord, func(device claim.DeviceID) bool { return x.linkedHosts[device] != nil })
+			index := slices.IndexFunc(chord, isUsable)
 			if index < 0 {
 				continue
 			}
@@ -191,12 +202,16 @@ func (x *exchange) getProgress() (hasPulled map[projectKey]bool) {
 func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected selection) {
 	x := h.exchange
 	x.pullMutex.Lock()
-	starts := h.listSharedEnds(device, selected.has)
+	starts := h.ledger.listEnds(selected.has)
+	postponed := h.removeRefusedLogs(device, starts)
 	request := starts.appendTo([]byte{requestSubscribe})
 	for key, takesRoutine := range selected {
 		request = codec.AppendBool(binary.BigEndian.AppendUint64(request, uint64(key)), takesRoutine)
 	}
 	_, err := h.pullRecordsWith(h.tasks.Context(), device, starts, request)
+	if err == nil && len(postponed) > 0 {
+		err = errcode.CatchingUp // The subscription is repeated.
+	}
 	x.pullMutex.Unlock()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -217,14 +232,6 @@ func (h *host) listSharedEnds(device claim.DeviceID, accept func(projectKey) boo
 	ends := h.ledger.listEnds(accept)
 	h.removeRefusedLogs(device, ends)
 	return ends
-}
-
-func (h *host) removeRefusedLogs(device claim.DeviceID, ends positions) {
-	ids := h.ledger.listProjectIDs()
-	maps.DeleteFunc(ends, func(key logKey, _ position) bool {
-		id, isServed := ids[key.project]
-		return key.project != summaryProject && (!isServed || h.options.Catalog.CheckAccess(device, id) != nil)
-	})
 }
 
 // pullRecords fetches from device the rest of the logs in starts.
@@ -342,10 +349,12 @@ func (h *host) pullOffers(ctx context.Context) {
 		for device, ends := range offers {
 			var err error
 			x.pullMutex.Lock()
-			if starts := h.ledger.listLagging(ends); len(starts) > 0 {
+			starts := h.ledger.listLagging(ends)
+			postponed := h.removeRefusedLogs(device, starts)
+			if len(starts) > 0 {
 				_, err = h.pullRecords(ctx, device, starts)
 			}
-			if x.pullMutex.Unlock(); err != nil {
+			if x.pullMutex.Unlock(); err != nil || len(postponed) > 0 {
 				h.tasks.RunAfter(retryDelay, func() { h.repeatOffers(device, ends) })
 			}
 		}

@@ -51,10 +51,6 @@ type applicant struct {
 	isChosen bool
 }
 
-func isAccepting(known *catalog.Catalog, device claim.DeviceID, hosting catalog.Hosting, project catalog.Project) bool {
-	return hosting.Accepted.Contains(project.Name) && known.GetRole(device, project.ID) != catalog.RoleNone
-}
-
 // listApplicants returns the hosts of pool that accept a project: the chosen ones and then the others, each in the host order.
 func (o *Options) listApplicants(project catalog.Project, pool []catalog.Host) (applicants []applicant) {
 	for index := range pool {
@@ -124,7 +120,7 @@ func (p *planner) completeGroup(plan *projectPlan) {
 	if (plan.unplacedSize+plan.sharedMemberSize == 0 && time.Since(plan.activityTime) > activityLifetime) || !slices.ContainsFunc(plan.applicants, isOutside) {
 		return
 	}
-	if !p.isAsker(plan) || p.hasUnknownLog(plan.id) {
+	if plan.isFormer || !p.isAsker(plan) || p.hasUnknownLog(plan.id) {
 		return // A host that has just joined may be all that the group needs.
 	}
 	view := p.hosts.getView(plan.id)
@@ -162,6 +158,9 @@ func (p *planner) isAsker(plan *projectPlan) bool {
 
 // checkSurplus counts only the hosts that precede this one, so that two never rely on each other.
 func (p *planner) checkSurplus(plan *projectPlan) error {
+	if plan.isFormer {
+		return p.checkDeparture(plan)
+	}
 	index := slices.IndexFunc(plan.applicants, func(item applicant) bool { return item.ID == p.self })
 	if plan.flags &^= flagSurplus; index < 0 || plan.applicants[index].isChosen {
 		return nil
@@ -175,7 +174,15 @@ func (p *planner) checkSurplus(plan *projectPlan) error {
 		return nil
 	}
 	plan.flags |= flagSurplus
-	if p.scan.isRequested || plan.unplacedSize > 0 || time.Since(plan.startTime) < minStayDuration || p.taking.hasProject(plan.id) {
+	if p.scan.isRequested || plan.unplacedSize > 0 || time.Since(plan.startTime) < minStayDuration {
+		return nil
+	}
+	return p.checkDeparture(plan)
+}
+
+// checkDeparture departs from a group once this host neither has nor is taking a copy.
+func (p *planner) checkDeparture(plan *projectPlan) error {
+	if p.taking.hasProject(plan.id) {
 		return nil
 	}
 	hasCopies, err := p.options.hasPooledTrees(plan.id)

@@ -60,7 +60,7 @@ func (s *Service) answerHealth(ctx context.Context, remote claim.DeviceID, decod
 	for decoder.Len() >= blob.RefSize {
 		q.without = append(q.without, claim.DeviceID(decoder.ReadRef()))
 	}
-	if err := s.finishRequest(decoder, remote, q.project); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote, q.project); err != nil {
 		return nil, err
 	}
 	if q.claimCount > 0 && !q.isSummary {
@@ -127,6 +127,12 @@ func (s *Service) queryProject(ctx context.Context, q healthQuery) (apitype.Proj
 
 // getProjectHealth counts here if this device can, and otherwise asks one that can.
 func (s *Service) getProjectHealth(ctx context.Context, project catalog.Project, q healthQuery) apitype.ProjectHealth {
+	if err := s.options.Catalog.CheckOwnRole(project.ID, catalog.RoleRead); err != nil {
+		return apitype.ProjectHealth{
+			Project: project.Name, State: apitype.HealthUnknown, Causes: []apitype.HealthCause{apitype.HealthNoAnswer}, Reasons: []string{err.Error()},
+			Short: []apitype.FileCopies{},
+		}
+	}
 	q.project = project.ID
 	copyCount, timeout := s.options.Catalog.GetPooledCopyCount(project.ID), recordsTimeout
 	if q.minimum == 0 && copyCount == 0 {
@@ -170,6 +176,9 @@ func (s *Service) getProjectHealth(ctx context.Context, project catalog.Project,
 			Reasons: []string{"no device could count the copies: " + err.Error()},
 		}
 	}
+	if reason := s.describeExcludedHosts(project, health); reason != "" {
+		health.Reasons = append(health.Reasons, reason)
+	}
 	health.Project, health.KeeperCount = project.Name, keeperCount
 	health.Causes, health.Reasons, health.Short = append([]apitype.HealthCause{}, health.Causes...), append([]string{}, health.Reasons...), append([]apitype.FileCopies{}, health.Short...)
 	return health
@@ -186,7 +195,7 @@ func (s *Service) collectHealth(ctx context.Context, projects []catalog.Project,
 		})
 	}
 	_ = counts.Wait() // No count returns an error.
-	health.State, health.ProjectCount = apitype.HealthHealthy, len(projects)
+	health.ProjectCount = len(projects)
 	for _, project := range health.Projects {
 		health.ShortCount, health.MissingBytes = health.ShortCount+project.ShortCount, health.MissingBytes+project.MissingBytes
 		if health.NoCopyCount += project.NoCopyCount; project.State == apitype.HealthShort {
@@ -195,11 +204,7 @@ func (s *Service) collectHealth(ctx context.Context, projects []catalog.Project,
 			health.UnknownProjectCount++
 		}
 	}
-	if health.ShortProjectCount > 0 {
-		health.State = apitype.HealthShort
-	} else if health.UnknownProjectCount > 0 {
-		health.State = apitype.HealthUnknown
-	}
+	health.State = selectState(health.HealthSummary)
 	slices.SortStableFunc(health.Projects, func(a, b apitype.ProjectHealth) int {
 		return cmp.Or(compareBools(a.State == apitype.HealthHealthy, b.State == apitype.HealthHealthy), cmp.Compare(a.LeastCopyCount, b.LeastCopyCount),
 			cmp.Compare(b.ShortCount, a.ShortCount))

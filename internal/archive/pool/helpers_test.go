@@ -40,8 +40,12 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	mesh := peertest.NewMesh(t, 1)
+	return newFixtureIn(t, mesh, mesh.CreateProject(apitest.Project))
+}
+
+func newFixtureIn(t *testing.T, mesh *peertest.Mesh, project claim.ProjectID) *fixture {
 	return &fixture{
-		t: t, mesh: mesh, project: mesh.CreateProject(apitest.Project), writer: apitest.StartServer(t, mesh.Nodes[0]),
+		t: t, mesh: mesh, project: project, writer: apitest.StartServer(t, mesh.Nodes[0]),
 		files: map[string]namespace.Entry{}, content: map[string][]byte{},
 	}
 }

@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -32,8 +33,16 @@ func (s *Service) Join(ctx context.Context, capacityBytes int64, projects catalo
 	if !s.options.Catalog.IsMember(s.self) {
 		return nil, errcode.Conflict.Errorf("this device is revoked, so it cannot be a host")
 	}
+	if self, _ := s.options.Catalog.GetDevice(s.self); self.IsGuest {
+		return nil, errcode.Forbidden.Errorf("member %q is a guest, so this device cannot be a host", self.MemberName)
+	}
 	if err := s.commitOffer(ctx, capacityBytes, projects.Union(catalog.ProjectSet{})); err != nil {
 		return nil, err
+	}
+	for _, project := range s.options.Catalog.ListProjects() {
+		if !projects.IsAll && slices.Contains(projects.Names, project.Name) && project.Role == catalog.RoleNone {
+			notices = append(notices, "this device takes no copies while "+s.options.Catalog.CheckOwnRole(project.ID, catalog.RoleRead).Error())
+		}
 	}
 	packs := s.options.Store
 	if usableBytes := max(0, packs.FreeBytes()-packs.ReserveBytes()) + packs.Stats().StoredBytes; usableBytes < capacityBytes {

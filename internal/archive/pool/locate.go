@@ -53,13 +53,13 @@ func (s *Service) countHolders(ctx context.Context, project claim.ProjectID, roo
 	return heldCounts, cmp.Or(err, decoder.Finish())
 }
 
-func (s *Service) answerLocate(h *host, remote claim.DeviceID, decoder *codec.Decoder) (response []byte, err error) {
+func (s *Service) answerLocate(ctx context.Context, h *host, remote claim.DeviceID, decoder *codec.Decoder) (response []byte, err error) {
 	project, includesTakers := claim.ProjectID(decoder.ReadRef()), decoder.ReadBool()
 	var ids []treeID
 	for decoder.Len() > 0 && len(ids) < copies.MaxQueryVersions {
 		ids = append(ids, readTreeID(decoder))
 	}
-	if err := s.finishRequest(decoder, remote, project); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote, project); err != nil {
 		return nil, err
 	}
 	if !h.isInformed(project) {

@@ -61,7 +61,7 @@ func (h *host) startNotifications(ctx context.Context) (nextTime time.Time) {
 }
 
 func (h *host) notifyNeighbor(ctx context.Context, device claim.DeviceID, n *neighbor, starts positions) {
-	h.removeRefusedLogs(device, starts)
+	postponed := h.removeRefusedLogs(device, starts)
 	request, ends, err := h.buildNotification(starts)
 	if h.logFailure("read the holding records", err); err == nil && len(ends) > 0 {
 		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
@@ -79,6 +79,9 @@ func (h *host) notifyNeighbor(ctx context.Context, device claim.DeviceID, n *nei
 		for key := range starts {
 			n.addGrown(key, time.Now())
 		}
+	}
+	for _, key := range postponed {
+		n.addGrown(key, time.Now().Add(retryDelay))
 	}
 	h.ledger.appended.Notify()
 }

@@ -30,6 +30,8 @@ type projectPlan struct {
 	// applicants has the hosts that accept the project, and chords the result of overlay.ListHostChords.
 	applicants []applicant
 	chords     [][]claim.DeviceID
+	// isFormer is set if this host's access has ended.
+	isFormer bool
 	// flags has the roleFlags that this host announces.
 	flags recordFlags
 	// unreadySince is zero while this host has all claims, and rows for them.
@@ -210,14 +212,17 @@ func (p *planner) readCatalog() error {
 		}
 	}
 	for _, project := range known.ListProjects() {
-		if !hosting.Served.Contains(project.Name) {
+		if !project.IsHosted || !hosting.Served.Contains(project.Name) {
 			continue
 		}
 		plan := p.plans[computeProjectKey(project.ID)]
 		if plan == nil {
 			plan = &projectPlan{id: project.ID, name: project.Name, startTime: time.Now(), unreadySince: time.Now()}
 		}
-		served, devices := describeGroup(known, project, pool)
+		served, devices := describeGroup(known, project, p.self, pool)
+		if isFormer := project.Role == catalog.RoleNone; isFormer != plan.isFormer {
+			plan.isFormer, plan.hasSeenAllLogs = isFormer, false
+		}
 		plan.applicants, plan.chords = p.options.listApplicants(project, pool), overlay.ListHostChords(project.ID, p.self, devices)
 		plans[computeProjectKey(project.ID)], groups, ids = plan, append(groups, served), append(ids, project.ID)
 	}
@@ -242,14 +247,21 @@ func (p *planner) readCatalog() error {
 	return p.options.Queue.setProjects(p.options.Content, ids)
 }
 
-// describeGroup returns the hosts of pool that serve a project.
-func describeGroup(known *catalog.Catalog, project catalog.Project, pool []catalog.Host) (served group, devices []claim.DeviceID) {
+// describeGroup returns the hosts of pool that serve a project, and those among them that exchange its records.
+func describeGroup(known *catalog.Catalog, project catalog.Project, self claim.DeviceID, pool []catalog.Host) (served group, devices []claim.DeviceID) {
 	served = group{id: project.ID, isLeaving: map[placement.HostKey]bool{}}
 	served.copyCount, _ = known.GetCopyCount(project.ID)
+	if project.Role == catalog.RoleNone {
+		served.isLeaving[computeHostKey(self)] = true
+		return served, nil
+	}
 	for _, listed := range pool {
-		if listed.Served.Contains(project.Name) {
-			served.isLeaving[computeHostKey(listed.ID)] = served.copyCount == 0 || !isAccepting(known, listed.ID, listed.Hosting, project)
-			devices = append(devices, listed.ID)
+		switch key := computeHostKey(listed.ID); {
+		case !listed.Served.Contains(project.Name):
+		case hasRole(known, listed.ID, project.ID):
+			served.isLeaving[key], devices = served.copyCount == 0 || !listed.Accepted.Contains(project.Name), append(devices, listed.ID)
+		case isFormer(known, listed.ID, project.ID):
+			served.isLeaving[key] = true
 		}
 	}
 	return served, devices
@@ -298,7 +310,7 @@ func (p *planner) updatePlans(elapsed time.Duration, hasLinks bool) {
 			plan.withoutNeighborTime = 0
 		}
 		isAlone := !hasNeighbor && (len(plan.chords) == 0 || plan.withoutNeighborTime > 2*baseProbeDelay)
-		if plan.isInformed = plan.hasSeenAllLogs && (hasPulledAll || isAlone); plan.isInformed {
+		if plan.isInformed = plan.hasSeenAllLogs && (hasPulledAll || isAlone); plan.isInformed && !plan.isFormer {
 			informed[key] = true
 		}
 		if p.options.Queue.isScanned(plan.id) && p.isReady(plan.id) && p.options.Retention.HasRecordedMode(plan.id) {
@@ -318,10 +330,12 @@ func (p *planner) updatePlans(elapsed time.Duration, hasLinks bool) {
 }
 
 // hasUnknownLog reports whether a host of a project may answer, and has no complete or no recent log here.
+// The log of a former host may never arrive, and has no copy that counts.
 func (p *planner) hasUnknownLog(id claim.ProjectID) bool {
 	for key, log := range p.hosts.getGroup(id).logs {
 		state := p.hosts.hosts[key].state
-		if key != p.key && !state.isUnreachable && (log.completeGeneration == 0 || state.silence >= p.options.RepairAfter) {
+		isUnknown := log.completeGeneration == 0 || state.silence >= p.options.RepairAfter
+		if isUnknown && key != p.key && !state.isUnreachable && hasRole(p.options.Catalog, state.ID, id) {
 			return true
 		}
 	}

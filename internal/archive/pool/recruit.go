@@ -128,9 +128,9 @@ func (r *recruiter) askRound(ctx context.Context, request joinRequest, round []a
 }
 
 // answerJoin agrees to join the group of a project if this host accepts it and has the room.
-func (s *Service) answerJoin(h *host, remote claim.DeviceID, decoder *codec.Decoder) error {
+func (s *Service) answerJoin(ctx context.Context, h *host, remote claim.DeviceID, decoder *codec.Decoder) error {
 	id, size := claim.ProjectID(decoder.ReadRef()), decoder.ReadBounded(catalog.MaxCapacityBytes)
-	if err := s.finishRequest(decoder, remote, id); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote, id); err != nil {
 		return err
 	}
 	known := s.options.Catalog
@@ -164,10 +164,10 @@ func (s *Service) watchGroups(ctx context.Context) {
 		unreachable := s.options.Engine.ListUnreachable()
 		for _, project := range s.options.Catalog.ListSubscribedProjects() {
 			mayAnswer := func(listed catalog.Host) bool {
-				return listed.Served.Contains(project.Name) && !slices.Contains(unreachable, listed.ID)
+				return listed.Served.Contains(project.Name) && hasRole(s.options.Catalog, listed.ID, project.ID) && !slices.Contains(unreachable, listed.ID)
 			}
 			claims, err := s.options.Sets.GetClaimSet(project.ID).Summarize()
-			if err != nil || slices.ContainsFunc(pool, mayAnswer) || s.options.Catalog.GetPooledCopyCount(project.ID) == 0 {
+			if err != nil || project.Role == catalog.RoleNone || slices.ContainsFunc(pool, mayAnswer) || s.options.Catalog.GetPooledCopyCount(project.ID) == 0 {
 				continue
 			}
 			current, wasIsolated := previous[project.ID]

@@ -37,9 +37,9 @@ func (p *planner) redirectNeighbors() {
 	}
 }
 
-func (s *Service) handleRedirect(remote claim.DeviceID, decoder *codec.Decoder) error {
+func (s *Service) handleRedirect(ctx context.Context, remote claim.DeviceID, decoder *codec.Decoder) error {
 	id := claim.ProjectID(decoder.ReadRef())
-	if err := s.finishRequest(decoder, remote, id); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote, id); err != nil {
 		return err
 	}
 	if s.options.Catalog.GetMode(s.self, id) == catalog.ModeNone {

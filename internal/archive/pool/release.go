@@ -67,6 +67,11 @@ func (p *planner) selectRule(item examined) copies.ReleaseRule {
 			members[role.Member] = true
 		}
 	}
+	if plan := p.plans[computeProjectKey(item.key.project)]; plan.isFormer {
+		for _, permitted := range plan.applicants {
+			members[permitted.MemberName] = true
+		}
+	}
 	return copies.ReleaseRule{CopyCount: item.View.CopyCount, MemberCount: min(item.View.CopyCount, len(members)), NeedsHosts: isRepair}
 }
 

@@ -93,13 +93,13 @@ func (s *Service) listChosenProjects() (chosen catalog.ProjectSet, delay time.Du
 	g.recordOffersLocked(pool, quietTime)
 	hosting, isUngrouped := known.GetHosting(s.self), len(pool) <= placement.MaxUngroupedCount
 	if isUngrouped && (deviceCount <= placement.MaxUngroupedCount || hosting.Served.Includes(hosting.Accepted)) {
-		return hosting.Accepted, 0
+		return s.excludeEndedProjects(hosting.Accepted, projects), 0
 	}
 	if delay = min(quietTime-time.Since(g.changeTime), maxQuietWait-time.Since(g.waitTime)); delay > 0 {
 		return chosen, delay
 	}
 	if isUngrouped {
-		return hosting.Accepted, 0
+		return s.excludeEndedProjects(hosting.Accepted, projects), 0
 	}
 	if key := (choiceKey{g.changeTime, len(projects), settingRevision}); key != g.chosenKey {
 		isChosen := func(item applicant) bool { return item.ID == s.self && item.isChosen }
@@ -144,7 +144,7 @@ func (s *Service) settleHosting(ctx context.Context) (delay time.Duration, err e
 	served.Names = slices.DeleteFunc(served.Names, departing.Contains)
 	for index := 0; index < len(projects) && !served.IsAll; index++ {
 		project := projects[index]
-		isStaying := project.IsHosted && !departing.Contains(project.Name) && isAccepting(known, s.self, hosting, project)
+		isStaying := project.IsHosted && !departing.Contains(project.Name) && hosting.Accepted.Contains(project.Name)
 		if !isStaying {
 			// A restore can bring back the copies of a project that is not served.
 			if isStaying, err = s.options.hasPooledTrees(project.ID); err != nil {

@@ -107,7 +107,7 @@ type Service struct {
 	groups    groupRequests
 	recruiter *recruiter
 	finder    holderFinder
-	summary   summaryCache
+	summaries summaryCaches
 	statuses  statusTable
 }
 
@@ -204,21 +204,21 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	case kind == requestHealth:
 		return s.answerHealth(ctx, remote, decoder)
 	case kind == requestRedirect:
-		return nil, s.handleRedirect(remote, decoder)
+		return nil, s.handleRedirect(ctx, remote, decoder)
 	case kind == requestClaims:
-		return s.answerClaims(remote, decoder)
+		return s.answerClaims(ctx, remote, decoder)
 	case h == nil:
 		return nil, errNoHost
 	case kind == requestLocate:
-		return s.answerLocate(h, remote, decoder)
+		return s.answerLocate(ctx, h, remote, decoder)
 	case kind == requestSummary:
-		return s.answerSummary(ctx)
+		return s.answerSummary(ctx, remote)
 	case kind == requestHosts:
 		return json.Marshal(h.reportHosts(ctx))
 	case kind == requestJoin:
-		return nil, s.answerJoin(h, remote, decoder)
+		return nil, s.answerJoin(ctx, h, remote, decoder)
 	case kind == requestNotify:
-		return nil, cmp.Or(h.handleNotification(remote, decoder), s.finishRequest(decoder, remote))
+		return nil, cmp.Or(h.handleNotification(remote, decoder), s.finishRequest(ctx, decoder, remote))
 	case kind != requestRecords && kind != requestSubscribe:
 		return nil, errcode.Invalid.Errorf("pool request type %d is unknown", kind)
 	}
@@ -227,7 +227,10 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		key := projectKey(decoder.ReadUint64())
 		subscribed[key] = decoder.ReadBool()
 	}
-	if err := s.finishRequest(decoder, remote); err != nil {
+	if err := s.finishRequest(ctx, decoder, remote); err != nil {
+		return nil, err
+	}
+	if err := h.waitForAgreement(ctx, remote, starts); err != nil {
 		return nil, err
 	}
 	if kind == requestRecords {
@@ -237,12 +240,12 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 }
 
 // finishRequest fails if a request is malformed, or if remote has no access to the projects that it names.
-func (s *Service) finishRequest(decoder *codec.Decoder, remote claim.DeviceID, projects ...claim.ProjectID) (err error) {
+func (s *Service) finishRequest(ctx context.Context, decoder *codec.Decoder, remote claim.DeviceID, projects ...claim.ProjectID) (err error) {
 	if err := decoder.Finish(); err != nil {
 		return errcode.Invalid.Errorf("pool request: %w", err)
 	}
 	for _, id := range projects {
-		err = errors.Join(err, s.options.Catalog.CheckAccess(remote, id))
+		err = errors.Join(err, s.options.Catalog.WaitForAccess(ctx, remote, id))
 	}
 	return err
 }

@@ -63,6 +63,7 @@ func (s *Service) GetStatus(ctx context.Context) apitype.PoolStatus {
 	if own := s.options.Catalog.GetHosting(s.self); own.Accepted.IsEmpty() && !own.Served.IsEmpty() && s.host.Load() != nil {
 		status.Notices = append(status.Notices, "this device is still leaving the pool: "+s.describeLeaving())
 	}
+	status.Notices = append(status.Notices, s.listReleaseNotices()...)
 	for _, listed := range hosts {
 		report, isReported := reports[listed.ID.String()]
 		described := apitype.PoolHost{
@@ -72,9 +73,6 @@ func (s *Service) GetStatus(ctx context.Context) apitype.PoolStatus {
 		}
 		if described.Leaving {
 			described.PreviousProjects = s.options.Catalog.GetLastAccepted(listed.ID).Names
-		}
-		if described.Self && described.Leaving {
-			status.Notices = append(status.Notices, "this device is leaving the pool: "+s.describeLeaving())
 		}
 		if !isReported {
 			described.State = apitype.HostUnknown

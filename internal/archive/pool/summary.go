@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 )
@@ -47,30 +48,76 @@ func (c *summaryCache) isUsable(projectCount int) bool {
 	return time.Since(c.countTime) <= summaryMaxAge && c.summary.ProjectCount == projectCount
 }
 
+// summaryCaches separates the projects of which other devices may get a summary from those that each device counts itself.
+type summaryCaches struct{ open, private summaryCache }
+
+// listPooledProjects returns the projects in the pool in which this device has a role. For a guest, all count as private.
+func (s *Service) listPooledProjects() (open, private []catalog.Project) {
+	known := s.options.Catalog
+	if len(known.ListHosts()) == 0 {
+		return nil, nil
+	}
+	self, _ := known.GetDevice(s.self)
+	for _, project := range known.ListProjects() {
+		switch {
+		case project.Role == catalog.RoleNone || known.GetPooledCopyCount(project.ID) == 0:
+		case project.IsPrivate || self.IsGuest:
+			private = append(private, project)
+		default:
+			open = append(open, project)
+		}
+	}
+	return open, private
+}
+
 // GetSummary returns the recent health of the projects in the pool, or nil if there are none. It returns promptly.
 func (s *Service) GetSummary(ctx context.Context) *apitype.HealthSummary {
-	if aged := s.waitForSummary(ctx, summaryTimeout, summaryTimeout); aged.ProjectCount > 0 {
-		return &aged.HealthSummary
+	open, private := s.listPooledProjects()
+	if len(open)+len(private) == 0 {
+		return nil
 	}
-	return nil
+	var sum, added apitype.HealthSummary
+	var counts sync.WaitGroup
+	counts.Go(func() {
+		added = s.waitForSummary(ctx, &s.summaries.private, private, summaryTimeout, summaryTimeout).HealthSummary
+	})
+	sum = s.waitForSummary(ctx, &s.summaries.open, open, summaryTimeout, summaryTimeout).HealthSummary
+	counts.Wait()
+	sum.ProjectCount += added.ProjectCount
+	sum.ShortProjectCount += added.ShortProjectCount
+	sum.UnknownProjectCount += added.UnknownProjectCount
+	sum.ShortCount += added.ShortCount
+	sum.NoCopyCount += added.NoCopyCount
+	sum.MissingBytes += added.MissingBytes
+	sum.State = selectState(sum)
+	return &sum
+}
+
+func selectState(summary apitype.HealthSummary) apitype.HealthState {
+	switch {
+	case summary.ShortProjectCount > 0:
+		return apitype.HealthShort
+	case summary.UnknownProjectCount > 0:
+		return apitype.HealthUnknown
+	}
+	return apitype.HealthHealthy
 }
 
 // answerSummary does not wait for a refresh, since each status command of the mesh would then take as long as a count.
-func (s *Service) answerSummary(ctx context.Context) ([]byte, error) {
-	return json.Marshal(s.waitForSummary(ctx, recordsTimeout, 0))
+func (s *Service) answerSummary(ctx context.Context, remote claim.DeviceID) ([]byte, error) {
+	if asker, _ := s.options.Catalog.GetDevice(remote); asker.IsGuest {
+		return nil, errcode.Forbidden.Errorf("a guest gets no summary of all projects")
+	}
+	open, _ := s.listPooledProjects()
+	return json.Marshal(s.waitForSummary(ctx, &s.summaries.open, open, recordsTimeout, 0))
 }
 
-// waitForSummary waits up to firstTimeout for a count if it has no summary to show, and otherwise up to refreshTimeout
+// waitForSummary waits up to firstTimeout for a count if c has no summary to show, and otherwise up to refreshTimeout
 // for a count that it starts.
-func (s *Service) waitForSummary(ctx context.Context, firstTimeout, refreshTimeout time.Duration) agedSummary {
-	if len(s.options.Catalog.ListHosts()) == 0 {
-		return agedSummary{}
-	}
-	projects := slices.DeleteFunc(s.options.Catalog.ListProjects(), func(project catalog.Project) bool { return s.options.Catalog.GetPooledCopyCount(project.ID) == 0 })
+func (s *Service) waitForSummary(ctx context.Context, c *summaryCache, projects []catalog.Project, firstTimeout, refreshTimeout time.Duration) agedSummary {
 	if len(projects) == 0 {
 		return agedSummary{}
 	}
-	c := &s.summary
 	c.mutex.Lock()
 	var timeout time.Duration
 	if c.counted == nil && time.Since(c.refreshTime) > min(max(minRefreshAge, time.Duration(len(projects))*refreshAgePerProject), maxRefreshAge) {
@@ -78,7 +125,7 @@ func (s *Service) waitForSummary(ctx context.Context, firstTimeout, refreshTimeo
 		c.counted, timeout = counted, refreshTimeout
 		s.tasks.Go(func() {
 			defer close(counted)
-			aged := s.countSummary(s.tasks.Context(), projects)
+			aged := s.countSummary(s.tasks.Context(), projects, c == &s.summaries.open)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.summary, c.countTime, c.refreshTime, c.counted = aged.HealthSummary, time.Now().Add(-max(0, aged.Age)), time.Now(), nil
@@ -105,7 +152,7 @@ func newUnknownSummary(projectCount int) apitype.HealthSummary {
 	return apitype.HealthSummary{State: apitype.HealthUnknown, ProjectCount: projectCount, UnknownProjectCount: projectCount}
 }
 
-func (s *Service) countSummary(ctx context.Context, projects []catalog.Project) agedSummary {
+func (s *Service) countSummary(ctx context.Context, projects []catalog.Project, areOpen bool) agedSummary {
 	var devices []claim.DeviceID
 	for _, listed := range s.options.Catalog.ListHosts() {
 		devices = append(devices, listed.ID)
@@ -116,7 +163,7 @@ func (s *Service) countSummary(ctx context.Context, projects []catalog.Project) 
 	} else {
 		devices = s.orderByLink(devices)
 	}
-	if len(projects) > healthConcurrency && len(devices) > 0 {
+	if areOpen && len(projects) > healthConcurrency && len(devices) > 0 {
 		askCtx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
 		var aged agedSummary

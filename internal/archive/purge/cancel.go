@@ -23,6 +23,9 @@ func (s *Service) CancelPurge(ctx context.Context, idPrefix string) (apitype.Pur
 	if s.options.IsRevoked() {
 		return apitype.Purge{}, errcode.Conflict.Errorf("this device is revoked, so no other device would get its cancel")
 	}
+	if self, _ := s.catalog.GetDevice(s.options.Self); self.IsGuest {
+		return apitype.Purge{}, errcode.Forbidden.Errorf("member %q is a guest, so this device cannot cancel a purge", self.MemberName)
+	}
 	purge, err := s.findPurge(idPrefix)
 	if errors.Is(err, errcode.NotFound) {
 		s.syncProjects(ctx, s.catalog.ProjectID())

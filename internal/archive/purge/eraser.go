@@ -260,10 +260,12 @@ func (s *Service) listUnerasedPurges(project claim.ProjectID) ([]catalog.Purge, 
 	}
 	folded, readErr := s.readFolded(project)
 	var unerased []catalog.Purge
+	mayWrite := s.catalog.GetRole(s.options.Self, project) == catalog.RoleWrite
 	err = errors.Join(err, readErr, s.fold.Read(project, func(view *fold.View) error {
 		unerased = slices.DeleteFunc(s.catalog.ListPurges(project), func(purge catalog.Purge) bool {
 			// A new device key has not stated the deletions of the previous one.
-			return purge.IsCanceled || !folded.hasAllLists(purge) || (bytes.Equal(erasures[purge.ID], folded.revision[:]) && view.ListPurgeDeleters(purge.ID)[s.options.Self])
+			isErased := bytes.Equal(erasures[purge.ID], folded.revision[:]) && (!mayWrite || view.ListPurgeDeleters(purge.ID)[s.options.Self])
+			return purge.IsCanceled || !folded.hasAllLists(purge) || isErased
 		})
 		return nil
 	}))
@@ -424,8 +426,12 @@ func (s *Service) restoreListed(purge catalog.Purge) error {
 	})
 }
 
-// stateDeletion writes the claim by which "purge --list" knows of a device that is offline.
+// stateDeletion writes the claim by which "purge --list" knows of a device that is offline. A device that may not
+// write confirms its deletions only when it is asked.
 func (s *Service) stateDeletion(ctx context.Context, project claim.ProjectID, purges []blob.Ref) error {
+	if s.catalog.GetRole(s.options.Self, project) != catalog.RoleWrite {
+		return nil
+	}
 	var operations []claim.Operation
 	err := s.fold.Read(project, func(view *fold.View) error {
 		for _, id := range purges {

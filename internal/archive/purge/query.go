@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
+	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -41,6 +43,8 @@ type queryRequest struct {
 type deviceAnswer struct {
 	apitype.PurgeProgress
 	HeldCount int64 `json:"held_count"`
+	// Path is nil if the device lacks the purge's lists.
+	Path *string `json:"path,omitempty"`
 }
 
 func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []byte) ([]byte, error) {
@@ -48,17 +52,10 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, data []
 	if err := json.Unmarshal(data, &request); err != nil || len(request.Purges) > maxRequestPurges || (request.IsCancel && len(request.Purges) != 1) {
 		return nil, errcode.Invalid.Errorf("the request of %d bytes is malformed or names too many purges", len(data))
 	}
-	for _, id := range request.Purges {
-		if purge, isKnown := s.catalog.GetPurge(id); isKnown {
-			if err := s.catalog.WaitForAccess(ctx, remote, purge.Project); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return json.Marshal(s.answerQuery(ctx, request))
+	return json.Marshal(s.answerQuery(ctx, remote, request))
 }
 
-func (s *Service) answerQuery(ctx context.Context, request queryRequest) []deviceAnswer {
+func (s *Service) answerQuery(ctx context.Context, asker claim.DeviceID, request queryRequest) []deviceAnswer {
 	if request.IsCancel {
 		ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
 		defer cancel()
@@ -69,14 +66,28 @@ func (s *Service) answerQuery(ctx context.Context, request queryRequest) []devic
 		})
 	}
 	answers, progress := make([]deviceAnswer, len(request.Purges)), progressReader{Service: s}
+	refusals := map[claim.ProjectID]error{}
 	for index, id := range request.Purges {
+		answer := &answers[index]
 		purge, isKnown := s.catalog.GetPurge(id)
 		if !isKnown {
-			answers[index].PurgeProgress = apitype.PurgeProgress{State: apitype.PurgeUnconfirmed, Reason: "it has not received the purge"}
-		} else if answers[index].PurgeProgress = progress.getProgress(purge); request.IsCancel {
-			answers[index].HeldCount = s.countHeld(purge)
+			answer.PurgeProgress = apitype.PurgeProgress{State: apitype.PurgeUnconfirmed, Reason: "it has not received the purge"}
+			continue
 		}
-		if answer := &answers[index]; answer.State == apitype.PurgeDeleted {
+		if _, isChecked := refusals[purge.Project]; !isChecked {
+			refusals[purge.Project] = s.catalog.WaitForAccess(ctx, asker, purge.Project)
+		}
+		if err := refusals[purge.Project]; err != nil {
+			answer.PurgeProgress = apitype.PurgeProgress{State: apitype.PurgeUnconfirmed, Reason: err.Error()}
+			continue
+		}
+		if path, isKnown := s.FindPath(purge); isKnown {
+			answer.Path = &path
+		}
+		if answer.PurgeProgress = progress.getProgress(purge); request.IsCancel {
+			answer.HeldCount = s.countHeld(purge)
+		}
+		if answer.State == apitype.PurgeDeleted {
 			answer.Reason = joinReasons(answer.Reason, s.describeIgnoredCopies(purge))
 		}
 	}
@@ -113,7 +124,7 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 		isLinked[link.Remote()] = true
 	}
 	for index, purge := range purges {
-		if purge.IsCanceled && !isCancel {
+		if (purge.IsCanceled && !isCancel) || s.catalog.GetRole(s.options.Self, purge.Project) == catalog.RoleNone {
 			continue
 		}
 		var hasDeleted map[claim.DeviceID]bool
@@ -124,6 +135,8 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 			return err
 		}
 		subscribers := s.catalog.ListSubscribers(purge.Project)
+		permittedCount := len(subscribers)
+		subscribers = append(subscribers, s.catalog.ListFormerSubscribers(purge.Project)...)
 		described[index].Devices = make([]apitype.PurgeDevice, len(subscribers))
 		for position, subscriber := range subscribers {
 			device, _ := s.catalog.GetDevice(subscriber.Device)
@@ -131,6 +144,12 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 			*entry = apitype.PurgeDevice{DeviceID: device.ID.String(), Name: device.Name, Member: device.MemberName}
 			if entry.State = apitype.PurgeDeleted; !hasDeleted[device.ID] {
 				entry.State, entry.Reason = apitype.PurgeUnconfirmed, "it did not answer"
+			}
+			if position >= permittedCount {
+				if !hasDeleted[device.ID] {
+					entry.Reason = "its access has ended, so it keeps what it has"
+				}
+				continue
 			}
 			if deviceQueries[device.ID] == nil {
 				deviceQueries[device.ID] = &deviceQueryResult{request: queryRequest{IsCancel: isCancel}}
@@ -141,17 +160,25 @@ func (s *Service) addDevices(ctx context.Context, purges []catalog.Purge, descri
 		}
 	}
 	var calls errgroup.Group
+	var answeredPaths sync.Map
 	calls.SetLimit(maxCallCount)
 	for device, deviceQuery := range deviceQueries {
 		calls.Go(func() error {
 			for index, answer := range s.askDevice(ctx, device, deviceQuery.request) {
 				deviceQuery.entries[index].PurgeProgress, deviceQuery.entries[index].HeldCount = answer.PurgeProgress, answer.HeldCount
+				if answer.Path != nil {
+					answeredPaths.Store(deviceQuery.request.Purges[index], *answer.Path)
+				}
 			}
 			return ctx.Err()
 		})
 	}
 	err := calls.Wait()
-	for _, purge := range described {
+	for index := range described {
+		purge := &described[index]
+		if path, isAnswered := answeredPaths.Load(purges[index].ID); isAnswered && purge.PathUnknown {
+			purge.Path, purge.PathUnknown = slashpath.Join(purge.Path, path.(string)), false
+		}
 		slices.SortFunc(purge.Devices, func(a, b apitype.PurgeDevice) int {
 			return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.DeviceID, b.DeviceID))
 		})
@@ -165,7 +192,7 @@ func (s *Service) askDevice(ctx context.Context, device claim.DeviceID, request 
 		return nil
 	}
 	if device == s.options.Self {
-		return s.answerQuery(ctx, request)
+		return s.answerQuery(ctx, device, request)
 	}
 	return callDevice[deviceAnswer](ctx, s.options.Transport, device, serviceName, request, len(request.Purges), callTimeout)
 }

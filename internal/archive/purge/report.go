@@ -59,14 +59,32 @@ func (s *Service) QueryPurges(ctx context.Context) (apitype.PurgeList, error) {
 	return apitype.PurgeList{Purges: described}, err
 }
 
+// FindPath returns the path that the command of a purge named, unless this device lacks its lists.
+func (s *Service) FindPath(purge catalog.Purge) (path string, isKnown bool) {
+	if purge.Path != "" {
+		return purge.Path, true
+	}
+	if cached, isCached := s.paths.Load(purge.ID); isCached {
+		return cached.(string), true
+	}
+	list, err := s.listing.readList(purge.Project, purge.Lists[0])
+	if err != nil {
+		return "", false
+	}
+	s.paths.Store(purge.ID, list.GetPurgePath())
+	return list.GetPurgePath(), true
+}
+
 func (s *Service) describePurges(purges []catalog.Purge) []apitype.Purge {
 	described, progress := make([]apitype.Purge, len(purges)), progressReader{Service: s}
 	for index, purge := range purges {
 		project, _ := s.catalog.GetProject(purge.Project)
 		author, _ := s.catalog.GetDevice(purge.Author)
 		canceler, _ := s.catalog.GetDevice(purge.CanceledBy)
+		path, isKnown := s.FindPath(purge)
 		described[index] = apitype.Purge{
-			ID: purge.ID.String(), Kind: "purge", Path: slashpath.Join(project.Name, purge.Path), DeviceID: author.ID.String(), Device: author.Name,
+			ID: purge.ID.String(), Kind: "purge", Path: slashpath.Join(project.Name, path), PathUnknown: !isKnown,
+			DeviceID: author.ID.String(), Device: author.Name,
 			Member: author.MemberName, Time: purge.Time, VersionCount: purge.VersionCount, ByteCount: purge.ByteCount,
 			PurgeProgress: progress.getProgress(purge), CanceledBy: canceler.Name,
 		}
@@ -125,7 +143,9 @@ func (r *progressReader) getProgress(purge catalog.Purge) apitype.PurgeProgress 
 	case project.err != nil:
 		progress.Reason = project.err.Error()
 	case !project.hasAllLists(purge):
-		progress.Reason = "the list of its versions has not arrived"
+		if progress.Reason = "the list of its versions has not arrived"; r.catalog.GetRole(r.options.Self, purge.Project) == catalog.RoleNone {
+			progress = apitype.PurgeProgress{State: apitype.PurgeNotSubscribed, Reason: "its access has ended, so it gets no list of the versions"}
+		}
 	case bytes.Equal(project.erasures[purge.ID], project.revision[:]) && !project.isRepeated:
 		progress = apitype.PurgeProgress{State: apitype.PurgeDeleted, Reason: project.sweepNotice}
 		if folders := r.folders.Load(); folders != nil && !purge.IsPrune && (*folders).HasStalledFolder(purge.Project) {
@@ -153,6 +173,10 @@ func joinReasons(first, second string) string {
 // listSurvivors returns the listed and deleted files that have an unpurged version, among those that the purge names and
 // those at or below its path, their sidecar files and their discarded adds. It returns what it can for a project that is catching up.
 func (s *Service) listSurvivors(ctx context.Context, purge catalog.Purge) (_ []string, err error) {
+	var isKnown bool
+	if purge.Path, isKnown = s.FindPath(purge); !isKnown {
+		return nil, nil
+	}
 	project, _ := s.catalog.GetProject(purge.Project)
 	paths := map[string]bool{}
 	addFile := func(file namespace.FileHistory) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -52,6 +53,9 @@ func (s *Service) startSelection(ctx context.Context, project catalog.Project, p
 	}
 	order := catalog.PurgeOrder{Project: project.ID, IsPrune: isPrune, Path: path}
 	if _, err := s.catalog.BuildPurge(order, s.options.Now()); err != nil && isConfirmed {
+		return nil, err
+	}
+	if err := s.catalog.CheckWriteAccess(project.ID); err != nil && isConfirmed {
 		return nil, err
 	}
 	s.syncProjects(ctx, s.catalog.ProjectID(), project.ID)
@@ -243,8 +247,9 @@ func (s *selection) addSameBytes(projectName string, view *fold.View, source *cl
 
 // commitPurge writes the catalog claim last, so an interrupted command has no effect.
 func (s *selection) commitPurge(ctx context.Context) error {
+	path := strings.ToValidUTF8(s.order.Path[:min(len(s.order.Path), catalog.MaxPurgePathSize)], "")
 	for _, operations := range packLists(s.files) {
-		list, err := s.commitToProject(ctx, s.project.ID, operations)
+		list, err := s.commitToProject(ctx, s.project.ID, append(operations, claim.Operation{Key: claim.KeyPurgePath, Value: []byte(path)}))
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,8 @@ type Service struct {
 	sweepTimes map[claim.ProjectID]time.Time
 	// repeatedProjects has the projects that repeatErasures has selected as its keys.
 	repeatedProjects sync.Map
+	// paths maps the id of a purge to the path in its lists.
+	paths sync.Map
 	// plainClaims has recently read claims with neither a move nor a merge, so that CheckReadable reads each once.
 	plainClaims *lru.Cache[blob.Ref, struct{}]
 	// folders is nil until SetFolders.

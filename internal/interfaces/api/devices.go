@@ -79,8 +79,12 @@ func (s *Server) formatSideEffects(change peer.MembershipChange) []string {
 			action = "cancels"
 		}
 		project, _ := s.peer.Catalog().GetProject(purge.Project)
-		warnings = append(warnings, fmt.Sprintf("this %s the purge %.12s of %q in project %q by %s",
-			action, purge.ID.String(), purge.Path, project.Name, s.getDeviceName(purge.Author)))
+		subject := ""
+		if path, isKnown := s.peer.Purges().FindPath(purge); isKnown {
+			subject = fmt.Sprintf(" of %q", path)
+		}
+		warnings = append(warnings, fmt.Sprintf("this %s the purge %.12s%s in project %q by %s",
+			action, purge.ID.String(), subject, project.Name, s.getDeviceName(purge.Author)))
 	}
 	for _, setting := range change.CopyCounts {
 		warnings = append(warnings, fmt.Sprintf("this changes the copies of project %q from %d to %d", setting.ProjectName, setting.OldCount, setting.NewCount))

@@ -89,7 +89,7 @@ func (s *Server) getHealth(call *call) (apitype.Health, error) {
 	if err != nil {
 		return apitype.Health{}, err
 	}
-	projects := s.peer.Catalog().ListProjects()
+	projects := slices.DeleteFunc(s.peer.Catalog().ListProjects(), func(project catalog.Project) bool { return project.Role == catalog.RoleNone })
 	if query.Has("project") {
 		if projects, err = s.resolveProjectNames(call.ctx, query["project"]); err != nil {
 			return apitype.Health{}, err

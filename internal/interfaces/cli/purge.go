@@ -143,6 +143,9 @@ func formatDelay(seconds float64) string {
 }
 
 func describePurge(order apitype.Purge) string {
+	if order.PathUnknown {
+		order.Path = "an unknown path in " + order.Path
+	}
 	return fmt.Sprintf("%s %s of %s (%s, %s), ordered by %s on %s at %s", order.Kind, order.ID[:shortPurgeIDLength], order.Path,
 		formatVersionCount(order.VersionCount), formatSize(order.ByteCount), order.Member, order.Device, formatTime(order.Time))
 }

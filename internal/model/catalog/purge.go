@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -21,7 +20,8 @@ const MaxPurgePathSize = 4096
 type PurgeOrder struct {
 	Project claim.ProjectID
 	// IsPrune restricts the purge to versions that are not listed.
-	IsPrune                 bool
+	IsPrune bool
+	// Path is set only in a purge of release 0.2.0. BuildPurge omits it, and later ones have it in their lists.
 	Path                    string
 	VersionCount, ByteCount int64
 	// Lists holds the refs of the project's claims that name the versions. It is read-only.
@@ -67,8 +67,7 @@ func (c *Catalog) BuildPurge(order PurgeOrder, now time.Time) (claim.Body, error
 	if !authority.isInForce() || !authority.IsAdministrator {
 		return claim.Body{}, errcode.Invalid.Errorf("this device (%q) is not an administrator, so it cannot purge or prune", authority.DeviceName)
 	}
-	path := strings.ToValidUTF8(order.Path[:min(len(order.Path), MaxPurgePathSize)], "")
-	value := codec.AppendBytes(codec.AppendBool(authority.ref[:], order.IsPrune), path)
+	value := codec.AppendBytes(codec.AppendBool(authority.ref[:], order.IsPrune), "")
 	value = binary.AppendUvarint(binary.AppendUvarint(value, uint64(order.VersionCount)), uint64(order.ByteCount))
 	return c.buildBody(now.UnixNano(), claim.Operation{Permanode: blob.Ref(order.Project), Key: keyPurge, Value: appendRefs(value, order.Lists)}), nil
 }
