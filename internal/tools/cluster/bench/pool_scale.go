@@ -128,7 +128,9 @@ func (m *poolMesh) recordClipPurge(ctx context.Context, t *Trial) error {
 func (m *poolMesh) waitForDeletion(ctx context.Context) error {
 	return timing.PollUntil(ctx, time.Second, time.Second, func() bool {
 		list, err := m.writer.Client().ListPurges(ctx)
-		isUnfinished := func(device apitype.PurgeDevice) bool { return device.Name != m.reader.Name && device.State != apitype.PurgeDeleted }
+		isUnfinished := func(device apitype.PurgeDevice) bool {
+			return device.Name != m.reader.Name && device.State != apitype.PurgeDeleted
+		}
 		return err == nil && !slices.ContainsFunc(list.Purges[0].Devices, isUnfinished)
 	})
 }
