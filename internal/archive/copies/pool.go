@@ -47,8 +47,14 @@ func countPreferred(devices []*holder) (count int) {
 
 // FindSources returns for each of up to MaxQueryVersions versions the devices that were found to store its tree. It asks
 // preferred first, then the keepers and the connected followers, and with asksAllFollowers the other followers too.
+// Devices whose access has ended come last.
 func (s *Service) FindSources(ctx context.Context, project claim.ProjectID, versions []Version, preferred []claim.DeviceID, asksAllFollowers bool) ([][]claim.DeviceID, error) {
 	v := s.newReplicaQuery(project, replicaQueryOptions{preferred: preferred, asksAllFollowers: asksAllFollowers, asksPreferredAlone: true})
+	for _, former := range s.options.Catalog.ListFormerSubscribers(project) {
+		if former.IsKeeper() || former.IsHost || asksAllFollowers {
+			v.devices = append(v.devices, &holder{id: former.Device})
+		}
+	}
 	sources := make([][]claim.DeviceID, len(versions))
 	v.recordCopy = func(device *holder, index int) { sources[index] = append(sources[index], device.id) }
 	q := query{kind: querySource, project: project, versions: versions}

@@ -122,6 +122,10 @@ func (h *host) updatePresence(elapsed time.Duration, isLinked map[claim.DeviceID
 	defer l.mutex.Unlock()
 	probeDelay, isUnknown := l.getProbeDelayLocked(), l.listUnknownHostsLocked()
 	for key, state := range l.hosts {
+		// No neighbor passes on the log of a former host.
+		if isUnknown[key] && key != l.self && !state.isUnreachable && time.Since(state.probeTime) >= probeDelay && l.isLeavingUnknownLocked(key) {
+			h.startProbeLocked(state, func() {})
+		}
 		if key == l.self || isLinked[state.ID] {
 			l.recordNewsLocked(state)
 			continue
@@ -156,6 +160,16 @@ func (l *ledger) listUnknownHostsLocked() (isUnknown map[placement.HostKey]bool)
 		}
 	}
 	return isUnknown
+}
+
+// isLeavingUnknownLocked reports whether host is leaving a project of which its log has no complete snapshot here.
+func (l *ledger) isLeavingUnknownLocked(host placement.HostKey) bool {
+	for _, project := range l.projects {
+		if project.isLeaving[host] && project.logs[host].completeGeneration == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // startProbeLocked asks a host for its own new records, and calls done afterwards.
