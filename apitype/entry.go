@@ -18,6 +18,8 @@ const (
 	HeaderClaim = "Pmesh-Claim"
 	// HeaderPrevious is "true" if the body is an older version because the current one is incomplete.
 	HeaderPrevious = "Pmesh-Previous"
+	// HeaderAnsweredBy is Entry.AnsweredBy. A listing has it too, and so has the error not_found.
+	HeaderAnsweredBy = "Pmesh-Answered-By"
 	// HeaderImage is "true" if the body is a SQLite database with its stored log or journal applied.
 	HeaderImage = "Pmesh-Image"
 	// HeaderModTime is the version's mtime in RFC 3339 format.
@@ -69,6 +71,9 @@ type Entry struct {
 	BundlePath string `json:"bundle_path,omitempty"`
 	// Path is the remote path. It is set in results that span directories.
 	Path string `json:"path,omitempty"`
+
+	// AnsweredBy is the id of the device that has supplied the entry, because this one is still catching up with the project.
+	AnsweredBy string `json:"answered_by,omitempty"`
 
 	// Entries is one page of the children of the requested directory.
 	Entries []Entry `json:"entries,omitzero"`

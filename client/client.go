@@ -77,6 +77,7 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("request to the peer at %s: %w", c.address, err)
 	}
+	reportForwarding(request.Context(), response)
 	if response.StatusCode/100 == 2 || response.StatusCode == http.StatusSwitchingProtocols {
 		return response, nil
 	}

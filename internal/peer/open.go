@@ -23,6 +23,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
+	"github.com/permanode-mesh/pmesh/internal/network/forwarding"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/network/transport"
@@ -97,6 +98,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.namespace = namespace.New(namespace.Options{
 		Self: p.DeviceID(), Fold: p.fold, Content: p.content, Store: p.store, Sets: p.sets, Committer: subscribedCommitter{p}, Syncer: listing, Now: p.Now,
 		DescribeDevice: p.formatMemberDevice, CheckWriteAccess: p.catalog.CheckWriteAccess,
+		Forwarder: forwarding.NewClient(p.getForwardingOptions()),
 		IsRevoked: func(device claim.DeviceID) bool { return !p.catalog.IsMember(device) },
 		ListProjects: func() (ids []claim.ProjectID) {
 			for _, project := range p.catalog.ListProjects() {
@@ -106,6 +108,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		},
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices, RequestMergeResult: p.requestMergeResult, SyncWithHolders: p.syncWithHolders,
 	})
+	forwarding.Serve(p.getForwardingOptions(), p.namespace)
 	p.startRetention()
 	p.startPool(options.Release)
 	p.startMerger()

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -75,15 +76,16 @@ func (s *Server) getEntry(call *call) (apitype.Entry, error) {
 		return apitype.Entry{}, query.err
 	}
 	describe := s.describeEntry
-	page, err := readWhenCaughtUp(s, call, deadline, func(target location) (namespace.Page, error) {
+	page, answeredBy, err := readWithForwarding(s, call, deadline, func(ctx context.Context, target location) (namespace.Page, error) {
 		describe = s.newLocalDescriber(target.project.ID)
-		return s.bundles.ListEntries(call.ctx, target.project.ID, target.path, options)
+		return s.bundles.ListEntries(ctx, target.project.ID, target.path, options)
 	})
 	described := describe(page.Entry)
-	if described.Type == apitype.TypeDirectory {
+	if described.AnsweredBy = answeredBy; described.Type == apitype.TypeDirectory {
 		described.NextCursor, described.Entries = page.NextCursor, make([]apitype.Entry, len(page.Entries))
 		for index, child := range page.Entries {
 			described.Entries[index] = describe(child)
+			described.Entries[index].AnsweredBy = answeredBy
 		}
 	}
 	return described, err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"mime"
@@ -106,11 +107,11 @@ func (s *Server) getFile(call *call) error {
 	}
 	var project claim.ProjectID
 	var openOptions namespace.OpenOptions
-	file, err := readWhenCaughtUp(s, call, options.deadline, func(target location) (*namespace.File, error) {
+	file, _, err := readWithForwarding(s, call, options.deadline, func(ctx context.Context, target location) (*namespace.File, error) {
 		project, openOptions = target.project.ID, options.buildOpenOptions(s.newContentWaiter(target.project.ID))
 		// Only a fetch of the whole file can tell whether previous=true must fall back.
 		openOptions.AllowPartial = call.request.Method == http.MethodHead || (getSingleRange(call.request) != "" && !options.allowPrevious)
-		return s.bundles.OpenFile(call.ctx, project, target.path, openOptions)
+		return s.bundles.OpenFile(ctx, project, target.path, openOptions)
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -118,7 +119,10 @@ func (a *application) runWithClient(run func(ctx context.Context, api *client.Cl
 			return err
 		}
 		defer api.Close()
-		err = run(ctx, api, arguments)
+		reportForwarding := sync.OnceFunc(func() {
+			a.printNotice("this device is still catching up with the project, so another subscriber has answered")
+		})
+		err = run(client.ObserveForwarding(ctx, func(string) { reportForwarding() }), api, arguments)
 		if errors.Is(err, client.ErrUnverifiedPeer) {
 			return fmt.Errorf("%w: either another program has the port of the peer in %s, or that peer needs a restart "+
 				"after an upgrade or a change of api.token", err, directory)

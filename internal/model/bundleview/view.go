@@ -107,7 +107,7 @@ func newLocation(project claim.ProjectID, entry namespace.Entry, path string) *l
 // findBundle returns the location of path in the bundle that contains or is it, or nil. It selects the
 // listed version if version is zero.
 func (v *View) findBundle(ctx context.Context, project claim.ProjectID, path string, version blob.Ref) (*location, error) {
-	if isInBundle, err := v.namespace.IsInBundle(project, path); err != nil || (!isInBundle && version.IsZero()) {
+	if isInBundle, err := v.namespace.IsInBundle(project, path); err != nil || (!isInBundle && version.IsZero() && !v.namespace.MayForward(ctx, project)) {
 		return nil, err
 	}
 	path, err := namespace.NormalizePath(path)

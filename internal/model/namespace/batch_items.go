@@ -51,8 +51,8 @@ func (b *Batch) AddFile(ctx context.Context, path string, source io.Reader, opti
 func (b *Batch) adjustDefaultBase(p *plan, path string, options PutOptions) Base {
 	switch current := p.findItem(path); {
 	case current != nil && p.isCatchingUp && !b.namespace.isCatchUpWrite(p.resolver, current):
-		// A claim that has not arrived may have moved the listed file, which the caller cannot even read.
-		return getBase(nil)
+		// A claim that has not arrived may have moved the listed file, so only a forwarded one can be the base.
+		return b.namespace.forwardedBases.getBase(b.project, path)
 	case options.IsExclusive, current != nil && b.options.Start.isOwnWrite(current):
 		return getBase(current)
 	case options.Condition != nil:

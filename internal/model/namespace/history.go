@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/slashpath"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -168,6 +169,10 @@ func (r *resolver) requireRevision(path string, id blob.Ref) (*revision, error) 
 
 // GetVersion returns the entry of the version id in the history of path.
 func (n *Namespace) GetVersion(ctx context.Context, project claim.ProjectID, path string, id blob.Ref) (entry Entry, err error) {
+	page, isAnswered, err := n.forwardLookup(ctx, project, Lookup{Path: path})
+	if isAnswered && err == nil && page.Entry.Type != apitype.TypeDirectory && page.Entry.GetVersionID() == id {
+		return page.Entry, nil
+	}
 	path, readyErr := n.admitRequest(ctx, project, path)
 	if readyErr != nil && !errors.Is(readyErr, errcode.CatchingUp) {
 		return entry, readyErr

@@ -88,8 +88,27 @@ func decodeCursor(cursor string) (position, error) {
 	return start, nil
 }
 
+// getStart returns the position of the first item of the page.
+func (o ListOptions) getStart() (position, error) {
+	start, err := decodeCursor(o.Cursor)
+	if err != nil {
+		return position{}, err
+	}
+	if o.Limit < 0 {
+		return position{}, errcode.Invalid.Errorf("limit %d is negative", o.Limit)
+	}
+	if start.prefix = norm.NFC.String(o.Prefix); start.realName < start.prefix {
+		start.realName, start.index = start.prefix, 0
+	}
+	start.pageSize = min(cmp.Or(o.Limit, DefaultPageSize), MaxPageSize)
+	return start, nil
+}
+
 // GetEntry returns the entry at path.
 func (n *Namespace) GetEntry(ctx context.Context, project claim.ProjectID, path string) (entry Entry, err error) {
+	if page, isAnswered, err := n.forwardLookup(ctx, project, Lookup{Path: path}); isAnswered {
+		return page.Entry, err
+	}
 	err = n.readItem(ctx, project, path, func(r *resolver, found *item, _ error) error {
 		entry, err = r.buildEntry(found)
 		return err
@@ -100,23 +119,19 @@ func (n *Namespace) GetEntry(ctx context.Context, project claim.ProjectID, path 
 // ListEntries returns the entry at path and, if it is a directory, one page of its children. They are
 // ordered bytewise by real name, each followed by its conflict copies.
 func (n *Namespace) ListEntries(ctx context.Context, project claim.ProjectID, path string, options ListOptions) (page Page, err error) {
-	start, err := decodeCursor(options.Cursor)
+	start, err := options.getStart()
 	if err != nil {
 		return Page{}, err
 	}
-	if options.Limit < 0 {
-		return Page{}, errcode.Invalid.Errorf("limit %d is negative", options.Limit)
-	}
-	if start.prefix = norm.NFC.String(options.Prefix); start.realName < start.prefix {
-		start.realName, start.index = start.prefix, 0
-	}
-	limit := min(cmp.Or(options.Limit, DefaultPageSize), MaxPageSize)
-	start.pageSize = limit
+	limit := start.pageSize
 	if options.IsDeleted {
 		err = n.runQuery(ctx, project, path, func(r *resolver, path string) error {
 			page, err = r.listDeleted(path, start, limit)
 			return err
 		})
+		return page, err
+	}
+	if page, isAnswered, err := n.forwardLookup(ctx, project, Lookup{Path: path, Children: &options}); isAnswered {
 		return page, err
 	}
 	err = n.readItem(ctx, project, path, func(r *resolver, found *item, catchingUpErr error) error {

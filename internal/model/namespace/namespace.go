@@ -63,6 +63,8 @@ type Options struct {
 	Syncer    Syncer
 	Now       func() time.Time
 	Retention Retention
+	// Forwarder, if set, answers the lookups of AllowForwarding.
+	Forwarder Forwarder
 	// IsRevoked, if set, reports whether a device is no longer a member.
 	IsRevoked func(claim.DeviceID) bool
 	// DescribeDevice names a device and its member in an error message.
@@ -84,7 +86,8 @@ type Namespace struct {
 	merger  Merger
 	locks   lockTable
 	// transferLocks orders the transfers whose sources overlap. A holder may wait for locks, but not the reverse.
-	transferLocks lockTable
+	transferLocks  lockTable
+	forwardedBases baseTable
 }
 
 // New returns a namespace.

@@ -123,3 +123,26 @@ func (r *Replica) scanClaimSet(project claim.ProjectID, visit func(claim.Rank) e
 	})
 	return errors.Join(err, visitErr)
 }
+
+// ReadEncodedClaim returns a claim that is durable and visible in project, or an error of class errcode.NotFound.
+func (r *Replica) ReadEncodedClaim(project claim.ProjectID, ref blob.Ref) ([]byte, error) {
+	data, err := r.options.Store.ForProject(project).Read(ref)
+	if err != nil {
+		return nil, err
+	}
+	if _, rank, peekErr := claim.PeekRank(data); peekErr == nil {
+		if isListed, err := r.HasClaim(project, rank); isListed || err != nil {
+			return data, err
+		}
+	}
+	return nil, errcode.NotFound.Errorf("blob %s is not a claim of project %s", ref, project)
+}
+
+// HasClaimWithRef is HasClaim for a claim whose timestamp is unknown. It reads the claim.
+func (r *Replica) HasClaimWithRef(project claim.ProjectID, ref blob.Ref) (bool, error) {
+	_, err := r.ReadEncodedClaim(project, ref)
+	if errors.Is(err, errcode.NotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -173,7 +173,7 @@ func (t *Tracker) MarkReconciled(incarnation Incarnation, ids ...claim.ProjectID
 			project.Reconciled, project.IsUnconfirmed, project.IsAccepted = incarnation, false, false
 		}
 	})
-	return t.saveState()
+	return t.saveWithoutSupport(ids...)
 }
 
 // AcceptProject ends the catching up of a project and closes its gap. The project becomes authoritative
@@ -190,7 +190,7 @@ func (t *Tracker) AcceptProject(id claim.ProjectID, hasClaims bool) error {
 	if err := t.saveRecord(true); err != nil {
 		return err
 	}
-	return t.saveState()
+	return t.saveWithoutSupport(id)
 }
 
 // ListProjects returns the projects that ForgetProjects would change, in no order.
@@ -210,7 +210,7 @@ func (t *Tracker) ForgetProjects(ids ...claim.ProjectID) error {
 	t.updateProjects(ids, func(project *projectState) {
 		*project = projectState{DropCount: project.DropCount + 1, Missing: project.Missing, Requirements: project.Requirements}
 	})
-	return t.saveState()
+	return t.saveWithoutSupport(ids...)
 }
 
 // HasLostDevices reports whether the device has lost all knowledge of the other devices, and has met none since.

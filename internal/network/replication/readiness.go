@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 )
 
 const (
@@ -41,6 +42,10 @@ type readiness struct {
 	wait *catchup.Wait
 	// areClaimsChecked is set once the record of last claims was compared with the store during wait.
 	areClaimsChecked bool
+	// awaitedSupport holds the claims of forwarded answers that may not be stored yet. Only subscriptionMutex guards it.
+	awaitedSupport []blob.Ref
+	// lacksOnlySupport is set while nothing else keeps the project from being ready.
+	lacksOnlySupport bool
 	nextSearchTime   time.Time
 	// minSearchWidth applies to the next round of the search for subscribers.
 	minSearchWidth int
@@ -125,13 +130,11 @@ func (e *Engine) recordReconciled(projects []*project) {
 
 // checkReadiness needs subscriptionMutex. If the project keeps catching up, it links to further subscribers.
 func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTime time.Time) {
-	if !subscribed.areClaimsChecked {
-		if err := e.checkStoredClaims(subscribed); err != nil {
-			e.options.Logger.Error("checking the stored claims failed", "project", subscribed.id, "error", err)
-			return catchup.OutcomePending, time.Now().Add(exchangeRetryDelay)
-		}
-		subscribed.areClaimsChecked = true
+	if err := e.checkAwaitedClaims(subscribed); err != nil {
+		e.options.Logger.Error("checking the stored claims failed", "project", subscribed.id, "error", err)
+		return catchup.OutcomePending, time.Now().Add(exchangeRetryDelay)
 	}
+	lacksSupport := len(subscribed.awaitedSupport) > 0
 	now, remaining := time.Now(), e.listOtherSubscribers(subscribed.id)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -148,18 +151,37 @@ func (e *Engine) checkReadiness(subscribed *project) (_ catchup.Outcome, checkTi
 	}
 	observed := e.observeLocked(subscribed, len(remaining))
 	// Without a reason to search, each further link would only be one more exchange to wait for.
-	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || (!subscribed.wait.HasReadyExchange() && !subscribed.awaitsRingsLocked(now, len(remaining))))
+	needsSource := !observed.IsProgressing && (observed.HasMissingClaims || subscribed.lacksOnlySupport || (!subscribed.wait.HasReadyExchange() && !subscribed.awaitsRingsLocked(now, len(remaining))))
 	if subscribed.isCatchingUp && observed.IsCatalogReady && !now.Before(subscribed.nextSearchTime) &&
 		(needsSource || subscribed.minSearchWidth > searchWidth) {
 		width := subscribed.minSearchWidth
-		if observed.HasMissingClaims {
+		if observed.HasMissingClaims || subscribed.lacksOnlySupport {
 			width = max(width, len(remaining)/catchUpSearchRoundCount)
 		}
 		subscribed.nextSearchTime, subscribed.minSearchWidth = now.Add(catchUpSearchInterval), searchWidth
 		e.topology.leaseRandomLinks(subscribed.id, remaining, width)
 		observed = e.observeLocked(subscribed, len(remaining))
 	}
-	return subscribed.wait.Check(now, observed), subscribed.wait.CheckTime()
+	outcome := subscribed.wait.Check(now, observed)
+	subscribed.lacksOnlySupport = lacksSupport && (subscribed.lacksOnlySupport || outcome != catchup.OutcomePending)
+	if lacksSupport {
+		outcome = catchup.OutcomePending
+	}
+	return outcome, subscribed.wait.CheckTime()
+}
+
+// checkAwaitedClaims needs subscriptionMutex.
+func (e *Engine) checkAwaitedClaims(subscribed *project) (err error) {
+	if !subscribed.areClaimsChecked {
+		if err = e.checkStoredClaims(subscribed); err == nil && subscribed.isCatchingUp {
+			subscribed.awaitedSupport, err = e.options.CatchUp.ReadSupport(subscribed.id)
+		}
+		if err != nil {
+			return err
+		}
+		subscribed.areClaimsChecked = true
+	}
+	return e.updateAwaitedSupport(subscribed)
 }
 
 // awaitsRingsLocked reports whether readiness is still expected to arrive through a neighbor. When many devices
@@ -213,6 +235,7 @@ func (e *Engine) markReady(projects []*project) {
 				e.catalogSyncTime = time.Now()
 			}
 			subscribed.isReady, subscribed.isCatchingUp, hasChanged = true, false, true
+			subscribed.awaitedSupport, subscribed.lacksOnlySupport = nil, false
 			close(subscribed.becameReady)
 		}
 		if subscribed.isAuthoritative = status.IsAuthoritative; !status.IsAuthoritative {
@@ -263,12 +286,16 @@ func (e *Engine) WaitUntilReady(ctx context.Context, id claim.ProjectID) error {
 		e.mutex.Lock()
 		isReady, isSuspended, becameReady := subscribed.isReady, subscribed.isSuspended, subscribed.becameReady
 		isRefused := subscribed.isCatchingUp && time.Since(subscribed.wait.StartTime()) >= catchup.OfflineDelay
+		lacksOnlySupport := subscribed.lacksOnlySupport
 		e.mutex.Unlock()
 		switch {
 		case isReady:
 			return nil
 		case isSuspended:
 			return e.newUpgradeError(id)
+		case isRefused && lacksOnlySupport:
+			return errcode.CatchingUp.Errorf(`this device has listed changes that no subscriber in reach has: connect the other devices, ` +
+				`or run "pmesh project accept" to give up on them`)
 		case isRefused:
 			return errcode.CatchingUp.Errorf("this device is still catching up with the project's other subscribers")
 		}

@@ -108,6 +108,10 @@ func (s *session) handleClaims(decoder *codec.Decoder) error {
 		}
 		defer s.recordReply(id, byteCount)
 	}
+	return s.receiveClaims(id, announced, isLive)
+}
+
+func (s *session) receiveClaims(id claim.ProjectID, announced []announcedClaim, isLive bool) error {
 	channel, announced, err := s.filterAnnounced(id, announced)
 	if len(announced) == 0 || err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
 	"github.com/permanode-mesh/pmesh/internal/network/catchup"
+	"github.com/permanode-mesh/pmesh/internal/network/forwarding"
 	"github.com/permanode-mesh/pmesh/internal/network/reconcile"
 	"github.com/permanode-mesh/pmesh/internal/network/replication"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
@@ -54,6 +56,7 @@ type Node struct {
 	isRunning, isOffline     bool
 	receivedBytes, linkCount atomic.Int64
 	isAsleep                 atomic.Bool
+	services                 sync.Map
 	reachabilityHandler      func(claim.DeviceID)
 	household                atomic.Pointer[Household]
 }
@@ -136,10 +139,16 @@ func (n *Node) Start() {
 	})
 	testutil.RequireNoError(t, err)
 	engine.Store(n.Engine)
+	forwardingOptions := forwarding.Options{
+		Self: n.ID, Catalog: n.Catalog, CatchUp: n.CatchUp, Engine: n.Engine, Fold: registers, Replica: n.Replica, Store: n.Store,
+		Transport: network{n}, Logger: logger, CheckAccess: checkAccess,
+	}
 	n.Namespace = namespace.New(namespace.Options{
+		Forwarder:      forwarding.NewClient(forwardingOptions),
 		DescribeDevice: claim.DeviceID.String,
 		Fold:           registers, Content: n.Content, Store: n.Store, Sets: n.Sets, Committer: n.Replica, Syncer: n.Engine, Retention: planner, Now: time.Now,
 	})
+	forwarding.Serve(forwardingOptions, n.Namespace)
 	planner.SetSources(n.Namespace, n.Engine)
 	n.updateReachability(func() { n.isRunning = true })
 	n.Engine.Start()

@@ -36,7 +36,8 @@ func (g *actionGroup) isActionFailureExplained(action *history.Action) bool {
 	case action.Code == apitype.CodeCatchingUp:
 		return !isNewFile && (g.mayBeCatchingUp(action) || action.IsGapReported && g.mayHaveGap(action))
 	case action.Code == apitype.CodeNotSubscribed:
-		return slices.ContainsFunc(g.actions, func(drop *history.Action) bool {
+		mayHaveLostSubscription := action.Feature == schedule.FeatureSubscriptions && !slices.Contains(g.keepers, action.Peer) && g.hasLostDisk(action.Peer, 0, action.End)
+		return mayHaveLostSubscription || slices.ContainsFunc(g.actions, func(drop *history.Action) bool {
 			return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop)
 		})
 	case action.Code == apitype.CodeIncomplete && action.Kind == history.ActionList:
@@ -113,11 +114,12 @@ func (g *actionGroup) mayBeCatchingUp(action *history.Action) bool {
 	caughtUpTime := history.Time(0)
 	for _, listing := range g.listSuccessful(history.ActionList) {
 		// A reclaim concerns all projects of the peer.
-		if listing.Peer == action.Peer && listing.End <= action.Start && action.Kind != history.ActionReclaim {
+		if listing.Peer == action.Peer && listing.End <= action.Start && !listing.IsForwarded && action.Kind != history.ActionReclaim {
 			caughtUpTime = listing.Start
 		}
 	}
-	return g.hasLostDisk(action.Peer, caughtUpTime, action.End) || slices.ContainsFunc(g.history.Actions, func(drop *history.Action) bool {
+	isNewFollower := action.Feature == schedule.FeatureSubscriptions && caughtUpTime == 0 && !slices.Contains(g.keepers, action.Peer)
+	return isNewFollower || g.hasLostDisk(action.Peer, caughtUpTime, action.End) || slices.ContainsFunc(g.history.Actions, func(drop *history.Action) bool {
 		return drop.Peer == action.Peer && drop.Kind == history.ActionDrop && mayHaveRun(drop) && drop.End > caughtUpTime && drop.End <= action.Start &&
 			(drop.Project == action.Project || action.Kind == history.ActionReclaim)
 	})

@@ -67,6 +67,8 @@ func (c *checker) checkActions() {
 		case schedule.FeaturePool:
 			group.checkListedBytes()
 			group.checkPool()
+		case schedule.FeatureSubscriptions:
+			group.checkSubscriptions()
 		case schedule.FeatureTheft:
 			group.checkTheft()
 		}

@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/client"
 	"github.com/permanode-mesh/pmesh/internal/base/platform"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/tools/cluster/history"
@@ -66,7 +68,7 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
 		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions, schedule.FeatureTheft: d.setUpTheft,
 		schedule.FeaturePool: d.setUpPool, schedule.FeatureDocuments: d.setUpDocuments, schedule.FeaturePurges: d.setUpPurges,
-		schedule.FeatureMixed: d.setUpMixed,
+		schedule.FeatureMixed: d.setUpMixed, schedule.FeatureSubscriptions: d.setUpSubscriptions,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {
@@ -222,8 +224,9 @@ func (a *actor) runAction(ctx context.Context, kind history.ActionKind, path str
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	action := &history.Action{Feature: a.feature, Kind: kind, Peer: a.peer.Index, Project: a.project, Path: path, Start: history.Now()}
-	err := run(ctx, action)
-	action.End = history.Now()
+	var isForwarded atomic.Bool
+	err := run(client.ObserveForwarding(ctx, func(string) { isForwarded.Store(true) }), action)
+	action.End, action.IsForwarded = history.Now(), isForwarded.Load()
 	if action.Outcome, action.Code = history.ClassifyError(err); err != nil {
 		action.Message = err.Error()
 	}

@@ -128,6 +128,8 @@ type Action struct {
 	IsMerged bool `json:"merged,omitempty"`
 	// IsLocal reports that a document was read or edited in a synced folder, where a merge has no mark.
 	IsLocal bool `json:"local,omitempty"`
+	// IsForwarded reports that another subscriber has answered one of the action's requests.
+	IsForwarded bool `json:"forwarded,omitempty"`
 	// IsGapReported reports that the peer counted missing claims of the project directly before a drop.
 	IsGapReported bool `json:"gap_reported,omitempty"`
 	// IsExact reports that no other claim arrived from the listing until the end of the action.

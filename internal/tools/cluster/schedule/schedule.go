@@ -47,7 +47,12 @@ const (
 	FeatureTheft Feature = "theft"
 	// FeatureMixed applies several of the other features to one project, and excludes them too.
 	FeatureMixed Feature = "mixed"
+	// FeatureSubscriptions keeps its peers catching up, which would disturb the other features.
+	FeatureSubscriptions Feature = "subscriptions"
 )
+
+// exclusiveFeatures can only be used alone.
+var exclusiveFeatures = []Feature{FeatureMixed, FeaturePool, FeatureSubscriptions, FeatureTheft}
 
 // ListFeatures returns the features that can be combined.
 func ListFeatures() []Feature {

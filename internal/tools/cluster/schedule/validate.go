@@ -30,9 +30,9 @@ func (h *Header) Normalize() error {
 		return fmt.Errorf("peers has %d elements, expected 1 to %d", len(h.Peers), MaxPeerCount)
 	case len(projects) != len(h.Projects):
 		return errors.New("projects has a repeated name")
-	case slices.Equal(h.Features, []Feature{FeatureTheft}), slices.Equal(h.Features, []Feature{FeaturePool}), slices.Equal(h.Features, []Feature{FeatureMixed}):
+	case len(h.Features) == 1 && slices.Contains(exclusiveFeatures, h.Features[0]):
 	case slices.ContainsFunc(h.Features, func(feature Feature) bool { return !slices.Contains(ListFeatures(), feature) }):
-		return fmt.Errorf("features is %q, expected some of %q, or only %q, %q or %q", h.Features, ListFeatures(), FeatureMixed, FeaturePool, FeatureTheft)
+		return fmt.Errorf("features is %q, expected some of %q, or only one of %q", h.Features, ListFeatures(), exclusiveFeatures)
 	}
 	h.Features = slices.Compact(slices.Sorted(slices.Values(h.Features)))
 	slices.SortFunc(h.Peers, func(a, b Peer) int { return cmp.Compare(a.Peer, b.Peer) })

@@ -55,6 +55,12 @@ func buildMixed(b *builder) {
 	buildFaults(b)
 }
 
+// buildNewSubscribers makes it likely that the subscriber which has answered is cut off before the catch-up ends.
+func buildNewSubscribers(b *builder) {
+	buildCommandFaults(b)
+	b.Features = []schedule.Feature{schedule.FeatureSubscriptions}
+}
+
 // buildFolderFaults makes it likely that several keepers of one folder lose their disks.
 func buildFolderFaults(b *builder) {
 	b.Features, b.FeatureSeed = []schedule.Feature{schedule.FeatureFolders}, b.options.Seed

@@ -73,6 +73,7 @@ func ListWorkloads() []Workload {
 		{"features", "faults with many followers, beside evictions, confirmed saves, restores, merges, revocations and synced folders", buildFeatures},
 		{"command-faults", "evictions, confirmed saves, restores, merges and conflict resolutions, under partitions that keep changing", buildCommandFaults},
 		{"folder-faults", "synced folders alone, with four times the lost disks and short outages of faults", buildFolderFaults},
+		{"new-subscribers", "peers that start to follow projects and read them while they catch up, under the same faults", buildNewSubscribers},
 		{"pool", "hosts that are killed, wiped, restored, cut off, full, revoked and leaving, under writes and evictions", buildPool},
 		{"mixed", "faults, beside synced folders, bundles, merges, the pool, evictions, purges and prunes on the same files", buildMixed},
 		{"theft", "a stolen administrator device with accomplices, backdating and late relays, and the recovery from it", buildTheft},
