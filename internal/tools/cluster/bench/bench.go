@@ -50,6 +50,7 @@ func ListBenchmarks() []Benchmark {
 		listGrowthBenchmarks(),
 		listCommandBenchmarks(),
 		listMergeBenchmarks(),
+		listLargeProjectBenchmarks(),
 	)
 }
 

@@ -78,7 +78,7 @@ func TestRateSearchReturnsTheHighestPassedProbe(t *testing.T) {
 }
 
 func TestBenchmarksRunOnRealPeers(t *testing.T) {
-	for _, name := range []string{"small-files", "large-file", "insertion", "rejoin", "claims-merged", "claims-heads", "folder-small-files", "small-change", "range-read", "evict-versions"} {
+	for _, name := range []string{"small-files", "large-file", "insertion", "rejoin", "claims-merged", "claims-heads", "folder-small-files", "small-change", "range-read", "evict-versions", "large-project"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			benchmarks, err := SelectBenchmarks([]string{name})
