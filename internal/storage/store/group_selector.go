@@ -32,10 +32,13 @@ const (
 // flow identifies the requests that complete in the order of their submission.
 type flow struct {
 	project ClaimScope
-	isLocal bool
+	// Edits and content do not wait for the claims of their own project's catch-up.
+	isLocal, isPaced, isCatchUp bool
 }
 
-func (w *pendingWrite) getFlow() flow { return flow{project: w.Project, isLocal: w.IsLocal} }
+func (w *pendingWrite) getFlow() flow {
+	return flow{project: w.Project, isLocal: w.IsLocal, isPaced: w.IsPaced, isCatchUp: w.OperationCount > 0 && !w.IsLocal && !w.IsPaced}
+}
 
 func (w *pendingWrite) hasDecision() bool {
 	return slices.ContainsFunc(w.Records, func(record Record) bool { return record.Kind == KindDecision })

@@ -42,6 +42,16 @@ func TestEditsOvertakeABacklogAndItsWaitingDecision(t *testing.T) {
 	}
 }
 
+func TestEditAndReadOvertakeTheCatchUpOfTheirProject(t *testing.T) {
+	selector := newGroupSelector(maxGroupBytes)
+	edit, content := newClaimWrite(1, false, 2), newClaimWrite(1, false, 0)
+	edit.IsPaced = true
+	group, _ := selector.selectGroup(append(listBacklog(1, 100), edit, content), false)
+	if expected := []*pendingWrite{edit, content}; !slices.Equal(expected, group) {
+		t.Fatalf("expected a group of the edit and the content, actual %d requests", len(group))
+	}
+}
+
 func TestShortReceivedWriteSharesTheFsyncOfASave(t *testing.T) {
 	selector := newGroupSelector(maxGroupBytes)
 	writes := []*pendingWrite{newClaimWrite(1, false, 2), newDecisionWrite(), newClaimWrite(1, true, 2)}

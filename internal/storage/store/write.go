@@ -52,7 +52,7 @@ func (s *Store) Write(ctx context.Context, request WriteRequest) error {
 }
 
 // Submit is Write without waiting. The store retains the records until it calls done, which must not
-// block. Valid requests without decisions that have the same PackClass, Project and IsLocal complete in the order of submission.
+// block. Valid requests without decisions that have the same PackClass and flow complete in the order of submission.
 func (s *Store) Submit(request WriteRequest, done func(error)) {
 	write, err := s.prepareWrite(request, done)
 	if err != nil {
