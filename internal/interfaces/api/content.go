@@ -65,7 +65,12 @@ func (s *Server) getContent(call *call) error {
 	}
 	defer s.peer.Retention().BeginRead(request.Project, request.Root)()
 	isComplete, err := s.peer.Content().IsComplete(request.Project, request.Root)
+	var precedingBytes int64
 	if !isComplete && err == nil {
+		if request.isStreaming {
+			precedingBytes = s.sequences.addRange(request.RangeRequest)
+			request.IsSeek = isSeek(request.RangeRequest, precedingBytes)
+		}
 		if err = s.startFetch(call.ctx, &request); request.owner.Content.IsBundle() {
 			defer s.peer.Retention().BeginRead(request.Project, request.owner.Content.Root)()
 			defer s.peer.Retention().RecordBundleRead(request.Project, request.owner, false)
@@ -82,7 +87,7 @@ func (s *Server) getContent(call *call) error {
 		return err
 	}
 	if request.isStreaming && !isComplete {
-		return s.streamRange(call, reader, request.RangeRequest, s.sequences.addRange(request.RangeRequest))
+		return s.streamRange(call, reader, request.RangeRequest, precedingBytes)
 	}
 	_, err = reader.WriteRange(call, request.Length)
 	return err
@@ -109,8 +114,10 @@ func (s *Server) startFetch(ctx context.Context, request *contentRequest) error 
 	}
 	request.Author = source.Author
 	required := request.RangeRequest
-	if required.Length = min(required.Length, streamPartSize); !request.isStreaming {
+	if !request.isStreaming {
 		required.Offset, required.Length = 0, request.Root.Size
+	} else if !request.IsSeek {
+		required.Length = min(required.Length, streamPartSize)
 	}
 	if err = s.fetchRange(ctx, required); errors.Is(err, errcode.Incomplete) {
 		return s.peer.Retention().NewIncompleteError(request.Project, request.claim, request.Root, "content "+request.Root.Ref.String())

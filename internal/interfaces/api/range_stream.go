@@ -57,6 +57,10 @@ func (t *sequenceTable) addRange(request fetch.RangeRequest) (precedingBytes int
 	return precedingBytes
 }
 
+func isSeek(request fetch.RangeRequest, precedingBytes int64) bool {
+	return precedingBytes == 0 && request.Length <= fetch.MaxSeekSize
+}
+
 // streamFileRange sends length bytes of an incomplete file from offset, and fetches no others unless the
 // reader is sequential.
 func (s *Server) streamFileRange(call *call, project claim.ProjectID, file *namespace.File, offset, length int64, idleTimeout time.Duration) error {
@@ -86,6 +90,7 @@ func (s *Server) streamRange(call *call, reader io.Reader, request fetch.RangeRe
 			}
 		}
 	})
+	request.IsSeek = isSeek(request, precedingBytes)
 	ahead, end := request, request.Offset+request.Length
 	ahead.Length = 0
 	for part := request; part.Offset < end; part.Offset += part.Length {

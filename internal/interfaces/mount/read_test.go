@@ -201,6 +201,29 @@ func TestStreamFetchesOnlyTheRangeThatIsRead(t *testing.T) {
 	}
 }
 
+func TestHeaderOfAClipIsFetchedWithItsFirstFrameAndItsIndex(t *testing.T) {
+	const clipSize = 16 << 20
+	keeper, follower := startFollower(t, "other")
+	content := apitest.GenerateContent(1, clipSize)
+	keeper.WriteFile("film/take.MOV", content)
+	follower.SyncProjects()
+	film, _ := startMount(t, follower, mount.Options{Timeout: longTimeout, IsStreaming: true})
+	file := openFile(t, film+"/take.MOV")
+	requireRange(t, content, file, 0, 4096)
+	testutil.WaitUntil(t, func() error {
+		if actual := follower.Node.Replication().FetchStats().ReceivedBytes; actual < 5<<19 || len(follower.Node.Replication().ListTransfers()) > 0 {
+			return fmt.Errorf("expected the first 2 MiB and the last block, actual %d received bytes", actual)
+		}
+		return nil
+	})
+	keeper.Stop()
+	requireRange(t, content, file, clipSize-4096, 4096)
+	requireRange(t, content, file, 1<<20, 4096)
+	if actual := follower.Node.Replication().FetchStats().ReceivedBytes; actual > 4<<20 {
+		t.Fatalf("expected at most 4 MiB, actual %d received bytes", actual)
+	}
+}
+
 func TestImageSequenceIsReadAhead(t *testing.T) {
 	keeper, follower := startFollower(t, "clip")
 	for number := range byte(40) {

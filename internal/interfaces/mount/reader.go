@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -20,6 +22,8 @@ const (
 	blockSize = 512 << 10
 	// maxTransferBlockCount makes a transfer much longer than the chunks at its ends, which the peer reads twice.
 	maxTransferBlockCount = 32
+	// frameBlockCount is what a seek in a clip transfers. The peer fetches up to that size with its highest priority.
+	frameBlockCount = 4
 	// maxCachedBlockCount bounds the blocks of all open files together.
 	maxCachedBlockCount = 512
 	// maxTransferCount is the number of read-ahead transfers of one open file. Two are one sequential stream.
@@ -149,35 +153,54 @@ func (r *reader) requestBlock(index int64) *block {
 	defer r.mutex.Unlock()
 	requested, isCached := r.file.system.blocks.Get(blockKey{r, index})
 	if !isCached {
-		requested = r.addBlockLocked(index)
-		r.file.system.tasks.Go(func() { r.transferBlocks(r.ctx, []*block{requested}) })
-		if index == r.sequentialIndex {
-			requested.readAhead = blockRange{index: index + 1, count: 2}
-		}
-		r.sequentialIndex = index + 1
+		requested = r.startTransferLocked(index)
 	}
 	r.startReadAheadLocked(requested.readAhead)
 	requested.readAhead = blockRange{}
 	return requested
 }
 
-func (r *reader) addBlockLocked(index int64) *block {
-	added := &block{key: blockKey{r, index}, done: make(chan struct{})}
-	r.file.system.blocks.Add(added.key, added)
-	return added
+// startTransferLocked follows a miss of the block index. In a clip that is elsewhere each miss costs round trips, so
+// it transfers a whole frame, and with the header also the end, where most containers have their index.
+func (r *reader) startTransferLocked(index int64) *block {
+	isRemoteClip, count := !r.file.entry.Complete && isClipName(r.file.remotePath), int64(1)
+	if isRemoteClip {
+		count = frameBlockCount
+	}
+	blocks := r.addBlocksLocked(blockRange{index, count})
+	r.file.system.tasks.Go(func() { r.transferBlocks(r.ctx, blocks) })
+	if isFirst := r.sequentialIndex < 0; isRemoteClip && isFirst && index == 0 {
+		r.startReadAheadLocked(blockRange{index: (r.file.entry.Size - 1) / blockSize, count: 1})
+	}
+	endIndex := index + int64(len(blocks))
+	if index == r.sequentialIndex {
+		blocks[len(blocks)-1].readAhead = blockRange{index: endIndex, count: 2 * count}
+	}
+	r.sequentialIndex = endIndex
+	return blocks[0]
 }
 
-// startReadAheadLocked transfers the blocks of a range, up to the end of the file or the first cached one.
-func (r *reader) startReadAheadLocked(selected blockRange) {
-	var blocks []*block
-	index := selected.index
-	for ; index < selected.index+selected.count && index*blockSize < r.file.entry.Size && !r.file.system.blocks.Contains(blockKey{r, index}); index++ {
-		blocks = append(blocks, r.addBlockLocked(index))
+func isClipName(name string) bool {
+	return slices.Contains([]string{".mov", ".mp4", ".m4v", ".mxf", ".mkv", ".avi", ".braw", ".r3d", ".crm"}, strings.ToLower(path.Ext(name)))
+}
+
+// addBlocksLocked adds the blocks of a range, up to the end of the file or the first cached one.
+func (r *reader) addBlocksLocked(selected blockRange) (blocks []*block) {
+	endIndex := min(selected.index+selected.count, (r.file.entry.Size+blockSize-1)/blockSize)
+	for index := selected.index; index < endIndex && !r.file.system.blocks.Contains(blockKey{r, index}); index++ {
+		added := &block{key: blockKey{r, index}, done: make(chan struct{})}
+		r.file.system.blocks.Add(added.key, added)
+		blocks = append(blocks, added)
 	}
+	return blocks
+}
+
+func (r *reader) startReadAheadLocked(selected blockRange) {
+	blocks := r.addBlocksLocked(selected)
 	if len(blocks) == 0 {
 		return
 	}
-	blocks[0].readAhead = blockRange{index: index, count: min(2*selected.count, maxTransferBlockCount)}
+	blocks[0].readAhead = blockRange{index: selected.index + int64(len(blocks)), count: min(2*selected.count, maxTransferBlockCount)}
 	if len(r.readAheadCancels) == maxTransferCount {
 		r.readAheadCancels[0]()
 		r.readAheadCancels = slices.Delete(r.readAheadCancels, 0, 1)

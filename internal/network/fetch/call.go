@@ -63,7 +63,7 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 		if c.reserveBlobsLocked(first); len(c.blobs) == 0 {
 			return
 		}
-		c.request.refs, c.request.maxSize = tree.ListRefs(c.blobs), first.size
+		c.request.refs, c.request.maxSize, c.request.isSeek = tree.ListRefs(c.blobs), first.size, d.isSeek
 	case len(units) == 1:
 		c.request.root, c.request.base = d.key.root, d.base
 	default:
@@ -80,7 +80,7 @@ func (s *source) startCallLocked(h *holder, units []*unit) {
 	}
 	s.lastID++
 	c.id, c.size, c.sendTime = s.lastID, c.request.estimateReplySize(), time.Now()
-	c.class = current.priority.selectClass(c.size)
+	c.class = c.request.selectClass(current.priority)
 	_, c.startOffset = s.link.Stats()
 	c.endOffset = c.startOffset + int64(s.countRequestedBytes(current.priority)+c.size)
 	s.calls[c.id], q.busySources[s], s.callTime = c, struct{}{}, c.sendTime

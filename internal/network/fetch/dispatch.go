@@ -18,7 +18,7 @@ const (
 // dispatchLocked sends requests in the order of their downloads until the source's window is full. A holder that yields
 // none leaves the queue, and returns with the next event of its download.
 func (s *source) dispatchLocked() {
-	for len(s.queue) > 0 && s.hasRoomLocked(s.queue[0].rank.priority) {
+	for len(s.queue) > 0 && (s.hasRoomLocked(s.queue[0].rank.priority) || s.queue[0].hasSeekRoomLocked()) {
 		first := s.queue[0]
 		selected := first.selectUnitLocked()
 		switch {

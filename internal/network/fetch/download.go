@@ -40,6 +40,8 @@ type job struct {
 	isCharged bool
 	// fileRoot is the root of the file if the tree is a part of a range.
 	fileRoot tree.Root
+	// isSeek is RangeRequest.IsSeek.
+	isSeek bool
 	// isNodeOnly limits the download to the root blob.
 	isNodeOnly bool
 	// wasDropped is set if an earlier download of the tree found no holder, so that this one starts as unavailable.
@@ -144,6 +146,7 @@ func (q *Downloader) trackJobLocked(added job) *download {
 		return d
 	}
 	d.renewLocked(added.author)
+	d.isSeek = d.isSeek || added.isSeek
 	if added.onChange != nil {
 		d.onChange = added.onChange
 	}

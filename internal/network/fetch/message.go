@@ -95,6 +95,16 @@ type request struct {
 	// watchID names the tree, which has the part partIndex.
 	watchID   uint64
 	partIndex int
+	// isSeek is set for the blobs of a read with RangeRequest.IsSeek.
+	isSeek bool
+}
+
+// selectClass returns the class in which the reply travels.
+func (r request) selectClass(current priority) transport.Class {
+	if r.isSeek && current == priorityRead {
+		return transport.ClassEdit
+	}
+	return current.selectClass(r.estimateReplySize())
 }
 
 func (r request) isForTree() bool { return len(r.refs) == 0 }
@@ -126,7 +136,11 @@ func (r request) encode(id uint64) []byte {
 	}
 	message := append(startMessage(typeRequestBlobs, id, (2+len(r.refs))*blob.RefSize), r.project[:]...)
 	message = binary.AppendUvarint(appendUvarints(message, int(r.priority), int(r.slack.Milliseconds())), r.watchID)
-	message = appendUvarints(message, r.partIndex+1, r.maxSize, len(r.refs))
+	seekFlag := 0
+	if r.isSeek {
+		seekFlag = 1
+	}
+	message = appendUvarints(message, seekFlag, r.partIndex+1, r.maxSize, len(r.refs))
 	for _, ref := range r.refs {
 		message = append(message, ref[:]...)
 	}
@@ -141,6 +155,7 @@ func readRequest(messageType byte, decoder *codec.Decoder) request {
 	r.priority, r.slack = readPriority(decoder), time.Duration(decoder.ReadBounded(maxSlack.Milliseconds()))*time.Millisecond
 	switch r.watchID = decoder.ReadUvarint(); {
 	case messageType == typeRequestBlobs:
+		r.isSeek = decoder.ReadBounded(1) == 1
 		r.partIndex = int(decoder.ReadBounded(maxPartCount)) - 1
 		r.maxSize, r.refs = int(decoder.ReadBounded(blob.MaxSize)), make([]blob.Ref, decoder.ReadBounded(maxPartRefCount))
 		for index := range r.refs {

@@ -308,6 +308,9 @@ func (d *download) adoptPlanLocked(p *plan, likelyHolder claim.DeviceID) {
 	if len(d.project.neighbors) > 1 && d.getPriority() != priorityRead {
 		rand.Shuffle(len(d.units), func(i, j int) { d.units[i], d.units[j] = d.units[j], d.units[i] })
 	}
+	if d.isSeek && d.hasReader() && len(d.holders) == 0 && !d.isWatching {
+		d.presumeSeekHolderLocked()
+	}
 	if p.units[0].blobs == nil && isSmall(d.key.root.Size) && len(d.holders) == 0 && !d.isWatching {
 		d.presumeHolderLocked(likelyHolder)
 	}

@@ -13,10 +13,17 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
 
-const nodeFetchConcurrency = 16
+const (
+	nodeFetchConcurrency = 16
+	// MaxSeekSize bounds a range with IsSeek.
+	MaxSeekSize = 2 << 20
+	// seekWindowSize admits the chunks of two such ranges, as at the start and the end of a clip.
+	seekWindowSize = 4 * MaxSeekSize
+)
 
 // RangeRequest is the argument of FetchRange.
 type RangeRequest struct {
@@ -29,12 +36,15 @@ type RangeRequest struct {
 	IdleTimeout time.Duration
 	// SkipsRest leaves the other chunks of Root unfetched.
 	SkipsRest bool
+	// IsSeek is set for a range of at most MaxSeekSize bytes that no read-ahead has announced, and for which a player
+	// waits. It travels like an edit, because the window of bulk data takes ten round trips to open.
+	IsSeek bool
 }
 
 // newJob has the priority that remains once the reader has left, so that the read-ahead from before a seek does not
 // delay the range after it.
 func (r RangeRequest) newJob(subtree tree.Root) job {
-	return job{key: treeKey{r.Project, subtree}, priority: priorityCurrent, author: r.Author, fileRoot: r.Root}
+	return job{key: treeKey{r.Project, subtree}, priority: priorityCurrent, author: r.Author, fileRoot: r.Root, isSeek: r.IsSeek}
 }
 
 // FetchRange returns once the chunks of a byte range and the nodes above them are stored. It
@@ -63,6 +73,30 @@ func (q *Downloader) FetchRange(ctx context.Context, request RangeRequest) error
 		d.requestPlanLocked()
 	}
 	return nil
+}
+
+// presumeSeekHolderLocked saves the round trip of a watch, by asking the fastest keeper at once. A refusal or a stall
+// starts the watches. A follower on this LAN may have the bytes, so only a keeper there is presumed beside one.
+func (d *download) presumeSeekHolderLocked() {
+	var best *source
+	hasLANNeighbor := slices.ContainsFunc(d.project.neighbors, func(next neighbor) bool { return next.link.IsLAN() })
+	for _, next := range d.project.neighbors {
+		if !next.isKeeper || next.isStalled(transport.ClassEdit) || (hasLANNeighbor && !next.link.IsLAN()) {
+			continue
+		}
+		if best == nil || next.estimateDuration(priorityRead, MaxSeekSize) < best.estimateDuration(priorityRead, MaxSeekSize) {
+			best = next.source
+		}
+	}
+	if best != nil {
+		d.addHolderLocked(best, true)
+	}
+}
+
+// hasSeekRoomLocked lets the chunks of a seek exceed the window of a source whose speed is not measured yet.
+func (h *holder) hasSeekRoomLocked() bool {
+	s := h.source
+	return h.download.isSeek && h.download.hasReader() && s.countRequestedBytes(priorityRead) < seekWindowSize && len(s.calls) < maxOwnCallCount
 }
 
 // rangeSubtree is a subtree with the file offset of its end.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/network/fetch"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
@@ -50,5 +51,39 @@ func TestRangeOfAShortFileOvertakesReadsOfWholeFiles(t *testing.T) {
 			}
 		}
 		testutil.RequireNoError(t, reads.Wait())
+	})
+}
+
+func TestSeekSavesRoundTripsAndOutlastsAKeeperThatDoesNotAnswer(t *testing.T) {
+	simtest.Run(t, 3, func(t *testing.T, mesh *simtest.Mesh) {
+		const delay = 100 * time.Millisecond
+		keeper, other, follower := mesh.Nodes[0], mesh.Nodes[1], mesh.Nodes[2]
+		project := mesh.CreateProject("film", keeper, other)
+		follower.Subscribe("film", catalog.ModeFollow)
+		var roots []tree.Root
+		for index := range 4 {
+			roots = append(roots, keeper.PutFile(project, fmt.Sprint(index), testutil.GenerateBytes(index, 1<<20)).Content.Root)
+		}
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		measureRange := func(root tree.Root, isSeek bool) time.Duration {
+			startTime := time.Now()
+			request := fetch.RangeRequest{Project: project, Root: root, Length: 1, IdleTimeout: time.Minute, SkipsRest: true, IsSeek: isSeek}
+			testutil.RequireNoError(t, follower.Engine.FetchRange(t.Context(), request))
+			return time.Since(startTime)
+		}
+		for _, node := range mesh.Nodes[:2] {
+			mesh.SetConditions(node, follower, simtest.Conditions{Delay: delay})
+		}
+		if watched, actual := measureRange(roots[0], false), measureRange(roots[1], true); actual > watched-2*delay {
+			t.Errorf("expected a round trip less than %v, actual %v", watched, actual)
+		}
+		for index, silent := range mesh.Nodes[:2] {
+			mesh.SetConditions(silent, follower, simtest.Conditions{Delay: 4 * time.Second})
+			if actual := measureRange(roots[2+index], true); actual > 4*time.Second {
+				t.Errorf("expected the range from the other keeper, actual %v", actual)
+			}
+			mesh.SetConditions(silent, follower, simtest.Conditions{Delay: delay})
+			mesh.Advance(20 * time.Second)
+		}
 	})
 }

@@ -188,7 +188,7 @@ func (c *client) startUploadsLocked() {
 		for _, byteCount := range c.unsentBytes[:next.rank.priority+1] {
 			precedingBytes += byteCount
 		}
-		isEdit := next.rank.priority.selectClass(size) == transport.ClassEdit
+		isEdit := next.request.selectClass(next.rank.priority) == transport.ClassEdit
 		if isEdit && (precedingBytes >= 2*maxEditSize || c.readerCount >= 2*maxReaderCount) {
 			return
 		} else if !isEdit && (precedingBytes >= readAhead || c.readerCount >= maxReaderCount) {
@@ -246,7 +246,7 @@ func (c *client) sendReply(read *upload, message []byte) {
 		c.releaseMemoryLocked(read)
 		return
 	}
-	byteCount, class := len(message), read.rank.priority.selectClass(read.request.estimateReplySize())
+	byteCount, class := len(message), read.request.selectClass(read.rank.priority)
 	read.cancelSending = c.link.SendContent(message, read.rank.toTransport(class, byteCount), func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
