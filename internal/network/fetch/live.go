@@ -248,7 +248,7 @@ func (d *download) getNearbyOnlyDuration() time.Duration {
 	return d.pushWait.Timeout - time.Since(d.startTime)
 }
 
-// IsTreeEdge is push.Pusher.IsTreeEdge. It takes only the pusher's mutex, under which no lock of the engine is taken.
-func (f *Fetcher) IsTreeEdge(project claim.ProjectID, device claim.DeviceID) bool {
-	return f.pusher.IsTreeEdge(project, device)
+// IsOnPushPath is push.Pusher.IsOnPath. It takes only the pusher's mutex, under which no lock of the engine is taken.
+func (f *Fetcher) IsOnPushPath(project claim.ProjectID, sender, receiver claim.DeviceID) bool {
+	return f.pusher.IsOnPath(project, sender, receiver)
 }

@@ -24,7 +24,9 @@ type Edge struct {
 	blockTime time.Time
 	// The link has had heartbeats since heartbeatStartTime, and they were last requested at heartbeatTime.
 	heartbeatStartTime, heartbeatTime time.Time
-	delays                            delayMeter
+	// overloadTime is when the remote last said that pushes reach it late.
+	overloadTime time.Time
+	delays       delayMeter
 }
 
 // NewEdge returns the state of a new link.

@@ -33,6 +33,8 @@ type delayMeter struct {
 	sampleTime time.Time
 	// Late blocks have arrived from lateStartTime until lateTime, without a gap of lateMemory.
 	lateStartTime, lateTime time.Time
+	// noticeTime is when the sender was last told so.
+	noticeTime time.Time
 }
 
 // addSample returns by how much offset exceeds the least one.
@@ -73,6 +75,7 @@ func (a *avoidance) isAvoided(device claim.DeviceID) bool {
 }
 
 // measureBlockLocked leaves a late parent. If most edges are late, the cause is here, and the children leave instead.
+// A late shortcut is paused by its sender.
 func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 	if !sender.link.IsSlow() {
 		return
@@ -84,10 +87,14 @@ func (p *Pusher) measureBlockLocked(t *pushTree, sender *Edge, received stamp) {
 	if sender.delays.recordLateBlock(); !sender.delays.isLate() {
 		return
 	}
-	if t.areMostEdgesLateLocked() {
+	switch {
+	case t.areMostEdgesLateLocked():
 		p.notifyOverloadLocked()
-	} else if sender == t.parent {
+	case sender == t.parent:
 		p.avoidParentLocked(t)
+	case t.isCorePeerLocked(sender.link.Remote()) && time.Since(sender.delays.noticeTime) >= minMoveInterval:
+		sender.delays.noticeTime = time.Now()
+		p.sendControlLocked(sender, t.project, startMessage(typeOverload, t.project, 0))
 	}
 }
 
@@ -132,6 +139,7 @@ func (p *Pusher) notifyOverloadLocked() {
 func (p *Pusher) handleOverload(sender *Edge, project claim.ProjectID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sender.overloadTime = time.Now()
 	if t := p.trees[project]; t != nil && t.parent == sender {
 		p.avoidParentLocked(t)
 	}

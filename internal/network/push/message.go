@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/base/codec"
@@ -25,7 +26,7 @@ const (
 	// blockSize is the length of each block of a body but the last.
 	blockSize = 16 << 10
 	// maxHeaderSize bounds a message without its data.
-	maxHeaderSize = 2*blob.RefSize + 6*binary.MaxVarintLen64
+	maxHeaderSize = 2*blob.RefSize + 6*binary.MaxVarintLen64 + 4*maxCoreSize
 	// maxQueueTime keeps the differences of stamps from overflowing.
 	maxQueueTime = 100 * 365 * 24 * time.Hour
 )
@@ -95,6 +96,7 @@ type block struct {
 	key             Key
 	bodySize, index int
 	stamp           stamp
+	coverage        coverage
 	data            []byte
 }
 
@@ -102,6 +104,10 @@ func (b block) encode() []byte {
 	message := startKeyMessage(typeBlock, b.key, len(b.data))
 	for _, value := range [...]int64{int64(b.bodySize), int64(b.index), b.stamp.queueTime.Milliseconds(), int64(b.stamp.backlogBytes)} {
 		message = binary.AppendUvarint(message, uint64(value))
+	}
+	message = append(message, byte(len(b.coverage)))
+	for _, device := range b.coverage {
+		message = binary.BigEndian.AppendUint32(message, device)
 	}
 	return append(message, b.data...)
 }
@@ -111,6 +117,9 @@ func readBlock(decoder *codec.Decoder) block {
 	b.index = int(decoder.ReadBounded(int64(b.bodySize / blockSize)))
 	b.stamp.queueTime = time.Duration(decoder.ReadBounded(maxQueueTime.Milliseconds())) * time.Millisecond
 	b.stamp.backlogBytes = int(decoder.ReadBounded(math.MaxInt32))
+	for device := range slices.Chunk(decoder.ReadFixed(4*int(decoder.ReadBounded(maxCoreSize))), 4) {
+		b.coverage = append(b.coverage, binary.BigEndian.Uint32(device))
+	}
 	b.data = decoder.ReadFixed(decoder.Len())
 	if b.bodySize == 0 || (len(b.data) > 0 && len(b.data) != min(blockSize, b.bodySize-b.index*blockSize)) {
 		decoder.Fail("a pushed block has the wrong length")

@@ -9,7 +9,7 @@ import (
 
 // FuzzDecodeMessages checks that each decoder accepts only what its encoder produces.
 func FuzzDecodeMessages(f *testing.F) {
-	f.Add(block{bodySize: blockSize + 10, index: 1, data: make([]byte, 10)}.encode()[1:])
+	f.Add(block{bodySize: blockSize + 10, index: 1, coverage: coverage{1, 2}, data: make([]byte, 10)}.encode()[1:])
 	f.Add(subscription{isSubscribed: true}.encode()[1:])
 	f.Add(notice{kind: noticeOffer, value: MaxBodySize}.encode()[1:])
 	f.Fuzz(func(t *testing.T, expected []byte) {

@@ -58,6 +58,7 @@ type push struct {
 	// informed has each edge that has sent, was sent or was offered the body. offeredTo may still request it.
 	informed, offeredTo []*Edge
 	order               transport.Priority
+	coverage            coverage
 	// body is nil once it has been taken or declined. retainedBody is the same bytes while they are on offer.
 	body, retainedBody   []byte
 	hasBlock             []bool
@@ -166,7 +167,7 @@ func (p *Pusher) PushBody(key Key, body []byte) {
 	if known := p.pushes[key]; known != nil && known.isStarted() {
 		return
 	}
-	started := p.startPushLocked(p.getTreeLocked(key.Project), key, nil, len(body), false)
+	started := p.startPushLocked(p.getTreeLocked(key.Project), nil, block{key: key, bodySize: len(body), data: body})
 	uploadRate := p.options.Topology.GetProfile(p.options.Self).UploadRate
 	p.options.Logger.Debug("pushing an edit", "root", key.Root.Ref, "bytes", len(body), "targets", len(started.targets), "upload_rate", uploadRate)
 	p.sendBodyLocked(started, body, 0, started.targets)
@@ -182,20 +183,18 @@ func (p *Pusher) addPushLocked(t *pushTree, key Key) *push {
 }
 
 // startPushLocked announces the push to each target at which its first block may be late.
-func (p *Pusher) startPushLocked(t *pushTree, key Key, sender *Edge, bodySize int, isAnnounced bool) *push {
+func (p *Pusher) startPushLocked(t *pushTree, sender *Edge, first block) *push {
+	key, bodySize, isAnnounced := first.key, first.bodySize, len(first.data) == 0
 	started, now := p.pushes[key], time.Now()
 	if started == nil {
 		started = p.addPushLocked(t, key)
 	}
 	started.sender, started.bodySize, started.startTime, started.blockTime = sender, bodySize, now, now
-	started.order = p.options.RankBody(now, bodySize)
-	for _, edge := range p.listTargetsLocked(t, bodySize) {
-		if edge == sender {
-			continue
-		}
+	started.order, started.coverage = p.options.RankBody(now, bodySize), first.coverage
+	for _, edge := range p.routePushLocked(started) {
 		started.addTargetLocked(edge)
 		if mayBeLate := isAnnounced || bodySize > blockSize || edge.unsentBytes > 0; mayBeLate {
-			announcement := block{key: key, bodySize: bodySize, stamp: stamp{queueTime: now.Sub(p.startTime)}}
+			announcement := block{key: key, bodySize: bodySize, stamp: stamp{queueTime: now.Sub(p.startTime)}, coverage: started.coverage}
 			edge.link.Send(transport.ClassControl, announcement.encode())
 		}
 	}
@@ -203,13 +202,13 @@ func (p *Pusher) startPushLocked(t *pushTree, key Key, sender *Edge, bodySize in
 }
 
 // startRemotePushLocked returns nil if this device takes no pushes of the project, or has no room for the body.
-func (p *Pusher) startRemotePushLocked(sender *Edge, key Key, bodySize int, isAnnounced bool) *push {
-	t := p.trees[key.Project]
+func (p *Pusher) startRemotePushLocked(sender *Edge, first block) *push {
+	t, bodySize := p.trees[first.key.Project], first.bodySize
 	if t == nil || !t.isReceivingLocked() || p.bodyBytes+bodySize > maxPushMemory || len(p.pushes) >= maxPushCount {
 		return nil
 	}
 	p.recordEditLocked(t)
-	started := p.startPushLocked(t, key, sender, bodySize, isAnnounced)
+	started := p.startPushLocked(t, sender, first)
 	started.addInformedLocked(sender)
 	started.body, started.missingBytes = make([]byte, bodySize), bodySize
 	started.hasBlock = make([]bool, (bodySize+blockSize-1)/blockSize)
@@ -244,13 +243,15 @@ func (p *Pusher) sendBodyLocked(sent *push, body []byte, firstIndex int, targets
 }
 
 func (p *Pusher) sendBlockLocked(sent *push, index int, data []byte, targets []*target) {
-	byteCount, queueTime := len(data), time.Since(p.startTime)
+	byteCount := len(data)
+	queued := block{key: sent.key, bodySize: sent.bodySize, index: index, coverage: sent.coverage, data: data}
+	queued.stamp.queueTime = time.Since(p.startTime)
 	for _, next := range targets {
 		if !p.hasAccess(next.edge, sent.key.Project) {
 			continue
 		}
 		next.edge.unsentBytes += byteCount
-		queued := block{key: sent.key, bodySize: sent.bodySize, index: index, stamp: stamp{queueTime, next.edge.unsentBytes}, data: data}
+		queued.stamp.backlogBytes = next.edge.unsentBytes
 		next.cancels[index] = next.edge.link.SendContent(queued.encode(), sent.order, func() {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
@@ -279,7 +280,7 @@ func (p *Pusher) addBlock(sender *Edge, received block) (isFirstOrLast bool) {
 	}
 	current := p.pushes[received.key]
 	if isFirstOrLast = current == nil || !current.isStarted(); isFirstOrLast {
-		current = p.startRemotePushLocked(sender, received.key, received.bodySize, len(received.data) == 0)
+		current = p.startRemotePushLocked(sender, received)
 		if current == nil {
 			p.declineCopyLocked(sender, received)
 			return false

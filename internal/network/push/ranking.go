@@ -58,6 +58,11 @@ func (h *household) getChildCount(householdCount int) int {
 	return max(count, minChildCount)
 }
 
+// findKeeper returns the index of device in keepers, or -1.
+func (h *household) findKeeper(device claim.DeviceID) int {
+	return slices.IndexFunc(h.keepers, func(keeper rankedKeeper) bool { return keeper.device == device })
+}
+
 func (h *household) isHub() bool { return h.uploadRate >= hubChildCount*ratePerChild }
 
 // candidate is a device that may be the parent.
@@ -123,10 +128,16 @@ func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, topo
 }
 
 // findParentIndex fills the tree level by level, so the fastest households have all the children that they can serve.
-func (r ranking) findParentIndex(index, householdCount int) int {
-	lastChildIndex := 0
+// The households of the core are children of the root, and share the next level.
+func (r ranking) findParentIndex(index, householdCount, coreSize int) int {
+	coreChildCount := max(minCoreChildCount, (householdCount-1)/coreSize)
+	lastChildIndex := coreSize - 1
 	for parentIndex, parent := range r {
-		if lastChildIndex += parent.getChildCount(householdCount); index <= lastChildIndex {
+		childCount := parent.getChildCount(householdCount)
+		if parentIndex < coreSize {
+			childCount = min(childCount, coreChildCount)
+		}
+		if lastChildIndex += childCount; index <= lastChildIndex {
 			return parentIndex
 		}
 	}
@@ -141,7 +152,7 @@ func (r ranking) listParents(v viewpoint) (parents []candidate, isKeeper bool) {
 	var preceding ranking
 	isHub := false
 	for _, home := range r {
-		position := slices.IndexFunc(home.keepers, func(keeper rankedKeeper) bool { return keeper.device == v.self })
+		position := home.findKeeper(v.self)
 		if isKeeper = position >= 0; isKeeper {
 			parents, isHub = home.appendCandidates(parents, position), home.isHub()
 			break
@@ -155,7 +166,7 @@ func (r ranking) listParents(v viewpoint) (parents []candidate, isKeeper bool) {
 	for count := 0; len(preceding) > 0 && count < maxDialedParentCount; count++ {
 		index := 0
 		if isKeeper {
-			index = preceding.findParentIndex(len(preceding), len(r))
+			index = preceding.findParentIndex(len(preceding), len(r), r.countCore())
 		}
 		index = preceding.avoidDetour(index, v, isHub)
 		home := preceding[index]
@@ -168,7 +179,7 @@ func (r ranking) listParents(v viewpoint) (parents []candidate, isKeeper bool) {
 }
 
 // avoidDetour returns the index of a hub that is much nearer than the household at index, or else index. Hubs all take
-// the first such one, which keeps the tree shallow, and other devices spread over them.
+// the first such one, which keeps the tree shallow, and other devices spread over them, or over those of the core.
 func (r ranking) avoidDetour(index int, v viewpoint, isOwnHouseholdHub bool) int {
 	var nearer []int
 	nearest := v.getRoundTrip(r[index]) - minDetour
@@ -188,6 +199,9 @@ func (r ranking) avoidDetour(index int, v viewpoint, isOwnHouseholdHub bool) int
 		return index
 	} else if isOwnHouseholdHub {
 		return nearer[0]
+	}
+	if coreCount, _ := slices.BinarySearch(nearer, maxCoreSize); coreCount > 0 {
+		nearer = nearer[:coreCount]
 	}
 	return nearer[int(v.self[0])%len(nearer)]
 }

@@ -88,8 +88,8 @@ func (p *Pusher) applyNotice(sender *Edge, received notice) (isChanged bool) {
 func (p *Pusher) acceptOfferLocked(sender *Edge, key Key, bodySize int) (isStarted bool) {
 	current := p.pushes[key]
 	switch {
-	case current == nil:
-		current = p.startRemotePushLocked(sender, key, bodySize, true)
+	case current == nil: // The core may have the body already, so it takes no shortcuts.
+		current = p.startRemotePushLocked(sender, block{key: key, bodySize: bodySize, coverage: coverage{abbreviateID(p.options.Self)}})
 		if isStarted = current != nil; !isStarted {
 			return false
 		}
@@ -108,7 +108,10 @@ func (p *push) canMove(bodySize int) bool { return p.isArriving() && p.bodySize 
 func (p *Pusher) moveLocked(current *push, sender *Edge) {
 	p.sendNoticeLocked(current.sender, notice{key: current.key, kind: noticeDecline})
 	current.removeTargetLocked(sender)
-	current.addInformedLocked(sender)
+	current.informed = []*Edge{sender} // The covered devices have probably lost the same sender.
+	for _, next := range current.targets {
+		current.addInformedLocked(next.edge)
+	}
 	current.sender, current.blockTime = sender, time.Now()
 }
 

@@ -29,7 +29,7 @@ const (
 	searchInterval       = time.Second
 	maxDialedParentCount = 16
 	// A device whose parent is far away also links briefly to up to maxMeasuredHubCount hubs, to learn their round trips.
-	maxMeasuredHubCount = 6
+	maxMeasuredHubCount = maxCoreSize
 	// A ranking is used for rankingLifePerDevice times its subscribers, or idleRankingFactor times as long while the
 	// project has no edits, and at least for minRankingLife.
 	rankingLifePerDevice, minRankingLife = 10 * time.Millisecond, 2 * time.Second
@@ -56,6 +56,8 @@ type pushTree struct {
 	// fetchedEditCount is the number of edits whose content this device has fetched since it last skipped one.
 	fetchedEditCount int
 	isWatchScheduled bool
+	// corePeers is empty unless this device's household belongs to the core.
+	corePeers ranking
 	// transferPeers are the devices to which a long transfer links.
 	transferPeers    []claim.DeviceID
 	unmeasuredHubs   []claim.DeviceID
@@ -264,7 +266,7 @@ func (p *Pusher) updateTree(t *pushTree) {
 	if t.dialedCount = max(1, min(2*t.dialedCount, len(needed))); len(dialed) < len(needed) {
 		delay = searchInterval
 	}
-	dialed = slices.Concat(dialed, t.takeHubsToMeasureLocked())
+	dialed = slices.Concat(dialed, t.listCoreDevicesLocked(), t.takeHubsToMeasureLocked())
 	p.scheduleUpdateLocked(t, delay)
 	p.mutex.Unlock()
 	if len(dialed) > 0 {
@@ -276,7 +278,6 @@ func (t *pushTree) takeHubsToMeasureLocked() (taken []claim.DeviceID) {
 	if t.parent == nil || t.parent.link.MinRoundTrip() <= minDetour {
 		return nil
 	}
-	rand.Shuffle(len(t.unmeasuredHubs), func(i, j int) { t.unmeasuredHubs[i], t.unmeasuredHubs[j] = t.unmeasuredHubs[j], t.unmeasuredHubs[i] })
 	count := min(len(t.unmeasuredHubs), maxMeasuredHubCount-t.measuredHubCount, maxMeasuredHubCount/2)
 	taken, t.unmeasuredHubs, t.measuredHubCount = t.unmeasuredHubs[:count], t.unmeasuredHubs[count:], t.measuredHubCount+count
 	return taken
@@ -334,7 +335,7 @@ func (p *Pusher) updateRanking(t *pushTree) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
-	t.unmeasuredHubs = households.listUnmeasuredHubs(v)
+	t.corePeers, t.unmeasuredHubs = households.listCorePeers(p.options.Self), households.listUnmeasuredHubs(v)
 	t.rankingTime, t.subscriberCount = time.Now(), len(subscribers)
 	p.selectParentLocked(t)
 }
@@ -381,15 +382,4 @@ func (p *Pusher) SelectLikelyHolder(project claim.ProjectID) (device claim.Devic
 		break
 	}
 	return device
-}
-
-// IsTreeEdge reports whether device is the parent or a child in the tree of project.
-func (p *Pusher) IsTreeEdge(project claim.ProjectID, device claim.DeviceID) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	t := p.trees[project]
-	if t == nil || t.edges[device] == nil {
-		return false
-	}
-	return t.edges[device] == t.parent || t.edges[device].isChild[project]
 }

@@ -85,8 +85,12 @@ func (p *project) pushClaimsLocked(batch []*inboundClaim) {
 // pushOnTreeLocked sends the claims of live edits on the edges of the push tree that have no channel. The tree has fewer
 // and faster hops than the rings, and a keeper stores a pushed body only once it has the claim.
 func (p *project) pushOnTreeLocked(batch []*inboundClaim) {
+	var sender claim.DeviceID
+	if len(batch) == 1 && batch[0].sender != nil { // A batch may have several senders, and then takes every path.
+		sender = batch[0].sender.session.link.Remote()
+	}
 	for _, s := range p.contentSessions {
-		if s.channels[p.id] != nil || !s.engine.fetcher.IsTreeEdge(p.id, s.link.Remote()) || s.findSharedProjectLocked(p.id) == nil {
+		if s.channels[p.id] != nil || !s.engine.fetcher.IsOnPushPath(p.id, sender, s.link.Remote()) || s.findSharedProjectLocked(p.id) == nil {
 			continue
 		}
 		edits := slices.DeleteFunc(slices.Clone(batch), func(entry *inboundClaim) bool {

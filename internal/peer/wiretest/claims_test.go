@@ -42,7 +42,7 @@ func TestMalformedMessagesCloseOnlyTheirLink(t *testing.T) {
 		"request of a large tree":  wiretest.EncodeWithID(wiretest.TypeRequestTree, 1, largeKey, []byte{0, 0, 0}),
 		"request of 1 TiB":         wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 1, member.Project[:], binary.AppendUvarint([]byte{0, 0, 0, 0}, 1<<40), []byte{1}, make([]byte, blob.RefSize)),
 		"request of 2^40 blobs":    wiretest.EncodeWithID(wiretest.TypeRequestBlobs, 1, member.Project[:], binary.AppendUvarint([]byte{0, 0, 0, 0, 0}, 1<<40)),
-		"block beyond its body":    slices.Concat([]byte{wiretest.TypePush}, largeKey, []byte{4, 1, 0, 0}, []byte("text")),
+		"block beyond its body":    slices.Concat([]byte{wiretest.TypePush}, largeKey, []byte{4, 1, 0, 0, 0}, []byte("text")),
 		"offer of part 2^40":       wiretest.EncodeWithID(wiretest.TypeOffer, 1, binary.AppendUvarint([]byte{0}, 1<<40)),
 		"reply without a request":  wiretest.EncodeWithID(wiretest.TypeReply, 1<<40, wiretest.EncodeBlobs([]byte("unrequested"))),
 	}

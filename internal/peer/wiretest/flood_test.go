@@ -85,7 +85,7 @@ func TestEndlessMessagesNeedBoundedMemory(t *testing.T) {
 			return wiretest.EncodeWithID(wiretest.TypeWatch, uint64(index%30_000), wiretest.EncodeTreeKey(project, tree.Root{Size: 1}), []byte{2, 0})
 		},
 		"first blocks of pushes": func(project claim.ProjectID, index int) []byte {
-			key, sizeAndIndex := wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}), []byte{0x80, 0x80, 0x40, 0, 0, 0}
+			key, sizeAndIndex := wiretest.EncodeTreeKey(project, tree.Root{Size: int64(index)}), []byte{0x80, 0x80, 0x40, 0, 0, 0, 0}
 			return slices.Concat([]byte{wiretest.TypePush}, key, sizeAndIndex, make([]byte, 16<<10))
 		},
 	}

@@ -79,7 +79,7 @@ func FuzzFetchMessages(f *testing.F) {
 			wiretest.EncodeWithID(wiretest.TypeWatch, 3, wiretest.EncodeTreeKey(project, root), []byte{2, 0}),
 			wiretest.EncodeWithID(wiretest.TypeUnwatch, 3),
 			slices.Concat([]byte{wiretest.TypeSubscribe}, project[:], []byte{1}),
-			slices.Concat([]byte{wiretest.TypePush}, wiretest.EncodeTreeKey(project, root), []byte{8, 0, 0, 0}, wiretest.EncodeBlobs([]byte("text"))),
+			slices.Concat([]byte{wiretest.TypePush}, wiretest.EncodeTreeKey(project, root), []byte{8, 0, 0, 0, 0}, wiretest.EncodeBlobs([]byte("text"))),
 			wiretest.EncodeWithID(wiretest.TypeOffer, 1, []byte{0, 1, 2}),
 		}
 	})

@@ -27,6 +27,8 @@ const (
 type Conditions struct {
 	// Delay is the one-way latency. A dial takes four times the dialer's Delay.
 	Delay time.Duration
+	// QueueDelay is a further latency of content, which the round trip does not show.
+	QueueDelay time.Duration
 	// BytesPerSecond limits the control messages, and apart from them the content. 0 means no limit.
 	BytesPerSecond int
 	// IsThrottled makes the destination see its own download limit as the cause of BytesPerSecond.

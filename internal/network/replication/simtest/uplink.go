@@ -196,7 +196,7 @@ func (u *uplink) sendBlock(m *contentMessage) (isDone bool) {
 	if m.link.ctx.Err() != nil {
 		m.remainingSize = 0
 	} else if m.remainingSize > 0 {
-		arrived := queuedMessage{size: blockSize, arrivalTime: time.Now().Add(conditions.Delay)}
+		arrived := queuedMessage{size: blockSize, arrivalTime: time.Now().Add(conditions.Delay + conditions.QueueDelay)}
 		if destination := m.findDestination(); destination != nil {
 			arrived.arrivalTime = arrived.arrivalTime.Add(destination.addBlock(blockSize, startTime))
 		}
