@@ -89,3 +89,28 @@ type OpenInvite struct {
 type InviteList struct {
 	Invites []OpenInvite `json:"invites"`
 }
+
+// Progress says whether a device is up to date in a project.
+type Progress string
+
+// The values of Progress.
+const (
+	ProgressCurrent Progress = "current"
+	ProgressBehind  Progress = "behind"
+	ProgressUnknown Progress = "unknown"
+)
+
+// DeviceProgress is the response of GET /v1/devices/DEVICE.
+type DeviceProgress struct {
+	// Online reports whether the device has answered just now.
+	Online   bool              `json:"online"`
+	Projects []ProjectProgress `json:"projects"`
+}
+
+// ProjectProgress describes one subscription of a device.
+type ProjectProgress struct {
+	Project string   `json:"project"`
+	Mode    Mode     `json:"mode"`
+	State   Progress `json:"state"`
+	Reason  string   `json:"reason,omitempty"`
+}

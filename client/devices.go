@@ -38,3 +38,8 @@ func (c *Client) ListInvites(ctx context.Context) ([]apitype.OpenInvite, error) 
 func (c *Client) CancelInvite(ctx context.Context, id string) (apitype.OpenInvite, error) {
 	return callRoute[apitype.OpenInvite](ctx, c, http.MethodDelete, "/v1/invites/"+id, nil, nil)
 }
+
+// GetDeviceProgress asks another device, by name or id, whether it is up to date in each of its projects.
+func (c *Client) GetDeviceProgress(ctx context.Context, device string) (apitype.DeviceProgress, error) {
+	return getJSON[apitype.DeviceProgress](ctx, c, "/v1/devices/"+device, nil)
+}

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/permanode-mesh/pmesh/internal/base/config"
@@ -51,7 +50,7 @@ func Join(ctx context.Context, options JoinOptions) (JoinResult, error) {
 	if err := options.Config.Validate(); err != nil {
 		return JoinResult{}, err
 	}
-	if _, err := os.Lstat(filepath.Join(options.Directory, deviceKeyFileName)); err == nil {
+	if HasPeer(options.Directory) {
 		return rejoinMesh(ctx, token, options)
 	}
 	pending, err := beginSetup(options.Directory)

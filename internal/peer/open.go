@@ -113,6 +113,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 	p.startPool(options.Release)
 	p.startMerger()
 	p.startLocking()
+	p.transport.HandleCalls(progressServiceName, p.answerProgressCall)
 	p.startPurges(listing)
 	p.startScrubber()
 	p.startMaintenance()

@@ -17,7 +17,7 @@ func setSecurityHeaders(header http.Header) {
 	header.Set("Cache-Control", "private, no-cache")
 }
 
-func (s *Server) authorizeRequest(request *http.Request) error {
+func (g *gateway) authorizeRequest(request *http.Request) error {
 	if isCrossOrigin(request) {
 		return errcode.Unauthorized.Errorf("requests from other web sites are not allowed")
 	}
@@ -30,7 +30,7 @@ func (s *Server) authorizeRequest(request *http.Request) error {
 	}
 	// Comparing digests hides the token's length too.
 	digest := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	if subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) != 1 && !s.hasWebCredential(request, token) {
+	if subtle.ConstantTimeCompare(digest[:], g.tokenDigest[:]) != 1 && !g.hasWebCredential(request, token) {
 		return errcode.Unauthorized.Errorf(`the Authorization header is not "Bearer" followed by the contents of this peer's api.token`)
 	}
 	return nil

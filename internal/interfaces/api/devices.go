@@ -17,6 +17,14 @@ func (s *Server) listDevices(call *call) (apitype.DeviceList, error) {
 	return list, s.addDeviceStatuses(call.ctx, devices, list.Devices)
 }
 
+func (s *Server) getDeviceProgress(call *call) (apitype.DeviceProgress, error) {
+	device, err := s.findOtherDevice(call.operand)
+	if err != nil {
+		return apitype.DeviceProgress{}, err
+	}
+	return s.peer.GetDeviceProgress(call.ctx, device.ID)
+}
+
 func (s *Server) revokeDevice(call *call, request apitype.RevokeRequest) (apitype.MembershipChange, error) {
 	since, err := parseField("since", request.Since, s.parseTime)
 	if err != nil {

@@ -64,6 +64,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, "/v1/invites", respondJSON(s.listInvites)},
 		{http.MethodDelete, "/v1/invites/", respondJSON(s.cancelInvite)},
 		{http.MethodGet, "/v1/devices", respondJSON(s.listDevices)},
+		{http.MethodGet, "/v1/devices/", respondJSON(s.getDeviceProgress)},
 		{http.MethodPost, "/v1/revoke", exchangeJSON(s.revokeDevice)},
 		{http.MethodPost, "/v1/recover", exchangeJSON(s.recoverMesh)},
 
@@ -101,6 +102,7 @@ func (s *Server) listRoutes() []route {
 
 		{http.MethodGet, "/v1/usage", respondJSON(s.getUsage)},
 		{http.MethodPost, "/v1/drive", respond(s.attachDrive)},
+		{http.MethodGet, "/v1/local", respondJSON(listLocalDirectory).withQuery("path")},
 		{http.MethodGet, "/v1/folders", respondJSON(s.listFolders)},
 		{http.MethodPost, "/v1/folders", exchangeJSON(s.addFolder)},
 		{http.MethodPost, "/v1/folders/remove", exchangeJSON(s.removeFolder)},
@@ -123,10 +125,10 @@ func (s *Server) listRoutes() []route {
 	}
 }
 
-func (s *Server) dispatchCall(call *call) error {
+func (g *gateway) dispatchCall(call *call) error {
 	method, path := call.request.Method, call.request.URL.Path
 	var allowedMethods []string
-	for _, route := range s.routes {
+	for _, route := range g.routes {
 		operand, isMatch := route.matchPath(path)
 		if !isMatch {
 			continue

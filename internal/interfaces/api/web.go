@@ -18,24 +18,24 @@ const (
 )
 
 // hasWebCredential reports whether a ticket, a session or a signed link authorizes request.
-func (s *Server) hasWebCredential(request *http.Request, bearerToken string) bool {
+func (g *gateway) hasWebCredential(request *http.Request, bearerToken string) bool {
 	switch {
 	case !web.IsTrustedHost(request.Host) || !strings.HasPrefix(request.URL.Path, "/v1/"):
 		return false
 	case request.URL.Path == ticketRoute || request.URL.Path == sessionRoute: // A session must not extend itself.
-		return request.Method == http.MethodPost && request.URL.Path == sessionRoute && s.authority.RedeemTicket(bearerToken)
-	case (request.Method == http.MethodGet || request.Method == http.MethodHead) && s.authority.VerifyLink(request.URL):
+		return request.Method == http.MethodPost && request.URL.Path == sessionRoute && g.authority.RedeemTicket(bearerToken)
+	case (request.Method == http.MethodGet || request.Method == http.MethodHead) && g.authority.VerifyLink(request.URL):
 		return true
 	}
-	return s.authority.VerifySession(bearerToken)
+	return g.authority.VerifySession(bearerToken)
 }
 
 func (s *Server) createTicket(*call) (apitype.WebTicket, error) {
 	return apitype.WebTicket{Ticket: s.authority.IssueTicket()}, nil
 }
 
-func (s *Server) createSession(*call) (apitype.WebSession, error) {
-	return apitype.WebSession{Session: s.authority.IssueSession()}, nil
+func (g *gateway) createSession(*call) (apitype.WebSession, error) {
+	return apitype.WebSession{Session: g.authority.IssueSession()}, nil
 }
 
 func isSignable(target string) bool {

@@ -1,4 +1,4 @@
-// Package cli implements the pmesh commands. All but init, join, serve, service, version and "device renew"
+// Package cli implements the pmesh commands. All but setup, init, join, serve, service, version and "device renew"
 // call the running peer's API.
 package cli
 
@@ -9,6 +9,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/inconshreveable/mousetrap"
 	"github.com/spf13/cobra"
 
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -30,6 +31,9 @@ type Streams struct {
 
 // Run executes the command line arguments, which omit the program name, and returns the exit code.
 func Run(ctx context.Context, arguments []string, streams Streams) int {
+	if len(arguments) == 0 && mousetrap.StartedByExplorer() {
+		arguments, cobra.MousetrapHelpText = []string{"setup"}, "" // With a text, cobra would print it and exit.
+	}
 	app := &application{Streams: streams}
 	root := newRootCommand(app)
 	root.SetArgs(append([]string{}, arguments...)) // For a nil slice, cobra would read os.Args.

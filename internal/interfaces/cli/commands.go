@@ -7,6 +7,7 @@ import (
 // addCommands registers every top-level command.
 func addCommands(root *cobra.Command, app *application) {
 	addGroup(root, "Setup",
+		newSetupCommand(app),
 		newInitCommand(app),
 		newJoinCommand(app),
 		newServeCommand(app),

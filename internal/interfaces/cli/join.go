@@ -61,14 +61,14 @@ folders and subscriptions. If it has unsent changes, the command only lists them
 			return err
 		}
 		joined, err := peer.Join(ctx, peer.JoinOptions{
-			Directory: directory, Invite: invite, DeviceName: device.name, Config: device.config, IsConfirmed: *isConfirmed,
+			Directory: directory, Invite: invite, DeviceName: device.name, Config: *device.config, IsConfirmed: *isConfirmed,
 		})
 		unsent := unsentChanges(joined.UnsentChanges)
 		if errors.Is(err, peer.ErrUnsentChanges) {
 			return cmp.Or(printResult(app, unsent, unsent.addRows), errUnconfirmed)
 		}
 		if err == nil && joined.IsReadmitted {
-			err = saveChangedFlags(command, directory, device.config)
+			err = saveChangedFlags(command, directory, *device.config)
 		}
 		if err != nil {
 			return err

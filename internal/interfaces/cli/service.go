@@ -58,11 +58,7 @@ func newServiceSubcommand(app *application, name, description string, change fun
 		Short: description,
 		Args:  requireNoArguments,
 		RunE: app.runInDirectory(func(ctx context.Context, directory string, _ []string) error {
-			defaultDirectory, err := findDefaultDirectory()
-			if err != nil {
-				return err
-			}
-			registration, err := service.New(directory, defaultDirectory)
+			registration, err := newServiceRegistration(directory)
 			if err != nil {
 				return err
 			}
@@ -76,6 +72,14 @@ func newServiceSubcommand(app *application, name, description string, change fun
 			return printResult(app, status, status.addRows)
 		}),
 	}
+}
+
+func newServiceRegistration(directory string) (*service.Service, error) {
+	defaultDirectory, err := findDefaultDirectory()
+	if err != nil {
+		return nil, err
+	}
+	return service.New(directory, defaultDirectory)
 }
 
 func installService(ctx context.Context, registration *service.Service, directory string) error {

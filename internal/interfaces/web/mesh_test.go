@@ -1,7 +1,6 @@
 package web_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/permanode-mesh/pmesh/apitype"
@@ -27,7 +26,7 @@ func TestProjectIsCreatedAndAnInvitedDeviceFollowsAndKeepsIt(t *testing.T) {
 	page.submitText("dialog [name=member]", "<i>editor")
 	page.waitForText("dialog", "The invite is ready")
 	page.checkView("invite")
-	invite, node := strings.Fields(page.evaluateScript(`() => document.querySelector('textarea').value`))[2], peertest.NewNode(t, "laptop")
+	invite, node := page.evaluateScript(`() => document.querySelector('textarea').value`), peertest.NewNode(t, "laptop")
 	_, err := peer.Join(t.Context(), peer.JoinOptions{Directory: node.Options.Directory, Invite: invite, DeviceName: "<b>laptop", Config: peertest.NewConfig()})
 	testutil.RequireNoError(t, err)
 	node.Start()

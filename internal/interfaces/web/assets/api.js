@@ -3,6 +3,7 @@
 import { createLimiter } from './limiter.js';
 
 const sessionKey = 'pmesh-session';
+const ticketPrefix = '#ticket=';
 
 /** Runs the requests that can take long. Browsers open six connections to one host, and the status poll needs one. */
 export const limitSlowRequests = createLimiter(5);
@@ -73,10 +74,15 @@ export async function signUrl(url) {
   return (await sendJson('POST', '/v1/web/links', { url })).url;
 }
 
-/** Exchanges a ticket for a new session. */
-export async function startSession(token) {
-  const response = await sendRequest('/v1/web/sessions', { method: 'POST', token });
-  localStorage.setItem(sessionKey, (await response.json()).session);
+export const hasTicket = () => location.hash.startsWith(ticketPrefix);
+
+/** Exchanges the ticket of the address, if it has one, for a new session. After a failure any earlier session remains. */
+export async function redeemTicket() {
+  if (!hasTicket()) return;
+  const token = location.hash.slice(ticketPrefix.length);
+  history.replaceState(null, '', location.pathname);
+  const response = await sendRequest('/v1/web/sessions', { method: 'POST', token }).catch(() => null);
+  if (response) localStorage.setItem(sessionKey, (await response.json()).session);
 }
 
 export function endSession() {

@@ -14,6 +14,8 @@ export const renderCard = (title, ...children) => html.section({ class: 'card st
 export const renderActions = (...buttons) => html.div({ class: 'actions' }, buttons);
 export const renderField = (label, control) => html.label({ class: 'field' }, html.span(label), control);
 
+export const renderCheckbox = (name, label, checked = false) => html.label({ class: 'row' }, html.input({ type: 'checkbox', name, checked }), label);
+
 export function renderError(error) {
   const isTransient = ['catching_up', 'incomplete', 'not_subscribed'].includes(error.code);
   return html.div({ role: 'alert', title: error.code && error.message }, renderNotice(isTransient ? 'info' : 'danger', describeError(error)));

@@ -1,17 +1,19 @@
 // Signs in, then shows the view that the route names.
 
-import { startSession } from './api.js';
+import { hasTicket, redeemTicket } from './api.js';
 import { renderEmptyState } from './components.js';
 import { html, replaceContent } from './dom.js';
 import { describeError } from './messages.js';
 import { formatDetailsRoute, formatRoute, parseRoute } from './router.js';
 import { startPolling, state } from './state.js';
+import { renderProjectSettings } from './views/access.js';
 import { renderActivity } from './views/activity.js';
 import { renderConflicts } from './views/conflicts.js';
 import { renderDetails } from './views/details.js';
 import { renderDevices } from './views/devices.js';
 import { markSelectedEntry } from './views/entries.js';
 import { renderFiles } from './views/files.js';
+import { renderFolders } from './views/folders.js';
 import { renderHealth } from './views/health.js';
 import { renderLog } from './views/log.js';
 import { renderPool } from './views/pool.js';
@@ -21,17 +23,18 @@ import { renderHeader, renderSidebar } from './views/shell.js';
 import { renderSpace } from './views/space.js';
 import { installUploads } from './views/uploads.js';
 
-const ticketPrefix = '#ticket=';
 const views = new Map([
   ['activity', renderActivity],
   ['conflicts', renderConflicts],
   ['devices', renderDevices],
   ['files', renderFiles],
+  ['folders', renderFolders],
   ['health', renderHealth],
   ['log', renderLog],
   ['pool', renderPool],
   ['projects', renderProjects],
   ['search', renderSearch],
+  ['settings', renderProjectSettings],
   ['space', renderSpace],
 ]);
 const shell = document.getElementById('shell');
@@ -74,19 +77,11 @@ function ignoreRepetition(event) {
   event.stopPropagation();
 }
 
-async function signIn() {
-  if (!location.hash.startsWith(ticketPrefix)) return;
-  const ticket = location.hash.slice(ticketPrefix.length);
-  history.replaceState(null, '', '/');
-  // After a failure any earlier session remains, and the first poll shows whether it is valid.
-  await startSession(ticket).catch(() => {});
-}
-
 addEventListener('hashchange', () => {
-  if (location.hash.startsWith(ticketPrefix)) location.reload();
+  if (hasTicket()) location.reload();
   else if (!shell.hidden) showRoute();
 });
-await signIn();
+await redeemTicket();
 await startPolling();
 if (state.error?.code === 'unauthorized') {
   const explanation = `${describeError(state.error)} Each sign-in link works once.`;

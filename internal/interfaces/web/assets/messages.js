@@ -26,6 +26,7 @@ function rewordMessage(message) {
 export function describeError(error) {
   if (error.availability === 'unavailable') return availabilities.unavailable.explanation;
   if (error.code === 'locked') return `${formatSentence(rewordMessage(error.message.replace(/; ask them to run .*/, '')))} Its details show the lock.`;
+  if (error.code === 'forbidden') return formatSentence(rewordMessage(error.message.replace(/ with "pmesh project grant"/, ' in the project’s settings')));
   if (error.code === 'internal') return `pmesh could not do this: ${rewordMessage(error.message)}.`;
   return errorMessages[error.code] ?? formatSentence(error.code ? rewordMessage(error.message) : error.message);
 }

@@ -4,7 +4,7 @@ import { commitChange, createButton, createIconButton, runAction } from '../acti
 import { findEntry, getJson, sendJson } from '../api.js';
 import { renderActions, renderHint, renderNotice } from '../components.js';
 import { html } from '../dom.js';
-import { containsPath, formatExactTime, formatSize, getBaseName, getParentPath, getProjectName } from '../format.js';
+import { containsPath, formatSize, formatTime, getBaseName, getParentPath, getProjectName } from '../format.js';
 import { renderIcon } from '../icons.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
@@ -12,6 +12,7 @@ import { findProject } from '../state.js';
 import { renderCopies } from './copies.js';
 import { downloadEntries, pinEntries, showDeleteDialog, showMoveDialog, showRenameDialog, updateTag } from './edit.js';
 import { renderMissingFiles, renderRouteLink, renderTagLink } from './entries.js';
+import { showEvictDialog } from './freeing.js';
 import { renderHistory } from './history.js';
 import { renderLock } from './lock.js';
 import { renderPreview } from './preview.js';
@@ -68,7 +69,7 @@ function renderEntry(entry) {
   const { path } = entry;
   return [
     entry.type !== 'directory' && renderPreview(entry),
-    entry.claim && renderHint(entry.bundle && 'A bundle, which syncs as one version · ', `${formatSize(entry.size)} · modified ${formatExactTime(entry.mtime)}`),
+    entry.claim && renderHint(entry.bundle && 'A bundle, which syncs as one version · ', `${formatSize(entry.size)} · modified ${formatTime(entry.mtime)}`),
     entry.conflict && renderNotice('warning', 'This version was saved at the same time as another. ', renderConflictsLink('Choose which to keep')),
     renderActions(
       createButton('Download', () => downloadEntries([entry]), { icon: 'download' }),
@@ -83,7 +84,7 @@ function renderEntry(entry) {
       : [
           entry.claim && !entry.conflict && renderSection('Lock', renderLock(entry)),
           renderPinning(entry),
-          renderSection('Copies', [renderPathVerdict(path), renderCopies(path)]),
+          renderSection('Copies', [renderPathVerdict(path), renderCopies(path), entry.complete && renderActions(createButton('Free space here', () => showEvictDialog(entry)))]),
           renderSection('Tags', renderMetadata(entry)),
           entry.claim && renderSection('History', renderHistory(path, entry)),
         ],

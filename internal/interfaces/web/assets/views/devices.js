@@ -1,56 +1,41 @@
-// Lists the devices of the mesh, and invites new ones.
+// Lists the devices of the mesh, and shows whether one is up to date.
 
 import { createButton, showDialog } from '../actions.js';
-import { getJson, sendJson } from '../api.js';
-import { renderBadge, renderField, renderHeading, renderHint, renderNotice, renderSelect, renderTable } from '../components.js';
+import { buildUrl, getJson, getMeshJson } from '../api.js';
+import { renderActions, renderBadge, renderHeading, renderHint, renderListItem, renderNotice, renderTable } from '../components.js';
 import { html } from '../dom.js';
-import { formatAge, formatExactTime, formatSize } from '../format.js';
+import { formatAge, formatCount, formatSize, formatTime } from '../format.js';
 import { createRegion } from '../region.js';
+import { formatRole, renderOpenInvites, showInviteDialog } from './invites.js';
+import { showRemoveMemberDialog, showRevokeDialog } from './membership.js';
 
-const lifetimes = { '1h': '1 hour', '24h': '1 day', '7d': '1 week' };
+const maxListedDevices = 200;
+const progressBadges = { current: ['success', 'Up to date'], behind: ['warning', 'Behind'], unknown: ['neutral', 'Unknown'] };
 
-function showInvite(invite, expires) {
-  const command = html.textarea({ readonly: true, rows: 6, onfocus: () => command.select() }, `pmesh join ${invite} --name DEVICE-NAME`);
-  const outcome = html.span({ class: 'muted', role: 'status' });
-  const copyCommand = async () => {
-    try {
-      await navigator.clipboard.writeText(command.value);
-      outcome.textContent = 'Copied.';
-    } catch {
-      outcome.textContent = 'The browser refused. Select the text and copy it.';
-    }
-  };
-  showDialog({
-    title: 'The invite is ready',
-    content: [
-      renderField('Run this on the new device, with a name of your choice', command),
-      html.div({ class: 'row' }, createButton('Copy', copyCommand, { class: 'primary' }), outcome),
-      renderNotice('warning', `Send it privately: whoever uses it can read and change every project. It works once, within ${lifetimes[expires]}, while this device is online.`),
-    ],
-  });
+function renderProgress({ online, projects }) {
+  const renderProject = ({ project, mode, state, reason }) => renderListItem(project, [mode === 'keep' ? 'Keeps' : 'Follows', reason].filter(Boolean).join(' · '), renderBadge(...progressBadges[state]));
+  return [
+    online ? renderNotice('success', 'Online now.') : renderNotice('warning', 'It does not answer, so it is off or out of reach.'),
+    projects.length > 0 ? html.ul({ class: 'list scroller' }, projects.map(renderProject)) : renderHint('It has no project.'),
+  ];
 }
 
-async function showInviteDialog() {
-  const self = (await getJson('/v1/devices')).devices.find((device) => device.self);
+function showDeviceDialog(device, self) {
+  const createStep = (label, showStep) =>
+    createButton(label, async ({ target }) => {
+      await showStep();
+      target.closest('dialog').close();
+    });
   showDialog({
-    title: 'Invite a device',
+    title: `${device.name} (${device.member})`,
     content: [
-      renderField('Member', html.input({ name: 'member', value: self.member, required: true, readonly: !self.admin, autocomplete: 'off' })),
-      renderHint(self.admin ? 'Keep your own name for another device of yours, or enter a new member’s name.' : 'You can invite your own devices. An administrator invites new members.'),
-      renderField('Valid for', renderSelect('expires', lifetimes, '24h')),
-      self.admin && html.label({ class: 'row' }, html.input({ type: 'checkbox', name: 'admin' }), 'Administrator: can invite members and revoke devices'),
+      createRegion({ intervalMs: 5000, loadingText: 'Asking the device…', load: (signal) => getMeshJson(buildUrl('devices', device.id), signal), render: renderProgress }),
+      renderActions(
+        (self.admin || self.member === device.member) && createStep('Revoke this device', () => showRevokeDialog(device)),
+        self.admin && self.member !== device.member && createStep('Remove the member', () => showRemoveMemberDialog(device.member)),
+      ),
     ],
-    submitLabel: 'Create invite',
-    async submit({ member, expires, admin }) {
-      const { invite } = await sendJson('POST', '/v1/invites', { member: member.trim(), expires, admin: Boolean(admin) });
-      showInvite(invite, expires);
-    },
   });
-}
-
-function renderRole(device) {
-  if (device.revoked) return renderBadge('danger', 'Revoked');
-  return device.admin ? 'Administrator' : 'Member';
 }
 
 const renderCell = (text, detail) => [html.div(text), html.small({ class: 'muted' }, detail)];
@@ -62,21 +47,35 @@ function renderName(device) {
 
 const formatFreeSpace = (device) => (device.free_bytes === undefined ? '' : `${formatSize(device.free_bytes)} free`);
 
-const columns = [
-  { label: 'Device', render: renderName },
-  { label: 'Member', render: (device) => renderCell(device.member, renderRole(device)) },
-  { label: 'Last seen', className: 'nowrap', render: (device) => renderCell(device.last_seen, formatFreeSpace(device)) },
-  { label: 'Joined', className: 'numeric optional', render: (device) => formatExactTime(device.admitted_at) || 'Founder' },
-];
+function renderTableOfDevices({ self, devices, matchCount }) {
+  const createCheckButton = (device) => createButton('Check', () => showDeviceDialog(device, self), { 'aria-label': `Check ${device.name}`, 'data-key': device.id });
+  const columns = [
+    { label: 'Device', render: renderName },
+    { label: 'Member', render: (device) => renderCell(device.member, device.revoked ? renderBadge('danger', 'Revoked') : formatRole(device)) },
+    { label: 'Last report', className: 'nowrap optional', render: (device) => renderCell(device.last_seen, formatFreeSpace(device)) },
+    { label: 'Joined', className: 'numeric optional', render: (device) => formatTime(device.admitted_at) || 'Founder' },
+    { label: 'Actions', className: 'controls', render: (device) => !device.self && !device.revoked && createCheckButton(device) },
+  ];
+  return [
+    html.div({ class: 'card flush' }, renderTable('Devices', columns, devices)),
+    matchCount > devices.length && renderHint(`${formatCount(matchCount - devices.length, 'more device matches', 'more devices match')}. Type a name to find one.`),
+  ];
+}
 
 export function renderDevices() {
+  const filter = html.input({ type: 'search', placeholder: 'Find a device or member', 'aria-label': 'Find a device or member', oninput: () => table.reloadData() });
+  const loadDevices = async (signal) => {
+    const { devices } = await getJson('/v1/devices', signal);
+    const text = filter.value.trim().toLocaleLowerCase();
+    const matches = devices.filter((device) => `${device.name}\n${device.member}`.toLocaleLowerCase().includes(text));
+    const { admin, member } = devices.find((device) => device.self);
+    return { self: { admin, member }, matchCount: matches.length, devices: matches.slice(0, maxListedDevices).map((device) => ({ ...device, last_seen: formatAge(device.last_seen) })) };
+  };
+  const table = createRegion({ intervalMs: 3000, unknownText: 'The devices are unknown while pmesh is not answering.', load: loadDevices, render: renderTableOfDevices });
   return [
     renderHeading('Devices', 'Every computer that has joined this mesh.', createButton('Invite a device', showInviteDialog, { icon: 'plus', class: 'primary' })),
-    createRegion({
-      intervalMs: 3000,
-      unknownText: 'The devices are unknown while pmesh is not answering.',
-      load: async (signal) => (await getJson('/v1/devices', signal)).devices.map((device) => ({ ...device, last_seen: formatAge(device.last_seen) })),
-      render: (devices) => html.div({ class: 'card flush' }, renderTable('Devices', columns, devices)),
-    }),
+    renderOpenInvites(),
+    filter,
+    table,
   ];
 }

@@ -11,6 +11,7 @@ import { formatRoute } from '../router.js';
 import { findProject, state } from '../state.js';
 import { showCreateDirectoryDialog } from './edit.js';
 import { renderRouteLink } from './entries.js';
+import { showAddFolderDialog } from './folders.js';
 import { createListing } from './listing.js';
 import { createUploadButtons } from './upload-start.js';
 
@@ -27,6 +28,7 @@ function renderDirectoryHeading(path) {
       { class: 'actions directory-actions' },
       createButton('New folder', () => showCreateDirectoryDialog(path), { icon: 'plus', class: 'quiet' }),
       renderRouteLink({ item: path }, { class: 'button quiet' }, renderIcon('check'), 'Check copies'),
+      createButton('Sync to this computer', () => showAddFolderDialog(path), { icon: 'device', class: 'quiet' }),
       html.a({ class: 'button quiet', href: formatRoute('search', { path }) }, renderIcon('search'), 'Search this folder'),
       html.a({ class: 'button quiet', href: formatRoute('log', { path }) }, renderIcon('restore'), 'Recent changes'),
       html.a({ class: 'button quiet', href: formatRoute('files', { path, deleted: true }) }, renderIcon('trash'), 'Deleted files'),

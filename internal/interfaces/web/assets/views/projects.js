@@ -2,7 +2,7 @@
 
 import { commitChange, createButton, explainErrors, showDialog } from '../actions.js';
 import { sendJson } from '../api.js';
-import { renderEmptyState, renderField, renderHeading, renderHint, renderNotice, renderStateBadge } from '../components.js';
+import { renderBadge, renderCheckbox, renderEmptyState, renderField, renderHeading, renderHint, renderNotice, renderStateBadge } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount } from '../format.js';
 import { renderIcon } from '../icons.js';
@@ -17,12 +17,14 @@ const modeExplanations = {
   none: 'Keep or follow this project to see its files.',
 };
 
-function createProject(name) {
+const roleExplanations = { none: 'You have no access. An administrator can give it to you.', read: 'You can only read it. ' };
+
+function createProject(name, isPrivate) {
   const messages = {
     catching_up: 'This device is still catching up, so it cannot tell yet whether that name is in use.',
     conflict: `A project called “${name}” already exists. Choose another name, or keep that project from the list.`,
   };
-  return commitChange(sendJson('POST', '/v1/projects', { names: [name], exclusive: true }).catch(explainErrors(messages)), () => `Created “${name}”.`);
+  return commitChange(sendJson('POST', '/v1/projects', { names: [name], exclusive: true, private: isPrivate }).catch(explainErrors(messages)), () => `Created “${name}”.`);
 }
 
 function showCreateDialog() {
@@ -30,10 +32,11 @@ function showCreateDialog() {
     title: 'New project',
     content: [
       renderField('Name', html.input({ name: 'name', required: true, autocomplete: 'off' })),
-      renderHint('Every member can see the project. Its name cannot be changed later.'),
+      renderCheckbox('isPrivate', 'Private: only for me and those I add (needs an administrator)'),
+      renderHint('Every member sees its name, which cannot be changed later.'),
     ],
     submitLabel: 'Create',
-    submit: ({ name }) => createProject(name.trim()),
+    submit: ({ name, isPrivate }) => createProject(name.trim(), Boolean(isPrivate)),
   });
 }
 
@@ -55,13 +58,20 @@ function renderProject({ risk, ...project }) {
   const title = project.mode === 'none' ? project.name : html.a({ href: formatRoute('files', { path: project.name }) }, project.name);
   return html.li(
     { class: 'card stack' },
-    html.div({ class: 'row' }, renderIcon('directory'), html.h2({ class: 'grow' }, title), !(risk && project.state === 'synced') && renderStateBadge(project.state)),
+    html.div(
+      { class: 'row' },
+      renderIcon('directory'),
+      html.h2({ class: 'grow' }, title),
+      project.isPrivate && renderBadge('neutral', 'Private'),
+      !(risk && project.state === 'synced') && renderStateBadge(project.state),
+      html.a({ class: 'button icon-button', href: formatRoute('settings', { project: project.name }), 'aria-label': `Settings of ${project.name}`, title: 'Access and storage' }, renderIcon('edit')),
+    ),
     risk && renderNotice(risk.tone, html.strong(risk.label), html.p(risk.advice)),
-    html.p({ class: 'muted grow' }, modeExplanations[project.mode], project.isHosted && project.mode === 'follow' && ' It also holds a share for the pool.'),
+    html.p({ class: 'muted grow' }, roleExplanations[project.role], project.role !== 'none' && modeExplanations[project.mode], project.isHosted && project.mode === 'follow' && ' It also holds a share for the pool.'),
     html.div(
       { class: 'row' },
       html.small({ class: 'grow' }, `Kept by ${formatCount(project.keeperCount, 'device')}`, project.hostCount > 0 && `, pooled on ${formatCount(project.hostCount, 'host')}`),
-      html.div({ class: 'segmented' }, createModeButton(project, 'keep', 'Keep'), createModeButton(project, 'follow', 'Follow')),
+      project.role !== 'none' && html.div({ class: 'segmented' }, createModeButton(project, 'keep', 'Keep'), createModeButton(project, 'follow', 'Follow')),
     ),
   );
 }
@@ -77,7 +87,7 @@ export function renderProjects() {
     return createRegion({ ...options, isQuiet: true, load, render: () => null });
   };
   // With fewer keepers a project is at risk whatever the count.
-  const needsRemoteCount = (project) => project.mode === 'none' && !isPooled(project) && project.keeper_count > 1;
+  const needsRemoteCount = (project) => project.mode === 'none' && project.role !== 'none' && !isPooled(project) && project.keeper_count > 1;
   const describeProject = (project) => ({
     name: project.name,
     mode: project.mode,
@@ -85,7 +95,9 @@ export function renderProjects() {
     keeperCount: project.keeper_count,
     hostCount: isPooled(project) ? project.host_count : 0,
     isHosted: project.hosted,
-    risk: assessRisk(project, { ...state.copiesSummary, health: needsRemoteCount(project) ? reports.unsubscribed : reports.pooled }),
+    isPrivate: project.private,
+    role: project.role,
+    risk: project.role !== 'none' && assessRisk(project, { ...state.copiesSummary, health: needsRemoteCount(project) ? reports.unsubscribed : reports.pooled }),
   });
   const list = createRegion({
     load: () => state.projects.map(describeProject),

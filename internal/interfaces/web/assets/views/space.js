@@ -1,11 +1,13 @@
 // Shows the pending purges, and what uses the space of this device.
 
+import { createButton } from '../actions.js';
 import { buildUrl, getJson } from '../api.js';
 import { renderEmptyState, renderHeading, renderHint, renderNotice, renderTable } from '../components.js';
 import { html } from '../dom.js';
 import { formatCount, formatSize, getBaseName, getParentPath } from '../format.js';
 import { createRegion } from '../region.js';
 import { formatRoute } from '../router.js';
+import { reclaimCache } from './freeing.js';
 import { renderPurgeList } from './purges.js';
 
 const renderPathLink = (path, label) => html.a({ class: 'link', href: formatRoute('space', { path: path || undefined }) }, label);
@@ -30,7 +32,7 @@ function renderUsage(usage) {
 
 export function renderSpace({ path = '' }) {
   return [
-    renderHeading('Space', path ? `What uses the space in “${path}”.` : 'What uses the space of this device.', path && renderPathLink(getParentPath(path), 'Up one level')),
+    renderHeading('Space', path ? `What uses the space in “${path}”.` : 'What uses the space of this device.', path ? renderPathLink(getParentPath(path), 'Up one level') : createButton('Free cached files', reclaimCache)),
     renderPurgeList(),
     createRegion({ intervalMs: 3000, unknownText: 'The use of space is unknown while pmesh is not answering.', load: (signal) => getJson(buildUrl('du', path), signal), render: renderUsage }),
   ];
