@@ -3,10 +3,12 @@
 package folder_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
@@ -159,4 +161,21 @@ func TestMovedIgnoredEntryStaysLocalAfterASaveAndTheLossOfTheState(t *testing.T)
 	a.scanFolder()
 	a.requireNeverPublished("monday/crew/private")
 	a.waitForStatus(apitype.FolderSynced, "monday/crew/private")
+}
+
+func TestInvalidRulesHoldPublicationsWhileAProgramRewritesThem(t *testing.T) {
+	a, b := startPair(t, linux, snapshot{"notes": "text"})
+	a.WriteFile(ignore.FileName, "\xff\xfe*")
+	a.WriteFile("private/salaries", "v1")
+	a.waitForStatus(apitype.FolderBlocked, "UTF-8")
+	file, err := os.Create(a.GetPath(ignore.FileName))
+	a.requireNoError(err)
+	defer file.Close()
+	a.waitForScan()
+	time.Sleep(time.Second) // The file would be published by then.
+	a.requireNeverPublished("private")
+	_, err = file.WriteString("/private/\n")
+	a.requireNoError(errors.Join(err, file.Close()))
+	b.node.WaitForFile(b.project, ignore.FileName, []byte("/private/\n"))
+	a.requireNeverPublished("private")
 }

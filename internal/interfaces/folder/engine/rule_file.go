@@ -117,13 +117,13 @@ func (e *Engine) loadLocalRules(record *state.Record) {
 	} else if f.isStable {
 		return
 	}
+	previousErr, hasWriter := f.local.err, false
 	switch f.local, f.isStable = (ruleVersion{}), false; {
 	case isAbsent:
 		f.isStable = now.Sub(f.changeTime).Abs() >= saverule.AbsenceDelay
 	case err != nil:
 		f.local.err = err
 	default:
-		var hasWriter bool
 		if f.local, hasWriter = e.readLocalRules(info); !hasWriter {
 			f.stableText = ignore.JoinTexts([]string{f.stableText, f.local.text})
 		}
@@ -137,6 +137,9 @@ func (e *Engine) loadLocalRules(record *state.Record) {
 		}
 	case f.local.err == nil:
 		e.scanner.nextRootCheckTime = timing.SelectEarliest(e.scanner.nextRootCheckTime, now.Add(inUseRetryDelay))
+		if hasWriter || isAbsent {
+			f.local.err = previousErr // Like the text of a valid version, it applies until the program has saved the next one.
+		}
 	}
 }
 
