@@ -5,6 +5,7 @@ package folder_test
 import (
 	"errors"
 	"maps"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -86,4 +87,33 @@ func TestInterruptedDownloadOfAPlainLibraryPublishesNothing(t *testing.T) {
 	b.startSync()
 	expectFiles(expected, a, b)
 	testutil.RequireEqual(t, expectedClaims, b.summarizeClaims())
+}
+
+func TestChangeDirectlyAfterAnInstallAppliesToTheNewVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		initial     snapshot
+		destination string
+		expected    snapshot
+	}{
+		"delete of a new file":      {snapshot{"notes": "text"}, "../trash", snapshot{"notes": "text"}},
+		"delete of a new version":   {snapshot{"notes": "text", "clip": "v1"}, "../trash", snapshot{"notes": "text"}},
+		"rename of the new version": {snapshot{"notes": "text", "clip": "v1"}, "final", snapshot{"notes": "text", "final": "v22"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startPair(t, linux, test.initial)
+			isChanged := make(chan struct{})
+			b.disk.SetHook(func(operation, path string) error {
+				// This is the peer's first look at the file that it has installed.
+				if info, err := os.Stat(b.GetPath("clip")); operation == "Stat" && path == "clip" && err == nil && info.Size() == int64(len("v22")) {
+					defer close(isChanged)
+					return os.Rename(b.GetPath("clip"), b.GetPath(test.destination))
+				}
+				return nil
+			})
+			a.putFile("clip", "v22")
+			<-isChanged
+			b.disk.SetHook(nil)
+			expectFiles(test.expected, a, b)
+		})
+	}
 }

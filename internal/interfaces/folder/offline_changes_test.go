@@ -22,7 +22,6 @@ func TestOfflineChangesThatRepeatCommandsOfTheDeviceArePublished(t *testing.T) {
 	a.scanFolder()
 	a.putFile("clip", "v4")
 	b.waitForFiles(snapshot{"second": "v1", "clip": "v4"})
-	b.scanFolder() // A delete in the instant of an install may be meant for the previous version, and is undone.
 	b.RemovePath("clip")
 	expectFiles(snapshot{"second": "v1"}, a, b)
 	a.stopSync()

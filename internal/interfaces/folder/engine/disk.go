@@ -25,6 +25,8 @@ type diskResult struct {
 	// before is the stat signature of the staged or renamed leaf, and after describes the entry that results.
 	before localfs.StatSignature
 	after  localfs.Info
+	// isResultAbsent reports that the entry was gone before after could be read, which then repeats before.
+	isResultAbsent bool
 	// isAttempted reports that the visible entry may have changed, whatever err is.
 	isAttempted bool
 	// loaded is the state.Record.Loaded after an install, and readWatch is then that of the staged file. After a
@@ -332,7 +334,13 @@ func (r *round) runTask(next *task) (err error) {
 	if next.isAttempted = true; next.Kind == plan.KindInstall {
 		at.Known = node.Remote.Content
 	}
-	if next.after, err = r.statEntry(at); err == nil && (next.after.IsDirectory() != node.IsDirectory || (next.isDirectoryChange() && next.after.Inode != next.before.Inode)) {
+	next.after, err = r.statEntry(at)
+	if errors.Is(err, fs.ErrNotExist) && (next.Kind == plan.KindInstall || next.Kind == plan.KindRename) && !node.IsDirectory {
+		// The task has succeeded, so a program has moved or deleted its result.
+		next.after, next.isResultAbsent = localfs.Info{StatSignature: next.before}, true
+		return nil
+	}
+	if err == nil && (next.after.IsDirectory() != node.IsDirectory || (next.isDirectoryChange() && next.after.Inode != next.before.Inode)) {
 		return localfs.ErrChanged
 	}
 	return err
@@ -429,8 +437,8 @@ func (r *round) finishDiskTask(done *task) {
 	switch {
 	case node.IsDirectory:
 		r.scanner.invalidateDirectory(node, true) // Its watches have new paths.
-	case local.Kind == localfs.KindUnit:
-		r.scanner.markLocal(local.Parent, local.LocalName, hintNone) // That watches the directories inside it.
+	case local.Kind == localfs.KindUnit || done.isResultAbsent:
+		r.scanner.markLocal(local.Parent, local.LocalName, hintNone) // That also watches the directories inside a bundle.
 	}
 }
 
