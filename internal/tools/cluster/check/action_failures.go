@@ -54,6 +54,8 @@ func listRaceCodes(action *history.Action) []apitype.ErrorCode {
 	switch action.Kind {
 	case history.ActionDrop, history.ActionRevoke:
 		return []apitype.ErrorCode{apitype.CodeConflict}
+	case history.ActionLock, history.ActionUnlock, history.ActionSaveLocked:
+		return []apitype.ErrorCode{apitype.CodeLocked, apitype.CodeConflict}
 	case history.ActionCountCopies, history.ActionPurge, history.ActionCancelPurge:
 		return []apitype.ErrorCode{apitype.CodeNotFound}
 	case history.ActionRead, history.ActionReadDocument, history.ActionReadRestored, history.ActionFetch, history.ActionListVersions, history.ActionInspect:

@@ -60,6 +60,8 @@ func (c *checker) checkActions() {
 			group.checkPurges()
 		case schedule.FeatureMixed:
 			group.checkMixed()
+		case schedule.FeatureLocks:
+			group.checkLocks()
 		case schedule.FeatureSaves:
 			group.checkSaves()
 		case schedule.FeatureVersions:

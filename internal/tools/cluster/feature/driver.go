@@ -68,7 +68,7 @@ func SetUp(ctx context.Context, cluster *launcher.Cluster, plan *schedule.Schedu
 		schedule.FeatureEviction: d.setUpEviction, schedule.FeatureRevocation: d.setUpRevocation, schedule.FeatureFolders: d.setUpFolders,
 		schedule.FeatureSaves: d.setUpSaves, schedule.FeatureVersions: d.setUpVersions, schedule.FeatureTheft: d.setUpTheft,
 		schedule.FeaturePool: d.setUpPool, schedule.FeatureDocuments: d.setUpDocuments, schedule.FeaturePurges: d.setUpPurges,
-		schedule.FeatureMixed: d.setUpMixed, schedule.FeatureSubscriptions: d.setUpSubscriptions,
+		schedule.FeatureMixed: d.setUpMixed, schedule.FeatureSubscriptions: d.setUpSubscriptions, schedule.FeatureLocks: d.setUpLocks,
 	}
 	for _, feature := range header.Features {
 		if err := setups[feature](ctx); err != nil {

@@ -134,6 +134,11 @@ type Action struct {
 	IsGapReported bool `json:"gap_reported,omitempty"`
 	// IsExact reports that no other claim arrived from the listing until the end of the action.
 	IsExact bool `json:"exact,omitempty"`
+	// IsConfirmed reports that other devices agreed to a lock. Locks is keyed by path.
+	IsConfirmed bool            `json:"confirmed,omitempty"`
+	Locks       map[string]Lock `json:"locks,omitempty"`
+	// Edits are those of an editor's buffer, or of all files of a scanned folder.
+	Edits []string `json:"edits,omitempty"`
 	// Files maps each path to the SHA-256 of the bytes that were read, or to "" if the file is incomplete.
 	Files map[string]string `json:"files,omitempty"`
 	// Tags maps each file and directory of a theft's project to its tags.

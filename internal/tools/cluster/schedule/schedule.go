@@ -49,10 +49,12 @@ const (
 	FeatureMixed Feature = "mixed"
 	// FeatureSubscriptions keeps its peers catching up, which would disturb the other features.
 	FeatureSubscriptions Feature = "subscriptions"
+	// FeatureLocks excludes the others, because their workloads lose disks.
+	FeatureLocks Feature = "locks"
 )
 
 // exclusiveFeatures can only be used alone.
-var exclusiveFeatures = []Feature{FeatureMixed, FeaturePool, FeatureSubscriptions, FeatureTheft}
+var exclusiveFeatures = []Feature{FeatureLocks, FeatureMixed, FeaturePool, FeatureSubscriptions, FeatureTheft}
 
 // ListFeatures returns the features that can be combined.
 func ListFeatures() []Feature {

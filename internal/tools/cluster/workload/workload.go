@@ -75,6 +75,7 @@ func ListWorkloads() []Workload {
 		{"folder-faults", "synced folders alone, with four times the lost disks and short outages of faults", buildFolderFaults},
 		{"new-subscribers", "peers that start to follow projects and read them while they catch up, under the same faults", buildNewSubscribers},
 		{"pool", "hosts that are killed, wiped, restored, cut off, full, revoked and leaving, under writes and evictions", buildPool},
+		{"locks", "races for locks, and editors that save stale versions in synced folders, under kills, pauses and partitions", buildLocks},
 		{"mixed", "faults, beside synced folders, bundles, merges, the pool, evictions, purges and prunes on the same files", buildMixed},
 		{"theft", "a stolen administrator device with accomplices, backdating and late relays, and the recovery from it", buildTheft},
 		{"path-races", "random operations on a few file and directory names, under the same faults", buildPathRaces},
