@@ -6,20 +6,17 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
 
-func TestPageTakesShowsAndForcesALock(t *testing.T) {
+func TestPageNamesTheHolderAndEndsAndTakesTheLock(t *testing.T) {
 	servers := startPeers(t, 2)
-	servers[0].WriteFile("film/cut.blend", "cut")
-	servers[1].SyncProjects()
-	holder := openPage(t, servers[0], "film", "cut.blend", "Lock")
-	holder.waitForText("#details", "Locked by this device")
-	holder.waitForText("#view", "Locked by you")
-
-	other := openPage(t, servers[1], "film", "cut.blend")
-	other.waitForText("#details", "("+servers[0].Node.DeviceName()+")")
-	other.checkView("lock")
-	other.activateControls("Delete", "Delete")
-	other.waitForText("dialog", "is locked by")
-	other.activateControls("Cancel", "End their lock", "End lock")
-	holder.waitForText("#details", "Lock it while you edit")
-	testutil.RequireEqual(t, true, getEntry(t, servers[0], "film/cut.blend").Lock == nil)
+	servers[0].WriteFile("film/cut.blend", "\x00cut")
+	lock, err := servers[0].LockFile(t.Context(), "film/cut.blend")
+	testutil.RequireNoError(t, err)
+	page := openPage(t, servers[1], "film")
+	page.waitForText("#view", "Locked by "+lock.Member)
+	page.activateControls("cut.blend")
+	page.waitForText("#details", "Locked by "+lock.Member+" ("+lock.Device+")")
+	page.activateControls("End their lock", "End lock", "Lock")
+	page.waitForText("#view", "Locked by you")
+	_, err = servers[0].LockFile(t.Context(), "film/cut.blend")
+	testutil.RequireErrorText(t, servers[1].Node.DeviceName(), err)
 }
