@@ -194,16 +194,28 @@ func TestSaveInPlaceWhileThePeerIsStopped(t *testing.T) {
 }
 
 func TestSaveWithUnobservedReadsStandsAndBothMembersGetANotice(t *testing.T) {
-	a, b := startStaleEditor(t, linux)
-	replaced := a.getEntry(reelName).Claim
-	b.stopPeer()
-	saveMethods["rename"](b, secondReel)
-	b.startSync()
-	expectReels(t, a, b, secondReel)
-	for _, d := range []*device{a, b} {
-		saves := d.getFolder().ListStaleSaves()
-		testutil.RequireEqual(t, 1, len(saves))
-		testutil.RequireEqual(t, replaced, saves[0].Replaced)
+	for name, save := range map[string]func(d *device){
+		"rename": func(d *device) { saveMethods["rename"](d, secondReel) },
+		"truncate and read": func(d *device) {
+			saveMethods["truncate"](d, secondReel)
+			d.waitForClockTick()
+			d.readFiles()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireAccessTimes(t)
+			a, b := startStaleEditor(t, linux)
+			replaced := a.getEntry(reelName).Claim
+			b.stopPeer()
+			save(b)
+			b.startSync()
+			expectReels(t, a, b, secondReel)
+			for _, d := range []*device{a, b} {
+				saves := d.getFolder().ListStaleSaves()
+				testutil.RequireEqual(t, 1, len(saves))
+				testutil.RequireEqual(t, replaced, saves[0].Replaced)
+			}
+		})
 	}
 }
 

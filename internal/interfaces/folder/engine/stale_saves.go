@@ -66,9 +66,15 @@ func (t readTracker) resumeWatch(parent *directory, record *state.Record) {
 	if record.Loaded == nil || t[record.ID] != nil {
 		return
 	}
-	if info, err := parent.Stat(record.LocalName); err == nil && info.Kind == localfs.KindFile && isRecordedFile(info, record) {
+	if info, err := parent.Stat(record.LocalName); err == nil && info.Kind == localfs.KindFile && isRecordedFile(info, record) && !isReadAfterSave(info, record) {
 		t[record.ID] = parent.WatchReads(record.LocalName, record.LocalName)
 	}
+}
+
+// isReadAfterSave reports that the last read of the recorded file has followed a write in place. Its access time then
+// no longer tells whether a program had read the recorded version.
+func isReadAfterSave(info localfs.Info, record *state.Record) bool {
+	return info.ModTime != record.StatSignature.ModTime && info.AccessTime >= info.ModTime
 }
 
 // isRecordedFile reports whether info describes the file of record, and not one that has replaced it.
@@ -96,7 +102,7 @@ func (r *round) getUsage(planned *task) saverule.Usage {
 	switch record := node.Synced; {
 	case record.Loaded == nil && isWrittenHere(record):
 		return saverule.UsageLoaded // A write in place leaves the access time as it is.
-	case !isRecordedFile(node.Local.Info, record):
+	case !isRecordedFile(node.Local.Info, record), record.Loaded != nil && isReadAfterSave(node.Local.Info, record):
 		return saverule.UsageUnknown
 	}
 	return planned.source.GetUsage(node.Local.LocalName)

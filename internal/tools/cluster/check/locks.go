@@ -15,7 +15,7 @@ const Locks Promise = "locks"
 const (
 	// reconnectDelay is how long after a fault two peers count as unable to reach each other.
 	reconnectDelay = time.Second
-	// publicationDelay bounds the time in which a running peer publishes a save of its folder.
+	// publicationDelay bounds the time in which a running peer publishes a save, and in which a starting one scans its folder.
 	publicationDelay = 3 * time.Second
 )
 
@@ -159,19 +159,26 @@ func (g *actionGroup) checkSavesSurvive() {
 			g.rejectAction(Locks, save, "is in no file at the end, although each peer saved only after it was given the lock")
 		}
 	}
-	for _, save := range slices.Concat(g.listSuccessful(history.ActionSaveByRename), g.listSuccessful(history.ActionSaveInPlace)) {
-		if !hasEdit[save.Ref] && !g.mayBeReplacedUnseen(save) {
+	for _, save := range g.listEditorSaves() {
+		if !hasEdit[save.Ref] && !g.mayBeReplacedWithNotice(save) {
 			g.rejectAction(Locks, save, fmt.Sprintf("added the edit %s, which is in no file at the end", save.Ref))
 		}
 	}
 }
 
-// mayBeReplacedUnseen reports a later save by rename without the edit, whose peer was killed before it could publish it.
-// The replaced file takes along the only evidence that no program had read it, so such a save stands.
-func (g *actionGroup) mayBeReplacedUnseen(save *history.Action) bool {
-	return slices.ContainsFunc(g.listSuccessful(history.ActionSaveByRename), func(other *history.Action) bool {
-		return other.End >= save.Start && !slices.Contains(other.Edits, save.Ref) && g.wasStopped(other.Peer, other.Start, other.End.Add(publicationDelay))
+// mayBeReplacedWithNotice reports a save without the edit whose peer could not observe the reads before it, and has said so
+// in the log. Such a save stands.
+func (g *actionGroup) mayBeReplacedWithNotice(save *history.Action) bool {
+	notices := g.listSuccessful(history.ActionListNotices)
+	return slices.ContainsFunc(g.listEditorSaves(), func(other *history.Action) bool {
+		hasNotice := slices.ContainsFunc(notices, func(listing *history.Action) bool { return slices.Contains(listing.Devices, other.Peer) })
+		return hasNotice && other.End >= save.Start && !slices.Contains(other.Edits, save.Ref) &&
+			g.wasStopped(other.Peer, other.Start.Add(-publicationDelay), other.End.Add(publicationDelay))
 	})
+}
+
+func (g *actionGroup) listEditorSaves() []*history.Action {
+	return slices.Concat(g.listSuccessful(history.ActionSaveByRename), g.listSuccessful(history.ActionSaveInPlace))
 }
 
 // wasStopped is wasDown without pauses.

@@ -31,13 +31,14 @@ func TestLocksAndStaleSaves(t *testing.T) {
 			r.listLocks(locks...)
 		}
 	}
-	replaceEdit := func(kind history.ActionKind, faults ...schedule.Operation) func(*actionRecorder) {
+	replaceEdit := func(noticeAuthor int, faults ...schedule.Operation) func(*actionRecorder) {
 		return func(r *actionRecorder) {
 			r.addAction(history.ActionSaveInPlace, 0, "a").Ref = "lost"
 			r.addFaults(1, faults[0])
-			r.addAction(kind, 1, "a").Ref = "kept"
+			r.addAction(history.ActionSaveByRename, 1, "a").Ref = "kept"
 			r.addFaults(1, faults[1])
 			r.startPhase(history.PhaseAudit)
+			r.addAction(history.ActionListNotices, 0, "", noticeAuthor)
 			r.addAction(history.ActionScanLocal, 0, "").Edits = []string{"kept"}
 			r.addAction(history.ActionScanLocal, 1, "").Edits = []string{"kept"}
 		}
@@ -62,8 +63,8 @@ func TestLocksAndStaleSaves(t *testing.T) {
 	})
 	// These scenarios record their own audit.
 	runActionScenarios(t, schedule.FeatureLocks, []int{0, 1}, history.ActionLoadLocal, history.ActionScanLocal, []actionScenario{
-		{"stale save by rename on a stopped peer", "", replaceEdit(history.ActionSaveByRename, schedule.Kill, schedule.Restart), nil},
-		{"stale save in place on a stopped peer", Locks, replaceEdit(history.ActionSaveInPlace, schedule.Kill, schedule.Restart), nil},
-		{"stale save by rename on a paused peer", Locks, replaceEdit(history.ActionSaveByRename, schedule.Pause, schedule.Resume), nil},
+		{"stale save on a stopped peer has a notice", "", replaceEdit(1, schedule.Kill, schedule.Restart), nil},
+		{"stale save on a stopped peer has no notice", Locks, replaceEdit(0, schedule.Kill, schedule.Restart), nil},
+		{"stale save on a paused peer", Locks, replaceEdit(1, schedule.Pause, schedule.Resume), nil},
 	})
 }

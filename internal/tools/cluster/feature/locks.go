@@ -157,6 +157,20 @@ func (l *locker) saveBuffer(_ context.Context, action *history.Action) error {
 	return errors.Join(os.WriteFile(target+".tmp", content, 0o644), os.Rename(target+".tmp", target))
 }
 
+func (l *locker) listNotices(ctx context.Context, action *history.Action) error {
+	for query := (client.LogQuery{}); ; {
+		page, err := l.peer.Client().GetLog(ctx, l.project, query)
+		for _, change := range page.Changes {
+			if change.StaleSave != nil {
+				action.Devices = append(action.Devices, l.peerIndexes[change.AuthorName])
+			}
+		}
+		if query.Cursor = page.NextCursor; query.Cursor == "" || err != nil {
+			return err
+		}
+	}
+}
+
 // auditLocks reads the folder's files only now, because any read counts as an editor's.
 func (l *locker) auditLocks(ctx context.Context) {
 	l.recordAction(ctx, history.ActionListLocks, "", func(ctx context.Context, action *history.Action) error {
@@ -173,6 +187,7 @@ func (l *locker) auditLocks(ctx context.Context) {
 		}
 		return nil
 	})
+	l.recordAction(ctx, history.ActionListNotices, "", l.listNotices)
 	l.recordAction(ctx, history.ActionList, "", l.listFiles)
 	l.recordAction(ctx, history.ActionScanLocal, "", func(_ context.Context, action *history.Action) error {
 		action.IsLocal = true

@@ -9,6 +9,8 @@ const (
 	ActionSaveLocked ActionKind = "save_locked"
 	// ActionListLocks has the project's locks in Locks.
 	ActionListLocks ActionKind = "list_locks"
+	// ActionListNotices has in Devices the authors of the saves that the log marks as possibly stale.
+	ActionListNotices ActionKind = "list_notices"
 	// ActionLoadLocal reads a file of a synced folder into an editor's buffer.
 	ActionLoadLocal ActionKind = "load_local"
 	// ActionSaveByRename and ActionSaveInPlace write the buffer, to which they add the unique edit Ref. Edits has all edits of the buffer.
