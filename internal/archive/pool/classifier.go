@@ -143,7 +143,7 @@ type rowBatch struct {
 	counts  treeCounts
 	// mayHaveErased is false if the project has no row in tableErased.
 	mayHaveErased bool
-	// changed has the open rows that the batch has written.
+	// changed has the rows that the batch has written, and that are or were open.
 	changed []changedTree
 	// isRoutine is set if the planner need not see the batch before its next step.
 	isRoutine bool
@@ -151,6 +151,7 @@ type rowBatch struct {
 
 type changedTree struct {
 	key treeKey
+	row treeRow
 	// newBytes is the tree's size if a claim has just named it for the first time.
 	newBytes int64
 }
@@ -170,8 +171,10 @@ func (b *rowBatch) writeRow(key treeKey, row treeRow) (err error) {
 	case class != classOpen && row.class == classOpen:
 		err = b.Delete(key.encode(tableOpenTrees), nil)
 	}
-	if class == classOpen {
-		b.changed = append(b.changed, changedTree{key, max(0, row.root.Size-row.countedBytes)})
+	if class == classOpen || row.class == classOpen {
+		written := row
+		written.class, written.countedBytes = class, row.root.Size
+		b.changed = append(b.changed, changedTree{key, written, max(0, row.root.Size-row.countedBytes)})
 	}
 	if class == classUnclaimed && len(row.holdings) == 0 {
 		return errors.Join(err, b.Delete(key.encode(tableTrees), nil))

@@ -2,12 +2,10 @@ package pool
 
 import (
 	"context"
-	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/permanode-mesh/pmesh/internal/archive/pool/placement"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -96,12 +94,15 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 	if isRelinkDue {
 		t.relinkTime = time.Now()
 	}
-	holders := map[*download][]claim.DeviceID{} // It has a key for each download to request.
-	for key, d := range t.downloads {
-		if d.isWaiting || d.isHeld || (!isRelinkDue && !d.requestTime.IsZero()) {
-			continue
-		}
-		row, err := readRow(p.ledger.index, key)
+	due := slices.DeleteFunc(slices.Collect(maps.Values(t.downloads)), func(d *download) bool {
+		return d.isWaiting || d.isHeld || (!isRelinkDue && !d.requestTime.IsZero())
+	})
+	slices.SortFunc(due, func(a, b *download) int { return a.key.compare(b.key) })
+	cursor := p.ledger.newRowCursor()
+	defer cursor.Close()
+	for _, d := range due {
+		key := d.key
+		row, err := cursor.readRow(key)
 		if err != nil {
 			return err
 		}
@@ -120,36 +121,34 @@ func (p *planner) requestDownloads(ctx context.Context) error {
 		if d.requestTime.IsZero() {
 			known := append(p.hosts.listDevices(holdings, placement.State.HasBytes), t.sources[key].devices...)
 			rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
-			holders[d] = slices.Concat(d.keepers, known)
+			if err := p.submitDownload(ctx, d, slices.Concat(d.keepers, known)); err != nil {
+				return err
+			}
 		}
 	}
 	for project, linked := range devices {
 		slices.SortFunc(linked, claim.DeviceID.Compare)
 		p.options.Engine.LinkDevices(project, slices.Compact(linked)...)
 	}
+	return nil
+}
+
+func (p *planner) submitDownload(ctx context.Context, d *download, holders []claim.DeviceID) error {
+	if isErased, err := p.isErased(d.candidate); isErased || err != nil {
+		p.endDownload(d, placement.None)
+		return err
+	}
 	// The fetcher's queue may be full, and the planner must not wait for it.
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
-	var submissions errgroup.Group
-	submissions.SetLimit(maxSubmissionCount) // Each looks its version up in the fold.
-	for d, known := range holders {
-		if isErased, err := p.isErased(d.candidate); err != nil {
-			return errors.Join(err, submissions.Wait())
-		} else if isErased {
-			p.endDownload(d, placement.None)
-			continue
-		}
-		submissions.Go(func() error {
-			request := fetch.Request{
-				Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, Holders: known, OnChange: p.ledger.changed.Notify,
-			}
-			if p.options.Engine.SubmitDownload(ctx, request) == nil {
-				d.requestCount, d.requestTime = d.requestCount+1, time.Now()
-			}
-			return nil
-		})
+	request := fetch.Request{
+		Project: d.key.project, Version: d.version.Version, Class: fetch.ClassHostCopy, IsCurrent: !d.isOld, Holders: holders,
+		OnChange: p.ledger.changed.Notify,
 	}
-	return submissions.Wait()
+	if p.options.Engine.SubmitDownload(ctx, request) == nil {
+		d.requestCount, d.requestTime = d.requestCount+1, time.Now()
+	}
+	return nil
 }
 
 // finishDownloads holds the trees that have arrived, and cancels the reservations that make no progress or are not allowed any more.

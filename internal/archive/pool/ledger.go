@@ -77,8 +77,8 @@ type projectState struct {
 
 // changes is what has happened since the planner last looked.
 type changes struct {
-	// trees maps each changed open tree to whether a claim has just named it for the first time.
-	trees map[treeKey]bool
+	// trees has the last write of each changed tree that is open.
+	trees map[treeKey]changedTree
 	// unlistedBytes has a key for each project with changed trees that did not fit, and the size of the new ones.
 	unlistedBytes map[claim.ProjectID]int64
 	// hasHostChange is set if the takers of any open tree may have changed.
@@ -88,13 +88,17 @@ type changes struct {
 }
 
 func newChanges() changes {
-	return changes{trees: map[treeKey]bool{}, unlistedBytes: map[claim.ProjectID]int64{}, leastRoomBytes: math.MaxInt64}
+	return changes{trees: map[treeKey]changedTree{}, unlistedBytes: map[claim.ProjectID]int64{}, leastRoomBytes: math.MaxInt64}
 }
 
 func (c *changes) addTree(item changedTree) {
-	if isNew, isListed := c.trees[item.key]; isListed || len(c.trees) < maxChangedCount {
-		c.trees[item.key] = isNew || item.newBytes > 0
-	} else {
+	switch earlier, isListed := c.trees[item.key]; {
+	case item.row.class != classOpen:
+		delete(c.trees, item.key)
+	case isListed || len(c.trees) < maxChangedCount:
+		item.newBytes += earlier.newBytes
+		c.trees[item.key] = item
+	default:
 		c.unlistedBytes[item.key.project] += item.newBytes
 	}
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -253,9 +254,16 @@ func (l *ledger) writeRecord(r record, received receivedRecord, heldChange copyT
 		err = l.undoRecords(batch, r.logKey, &log, r.sequence)
 	}
 	replacedStates := make([]byte, len(r.entries))
+	cursor, isUnwritten := l.newRowCursor(), log.sequence == current.sequence // An undo has written rows.
+	defer cursor.Close()
 	for index := 0; index < len(r.entries) && err == nil; index++ {
+		// While the ids ascend, the batch has not written the row, and writeMutex keeps the index from changing it.
+		read := batch.readRow
+		if isUnwritten = isUnwritten && (index == 0 || bytes.Compare(r.entries[index-1].id[:], r.entries[index].id[:]) < 0); isUnwritten {
+			read = cursor.readRow
+		}
 		var replaced placement.State
-		replaced, err = batch.applyEntry(r.host, &log, r.entries[index])
+		replaced, err = batch.applyEntry(read, r.host, &log, r.entries[index])
 		replacedStates[index] = byte(replaced)
 	}
 	if r.flags.has(flagEndsSnapshot) {
@@ -284,7 +292,7 @@ func (l *ledger) undoRecords(batch *rowBatch, key logKey, log *holdingLog, seque
 	for ; log.sequence >= sequence; log.sequence-- {
 		stored, err := l.readRecord(key, log.sequence)
 		for index := len(stored.entries) - 1; index >= 0 && err == nil; index-- {
-			_, err = batch.applyEntry(key.host, log, entry{stored.entries[index].id, placement.State(stored.replacedStates[index])})
+			_, err = batch.applyEntry(batch.readRow, key.host, log, entry{stored.entries[index].id, placement.State(stored.replacedStates[index])})
 		}
 		if err := errors.Join(err, batch.Delete(encodeRecordKey(key, log.sequence), nil)); err != nil {
 			return err
@@ -293,10 +301,12 @@ func (l *ledger) undoRecords(batch *rowBatch, key logKey, log *holdingLog, seque
 	return nil
 }
 
+func (b *rowBatch) readRow(key treeKey) (treeRow, error) { return readRow(b, key) }
+
 // applyEntry returns the state that the entry replaces in the log's current snapshot.
-func (b *rowBatch) applyEntry(host placement.HostKey, log *holdingLog, item entry) (replaced placement.State, err error) {
+func (b *rowBatch) applyEntry(read func(treeKey) (treeRow, error), host placement.HostKey, log *holdingLog, item entry) (replaced placement.State, err error) {
 	key := treeKey{b.project.id, item.id}
-	row, err := readRow(b, key)
+	row, err := read(key)
 	if err != nil {
 		return placement.None, err
 	}

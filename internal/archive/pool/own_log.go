@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -132,6 +133,7 @@ func (p *planner) publishEntries() error {
 	}
 	p.own.pending = nil
 	for project, pending := range byProject {
+		slices.SortStableFunc(pending, func(a, b ownEntry) int { return bytes.Compare(a.id[:], b.id[:]) })
 		for entries := range slices.Chunk(pending, maxRecordEntries) {
 			if err := p.appendRecord(project, entries, 0, false); err != nil {
 				return err
@@ -313,9 +315,9 @@ func (p *planner) correctState(key treeKey, root tree.Root, own placement.State,
 	return err
 }
 
-func (p *planner) correctRow(project claim.ProjectID, root tree.Root, mayBeDamaged bool) error {
+func (p *planner) correctRow(cursor *rowCursor, project claim.ProjectID, root tree.Root, mayBeDamaged bool) error {
 	key := treeKey{project, computeTreeID(root)}
-	row, err := readRow(p.ledger.index, key)
+	row, err := cursor.readRow(key)
 	if err != nil {
 		return err
 	}
@@ -337,13 +339,15 @@ func (p *planner) checkCopies(ctx context.Context) error {
 		return err
 	}
 	for _, plan := range p.plans {
+		cursor := p.ledger.newRowCursor()
 		err := p.options.Retention.ScanPooled(plan.id, func(root tree.Root) error {
-			err := p.correctRow(plan.id, root, true)
+			err := p.correctRow(cursor, plan.id, root, true)
 			if err == nil && len(p.own.pending) >= maxRecordEntries {
 				err = p.publishEntries()
 			}
 			return errors.Join(err, ctx.Err())
 		})
+		cursor.Close()
 		if err := errors.Join(err, p.publishEntries()); err != nil {
 			return err
 		}
@@ -409,14 +413,15 @@ func (p *planner) applyHoldChanges() error {
 }
 
 func (p *planner) correctRows(project claim.ProjectID, items [][]byte) error {
-	isCorrected := map[tree.Root]bool{}
+	isCorrected, cursor := map[tree.Root]bool{}, p.ledger.newRowCursor()
+	defer cursor.Close()
 	for _, item := range items {
 		for _, root := range decodeRoots(item) {
 			if isCorrected[root] {
 				continue
 			}
 			isCorrected[root] = true
-			if err := p.correctRow(project, root, false); err != nil {
+			if err := p.correctRow(cursor, project, root, false); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -42,6 +43,10 @@ func readTreeID(decoder *codec.Decoder) (id treeID) {
 type treeKey struct {
 	project claim.ProjectID
 	id      treeID
+}
+
+func (k treeKey) compare(other treeKey) int {
+	return cmp.Or(bytes.Compare(k.project[:], other.project[:]), bytes.Compare(k.id[:], other.id[:]))
 }
 
 func computeHostKey(device claim.DeviceID) placement.HostKey {

@@ -70,7 +70,11 @@ func (p *planner) examineRow(key treeKey, row treeRow) examined {
 
 // examineTree reads the current row. isKnown is false if the tree cannot be planned.
 func (p *planner) examineTree(key treeKey) (item examined, isKnown bool, err error) {
-	row, err := readRow(p.ledger.index, key)
+	return p.examineNextTree(p.ledger.newRowCursor(), key) // One read opens no iterator.
+}
+
+func (p *planner) examineNextTree(cursor *rowCursor, key treeKey) (item examined, isKnown bool, err error) {
+	row, err := cursor.readRow(key)
 	if err != nil || !row.isClaimed() || !p.canPlan(key.project) {
 		return item, false, err
 	}
@@ -106,7 +110,11 @@ func (p *planner) examineTrees(ctx context.Context) error {
 	scan.isDemandStale = scan.isDemandStale || changed.hasHostChange
 	x, idleTime := &examination{planner: p, startTime: time.Now(), awaited: map[placement.HostKey]bool{}}, time.Since(scan.endTime)
 	x.isRetry = scan.needsRetry && x.startTime.After(scan.retryTime) && idleTime >= reviewIdleRatio*scan.duration/time.Duration(max(1, 8-scan.retryCount))
-	isScanDue := scan.isRequested && idleTime >= max(p.ledger.scaleDelay(minScanInterval), scanIdleRatio*scan.duration)
+	minIdleTime := scanIdleRatio * scan.duration
+	if scan.isDemandStale { // No download starts before the scan.
+		minIdleTime = scan.duration
+	}
+	isScanDue := scan.isRequested && idleTime >= max(p.ledger.scaleDelay(minScanInterval), minIdleTime)
 	isReviewDue := scan.needsReview && idleTime >= max(p.ledger.getProbeDelay()/4, reviewIdleRatio*scan.duration)
 	if x.isRetry || isScanDue || isReviewDue {
 		return x.scanOpenTrees(ctx)
@@ -118,8 +126,8 @@ func (p *planner) examineTrees(ctx context.Context) error {
 		}
 	}
 	stuckCount := len(p.handoff.stuck)
-	for key, isNew := range changed.trees {
-		if err := x.addKey(key, isNew); err != nil {
+	for _, item := range changed.trees {
+		if err := x.addChange(item); err != nil {
 			return err
 		}
 	}
@@ -129,12 +137,12 @@ func (p *planner) examineTrees(ctx context.Context) error {
 	return err
 }
 
-func (x *examination) addKey(key treeKey, addsDemand bool) error {
-	item, isKnown, err := x.examineTree(key)
-	if !isKnown {
-		return err
+func (x *examination) addChange(change changedTree) (err error) {
+	if !x.canPlan(change.key.project) {
+		return nil
 	}
-	if addsDemand {
+	item := x.examineRow(change.key, change.row)
+	if change.newBytes > 0 {
 		x.scan.hasAddedDemand, err = true, x.addDemand(item)
 	}
 	return cmp.Or(err, x.addTree(item))

@@ -258,14 +258,19 @@ func addErasedVersion(batch *rowBatch, key treeKey, version retention.PooledVers
 func listVersions(reader pebble.Reader, key treeKey, root tree.Root, limit int) (versions []retention.PooledVersion, err error) {
 	prefix := key.encode(tableVersions)
 	err = indexrow.Scan(reader, prefix, func(rowKey, value []byte) bool {
-		decoder := codec.NewDecoder(rowKey[len(prefix):])
-		versions = append(versions, retention.PooledVersion{
-			IsMove:  decoder.ReadBool(),
-			Version: completeness.Version{Root: root, Claim: decoder.ReadRef(), Permanode: decoder.ReadRef(), Author: claim.DeviceID(value)},
-		})
+		versions = append(versions, decodeVersion(root, rowKey[len(prefix):], value))
 		return len(versions) < limit
 	})
 	return versions, err
+}
+
+// decodeVersion decodes a row of tableVersions. keySuffix follows the tree id.
+func decodeVersion(root tree.Root, keySuffix, value []byte) retention.PooledVersion {
+	decoder := codec.NewDecoder(keySuffix)
+	return retention.PooledVersion{
+		IsMove:  decoder.ReadBool(),
+		Version: completeness.Version{Root: root, Claim: decoder.ReadRef(), Permanode: decoder.ReadRef(), Author: claim.DeviceID(value)},
+	}
 }
 
 // listRelatedTrees returns up to limit of the other trees of a tree's permanode.

@@ -26,9 +26,8 @@ const (
 	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
 	maxRequestCount = 3
 	// relinkInterval renews the links to the holders, whose leases would end while a download waits for its turn.
-	relinkInterval     = 3 * time.Second
-	maxSearchCount     = 4
-	maxSubmissionCount = 4
+	relinkInterval = 3 * time.Second
+	maxSearchCount = 4
 	// sourceLifetime is how long a device that was found to have a tree is taken to be reachable.
 	sourceLifetime = time.Minute
 	// Each allFollowersPeriod-th retry also asks the followers without a link.
@@ -58,6 +57,18 @@ func compareClasses(a, b *candidate) int {
 
 func compareCandidates(a, b *candidate) int {
 	return cmp.Or(compareClasses(a, b), cmp.Compare(a.order, b.order))
+}
+
+// compareByKey is compareCandidates, except that it leaves the small trees of a class in the order of the index, before the others.
+func compareByKey(a, b *candidate) int {
+	isLarge, isOtherLarge := a.version.Root.Size > smallTreeSize, b.version.Root.Size > smallTreeSize
+	if order := cmp.Or(compareClasses(a, b), compareBools(isLarge, isOtherLarge)); order != 0 {
+		return order
+	}
+	if isLarge || a.isDeclined {
+		return cmp.Compare(a.order, b.order)
+	}
+	return a.key.compare(b.key)
 }
 
 func compareBools(a, b bool) int {
@@ -151,7 +162,7 @@ func (p *planner) resolveCandidate(c *candidate) (err error) {
 
 // resolveLate reports whether a candidate that was taken for current is old. With ample room it does not ask the fold
 // about a small tree, which the download queue ranks anyway.
-func (p *planner) resolveLate(c *candidate, maxRank int) (isOld bool, err error) {
+func (p *planner) resolveLate(cursor *rowCursor, c *candidate, maxRank int) (isOld bool, err error) {
 	if c.isResolved {
 		return false, nil
 	}
@@ -159,9 +170,9 @@ func (p *planner) resolveLate(c *candidate, maxRank int) (isOld bool, err error)
 		err = p.resolveCandidate(c)
 		return c.isOld, err
 	}
-	versions, err := listVersions(p.ledger.index, c.key, c.version.Root, 1)
-	if c.isResolved = len(versions) > 0; c.isResolved {
-		c.version = versions[0]
+	version, isFound, err := cursor.readFirstVersion(c.key, c.version.Root)
+	if c.isResolved = isFound; isFound {
+		c.version = version
 	}
 	return false, err
 }
@@ -211,12 +222,17 @@ func (p *planner) startDownloads(ctx context.Context) error {
 	maxRank := p.scan.demand.GetMaxRank(p.hosts.getView)
 	// Until the others know of this host's new room, they take the same first copies, and other trees might get none.
 	isUnannounced := maxRank < math.MaxInt && time.Since(p.own.announceTime) < p.ledger.getProbeDelay()/2
-	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 {
+	if p.scan.isDemandStale || isUnannounced || t.refreshCount > 0 || len(t.downloads) >= maxDownloadCount {
 		return p.requestDownloads(ctx)
 	}
 	var unsourced []*candidate
 	keepers := map[claim.ProjectID][]claim.DeviceID{}
-	for _, next := range slices.SortedFunc(maps.Values(t.queue), compareCandidates) {
+	cursor, compare := p.ledger.newRowCursor(), compareCandidates
+	defer cursor.Close()
+	if maxRank == math.MaxInt {
+		compare = compareByKey // All will get their copies.
+	}
+	for _, next := range slices.SortedFunc(maps.Values(t.queue), compare) {
 		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
 			break
 		}
@@ -228,7 +244,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 			p.scan.isRequested = true
 			continue
 		}
-		item, isKnown, err := p.examineTree(next.key)
+		item, isKnown, err := p.examineNextTree(cursor, next.key)
 		if err != nil {
 			return err
 		}
@@ -239,7 +255,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		if next.rank = item.CountCopies() + slices.Index(item.Takers, p.key); next.rank > maxRank {
 			continue
 		}
-		if isOld, err := p.resolveLate(next, maxRank); err != nil {
+		if isOld, err := p.resolveLate(cursor, next, maxRank); err != nil {
 			return err
 		} else if isOld {
 			p.ledger.changed.Notify() // The next step sorts it after the current ones.

@@ -67,11 +67,13 @@ func (s *Service) HoldPooled(ctx context.Context, project claim.ProjectID, roots
 	s.poolMutex.Lock()
 	defer s.poolMutex.Unlock()
 	pooled := s.newRecordWriter(project, actionHoldPooled)
-	for _, root := range roots {
-		// Resolve restores the root rows of a tree that was released while other versions kept its blobs.
-		isComplete, resolveErr := s.tracker.Resolve(project, root)
+	complete, err := s.resolveTrees(project, roots)
+	if err != nil {
+		return nil, err
+	}
+	for _, root := range complete {
 		isErased, err := s.IsErasedTree(project, root) // Nothing would end the hold of such a tree.
-		if err = errors.Join(err, resolveErr); isComplete && !isErased && err == nil {
+		if !isErased && err == nil {
 			held, err = append(held, root), pooled.addVersion(ctx, completeness.Version{Root: root})
 		}
 		if err != nil {
@@ -82,6 +84,29 @@ func (s *Service) HoldPooled(ctx context.Context, project claim.ProjectID, roots
 		return nil, err
 	}
 	return held, nil
+}
+
+// resolveTrees returns the complete ones among distinct roots. It restores the root rows of a tree that was released while
+// other versions kept its blobs.
+func (s *Service) resolveTrees(project claim.ProjectID, roots []tree.Root) (complete []tree.Root, err error) {
+	var chunks []tree.Root
+	for _, root := range roots {
+		if root.Depth == 0 {
+			chunks = append(chunks, root)
+		} else if isComplete, err := s.tracker.Resolve(project, root); err != nil {
+			return nil, err
+		} else if isComplete {
+			complete = append(complete, root)
+		}
+	}
+	slices.SortFunc(chunks, compareRoots)
+	areComplete, err := s.tracker.ResolveChunks(project, chunks)
+	for index, isComplete := range areComplete {
+		if isComplete {
+			complete = append(complete, chunks[index])
+		}
+	}
+	return complete, err
 }
 
 // ReserveTree keeps the cache from freeing a tree that is being fetched for the pool, until release is called.

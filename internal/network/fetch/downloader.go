@@ -148,6 +148,8 @@ type Request struct {
 	Project claim.ProjectID
 	Version completeness.Version
 	Class   Class
+	// IsCurrent spares a small tree the lookup of whether its version is old.
+	IsCurrent bool
 	// Holders lists devices that probably have the tree, best first. It may be empty.
 	Holders []claim.DeviceID
 	// OnChange, if not nil, is called on a new goroutine when the download ends, lacks space or becomes unavailable.
@@ -157,7 +159,10 @@ type Request struct {
 
 // Submit adds a tree to the queue. While that is full, it waits until ctx ends.
 func (q *Downloader) Submit(ctx context.Context, request Request) error {
-	submitted := q.newBackgroundJob(request.Project, request.Version)
+	submitted := job{key: treeKey{request.Project, request.Version.Root}, priority: priorityCurrent, author: request.Version.Author}
+	if !request.IsCurrent || !isSmall(request.Version.Root.Size) {
+		submitted = q.newBackgroundJob(request.Project, request.Version)
+	}
 	submitted.likelyHolders, submitted.onChange = request.Holders, request.OnChange
 	if request.Class == ClassHostCopy {
 		submitted.priority = max(submitted.priority, priorityHostCopy)
