@@ -4,15 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/apitype"
+	"github.com/permanode-mesh/pmesh/internal/interfaces/api/apitest"
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
+	"github.com/permanode-mesh/pmesh/internal/storage/content"
 	"github.com/permanode-mesh/pmesh/internal/storage/store"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
@@ -183,6 +187,40 @@ func (d *device) checkErased(content string) error {
 		return fmt.Errorf("the store has %d samples of the erased content", foundCount)
 	}
 	return nil
+}
+
+func TestPurgeSweepsTheStoreOnlyAfterAWriteThatDidNotEnd(t *testing.T) {
+	// The clip is longer than a writer's buffer, so its first chunks are stored before its end is read.
+	clip := apitest.GenerateContent(1, 12<<20)
+	writeStart := func(d *device) *content.Writer {
+		writer := d.Node.Content().NewWriter(d.getProjectID())
+		_, err := writer.WriteFile(d.t.Context(), io.MultiReader(strings.NewReader(clip[:len(clip)-1]), iotest.ErrReader(io.ErrClosedPipe)))
+		testutil.RequireErrorIs(d.t, io.ErrClosedPipe, err)
+		testutil.RequireNoError(d.t, writer.Flush(d.t.Context()))
+		requireStored(clip[:4096], d)
+		return writer
+	}
+	for name, write := range map[string]func(*device){
+		"Completes":   func(d *device) { d.WriteFile("film/other", generateClip(2)) },
+		"Fails":       func(d *device) { writeStart(d).Close() },
+		"IsNotClosed": func(d *device) { writeStart(d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, devices := startMesh(t, 1)
+			d, marker := mesh.addDevice(apitype.ModeFollow, false), []byte("only a sweep removes this blob")
+			request := store.WriteRequest{PackClass: store.PackClassBulk, Records: []store.Record{{Kind: store.KindContent, Ref: blob.ComputeRef(marker), Data: marker}}}
+			testutil.RequireNoError(t, d.Node.Store().Write(t.Context(), request))
+			write(d)
+			devices[0].WriteFile("film/secret", clip)
+			id := devices[0].purgePath("film/secret").ID
+			waitForEqualClaims(devices[0], d)
+			finishPurge(id, d)
+			requireErased(clip[:4096], d)
+			_, isStored, err := d.Node.Store().Stat(blob.ComputeRef(marker))
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, name == "Completes", isStored)
+		})
+	}
 }
 
 func TestPruneErasesChunksThatNoStoredNodeLeadsTo(t *testing.T) {

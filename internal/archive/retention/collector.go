@@ -155,7 +155,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 		if err := c.tracker.ReindexProjects(ctx); err != nil {
 			return err
 		}
-		lossCount := c.policy.lossCount.Load()
+		lossCount, abortEpoch := c.policy.lossCount.Load(), c.policy.getAbortEpoch()
 		err := c.runCollection(ctx, c.store.InAllScopes(), func(run *collection, project claim.ProjectID) error { return run.markClaims(ctx, project) }, func(run *collection) error {
 			if err := checkClaims(ctx); err != nil {
 				return err
@@ -169,6 +169,7 @@ func (c *collector) freeUnclaimed(ctx context.Context, checkClaims func(context.
 			if err := run.sweepStore(ctx); err != nil {
 				return err
 			}
+			c.policy.aborts.recordSweep(abortEpoch)
 			return errors.Join(c.recordSweep(lossCount), c.store.Index().Delete(orphanKey, pebble.NoSync), c.store.Index().Delete(blockedSweepKey, pebble.NoSync))
 		})
 		if !errors.Is(err, errMarksStale) {

@@ -38,6 +38,7 @@ const (
 	erasureIntact           // see intactKey
 	erasureBlocked          // see blockedSweepKey
 	erasureLeftovers        // purge id -> ; EraseLeftovers has finished
+	erasureNoAborts         // see noAbortsKey
 )
 
 const (
@@ -323,6 +324,7 @@ func (s *Service) ReopenErasures(project claim.ProjectID) error {
 func (s *Service) CancelErasure(ctx context.Context, project claim.ProjectID, purgeID blob.Ref) error {
 	defer s.bus.Publish(event.Event{Type: event.RetentionChanged, Project: project})
 	defer s.refetchHeld(project)
+	s.aborts.abortCount.Add(1) // The erasure may have removed only the nodes of a tree.
 	err := s.tracker.UpdatePolicy(func(update completeness.Update) error {
 		batch := update.Batch()
 		err := s.ReopenErasures(project)

@@ -88,10 +88,15 @@ func (c *collection) findOrphans(ctx context.Context) (err error) {
 	return fmt.Errorf("%w %w", err, c.blocker)
 }
 
-// requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored. An aborted write or damage may have left its chunks.
+// requestSweepIfAbsent sets orphanKey if one of the nodes among blobs is not stored, and an aborted write or damage may have left its chunks.
+// A download stores no chunk before the nodes above it, and an eviction sets orphanKey itself.
 func (s *Service) requestSweepIfAbsent(project claim.ProjectID, blobs []tree.Root) (isRequested bool, err error) {
 	located, err := s.store.ForProject(project).LocateBlobs(tree.ListRefs(slices.DeleteFunc(blobs, func(root tree.Root) bool { return root.Depth == 0 })))
 	if err != nil || !slices.ContainsFunc(located, func(node store.LocatedBlob) bool { return !node.IsPresent() }) {
+		return false, err
+	}
+	_, hasOrphans, err := indexrow.Read(s.index, orphanKey)
+	if err != nil || (!hasOrphans && !s.hasUnsweptAbort() && !s.collector.mayLackNodes()) {
 		return false, err
 	}
 	return true, s.index.Set(orphanKey, nil, pebble.NoSync)

@@ -54,6 +54,7 @@ type PolicyOptions struct {
 type Policy struct {
 	// lossCount counts the calls of recordLoss.
 	lossCount atomic.Uint64
+	aborts    abortState
 	// changeCount rises with each decision and each claim, which can change the classes of versions.
 	changeCount atomic.Uint64
 	// cleaner is nil until Start. The store's writers, which wait for it, exist before it.

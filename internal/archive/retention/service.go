@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -79,7 +80,7 @@ func Start(options Options) *Service {
 	s.collector = &collector{tracker: s.tracker, store: s.store, policy: s.Policy, newCountFunction: func(project claim.ProjectID) countFunction {
 		return options.Copies.NewConfirmer(project).CountStored
 	}}
-	if err := s.recordRecovery(options.Recovery); err != nil {
+	if err := errors.Join(s.recordRecovery(options.Recovery), s.loadAborts(options.Recovery)); err != nil {
 		planner.options.Logger.Warn("cannot record whether the store has lost content", "error", err)
 	}
 	s.cache = newCacheCleaner(s)
@@ -93,6 +94,9 @@ func Start(options Options) *Service {
 func (s *Service) Close() {
 	s.tasks.Close()
 	s.watchTasks.Close()
+	if err := s.saveAborts(); err != nil {
+		s.Policy.options.Logger.Debug("the next purge will sweep the store", "error", err)
+	}
 }
 
 func (s *Service) getMode(project claim.ProjectID) catalog.Mode {

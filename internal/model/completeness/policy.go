@@ -29,6 +29,9 @@ type Policy interface {
 	BeginRead(project claim.ProjectID, root tree.Root) (endRead func())
 	// WaitForSpace precedes the write of each full request of a writer. It may block until byteCount bytes fit on the disk.
 	WaitForSpace(ctx context.Context, byteCount int64)
+	// BeginWrite is called when a writer is opened, and its result whenever that is closed. isAborted is set if the writer
+	// may have left chunks that no claim references.
+	BeginWrite() (endWrite func(isAborted bool))
 }
 
 type noPolicy struct{}
@@ -40,6 +43,7 @@ func (noPolicy) IsDeferred(pebble.Reader, claim.ProjectID, blob.Ref, claim.Refer
 func (noPolicy) IsErasedReference(pebble.Reader, claim.ProjectID, blob.Ref, claim.Reference) (bool, error) {
 	return false, nil
 }
+func (noPolicy) BeginWrite() func(bool)                                    { return func(bool) {} }
 func (noPolicy) WaitForSpace(context.Context, int64)                       {}
 func (noPolicy) IndexClaim(Update, *claim.Claim) error                     { return nil }
 func (noPolicy) IndexMissing(Update, claim.ProjectID, Version, bool) error { return nil }

@@ -155,15 +155,36 @@ func (t *Tracker) Close() {
 // NewWriter returns a writer for one command. Its Close resolves the trees that a claim references by then,
 // so that a command's files are in the content set when it returns, and those of an aborted command never are.
 func (t *Tracker) NewWriter(project claim.ProjectID) *content.Writer {
-	writer := t.GetTrees(project).OpenWriter(func(roots []tree.Root) {
+	var writer *content.Writer
+	endWrite := t.policy.BeginWrite()
+	writer = t.GetTrees(project).OpenWriter(func(roots []tree.Root) {
 		for _, root := range roots {
 			if err := t.resolveIfMissing(project, root); err != nil && !errors.Is(err, context.Canceled) {
 				t.logger.Warn("cannot resolve a written tree", "root", root.Ref, "error", err)
 			}
 		}
-	}, func(roots []tree.Root) { t.ReportWrittenTrees(project, roots...) })
+	}, func(roots []tree.Root) {
+		endWrite(writer.HasUnfinishedFile() || !t.areInContentSet(project, roots))
+		t.ReportWrittenTrees(project, roots...)
+	})
 	writer.WaitForSpace = t.policy.WaitForSpace
 	return writer
+}
+
+// areInContentSet reports whether each of roots that has nodes is complete, and belongs to a version.
+func (t *Tracker) areInContentSet(project claim.ProjectID, roots []tree.Root) bool {
+	var prefixes [][]byte
+	for _, root := range roots {
+		if root.Depth > 0 {
+			prefixes = append(prefixes, root.Ref[:])
+		}
+	}
+	foundCount := 0
+	err := t.sets.GetContentSet(project).VisitRows(prefixes, func(int, []byte) bool {
+		foundCount++
+		return false
+	})
+	return foundCount == len(prefixes) && err == nil
 }
 
 // ReportWrittenTrees is called once a writer or a download has stopped adding blobs of roots to the store.

@@ -62,6 +62,8 @@ func (f *fileWriter) finish(root tree.Root, err error) error {
 	delete(f.writer.files, f)
 	if err == nil {
 		f.writer.roots = append(f.writer.roots, root)
+	} else {
+		f.writer.hasFailedFile = true
 	}
 	return err
 }

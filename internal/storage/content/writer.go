@@ -42,6 +42,8 @@ type Writer struct {
 	requests map[*writeRequest]struct{}
 	// err is the first failure of a request.
 	err error
+	// hasFailedFile is set once a file has ended without a root.
+	hasFailedFile bool
 }
 
 // writeRequest is a group of blobs that go to the store together.
@@ -122,6 +124,13 @@ func (w *Writer) TakeSmallFile() []store.Record {
 	delete(w.requests, request)
 	close(request.done)
 	return request.Records
+}
+
+// HasUnfinishedFile reports whether the writer may have stored blobs that none of its roots leads to.
+func (w *Writer) HasUnfinishedFile() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.hasFailedFile || w.err != nil || len(w.files) > 0
 }
 
 // Close releases the pins.
