@@ -134,7 +134,7 @@ func (c *call) prepareAndSend() {
 func (c *call) logEnd(message string, byteCount int) {
 	if logger := c.source.downloader.Logger; logger.Enabled(context.Background(), slog.LevelDebug) {
 		logger.Debug(message, "device", c.source.link.Remote(), "root", c.units[0].download.key.root.Ref, "part", c.request.partIndex,
-			"priority", c.request.priority, "bytes", byteCount, "duration", time.Since(c.sendTime), "overdue", c.isOverdue)
+			"priority", c.request.priority, "bytes", byteCount, "duration", time.Since(c.sendTime), "overdue", c.isOverdue, "relayed", c.source.isRelayed())
 	}
 }
 
@@ -215,9 +215,7 @@ func (s *source) handleReply(id uint64, message, body []byte) error {
 		c.finishLocked(outcome{})
 		return nil
 	}
-	if *s.getStallTime(c.class) = (time.Time{}); s.link.IsLAN() && c.class == transport.ClassBulk {
-		c.units[0].download.project.lanProgressTime = time.Now()
-	}
+	*s.getStallTime(c.class) = time.Time{}
 	s.recordDeliveryLocked(int(min(sumPlainSizes(blobs), blob.MaxSize)), c.sendTime) // The window counts plain bytes.
 	downloads := make([]*download, len(c.units))
 	for index, requested := range c.units {

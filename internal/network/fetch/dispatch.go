@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"slices"
-	"time"
 )
 
 const (
@@ -10,9 +9,6 @@ const (
 	maxRarityScanCount, maxRarityTreeCount = 64, 32
 	// maxBatchCount bounds the open batches of a source, so that the files that arrive meanwhile share the next one.
 	maxBatchCount = 8
-	// An edit is left to another device on this LAN for maxEditLANWait, and any other tree until the LAN has delivered
-	// nothing for maxBulkLANWait. That device may be asleep, stuck or limited.
-	maxEditLANWait, maxBulkLANWait = 1500 * time.Millisecond, 15 * time.Second
 )
 
 // dispatchLocked sends requests in the order of their downloads until the source's window is full. A holder that yields
@@ -121,24 +117,6 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 		return nil
 	}
 	return selected
-}
-
-// defersToLANLocked reports whether the source is outside this LAN, and another device in it fetches the tree from
-// outside. So the tree enters the household once.
-func (h *holder) defersToLANLocked() bool {
-	d := h.download
-	current := d.getPriority()
-	if !h.source.link.IsSlow() || current == priorityRead || !d.downloader.server.hasLANFetcher(d.key, current) {
-		return false
-	}
-	remaining := maxEditLANWait - time.Since(d.startTime)
-	if current != priorityEdit {
-		remaining = maxBulkLANWait - min(time.Since(d.startTime), time.Since(d.project.lanProgressTime))
-	}
-	if remaining > 0 {
-		d.setTimerLocked(remaining)
-	}
-	return remaining > 0
 }
 
 // countCopies estimates how widespread a unit is.

@@ -95,13 +95,14 @@ type download struct {
 	isAwaitingPush bool
 	timer          *time.Timer
 
-	// stallElement is set while no source is expected to deliver. retryCount counts the retries since the last progress.
-	stallElement              *list.Element
-	stallTime, retryStartTime time.Time
-	retryCount                int
-	isDiskFull                bool
-	receivedBytes             int64
-	progressTime              time.Time
+	// stallElement is set while no source is expected to deliver. retryCount counts the retries since the last progress,
+	// and skippedSearchCount those that sought no holder.
+	stallElement                   *list.Element
+	stallTime, retryStartTime      time.Time
+	retryCount, skippedSearchCount int
+	isDiskFull                     bool
+	receivedBytes                  int64
+	progressTime                   time.Time
 }
 
 // unit is the content of one request: the body of a tree, the nodes of one level, or one part.

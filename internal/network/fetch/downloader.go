@@ -10,6 +10,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/network/push"
+	"github.com/permanode-mesh/pmesh/internal/network/transport"
 	"github.com/permanode-mesh/pmesh/internal/storage/blob"
 	"github.com/permanode-mesh/pmesh/internal/storage/tree"
 )
@@ -38,7 +39,10 @@ type Downloader struct {
 	// busySources have open requests, which the monitor checks.
 	busySources      map[*source]struct{}
 	isMonitorRunning bool
-	retry            retryState
+	// overdueTimes holds when sources were last overdue, from which stallBackoffs is derived.
+	overdueTimes  map[overdueKey]time.Time
+	stallBackoffs map[transport.Class]int
+	retry         retryState
 	// bufferedBytes counts content that is requested and not yet durable.
 	bufferedBytes int
 	// reservations holds the call that is fetching each blob of a large tree.
@@ -64,8 +68,6 @@ type projectState struct {
 	removalTimes map[claim.DeviceID]time.Time
 	// progressTimes holds when bulk content of each author last arrived.
 	progressTimes map[claim.DeviceID]time.Time
-	// lanProgressTime is when a device on this LAN last delivered bulk content.
-	lanProgressTime time.Time
 	// transferLinkTime is that of the last pusher.LinkTransferPeers.
 	transferLinkTime time.Time
 	scan             scanState
@@ -76,7 +78,7 @@ func newDownloader(shared *environment, server *server, pusher *push.Pusher) *Do
 		environment: shared, server: server, pusher: pusher,
 		projects: map[claim.ProjectID]*projectState{}, downloads: map[treeKey]*download{}, edits: map[fileKey]*download{},
 		blockedSources: map[*source]struct{}{}, busySources: map[*source]struct{}{},
-		reservations: map[blob.Ref]*call{}, writerCounts: map[treeKey]int{},
+		overdueTimes: map[overdueKey]time.Time{}, reservations: map[blob.Ref]*call{}, writerCounts: map[treeKey]int{},
 	}
 }
 
@@ -218,18 +220,4 @@ func (q *Downloader) recheckTree(key treeKey) (isTracked bool) {
 		d.requestPlanLocked()
 	}
 	return d != nil
-}
-
-// handleLANWatchChanges follows a change of the remote's watches, on which hasLANFetcher depends.
-func (q *Downloader) handleLANWatchChanges(link Link, keys ...treeKey) {
-	if !link.IsLAN() {
-		return
-	}
-	q.mutex.Lock()
-	defer q.unlock()
-	for _, key := range keys {
-		if d := q.downloads[key]; d != nil {
-			d.refreshLocked()
-		}
-	}
 }

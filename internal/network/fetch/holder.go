@@ -108,7 +108,7 @@ func (h *holder) isSent() bool { return h.sentWatch != watch{} }
 func (h *holder) buildWatch() watch {
 	d, link := h.download, h.source.link
 	result := watch{key: d.key, priority: d.getPriority()}
-	result.isFetchingForLAN = link.IsLAN() && d.retryCount == 0 && !d.isDiskFull && !d.wasThrottled && !d.isNodeOnly && d.getNearbyOnlyDuration() <= 0
+	result.isFetchingForLAN = link.IsLAN() && d.mayFetchForLAN()
 	if link.IsSlow() && result.priority != priorityRead && !isSmall(d.key.root.Size) && d.retryCount < watchRepeatRetryCount {
 		result.author = d.author
 	}

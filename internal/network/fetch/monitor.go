@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -16,6 +17,7 @@ const (
 	// doubles with each move of its unit, up to maxMoveCount times.
 	editStallTimeout, bulkStallTimeout = 200 * time.Millisecond, time.Second
 	maxMoveCount                       = 4
+	stallBackoffLife                   = 15 * time.Second
 	// A move loses what has arrived, so a source that is sending is observed for minMoveGain times that timeout, and
 	// the move must gain as much.
 	minMoveGain = 2
@@ -36,6 +38,7 @@ func (q *Downloader) startMonitorLocked() {
 	}
 	q.isMonitorRunning = true
 	q.runLockedAfter(monitorInterval, func() {
+		q.updateStallBackoffsLocked()
 		for s := range q.busySources {
 			if s.checkCallsLocked(); len(s.calls) == 0 {
 				delete(q.busySources, s)
@@ -46,6 +49,21 @@ func (q *Downloader) startMonitorLocked() {
 			q.startMonitorLocked()
 		}
 	})
+}
+
+type overdueKey struct {
+	source *source
+	class  transport.Class
+}
+
+// updateStallBackoffsLocked doubles the timeout of a class for each further source that was recently overdue in it.
+// If several are, the cause is probably this device's downlink or processor, and a move would only lose what has arrived.
+func (q *Downloader) updateStallBackoffsLocked() {
+	maps.DeleteFunc(q.overdueTimes, func(_ overdueKey, overdueTime time.Time) bool { return time.Since(overdueTime) > stallBackoffLife })
+	q.stallBackoffs = map[transport.Class]int{transport.ClassEdit: -1, transport.ClassBulk: -1}
+	for key := range q.overdueTimes {
+		q.stallBackoffs[key.class]++
+	}
 }
 
 // measureSilence returns the time since bytes of class last arrived, or since the link advanced through a backlog that
@@ -76,7 +94,7 @@ func (s *source) checkCallsLocked() {
 			wasOverdue := c.isOverdue
 			if c.isOverdue = silence > c.getStallTimeout()+c.estimateQueueDelay(); c.isOverdue {
 				hasStalled = hasStalled || !s.isStalled(c.class)
-				*s.getStallTime(c.class) = time.Now()
+				*s.getStallTime(c.class), s.downloader.overdueTimes[overdueKey{s, c.class}] = time.Now(), time.Now()
 			}
 			c.moveIfSlowLocked(wasOverdue)
 		}
@@ -86,20 +104,12 @@ func (s *source) checkCallsLocked() {
 	}
 }
 
-// markThrottledLocked leaves the tree to the other devices on this LAN, which may have no download limit.
-func (d *download) markThrottledLocked() {
-	if !d.wasThrottled {
-		d.wasThrottled = true
-		d.updateWatchesLocked()
-	}
-}
-
 func (c *call) getStallTimeout() time.Duration {
 	timeout := bulkStallTimeout
 	if c.class == transport.ClassEdit {
 		timeout = editStallTimeout
 	}
-	return (timeout + 2*c.source.link.RoundTrip()) << min(c.units[0].moveCount, maxMoveCount)
+	return (timeout + 2*c.source.link.RoundTrip()) << min(max(c.units[0].moveCount, c.source.downloader.stallBackoffs[c.class]), maxMoveCount)
 }
 
 // estimateQueueDelay returns how long the reply may wait at its source behind those of the other slots.

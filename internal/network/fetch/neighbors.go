@@ -14,7 +14,7 @@ import (
 const (
 	// A tree is first watched on this LAN, at its likely holders, and on the fastest keepers, until their uplinks
 	// sum to preferredRateRatio times this device's. Each further watch costs messages and a lookup, and each further
-	// source splits a slow downlink.
+	// source splits a slow downlink. Relayed neighbors only make up the minimum.
 	preferredRateRatio                   = 8
 	minPreferredCount, maxPreferredCount = 3, 16
 	preferenceLife                       = 2 * time.Second
@@ -67,12 +67,12 @@ func (q *Downloader) listPreferredLocked(p *projectState) []*source {
 	slices.SortStableFunc(outside, func(left, right candidate) int {
 		return cmp.Or(cmp.Compare(left.tier, right.tier), cmp.Compare(right.rate, left.rate))
 	})
-	neededRate := preferredRateRatio * q.getUploadRate(q.Self)
-	for count, next := range outside {
-		if count == maxPreferredCount || (count >= minPreferredCount && neededRate <= 0) {
-			break
+	neededRate, outsideCount := preferredRateRatio*q.getUploadRate(q.Self), 0
+	for _, next := range outside {
+		hasMinimum := outsideCount >= minPreferredCount
+		if outsideCount < maxPreferredCount && (!hasMinimum || (neededRate > 0 && !next.isRelayed())) {
+			p.preferred, neededRate, outsideCount = append(p.preferred, next.source), neededRate-next.rate, outsideCount+1
 		}
-		p.preferred, neededRate = append(p.preferred, next.source), neededRate-next.rate
 	}
 	return p.preferred
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	// maxDormantRetryCount bounds the dormant downloads whose watches one round repeats.
 	maxDormantRetryCount = 64
 	// A version is probably queued on its author's uplink while other content of that author has arrived within
-	// authorProgressTimeout. Its first retry then waits, for at most maxQueueDelay.
+	// authorProgressTimeout and the time of a chunk. Its first retry then waits, for at most maxQueueDelay.
 	authorProgressTimeout = 3 * time.Second
 	maxQueueDelay         = 30 * time.Second
 	// maxAuthorsPerSearch and maxRootsPerSearch bound one Search.
@@ -31,6 +32,10 @@ const (
 	maxRootsPerSearch   = 1024
 	// busySearchInterval separates the searches of a project that awaits content from more than maxAuthorsPerSearch authors.
 	busySearchInterval = 8 * time.Second
+	// The search for a live edit costs editSearchCost for each such edit that is stalled, from a budget that refills
+	// in real time up to maxEditSearchBudget. Their authors were just connected through the neighbors. If many are late,
+	// the cause is overload, to which each further link adds.
+	editSearchCost, maxEditSearchBudget = 2 * time.Second, 16 * time.Second
 )
 
 // SearchScope says which subscribers are asked for content that no neighbor has offered.
@@ -57,13 +62,14 @@ type Search struct {
 }
 
 func (s *Search) addDownload(d *download) {
+	searchCount := d.retryCount - d.skippedSearchCount
 	switch s.HasReader = s.HasReader || d.hasReader(); {
-	case d.retryCount == 0 && len(s.Roots) < maxRootsPerSearch:
+	case searchCount <= 0 && len(s.Roots) < maxRootsPerSearch:
 		s.Roots = append(s.Roots, d.getFileRoot())
 	case d.getPriority() == priorityHostCopy: // The pool asks the subscribers itself, without a channel to each.
-	case d.retryCount == 1:
+	case searchCount == 1:
 		s.Scope = SearchNewContent
-	case d.retryCount > 1:
+	case searchCount > 1:
 		s.Scope = max(s.Scope, SearchKnownContent)
 	}
 	for _, device := range append([]claim.DeviceID{d.author}, d.likelyHolders...) {
@@ -89,6 +95,22 @@ type retryState struct {
 	// deadline is zero while the timer is not armed.
 	deadline time.Time
 	limiter  searchLimiter
+	// editBudgetTime is when the budget for the searches of live edits is full again.
+	editBudgetTime time.Time
+}
+
+func (d *download) isLiveEdit() bool {
+	return !d.claimRef.IsZero() && !d.hasReader() && time.Since(d.startTime) < maxQueueDelay
+}
+
+// takeSearchBudget reports whether one of stalledCount live edits may take part in a search.
+func (r *retryState) takeSearchBudget(stalledCount int) bool {
+	debt := max(time.Until(r.editBudgetTime), 0) + min(time.Duration(stalledCount)*editSearchCost, maxEditSearchBudget)
+	if debt > maxEditSearchBudget {
+		return false
+	}
+	r.editBudgetTime = time.Now().Add(debt)
+	return true
 }
 
 // searchLimiter delays the searches of projects that await content from many authors. When hundreds of members
@@ -133,8 +155,9 @@ func (d *download) getRetryTime() time.Time {
 	if d.isDormant() {
 		return d.retryStartTime.Truncate(delay).Add(delay) // They share their rounds.
 	}
-	if progressTime := d.project.progressTimes[d.author]; d.retryCount == 0 && !d.getPriority().isUrgent() && time.Since(progressTime) < authorProgressTimeout {
-		return d.retryStartTime.Add(min(max(progressTime.Add(authorProgressTimeout).Sub(d.retryStartTime), delay), maxQueueDelay))
+	if q := d.downloader; d.retryCount == 0 && !d.getPriority().isUrgent() {
+		nextPartTime := d.project.progressTimes[d.author].Add(authorProgressTimeout + q.estimateSlotDuration(d.author, q.Self, tree.DefaultMeanChunkSize))
+		delay = min(max(nextPartTime.Sub(d.retryStartTime), delay), maxQueueDelay)
 	}
 	return d.retryStartTime.Add(delay)
 }
@@ -151,7 +174,10 @@ func (d *download) setRetryCountLocked(count int) {
 	if d.retryCount = count; count == unavailableRetryCount {
 		d.reportChangeLocked()
 	}
-	if (count == 0) != (previous == 0) {
+	if count == 0 {
+		d.skippedSearchCount = 0
+	}
+	if (count < unavailableRetryCount) != (previous < unavailableRetryCount) {
 		d.updateWatchesLocked()
 	}
 }
@@ -192,19 +218,23 @@ func (q *Downloader) retryStalledLocked() {
 	searches, authors := map[claim.ProjectID]*Search{}, map[claim.ProjectID][]claim.DeviceID{}
 	stalled, dormantCount := slices.Collect(q.iterateStalledLocked), 0
 	rand.Shuffle(len(stalled), func(i, j int) { stalled[i], stalled[j] = stalled[j], stalled[i] })
+	editCount := len(slices.DeleteFunc(slices.Clone(stalled), func(d *download) bool { return !d.isLiveEdit() }))
 	for _, d := range stalled {
 		project := d.key.project
 		if known := authors[project]; len(known) <= maxAuthorsPerSearch && !slices.Contains(known, d.author) {
 			authors[project] = append(known, d.author)
 		}
 		if !time.Now().Before(d.getRetryTime()) {
-			if searches[project] == nil && !d.isDiskFull {
-				searches[project] = &Search{}
+			if !d.isDiskFull && (!d.isLiveEdit() || q.retry.takeSearchBudget(editCount)) {
+				searches[project] = cmp.Or(searches[project], &Search{})
+				searches[project].addDownload(d)
+			} else if !d.isDiskFull {
+				d.skippedSearchCount++
 			}
 			if d.isDormant() {
 				dormantCount++
 			}
-			d.retryLocked(searches[project], d.isDormant() && dormantCount > maxDormantRetryCount)
+			d.retryLocked(d.isDormant() && dormantCount > maxDormantRetryCount)
 		}
 		q.scheduleRetryLocked(d.getRetryTime())
 	}
@@ -216,9 +246,8 @@ func (q *Downloader) retryStalledLocked() {
 	}
 }
 
-func (d *download) retryLocked(search *Search, skipsWatches bool) {
+func (d *download) retryLocked(skipsWatches bool) {
 	if d.retryStartTime = time.Now(); !d.isDiskFull {
-		search.addDownload(d)
 		d.setRetryCountLocked(d.retryCount + 1)
 	}
 	if skipsWatches {

@@ -117,7 +117,7 @@ func (s *source) getRate() float64 {
 	case s.link.IsLAN():
 		return assumedLANRate
 	case s.isRelayed():
-		return assumedUploadRate
+		return float64(min(s.downloader.getUploadRate(s.link.Remote()), s.downloader.getUploadRate(s.link.Relay())))
 	}
 	return float64(s.downloader.getUploadRate(s.link.Remote()))
 }

@@ -145,16 +145,3 @@ func (s *server) isWatched(key treeKey) bool {
 	defer s.mutex.Unlock()
 	return s.trees[key] != nil
 }
-
-// hasLANFetcher reports whether a device on this LAN fetches a tree from outside and has precedence over this one,
-// which would fetch it with ownPriority. The more urgent download has precedence, and then the lower device id.
-func (s *server) hasLANFetcher(key treeKey, ownPriority priority) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	watched := s.trees[key]
-	return watched != nil && slices.ContainsFunc(watched.watchers, func(other *watcher) bool {
-		link := other.client.link
-		hasPrecedence := other.priority < ownPriority || (other.priority == ownPriority && link.Remote().Compare(s.Self) < 0)
-		return other.isFetchingForLAN && link.IsLAN() && hasPrecedence
-	})
-}
