@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/permanode-mesh/pmesh/internal/model/catalog"
 	"github.com/permanode-mesh/pmesh/internal/network/replication/simtest"
 	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
 )
@@ -37,5 +38,21 @@ func TestTreeServesAHubWhoseShortcutIsLate(t *testing.T) {
 		c.measureEdits(c.Nodes[1:3], 4*time.Second)
 		times, _ := c.measureEdits(c.Nodes[1:3], 4*time.Second)
 		requireAtMost(c.t, "p99", 100*time.Millisecond, getPercentile(times, 99))
+	})
+}
+
+func TestSlowCrewForwardsThroughAFastHost(t *testing.T) {
+	const keeperCount, size = 10, 2_500_000
+	runCrew(t, append(listRates(0, keeperCount), fiberRate), keeperCount, func(c *crew) {
+		keepers, host, all := c.Nodes[:keeperCount], c.Nodes[keeperCount], catalog.ProjectSet{IsAll: true}
+		host.CommitClaims(host.Catalog.BuildHosting(catalog.Hosting{CapacityBytes: 1, Accepted: all, Served: all}, time.Now()))
+		c.Advance(time.Minute)
+		c.measureEdits(keepers, 5*time.Second)
+		data := testutil.GenerateBytes(0, size)
+		keepers[0].PutFile(c.project, "document", data)
+		c.Advance(size*time.Second/homeRate + 100*time.Millisecond)
+		for _, keeper := range keepers {
+			keeper.WaitForFile(0, c.project, "document", data)
+		}
 	})
 }

@@ -306,6 +306,9 @@ func (p *Pusher) addBlock(sender *Edge, received block) (isFirstOrLast bool) {
 	if current.missingBytes == 0 {
 		p.options.Logger.Debug("push arrived", "device", sender.link.Remote(), "root", received.key.Root.Ref, "bytes", received.bodySize, "duration", time.Since(current.startTime))
 		p.retainBodyLocked(current, current.body)
+		if current.tree.isForwarderOnly {
+			p.releaseBodyLocked(current)
+		}
 	}
 	return isFirstOrLast || current.missingBytes == 0
 }

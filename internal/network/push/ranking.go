@@ -28,6 +28,8 @@ const (
 type household struct {
 	keepers    []rankedKeeper
 	uploadRate int64
+	// isForwarderOnly marks a host that keeps nothing.
+	isForwarderOnly bool
 }
 
 type rankedKeeper struct {
@@ -36,6 +38,12 @@ type rankedKeeper struct {
 	isHost bool
 	// tieBreaker differs between projects, which spreads their forwarding over equal devices.
 	tieBreaker uint64
+}
+
+func newRankedKeeper(project claim.ProjectID, device claim.DeviceID, topology Topology) rankedKeeper {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	tieBreaker := (binary.LittleEndian.Uint64(device[:]) ^ binary.LittleEndian.Uint64(project[:])) * oddMultiplier
+	return rankedKeeper{device, topology.IsHost(device), tieBreaker}
 }
 
 func (k rankedKeeper) compare(other rankedKeeper) int {
@@ -102,7 +110,6 @@ func (v viewpoint) getRoundTrip(home *household) time.Duration {
 type ranking []*household
 
 func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, topology Topology) (result ranking) {
-	const oddMultiplier = 0x9e3779b97f4a7c15
 	households := map[transport.HouseholdID]*household{}
 	for _, subscriber := range subscribers {
 		if !subscriber.IsKeeper() {
@@ -114,17 +121,40 @@ func rankKeepers(project claim.ProjectID, subscribers []catalog.Subscriber, topo
 			home = &household{}
 			households[profile.Household], result = home, append(result, home)
 		}
-		tieBreaker := (binary.LittleEndian.Uint64(subscriber.Device[:]) ^ binary.LittleEndian.Uint64(project[:])) * oddMultiplier
-		home.keepers = append(home.keepers, rankedKeeper{subscriber.Device, topology.IsHost(subscriber.Device), tieBreaker})
+		home.keepers = append(home.keepers, newRankedKeeper(project, subscriber.Device, topology))
 		home.uploadRate = max(home.uploadRate, profile.UploadRate)
 	}
 	for _, home := range result {
 		slices.SortFunc(home.keepers, rankedKeeper.compare)
 	}
-	slices.SortFunc(result, func(left, right *household) int {
-		return cmp.Or(cmp.Compare(right.uploadRate, left.uploadRate), left.keepers[0].compare(right.keepers[0]))
-	})
+	slices.SortFunc(result, (*household).compare)
 	return result
+}
+
+func (h *household) compare(other *household) int {
+	return cmp.Or(cmp.Compare(other.uploadRate, h.uploadRate), h.keepers[0].compare(other.keepers[0]))
+}
+
+// addForwardingHost makes the project's fastest host the root, if that is a hub and the keepers are too many for a
+// chain and too slow for a shallow tree. Each would otherwise send two copies, and so at half the rate.
+func (r ranking) addForwardingHost(project claim.ProjectID, subscribers []catalog.Subscriber, topology Topology) ranking {
+	if len(r) <= maxChainLength || r[0].uploadRate == 0 || r[0].uploadRate >= minLeafParentRate {
+		return r
+	}
+	var hubs ranking
+	for _, subscriber := range subscribers {
+		if !subscriber.IsHost {
+			continue
+		}
+		home := &household{uploadRate: topology.GetProfile(subscriber.Device).UploadRate, isForwarderOnly: true}
+		if home.isHub() {
+			home.keepers, hubs = []rankedKeeper{newRankedKeeper(project, subscriber.Device, topology)}, append(hubs, home)
+		}
+	}
+	if len(hubs) == 0 {
+		return r
+	}
+	return slices.Insert(slices.Clip(r), 0, slices.MinFunc(hubs, (*household).compare))
 }
 
 // findParentIndex fills the tree level by level, so the fastest households have all the children that they can serve.

@@ -53,6 +53,8 @@ type pushTree struct {
 	candidates []candidate
 	// isKeeper is false for a device that is no other's parent. isSubscribed is what parent was told.
 	isKeeper, isSubscribed bool
+	// isForwarderOnly is set for a host that counts as a keeper here, but takes no body.
+	isForwarderOnly bool
 	// fetchedEditCount is the number of edits whose content this device has fetched since it last skipped one.
 	fetchedEditCount int
 	isWatchScheduled bool
@@ -325,8 +327,9 @@ func (p *Pusher) updateRanking(t *pushTree) {
 		return slices.Contains(lanDevices, device) || (ownHousehold != 0 && p.options.Topology.GetProfile(device).Household == ownHousehold)
 	}
 	households := rankKeepers(t.project, subscribers, p.options.Topology)
-	candidates, isKeeper := households.listParents(v)
 	transferPeers := households.selectTransferPeers()
+	households = households.addForwardingHost(t.project, subscribers, p.options.Topology)
+	candidates, isKeeper := households.listParents(v)
 	for _, subscriber := range subscribers {
 		if len(transferPeers) < 2*maxLinkedKeeperCount && v.isInOwnHousehold(subscriber.Device) {
 			transferPeers = append(transferPeers, subscriber.Device)
@@ -335,6 +338,7 @@ func (p *Pusher) updateRanking(t *pushTree) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	t.candidates, t.isKeeper, t.transferPeers = candidates, isKeeper, transferPeers
+	t.isForwarderOnly = isKeeper && households[0].isForwarderOnly && households[0].findKeeper(p.options.Self) >= 0
 	t.corePeers, t.unmeasuredHubs = households.listCorePeers(p.options.Self), households.listUnmeasuredHubs(v)
 	t.rankingTime, t.subscriberCount = time.Now(), len(subscribers)
 	p.selectParentLocked(t)
