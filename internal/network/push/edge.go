@@ -66,3 +66,8 @@ func (e *Edge) isSilent() bool {
 }
 
 func (e *Edge) isFailing() bool { return e.isSilent() || e.delays.isLate() }
+
+// isSettled is false for a new link, and while requested heartbeats have not begun.
+func (e *Edge) isSettled() bool {
+	return time.Since(e.openTime) >= settleDuration && !e.link.LastHeard().Before(e.heartbeatStartTime)
+}

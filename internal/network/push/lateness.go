@@ -2,6 +2,7 @@ package push
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
@@ -151,7 +152,12 @@ func (p *Pusher) avoidParentLocked(t *pushTree) {
 	if now.Sub(a.moveTime) < a.moveInterval {
 		return
 	}
-	avoided, hasAlternative := t.listParentHouseholdLocked(a)
+	avoided := t.listParentHouseholdLocked()
+	// A slow substitute that is late too is worse than the parents that it replaced.
+	isSlowParent := p.options.Topology.GetProfile(t.parent.link.Remote()).UploadRate < minForwarderRate
+	hasAlternative := slices.ContainsFunc(t.candidates, func(next candidate) bool {
+		return !slices.Contains(avoided, next.device) && (isSlowParent || !a.isAvoided(next.device))
+	})
 	if !hasAlternative {
 		return
 	}
@@ -160,6 +166,11 @@ func (p *Pusher) avoidParentLocked(t *pushTree) {
 	}
 	a.moveTime, a.moveInterval = now, min(max(2*a.moveInterval, minMoveInterval), maxMoveInterval)
 	maps.DeleteFunc(a.expiries, func(_ claim.DeviceID, expiry time.Time) bool { return now.After(expiry) })
+	if isSlowParent {
+		for _, next := range t.candidates {
+			delete(a.expiries, next.device)
+		}
+	}
 	for _, device := range avoided {
 		a.expiries[device] = now.Add(avoidanceFactor * a.moveInterval)
 	}
@@ -171,20 +182,13 @@ func (p *Pusher) avoidParentLocked(t *pushTree) {
 	}
 }
 
-// listParentHouseholdLocked also reports whether a candidate outside that household is not avoided.
-func (t *pushTree) listParentHouseholdLocked(a *avoidance) (devices []claim.DeviceID, hasAlternative bool) {
-	var home *household
+// listParentHouseholdLocked returns the candidates that share the parent's household, the parent included.
+func (t *pushTree) listParentHouseholdLocked() (devices []claim.DeviceID) {
+	index := slices.IndexFunc(t.candidates, func(next candidate) bool { return next.device == t.parent.link.Remote() })
 	for _, next := range t.candidates {
-		if next.device == t.parent.link.Remote() {
-			home = next.home
-		}
-	}
-	for _, next := range t.candidates {
-		if next.home == home {
+		if index >= 0 && next.home == t.candidates[index].home {
 			devices = append(devices, next.device)
-		} else {
-			hasAlternative = hasAlternative || !a.isAvoided(next.device)
 		}
 	}
-	return devices, hasAlternative
+	return devices
 }

@@ -99,7 +99,7 @@ func runFixture(t *testing.T, topology fixedTopology, test func(t *testing.T, f 
 func createKey(size int) Key { return Key{testProject, tree.Root{Size: int64(size)}} }
 
 func TestFollowerIsALeafWhileItFetchesEveryEdit(t *testing.T) {
-	runFixture(t, fixedTopology{remoteDevice, minLeafParentRate}, func(t *testing.T, f *fixture) {
+	runFixture(t, fixedTopology{remoteDevice, minForwarderRate}, func(t *testing.T, f *fixture) {
 		f.RecordRemoteEdit(testProject, f.link)
 		testutil.RequireEqual(t, 0, len(f.link.takeMessages()))
 		f.RecordRemoteEdit(testProject, f.link)

@@ -138,7 +138,7 @@ func (h *household) compare(other *household) int {
 // addForwardingHost makes the project's fastest host the root, if that is a hub and the keepers are too many for a
 // chain and too slow for a shallow tree. Each would otherwise send two copies, and so at half the rate.
 func (r ranking) addForwardingHost(project claim.ProjectID, subscribers []catalog.Subscriber, topology Topology) ranking {
-	if len(r) <= maxChainLength || r[0].uploadRate == 0 || r[0].uploadRate >= minLeafParentRate {
+	if len(r) <= maxChainLength || r[0].uploadRate == 0 || r[0].uploadRate >= minForwarderRate {
 		return r
 	}
 	var hubs ranking

@@ -54,6 +54,25 @@ func TestNewParentGetsTheEditThatASleepingForwarderSwallowed(t *testing.T) {
 	})
 }
 
+// The root's household has two keepers, and loses its link while it forwards an edit.
+func TestEditCrossesTheTreeAfterItsRootHouseholdIsLost(t *testing.T) {
+	runCrew(t, listRates(3, 5), 8, func(c *crew) {
+		c.CreateHousehold(fiberRate, c.Nodes[:2]...)
+		c.measureEdits(c.Nodes, 2*time.Second)
+		c.Advance(10 * time.Second)
+		c.filterMessages(func(message []byte) bool { return message[0] != typeWatch })
+		keepers, data := c.Nodes[2:], testutil.GenerateBytes(0, 300_000)
+		c.Nodes[7].PutFile(c.project, "note", data)
+		c.Advance(80 * time.Millisecond)
+		c.Nodes[0].FallAsleep()
+		c.Nodes[1].FallAsleep()
+		c.Advance(1200 * time.Millisecond)
+		for _, keeper := range keepers {
+			keeper.WaitForFile(0, c.project, "note", data)
+		}
+	})
+}
+
 func TestKeepersDeclineContentThatTheyHave(t *testing.T) {
 	runCrew(t, listRates(1, 4), 5, func(c *crew) {
 		const size = 2_000_000

@@ -23,6 +23,8 @@ const (
 	treeBuildDuration = time.Second
 	// A link is settled after settleDuration. Until then the remote may have just started, and lack a parent itself.
 	settleDuration = 3 * time.Second
+	// The parent is checked for silence until watchDuration after the last edit or block.
+	watchDuration = 2 * time.Second
 	// LeaseInterval renews the links to parents. While the preferred ones do not answer, twice as many are dialed
 	// in each searchInterval, up to maxDialedParentCount.
 	LeaseInterval        = 4 * time.Second
@@ -34,8 +36,8 @@ const (
 	// project has no edits, and at least for minRankingLife.
 	rankingLifePerDevice, minRankingLife = 10 * time.Millisecond, 2 * time.Second
 	idleRankingFactor                    = 10
-	// A follower subscribes only at a parent on its LAN, or with an uplink of minLeafParentRate bytes a second.
-	minLeafParentRate = 4 * ratePerChild
+	// An uplink of minForwarderRate bytes a second has room for further children.
+	minForwarderRate = 4 * ratePerChild
 	// maxSubscriptionCount bounds the projects of one link.
 	maxSubscriptionCount = 1 << 16
 	// A long transfer links to all keepers if there are at most maxLinkedKeeperCount, and otherwise to
@@ -161,7 +163,7 @@ func (p *Pusher) findParentLocked(t *pushTree) *Edge {
 		case edge == nil:
 		case p.avoidance.isAvoided(next.device):
 			avoided = cmp.Or(avoided, edge)
-		case edge == t.parent || time.Since(edge.openTime) >= settleDuration:
+		case edge == t.parent || edge.isSettled():
 			return edge
 		default:
 			unsettled = cmp.Or(unsettled, edge)
@@ -189,7 +191,7 @@ func (p *Pusher) selectParentLocked(t *pushTree) {
 
 // hasRoomForLeaf reports whether parent can push to a follower, which the ranking does not count among its children.
 func (p *Pusher) hasRoomForLeaf(parent *Edge) bool {
-	return !parent.link.IsSlow() || p.options.Topology.GetProfile(parent.link.Remote()).UploadRate >= minLeafParentRate
+	return !parent.link.IsSlow() || p.options.Topology.GetProfile(parent.link.Remote()).UploadRate >= minForwarderRate
 }
 
 // replaceParentLocked follows the failure of the parent. The standby takes over, and a further one is dialed.
@@ -218,10 +220,15 @@ func (p *Pusher) recordEditLocked(t *pushTree) {
 	p.watchParentLocked(t)
 }
 
-// watchParentLocked replaces a silent parent. It repeats that check until the parent is heard after the last edit, since
-// no further edit may follow one that the parent has swallowed.
+// watchParentLocked replaces a silent parent. It repeats that check while pushes may be in transit, since no further
+// edit may follow one that the parent has swallowed.
 func (p *Pusher) watchParentLocked(t *pushTree) {
 	if t.parent != nil && t.parent.isSilent() {
+		for _, sibling := range t.listParentHouseholdLocked() { // The household's link may be the cause.
+			if edge := t.edges[sibling]; edge != nil {
+				edge.requestHeartbeats()
+			}
+		}
 		p.replaceParentLocked(t)
 	}
 	if t.parent == nil {
@@ -229,7 +236,8 @@ func (p *Pusher) watchParentLocked(t *pushTree) {
 	}
 	t.parent.requestHeartbeats()
 	deadline := t.parent.getSilenceDeadline()
-	if t.isWatchScheduled || deadline.IsZero() || t.parent.link.LastHeard().After(t.activityTime.Add(t.parent.link.RoundTrip())) {
+	mayBeInTransit := t.parent.unsentBytes > 0 || min(time.Since(t.activityTime), time.Since(t.parent.blockTime)) < watchDuration
+	if t.isWatchScheduled || deadline.IsZero() || !mayBeInTransit {
 		return
 	}
 	t.isWatchScheduled = true
