@@ -136,6 +136,8 @@ const (
 	noticeRequest
 	// noticeDecline asks for no further block.
 	noticeDecline
+	// noticeAbort says that no further block follows.
+	noticeAbort
 )
 
 // notice is a control message about one push.
@@ -150,8 +152,8 @@ func (n notice) encode() []byte {
 }
 
 func readNotice(decoder *codec.Decoder) notice {
-	n := notice{key: readKey(decoder), kind: noticeKind(decoder.ReadBounded(int64(noticeDecline)))}
-	maxValues := [...]int64{noticeOffer: MaxBodySize, noticeRequest: MaxBodySize / blockSize, noticeDecline: 0}
+	n := notice{key: readKey(decoder), kind: noticeKind(decoder.ReadBounded(int64(noticeAbort)))}
+	maxValues := [...]int64{noticeOffer: MaxBodySize, noticeRequest: MaxBodySize / blockSize, noticeDecline: 0, noticeAbort: 0}
 	if n.value = int(decoder.ReadBounded(maxValues[n.kind])); n.kind == noticeOffer && n.value == 0 {
 		decoder.Fail("an offered body is empty")
 	}

@@ -285,7 +285,9 @@ func (p *Pusher) addBlock(sender *Edge, received block) (isFirstOrLast bool) {
 			p.declineCopyLocked(sender, received)
 			return false
 		}
-		p.pruneLocked(current)
+		if current.isUnneeded && !p.pruneLocked(current) {
+			p.abortOnStallLocked(current)
+		}
 	}
 	if current.sender != sender {
 		current.addInformedLocked(sender)

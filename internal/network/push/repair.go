@@ -80,6 +80,9 @@ func (p *Pusher) applyNotice(sender *Edge, received notice) (isChanged bool) {
 	case received.kind == noticeDecline:
 		current.removeTargetLocked(sender)
 		return p.pruneLocked(current)
+	case received.kind == noticeAbort && current.sender == sender && current.isArriving():
+		p.abortLocked(current)
+		return true
 	}
 	return false
 }
@@ -138,8 +141,38 @@ func (p *Pusher) Decline(key Key) {
 		}
 		current = p.addPushLocked(t, key)
 	}
-	current.isUnneeded = true
-	p.pruneLocked(current)
+	if !current.isUnneeded {
+		current.isUnneeded = true
+		p.pruneLocked(current)
+		p.abortOnStallLocked(current)
+	}
+}
+
+// abortOnStallLocked ends a push whose content this device has got in another way, once its blocks pause. The targets
+// would wait for up to maxBlockTimeout, since they cannot tell that pause from a queue.
+func (p *Pusher) abortOnStallLocked(current *push) {
+	if !current.isArriving() {
+		return
+	}
+	if remaining := blockTimeout - time.Since(current.blockTime); remaining > 0 {
+		p.group.RunAfter(remaining, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.abortOnStallLocked(current)
+		})
+		return
+	}
+	p.sendNoticeLocked(current.sender, notice{key: current.key, kind: noticeDecline})
+	p.abortLocked(current)
+}
+
+func (p *Pusher) abortLocked(current *push) {
+	for len(current.targets) > 0 {
+		edge := current.targets[0].edge
+		current.removeTargetLocked(edge)
+		p.sendNoticeLocked(edge, notice{key: current.key, kind: noticeAbort})
+	}
+	p.releaseBodyLocked(current)
 }
 
 // DeclineIfDelayed is Decline for a push that is older than lateDelay and lacks most of its body. It reports whether

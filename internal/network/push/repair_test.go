@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -68,6 +69,28 @@ func TestEditCrossesTheTreeAfterItsRootHouseholdIsLost(t *testing.T) {
 		c.Nodes[1].FallAsleep()
 		c.Advance(1200 * time.Millisecond)
 		for _, keeper := range keepers {
+			keeper.WaitForFile(0, c.project, "note", data)
+		}
+	})
+}
+
+// The root loses the edit's later blocks, and its children keep getting other edits from it.
+func TestChildrenStopWaitingForAPushThatTheirParentHasPulled(t *testing.T) {
+	runCrew(t, listRates(1, 4), 5, func(c *crew) {
+		const typeBlock = 0x1b
+		author, data := c.Nodes[4], testutil.GenerateBytes(0, 300_000)
+		c.SetConditions(author, c.Nodes[0], simtest.Conditions{Delay: simtest.DefaultDelay, Filter: func(message []byte) []byte {
+			if message[0] == typeBlock && len(message) > 1000 {
+				return nil
+			}
+			return message
+		}})
+		author.PutFile(c.project, "note", data)
+		for index := range 10 {
+			c.Nodes[0].PutFile(c.project, fmt.Sprint("other", index), testutil.GenerateBytes(1+index, 10_000))
+			c.Advance(200 * time.Millisecond)
+		}
+		for _, keeper := range c.Nodes {
 			keeper.WaitForFile(0, c.project, "note", data)
 		}
 	})
