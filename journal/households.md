@@ -9,6 +9,9 @@ A rehearsal on five machines first checked the routers, the clocks and the depth
 Once the default load no longer collapsed, the next question was where the limits lie at that size: with documents, 80 and 200 edits a second, and most devices behind NAT.
 The shared machine had a load average of 150 to 1,800 at the time, so 150 peers on it could not answer that.
 
+After [the tree learned to leave late parents](push-tree.md), three questions remained that 150 peers cannot answer, since they have too few hubs and fill ten cores.
+Does the p99 now stay below 1 s on the seed that failed and on a new one? What do the shortcuts between hubs gain, on the same machines? Does 80 edits a second still collapse?
+
 ## Method
 
 `pmesh-cluster generate households --peers 600` (seed 1) ran on 140 VMs with two cores, as [the manual](../docs/cluster.md#several-machines) describes. All peer directories were on the VMs' disks.
