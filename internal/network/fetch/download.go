@@ -36,6 +36,8 @@ type job struct {
 	// These are set for a live edit.
 	permanode, claimRef blob.Ref
 	pushWait            push.Wait
+	// isPushOnly is set for a new file of several parts. It may belong to an import, so it is bulk unless it is pushed.
+	isPushOnly bool
 	// isCharged is set once an edit has been counted against its author's budget.
 	isCharged bool
 	// fileRoot is the root of the file if the tree is a part of a range.

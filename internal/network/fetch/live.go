@@ -56,12 +56,26 @@ func (f *Fetcher) EncodeInlineDelta(local *claim.Claim) []byte {
 // It does not block.
 func (f *Fetcher) PushEdits(claims []*claim.Claim) {
 	for _, local := range claims {
+		if references := local.ListReferences(); len(references) > MaxLiveReferenceCount {
+			f.chargeImport(references)
+		}
+	}
+	for _, local := range claims {
 		if references := local.ListReferences(); len(references) > 0 && len(references) <= MaxLiveReferenceCount {
 			f.group.Go(func() {
 				for _, reference := range references {
 					f.pushEdit(local, reference, len(references) == 1)
 				}
 			})
+		}
+	}
+}
+
+// chargeImport counts the larger files of an import against the budget, so that those in its short claims are bulk too.
+func (f *Fetcher) chargeImport(references []claim.Reference) {
+	for _, reference := range references {
+		if size := reference.Root.Size; size > partSize && !reference.IsMove {
+			f.localBudget.reserveBytes(f.Self, min(size, maxEditSize), false)
 		}
 	}
 }
@@ -162,6 +176,9 @@ func (q *Downloader) classifyEdit(added *job, arrival Arrival, reference claim.R
 	if added.inlineDelta, added.inlineSender = arrival.Delta, arrival.Sender; arrival.Delta == nil {
 		added.pushWait = wait
 	}
+	if added.isPushOnly = !isRewrite && reference.Root.Size > partSize; added.isPushOnly {
+		added.pushWait.Delay = max(added.pushWait.Delay, planTimeout)
+	}
 	return true
 }
 
@@ -175,7 +192,7 @@ func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
 		if previous.isAwaitingPush && !previous.hasReader() && d.downloader.pusher.DeclineIfDelayed(previous.key.toPushKey()) {
 			previous.followPushLocked()
 		} else {
-			previous.demoteIfReplacedLocked()
+			previous.demoteIfBulkLocked()
 		}
 	}
 	if d.isReplaced = false; d.permanode == (blob.Ref{}) || d.permanode == edit.permanode {
@@ -183,9 +200,9 @@ func (d *download) replaceEditLocked(edit job, superseded []blob.Ref) {
 	}
 }
 
-func (d *download) demoteIfReplacedLocked() {
+func (d *download) demoteIfBulkLocked() {
 	isInTransfer := d.isAwaitingPush || d.receivedBytes > 0 || slices.ContainsFunc(d.units, func(pending *unit) bool { return pending.call != nil })
-	if d.isReplaced && !isInTransfer {
+	if (d.isReplaced || d.isPushOnly) && !isInTransfer {
 		d.setPriorityLocked(max(d.priority, priorityCurrent))
 	}
 }
@@ -231,7 +248,7 @@ func (d *download) followPushLocked() {
 	if remaining := d.getNearbyOnlyDuration(); remaining > 0 {
 		d.setTimerLocked(remaining)
 	} else {
-		d.demoteIfReplacedLocked()
+		d.demoteIfBulkLocked()
 	}
 	if d.isWatching {
 		d.startWatchesLocked()
