@@ -23,6 +23,7 @@ func TestRequestIsNotMovedWithinTheSameRelay(t *testing.T) {
 				receiver.Start()
 				mesh.Advance(30 * time.Second) // A read would use every source.
 				receiver.WaitForFile(0, project, "clip", data)
+				requireAtMost(t, "bytes of whole replies", largeFileSize*102/100, receiver.Engine.FetchStats().ReceivedBytes)
 				fastBytes := mesh.Nodes[0].Engine.FetchStats().SentBytes - previousBytes
 				if isMoved := fastBytes > largeFileSize-partSize/2; isMoved == isShared {
 					t.Fatalf("the fast source sent %d bytes of a file of %d", fastBytes, largeFileSize)

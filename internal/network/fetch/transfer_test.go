@@ -41,6 +41,17 @@ func TestSmallTreeTakesOnePush(t *testing.T) {
 	})
 }
 
+func TestSmallTreeThatIsNotPushedTakesOneRequest(t *testing.T) {
+	simtest.Run(t, 2, func(t *testing.T, mesh *simtest.Mesh) {
+		project, data := createFollowedProject(mesh), testutil.GenerateBytes(1, 60<<10)
+		root := mesh.Nodes[0].PutFile(project, "note", data).Content.Root
+		mesh.WaitUntilSynced(project, mesh.Nodes...)
+		startTime := time.Now()
+		testutil.RequireNoError(t, mesh.Nodes[1].Engine.FetchTree(t.Context(), project, root))
+		testutil.RequireEqual(t, 2*simtest.DefaultDelay, time.Since(startTime))
+	})
+}
+
 func TestTransferUsesTheUplinksOfAllHolders(t *testing.T) {
 	simtest.Run(t, 3, func(_ *testing.T, mesh *simtest.Mesh) {
 		project, data := storeOnTwoOfThree(mesh)
@@ -84,9 +95,11 @@ func TestTransferResumesAfterARestart(t *testing.T) {
 		author.PutFile(project, "clip", data)
 		mesh.Advance(4 * time.Second)
 		testutil.RequireEqual(t, 1, receiver.Content.CountMissing(project))
+		deliveredBytes := receiver.Engine.FetchStats().ReceivedBytes
 		receiver.Restart()
 		receiver.WaitForFile(7*time.Second, project, "clip", data)
-		// The part that was in transit is lost.
+		requireAtMost(t, "bytes of whole replies", largeFileSize*102/100, deliveredBytes+receiver.Engine.FetchStats().ReceivedBytes)
+		// The link also counts the blocks of the reply that was in transit.
 		if actual := receiver.ReceivedBytes(); actual > largeFileSize*103/100+partSize {
 			t.Fatalf("received %d bytes for a file of %d", actual, largeFileSize)
 		}
