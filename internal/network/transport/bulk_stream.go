@@ -124,6 +124,7 @@ func (t *Transport) findBulkLink(stream network.Stream) (*Link, error) {
 func (l *Link) useBulkStream(stream network.Stream) {
 	if conn := stream.Conn(); conn != l.conn {
 		p2phost.GetSocket(conn).Admit()
+		p2phost.GetSocket(conn).PrepareForWAN()
 		l.bulkConn.Store(&conn)
 		context.AfterFunc(l.ctx, func() { p2phost.Abort(conn) })
 	}

@@ -23,37 +23,20 @@ type contentReceiver struct {
 	hasStream atomic.Bool
 	isBusy    atomic.Bool // The reading goroutine is not waiting for the network.
 
-	// The next four belong to the reading goroutine.
+	// The next three belong to the reading goroutine.
 	stream      io.Reader
 	partial     map[uint32]*partialMessage
 	partialCost int
-	// sourceEpoch is the last one in which the transport's sourceCounter counted this link.
-	sourceEpoch int64
 
 	mutex                  sync.Mutex
 	blockCount, ackedCount int64
 	blockTime              time.Time
+	downlinkStatus         uplink.DownlinkStatus
 }
 
 type partialMessage struct {
 	data         []byte
 	receivedSize int
-}
-
-type blockHeader struct {
-	kind                               uplink.BlockKind
-	id                                 uint32
-	length, messageSize, remainingSize int
-	isLate                             bool
-}
-
-func decodeBlockHeader(data *[blockHeaderSize]byte) blockHeader {
-	progress := binary.BigEndian.Uint16(data[12:])
-	return blockHeader{
-		kind: uplink.BlockKind(data[0]), length: int(binary.BigEndian.Uint32(data[:]) & (1<<24 - 1)),
-		id: binary.BigEndian.Uint32(data[4:]), messageSize: int(binary.BigEndian.Uint32(data[8:])),
-		remainingSize: int(progress&^lateEditBit) << 10, isLate: progress&lateEditBit != 0,
-	}
 }
 
 func (t *Transport) acceptEditStream(stream network.Stream) {
@@ -86,15 +69,15 @@ func (r *contentReceiver) readBlock(buffer *[blockHeaderSize]byte) error {
 	case header.kind == uplink.BlockData:
 		return r.readData(header)
 	case header.kind == uplink.BlockPadding:
-		if err := r.discardPadding(header.length); err != nil {
+		if err := r.discardPadding(header.Size); err != nil {
 			return err
 		}
-	case header.kind > uplink.BlockPadding || header.length > 0:
-		return fmt.Errorf("%w: block of kind %d with %d bytes", codec.ErrMalformed, header.kind, header.length)
+	case header.kind > uplink.BlockPadding || header.Size > 0:
+		return fmt.Errorf("%w: block of kind %d with %d bytes", codec.ErrMalformed, header.kind, header.Size)
 	case header.kind == uplink.BlockCancel:
 		r.removePartial(header.id)
 	}
-	r.acknowledgeBlock()
+	r.acknowledgeBlock(header)
 	return nil
 }
 
@@ -103,18 +86,14 @@ func (r *contentReceiver) readData(header blockHeader) error {
 	if err != nil {
 		return err
 	}
-	if header.length > len(message.data)-message.receivedSize {
-		return fmt.Errorf("%w: block of %d bytes exceeds its message of %d", codec.ErrMalformed, header.length, len(message.data))
+	if header.Size > len(message.data)-message.receivedSize {
+		return fmt.Errorf("%w: block of %d bytes exceeds its message of %d", codec.ErrMalformed, header.Size, len(message.data))
 	}
-	r.link.recordEditBlock(pauseDownlink, header.length, header.remainingSize, header.isLate)
-	if err := r.readFull(r.class, message.data[message.receivedSize:][:header.length]); err != nil {
+	if err := r.readFull(r.class, message.data[message.receivedSize:][:header.Size]); err != nil {
 		return err
 	}
-	if r.link.IsSlow() {
-		r.link.transport.sources[r.class].countLink(&r.sourceEpoch)
-	}
-	r.acknowledgeBlock()
-	if message.receivedSize += header.length; message.receivedSize < len(message.data) {
+	r.acknowledgeBlock(header)
+	if message.receivedSize += header.Size; message.receivedSize < len(message.data) {
 		return nil
 	}
 	r.removePartial(header.id)
@@ -138,7 +117,7 @@ func (r *contentReceiver) findMessage(header blockHeader) (*partialMessage, erro
 	if err := checkMessageSize(uint64(header.messageSize)); err != nil {
 		return nil, err
 	}
-	if header.length >= header.messageSize {
+	if header.Size >= header.messageSize {
 		return &partialMessage{data: AllocateMessage(header.messageSize)}, nil
 	}
 	if r.partialCost += uplink.GetPartialCost(header.messageSize); r.partialCost > uplink.MaxPartialSize {
@@ -172,9 +151,13 @@ func (r *contentReceiver) readFull(class Class, buffer []byte) error {
 	return nil
 }
 
-func (r *contentReceiver) acknowledgeBlock() {
+func (r *contentReceiver) acknowledgeBlock(header blockHeader) {
+	var status uplink.DownlinkStatus
+	if r.link.IsSlow() {
+		status = r.link.source.HandleBlock(r.class, header.Progress)
+	}
 	r.mutex.Lock()
-	r.blockCount, r.blockTime = r.blockCount+1, time.Now()
+	r.blockCount, r.blockTime, r.downlinkStatus = r.blockCount+1, time.Now(), status
 	r.mutex.Unlock()
 	r.link.control.enqueueFrames()
 }
@@ -195,11 +178,11 @@ func (r *contentReceiver) appendAck(frames []frame) []frame {
 	r.ackedCount = r.blockCount
 	payload := []byte{byte(r.class)}
 	for _, value := range []int64{
-		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), r.link.transport.sources[r.class].getCount(),
+		r.blockCount, time.Since(r.link.openTime).Microseconds(), time.Since(r.blockTime).Microseconds(), int64(r.downlinkStatus.SourceCount), r.downlinkStatus.Rate >> 10, r.downlinkStatus.PauseDelay.Milliseconds(),
 	} {
 		payload = binary.AppendUvarint(payload, uint64(value))
 	}
-	return append(frames, frame{kind: frameBlockAck, payload: payload})
+	return append(frames, frame{kind: frameBlockAck, payload: codec.AppendBool(codec.AppendBool(payload, r.downlinkStatus.IsSaturated), r.downlinkStatus.IsFull)})
 }
 
 func (l *Link) handleBlockAck(payload []byte) error {
@@ -210,10 +193,13 @@ func (l *Link) handleBlockAck(payload []byte) error {
 		decoder.Fail("acknowledgment of blocks in the control class")
 	}
 	ack := uplink.Ack{
-		BlockCount:  decoder.ReadBounded(maxValue),
-		Clock:       time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
-		HoldTime:    time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
-		SourceCount: int(decoder.ReadBounded(1 << 20)),
+		BlockCount: decoder.ReadBounded(maxValue),
+		Clock:      time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
+		HoldTime:   time.Duration(decoder.ReadBounded(maxValue)) * time.Microsecond,
+		Downlink: uplink.DownlinkStatus{
+			SourceCount: int(decoder.ReadBounded(1 << 20)), Rate: decoder.ReadBounded(1<<32) << 10,
+			PauseDelay: time.Duration(decoder.ReadBounded(1<<32)) * time.Millisecond, IsSaturated: decoder.ReadBool(), IsFull: decoder.ReadBool(),
+		},
 	}
 	if err := decoder.Finish(); err != nil {
 		return err
@@ -230,42 +216,4 @@ func (l *Link) handleBlockAck(payload []byte) error {
 		}
 	}
 	return l.contentSenders[class].queue.HandleAck(ack)
-}
-
-// sourceEpochDuration is the period over which a sourceCounter counts.
-const sourceEpochDuration = 500 * time.Millisecond
-
-// sourceCounter counts the links outside the LAN that deliver blocks of one class. Their senders divide the floors and the
-// growth of their windows by that number, so together they load the downlink like one. The zero value is ready for use.
-type sourceCounter struct {
-	mutex                       sync.Mutex
-	epoch                       int64
-	currentCount, previousCount int64
-}
-
-// countLink counts a link once in each epoch. linkEpoch is the last one in which it did.
-func (c *sourceCounter) countLink(linkEpoch *int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.advanceLocked(); *linkEpoch != c.epoch {
-		*linkEpoch = c.epoch
-		c.currentCount++
-	}
-}
-
-func (c *sourceCounter) getCount() int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.advanceLocked()
-	return max(c.currentCount, c.previousCount)
-}
-
-func (c *sourceCounter) advanceLocked() {
-	switch epoch := time.Now().UnixNano() / int64(sourceEpochDuration); epoch {
-	case c.epoch:
-	case c.epoch + 1:
-		c.epoch, c.currentCount, c.previousCount = epoch, 0, c.currentCount
-	default:
-		c.epoch, c.currentCount, c.previousCount = epoch, 0, 0
-	}
 }

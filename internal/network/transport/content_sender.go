@@ -2,8 +2,8 @@ package transport
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -13,16 +13,13 @@ import (
 )
 
 const (
-	// blockHeaderSize holds the kind (1 byte), the block's length (3), the message's id (4) and size (4), and
-	// the KiB that remain of an edit (2).
-	blockHeaderSize = 14
-	// lateEditBit is in those last two bytes.
-	lateEditBit = 1 << 15
 	// maxJoinedSize bounds the blocks that share one write, because the remote process reads none of a write before
 	// all of it has arrived.
 	maxJoinedSize = 16 << 10
 	// A block above maxCopiedSize is written apart from its header, which saves a copy.
 	maxCopiedSize = 128 << 10
+	// tuneInterval bounds the system calls of tuneSocket.
+	tuneInterval = 200 * time.Millisecond
 )
 
 var contentClasses = [...]Class{ClassEdit, ClassBulk}
@@ -54,14 +51,14 @@ type contentSender struct {
 	// stream belongs to the writing goroutine. The first block of ClassEdit opens it, and for ClassBulk it is set before
 	// the queue starts.
 	stream network.Stream
+	// tuneTime and pathCapacity are those of the last tuneSocket, and belong to the writing goroutine.
+	tuneTime     time.Time
+	pathCapacity int64
 }
 
 func (s *contentSender) enqueueMessage(data []byte, priority Priority, onDone func(isSent bool)) (cancel func()) {
 	if err := checkMessageSize(uint64(len(data))); err != nil {
 		s.link.Close(err)
-	}
-	if priority.Class == ClassEdit && len(data) > initialCongestionWindow {
-		s.link.extendHeartbeats()
 	}
 	if priority.Class == ClassBulk {
 		s.link.requestBulkStream()
@@ -112,8 +109,8 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 			return err
 		}
 	}
-	for _, block := range blocks {
-		s.link.recordEditBlock(pauseUplink, len(block.Data), block.RemainingSize, false)
+	if last := blocks[len(blocks)-1]; s.link.IsSlow() && last.Size > 0 {
+		s.tuneSocket(last.Message.Priority.Class)
 	}
 	for len(blocks) > 0 {
 		count, size := 1, blockHeaderSize+len(blocks[0].Data)
@@ -126,6 +123,23 @@ func (s *contentSender) writeBlocks(blocks []uplink.Block) (err error) {
 		blocks = blocks[count:]
 	}
 	return nil
+}
+
+// tuneSocket keeps TCP from holding back what the scheduler has released, and from sending it faster than the path
+// carries it. While bulk data loses packets, its TCP connection keeps its own limits.
+func (s *contentSender) tuneSocket(class Class) {
+	if time.Since(s.tuneTime) < tuneInterval {
+		return
+	}
+	s.tuneTime = time.Now()
+	socket, status := p2phost.GetSocket(s.stream.Conn()), s.queue.GetStatus()
+	if class == ClassEdit || !status.IsLossy {
+		socket.ResetRateEstimate()
+	}
+	if class == ClassEdit && status.PathCapacity != s.pathCapacity {
+		s.pathCapacity = status.PathCapacity
+		socket.SetMaxRate(uplink.GetMaxSocketRate(status.PathCapacity))
+	}
 }
 
 // writeJoined writes blocks, which have size bytes with their headers.
@@ -146,21 +160,7 @@ func (s *contentSender) writeJoined(blocks []uplink.Block, size int) error {
 	return err
 }
 
-func appendBlockHeader(buffer []byte, block uplink.Block) []byte {
-	message := block.Message
-	if message == nil {
-		message = &uplink.Message{}
-	}
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(block.Kind)<<24|uint32(len(block.Data)))
-	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, message.ID), uint32(len(message.Data)))
-	progress := uint16(min(block.RemainingSize>>10, lateEditBit-1))
-	if block.IsLate {
-		progress |= lateEditBit
-	}
-	return binary.BigEndian.AppendUint16(buffer, progress)
-}
-
-// updatePath tells the scheduler and TCP what the link has learned about its path.
+// updatePath tells the scheduler what the link has learned about its path.
 func (l *Link) updatePath() {
 	l.pathMutex.Lock()
 	defer l.pathMutex.Unlock()
@@ -169,10 +169,6 @@ func (l *Link) updatePath() {
 		for _, class := range contentClasses {
 			l.contentSenders[class].queue.SetPath(path)
 		}
-	}
-	if isNeeded := l.contentSenders[ClassEdit].queue.GetStatus().NeedsLossBasedControl; isNeeded != l.isLossBased {
-		l.isLossBased = isNeeded
-		l.socket.SetLossBased(isNeeded)
 	}
 }
 
@@ -183,9 +179,7 @@ func (l *Link) describePath() uplink.Path {
 	window += int64(float64(window) * l.MinRoundTrip().Seconds() / receiveWindowDuration.Seconds())
 	path := uplink.Path{IsShared: l.IsSlow(), IsLimited: l.uploadLimit == &t.uploadLimit, RoundTrip: l.MinRoundTrip(), MaxInFlight: window}
 	if path.IsShared {
-		own, remote := t.GetProfile(t.self), t.GetProfile(l.remote)
-		path.UploadRate, path.DownloadRate = own.UploadRate, remote.DownloadRate
-		path.IsUplinkBufferShort, path.IsDownlinkBufferShort = own.HasShortBuffer, remote.HasShortBuffer
+		path.Household = uint64(t.GetProfile(l.remote).Household)
 	}
 	return path
 }

@@ -62,7 +62,7 @@ func TestEachMessageIsDoneOnceWhetherSentCanceledOrDropped(t *testing.T) {
 func TestMalformedBlockClosesTheLink(t *testing.T) {
 	encodeHeader := func(kind uplink.BlockKind, length, id, size uint32) []byte {
 		data := binary.BigEndian.AppendUint32(nil, uint32(kind)<<24|length)
-		return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, id), size), 0, 0)
+		return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, id), size), make([]byte, blockHeaderSize-12)...)
 	}
 	var manyStarts []byte
 	for id := range uint32(2000) {
@@ -106,7 +106,7 @@ func TestKeepAliveOfEitherSideIsHeardByBoth(t *testing.T) {
 }
 
 func TestProfileReachesNeighborsAndSurvivesARestart(t *testing.T) {
-	expected := Profile{Household: 7, UploadRate: 4 << 20, DownloadRate: 16 << 20, HasShortBuffer: true}
+	expected := Profile{Household: 7, UploadRate: 4 << 20, DownloadRate: 16 << 20}
 	a, b := startPeer(t, 0, useManualSweeps), startPeer(t, 1, useManualSweeps)
 	a.location.updateState(func(state *locationState) { state.profile = expected })
 	b.location.updateState(func(state *locationState) { state.profile.Household = expected.Household })

@@ -111,9 +111,8 @@ func (l *Link) handleFrame(received frame) error {
 			l.requestBulkStream()
 		}
 		return nil
-	case frameOverflow:
-		l.hasRemoteOverflowed.Store(true)
-		return nil
+	case frameHouseholdReport:
+		return l.handleHouseholdReport(received.payload)
 	case framePause:
 		return l.handlePause(received.payload)
 	case framePing, framePong:

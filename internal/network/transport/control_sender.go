@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -95,6 +96,9 @@ func (s *controlSender) takeQueue() []frame {
 func (s *controlSender) writeFrames(frames []frame) error {
 	if err := s.link.checkRemote(); err != nil {
 		return err
+	}
+	if s.link.IsSlow() && slices.ContainsFunc(frames, func(queued frame) bool { return queued.kind == frameMessage }) {
+		defer s.link.contentSenders[ClassEdit].queue.RecordControlMessage()
 	}
 	totalSize := 0
 	for _, queued := range frames {

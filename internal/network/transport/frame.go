@@ -30,8 +30,8 @@ const (
 	frameReceiveWindow
 	frameBlockAck
 	frameBulkRequest
-	frameOverflow
 	framePause
+	frameHouseholdReport
 
 	frameKindBits = 4
 )
@@ -47,7 +47,7 @@ func (f frame) appendHeader(buffer []byte) []byte {
 }
 
 func (k frameKind) isAcknowledged() bool {
-	return k != frameAck && k != frameBlockAck && k != framePause && k != framePing && k != framePong
+	return k != frameAck && k != frameBlockAck && k != framePause && k != frameHouseholdReport && k != framePing && k != framePong
 }
 
 // getAcknowledgedSize returns the number of bytes that the receiver acknowledges for the frame.

@@ -6,13 +6,8 @@ import (
 )
 
 const (
-	// heartbeatInterval is below TCP's shortest retransmission timeout, after which an idle connection returns to slow start.
 	heartbeatInterval = 200 * time.Millisecond
 	heartbeatDuration = 30 * time.Second
-	// initialCongestionWindow is what TCP sends in its first round trip.
-	initialCongestionWindow = 14 << 10
-	// Below minHeartbeatRoundTrip, slow start costs an edit too little for heartbeats.
-	minHeartbeatRoundTrip = 15 * time.Millisecond
 )
 
 // KeepAlive makes a frame pass in each direction every 200 ms, for the next 30 s. LastHeard then shows within a
@@ -25,13 +20,6 @@ func (l *Link) LastHeard() time.Time { return l.openTime.Add(time.Duration(l.las
 func (l *Link) recordArrival() {
 	l.lastHeard.Store(int64(time.Since(l.openTime)))
 	l.transport.sweeper.requestSweep()
-}
-
-// extendHeartbeats keeps the congestion window that an edit has opened for the next one.
-func (l *Link) extendHeartbeats() {
-	if l.MinRoundTrip() >= minHeartbeatRoundTrip {
-		l.KeepAlive()
-	}
 }
 
 // heartbeats probes the links that KeepAlive names, all in one wake-up. The zero value is ready for use.

@@ -70,9 +70,7 @@ type Link struct {
 	contentSenders                 [classCount]contentSender
 	contentReceivers               [classCount]contentReceiver
 	isBulkRequested, hasBulkStream atomic.Bool
-	// hasReportedOverflow belongs to the sweeper, and hasRemoteOverflowed is the same state of the remote.
-	hasReportedOverflow bool
-	hasRemoteOverflowed atomic.Bool
+	source                         *uplink.Source
 	// bulkConn is nil unless the bulk stream has a connection of its own.
 	bulkConn  atomic.Pointer[network.Conn]
 	callCount atomic.Int64
@@ -92,7 +90,6 @@ type Link struct {
 
 	pathMutex     sync.Mutex
 	scheduledPath uplink.Path
-	isLossBased   bool
 
 	mutex                   sync.Mutex // Taken before a sender's mutex.
 	localFlags, remoteFlags linkFlags
@@ -124,12 +121,15 @@ func newLink(h *handshake) *Link {
 	// The kernel's round trip, where it is known, does not include the delays of a busy process.
 	l.minRoundTrip.Store(int64(min(h.roundTrip, cmp.Or(h.socket.ReadTCPInfo().RoundTrip, h.roundTrip))))
 	l.clockOffset.Store(int64(h.clockOffset))
+	if l.IsSlow() {
+		l.socket.PrepareForWAN()
+	}
 	l.control, l.controlReceiver = controlSender{link: l, stream: h.stream}, controlReceiver{link: l}
 	for _, class := range contentClasses {
 		l.contentSenders[class].link, l.contentReceivers[class].link, l.contentReceivers[class].class = l, l, class
 	}
 	edits, bulk := &l.contentSenders[ClassEdit], &l.contentSenders[ClassBulk]
-	l.scheduledPath = l.describePath()
+	l.scheduledPath, l.source = l.describePath(), h.transport.downlink.NewSource(l.MinRoundTrip(), l.sendPause)
 	edits.queue, bulk.queue = h.transport.scheduler.AddLink(l.scheduledPath, edits.startWriter, bulk.startWriter)
 	return l
 }

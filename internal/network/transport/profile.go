@@ -6,7 +6,6 @@ import (
 
 	"github.com/permanode-mesh/pmesh/internal/model/claim"
 	"github.com/permanode-mesh/pmesh/internal/network/transport/addressbook"
-	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
 )
 
 // Profile is what a device announces about its link to the internet.
@@ -20,8 +19,8 @@ const (
 	minAnnouncedRate = 256 << 10
 	// An announced rate rises once a measurement exceeds it by its hysteresis, since each change reaches every member.
 	uploadHysteresis, downloadHysteresis = 1.7, 3.4
-	// The upload rate falls once the uplink has been saturated in saturatedSweepLimit sweeps, in none of which it
-	// reached 1/maxRateShortfall of that rate.
+	// The upload rate falls once the uplink has had a queue in saturatedSweepLimit sweeps, and its measured rate is
+	// below 1/maxRateShortfall of that rate.
 	maxRateShortfall    = 4
 	saturatedSweepLimit = 30
 	// minDownloadRateInterval bounds how often the download rate changes the address record.
@@ -35,10 +34,8 @@ func (t *Transport) GetProfile(device claim.DeviceID) Profile { return t.book.Lo
 // profiler derives this device's Profile from its links. Only the sweeper uses it.
 type profiler struct {
 	transport *Transport
-	// uploadRate and downloadRate are the highest measured ones, in bytes per second.
-	uploadRate, downloadRate int64
-	// saturatedPeak is the highest rate in the last saturatedSweepCount sweeps with a saturated uplink.
-	saturatedPeak       int64
+	// probedRate is the result of probeUploadRate, in bytes per second.
+	probedRate          int64
 	saturatedSweepCount int
 	downloadChangeTime  time.Time
 	// probeResult is not nil while probeUploadRate runs.
@@ -55,21 +52,18 @@ func (p *profiler) updateProfile(links []*Link) {
 		}
 		profile.Household = household
 	}
-	p.measureRates(links)
 	if p.advanceProbe(profile) {
 		profile.UploadRate = p.chooseUploadRate(profile.UploadRate)
 	}
 	// A downlink is rarely slower than its uplink, so a rate below that says nothing.
 	household := p.transport.GetProfile(p.transport.self)
 	known := max(profile.DownloadRate, household.DownloadRate)
-	rate := raiseRate(known, p.downloadRate, downloadHysteresis)
+	rate := raiseRate(known, p.transport.downlink.GetMeasuredRate(), downloadHysteresis)
 	if rate != known && profile.UploadRate > 0 && time.Since(p.downloadChangeTime) >= minDownloadRateInterval {
 		profile.DownloadRate, p.downloadChangeTime = rate, time.Now()
 	}
-	// A fast link's buffer holds an edit, and the losses on the way to it are those of slow senders.
-	if p.exchangeOverflows(links) && !household.HasShortBuffer && household.UploadRate > 0 && household.UploadRate < uplink.FastRate {
-		profile.HasShortBuffer = true
-	}
+	p.transport.scheduler.SetAnnouncedRate(household.UploadRate)
+	p.transport.downlink.SetAnnouncedRate(household.DownloadRate)
 	if profile != state.profile {
 		location.updateState(func(state *locationState) { state.profile = profile })
 	}
@@ -86,12 +80,12 @@ func (p *profiler) advanceProbe(profile Profile) (isKnown bool) {
 	t := p.transport
 	select {
 	case rate := <-p.probeResult:
-		p.probeResult, p.uploadRate = nil, max(p.uploadRate, rate, minAnnouncedRate)
+		p.probeResult, p.probedRate = nil, max(rate, minAnnouncedRate)
 		return true
 	default:
 	}
 	isKnown = profile.UploadRate > 0 || t.uploadLimit.getRate() > 0
-	if p.probeResult == nil && !isKnown && profile.Household != 0 && len(t.listRateProbeLinks()) >= minRateProbeLinkCount {
+	if p.probeResult == nil && !isKnown && profile.Household != 0 && t.needsRateProbe() {
 		result := make(chan int64, 1)
 		p.probeResult = result
 		t.tasks.Go(func() {
@@ -102,45 +96,17 @@ func (p *profiler) advanceProbe(profile Profile) (isKnown bool) {
 	return isKnown
 }
 
-// exchangeOverflows tells each receiver once that packets to it were lost. It reports whether this device's router has
-// probably dropped some: on its uplink, or from several senders. Each sender would otherwise learn that by a loss of its own.
-func (p *profiler) exchangeOverflows(links []*Link) (isBufferShort bool) {
-	senderCount := 0
-	for _, link := range links {
-		if !link.hasReportedOverflow && link.IsSlow() && link.contentSenders[ClassEdit].queue.GetStatus().HasOverflowed {
-			link.hasReportedOverflow = true
-			link.sendFrame(frameOverflow, nil)
-		}
-		if link.hasRemoteOverflowed.Load() {
-			senderCount++
-		}
-	}
-	return senderCount > 1 || p.transport.scheduler.HasOverflowed()
-}
-
-func (p *profiler) measureRates(links []*Link) {
-	var downloadRate int64
-	for _, link := range links {
-		isReceivingBulk := time.Since(link.LastReceived(ClassBulk)) < p.transport.sweeper.interval
-		if _, rate := link.Rates(); link.IsSlow() && isReceivingBulk {
-			downloadRate += rate
-		}
-	}
-	uploadRate, isSaturated := p.transport.scheduler.TakeRate()
-	p.uploadRate, p.downloadRate = max(p.uploadRate, uploadRate), max(p.downloadRate, downloadRate)
-	if p.saturatedPeak = max(p.saturatedPeak, uploadRate); isSaturated {
+func (p *profiler) chooseUploadRate(announced int64) int64 {
+	measured, queueTime := p.transport.scheduler.GetMeasuredRate()
+	if time.Since(queueTime) < p.transport.sweeper.interval {
 		p.saturatedSweepCount++
 	}
-}
-
-func (p *profiler) chooseUploadRate(announced int64) int64 {
 	if p.saturatedSweepCount >= saturatedSweepLimit {
-		if p.saturatedPeak*maxRateShortfall < announced {
-			announced, p.uploadRate = 0, max(p.saturatedPeak, minAnnouncedRate)
+		if p.saturatedSweepCount = 0; measured*maxRateShortfall < announced {
+			announced, p.probedRate = 0, minAnnouncedRate
 		}
-		p.saturatedPeak, p.saturatedSweepCount = 0, 0
 	}
-	rate := raiseRate(announced, p.uploadRate, uploadHysteresis)
+	rate := raiseRate(announced, max(measured, p.probedRate), uploadHysteresis)
 	if limit := p.transport.uploadLimit.getRate(); limit > 0 && (rate == 0 || rate > limit) {
 		return limit
 	}

@@ -39,6 +39,14 @@ func (t *Transport) listRateProbeLinks() []*Link {
 	return links
 }
 
+// needsRateProbe reports whether other devices rank this one, or its bulk data has yielded to a delay. Only a known
+// rate shows that such a delay is jitter.
+func (t *Transport) needsRateProbe() bool {
+	links := t.listRateProbeLinks()
+	hasYielded := func(link *Link) bool { return link.contentSenders[ClassBulk].queue.GetStatus().HasYielded }
+	return len(links) >= minRateProbeLinkCount || slices.ContainsFunc(links, hasYielded)
+}
+
 // probeUploadRate returns a lower bound of the uplink's rate, or the household's if enough of its devices have one.
 func (t *Transport) probeUploadRate() (rate int64) {
 	if timing.Sleep(t.ctx, rand.N(maxRateProbeDelay)) != nil {

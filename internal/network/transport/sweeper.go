@@ -73,6 +73,7 @@ func (s *sweeper) sweepLinks(lateness time.Duration) {
 	}
 	links := t.ListLinks()
 	t.profiler.updateProfile(links)
+	t.reportFlood.setLinks(links)
 	t.location.publishRecord()
 	t.gossip.flushRecords(links)
 	for _, link := range links {

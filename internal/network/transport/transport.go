@@ -113,8 +113,8 @@ type Transport struct {
 	uploadLimit, downloadLimit rateLimit
 	isPaused                   atomic.Bool
 	scheduler                  *uplink.Scheduler
-	sources                    [classCount]sourceCounter
-	pauses                     [pauseLink]pauseState
+	downlink                   *uplink.Downlink
+	reportFlood                reportFlood
 	heartbeats                 heartbeats
 	profiler                   profiler
 
@@ -161,7 +161,9 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.links, t.sweeper = newLinkTable(t.self), newSweeper(t)
 	t.gossip, t.location = &gossip{transport: t}, &ownLocation{transport: t}
-	t.scheduler, t.profiler = uplink.NewScheduler(&t.uploadLimit), profiler{transport: t}
+	t.profiler, t.reportFlood.instance = profiler{transport: t}, t.instance
+	t.scheduler = uplink.NewScheduler(&t.uploadLimit, func(report uplink.Report) { t.reportFlood.startFlood(directionUp, report) })
+	t.downlink = uplink.NewDownlink(func(report uplink.Report) { t.reportFlood.startFlood(directionDown, report) })
 	if err := t.listen(); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}

@@ -18,17 +18,11 @@ type Profile struct {
 	// UploadRate and DownloadRate are in bytes per second, or 0 if unknown. They can be off by a factor of four or
 	// more, so they serve only to rank devices. DownloadRate is announced only where it far exceeds UploadRate.
 	UploadRate, DownloadRate int64
-	// HasShortBuffer is set once bursts have overflowed the router's buffer, in either direction.
-	HasShortBuffer bool
 }
 
 func (p Profile) encode() []byte {
 	data := binary.BigEndian.AppendUint64(nil, uint64(p.Household))
-	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(p.UploadRate)), uint64(p.DownloadRate))
-	if p.HasShortBuffer {
-		return append(data, 1)
-	}
-	return append(data, 0)
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(p.UploadRate)), uint64(p.DownloadRate))
 }
 
 // decodeProfile ignores further bytes, and returns the zero value if data is too short.
@@ -36,7 +30,6 @@ func decodeProfile(data []byte) Profile {
 	decoder := codec.NewDecoder(data)
 	profile := Profile{
 		Household: HouseholdID(decoder.ReadUint64()), UploadRate: decoder.ReadBounded(math.MaxInt64), DownloadRate: decoder.ReadBounded(math.MaxInt64),
-		HasShortBuffer: decoder.ReadUint8()&1 != 0,
 	}
 	if decoder.Err() != nil {
 		return Profile{}
@@ -55,7 +48,6 @@ func (b *Book) LookupProfile(device claim.DeviceID) (profile Profile) {
 	for _, member := range b.households[profile.Household] {
 		profile.UploadRate = max(profile.UploadRate, member.profile.UploadRate)
 		profile.DownloadRate = max(profile.DownloadRate, member.profile.DownloadRate)
-		profile.HasShortBuffer = profile.HasShortBuffer || member.profile.HasShortBuffer
 	}
 	profile.DownloadRate = max(profile.DownloadRate, profile.UploadRate)
 	return profile

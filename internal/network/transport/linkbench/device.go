@@ -125,6 +125,9 @@ func (o options) runDevice(ctx context.Context) error {
 	if o.index < o.deviceCount-1 { // The devices of a household form a chain, as on the ring of their LAN.
 		go d.connectTo(ctx, o.index+1)
 	}
+	if next := o.index + 1; o.index >= o.deviceCount && next < len(addresses)-o.countForeignHosts() { // So do the others, to measure their rates.
+		go d.connectTo(ctx, next)
+	}
 	for remote := o.deviceCount; o.hasReturnBulk && remote < len(addresses)-o.countForeignHosts(); remote++ {
 		if o.index == 0 && !o.isUpload {
 			go d.sendBulk(ctx, remote, kindReturnBulk)
@@ -132,7 +135,7 @@ func (o options) runDevice(ctx context.Context) error {
 			go d.sendBulk(ctx, 0, kindReturnBulk)
 		}
 	}
-	if isHome := o.index < o.deviceCount; isHome == o.isUpload && o.index < len(addresses)-o.countForeignHosts() {
+	if isHome := o.index < o.deviceCount; (o.isMesh || isHome == o.isUpload) && o.index < len(addresses)-o.countForeignHosts() {
 		d.sendLoad(ctx)
 	}
 	time.Sleep(time.Until(d.endTime.Add(drainDuration)))
@@ -199,7 +202,13 @@ func (d *device) sendLoad(ctx context.Context) {
 	if d.isUpload {
 		first, count = d.deviceCount, remoteCount
 	}
+	if d.isMesh {
+		first, count = 0, d.deviceCount+remoteCount
+	}
 	for receiver := first; receiver < first+count; receiver++ {
+		if receiver == d.index {
+			continue
+		}
 		go func() {
 			if d.connectTo(ctx, receiver) == nil || timing.SleepUntil(ctx, d.loadStart) != nil {
 				return

@@ -33,7 +33,7 @@ type options struct {
 	deviceCount, remoteCount                                      int
 	roundTrip, farRoundTrip, queueDelay, duration, warmUp         time.Duration
 	congestionControl                                             string
-	isUpload, hasBulk, hasReturnBulk, hasForeignTraffic           bool
+	isUpload, hasBulk, hasReturnBulk, hasForeignTraffic, isMesh   bool
 
 	// The remaining fields are set in a child process.
 	index                   int
@@ -48,6 +48,7 @@ func main() {
 	flag.IntVar(&o.deviceCount, "devices", 3, "number of devices in the household")
 	flag.IntVar(&o.remoteCount, "remotes", 4, "number of remote devices, to each of which each device has a link")
 	flag.BoolVar(&o.isUpload, "upload", false, "send from the household instead of to it")
+	flag.BoolVar(&o.isMesh, "mesh", false, "send from every device to all others, with the rates for each receiver; for -devices 1")
 	flag.BoolVar(&o.hasBulk, "bulk", true, "fill all links with bulk data")
 	flag.BoolVar(&o.hasReturnBulk, "return-bulk", false, "also send bulk data in the other direction, on the links of device 0")
 	flag.Float64Var(&o.editRate, "edit-rate", 10, "edits of 4 to 300 kB per second, in all")
@@ -94,6 +95,9 @@ func (o options) createHeader() schedule.Header {
 		RoundTrips: []schedule.RoundTrip{
 			{Sites: [2]string{"home", "near"}, MS: o.roundTrip.Seconds() * 1000},
 			{Sites: [2]string{"home", "far"}, MS: cmp.Or(o.farRoundTrip, o.roundTrip).Seconds() * 1000},
+			{Sites: [2]string{"near", "far"}, MS: cmp.Or(o.farRoundTrip, o.roundTrip).Seconds() * 1000},
+			{Sites: [2]string{"near", "near"}, MS: o.roundTrip.Seconds() * 1000},
+			{Sites: [2]string{"far", "far"}, MS: o.roundTrip.Seconds() * 1000},
 		},
 	}
 	for index := range o.deviceCount + o.remoteCount {
@@ -179,7 +183,11 @@ func (o options) printReports(reports []report) {
 			fmt.Printf("%s p50/p90/p99 %s/%s/%s ms | ", name, formatQuantile(0.5), formatQuantile(0.9), formatQuantile(0.99))
 		}
 	}
-	getShare := func(byteCount int64) float64 { return float64(byteCount) * 8e-4 / o.megabits / o.duration.Seconds() }
+	megabits := o.megabits
+	if o.isMesh {
+		megabits += float64(o.remoteCount) * o.remoteMegabits
+	}
+	getShare := func(byteCount int64) float64 { return float64(byteCount) * 8e-4 / megabits / o.duration.Seconds() }
 	fmt.Printf("bulk %.0f%% return %.0f%% edits %.0f%% foreign %.0f%% | closed links %d | announced Mbit/s: home %d, remote %d\n",
 		getShare(total.ReceivedBytes[kindBulk]), getShare(total.ReceivedBytes[kindReturnBulk]),
 		getShare(total.ReceivedBytes[kindEdit]+total.ReceivedBytes[kindDocument]),

@@ -1,22 +1,44 @@
 package p2phost
 
 import (
-	"strings"
+	"math"
 
 	"golang.org/x/sys/unix"
 )
 
-// SetLossBased replaces BBR, which ignores losses, by Reno, or restores it. Reno is the one loss-based algorithm that
-// every process may select. Any other algorithm stays, and so does BBR after an error. Calls must not be concurrent.
-func (s *Socket) SetLossBased(isLossBased bool) {
+// maxRetransmissionTimeout, in milliseconds, is the least bound that Linux accepts. A link closes after a few seconds of
+// silence, so TCP's usual backoff would waste the few attempts that it has.
+const maxRetransmissionTimeout = 1000
+
+// The options in this file only make a connection faster. Each may be unknown to the kernel or forbidden to the process,
+// so their errors are ignored.
+
+// PrepareForWAN selects BBR, which needs no slow start after an idle time and is little slowed by random losses.
+func (s *Socket) PrepareForWAN() {
 	s.controlDescriptor(func(descriptor int) {
-		if s.defaultAlgorithm == "" {
-			s.defaultAlgorithm, _ = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeout)
+	})
+}
+
+// ResetRateEstimate makes BBR forget the rate that it has measured, but not its congestion window. It takes the share that
+// the connection last got for the path's rate, and would pace at that long after the other traffic has yielded.
+func (s *Socket) ResetRateEstimate() {
+	s.controlDescriptor(func(descriptor int) {
+		if algorithm, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); algorithm == "bbr" {
+			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 		}
-		algorithm := s.defaultAlgorithm
-		if isLossBased && strings.HasPrefix(algorithm, "bbr") {
-			algorithm = "reno"
-		}
-		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+	})
+}
+
+// SetMaxRate bounds TCP's pacing, retransmissions included, at rate bytes per second. 0 means no bound.
+func (s *Socket) SetMaxRate(rate int64) {
+	value := int(min(rate, math.MaxInt32))
+	if rate == 0 {
+		value = -1
+	}
+	s.controlDescriptor(func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, value)
 	})
 }

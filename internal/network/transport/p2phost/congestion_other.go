@@ -2,5 +2,11 @@
 
 package p2phost
 
-// SetLossBased does nothing, because the other systems use loss-based algorithms.
-func (s *Socket) SetLossBased(bool) {}
+// PrepareForWAN does nothing, because only Linux lets a socket select BBR.
+func (*Socket) PrepareForWAN() {}
+
+// ResetRateEstimate does nothing, because the system's congestion control keeps no rate.
+func (*Socket) ResetRateEstimate() {}
+
+// SetMaxRate does nothing, because only Linux lets a socket bound its pacing.
+func (*Socket) SetMaxRate(int64) {}

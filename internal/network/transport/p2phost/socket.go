@@ -34,9 +34,6 @@ type Socket struct {
 	session  *yamux.Session
 	adopted  chan network.Conn // Receives the connection once the swarm has it.
 
-	// defaultAlgorithm is the system's congestion control, once SetLossBased has read it.
-	defaultAlgorithm string //nolint:unused // Only Linux has it.
-
 	admissionTimer *time.Timer
 	endHandshake   func() // Idempotent. Removes the connection from the pendingTable.
 	// chargeBytes reports the memory that an inbound connection can hold. The reader clears it after the admission.

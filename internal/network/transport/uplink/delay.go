@@ -14,31 +14,35 @@ type Ack struct {
 	BlockCount int64
 	// Clock is the receiver's monotonic time at the report, and HoldTime the time since the last block arrived.
 	Clock, HoldTime time.Duration
-	// SourceCount is the number of links outside the LAN on which the receiver gets blocks of this class.
-	SourceCount int
+	Downlink        DownlinkStatus
 	// The sender adds TCP's smoothed round trip and the number of segments that it has lost so far. Both are 0 if unknown.
 	KernelRoundTrip time.Duration
 	LossCount       int64
 }
 
+// driftingMinimum is the least of one-way delays that include the offset of two clocks. It rises as fast as they can drift.
+type driftingMinimum struct{ value, updateClock time.Duration }
+
+// measureExcess takes a delay at the local time clock, and returns by how much it exceeds the minimum.
+func (m *driftingMinimum) measureExcess(delay, clock time.Duration) time.Duration {
+	m.value, m.updateClock = min(m.value+(clock-m.updateClock)/clockDriftDivisor, delay), clock
+	return delay - m.value
+}
+
 // delayEstimator derives the queue delay in the direction of the blocks. It is the excess of a round trip over the
 // shortest one, less the same excess of the acknowledgment's own one-way delay, in which the offset of the clocks cancels.
 type delayEstimator struct {
-	minRoundTrip time.Duration
-	// minReturnDelay includes the offset of the clocks. It rises as fast as they can drift.
-	minReturnDelay time.Duration
-	updateClock    time.Duration
+	minRoundTrip   time.Duration
+	minReturnDelay driftingMinimum
 }
 
 func newDelayEstimator(roundTrip time.Duration) delayEstimator {
-	return delayEstimator{minRoundTrip: roundTrip, minReturnDelay: math.MaxInt64 / 2}
+	return delayEstimator{minRoundTrip: roundTrip, minReturnDelay: driftingMinimum{value: math.MaxInt64 / 2}}
 }
 
 // measureQueueDelay takes an acknowledgment that arrived at the local time clock, elapsed after its last block left.
 func (e *delayEstimator) measureQueueDelay(ack Ack, clock, elapsed time.Duration) time.Duration {
-	roundTrip, returnDelay := max(elapsed-ack.HoldTime, time.Microsecond), clock-ack.Clock
+	roundTrip := max(elapsed-ack.HoldTime, time.Microsecond)
 	e.minRoundTrip = min(e.minRoundTrip, roundTrip)
-	e.minReturnDelay = min(e.minReturnDelay+(clock-e.updateClock)/clockDriftDivisor, returnDelay)
-	e.updateClock = clock
-	return max(roundTrip-e.minRoundTrip-(returnDelay-e.minReturnDelay), 0)
+	return max(roundTrip-e.minRoundTrip-e.minReturnDelay.measureExcess(clock-ack.Clock, clock), 0)
 }

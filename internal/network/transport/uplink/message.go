@@ -20,7 +20,8 @@ const (
 // ranks like a new one that is smaller by this much.
 const ageingRate = 512 << 10
 
-const lateEditAge = 300 * time.Millisecond
+// MaxSlack bounds the magnitude of Progress.Slack.
+const MaxSlack = 5 * time.Minute
 
 // Priority ranks a message: by Class, and then by the least Size, with ageing. Messages of one link with equal
 // priorities are sent in order.
@@ -114,8 +115,19 @@ type Block struct {
 	Data []byte
 	// IsLast is set on the BlockData that completes its message.
 	IsLast bool
-	// RemainingSize is, for ClassEdit, the number of bytes of the transfer that follow.
+	Progress
+}
+
+// Progress is what the receiver learns from a block, besides its data.
+type Progress struct {
+	// Size is the length of the data.
+	Size int
+	// SendClock is the sender's monotonic time at the release.
+	SendClock time.Duration
+	// UplinkDelay is that of the queue on the sender's uplink, or 0 if the sender cannot tell it from other queues.
+	UplinkDelay time.Duration
+	// For ClassEdit, RemainingSize is the number of bytes of the transfer that follow. Slack is the time from the release
+	// to the transfer's deadline, so the edit with the least Slack ranks first.
 	RemainingSize int
-	// IsLate is set for ClassEdit if the transfer has waited for over lateEditAge.
-	IsLate bool
+	Slack         time.Duration
 }

@@ -9,9 +9,9 @@ import (
 
 // addSharedLinks returns count links with a round trip of 40 ms, from one uplink to fast receivers.
 func (s *simulation) addSharedLinks(megabits float64, count int) (links []*simulatedLink) {
-	scheduler, uplink := NewScheduler(noLimiter{}), newBottleneck(megabits)
+	from := s.addSender(newBottleneck(megabits))
 	for range count {
-		links = append(links, s.addLink(scheduler, uplink, newBottleneck(1000), 40*millisecond))
+		links = append(links, s.addLink(from, s.addReceiver(newBottleneck(1000)), 40*millisecond))
 	}
 	return links
 }

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
@@ -17,18 +16,23 @@ const (
 	minBlockSize, minEditBlockSize = 2800, 16<<10 - 64
 	maxSharedBlockSize             = 128 << 10
 	blocksPerWindow                = 12
+	// It may be larger, which saves packets, as long as it passes the slower end of its path in blockDuration.
+	blockDuration, minBlocksPerWindow = 3 * time.Millisecond, 2
 	// localBlockSize is the size of the blocks on a link that does not share the uplink.
 	localBlockSize = 992 << 10
 
-	// Paced blocks are spaced at pacingGain times the window's rate. pacingCredit makes up for timers that fire late.
-	pacingGain   = 1.25
-	pacingCredit = 8 * time.Millisecond
-	// Paced edits may have pacedEditAllowance windows in flight, so that a busy receiver's late acknowledgments do not slow them.
-	pacedEditAllowance = 2.5
+	// Bulk blocks are spaced at bulkPacingGain times the window's rate.
+	bulkPacingGain = 1.15
 	// A link whose oldest block is older than two round trips plus stallDelay does not count against the uplink's windows.
 	stallDelay = 150 * time.Millisecond
 	// The minimum of a window, and the rest size for bulk data, are divided among more than maxUnscaledSourceCount senders.
 	maxUnscaledSourceCount = 3
+	// A link counts as lossy for lossyDuration after TCP has lost a segment.
+	lossyDuration = 15 * time.Second
+	// On such a link, up to maxTailProbeCount probes follow the last edit or control message, at least minTailProbeDelay apart.
+	maxTailProbeCount, minTailProbeDelay = 12, 10 * time.Millisecond
+	// statusLifetime is how long a receiver's report of other traffic applies.
+	statusLifetime = 10 * time.Second
 	// peakHalfLife is the decay of Status.PeakRoundTrip.
 	peakHalfLife = 30 * time.Second
 )
@@ -40,26 +44,18 @@ func GetPartialCost(size int) int { return max(size, minPartialCost) }
 type Path struct {
 	// IsShared is set if the link leaves the LAN, and IsLimited if the user's rate limit applies to it.
 	IsShared, IsLimited bool
-	// The announced rates of this device and of the receiver are in bytes per second, or 0.
-	UploadRate, DownloadRate int64
-	// The next two are set if this device or the receiver announces a router with a short buffer.
-	IsUplinkBufferShort, IsDownlinkBufferShort bool
+	// Household, unless 0, is equal for the receivers that share a downlink.
+	Household uint64
 	// RoundTrip is the shortest one that the link has measured.
 	RoundTrip time.Duration
 	// MaxInFlight, unless 0, is a bound that the receiver has set.
 	MaxInFlight int64
 }
 
-func (p Path) getRate() int64 {
-	return min(cmp.Or(p.UploadRate, defaultRate), cmp.Or(p.DownloadRate, defaultRate))
-}
-
 // sentBlock is a released block that is not acknowledged yet.
 type sentBlock struct {
 	size     int
 	sendTime time.Time
-	// isInEditBurst is set if this device's edits filled the uplink at sendTime.
-	isInEditBurst bool
 	// acked, unless nil, is closed by the acknowledgment.
 	acked chan struct{}
 }
@@ -67,7 +63,13 @@ type sentBlock struct {
 // link is what the two queues of a link share.
 type link struct {
 	edits, bulk *Queue
-	losses      lossDetector
+	// pauses has those that the receiver has sent, and downlink its last status, which arrived at downlinkTime.
+	pauses       pauseClock
+	downlink     DownlinkStatus
+	downlinkTime time.Time
+	jitter       jitterEstimator
+	// prepaidSize is for the uplink's pauseDebt.
+	prepaidSize int
 }
 
 // Queue is the scheduler's state of one class of one link. It is safe for concurrent use.
@@ -97,12 +99,20 @@ type Queue struct {
 	ackedCount   int64
 	inFlight     int
 	window       window
-	nextSendTime time.Time
-	pauseEnd     time.Time
+	burstStart   time.Time
+	burstSize    int
+	pacer        pacer
 	lastSendTime time.Time
-	lossCount    int64
-	sourceCount  int
-	delays       delayEstimator
+	// tailTime is that of the last block or control message, and tailProbeCount counts the probes since the last data.
+	tailTime       time.Time
+	tailProbeCount int
+	// hasControlTail is set while no block has followed a control message.
+	hasControlTail bool
+	// lossCount is TCP's total of lost segments, which last rose at lossTime.
+	lossCount   int64
+	lossTime    time.Time
+	sourceCount int
+	delays      delayEstimator
 	// networkDelay is the part of queueDelay that TCP sees too: not the send buffer, a retransmission or a busy process.
 	queueDelay, networkDelay time.Duration
 	sampleTime               time.Time
@@ -122,35 +132,20 @@ func (q *Queue) SetPath(path Path) {
 func (q *Queue) setPathLocked(path Path) {
 	hasMoved := path.IsShared != q.path.IsShared || q.window.size == 0
 	q.path, q.delays.minRoundTrip = path, min(q.delays.minRoundTrip, path.RoundTrip)
-	if settings := q.chooseSettings(time.Now()); hasMoved {
+	if settings := q.chooseSettings(); hasMoved {
 		q.window = newWindow(settings)
 	} else {
-		q.window.applySettings(settings)
+		q.window.windowSettings = settings
 	}
 }
 
-// isBufferShort reports whether an edit can overflow the buffer at the slower end of the path.
-func (q *Queue) isBufferShort(now time.Time) bool {
-	path := q.path
-	isAnnounced := (path.IsUplinkBufferShort && path.UploadRate < FastRate) || (path.IsDownlinkBufferShort && path.DownloadRate < FastRate)
-	isMeasured := path.getRate() < FastRate && q.link.losses.isBufferShort(now)
-	// Random losses are no reason to slow edits. Bulk data keeps its low target, at which the two kinds of loss differ.
-	return (isAnnounced || isMeasured) && (q.class == ClassBulk || !q.link.losses.isLossRandom())
-}
-
-func (q *Queue) chooseSettings(now time.Time) windowSettings {
+func (q *Queue) chooseSettings() windowSettings {
 	if !q.path.IsShared {
 		return localSettings
 	}
 	settings := linkSettings[q.class]
-	if q.isBufferShort(now) {
-		settings = adaptToShortBuffer(settings, q.class)
-	}
 	if q.class == ClassEdit { // Its minimum is a rate.
 		settings.minSize = min(settings.minSize/min(q.getWeight(), 1), settings.restSize)
-		if settings.isPaced {
-			settings.restSize = max(float64(q.path.getRate())*(q.delays.minRoundTrip+referenceQueueDelay/2).Seconds(), settings.minSize)
-		}
 	}
 	if q.sourceCount > maxUnscaledSourceCount { // The floors of all senders add up on the receiver's downlink.
 		share := float64(maxUnscaledSourceCount) / float64(q.sourceCount)
@@ -169,11 +164,12 @@ func (q *Queue) Start() {
 	q.scheduler.dispatchLocked(time.Now())
 }
 
-// Pause releases no data for duration.
-func (q *Queue) Pause(duration time.Duration) {
-	q.scheduler.mutex.Lock()
-	defer q.scheduler.mutex.Unlock()
-	q.pauseEnd = getLaterTime(q.pauseEnd, time.Now().Add(duration))
+// AddPause takes a pause from the receiver, which applies to both queues of the link.
+func (q *Queue) AddPause(pause Pause) {
+	s, now := q.scheduler, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.link.pauses.addPause(pause, now, now.Sub(s.epoch))
 }
 
 // Enqueue takes a message of the queue's class whose Data, Priority and OnDone are set. It returns false if the queue is closed.
@@ -229,7 +225,7 @@ func (q *Queue) Close() (dropped []*Message) {
 	for len(q.messages) > 0 {
 		dropped = append(dropped, heap.Pop(&q.messages).(*Message))
 	}
-	q.isClosed, q.released, q.partial, q.sent = true, nil, nil, nil
+	q.isClosed, q.hasControlTail, q.released, q.partial, q.sent = true, false, nil, nil, nil
 	q.inFlight, q.queuedBytes = 0, 0
 	s.queues = slices.DeleteFunc(s.queues, func(other *Queue) bool { return other == q })
 	s.dispatchLocked(time.Now())
@@ -260,6 +256,18 @@ func (q *Queue) sendProbeLocked(minInterval time.Duration, now time.Time) bool {
 	return isDue
 }
 
+// RecordControlMessage tells a queue of ClassEdit that a control message has been written to its connection.
+func (q *Queue) RecordControlMessage() {
+	s, now := q.scheduler, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if q.isLossy(now) && !q.isClosed {
+		q.tailTime, q.tailProbeCount, q.hasControlTail = now, 0, true
+		s.activateLocked(q)
+		s.scheduleWakeLocked(q.getTailProbeTime(now), now)
+	}
+}
+
 // HandleAck takes the receiver's report.
 func (q *Queue) HandleAck(ack Ack) error {
 	s, now := q.scheduler, time.Now()
@@ -274,10 +282,14 @@ func (q *Queue) HandleAck(ack Ack) error {
 	}
 	acked := q.sent[:count]
 	last := acked[count-1]
-	q.sourceCount, q.sampleTime = ack.SourceCount, now
+	q.sourceCount, q.sampleTime = ack.Downlink.SourceCount, now
+	q.link.downlink, q.link.downlinkTime = ack.Downlink, now
+	q.window.windowSettings = q.chooseSettings()
 	q.queueDelay = q.delays.measureQueueDelay(ack, now.Sub(s.epoch), now.Sub(last.sendTime))
-	q.networkDelay = q.queueDelay
-	if ack.KernelRoundTrip > 0 {
+	if q.networkDelay = q.queueDelay; ack.LossCount > q.lossCount {
+		q.lossCount, q.lossTime = ack.LossCount, now
+	}
+	if ack.KernelRoundTrip > 0 && q.isLossy(now) {
 		q.networkDelay = min(q.queueDelay, max(ack.KernelRoundTrip-q.delays.minRoundTrip, 0))
 	}
 	if roundTrip := now.Sub(acked[0].sendTime); roundTrip >= q.getPeakRoundTrip(now) {
@@ -290,8 +302,12 @@ func (q *Queue) HandleAck(ack Ack) error {
 		}
 	}
 	if q.path.IsShared {
-		s.recordLossesLocked(q, ack.LossCount-q.lossCount, now)
-		q.lossCount = ack.LossCount
+		s.updateUplinkDelayLocked(now)
+	}
+	if q.path.IsShared && ackedBytes > 0 {
+		for _, block := range acked {
+			s.household.recordBlock(block.size, block.sendTime, last.sendTime.Add(q.queueDelay), s.getUplinkDelay(now), now)
+		}
 	}
 	s.adjustWindowsLocked(q, last, ackedBytes, now)
 	q.inFlight -= ackedBytes
@@ -309,13 +325,14 @@ type Status struct {
 	QueuedBytes int
 	// IsUnacknowledged is set while a released block has no acknowledgment.
 	IsUnacknowledged bool
-	// HasOverflowed is set if the link has recently lost packets in a way that suggests a short buffer.
-	HasOverflowed bool
-	// NeedsLossBasedControl is set if the link's connection should slow down after a loss. BBR keeps overflowing a short
-	// buffer, until it takes the losses for a policer's and stays slow.
-	NeedsLossBasedControl bool
-	// PauseEnd is when the last pause ends or ended.
+	// PauseEnd is when the receiver's last pause of bulk data ends or ended.
 	PauseEnd time.Time
+	// HasYielded is set once a delay has shrunk the window.
+	HasYielded bool
+	// IsLossy is set if the connection has recently lost a segment.
+	IsLossy bool
+	// PathCapacity is the rate of the slower end in bytes per second, or 0 unless traffic has filled one.
+	PathCapacity int64
 	// PeakRoundTrip is the longest recent time from a block's release to its acknowledgment.
 	PeakRoundTrip time.Duration
 }
@@ -326,9 +343,9 @@ func (q *Queue) GetStatus() Status {
 	defer q.scheduler.mutex.Unlock()
 	now := time.Now()
 	return Status{
-		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PauseEnd: q.scheduler.getPauseEnd(q),
-		HasOverflowed: q.link.losses.isBufferShort(now) && q.link.losses.overflowCount > q.link.losses.randomCount, PeakRoundTrip: q.getPeakRoundTrip(now),
-		NeedsLossBasedControl: q.path.IsShared && q.isBufferShort(now) && q.delays.minRoundTrip < maxLossBasedRoundTrip,
+		QueuedBytes: q.queuedBytes, IsUnacknowledged: len(q.sent) > 0, PauseEnd: q.link.pauses.bulkEnd, IsLossy: q.isLossy(now),
+		HasYielded:   !q.window.decreaseTime.IsZero(),
+		PathCapacity: q.getPathCapacity(), PeakRoundTrip: q.getPeakRoundTrip(now),
 	}
 }
 
@@ -385,11 +402,7 @@ func (q *Queue) hasRoom(message *Message, now time.Time) bool {
 	if q.path.MaxInFlight > 0 && q.countInFlight() >= float64(q.path.MaxInFlight) {
 		return false
 	}
-	load := q.countInFlight() * getLoadFactor(message)
-	if q.class == ClassEdit && q.window.isPaced {
-		load /= pacedEditAllowance
-	}
-	return q.window.hasRoom(load, now)
+	return q.window.hasRoom(q.countInFlight()*getLoadFactor(message), now)
 }
 
 // getStallTime returns when the link stops counting against the uplink's windows. It must have an unacknowledged block.
@@ -405,14 +418,14 @@ func (q *Queue) getWeight() float64 {
 	return float64(referenceRoundTrip+referenceQueueDelay) / float64(q.delays.minRoundTrip+referenceQueueDelay)
 }
 
-// releaseData releases up to maxSize bytes of message, and returns how many.
-func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
+// releaseData releases up to maxSize bytes of message, and describes that block.
+func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) Progress {
 	rest := message.Data[message.sentSize:]
 	size := min(len(rest), maxSize)
-	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest)}
+	block := Block{Kind: BlockData, Message: message, Data: rest[:size], IsLast: size == len(rest), Progress: Progress{Size: size}}
 	if q.class == ClassEdit {
 		block.RemainingSize = max(q.countRemaining(message.Priority, size), len(rest)-size)
-		block.IsLate = now.Sub(message.Priority.Start) > lateEditAge
+		block.Slack = min(max(message.deadline-now.Sub(q.scheduler.epoch), -MaxSlack), MaxSlack)
 	}
 	if message.isPadding() {
 		block.Kind = BlockPadding
@@ -430,12 +443,69 @@ func (q *Queue) releaseData(message *Message, maxSize int, now time.Time) int {
 	if q.queuedBytes -= size; q.progress != nil && q.hasCapacityLocked() {
 		q.signalProgressLocked()
 	}
-	if q.window.isPaced && !message.isPadding() {
-		interval := float64(q.delays.minRoundTrip+referenceQueueDelay/2) * float64(size) / (pacingGain * q.window.size)
-		q.nextSendTime = getLaterTime(q.nextSendTime, now.Add(-pacingCredit)).Add(time.Duration(interval))
+	if q.path.IsShared && !message.isPadding() {
+		q.paceBlock(size, now)
 	}
 	q.releaseLocked(block, now)
+	return block.Progress
+}
+
+func (q *Queue) paceBlock(size int, now time.Time) {
+	if q.class == ClassEdit {
+		q.pacer.addEditBlock(q.weighEditBlock(size, now), float64(q.link.downlink.getCapacity()), q.getRecentDelay(now), q.delays.minRoundTrip, now)
+		return
+	}
+	roundTrip := q.delays.minRoundTrip + referenceQueueDelay/2
+	q.pacer.addBlock(getTransferTime(size, bulkPacingGain*q.window.size/roundTrip.Seconds()), now)
+}
+
+// weighEditBlock returns the size for which the pacer is charged.
+func (q *Queue) weighEditBlock(size int, now time.Time) int {
+	if now.Sub(getLaterTime(q.pacer.nextTime, q.link.pauses.editEnd)) > burstGap {
+		q.burstStart, q.burstSize = now, 0
+	}
+	q.burstSize += size
+	isOverlapping := now.Sub(q.burstStart) < q.link.downlink.PauseDelay && now.Sub(q.link.downlinkTime) < statusLifetime
+	if q.burstSize > unscheduledSize && isOverlapping {
+		return size * overlapDivisor
+	}
 	return size
+}
+
+func (q *Queue) sharesDownlinkWith(other *Queue) bool {
+	return q.link == other.link || (q.path.Household != 0 && q.path.Household == other.path.Household)
+}
+
+func (q *Queue) isLossy(now time.Time) bool { return now.Sub(q.lossTime) < lossyDuration }
+
+func (q *Queue) getPathCapacity() int64 {
+	upload, download := int64(q.scheduler.household.meter.getCapacity()), q.link.downlink.getCapacity()
+	if upload == 0 || download == 0 {
+		return max(upload, download)
+	}
+	return min(upload, download)
+}
+
+// getPathRate returns the measured or else the announced rate of the slower end, or 0 if one is unknown.
+func (q *Queue) getPathRate() float64 {
+	return min(q.scheduler.household.meter.getRate(), float64(q.link.downlink.Rate))
+}
+
+// getTailProbeTime returns when a probe should follow the unacknowledged edits, or the zero time. TCP finds a lost
+// segment once a later one is acknowledged, and otherwise only by a timeout.
+func (q *Queue) getTailProbeTime(now time.Time) time.Time {
+	if q.class != ClassEdit || !q.isLossy(now) || (len(q.sent) == 0 && !q.hasControlTail) || q.tailProbeCount >= maxTailProbeCount {
+		return time.Time{}
+	}
+	return q.tailTime.Add(max(minTailProbeDelay, q.delays.minRoundTrip/4) << min(q.tailProbeCount, 2))
+}
+
+// getRecentDelay returns networkDelay without the link's jitter, or 0 if that is out of date.
+func (q *Queue) getRecentDelay(now time.Time) time.Duration {
+	if now.Sub(q.sampleTime) >= sampleLifetime {
+		return 0
+	}
+	return max(q.networkDelay-q.link.jitter.allowance, 0)
 }
 
 // countRemaining counts size more bytes of the transfer with priority, and returns how many it has left.
@@ -462,11 +532,14 @@ func (q *Queue) removeLocked(message *Message) {
 
 func (q *Queue) releaseLocked(block Block, now time.Time) {
 	s := q.scheduler
+	block.SendClock, block.UplinkDelay = now.Sub(s.epoch), s.getUplinkDelay(now)
 	sent := sentBlock{size: len(block.Data), sendTime: now}
 	if block.IsLast {
 		sent.acked = block.Message.PaddingAcked
 	}
-	sent.isInEditBurst = now.Before(s.editBurstEnd)
+	if q.tailTime, q.hasControlTail = now, false; sent.size > 0 {
+		q.tailProbeCount = 0
+	}
 	q.inFlight += sent.size
 	q.sent, q.released, q.lastSendTime = append(q.sent, sent), append(q.released, block), now
 	s.activateLocked(q)

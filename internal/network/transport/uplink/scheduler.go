@@ -22,13 +22,10 @@ const (
 	// another link is probed in each probeInterval.
 	sampleLifetime = 150 * time.Millisecond
 	probeInterval  = 100 * time.Millisecond
-	// editBurstDuration is how long the delay is attributed to this device's edits after they have filled the uplink.
-	editBurstDuration = 50 * time.Millisecond
 )
 
-// hostDelayAllowances has, for each class, the delay outside the network that does not shrink a link's window. A small
-// edit cannot overtake what waits in the send buffer of its connection, but bulk data has another.
-var hostDelayAllowances = [ClassCount]time.Duration{ClassEdit: 60 * time.Millisecond, ClassBulk: 300 * time.Millisecond}
+// maxRecoveryDelay is the wait for retransmissions that does not shrink the window of a lossy link.
+const maxRecoveryDelay = 300 * time.Millisecond
 
 // Limiter is the user's upload limit.
 type Limiter interface {
@@ -51,20 +48,24 @@ type Scheduler struct {
 	active       []*Queue
 	lastSequence uint64
 	windows      [ClassCount]window
-	// deliveredBytes counts the acknowledged bytes of the shared links since takeTime.
-	deliveredBytes int64
-	takeTime       time.Time
-	losses         lossDetector
+	household    householdLink
+	// leastDelay is that of the links at delayTime. isDelayOfUplink is set if they lead to several households.
+	leastDelay      time.Duration
+	delayTime       time.Time
+	isDelayOfUplink bool
+	editPacer       pacer
+	// pauses has those for the edits that leave the household.
+	pauses pauseClock
 	// resumeTime is when limiter allows the next block, and wakeTime when timer fires.
-	resumeTime, wakeTime       time.Time
-	editBurstEnd, bulkPauseEnd time.Time
-	probeTime                  time.Time
-	probeIndex                 int
+	resumeTime, wakeTime time.Time
+	probeTime            time.Time
+	probeIndex           int
 }
 
-// NewScheduler returns a scheduler without links. It has a timer only while a message waits.
-func NewScheduler(limiter Limiter) *Scheduler {
-	s := &Scheduler{limiter: limiter, epoch: time.Now()}
+// NewScheduler returns a scheduler without links. It has a timer only while a message waits. notifyLAN passes a
+// report to HandleReport on the other devices of the LAN, and must not block.
+func NewScheduler(limiter Limiter, notifyLAN func(Report)) *Scheduler {
+	s := &Scheduler{limiter: limiter, household: householdLink{notifyLAN: notifyLAN}, epoch: time.Now()}
 	s.windows[ClassEdit], s.windows[ClassBulk] = newWindow(uplinkSettings[ClassEdit]), newWindow(uplinkSettings[ClassBulk])
 	s.timer = time.AfterFunc(time.Hour, func() {
 		s.mutex.Lock()
@@ -92,36 +93,50 @@ func (s *Scheduler) AddLink(path Path, startEditWriter, startBulkWriter func()) 
 	return edits, bulk
 }
 
-// TakeRate returns the rate of the shared links since its last call, in bytes per second, and whether the uplink had a
-// queue in that time. Without one, the rate is only a lower bound of the uplink's.
-func (s *Scheduler) TakeRate() (rate int64, isSaturated bool) {
+// GetMeasuredRate returns a lower bound of the uplink's rate in bytes per second, and when the uplink last had a queue.
+func (s *Scheduler) GetMeasuredRate() (rate int64, queueTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	rate = int64(float64(s.deliveredBytes) / max(time.Since(s.takeTime), time.Second).Seconds())
-	isSaturated = s.windows[ClassBulk].decreaseTime.After(s.takeTime)
-	s.deliveredBytes, s.takeTime = 0, time.Now()
-	return rate, isSaturated
+	return int64(s.household.meter.getMeasuredRate()), s.windows[ClassBulk].decreaseTime
 }
 
-// HasOverflowed reports whether the uplink has recently lost packets while it had a queue.
-func (s *Scheduler) HasOverflowed() bool {
+// SetAnnouncedRate takes the upload rate of the device's profile, in bytes per second.
+func (s *Scheduler) SetAnnouncedRate(rate int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.losses.isBufferShort(time.Now())
+	s.household.meter.announcedRate = float64(rate)
 }
 
-// PauseBulk releases no bulk data on the shared links for duration.
-func (s *Scheduler) PauseBulk(duration time.Duration) {
+// HandleReport takes the report of another device on the LAN.
+func (s *Scheduler) HandleReport(report Report) {
+	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.bulkPauseEnd = getLaterTime(s.bulkPauseEnd, time.Now().Add(duration))
-}
-
-func (s *Scheduler) getPauseEnd(q *Queue) time.Time {
-	if q.class == ClassBulk && q.path.IsShared {
-		return getLaterTime(q.pauseEnd, s.bulkPauseEnd)
+	s.household.recordReport(report, now)
+	if report.Pause.Duration > 0 {
+		s.pauses.addPause(report.Pause, now, now.Sub(s.epoch))
 	}
-	return q.pauseEnd
+}
+
+// getResumeTime returns when the pauses and the pacing of the uplink let q send message.
+func (s *Scheduler) getResumeTime(q *Queue, message *Message) time.Time {
+	if !q.path.IsShared {
+		return time.Time{}
+	}
+	pauseEnd := getLaterTime(q.link.pauses.getEnd(message), s.pauses.getEnd(message))
+	if q.class == ClassEdit {
+		return getLaterTime(pauseEnd, s.editPacer.nextTime)
+	}
+	return pauseEnd
+}
+
+// chargeEditLocked takes a block that q has released on the uplink.
+func (s *Scheduler) chargeEditLocked(q *Queue, progress Progress, now time.Time) {
+	capacity := s.household.meter.getCapacity()
+	s.editPacer.addEditBlock(progress.Size, capacity, s.getUplinkDelay(now), q.delays.minRoundTrip, now)
+	if pause := s.household.chargeEdit(progress, &q.link.prepaidSize, now); pause.Duration > 0 {
+		s.pauses.addPause(Pause{Duration: pause.Duration, Slack: MaxSlack}, now, now.Sub(s.epoch))
+	}
 }
 
 func (s *Scheduler) activateLocked(q *Queue) {
@@ -140,9 +155,10 @@ func getLoadFactor(message *Message) float64 {
 // dispatchLocked releases every block that the windows admit, in the order of priority.
 func (s *Scheduler) dispatchLocked(now time.Time) {
 	s.active = slices.DeleteFunc(s.active, func(q *Queue) bool {
-		q.isActive = len(q.messages) > 0 || len(q.sent) > 0 || now.Sub(q.sampleTime) < sampleLifetime
+		q.isActive = len(q.messages) > 0 || len(q.sent) > 0 || q.hasControlTail || now.Sub(q.sampleTime) < sampleLifetime
 		return !q.isActive
 	})
+	defer s.sendTailProbesLocked(now)
 	load, stallTime := s.measureLoadLocked(now)
 	for isUplinkFull := false; ; {
 		q, message := s.selectQueueLocked(isUplinkFull, now)
@@ -155,7 +171,8 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 			s.scheduleWakeLocked(stallTime, now)
 			continue
 		}
-		size := q.releaseData(message, s.chooseBlockSizeLocked(q, message), now)
+		progress := q.releaseData(message, s.chooseBlockSizeLocked(q, message), now)
+		size := progress.Size
 		if q.path.IsLimited {
 			s.resumeTime = now.Add(s.limiter.ReserveBytes(size))
 		}
@@ -164,13 +181,21 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		}
 		if load[ClassBulk] += float64(size) * q.getWeight(); class == ClassEdit {
 			load[ClassEdit] += float64(size) * q.getWeight()
+			s.chargeEditLocked(q, progress, now)
 		}
 		if stallTime.IsZero() {
 			stallTime = q.getStallTime()
 		}
-		if load[ClassEdit] > max(s.windows[ClassBulk].size, smallEditSize) {
-			s.editBurstEnd = now.Add(editBurstDuration)
+	}
+}
+
+func (s *Scheduler) sendTailProbesLocked(now time.Time) {
+	for _, q := range s.active {
+		if probeTime := q.getTailProbeTime(now); !probeTime.IsZero() && !now.Before(probeTime) {
+			q.tailProbeCount++
+			q.releaseLocked(Block{Kind: BlockProbe}, now)
 		}
+		s.scheduleWakeLocked(q.getTailProbeTime(now), now)
 	}
 }
 
@@ -196,14 +221,16 @@ func (s *Scheduler) selectQueueLocked(isUplinkFull bool, now time.Time) (selecte
 		message := q.selectMessage()
 		switch {
 		case message == nil || (isUplinkFull && q.path.IsShared) || (first != nil && first.precedes(message)):
-		case now.Before(s.getPauseEnd(q)):
-			s.scheduleWakeLocked(s.getPauseEnd(q), now)
+		case now.Before(s.getResumeTime(q, message)):
+			s.scheduleWakeLocked(s.getResumeTime(q, message), now)
 		case !q.hasRoom(message, now):
 		case q.path.IsLimited && now.Before(s.resumeTime):
 			s.scheduleWakeLocked(s.resumeTime, now)
-		case now.Before(q.nextSendTime):
-			q.window.markLimited(now)
-			s.scheduleWakeLocked(q.nextSendTime, now)
+		case now.Before(q.pacer.nextTime):
+			if q.class == ClassBulk { // Its pace follows from its window.
+				q.window.markLimited(now)
+			}
+			s.scheduleWakeLocked(q.pacer.nextTime, now)
 		default:
 			selected, first = q, message
 		}
@@ -215,7 +242,8 @@ func (s *Scheduler) chooseBlockSizeLocked(q *Queue, message *Message) int {
 	size, class := localBlockSize, q.class
 	if q.path.IsShared && !message.isPadding() {
 		windowSize := min(q.window.size, s.windows[class].size/q.getWeight())
-		size = min(max(int(windowSize/blocksPerWindow), minBlockSize), maxSharedBlockSize)
+		pathSize := min(q.getPathRate()*blockDuration.Seconds(), windowSize/minBlocksPerWindow)
+		size = min(max(int(windowSize/blocksPerWindow), int(pathSize), minBlockSize), maxSharedBlockSize)
 		if class == ClassEdit {
 			size = max(size/2, minEditBlockSize)
 		}
@@ -239,58 +267,47 @@ func (s *Scheduler) scheduleWakeLocked(wakeTime, now time.Time) {
 // adjustWindowsLocked gives the acknowledgment of q's blocks up to last to its own window and the uplink's.
 func (s *Scheduler) adjustWindowsLocked(q *Queue, last sentBlock, ackedBytes int, now time.Time) {
 	sample := delaySample{
-		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-hostDelayAllowances[q.class]), baseRoundTrip: q.delays.minRoundTrip,
+		now: now, sendTime: last.sendTime, queueDelay: max(q.networkDelay, q.queueDelay-maxRecoveryDelay), baseRoundTrip: q.delays.minRoundTrip,
 		ackedSize: float64(ackedBytes), shareCount: 1,
 		canDecrease: float64(q.inFlight) > max(q.window.minSize, float64(q.link.bulk.inFlight)/2),
 	}
-	// Bulk data has paused during a burst of this device's edits, so the delay says nothing about its windows.
-	isBulkSample := q.class == ClassBulk && !last.isInEditBurst
-	if q.class == ClassBulk {
-		sample.shareCount, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), isBulkSample
-		sample.pathRate = float64(q.path.getRate())
+	if q.class == ClassBulk && q.path.IsShared {
+		sample.shareCount, sample.pathRate, sample.canDecrease = max(q.sourceCount, s.countBulkLinksLocked(), 1), q.getPathRate(), true
+		sample.isPaused = q.link.pauses.bulkEnd.After(last.sendTime)
+		s.measureJitterLocked(q, sample)
+		// While the uplink's window is the limit, its queue must not shrink this one, or the first transfer could not use all of it.
+		if uplink := &s.windows[ClassBulk]; uplink.limitTime.After(last.sendTime) {
+			sample.queueDelay -= min(s.getUplinkDelay(now), uplink.getTarget(sample))
+		}
 	}
-	if q.link.losses.isLossRandom() { // Blocks wait for retransmissions, however few are in flight.
-		sample.queueDelay = max(q.networkDelay, q.queueDelay-hostDelayAllowances[ClassBulk])
-	}
+	sample.queueDelay, sample.baseRoundTrip = max(sample.queueDelay-q.link.jitter.allowance, 0), sample.baseRoundTrip+q.link.jitter.allowance
 	q.window.addSample(sample, q.countInFlight())
 	if !q.path.IsShared {
 		return
 	}
-	s.deliveredBytes += int64(ackedBytes)
 	load, _ := s.measureLoadLocked(now)
-	delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now)
-	sample.queueDelay, sample.shareCount, sample.pathRate, sample.ackedSize = delay, 1, 0, sample.ackedSize*q.getWeight()
-	sample.canDecrease = isOfSeveralLinks && isBulkSample
+	delay, isOfUplink := s.leastDelay, s.isDelayOfUplink
+	sample.queueDelay, sample.shareCount, sample.pathRate, sample.ackedSize = delay, 1, s.household.meter.getRate(), sample.ackedSize*q.getWeight()
+	sample.canDecrease = isOfUplink && q.class == ClassBulk
 	s.windows[ClassBulk].addSample(sample, load[ClassBulk])
 	if q.class == ClassEdit {
-		sample.canDecrease = isOfSeveralLinks && load[ClassEdit] > max(s.windows[ClassEdit].minSize, load[ClassBulk]/2)
+		sample.canDecrease = isOfUplink && load[ClassEdit] > max(s.windows[ClassEdit].minSize, load[ClassBulk]/2)
 		s.windows[ClassEdit].addSample(sample, load[ClassEdit])
 	}
 	if load[ClassBulk] > 0 && delay > s.windows[ClassBulk].targetDelay/2 {
-		s.probeOtherLinkLocked(now)
+		s.probeOtherLinkLocked(q, now)
 	}
 }
 
-// recordLossesLocked takes the segments that q's connection has lost since its last acknowledgment.
-func (s *Scheduler) recordLossesLocked(q *Queue, lossCount int64, now time.Time) {
-	if lossCount > 0 {
-		q.link.losses.classifyLosses(q.networkDelay)
-	}
-	isOverflow := q.link.losses.addLosses(lossCount, now)
-	if delay, isOfSeveralLinks := s.measureUplinkDelayLocked(now); isOfSeveralLinks && delay > maxRandomLossDelay {
-		s.losses.addLosses(lossCount, now)
-	}
-	for _, queue := range [...]*Queue{q.link.edits, q.link.bulk} {
-		class := queue.class
-		queue.window.applySettings(queue.chooseSettings(now))
-		s.windows[class].windowSettings = uplinkSettings[class]
-		if q.path.UploadRate < FastRate && (q.path.IsUplinkBufferShort || s.losses.isBufferShort(now)) {
-			s.windows[class].windowSettings = adaptToShortBuffer(uplinkSettings[class], class)
-		}
-	}
-	if isOverflow && q.class == ClassEdit && q.window.isPaced {
-		q.window.decreaseForLoss(float64(q.inFlight), q.delays.minRoundTrip, now)
-	}
+func (s *Scheduler) measureJitterLocked(q *Queue, sample delaySample) {
+	meter := &s.household.meter
+	sample.queueDelay -= min(s.getUplinkDelay(sample.now), s.windows[ClassBulk].getTarget(sample))
+	isLimited := getLaterTime(q.window.limitTime, s.windows[ClassBulk].limitTime).After(sample.sendTime.Add(-sample.baseRoundTrip))
+	startsTrial := q.link.jitter.addSample(jitterSample{
+		delaySample: sample, target: q.window.getTarget(sample), uplinkRate: meter.getRecentRate(sample.now),
+		isWindowLimited: isLimited && !q.link.downlink.IsFull && !meter.isFull(sample.now),
+	})
+	q.window.isRested = q.window.isRested || startsTrial
 }
 
 func (s *Scheduler) countBulkLinksLocked() (count int) {
@@ -302,31 +319,38 @@ func (s *Scheduler) countBulkLinksLocked() (count int) {
 	return count
 }
 
-// measureUplinkDelayLocked returns the least recent delay, and whether several links have one. The delay of a
-// single link may arise anywhere on its path.
-func (s *Scheduler) measureUplinkDelayLocked(now time.Time) (delay time.Duration, isOfSeveralLinks bool) {
+// updateUplinkDelayLocked finds the least recent delay. That of a single receiver may arise anywhere on its path.
+func (s *Scheduler) updateUplinkDelayLocked(now time.Time) {
 	var first *Queue
+	s.delayTime, s.isDelayOfUplink = now, false
 	for _, q := range s.active {
 		if !q.path.IsShared || now.Sub(q.sampleTime) >= sampleLifetime {
 			continue
 		}
 		if first == nil {
-			first, delay = q, q.networkDelay
+			first, s.leastDelay = q, q.getRecentDelay(now)
 		}
-		delay, isOfSeveralLinks = min(delay, q.networkDelay), isOfSeveralLinks || q.link != first.link
+		s.leastDelay, s.isDelayOfUplink = min(s.leastDelay, q.getRecentDelay(now)), s.isDelayOfUplink || !q.sharesDownlinkWith(first)
 	}
-	return delay, isOfSeveralLinks
+}
+
+// getUplinkDelay returns the delay of the uplink's queue, or 0 if that is unknown.
+func (s *Scheduler) getUplinkDelay(now time.Time) time.Duration {
+	if !s.isDelayOfUplink || now.Sub(s.delayTime) >= sampleLifetime {
+		return 0
+	}
+	return s.leastDelay
 }
 
 // probeOtherLinkLocked probes the idle links in turn, which tells a queue on the uplink from those of the receivers.
-func (s *Scheduler) probeOtherLinkLocked(now time.Time) {
+func (s *Scheduler) probeOtherLinkLocked(sampled *Queue, now time.Time) {
 	if now.Sub(s.probeTime) < probeInterval {
 		return
 	}
 	s.probeTime = now
 	for range s.queues {
 		s.probeIndex = (s.probeIndex + 1) % len(s.queues)
-		if q := s.queues[s.probeIndex]; q.path.IsShared && q.sendProbeLocked(probeInterval/2, now) {
+		if q := s.queues[s.probeIndex]; q.path.IsShared && !q.sharesDownlinkWith(sampled) && q.sendProbeLocked(probeInterval/2, now) {
 			return
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// blockOverhead is the size of the headers of a block, its yamux frame and its TLS record.
+const blockOverhead = 22 + 12 + 22
+
 // testData backs all simulated messages.
 var testData = make([]byte, 16<<20)
 
@@ -24,6 +27,9 @@ type bottleneck struct {
 	idleTime       time.Time
 	// maxDelay, unless 0, is the size of the buffer. A block beyond it counts as lost, but still passes.
 	maxDelay time.Duration
+	// schedulers and downlinks are those of the devices on the LAN behind it.
+	schedulers []*Scheduler
+	downlinks  []*Downlink
 }
 
 func newBottleneck(megabits float64) *bottleneck {
@@ -36,9 +42,15 @@ func (b *bottleneck) addBytes(byteCount int) time.Duration {
 	return time.Until(b.idleTime)
 }
 
-// simulation runs schedulers on paths without loss or TCP, in a synctest bubble. mutex orders its events.
+// simulation runs schedulers on paths without loss or TCP, in a synctest bubble. Its events run in one goroutine
+// and in a fixed order, so equal cases give equal results.
 type simulation struct {
-	mutex                           sync.Mutex
+	// events is sorted by descending time. wake is signaled when a scheduler's timer has added to its sender's callbacks.
+	events        []event
+	senders       []*sender
+	wake          chan struct{}
+	callbackMutex sync.Mutex
+
 	random, jitterRandom            *rand.Rand
 	measureTime, endTime            time.Time
 	bulkBytes, editBytes, lostBytes int
@@ -46,56 +58,136 @@ type simulation struct {
 	latencies, documentLatencies, queueDelays []time.Duration
 }
 
+type event struct {
+	dueTime time.Time
+	run     func()
+}
+
 type simulatedLink struct {
 	simulation       *simulation
 	queues           [ClassCount]*Queue
 	uplink, downlink *bottleneck
 	delay, jitter    time.Duration
-	sourceCount      int
+	source           *Source
 	lossCount        int64
 	// stallEnd is when the receiver next reads.
 	stallEnd time.Time
 	isCut    bool
 	// pending holds the blocks on the path, which arrive in order.
-	pending                  []pendingBlock
-	blockCounts, ackedCounts [ClassCount]int64
-	lastArrival              time.Time
-	messageCount             int
+	pending      []pendingBlock
+	blockCounts  [ClassCount]int64
+	lastArrival  time.Time
+	messageCount int
 }
 
 type pendingBlock struct {
 	Block
-	class    Class
-	sendTime time.Time
+	class Class
 }
 
 func runSimulation(t *testing.T, warmUp, duration time.Duration, start func(*simulation)) (s *simulation) {
 	synctest.Test(t, func(*testing.T) {
 		s = &simulation{random: rand.New(rand.NewPCG(1, 2)), measureTime: time.Now().Add(warmUp), endTime: time.Now().Add(warmUp + duration)}
 		s.jitterRandom = rand.New(rand.NewPCG(3, 4))
-		s.runAfter(0, func() { start(s) })
-		time.Sleep(warmUp + duration + time.Second)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+		s.wake = make(chan struct{}, 1)
+		start(s)
+		s.runCallbacks()
+		s.runAfter(warmUp+duration-1, func() {})
+		s.runEvents()
 	})
 	return s
 }
 
-func (s *simulation) runAfter(delay time.Duration, event func()) {
-	if time.Now().Add(delay).Before(s.endTime) {
-		// The race detector fails on timers of a bubble that are due at once.
-		time.AfterFunc(max(delay, 1), func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			event()
-		})
+func (s *simulation) runEvents() {
+	for len(s.events) > 0 {
+		next := s.events[len(s.events)-1]
+		if delay := time.Until(next.dueTime); delay > 0 {
+			select {
+			case <-s.wake:
+			case <-time.After(delay):
+			}
+			synctest.Wait() // Several timers may be due at this instant.
+		} else {
+			s.events = s.events[:len(s.events)-1]
+			next.run()
+		}
+		s.runCallbacks()
 	}
 }
 
-func (s *simulation) addLink(scheduler *Scheduler, uplink, downlink *bottleneck, roundTrip time.Duration) *simulatedLink {
-	l := &simulatedLink{simulation: s, uplink: uplink, downlink: downlink, delay: roundTrip / 2, sourceCount: 1}
-	createStarter := func(class Class) func() { return func() { s.runAfter(0, func() { l.writeBlocks(class) }) } }
-	l.queues[ClassEdit], l.queues[ClassBulk] = scheduler.AddLink(Path{IsShared: true, RoundTrip: roundTrip}, createStarter(ClassEdit), createStarter(ClassBulk))
+func (s *simulation) runCallbacks() {
+	s.callbackMutex.Lock()
+	defer s.callbackMutex.Unlock()
+	for _, from := range s.senders {
+		for _, callback := range from.callbacks {
+			callback()
+		}
+		from.callbacks = nil
+	}
+}
+
+func (s *simulation) runAfter(delay time.Duration, run func()) {
+	if dueTime := time.Now().Add(max(delay, 0)); dueTime.Before(s.endTime) {
+		index, _ := slices.BinarySearchFunc(s.events, dueTime, func(queued event, target time.Time) int { return target.Compare(queued.dueTime) })
+		s.events = slices.Insert(s.events, index, event{dueTime, run})
+	}
+}
+
+// deferCallback has runEvents call callback, which must not call the scheduler. The scheduler's timer may call it.
+func (s *simulation) deferCallback(from *sender, callback func()) {
+	s.callbackMutex.Lock()
+	defer s.callbackMutex.Unlock()
+	from.callbacks = append(from.callbacks, callback)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// sender is a device behind an uplink, and receiver one behind a downlink.
+type (
+	sender struct {
+		*Scheduler
+		uplink    *bottleneck
+		callbacks []func()
+	}
+	receiver struct {
+		*Downlink
+		downlink *bottleneck
+	}
+)
+
+// notifyOthers passes report to each of devices except that at ownIndex, across a LAN.
+func notifyOthers[Device interface{ HandleReport(Report) }](s *simulation, devices []Device, ownIndex int, report Report) {
+	for index, device := range devices {
+		if index != ownIndex {
+			s.runAfter(time.Millisecond, func() { device.HandleReport(report) })
+		}
+	}
+}
+
+func (s *simulation) addSender(uplink *bottleneck) *sender {
+	added, index := &sender{uplink: uplink}, len(uplink.schedulers)
+	added.Scheduler = NewScheduler(noLimiter{}, func(report Report) {
+		s.deferCallback(added, func() { notifyOthers(s, uplink.schedulers, index, report) })
+	})
+	uplink.schedulers, s.senders = append(uplink.schedulers, added.Scheduler), append(s.senders, added)
+	return added
+}
+
+func (s *simulation) addReceiver(downlink *bottleneck) *receiver {
+	index := len(downlink.downlinks)
+	downlink.downlinks = append(downlink.downlinks, NewDownlink(func(report Report) { notifyOthers(s, downlink.downlinks, index, report) }))
+	return &receiver{downlink.downlinks[index], downlink}
+}
+
+func (s *simulation) addLink(from *sender, to *receiver, roundTrip time.Duration) *simulatedLink {
+	l := &simulatedLink{simulation: s, uplink: from.uplink, downlink: to.downlink, delay: roundTrip / 2}
+	l.source = to.NewSource(roundTrip, func(pause Pause) { s.runAfter(l.delay, func() { l.queues[ClassBulk].AddPause(pause) }) })
+	createStarter := func(class Class) func() {
+		return func() { s.deferCallback(from, func() { s.runAfter(0, func() { l.writeBlocks(class) }) }) }
+	}
+	l.queues[ClassEdit], l.queues[ClassBulk] = from.AddLink(Path{IsShared: true, RoundTrip: roundTrip}, createStarter(ClassEdit), createStarter(ClassBulk))
 	l.queues[ClassBulk].Start()
 	return l
 }
@@ -110,9 +202,9 @@ func (l *simulatedLink) writeBlocks(class Class) {
 			if l.isCut {
 				continue
 			}
-			size, sendTime := len(block.Data)+100, time.Now()
-			l.pending = append(l.pending, pendingBlock{block, class, sendTime})
-			delay := l.passBottleneck(l.uplink, size) + l.delay + time.Duration(s.jitterRandom.Int64N(int64(l.jitter)+1))
+			size, sendTime := len(block.Data)+blockOverhead, time.Now()
+			l.pending = append(l.pending, pendingBlock{block, class})
+			delay := l.passBottleneck(l.uplink, size) + l.delay + l.drawJitter(size)
 			l.lastArrival = getLaterTime(l.lastArrival.Add(1), sendTime.Add(delay))
 			s.runAfter(time.Until(l.lastArrival), func() {
 				s.runAfter(l.passBottleneck(l.downlink, size), func() {
@@ -121,6 +213,14 @@ func (l *simulatedLink) writeBlocks(class Class) {
 			})
 		}
 	}
+}
+
+// drawJitter returns the longest of the random delays of the packets of size bytes.
+func (l *simulatedLink) drawJitter(size int) (jitter time.Duration) {
+	for range size/1500 + 1 {
+		jitter = max(jitter, time.Duration(l.simulation.jitterRandom.Int64N(int64(l.jitter)+1)))
+	}
+	return jitter
 }
 
 func (l *simulatedLink) passBottleneck(target *bottleneck, size int) time.Duration {
@@ -134,34 +234,26 @@ func (l *simulatedLink) passBottleneck(target *bottleneck, size int) time.Durati
 }
 
 func (l *simulatedLink) receiveBlock() {
-	s, block, class, sendTime := l.simulation, l.pending[0].Block, l.pending[0].class, l.pending[0].sendTime
+	s, block, class := l.simulation, l.pending[0].Block, l.pending[0].class
 	l.pending, l.blockCounts[class] = l.pending[1:], l.blockCounts[class]+1
 	if block.IsLast {
 		l.messageCount++
 	}
 	if block.Kind == BlockData && time.Now().After(s.measureTime) {
-		s.recordBlock(block, time.Since(sendTime)-l.delay)
+		s.recordBlock(block)
 	}
-	sourceCount := l.sourceCount
-	if class == ClassEdit {
-		sourceCount = 1
-	}
-	ack := Ack{BlockCount: l.blockCounts[class], Clock: time.Until(s.endTime) * -1, SourceCount: sourceCount, LossCount: l.lossCount}
+	ack := Ack{BlockCount: l.blockCounts[class], Clock: -time.Until(s.endTime), Downlink: l.source.HandleBlock(class, block.Progress), LossCount: l.lossCount}
 	s.runAfter(l.delay, func() {
-		if ack.BlockCount < l.ackedCounts[class] { // Timers of one instant fire in any order.
-			return
-		}
-		l.ackedCounts[class] = ack.BlockCount
 		if err := l.queues[class].HandleAck(ack); err != nil {
 			panic(err)
 		}
 	})
 }
 
-func (s *simulation) recordBlock(block Block, queueDelay time.Duration) {
+func (s *simulation) recordBlock(block Block) {
 	priority := block.Message.Priority
 	if priority.Class == ClassBulk {
-		s.bulkBytes, s.queueDelays = s.bulkBytes+len(block.Data), append(s.queueDelays, queueDelay)
+		s.bulkBytes += len(block.Data)
 		return
 	}
 	if s.editBytes += len(block.Data); block.IsLast && priority.Size > 300_000 {
@@ -216,15 +308,26 @@ func (l *simulatedLink) stallRandomly(maxStall time.Duration) {
 	})
 }
 
-// keepQueueFull is another program that tops a queue up to queueDelay until endTime.
-func (s *simulation) keepQueueFull(target *bottleneck, queueDelay time.Duration, endTime time.Time) {
-	if time.Now().After(endTime) {
-		return
+// sampleQueueDelay records the queue delay of target during the measurement.
+func (s *simulation) sampleQueueDelay(target *bottleneck) {
+	if time.Now().After(s.measureTime) {
+		s.queueDelays = append(s.queueDelays, max(time.Until(target.idleTime), 0))
 	}
-	if missing := queueDelay - target.addBytes(0); missing > 0 {
-		target.addBytes(int(missing.Seconds() * target.bytesPerSecond))
+	s.runAfter(7*time.Millisecond, func() { s.sampleQueueDelay(target) })
+}
+
+// runCompetitor is another program that keeps the bytes in flight that give target queueDelay, until endTime.
+func (s *simulation) runCompetitor(target *bottleneck, queueDelay time.Duration, endTime time.Time) {
+	const roundTrip, segmentSize = 40 * time.Millisecond, 15_000
+	var sendSegment func()
+	sendSegment = func() {
+		if time.Now().Before(endTime) {
+			s.runAfter(target.addBytes(segmentSize)+roundTrip, sendSegment)
+		}
 	}
-	s.runAfter(5*time.Millisecond, func() { s.keepQueueFull(target, queueDelay, endTime) })
+	for range int((queueDelay + roundTrip).Seconds() * target.bytesPerSecond / segmentSize) {
+		sendSegment()
+	}
 }
 
 func computeQuantile(values []time.Duration, fraction float64) time.Duration {

@@ -10,37 +10,40 @@ const (
 	// ratio doubles in every growthRoundCount further ones, up to 1.
 	quietRoundCount, growthRoundCount = 4, 2
 	minGrowthRatio                    = 0.125
+	// maxIncrementRatio bounds the additive increase, which would be a long queue on a slow path.
+	maxIncrementRatio = 0.2
 	// maxOvershoot bounds the queue that one round trip of growth can add, once a window has found its limit.
 	maxOvershoot     = 80 * time.Millisecond
 	minDecreaseRatio = 0.5
 	// minQueueDuration is how long every sample must exceed the target. Stalls of a process or a radio are shorter.
 	minQueueDuration = 20 * time.Millisecond
-	// Below starvedShare of its part of the path's rate, a window's target rises by up to maxStarvedDelay. Otherwise jitter,
-	// or a window with a slightly higher target, would drive it to its minimum.
-	starvedShare, maxStarvedDelay = 0.15, 20 * time.Millisecond
-	// lossDecreaseRatio applies to the bytes in flight when they have overflowed a router's buffer.
-	lossDecreaseRatio = 0.75
+	// A target also has the round trip divided by nearRoundTripDivisor, and up to maxBlockDelay for the time of a block.
+	nearRoundTripDivisor, maxBlockDelay = 20, 30 * time.Millisecond
+	// After a rest, the first sample without a queue takes a window to restartShare of its part of the path's rate.
+	restartShare = 0.7
+	// The queue of an edit leaves a paused window pausedShare of that part, so that it fills the link soon afterwards.
+	pausedShare = 0.2
 
 	// A delay that stays above the target for foreignQueueDuration while a window is at its minimum is another program's
 	// queue. The window then admits competingRate, in bytes per second, until the delay falls or the wall clock reaches
 	// a multiple of competingPeriod. At that time all devices of the link yield together, to see whose queue it is.
 	foreignQueueDuration, competingPeriod = 3 * time.Second, 20 * time.Second
-	longForeignDelay, minCompetingShare   = 300 * time.Millisecond, 0.4
-	competingRate, maxCompetingSize       = 256 << 10, 256 << 10
+	minForeignDelay                       = maxJitter * 4 / 5
+	competingRate, maxCompetingSize       = 400 << 10, 384 << 10
 )
 
 // windowSettings are the constants of one use of a window.
 type windowSettings struct {
-	// The target of the queue delay is targetDelay plus the round trip divided by roundTripDivisor.
+	// The target of the queue delay is about targetDelay, but at least the round trip divided by roundTripDivisor.
 	targetDelay      time.Duration
 	roundTripDivisor time.Duration
 	minSize, maxSize float64
 	// increment is the additive increase in each round trip, which the windows of one bottleneck divide.
 	increment float64
 	// An unused window returns to restSize, by a factor of two in each halfLife.
-	restSize            float64
-	halfLife            time.Duration
-	canCompete, isPaced bool
+	restSize   float64
+	halfLife   time.Duration
+	canCompete bool
 }
 
 // delaySample is what one acknowledgment says about a path.
@@ -56,6 +59,13 @@ type delaySample struct {
 	pathRate float64
 	// canDecrease is unset if the delay may have a cause that this window does not control.
 	canDecrease bool
+	// isPaused is set if the window has paused for an edit since sendTime.
+	isPaused bool
+}
+
+// getFairSize returns the size at which a window has its part of the path's rate, or 0 if that is unknown.
+func (s delaySample) getFairSize(target time.Duration) float64 {
+	return s.pathRate * (s.baseRoundTrip + target).Seconds() / float64(s.shareCount)
 }
 
 // window bounds the bytes in flight, by additive increase and multiplicative decrease on the queue delay.
@@ -63,6 +73,8 @@ type delaySample struct {
 type window struct {
 	windowSettings
 	size float64
+	// isRested is set until the first sample of a new or long unused window.
+	isRested bool
 
 	// limitTime is when the window last held a block back, and restTime when size last moved towards restSize.
 	limitTime, restTime time.Time
@@ -72,20 +84,13 @@ type window struct {
 	// Every sample since excessStart has been at least minExcessDelay, which exceeds the target.
 	excessStart    time.Time
 	minExcessDelay time.Duration
-	// yieldTime is when the window began to yield to the present queue. It competes until competeEnd.
+	// yieldTime is when the window began to yield to the present queue, which had yieldDelay. It competes until competeEnd.
 	yieldTime, competeEnd time.Time
+	yieldDelay            time.Duration
 }
 
 func newWindow(settings windowSettings) window {
-	return window{windowSettings: settings, size: settings.restSize}
-}
-
-// applySettings keeps the size, unless pacing starts or ends, since only a paced window stands for a rate.
-func (w *window) applySettings(settings windowSettings) {
-	if settings.isPaced != w.isPaced {
-		w.size = settings.restSize
-	}
-	w.windowSettings = settings
+	return window{windowSettings: settings, size: settings.restSize, isRested: true}
 }
 
 // hasRoom reports whether another block may start, and records that the window is the limit if not.
@@ -111,13 +116,13 @@ func (w *window) applyRest(now time.Time) {
 	}
 	factor := math.Exp2(min(float64(elapsed/w.halfLife), 32))
 	w.size, w.restTime = min(max(w.restSize, w.size/factor), w.size*factor), now
+	w.isRested = true
 }
 
 func (w *window) getTarget(sample delaySample) time.Duration {
-	target := w.targetDelay + sample.baseRoundTrip/w.roundTripDivisor
-	if sample.pathRate > 0 {
-		share := w.size / (sample.baseRoundTrip + target).Seconds() * float64(sample.shareCount) / sample.pathRate
-		target += time.Duration(float64(maxStarvedDelay) * max(1-share/starvedShare, 0))
+	target := max(w.targetDelay+sample.baseRoundTrip/nearRoundTripDivisor, sample.baseRoundTrip/w.roundTripDivisor)
+	if sample.pathRate > 0 { // On a slow path, the delay of one block behind another is no sign of a standing queue.
+		target += min(getTransferTime(minBlockSize, sample.pathRate), maxBlockDelay)
 	}
 	return target
 }
@@ -127,6 +132,11 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 	target := w.getTarget(sample)
 	if sample.queueDelay > target/2 && sample.canDecrease {
 		w.queueTime = sample.now
+	}
+	if w.isRested && w.canCompete && sample.ackedSize > 0 {
+		if w.isRested = false; sample.queueDelay <= target {
+			w.size = min(max(w.size, restartShare*sample.getFairSize(target)), w.maxSize)
+		}
 	}
 	switch {
 	case sample.queueDelay <= target:
@@ -139,32 +149,19 @@ func (w *window) addSample(sample delaySample, inFlight float64) {
 	}
 }
 
-// decreaseForLoss shrinks the window at most once in a round trip.
-func (w *window) decreaseForLoss(inFlight float64, roundTrip time.Duration, now time.Time) {
-	if now.Sub(w.decreaseTime) > roundTrip+w.targetDelay {
-		w.size = max(min(w.size, inFlight)*lossDecreaseRatio, w.minSize)
-		w.decreaseTime, w.restTime, w.queueTime = now, now, now
-	}
-}
-
 // compete takes a sample above the target, and reports whether the window keeps a share beside another program.
 func (w *window) compete(sample delaySample) bool {
-	if w.yieldTime.IsZero() {
-		w.yieldTime = sample.now
-	}
 	if !w.competeEnd.IsZero() && sample.now.After(w.competeEnd) {
-		w.size, w.yieldTime, w.competeEnd = w.minSize, sample.now, time.Time{}
+		w.size, w.yieldTime, w.competeEnd = w.minSize, time.Time{}, time.Time{}
 	}
-	roundTrip := sample.baseRoundTrip + sample.queueDelay
-	// A short queue may also be that of the household's own edits, which the full rate would slow.
-	rate := competingRate * min(max(float64(sample.queueDelay)/float64(longForeignDelay), minCompetingShare), 1)
-	size := min(rate*roundTrip.Seconds(), maxCompetingSize) / float64(sample.shareCount)
-	if w.competeEnd.IsZero() && sample.now.Sub(w.yieldTime) > foreignQueueDuration && w.size < size/2 {
+	if w.competeEnd.IsZero() && (w.yieldTime.IsZero() || sample.queueDelay < w.yieldDelay/2) { // A queue that shrinks is this window's.
+		w.yieldTime, w.yieldDelay = sample.now, sample.queueDelay
+	}
+	size := min(competingRate*(sample.baseRoundTrip+sample.queueDelay).Seconds(), maxCompetingSize) / float64(sample.shareCount)
+	if w.competeEnd.IsZero() && sample.now.Sub(w.yieldTime) > foreignQueueDuration && w.size < size/4 && sample.queueDelay > minForeignDelay {
+		w.size = max(size, w.minSize)
 		// Truncate discards the monotonic clock, which the result needs to be immune to a step of the wall clock.
 		w.competeEnd = sample.now.Add(competingPeriod - sample.now.Sub(sample.now.Truncate(competingPeriod)))
-	}
-	if !w.competeEnd.IsZero() {
-		w.size = max(size, w.minSize)
 	}
 	return !w.competeEnd.IsZero()
 }
@@ -173,7 +170,7 @@ func (w *window) increase(sample delaySample, target time.Duration) {
 	if w.limitTime.Before(sample.sendTime) {
 		return
 	}
-	increment := w.increment / float64(sample.shareCount)
+	increment := min(w.increment/float64(sample.shareCount), w.size*maxIncrementRatio)
 	roundTrip := sample.baseRoundTrip + w.targetDelay/2
 	// This much more in all windows of the bottleneck fills half of the distance to the target.
 	increment += w.size * float64(target-sample.queueDelay) / float64(2*roundTrip)
@@ -198,6 +195,10 @@ func (w *window) decrease(sample delaySample, target time.Duration, inFlight flo
 	}
 	remaining := sample.baseRoundTrip + target/2
 	ratio := max(float64(remaining)/float64(sample.baseRoundTrip+w.minExcessDelay), minDecreaseRatio)
-	w.size = max(min(w.size, 2*inFlight)*ratio, w.minSize)
+	minSize := w.minSize
+	if sample.isPaused {
+		minSize = max(minSize, min(w.size, pausedShare*sample.getFairSize(target)))
+	}
+	w.size = max(min(w.size, 2*inFlight)*ratio, minSize)
 	w.decreaseTime, w.restTime, w.excessStart = sample.now, sample.now, time.Time{}
 }

@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/base/codec"
+	"github.com/permanode-mesh/pmesh/internal/network/transport/uplink"
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+func TestReportIsAcceptedOnceOnAnyLink(t *testing.T) {
+	flood := reportFlood{instance: 100}
+	flood.startFlood(directionUp, uplink.Report{Size: 1})
+	testutil.RequireIdentical(t, "echo of the own report", false, flood.forwardReport(101, nil, nil))
+	testutil.RequireIdentical(t, "first copy", true, flood.forwardReport(7, nil, nil))
+	testutil.RequireIdentical(t, "second copy", false, flood.forwardReport(7, nil, nil))
+}
+
+func TestReportAndBlockHeaderSurviveEncoding(t *testing.T) {
+	const millisecond = time.Millisecond
+	report := uplink.Report{Pause: uplink.Pause{Duration: 30 * millisecond, Slack: -time.Second}, Size: 70_000, Age: 90 * millisecond, QueueDelay: 4 * millisecond}
+	testutil.RequireIdentical(t, "report", report, readReport(codec.NewDecoder(appendReport(nil, report))))
+	progress := uplink.Progress{Size: 3, SendClock: 1000 * time.Hour, UplinkDelay: 9 * millisecond, RemainingSize: 5 << 10, Slack: -20 * millisecond}
+	block := uplink.Block{Kind: uplink.BlockData, Message: &uplink.Message{ID: 8, Data: make([]byte, 10)}, Data: make([]byte, 3), Progress: progress}
+	expected := blockHeader{kind: uplink.BlockData, id: 8, messageSize: 10, Progress: progress}
+	testutil.RequireIdentical(t, "header", expected, decodeBlockHeader((*[blockHeaderSize]byte)(appendBlockHeader(nil, block))))
+}
+
+func TestReceivedEditPausesTheBulkDataOfAnotherSource(t *testing.T) {
+	t.Parallel()
+	_, receiver, editLink := connectOutsideLAN(t)
+	source := startPeer(t, 3)
+	cutDirectPaths(t, source, receiver)
+	source.learnAddress(t, receiver)
+	relay := receiver.links.findLink(editLink.Relay(), (*Link).isOpen)
+	testutil.RequireNoError(t, source.gossip.mergeRecords(nil, receiver.book.EncodeRecords(relay.remote)))
+	relayLink, err := source.Connect(t.Context(), relay.remote)
+	testutil.RequireNoError(t, err)
+	relayLink.SetNeeded(true)
+	bulkLink := source.connectTo(t, receiver)
+	// Another device on the LAN has filled the downlink for a second.
+	receiver.downlink.HandleReport(uplink.Report{Size: 1, Age: time.Second})
+	receiver.downlink.HandleReport(uplink.Report{Size: 1 << 20, Age: time.Second / 2, QueueDelay: time.Second})
+	waitUntil(t, "a pause", func() bool {
+		bulkLink.Send(ClassBulk, []byte{1})
+		receiver.receiveMessage(t)
+		editLink.SendContent(make([]byte, 200_000), Priority{Class: ClassEdit, Size: 200_000}, nil)
+		receiver.receiveMessage(t)
+		return !bulkLink.contentSenders[ClassBulk].queue.GetStatus().PauseEnd.IsZero()
+	})
+}

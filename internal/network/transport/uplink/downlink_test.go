@@ -1,0 +1,80 @@
+package uplink
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/permanode-mesh/pmesh/internal/tools/testutil"
+)
+
+const testRate = 2_000_000
+
+// recordingSource sums the pauses that a Source is sent.
+type recordingSource struct {
+	*Source
+	pauseSum time.Duration
+}
+
+func addRecordingSource(downlink *Downlink) *recordingSource {
+	source := &recordingSource{}
+	source.Source = downlink.NewSource(40*millisecond, func(pause Pause) { source.pauseSum += pause.Duration })
+	return source
+}
+
+// receiveBlocks takes size bytes at testRate, all of which were sent at once.
+func (s *recordingSource) receiveBlocks(class Class, size int, slack time.Duration) (status DownlinkStatus) {
+	const blockSize = 10_000
+	progress := Progress{Size: blockSize, SendClock: time.Since(s.downlink.epoch), Slack: slack}
+	for progress.RemainingSize = size - blockSize; progress.RemainingSize >= 0; progress.RemainingSize -= blockSize {
+		time.Sleep(getTransferTime(blockSize, testRate))
+		status = s.HandleBlock(class, progress)
+	}
+	return status
+}
+
+func TestEditPausesLowerRanksForItsOwnTimeOnTheDownlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lanPauseSum time.Duration
+		downlink := NewDownlink(func(report Report) { lanPauseSum += report.Pause.Duration })
+		bulk, document, smallerEdit, edit := addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink), addRecordingSource(downlink)
+		status := bulk.receiveBlocks(ClassBulk, 2_000_000, 0)
+		testutil.RequireIdentical(t, "status", DownlinkStatus{SourceCount: 1, Rate: testRate, IsSaturated: true, IsFull: true}, status)
+
+		document.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Minute})
+		smallerEdit.HandleBlock(ClassEdit, Progress{Size: 1, RemainingSize: 1, Slack: time.Second})
+		edit.receiveBlocks(ClassEdit, 400_000, 10*time.Second)
+		for name, sum := range map[string]time.Duration{"bulk data": bulk.pauseSum, "the document": document.pauseSum, "the LAN": lanPauseSum} {
+			if sum < 192*millisecond || sum > 202*millisecond {
+				t.Errorf("expected %s to pause for about 200 ms, actual %s", name, sum)
+			}
+		}
+		testutil.RequireIdentical(t, "pauses of the smaller edit and the edit itself", 0, smallerEdit.pauseSum+edit.pauseSum)
+	})
+}
+
+func TestQueueOfTheSendersUplinkDoesNotSaturateTheDownlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := addRecordingSource(NewDownlink(func(Report) {}))
+		for index := range time.Duration(200) {
+			time.Sleep(5 * millisecond)
+			status := source.HandleBlock(ClassBulk, Progress{Size: 10_000, UplinkDelay: index * 5 * millisecond})
+			testutil.RequireIdentical(t, "IsSaturated", false, status.IsSaturated)
+		}
+	})
+}
+
+func TestBlocksThatAStallHasBunchedDoNotRaiseTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		downlink := NewDownlink(func(Report) {})
+		source := addRecordingSource(downlink)
+		source.HandleBlock(ClassBulk, Progress{})
+		time.Sleep(time.Second)
+		for index := range time.Duration(200) {
+			source.HandleBlock(ClassBulk, Progress{Size: 10_000, SendClock: index * 5 * millisecond})
+		}
+		if rate := downlink.GetMeasuredRate(); rate > testRate || rate < testRate*98/100 {
+			t.Errorf("expected a rate just below %d, actual %d", testRate, rate)
+		}
+	})
+}
