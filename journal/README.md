@@ -167,6 +167,7 @@ Each file `bugs/bug-NAME.md` records one bug: who found it, how it showed, its c
 - [Limits of the clients that stay](client-limits.md)
 - [The last sweeps of folders and restores](folder-final-sweeps.md)
 - [The base of a save in a folder, and lock files](stale-saves.md)
+- [Warning of a device that replaces many files](mass-edits.md)
 - [Large incoming changes, and repeated reads of large files](folder-large-changes.md)
 - [Pinned files that seemed unreadable after a truncated pack](pinned-files-unreadable-during-reopening.md)
 - [Tests under Wine](tests-under-wine.md)

@@ -39,16 +39,41 @@ The later of two confirmed claims wins. If a device is killed after its own fsyn
 
 ## Measurements
 
-`TestAtMostOneDeviceWinsEachRace` on real processes on loopback, on a machine with a load average over 100. All devices request one lock at once, and in every fifth race one is killed within 10 ms.
+All runs used real processes on one machine, with a load average of 100 to 225.
+
+`TestAtMostOneDeviceWinsEachRace`: all devices request one lock at once, and in every fifth race one is killed within 10 ms. An earlier build gave 0 and 14 in 1,000 races too.
 
 | Devices | Races | Two were told | Nobody was told |
 | --- | --- | --- | --- |
-| 3 | 400 | 0 | 10 |
-| 8 | 400 | 0 | 4 |
-| 30 | 200 | 0 | 0 |
+| 3 | 350 | 0 | 5 |
+| 8 | 350 | 0 | 1 |
+| 30 | 300 | 0 | 0 |
 
 The races without a winner were not examined. A winner that is killed before it answers gives one.
 
+`TestHealedPartitionLeavesOneHolderAndEverySave`: a packet filter splits the devices, and all race for ten files at once. In all 120 races, each side had at most one
+confirmed holder. After the heal, all named one holder, `status` warned each loser, and every save was listed.
+
+| Devices | Partitions | Time until the last answer |
+| --- | --- | --- |
+| 3 | 5 | 11 to 13 s |
+| 8 | 5 | 36 to 40 s |
+| 30 | 2 | 49 to 50 s |
+
+The links across a new partition still look open, so a request waits 8 s for each such arbiter in turn.
+
+Two running Blender 3.4 processes saved one project in synced folders. Online and with one peer paused, both objects were listed, as a file and its conflict copy, and after a reload in one file.
+With a lock, the holder's earlier save stayed the file. With two unconfirmed locks, the later one won, and `status` named the loser.
+
+## The cluster checker
+
+The workload `locks` checks exclusion, the final holders and losers, and that every edit of an editor which never reloads ends in some file. In 2 of its first 39 seeds an edit was gone:
+
+- A save in place, a kill before its publication, and then a reload of that save. The reload set the access time, which then passed for a read of the replaced version, and nobody got a notice. An access time after the save now proves nothing.
+- Probably a save by rename between a restart and the folder's first scan, which is the documented case with a notice. The first checker excused such cases by their timing alone. It now also requires the notice.
+
+SEEDS
+
 ## Not done
 
-The history checker has no locks. No race ran across a partition on real processes, or with delays on the links. A device whose lock was forced sees that only in `log`.
+No race ran with delays on the links. A device whose lock was forced sees that only in `log`. A request could probe its arbiters in parallel, to shorten the wait after a partition.

@@ -14,7 +14,7 @@ Model testers noted these while reading or running the code. A lead is not a con
 ## Folders, bundles and tables
 
 - Folder simulation 301835, also on 8402b36: after a restore and the loss of its claim in all stores, a folder publishes another device's edit as its own, on the right base.
-- Next for [stale saves](stale-saves.md): bundles, a run on macOS and Windows, and such saves in the cluster's checker. folder/lockfile compares sizes and mtimes where it could ask `Manager.WaitUntilPublished`.
+- Next for [stale saves](stale-saves.md): bundles, and a run on macOS and Windows. folder/lockfile compares sizes and mtimes where it could ask `Manager.WaitUntilPublished`.
 - folder/unit keeps `INODE.skipped` after a user deletes a bundle. A new bundle with that inode keeps the list only if the project already has a bundle at its name. Not reproduced.
 - After a wipe, a file that was moved and edited survives a concurrent delete without a `lost_delete` report, and one that was moved away and back yields to the delete (both seen).
 - A save that leaves the name absent for 0.1 s after the rename to its backup was published as a move (seen once, on 03217dd).

@@ -109,6 +109,7 @@ func openOnce(options Options) (p *Peer, isIndexCorrupt bool, err error) {
 		Retention: p.fetchPlanner, ListAccomplices: p.catalog.ListAccomplices, RequestMergeResult: p.requestMergeResult, SyncWithHolders: p.syncWithHolders,
 	})
 	forwarding.Serve(p.getForwardingOptions(), p.namespace)
+	p.startMassEditDetector()
 	p.startRetention()
 	p.startPool(options.Release)
 	p.startMerger()

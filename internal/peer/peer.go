@@ -25,6 +25,7 @@ import (
 	"github.com/permanode-mesh/pmesh/internal/model/completeness"
 	"github.com/permanode-mesh/pmesh/internal/model/event"
 	"github.com/permanode-mesh/pmesh/internal/model/fold"
+	"github.com/permanode-mesh/pmesh/internal/model/massedit"
 	"github.com/permanode-mesh/pmesh/internal/model/merger"
 	"github.com/permanode-mesh/pmesh/internal/model/namespace"
 	"github.com/permanode-mesh/pmesh/internal/model/replica"
@@ -60,6 +61,7 @@ type Peer struct {
 	transport    *transport.Transport
 	replication  *replication.Engine
 	namespace    *namespace.Namespace
+	massEdits    *massedit.Detector
 	locking      *locking.Service
 	copies       *copies.Service
 	fetchPlanner *retention.FetchPlanner

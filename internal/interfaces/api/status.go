@@ -32,6 +32,7 @@ func (s *Server) getStatus(call *call) (apitype.Status, error) {
 	status.Purges = s.peer.Purges().ListUnfinishedPurges()
 	status.Revoked = s.peer.IsRevoked()
 	status.Warnings = append(s.listMembershipWarnings(), slices.Concat(s.listNetworkWarnings(), s.listCatchUpWarnings(), s.listAccessWarnings(), s.drive.ListWarnings(), s.listOutdatedWarnings())...)
+	status.Warnings = append(s.peer.ListMassEditWarnings(), status.Warnings...)
 	if warning := s.peer.ReadOnlyWarning(); warning != "" {
 		status.ReadOnly, status.DiskFull, status.Warnings = true, false, append(status.Warnings, warning)
 	}
