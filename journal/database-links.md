@@ -37,3 +37,4 @@ the migration while it is pending, and only then.
 - `get` of an offloaded directory gives the image. If the card's own manifest lists the two files, that copy no longer verifies, as one in a folder never did.
 - Between the two claims, which for a tar stream is until its end, other devices see the bare database. An edit of that becomes a conflict.
 - Past versions from before the upgrade are not linked, since the restore of an input is a new claim, to which no record applies.
+- The fold reads the merge records down to the precedence of a file's lowest head, and no longer its second lowest. Not measured; it matters for a document with an old conflict copy and very many merges.

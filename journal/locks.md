@@ -72,7 +72,7 @@ The workload `locks` checks exclusion, the final holders and losers, and that ev
 - A save in place, a kill before its publication, and then a reload of that save. The reload set the access time, which then passed for a read of the replaced version, and nobody got a notice. An access time after the save now proves nothing.
 - Probably a save by rename between a restart and the folder's first scan, which is the documented case with a notice. The first checker excused such cases by their timing alone. It now also requires the notice.
 
-SEEDS
+After the fix, seeds 25 to 60 passed with 12 peers and 20 s, among them the two. A build that ignores stale saves, and one that asks no arbiter, each fail on seed 1.
 
 ## Not done
 
