@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,9 +47,14 @@ func (f *fixture) waitUntilUnserved(host *apitest.Server) {
 // requestRecords returns what host sends to asker of its own log.
 func (f *fixture) requestRecords(asker, host *apitest.Server) []byte {
 	f.t.Helper()
+	return f.pullOwnLog(asker, host, 100)[1:]
+}
+
+func (f *fixture) pullOwnLog(asker, host *apitest.Server, maxSize byte) []byte {
+	f.t.Helper()
 	const requestRecords = 1
 	device := host.Node.DeviceID()
-	request := slices.Concat([]byte{requestRecords, 1}, f.project[:8], []byte{1}, device[:8], binary.AppendUvarint([]byte{0}, 0))
+	request := slices.Concat([]byte{requestRecords, maxSize, 1}, f.project[:8], []byte{1}, device[:8], []byte{0, 0})
 	response, err := asker.Node.Transport().Call(f.t.Context(), device, "pool/2", request)
 	testutil.RequireNoError(f.t, err)
 	return response

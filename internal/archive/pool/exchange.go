@@ -1,15 +1,13 @@
 package pool
 
 import (
-	"context"
-	"encoding/binary"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/permanode-mesh/pmesh/internal/base/codec"
 	"github.com/permanode-mesh/pmesh/internal/base/errcode"
 	"github.com/permanode-mesh/pmesh/internal/base/timing"
 	"github.com/permanode-mesh/pmesh/internal/base/workqueue"
@@ -204,18 +202,19 @@ func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected 
 	x.pullMutex.Lock()
 	starts := h.ledger.listEnds(selected.has)
 	postponed := h.removeRefusedLogs(device, starts)
-	request := starts.appendTo([]byte{requestSubscribe})
-	for key, takesRoutine := range selected {
-		request = codec.AppendBool(binary.BigEndian.AppendUint64(request, uint64(key)), takesRoutine)
-	}
-	_, err := h.pullRecordsWith(h.tasks.Context(), device, starts, request)
+	subscribed := selection{} // An empty one ends the subscription.
+	maps.Copy(subscribed, selected)
+	_, err := h.pullRecordsWith(h.tasks.Context(), device, starts, subscribed)
 	if err == nil && len(postponed) > 0 {
 		err = errcode.CatchingUp // The subscription is repeated.
 	}
 	x.pullMutex.Unlock()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if n.isPulling, n.pulled = false, selected; err != nil {
+	if !errors.Is(err, errLimited) {
+		n.pulled = selected
+	}
+	if n.isPulling = false; err != nil {
 		n.nextPullTime = time.Now().Add(retryDelay)
 		h.tasks.RunAfter(retryDelay, h.ledger.changed.Notify)
 	} else {
@@ -225,155 +224,4 @@ func (h *host) subscribeToNeighbor(device claim.DeviceID, n *neighbor, selected 
 		n.link = nil
 	}
 	h.ledger.changed.Notify()
-}
-
-// listSharedEnds is listEnds without the projects to which device has no access.
-func (h *host) listSharedEnds(device claim.DeviceID, accept func(projectKey) bool) positions {
-	ends := h.ledger.listEnds(accept)
-	h.removeRefusedLogs(device, ends)
-	return ends
-}
-
-// pullRecords fetches from device the rest of the logs in starts.
-func (h *host) pullRecords(ctx context.Context, device claim.DeviceID, starts positions) (hasAnswered bool, err error) {
-	return h.pullRecordsWith(ctx, device, starts, starts.appendTo([]byte{requestRecords}))
-}
-
-func (h *host) pullRecordsWith(ctx context.Context, device claim.DeviceID, starts positions, firstRequest []byte) (hasAnswered bool, err error) {
-	for request := firstRequest; ; request = starts.appendTo([]byte{requestRecords}) {
-		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
-		response, err := h.options.Transport.Call(callCtx, device, serviceName, request)
-		if cancel(); err != nil {
-			return hasAnswered, err
-		}
-		hasAnswered = true
-		hasProgress, err := h.applyRecords(device, codec.NewDecoder(response), nil)
-		previous := starts
-		starts = h.ledger.refreshEnds(previous)
-		hasDiscarded := false
-		for key, start := range starts {
-			hasDiscarded = hasDiscarded || start.compare(previous[key]) < 0
-		}
-		if err != nil || !hasProgress || (len(response) < maxPullSize && !hasDiscarded) {
-			return true, err
-		}
-	}
-}
-
-// applyRecords applies the records of a response or, if notified is not nil, of a notification, to whose ends it adds theirs.
-func (h *host) applyRecords(sender claim.DeviceID, decoder *codec.Decoder, notified positions) (hasProgress bool, err error) {
-	for decoder.Len() > 0 {
-		received := receivedRecord{silence: readAge(decoder), data: decoder.ReadBytes(), isPulled: notified == nil}
-		key, at := peekRecord(received.data)
-		if h.addKnown(sender, positions{key: at}); notified != nil && at.compare(notified[key]) > 0 {
-			notified[key] = at
-		}
-		isApplied, err := h.ledger.applyRecord(received)
-		if hasProgress = hasProgress || isApplied; err != nil {
-			h.options.Logger.Warn("refusing a holding record", "sender", sender, "error", err)
-			return hasProgress, err
-		}
-	}
-	return hasProgress, nil
-}
-
-// addKnown keeps the records up to ends from being sent back to sender.
-func (h *host) addKnown(sender claim.DeviceID, ends positions) {
-	x := h.exchange
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for key, end := range ends {
-		if _, isKnown := h.ledger.getLog(key); isKnown && x.neighbors[sender] != nil {
-			x.neighbors[sender].addKnown(positions{key: end})
-		}
-	}
-}
-
-// answerPull returns the records that follow starts.
-func (h *host) answerPull(remote claim.DeviceID, starts positions) (response []byte, err error) {
-	starts = maps.Clone(starts)
-	h.removeRefusedLogs(remote, starts)
-	for key, start := range starts {
-		if response, _, err = h.ledger.appendRecordsAfter(response, key, start, maxPullSize); err != nil {
-			return nil, err
-		}
-	}
-	return response, nil
-}
-
-// answerSubscription replaces the projects for which remote has selected this host.
-func (h *host) answerSubscription(remote claim.DeviceID, starts positions, subscribed selection) ([]byte, error) {
-	x := h.exchange
-	x.mutex.Lock()
-	n := x.ensureNeighborLocked(remote)
-	n.subscribed = subscribed
-	maps.Copy(n.known, starts) // They are lower than before if remote has lost records.
-	x.mutex.Unlock()
-	h.addOffers(remote, starts)
-	return h.answerPull(remote, starts)
-}
-
-func (h *host) handleNotification(remote claim.DeviceID, decoder *codec.Decoder) error {
-	ends := readPositions(decoder)
-	h.addKnown(remote, ends)
-	_, err := h.applyRecords(remote, decoder, ends)
-	h.addOffers(remote, ends)
-	return err
-}
-
-func (h *host) addOffers(remote claim.DeviceID, ends positions) {
-	lagging := h.ledger.listLagging(ends)
-	if len(lagging) == 0 {
-		return
-	}
-	x := h.exchange
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.offers[remote] == nil {
-		x.offers[remote] = positions{}
-	}
-	for key := range lagging {
-		if ends[key].compare(x.offers[remote][key]) > 0 {
-			x.offers[remote][key] = ends[key]
-		}
-	}
-	x.offered.Notify()
-}
-
-func (h *host) pullOffers(ctx context.Context) {
-	for x := h.exchange; waitForSignal(ctx, x.offered); {
-		x.mutex.Lock()
-		offers := x.offers
-		x.offers = map[claim.DeviceID]positions{}
-		x.mutex.Unlock()
-		for device, ends := range offers {
-			var err error
-			x.pullMutex.Lock()
-			starts := h.ledger.listLagging(ends)
-			postponed := h.removeRefusedLogs(device, starts)
-			if len(starts) > 0 {
-				_, err = h.pullRecords(ctx, device, starts)
-			}
-			if x.pullMutex.Unlock(); err != nil || len(postponed) > 0 {
-				h.tasks.RunAfter(retryDelay, func() { h.repeatOffers(device, ends) })
-			}
-		}
-	}
-}
-
-// repeatOffers follows a failed pull. The sender counts ends as known, and so does not name them again on this link.
-func (h *host) repeatOffers(device claim.DeviceID, ends positions) {
-	if slices.Contains(h.exchange.listNeighbors(), device) {
-		h.addOffers(device, ends)
-	} else {
-		h.exchange.requestSubscriptions() // Other neighbors may have made the same offers, which were not acted on.
-	}
-}
-
-func (x *exchange) requestSubscriptions() {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for _, n := range x.neighbors {
-		n.nextPullTime = time.Time{}
-	}
 }

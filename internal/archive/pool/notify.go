@@ -62,8 +62,10 @@ func (h *host) startNotifications(ctx context.Context) (nextTime time.Time) {
 
 func (h *host) notifyNeighbor(ctx context.Context, device claim.DeviceID, n *neighbor, starts positions) {
 	postponed := h.removeRefusedLogs(device, starts)
-	request, ends, err := h.buildNotification(starts)
+	budget, _ := h.options.Transport.GetCallBudget(device)
+	request, ends, err := h.buildNotification(starts, min(budget, maxPullSize))
 	if h.logFailure("read the holding records", err); err == nil && len(ends) > 0 {
+		h.options.Transport.ChargeCall(device, len(request), 0)
 		callCtx, cancel := context.WithTimeout(ctx, pullTimeout)
 		defer cancel()
 		_, err = h.options.Transport.Call(callCtx, device, serviceName, request)
@@ -87,7 +89,7 @@ func (h *host) notifyNeighbor(ctx context.Context, device claim.DeviceID, n *nei
 }
 
 // buildNotification returns the request about the logs that have grown beyond starts, and their ends.
-func (h *host) buildNotification(starts positions) (request []byte, ends positions, err error) {
+func (h *host) buildNotification(starts positions, maxSize int) (request []byte, ends positions, err error) {
 	var inline []byte
 	ends, listed := positions{}, positions{}
 	for key, start := range starts {
@@ -96,7 +98,7 @@ func (h *host) buildNotification(starts positions) (request []byte, ends positio
 		case err != nil:
 			return nil, nil, err
 		case len(records) == 0:
-		case len(records) < maxInlineSize && len(inline) < maxPullSize:
+		case len(records) < maxInlineSize && len(inline) < maxSize:
 			ends[key], inline = end, append(inline, records...)
 		default:
 			ends[key], listed[key] = end, end

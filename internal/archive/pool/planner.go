@@ -87,11 +87,12 @@ func (p *planner) runSteps(ctx context.Context) {
 		}
 	}()
 	for ctx.Err() == nil {
+		nextTime := time.Now().Add(p.ledger.scaleDelay(minStepInterval))
 		if err := p.takeStep(ctx); err != nil {
 			p.recoverFromError(err)
 			_ = timing.Sleep(ctx, failureDelay)
 		}
-		_ = timing.Sleep(ctx, p.ledger.scaleDelay(minStepInterval))
+		_ = timing.SleepUntil(ctx, nextTime)
 		holdsAdded := p.options.Queue.holdsAdded
 		if p.taking.heldCount > 0 {
 			holdsAdded = nil // Most are those of the unannounced copies.

@@ -222,7 +222,7 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 	case kind != requestRecords && kind != requestSubscribe:
 		return nil, errcode.Invalid.Errorf("pool request type %d is unknown", kind)
 	}
-	starts, subscribed := readPositions(decoder), selection{}
+	maxSize, starts, subscribed := int(decoder.ReadBounded(maxPullSize)), readPositions(decoder), selection{}
 	for kind == requestSubscribe && decoder.Len() > 0 {
 		key := projectKey(decoder.ReadUint64())
 		subscribed[key] = decoder.ReadBool()
@@ -234,9 +234,9 @@ func (s *Service) handleCall(ctx context.Context, remote claim.DeviceID, request
 		return nil, err
 	}
 	if kind == requestRecords {
-		return h.answerPull(remote, starts)
+		return h.answerPull(remote, maxSize, starts)
 	}
-	return h.answerSubscription(remote, starts, subscribed)
+	return h.answerSubscription(remote, maxSize, starts, subscribed)
 }
 
 // finishRequest fails if a request is malformed, or if remote has no access to the projects that it names.

@@ -18,9 +18,11 @@ import (
 
 const (
 	// A host downloads at most maxDownloadCount trees at once, and at most maxLargeCount that exceed smallTreeSize.
-	maxDownloadCount = 1024
+	maxDownloadCount = 2048
 	maxLargeCount    = 12
 	smallTreeSize    = 256 << 10
+	// maxStartCount bounds the downloads that one step starts, so that they run during the next.
+	maxStartCount = maxDownloadCount / 2
 	// maxRoutineEditSize bounds a further version of a file that is fetched like a small tree. It is the limit of a pushed edit.
 	maxRoutineEditSize = 3 << 20
 	// maxRequestCount bounds how often a download is requested that ends without its tree, as that of a malformed one does.
@@ -226,6 +228,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		return p.requestDownloads(ctx)
 	}
 	var unsourced []*candidate
+	maxCount := min(maxDownloadCount, len(t.downloads)+maxStartCount)
 	keepers := map[claim.ProjectID][]claim.DeviceID{}
 	cursor, compare := p.ledger.newRowCursor(), compareCandidates
 	defer cursor.Close()
@@ -233,7 +236,7 @@ func (p *planner) startDownloads(ctx context.Context) error {
 		compare = compareByKey // All will get their copies.
 	}
 	for _, next := range slices.SortedFunc(maps.Values(t.queue), compare) {
-		if len(t.downloads) >= maxDownloadCount || (t.searchCount == maxSearchCount && len(unsourced) == maxDownloadCount) {
+		if len(t.downloads) >= maxCount || (t.searchCount == maxSearchCount && len(unsourced) == maxStartCount) {
 			break
 		}
 		found, isSearched := t.sources[next.key]

@@ -54,7 +54,7 @@ func measurePoolBacklog(ctx context.Context, t *Trial) error {
 	}
 	t.RecordValue(Metric{"T43", "Placing a backlog", "files/s", "5000", ""}, float64(fileCount)/placed.seconds)
 	t.RecordValue(Metric{"T43", "Placing a backlog: a holder's CPU time for a file", "µs", "", ""}, 1e6*placed.cpuSeconds/float64(poolCopyCount*fileCount))
-	if err := cmp.Or(m.recordPeakMemory(t, "T43"), m.recordClipPurge(ctx, t), m.recordRestart(ctx, t)); err != nil {
+	if err := cmp.Or(m.recordPeakMemory(t, "T43"), m.recordRestart(ctx, t), m.recordClipPurge(ctx, t)); err != nil {
 		return err
 	}
 	return m.verifyFrames(ctx, holders[0], projectName, fileCount, generate)
