@@ -58,7 +58,7 @@ type admissionState struct {
 // isLaggingLocked reports whether an upload is late because of its own path: later ones have ended, or none has for long.
 func (c *client) isLaggingLocked(open *upload) bool {
 	s := c.server
-	timeout := s.estimateSlotDuration(s.Self, c.link.Remote(), open.request.maxSize)*3/2 + 2*c.link.RoundTrip() + grantTimeout
+	timeout := s.estimateSlotDuration(s.Self, c.link.Remote(), open.request.estimateReplySize())*3/2 + 2*c.link.RoundTrip() + grantTimeout
 	return time.Since(open.startTime) > timeout && (s.lastSentStart.After(open.startTime) || time.Since(s.lastSentTime) > timeout)
 }
 
@@ -72,7 +72,7 @@ func (c *client) countSlotsLocked(limit priority) float64 {
 		usedCount++
 	}
 	for _, open := range c.meteredUploads {
-		if open.request.priority <= limit && !c.isLaggingLocked(open) {
+		if open.slotPriority <= limit && !c.isLaggingLocked(open) {
 			usedCount += min(float64(open.request.maxSize)/uplinkRate/slotDuration.Seconds(), 1)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *server) hasFreeSlotLocked(requestPriority priority) bool {
 
 // admitUploadLocked takes a slot for a metered request. Otherwise it sends a busy message and reports false.
 func (c *client) admitUploadLocked(opened *upload, isFirstCopy bool) bool {
-	s, requestPriority := c.server, opened.request.priority
+	s, requestPriority := c.server, opened.slotPriority
 	isNext := len(s.waitingClients) == 0 || requestPriority < s.waitingClients[0].rank.priority
 	if time.Now().Before(c.grantExpiry) || (isNext && s.hasFreeSlotLocked(requestPriority)) {
 		c.grantExpiry, c.meteredUploads, s.slotClients[c] = time.Time{}, append(c.meteredUploads, opened), struct{}{}
@@ -138,9 +138,7 @@ func (s *server) sendGrantsLocked() {
 	}
 	if len(s.waitingClients) > 0 && !s.isTimerRunning {
 		s.isTimerRunning = true
-		s.group.RunAfter(grantTimeout, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
+		s.runLockedAfter(grantTimeout, func() {
 			s.isTimerRunning = false
 			s.sendGrantsLocked()
 		})

@@ -122,9 +122,6 @@ func (h *holder) selectUnitLocked() (selected *unit) {
 // countCopies estimates how widespread a unit is.
 func (d *download) countCopies(pending *unit) (copyCount int) {
 	for _, h := range d.holders {
-		if h.exportedParts.contains(pending.getExportIndex()) {
-			copyCount++
-		}
 		if h.hasUnit(pending) {
 			copyCount++
 		}

@@ -13,7 +13,7 @@ import (
 const (
 	// A part that has been sent is released after spreadFactor times the duration of one copy, within these bounds.
 	// It then has exportGrowthFactor times as many recipients.
-	spreadFactor                   = 8
+	spreadFactor                   = 12
 	minEditSpreadDelay             = 200 * time.Millisecond
 	minSpreadDelay, maxSpreadDelay = 2 * time.Second, 30 * time.Second
 	exportGrowthFactor             = 3
@@ -94,22 +94,28 @@ func (w *watcher) refuseIfTakenLocked(partIndex int) bool {
 	return true
 }
 
+// hasFasterPeerLocked reports whether another watcher of the tree would be a far better first hop.
+func (w *watcher) hasFasterPeerLocked() bool {
+	s := w.client.server
+	minRate := fasterRatio * s.getUploadRate(w.client.link.Remote())
+	return slices.ContainsFunc(w.tree.watchers, func(other *watcher) bool {
+		return other.author == w.author && s.getUploadRate(other.client.link.Remote()) >= minRate
+	})
+}
+
 func (t *watchedTree) isUnsent(partIndex int) bool {
 	return t.exports[partIndex] == nil || t.exports[partIndex].recipientCount == 0
 }
 
-func (t *watchedTree) addRecipientLocked(s *server, opened *upload) {
+func (t *watchedTree) addRecipientLocked(c *client, opened *upload) {
 	part := t.exports[opened.request.getExportIndex()]
 	if part == nil {
-		part = t.addExportLocked(s, opened.request)
-	}
-	if opened.isFirstCopy = part.limit == 1; opened.isFirstCopy {
-		s.firstCopyCount++
+		part = t.addExportLocked(c.server, opened.request)
 	}
 	opened.export, part.recipientCount, part.openCount = part, part.recipientCount+1, part.openCount+1
 	if part.isTaken() {
 		part.announceLocked(offerTaken)
-		part.scheduleStuckCheckLocked()
+		part.scheduleStuckCheckLocked(c, opened)
 	}
 }
 
@@ -148,35 +154,16 @@ func (w *watcher) sendExportsLocked() {
 	}
 }
 
-func (e *export) endUploadLocked(ended *upload, wasSent bool) {
-	s := e.server
-	if e.openCount--; ended.isFirstCopy {
-		s.firstCopyCount--
-	}
+func (e *export) endUploadLocked(wasSent bool) {
+	e.openCount--
 	switch wasTaken := e.isTaken(); {
 	case !wasSent:
 		if e.recipientCount--; wasTaken {
 			e.announceLocked(offerReleased)
 		}
 	case wasTaken && e.openCount == 0:
-		e.scheduleReleaseLocked(e.spreadDelay, time.Now().Add(maxSpreadDelay))
+		e.server.runLockedAfter(e.spreadDelay, e.releaseLocked)
 	}
-}
-
-// scheduleReleaseLocked allows more recipients after delay. Until deadline it also waits for the first copies of other parts.
-func (e *export) scheduleReleaseLocked(delay time.Duration, deadline time.Time) {
-	s := e.server
-	s.group.RunAfter(delay, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		switch {
-		case len(e.tree.watchers) == 0:
-		case s.firstCopyCount > 0 && e.spreadDelay >= minSpreadDelay && time.Now().Before(deadline):
-			e.scheduleReleaseLocked(e.spreadDelay, deadline)
-		default:
-			e.releaseLocked()
-		}
-	})
 }
 
 func (e *export) releaseLocked() {
@@ -184,19 +171,16 @@ func (e *export) releaseLocked() {
 	e.announceLocked(offerReleased)
 }
 
-// scheduleStuckCheckLocked releases a taken part whose recipient is still receiving it when the uplink has long
-// finished no other. That recipient is the bottleneck then.
-func (e *export) scheduleStuckCheckLocked() {
-	s, limit, timeout := e.server, e.limit, max(2*e.spreadDelay, minStuckDuration)
-	s.group.RunAfter(timeout, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+// scheduleStuckCheckLocked releases a taken part whose upload lags for long. Its recipient is the bottleneck then.
+func (e *export) scheduleStuckCheckLocked(recipient *client, open *upload) {
+	limit := e.limit
+	e.server.runLockedAfter(max(e.spreadDelay, minStuckDuration), func() {
 		switch {
-		case e.limit != limit || e.openCount == 0 || !e.isTaken():
-		case time.Since(s.lastSentTime) < timeout:
-			e.scheduleStuckCheckLocked()
-		default:
+		case e.limit != limit || recipient.uploads[open.id] != open || !e.isTaken():
+		case recipient.isLaggingLocked(open):
 			e.releaseLocked()
+		default:
+			e.scheduleStuckCheckLocked(recipient, open)
 		}
 	})
 }

@@ -33,8 +33,6 @@ type server struct {
 	// unsentBytes counts the replies that are being read or sent. blockedClients wait until it falls.
 	unsentBytes    int
 	blockedClients map[*client]struct{}
-	// firstCopyCount counts the open uploads of parts that have not left this household yet.
-	firstCopyCount int
 	admissionState
 	// links holds the open links to each device.
 	links map[claim.DeviceID][]Link
@@ -66,8 +64,9 @@ type upload struct {
 	request   request
 	startTime time.Time
 	// export is nil unless the request is for a part that this device seeds.
-	export      *export
-	isFirstCopy bool
+	export *export
+	// slotPriority is that of the request, or lower if other clients should get its slot.
+	slotPriority priority
 	// cancelSending is nil until the reply is with the link.
 	cancelSending func()
 }
@@ -78,6 +77,14 @@ func newServer(shared *environment) *server {
 		blockedClients: map[*client]struct{}{}, links: map[claim.DeviceID][]Link{},
 		admissionState: admissionState{slotClients: map[*client]struct{}{}},
 	}
+}
+
+func (s *server) runLockedAfter(delay time.Duration, task func()) {
+	s.group.RunAfter(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		task()
+	})
 }
 
 func (s *server) addProject(project claim.ProjectID) {
@@ -128,18 +135,21 @@ func (c *client) handleRequest(id uint64, received request) error {
 	if c.uploads[id] != nil || len(c.uploads) >= maxOpenCallCount {
 		return fmt.Errorf("request %d is already open or exceeds the limit of %d open requests", id, maxOpenCallCount)
 	}
-	opened := &upload{id: id, request: received, startTime: time.Now()}
+	opened := &upload{id: id, request: received, startTime: time.Now(), slotPriority: received.priority}
 	seeded := c.findSeededWatcherLocked(received)
 	if !c.mayAccessLocked(received.project) || (seeded != nil && seeded.refuseIfTakenLocked(received.getExportIndex())) {
 		c.sendEmptyReply(id)
 		return nil
 	}
 	isFirstCopy := seeded != nil && seeded.tree.isUnsent(received.getExportIndex())
+	if isFirstCopy && seeded.hasFasterPeerLocked() {
+		opened.slotPriority = max(received.priority, priorityHostCopy)
+	}
 	if isMetered(c.link, received.priority, received.partIndex) && !c.admitUploadLocked(opened, isFirstCopy) {
 		return nil
 	}
 	if seeded != nil {
-		seeded.tree.addRecipientLocked(c.server, opened)
+		seeded.tree.addRecipientLocked(c, opened)
 	}
 	c.uploads[id] = opened
 	c.queue.putItem(opened, c.rankUploadLocked(opened))
@@ -171,7 +181,7 @@ func (c *client) endUploadLocked(ended *upload, wasSent bool) {
 		ended.cancelSending()
 	}
 	if ended.export != nil {
-		ended.export.endUploadLocked(ended, wasSent)
+		ended.export.endUploadLocked(wasSent)
 	}
 	c.releaseSlotLocked(ended, wasSent)
 }

@@ -74,6 +74,9 @@ func (c *client) rankUploadLocked(opened *upload) rank {
 		w.tree.requestCounts = map[int]int{}
 	}
 	w.tree.requestCounts[received.partIndex]++
+	if opened.export != nil { // Keepers wait for it, whoever gets it.
+		received.priority = min(received.priority, priorityCurrent)
+	}
 	return rank{received.priority, time.Now().Add(time.Duration(w.tree.requestCounts[received.partIndex]) * repeatDelay)}
 }
 
